@@ -13,3 +13,6 @@
 The scheduler of a job with a `task` still shuffles on the loop.
 
 **Tests:** `tests/reducer/test_many_names.py`, `test_sealing_a_large_job.py` and `test_no_long_stalls.py`. The pause has none of its own.
+
+**A result with 500,000 ranges** was decoded on the loop to explain a shard, twice, and for a `from_job`. That took up to 0.69 s. A result over 1 MiB is now decoded once, in a process, so those calls take longer.
+Sending, logging and outlining such a result still take one step each, of up to 0.2 s. The test is in `test_sealing_a_large_job.py`.

@@ -139,3 +139,22 @@ def test_a_replica_that_is_far_behind_fetches_the_reports_and_is_not_flooded(beh
         assert copies() < 20
 
     run(scenario)
+
+
+def test_a_result_with_very_many_ranges_is_decoded_beside_the_loop_to_explain_a_shard(monkeypatch):
+    async def scenario(world):
+        def decode(closed):
+            in_thread.append(world.costs._thread_s is not None)
+            return real.fget(closed)
+
+        await submit(world, "job", shards=SHARDS)
+        await report(world, range(0, SHARDS, 2))
+        await world.call(lambda reducer: reducer.jobs.cancel("job"), "n1/0")
+        monkeypatch.setattr(values.Closed, "job", property(decode))
+        for shard, state in (0, "counted"), (1, "missing"):
+            answer = await world.call(lambda reducer, at=shard: reducer.reading.explain("job", at), "n1/0")
+            assert answer.state == state
+        assert in_thread == [True, True]
+
+    in_thread, real = [], values.Closed.job
+    run(scenario)

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from clippool.model import limits
 from clippool.model.cluster import Tuning
 from clippool.model.errors import Conflict, Expired, Invalid, NotFound, Overloaded, Unavailable
-from clippool.model.job import Failure
+from clippool.model.job import Failure, Job
 from clippool.model.note import Note, RedoRequest, keep_end
 from clippool.model.presence import PRESENT, Presence
 from clippool.model.ranges import Ranges, shard_set
@@ -24,7 +24,9 @@ from clippool.model.result import Redone
 from clippool.model.spec import FORMAT, Spec, StoredSpec, check_job_id, key_of
 from clippool.model.submission import Submission, check_goal
 from clippool.model.takeover import check_rollouts, spec_taking_over
+from clippool.protocol import values
 from clippool.protocol.closing import check_expected
+from clippool.protocol.costs import Heavy
 from clippool.protocol.judging import out_of_range
 from clippool.protocol.messages import (
     AddNote,
@@ -167,6 +169,13 @@ class Jobs:
         """The job's result, or the states of a quorum of replicas that are at the same step."""
         return await look(self._quorum, key, detail, shard)
 
+    async def decoded(self, closed: Closed) -> Job:
+        """A large result is decoded in a process, since that holds the GIL throughout."""
+        if len(closed.body) <= values.SLICE_BYTES:
+            return closed.job
+        job: Job = await self._offload(Heavy(getattr, closed, "job"))
+        return job
+
     async def wait(self, job_id: str, wait_s: float) -> Closed | None:
         found = await self.find(job_id)
         return found if isinstance(found, Closed) else await self._quorum.wait_closed(key_of(job_id), wait_s)
@@ -217,10 +226,8 @@ class Jobs:
             spec = replace(spec, seed=self._random.getrandbits(53))
         check_goal(spec)
         if spec.from_job:
-            spec = replace(
-                spec,
-                earlier_results=earlier_results(spec, (await self._closed(spec.from_job, "from_job")).job),
-            )
+            old = await self.decoded(await self._closed(spec.from_job, "from_job"))
+            spec = replace(spec, earlier_results=earlier_results(spec, old))
         if not self._maps.current.all_know(spec):
             raise Unavailable(f"{spec.new_features[-1]} needs every node to be upgraded", 10)
         if spec.stop and spec.stop.baseline:

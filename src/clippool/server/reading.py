@@ -102,7 +102,7 @@ class JobReader:
         check_shard(spec, shard)
         answer = await self._jobs.look(key_of(job_id), "reports", shard)
         if isinstance(answer, Closed):
-            result = answer.job.result
+            result = (job := await self._jobs.decoded(answer)).result
             was_sealed = result and (shard in result.counted or shard in result.unused)
             try:
                 reports = await (self._jobs.counted(answer) if was_sealed else self._jobs.late(answer, shard))
@@ -110,7 +110,7 @@ class JobReader:
                 raise
             except Expired:
                 reports = None
-            return explaining.explain_closed(answer.job, shard, reports, Outdated(answer.outdated))
+            return explaining.explain_closed(job, shard, reports, Outdated(answer.outdated))
         failures = add_up([one.note for one in answer]).failures
         return explaining.explain_open(
             job_id, spec, shard, reports_in(answer), failures, redone(answer[0].redos)
