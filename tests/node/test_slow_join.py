@@ -77,3 +77,20 @@ def test_each_step_of_a_join_waits_for_its_own_proof(step, then, is_done, monkey
 
     monkeypatch.setattr(admin, "ASK_AGAIN_S", 0.001)
     assert asyncio.run(run()) == (is_done, True)
+
+
+@pytest.mark.parametrize("has_log", [False, True])
+def test_a_member_that_never_gets_as_far_as_its_log_is_ended(has_log, tmp_path, monkeypatch):
+    async def run():
+        ending = asyncio.create_task(member._end_stuck_start(child))
+        for _ in range(5):
+            await asyncio.sleep(0)
+        ending.cancel()
+
+    member, child = ledger_process(tmp_path, monkeypatch), mock.Mock()
+    if has_log:
+        (folder := tmp_path / "ledger" / "member" / "wal").mkdir(parents=True)
+        (folder / "0000000000000000-0000000000000000.wal").write_bytes(b"")
+    monkeypatch.setattr(ledger_process_module, "FIRST_LOG_S", 0)
+    asyncio.run(run())
+    assert child.kill.called != has_log

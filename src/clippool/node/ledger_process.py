@@ -40,6 +40,7 @@ FAILING_AFTER_RUNS = 3
 SETTLED_AFTER_S = 30
 GIVE_WAY_AFTER_ELECTIONS = 10  # time-outs with no lasting leader
 GIVE_WAY_FOR_S, MIN_PATIENCE_S = 2, 5.0
+FIRST_LOG_S = 8.0
 MIN_FREE_BYTES = 160 * 2**20  # etcd sets aside two log segments of 64 MB
 
 
@@ -258,7 +259,8 @@ class LedgerProcess:
         env, lock_fd = etcd_program.environment(), self._folder.lock_fd
         async with running(command, env, lock_fd, STOP_TIMEOUT_S, asyncio.subprocess.PIPE) as child:
             self._child = child
-            work = partial(self._watch, member), partial(self._scrub, child), partial(self._give_way, child)
+            stoppers = self._scrub, self._give_way, self._end_stuck_start
+            work = partial(self._watch, member), *(partial(one, child) for one in stoppers)
             tasks = [asyncio.create_task(_restart_on_error(task)) for task in work]
             try:
                 await relay(child.stderr, logging.getLogger("etcd"), harmless=b"transport is closing")
@@ -339,6 +341,16 @@ class LedgerProcess:
                     troubled_since, self._turns = now, 0
         self._turns += 1
         log.warning("the ledger is held up with this member, which stops so that another may start")
+        with contextlib.suppress(ProcessLookupError):
+            child.kill()
+
+    async def _end_stuck_start(self, child: asyncio.subprocess.Process) -> None:
+        """An etcd with no log first asks its peers, with no time-out, and answers none meanwhile."""
+        await asyncio.sleep(FIRST_LOG_S * 2**self._turns * random.uniform(1, 2))  # so that one goes first
+        if self._serving or wal.version(self._folder.ledger) != {}:  # so it has a segment
+            await asyncio.Event().wait()
+        self._turns += 1
+        log.warning("the ledger member waits for a peer that does not answer, so it will start again")
         with contextlib.suppress(ProcessLookupError):
             child.kill()
 
