@@ -6,6 +6,7 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
+from clippool.model.fleet import Verdict
 from tests.scheduler.fleet import Fleet, Machine, Plan
 from tests.scheduler.waves import RECORDS
 
@@ -34,7 +35,7 @@ def mended():
 
 
 def is_out_after(fleet, **spec):
-    job = fleet.submit(at=fleet.now, **{"shards": 4000} | spec)
+    job = fleet.submit(at=max(fleet.now, 0), **{"shards": 4000} | spec)
     assert fleet.run() and job.closed_at
     return "0" in fleet.verdicts
 
@@ -103,3 +104,14 @@ def test_no_closed_job_is_replayed_while_open_ones_have_its_params():
     replays = []
     assert not is_out_after(convicted_on_swe(lambda: replays.append(1), shards=160), params="swe")
     assert not replays
+
+
+@pytest.mark.parametrize("of_unknown_team", [["0"], []])
+def test_a_teams_worker_serves_the_probation_of_its_name_unless_a_shared_worker_was_convicted(
+    of_unknown_team,
+):
+    fleet = Fleet([Machine(4) for _ in range(5)], lambda _, __, shard: Plan(1, RECORDS[5 + shard % 11]))
+    fleet.infos[0] = replace(fleet.infos[0], team="red")
+    fleet.verdicts["0"] = Verdict(worker="0", kind="convicted", reason="", task="t", bet=8)
+    fleet.scheduler.set_verdicts(fleet.verdicts.values(), fleet.now, of_unknown_team)
+    assert is_out_after(fleet) == (not of_unknown_team)

@@ -106,7 +106,7 @@ class Schedulers:
                 name, self._secret, self._random, began_at, self._random.getrandbits(63)
             )
             task = self._tasks[name] = _Task(name, scheduler, now)
-            scheduler.set_verdicts(self._verdicts.all, now)
+            scheduler.set_verdicts(self._verdicts.all, now, self._verdicts.of_unknown_team)
             for job in self._jobs.get(name, {}).values():
                 self._open(task, job)
             self._port.spawn(self._restore(task))
@@ -157,7 +157,7 @@ class Schedulers:
 
     def _on_verdicts(self) -> None:
         for task in self._tasks.values():
-            task.scheduler.set_verdicts(self._verdicts.all, self._port.now())
+            task.scheduler.set_verdicts(self._verdicts.all, self._port.now(), self._verdicts.of_unknown_team)
             self._act_soon(task)
 
     def _act_soon(self, task: _Task) -> None:

@@ -58,6 +58,12 @@ class Verdicts:
         return self._rulings.verdicts
 
     @property
+    def of_unknown_team(self) -> frozenset[str]:
+        """Names that an operator ruled on, or a release that knew no teams. Later schedulers count from 1."""
+        rulings = self._rulings.latest.values()
+        return frozenset(one.worker for one in rulings if one.verdict and not (one.team or one.order[1]))
+
+    @property
     def has_older_peers(self) -> bool:
         return self._reducer.maps.current.known_format < 4
 

@@ -35,6 +35,11 @@ class Standings:
         self.reputation = Reputation()
         self._verdicts: dict[str, Verdict] = {}  # by the worker's id, as is `to_store`
         self._elsewhere: list[Verdict] = []
+        self.of_unknown_team = frozenset[str]()  # names whose verdicts may have been on any team's worker
+
+    def tried_as(self, worker: Worker) -> str:
+        """The id whose probation it serves. A namesake must not free a shared worker."""
+        return id_of(worker.name, None) if worker.name in self.of_unknown_team else worker.id
 
     def barred_from(self, owner: str | None) -> frozenset[str]:
         """The workers whose reports a job of this owner may not count."""
@@ -109,11 +114,11 @@ class Standings:
                 self._find(id, verdict, now)
 
     def end_trial(self, worker: Worker, trial: Trial, values: Sequence[float] | None, now: float) -> None:
-        if self.probation.judge(worker.id, trial, values, now):
+        if self.probation.judge(self.tried_as(worker), trial, values, now):
             self.acquit(worker, now)
 
     def acquit(self, worker: Worker, now: float) -> None:
-        self._find(worker.id, None, now)
+        self._find(self.tried_as(worker), None, now)
 
     def review(self, now: float) -> None:
         """The fleet is in doubt until it has a record, and again whenever that record is alarming."""
@@ -172,7 +177,7 @@ class Standings:
 
     def _standing(self, worker: Worker) -> Standing:
         if worker.verdict:
-            return "probation" if self.probation.is_under_way(worker.id) else worker.verdict.kind
+            return "probation" if self.probation.is_under_way(self.tried_as(worker)) else worker.verdict.kind
         signs: dict[Standing, bool] = {
             "suspect": worker.is_suspect,
             "failing": worker.streak.is_wide,

@@ -127,7 +127,10 @@ class TaskScheduler:
         if len(self._closed) > MAX_CLOSED_JOBS:
             self._closed.popitem(last=False)
 
-    def set_verdicts(self, verdicts: Iterable[Verdict], now: float) -> None:
+    def set_verdicts(
+        self, verdicts: Iterable[Verdict], now: float, of_unknown_team: Iterable[str] = ()
+    ) -> None:
+        self.standings.of_unknown_team = frozenset(of_unknown_team)
         self.standings.set_verdicts(verdicts, now)
         self._follow_up(now)
 
@@ -266,17 +269,17 @@ class TaskScheduler:
             yield from ((job, True) for job in kept)
 
     def _deal_trial(self, worker: Worker, info: WorkerInfo, now: float) -> Assignment | None:
-        probation = self.standings.probation
-        if not (worker.verdict and probation.is_due(worker.id, now)):
+        probation, convict = self.standings.probation, self.standings.tried_as(worker)
+        if not (worker.verdict and probation.is_due(convict, now)):
             return None
-        if not probation.needs_only_replay(worker.id):
+        if not probation.needs_only_replay(convict):
             for id, block in self._blocks_for_trials(worker.verdict.group):
                 job = self.jobs[id]
                 is_fit = worker.verdict.metric in job.judged and job.invited.admits(info)
                 if is_fit and job.shards.undealt > 1 and (sound := comparable(block)):
-                    trial = probation.deal(worker.id, job, sound, now)
+                    trial = probation.deal(convict, job, sound, now)
                     return self._assignment(job, trial.shard, trial.attempt, worker.name, MAX_BEAT_S)
-            if not (self._order and probation.may_begin_with_replay(worker.id, now)):
+            if not (self._order and probation.may_begin_with_replay(convict, now)):
                 return None
         return self._deal_replay(worker, worker.verdict, info, now)
 
@@ -284,15 +287,15 @@ class TaskScheduler:
         self, worker: Worker, verdict: Verdict, info: WorkerInfo, now: float
     ) -> Assignment | None:
         """If the exhibit's job is lost, or is of another version, the trials of open jobs decide."""
-        probation = self.standings.probation
+        probation, convict = self.standings.probation, self.standings.tried_as(worker)
         if not (exhibit := verdict.exhibit) or exhibit.job not in self._exhibited:
             return None
         job = self._exhibited[exhibit.job]
         is_same = job and job.params_digest == exhibit.params and verdict.metric in job.judged
         if job and is_same and job.invited.admits(info):
-            trial = probation.deal_replay(worker.id, job, exhibit, now)
+            trial = probation.deal_replay(convict, job, exhibit, now)
             return self._assignment(job, trial.shard, trial.attempt, worker.name, MAX_BEAT_S)
-        if probation.needs_only_replay(worker.id):
+        if probation.needs_only_replay(convict):
             self.standings.acquit(worker, now)
         return None
 
@@ -360,7 +363,7 @@ class TaskScheduler:
         return False
 
     def _hear_trial(self, worker: Worker, job: TaskJob | None, news: News, now: float) -> float | None:
-        trial = self.standings.probation.trial(worker.id, news.attempt)
+        trial = self.standings.probation.trial(self.standings.tried_as(worker), news.attempt)
         if trial and trial.is_replay:
             job = self._exhibited.get(trial.job)
         if not (job and trial):
