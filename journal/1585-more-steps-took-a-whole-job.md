@@ -16,3 +16,5 @@ The scheduler of a job with a `task` still shuffles on the loop.
 
 **A result with 500,000 ranges** was decoded on the loop to explain a shard, twice, and for a `from_job`. That took up to 0.69 s. A result over 1 MiB is now decoded once, in a process, so those calls take longer.
 Sending, logging and outlining such a result still take one step each, of up to 0.2 s. The test is in `test_sealing_a_large_job.py`.
+
+**10,000 waits on one job** were all answered in one step of 0.70 s. They are now woken 500 at a time. The test is in `test_many_open_jobs.py`.

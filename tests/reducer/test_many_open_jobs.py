@@ -88,3 +88,20 @@ def test_a_job_does_not_wait_behind_another_teams_many_due_jobs(monkeypatch):
     monkeypatch.setattr(pooler, "conclude", conclude)
     monkeypatch.setattr(proposer, "MAX_SEALED_WORK_S", 0.003)
     run(scenario)
+
+
+def test_many_waits_on_one_job_end_with_other_work_in_between():
+    async def scenario(world):
+        async def wait(reducer):
+            assert await reducer.jobs.wait("job", 10)
+            ended_at.append(asyncio.get_running_loop().time())
+
+        await submit(world, "job", shards=1)
+        waits = asyncio.gather(*(world.call(wait, "n1/0") for _ in range(2000)))
+        await asyncio.sleep(1)
+        await report(world, "job", 0)
+        await waits
+        assert max(map(ended_at.count, set(ended_at))) <= 1000
+
+    ended_at = []
+    run(scenario)

@@ -19,13 +19,22 @@ from clippool.protocol.values import Closed
 from clippool.reducer.maps import Maps
 from clippool.reducer.peers import Peers
 from clippool.reducer.ports import Clock
-from clippool.reducer.tasks import resolve, within
+from clippool.reducer.tasks import PAUSE_S, resolve, within
 
 WATCH_AGAIN_S = 4 * SLOW_TICK_S
 RECONCILE_FROM_TRY = 2
 QUEUED_SHARE = 3 / 4  # of a patient call's time
 LAGS_PER_TRIP = 8  # a request and its answer each wait for several turns of a loop
 TRIPS_IN_TURN = 3  # the one replica that is asked then asks the others, twice
+WOKEN_AT_ONCE = 500
+
+
+def _wake(waiting: "list[asyncio.Future[Closed | None]]", closed: Closed) -> None:
+    """Some at a time, since each then writes its answer."""
+    for future in waiting[:WOKEN_AT_ONCE]:
+        resolve(future, closed)
+    if rest := waiting[WOKEN_AT_ONCE:]:
+        asyncio.get_running_loop().call_later(PAUSE_S, _wake, rest, closed)
 
 
 class Quorum:
@@ -71,8 +80,8 @@ class Quorum:
                 del self._waiting[key]
 
     def on_result(self, key: int, closed: Closed) -> None:
-        for future in self._waiting.pop(key, ()):
-            resolve(future, closed)
+        if waiting := self._waiting.pop(key, None):
+            _wake(waiting[:], closed)
 
     def watch_again(self) -> None:
         """Renew every watch, since replicas forget their watchers, and partitions move."""
