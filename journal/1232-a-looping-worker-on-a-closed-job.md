@@ -8,7 +8,7 @@
 Past 100,000 rivals, each shard with four late reports is full. Replicas never refuse: they name the full shards in their answer, and the reducer that took the request
 refuses later ones before it sends them. So replicas need not agree, and none keeps a refused report. The answer's new field needs no format, since a sender that ignores it just refuses nothing.
 
-**Limits.** What arrives before the archive has counted, in about a second, is kept. So is one more batch from each reducer that has yet to hear of it. A resend for a full shard is refused too.
+**Limits.** What arrives before the archive has counted is kept, which [1504](1504-a-loop-outran-the-limit.md) bounds. So is one more batch from each reducer that has yet to hear of it. A resend for a full shard is refused too.
 
 **Cost.** Archiving took 31 µs of CPU for each job in a batch, where it took 9 (2,000 jobs with two rows each, one run on a busy machine).
 

@@ -8,7 +8,6 @@ from clippool.node import backup
 from tests.node.test_backup_late import back_up, operator_of
 from tests.reducer.staging import report, restart, run, submit
 from tests.reducer.test_late_gaps import healthy
-from tests.reducer.test_late_limits import loop_with_no_pause
 from tests.reducer.test_late_proofs import lose, store_repeats
 from tests.reducer.test_late_reports import NODES, close_with_shard_0, send
 
@@ -26,15 +25,6 @@ def test_jobs_go_on_when_a_node_restarts_while_another_is_down():
         await asyncio.sleep(10)
         assert await report(world, "open", 0) == []
 
-    run(scenario)
-
-
-@known("late reports are counted as they are archived, which is after they have been answered")
-def test_a_closed_job_refuses_late_rivals_from_the_batch_after_its_limit(monkeypatch):
-    async def scenario(world):
-        assert (await loop_with_no_pause(world))[0] <= 40
-
-    monkeypatch.setattr("clippool.protocol.crowding.MAX_RIVALS", 20)
     run(scenario)
 
 

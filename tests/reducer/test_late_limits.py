@@ -25,11 +25,10 @@ async def send_many(world, shard, numbers, name="n1/0"):
 def test_a_closed_job_refuses_late_rivals_past_its_limit():
     async def scenario(world):
         await close_with_shard_0(world)
-        for start in range(0, 150_000, 30_000):
+        for start in range(0, 120_000, 30_000):
             receipt = await send_many(world, 1, range(start, start + 30_000))
             assert {one.code for one in receipt.refused} == {"closed"}
-            await asyncio.sleep(2)
-        receipt = await send_many(world, 1, range(150_000, 150_010))
+        receipt = await send_many(world, 1, range(120_000, 120_010))
         assert {(one.code, one.detail) for one in receipt.refused} == {("invalid", crowding.FULL)}
 
     run(scenario)
@@ -48,6 +47,14 @@ async def loop_with_no_pause(world):
 def test_a_loop_with_no_pause_is_refused_within_a_second(monkeypatch):
     async def scenario(world):
         assert (await loop_with_no_pause(world))[1] < 1
+
+    monkeypatch.setattr(crowding, "MAX_RIVALS", 20)
+    run(scenario)
+
+
+def test_a_closed_job_refuses_late_rivals_from_the_batch_after_its_limit(monkeypatch):
+    async def scenario(world):
+        assert (await loop_with_no_pause(world))[0] <= 40
 
     monkeypatch.setattr(crowding, "MAX_RIVALS", 20)
     run(scenario)

@@ -10,12 +10,10 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any
 
-from clippool.protocol.crowding import news_for
 from clippool.protocol.fences import Fences
 from clippool.protocol.gaps import Gaps
 from clippool.protocol.intake import take_frames
 from clippool.protocol.job import JobReplica
-from clippool.protocol.judging import take_rows
 from clippool.protocol.looks import Ordering, Reading
 from clippool.protocol.messages import (
     Accept,
@@ -81,7 +79,8 @@ class Driver:
         self.on_withdrawn: Callable[[Fenced], None] = lambda fenced: None
         self.on_decided: list[Callable[[int, Decision], None]] = []
         self.on_counted: Callable[[Append, Ack, Reply], None]  # finishes an answer that needs the archive
-        self._on_result, self._archive = on_result, ports.archive
+        self.on_uncounted: Callable[[Append, Reply, Ack], None]  # sends an answer that may be to late rows
+        self._on_result = on_result
         self._tasks, self._offload, self._reading_turn = tasks, ports.offload, asyncio.Lock()
         self._peers, self._log, self._now = peers, ports.log, ports.clock.now
         self._loop = asyncio.get_running_loop()
@@ -244,12 +243,13 @@ class Driver:
             acks = take_frames(self.replica, [frame for frame, _ in waiting], self._now())
             for (frame, reply), ack in zip(waiting, acks, strict=True):
                 self.fences.note_votes(frame, ack)
-                if self._archive.crowded and isinstance(ack, Ack) and ack.rows:
-                    ack.crowded = news_for(self._archive.crowded, take_rows(frame, ack.rows))
+                send = (
+                    partial(self.on_uncounted, frame, reply) if isinstance(ack, Ack) and ack.rows else reply
+                )
                 if isinstance(ack, Ack) and Vote.COUNTED in ack.votes:
-                    self.on_counted(frame, ack, reply)
+                    self.on_counted(frame, ack, send)
                 else:
-                    self._answers.append((reply, ack))
+                    self._answers.append((send, ack))
 
     def flush_soon(self) -> None:
         if not self._is_flush_due:

@@ -26,6 +26,7 @@ from clippool.reducer.driver import MAX_LOG_BACKLOG_BYTES, Driver
 from clippool.reducer.ingest import Ingest
 from clippool.reducer.jobs import Jobs
 from clippool.reducer.late import LateReads
+from clippool.reducer.late_limit import LateLimit
 from clippool.reducer.listing import JobLister
 from clippool.reducer.maps import Maps
 from clippool.reducer.meter import Meter
@@ -85,6 +86,7 @@ class Reducer:
         self.jobs = Jobs(state, self._quorum, late, maps, peers, ports, tuning)
         self.listing = JobLister(self.jobs, maps, peers)
         self._answers = Answers(driver, self.admission, late, peers, ports)
+        driver.on_uncounted = LateLimit(state, archiver, ports, tasks).answer
         Rivals(driver, self._answers.counted, tasks, ports.clock.now)
         self._thinning = Thinning(driver, self._quorum, tasks)
         self._catch_up = catch_up = CatchUp(driver, archiver, late, peers, ports, tasks, tuning)
