@@ -6,6 +6,8 @@
 
 **Cause.** A sample was short only if an epoch had no score at all.
 
-**Fix.** It is short in each metric that an epoch lacks.
+**Fix.** It is short in each metric whose scorer crashed in an epoch, or said that it failed.
+
+**A first version,** as an independent test of it by a model showed (`sdk9-reducer-drops-optional-metric`), also dropped scores that were absent on purpose, and gave 6 for Inspect's 28.5.
 
 **Test:** `tests/formats/test_inspect_reducers.py`.

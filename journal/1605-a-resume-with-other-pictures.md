@@ -6,6 +6,6 @@
 
 **Cause.** Pictures counted only if texts repeated. Arguments that end in `retries` or `token` were taken for operational ones. Inspect records a conversion only by its function's name.
 
-**Fix.** Two new fingerprints, `inputs` and `options`, so that the old ones keep their values and open jobs carry on. A token of a vocabulary is a setting, also where logs are compared. No fingerprint sees a template that is read from a file, or a change to code.
+**Fix.** Two new fingerprints, `inputs` and `options`, so that the old ones keep their values and open jobs carry on. A token of a vocabulary is a setting, also where logs are compared. So an open job with one raises `Conflict` once after the upgrade (`sdk9-upgrade-refuses-same-run`): its fingerprint cannot show which value it had. No fingerprint sees a template that is read from a file, or a change to code.
 
 **Test:** `tests/formats/test_inspect_resumes.py`.

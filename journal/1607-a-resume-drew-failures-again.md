@@ -8,4 +8,6 @@
 
 **Fix.** A resume redoes nothing. A shard that is short through a crash, or a rollout with no score at all, is kept back, and sent only if the job then has its coverage. Otherwise it is missing, and the next run takes it. Marking such shards in the service was considered, but a counted shard's failure is not kept.
 
+**A first version,** as an independent test of it by a model showed (`sdk9-held-shards-lost`), kept such shards until the run's end, so a kill lost those of every evaluation. They are now offered after each.
+
 **Test:** `test_a_resume_does_not_draw_the_failures_again` and the next, in `tests/formats/test_inspect_resumes.py`.

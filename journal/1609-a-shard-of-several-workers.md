@@ -6,8 +6,8 @@
 
 **Cause.** A report has one worker's name.
 
-**Fix.** Such a shard has no name, and a note says to redo it by number. No worker is judged by another's scores, and a redo of a worker with only such shards is refused. The script then stops at that refusal.
+**Fix.** Such a shard has the name of a worker that scored most of it, or none, and a note says to redo it by number. A first version named none, and so hid a broken worker that ran seven epochs in eight (`sdk9-shared-shards-hide-broken-worker`).
 
-**Still open.** A redo by worker does not reach such shards. A name made of all its workers was considered: each mix would be a worker of one report, which no test could judge, and a redo would still not match it. Several names for a report would change every stored and sent record, and were not attempted.
+**Still open.** A redo by worker does not reach the shards of which it ran half or less, so the script still shows that. A name made of all its workers was considered: each mix would be a worker of one report, which no test could judge, and a redo would still not match it. Several names for a report would change every stored and sent record, and were not attempted.
 
-**Test:** `test_no_worker_is_named_for_the_scores_of_another` in `tests/formats/test_tasks_of_a_shard.py`, and an xfail in `tests/known_issues/test_files.py`.
+**Test:** `test_a_shard_has_a_workers_name_only_if_most_of_its_scores_are_that_ones` in `tests/formats/test_tasks_of_a_shard.py`, and an xfail in `tests/known_issues/test_files.py`.

@@ -8,4 +8,6 @@
 
 **Fix.** It closes one only after a run that ended well, and if every metric has that coverage.
 
+**A first version,** as an independent test of it by a model showed (`sdk9-continue-on-fail-never-closes`), never closed after an error, even if every sample had run. Now only a missing shard that was cut off keeps the job open.
+
 **Test:** `test_an_aborted_run_leaves_its_job_open_for_the_samples_that_it_cut_off` in `tests/formats/test_inspect_resumes.py`.

@@ -2,7 +2,7 @@
 
 **Found by** an independent test of the operator's tools, run by a model: `ops7-recover-two-empty-members-hangs`.
 
-**How it showed.** With five members, one disk left and two started empty, `recover --without` never ended.
+**How it showed.** With five members, one disk left and two started empty, `recover --without` never ended. Two empty disks that joined together on slow links met the same fate in 3 of 40 tries (`ops7-two-empty-disks-deadlock-ledger`).
 
 **Cause.** An etcd with no log asks its peers who the members are, with no time-out, and does not serve its own port until then. Nothing ended a member that never served.
 

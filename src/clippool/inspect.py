@@ -34,7 +34,7 @@ from clippool.client.wanted import Batch
 from clippool.formats import Rules, inspect_log, inspect_tasks
 from clippool.formats.checker import Checker
 from clippool.formats.inspect_metrics import Log, declared_scores, reducers_of
-from clippool.formats.inspect_scores import scores_of
+from clippool.formats.inspect_scores import has_fault, scores_of
 from clippool.formats.numbering import number_shards
 from clippool.formats.reports import build
 from clippool.formats.settings import telling
@@ -394,6 +394,14 @@ class _Live:
         for shard in set(self._batch) - self.sent - errors.keys() if log["status"] == "success" else ():
             self._reporter.fail(self._job, shard, "a rollout has no score")
 
+    def ended_in(self, log: Log) -> set[int]:
+        """The shards that no abort cut off."""
+        if log["status"] == "success":
+            return set(self._batch)
+        runs = (one for one in log["samples"] if not (one["error"] or "").startswith("CancelledError("))
+        counts = Counter(self._plan.shard_of[str(one["id"])] for one in runs)
+        return {shard for shard, count in counts.items() if count == self._plan.rollouts(shard)}
+
     def _send(self, log: Log) -> None:
         plan = self._plan
         table = inspect_log.read({"": log}, plan.rules)
@@ -426,13 +434,11 @@ def _is_enough(coverage: float, spec: Spec, share: float = 1) -> bool:
 
 
 def _is_faulty(entry: Entry) -> bool:
-    return bool(entry["error"]) or not scores_of(entry["scores"] or {})
+    return has_fault(entry) or not scores_of(entry["scores"] or {})
 
 
-def _send_if_enough(
-    plan: _Plan, handle: JobHandle, reporter: Reporter, held: list[Rows], so_far: bool
-) -> None:
-    """Empties `held` if the job has `min_coverage` with them: of all its shards, or of those `so_far`."""
+def _send_if_enough(plan: _Plan, handle: JobHandle, reporter: Reporter, held: list[Rows]) -> None:
+    """Empties `held` if the job has `min_coverage` with them, among the shards that have run."""
     state = handle.status()
     if not (progress := state.progress):
         return
@@ -445,7 +451,7 @@ def _send_if_enough(
         progress.metric_coverage.get(name, progress.coverage) + own
         for name, own in zip(metrics, more, strict=True)
     )
-    share = (len(progress.counted) + len(progress.failures)) / shards if so_far else 1
+    share = (len(progress.counted) + len(progress.failures)) / shards
     if _is_enough(least, state.spec, share):
         plan.report(reporter, rows)
         held.clear()
@@ -522,27 +528,27 @@ def run(
         return handle
     errors: list[Undelivered] = []
     held: list[Rows] = []
-    is_cut_short = False
+    ended: set[int] = set()
+    is_aborted = False
     with client.reporter() as reporter:
         for batch in handle.wanted(plan.batch_shards(options)):
             live = _Live(plan, job, batch, reporter)
             live.finish(log := _evaluate(task, plan, batch, options, live.add))
             held += live.held
-            if state.spec.stop:
+            ended |= live.ended_in(log)
+            if state.spec.stop or held:
                 errors += _fail_refused(reporter)
-                if held:  # a look needs them now
-                    _send_if_enough(plan, handle, reporter, held, so_far=True)
-            if is_cut_short := log["status"] != "success":
+            if held:
+                _send_if_enough(plan, handle, reporter, held)
+            if log["status"] != "success":
+                is_aborted = True
                 break
-        if held and not is_cut_short:
-            errors += _fail_refused(reporter)
-            _send_if_enough(plan, handle, reporter, held, so_far=False)
     raise_together(errors)
     # A job that is told of its end closes at min_coverage, which would cut short the run that resumes it.
     state = handle.status()
-    if (progress := state.progress) and not is_cut_short and state.spec.close != "hold":
+    if (progress := state.progress) and state.spec.close != "hold":
         least = min(progress.metric_coverage.values(), default=progress.coverage)
-        if _is_enough(least, state.spec):
+        if _is_enough(least, state.spec) and not (is_aborted and set(progress.missing) - ended):
             handle.close(expect=progress.counted)
     return handle
 

@@ -13,7 +13,8 @@ from tests.formats.test_same_run import read, task
 @scorer(metrics=[accuracy()])
 def graded(grades):
     async def score(state, target):
-        return Score(value=grades[(state.sample_id - 1) % len(grades)][state.epoch - 1])
+        value = grades[(state.sample_id - 1) % len(grades)][state.epoch - 1]
+        return Score.unscored(reason="grader_failed") if value is None else Score(value=value)
 
     return score
 
@@ -24,7 +25,8 @@ def scores(options, epochs, *scorers):
 
 
 def test_a_grader_that_failed_in_one_epoch_gives_no_best_of_two(options):
-    values = scores(options, Epochs(2, "max"), graded([[0, 1]]), graded([[0, 1], [0, math.nan], [1, 0]]))
+    """A score that is absent on purpose is reduced as Inspect does."""
+    values = scores(options, Epochs(2, "max"), graded([[0, 1]]), graded([[0, 1], [0, None], [1, math.nan]]))
     assert values[:, :, 2].tolist() == [[1, 1], [1, 0], [1, 1]]
 
 

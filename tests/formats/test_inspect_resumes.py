@@ -101,10 +101,10 @@ def test_the_groups_that_weigh_alike_are_those_of_the_figure_that_says_so(option
 
 
 def test_a_log_of_another_task_does_not_fit_by_its_ids(options, cluster, client, name):
-    own, other = (inspect_ai.eval(task(name=one), **options)[0].location for one in ("sums", "maps"))
+    own, other = (inspect_ai.eval(task(name=one), **options)[0].location for one in ("Quiz A", "Quiz B"))
     client.submit(name, **json.loads(run("pool", own, "--print-spec")[1]), deadline_s=600)
     code, _, error = run("report", other, "--job", name, env=cluster.env())
-    assert code and "task 'maps'" in error
+    assert code and "task 'Quiz B'" in error
     assert run("report", own, "--job", name, env=cluster.env())[0] == 0
 
 
@@ -126,3 +126,24 @@ def test_the_samples_that_a_retry_copied_are_no_further_rollouts(options):
     assert len(list_eval_logs(folder)) == 2
     inspect_ai.eval(task(), **options)
     assert read(folder, repeats="rollouts").rows["values"][:, 0, 2].tolist() == [2] * 8
+
+
+def test_a_run_that_ends_with_an_error_closes_its_job_if_every_sample_ran(options, client, name):
+    failing.add(2)
+    one = task(continue_on_fail=True)
+    job = clippool.inspect.run(one, name, client=client, spec={"min_coverage": 0.8}, max_samples=1, **options)
+    assert job.result(timeout=60).coverage == 7 / 8
+
+
+def test_a_shard_with_a_crashed_epoch_is_saved_before_the_next_evaluation(options, client, name, monkeypatch):
+    def evaluate(*arguments):
+        counted.append(len(client.job(name).status().progress.counted))
+        return original(*arguments)
+
+    counted, original = [], clippool.inspect._evaluate
+    monkeypatch.setattr(clippool.inspect, "_evaluate", evaluate)
+    monkeypatch.setattr(clippool.inspect._Plan, "batch_shards", lambda *_: 4)
+    failing.add(2)
+    one = task(epochs=2, fail_on_error=False)
+    job = clippool.inspect.run(one, name, client=client, spec={"min_coverage": 0.8}, max_samples=1, **options)
+    assert job.result(timeout=60).coverage == 1 and counted[1] >= 3 and not job.result().redone

@@ -347,3 +347,10 @@ def test_an_option_of_shards_may_be_repeated(cluster, client, name, report):
     without = ("--without-shards", 2, "--without-shards", 3)
     assert run("submit", f"{name}2", "--from", name, *without, env=cluster.env())[0] == 0
     assert not client.job(f"{name}2").status().progress.counted
+
+
+def test_a_printed_spec_says_which_id_names_the_tasks(submit, report, tmp_path):
+    rows = [(f"p{at}", draw, at % 2) for at in range(4) for draw in range(3)]
+    (path := tmp_path / "all.csv").write_text(as_csv("problem_id,sample_id,score", rows))
+    submit(path, "--shard-by", "problem_id")
+    assert report(path)[:2] == (0, "saved 4 reports\n")

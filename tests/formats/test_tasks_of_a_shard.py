@@ -72,11 +72,12 @@ def test_names_with_an_underscore_are_no_numbers(read, blank):
     assert reports.names == sorted([*names, "2_0"])
 
 
-def test_no_worker_is_named_for_the_scores_of_another(read):
+def test_a_shard_has_a_workers_name_only_if_most_of_its_scores_are_that_ones(read):
     rows = [("a", 1, "w1", 1), ("a", 2, "w2", 0), ("b", 1, "w1", 1), ("b", 2, "w1", 1)]
     rows += [("c", 1, "w2", 1), ("c", 2, "w1", ""), ("c", 1, "w3", 1)]
+    rows += [("d", 1, "w1", 1), ("d", 2, "w3", 0), ("d", 3, "w3", 0)]
     reports = read(as_csv("task_id,epoch,worker,score", rows))
-    assert [reports.workers[at] for at in reports.worker] == ["", "w1", "w2"]
+    assert [reports.workers[at] for at in reports.worker] == ["", "w1", "w2", "w3"]
     assert not reports.own_scores and any("several workers" in note for note in reports.notes)
 
 

@@ -31,6 +31,7 @@ _TOGETHER = "files_with_reruns"  # another, for the fingerprints of files that m
 _READ_WITH = "files_read_with"  # and another, for `_ReadWith`
 _MAX_TOGETHER = 1500
 _MAX_PLAN_BYTES = limits.MAX_SPEC_BYTES // 2
+_ARGUMENTS = re.compile(r" [^ =]+=.*", re.DOTALL)
 _DOCUMENT = re.compile(r"(.*/)?\d+:(\w{8}|None)")  # as the reader of lm-eval's samples names them
 
 
@@ -89,7 +90,7 @@ def fields_for_parts(
 
 def _tasks_of(reports: FileReports) -> list[str]:
     """Those of logs, without the arguments that tell two of one name apart."""
-    return sorted({scope.partition(" ")[0] for scope in reports.ids().scopes}) if reports.is_log else []
+    return sorted({_ARGUMENTS.sub("", scope) for scope in reports.ids().scopes}) if reports.is_log else []
 
 
 def check_together(sources: Sequence[Source], spec: Spec) -> None:

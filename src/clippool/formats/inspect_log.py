@@ -23,7 +23,7 @@ from clippool.formats.inspect_metrics import (
     reducers_of,
     weighs_groups_alike,
 )
-from clippool.formats.inspect_scores import Reduction, Scores, run_of, scores_of
+from clippool.formats.inspect_scores import Reduction, Scores, has_fault, run_of, scores_of
 from clippool.formats.numbering import short_name
 from clippool.formats.rules import Rules, choose, choose_metrics
 from clippool.formats.settings import check_one_model
@@ -202,7 +202,8 @@ def _samples(
             (id, metric)
             for id, epoch in due
             for metric in reduced.get(id, {}).keys() - samples[id].runs[epoch].keys()
-            if id not in spoiled and reduction.lacks(id, metric, samples[id].runs[epoch])
+            if id not in spoiled
+            if not samples[id].runs[epoch] or has_fault(latest[id, epoch], metric.partition("/")[0])
         }
         if count := len({id for id, _ in short}):
             notes.append(

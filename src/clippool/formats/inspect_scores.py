@@ -15,6 +15,7 @@ Key = tuple[str, str]  # a sample's id, and a metric
 
 _GRADES = {"C": 1.0, "P": 0.5, "I": 0.0, "N": 0.0}
 _ANSWERS = {"yes": 1.0, "true": 1.0, "no": 0.0, "false": 0.0}
+_FAULTS = ("grader_failed", "scoring_failed")
 _WITH_K = re.compile(r"(at_least|pass_at)_(\d+)")
 
 
@@ -44,6 +45,14 @@ def _number(value: Any) -> Any:
         return float(_GRADES.get(value, _ANSWERS.get(value.lower(), value)))
     except ValueError:
         return value
+
+
+def has_fault(entry: dict[str, Any], scorer: str | None = None) -> bool:
+    """Whether a run crashed, or a grader failed. A score that is absent with no fault is so on purpose."""
+    scores = entry.get("scores") or {}
+    asked = [scores[scorer]] if scorer in scores else [] if scorer else scores.values()
+    is_unreached = bool(entry.get("error")) and scorer not in scores
+    return is_unreached or any(score.get("reason") in _FAULTS for score in asked)
 
 
 def run_of(entry: dict[str, Any]) -> tuple[str, Any]:
@@ -106,10 +115,6 @@ class Reduction:
 
     def _pattern(self, key: Key) -> tuple[str, str]:
         return key[1], repr(self._epochs[key])
-
-    def lacks(self, id: str, metric: str, epoch: Scores) -> bool:
-        """Whether a reduced score needed this epoch, which has no such metric. A reducer may add its own."""
-        return not epoch or (id, metric) in self._epochs
 
     @property
     def is_default(self) -> bool:

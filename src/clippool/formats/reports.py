@@ -140,7 +140,8 @@ def build(table: Table, rules: Rules) -> FileReports:
     unlike.check_one_subject(table, wanted)
     if rules.shard_by is None and not table.is_log:
         unlike.prefer_ids_of_tasks(check)
-        unlike.check_samples_are_tasks(check)
+        if not rules.job_shard_by:
+            unlike.check_samples_are_tasks(check)
     numbering = number_shards(check, wanted, rules.shards, rules.repeats)
     if not rules.repeats:
         unlike.check_ids_do_not_restart(table, numbering.shard)
@@ -151,7 +152,7 @@ def build(table: Table, rules: Rules) -> FileReports:
     if "attempt" in table.columns:
         rows["attempt"] = check.whole("attempt", limits.MAX_ATTEMPT, default=0)
     if table.has_scores:
-        candidates, differing, shared, is_pass_fail = fill_from_scores(check, rows, worker, rules)
+        candidates, differing, is_pass_fail = fill_from_scores(check, rows, worker, rules)
     else:
         candidates, differing = _fill_from_reports(check, rows, rules), shard[:0]
         is_pass_fail = [False] * (len(table.metrics) or 1)
@@ -165,8 +166,9 @@ def build(table: Table, rules: Rules) -> FileReports:
     chosen, rivals = _one_per_shard(check, rows, candidates, rules)
     rows = rows[chosen]
     own_scores = table.has_scores and not any(workers)
-    if table.has_scores:
-        workers = _unname_shared(table, worker, workers, np.intersect1d(shared, chosen))
+    if (worker < 0).any():
+        workers = list(dict.fromkeys([*workers, ""]))
+        worker[worker < 0] = workers.index("")
     groups = read_groups(check, shard, wanted, shards)
     sizes = rollouts_run(rows["values"][:, :, 2], rows["unscored"])
     _check_against_harness(table, rows, sizes)
@@ -205,19 +207,6 @@ def build(table: Table, rules: Rules) -> FileReports:
         names_for_job=partial(names_for_job, check, numbering),
         place_of_row=lambda index: table.place(int(chosen[index])),
     )
-
-
-def _unname_shared(table: Table, worker: Ints, workers: list[str], shared: Ints) -> list[str]:
-    """A report has one worker's name, and that one would be judged by the others' scores."""
-    if not len(shared):
-        return workers
-    workers = list(dict.fromkeys([*workers, ""]))
-    worker[shared] = workers.index("")
-    table.notes.append(
-        f"{len(shared):,} of the shards have rollouts of several workers, as that of "
-        f"{table.place(int(shared[0]))} has, so they carry no worker's name. To redo them, name the shards"
-    )
-    return workers
 
 
 def _lone_rollout(check: Checker, among: Mask) -> str:

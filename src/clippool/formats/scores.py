@@ -19,13 +19,11 @@ _MAX_NAMED_ROWS = 3
 _TASK_IDS = ("sample", "item")  # the other ids may be a row's own
 
 
-def fill_from_scores(
-    check: Checker, rows: Rows, worker: Ints, rules: Rules
-) -> tuple[Ints, Ints, Ints, list[bool]]:
-    """Put the summary of each report's scores in the first of its rows.
+def fill_from_scores(check: Checker, rows: Rows, worker: Ints, rules: Rules) -> tuple[Ints, Ints, list[bool]]:
+    """Put the summary of each report's scores in the first of its rows, and its worker too: -1 for none.
 
-    Returns those rows, the rows that differ from another worker's of the same rollout, the first rows of the
-    reports that several workers scored, and for each metric whether its scores are all 0 or 1.
+    Returns those rows, the rows that differ from another worker's of the same rollout, and for each metric
+    whether its scores are all 0 or 1.
     """
     table = check.table
     placed = np.flatnonzero(check.valid)  # these have a shard, so one that has no valid score is unscored
@@ -54,12 +52,27 @@ def fill_from_scores(
     n = rows["values"][firsts, :, 2]
     rows["unscored"][firsts] = sizes - n[:, 0]
     is_pass_fail = ((scores == 0) | (scores == 1) | np.isnan(scores)).all(axis=1)
-    first = np.repeat(firsts, sizes)
-    is_named = np.array([bool(name) for name in check.labels("worker")[1]])[worker[order]]
-    shared = np.unique(
-        first[is_named & (worker[order] != worker[first]) & ~np.isnan(scores[:, order]).all(axis=0)]
-    )
-    return np.sort(firsts[n.any(axis=1)]), differing, shared, is_pass_fail.tolist()
+    _name_workers(check, worker, order, firsts, ~np.isnan(scores[:, order]).all(axis=0))
+    return np.sort(firsts[n.any(axis=1)]), differing, is_pass_fail.tolist()
+
+
+def _name_workers(check: Checker, worker: Ints, order: Ints, firsts: Ints, is_scored: Mask) -> None:
+    """A report has one worker's name, which is judged by all its scores. So most must be that one's."""
+    if len(names := check.labels("worker")[1]) < 2:
+        return
+    first = firsts[np.cumsum(np.isin(order, firsts)) - 1]
+    among = is_scored & np.array([bool(name) for name in names])[worker[order]]
+    pairs, counts = np.unique(first[among] * len(names) + worker[order[among]], return_counts=True)
+    rows, workers = np.divmod(pairs, len(names))
+    totals = np.bincount(rows, counts, len(worker))[rows]
+    worker[rows] = -1
+    worker[rows[2 * counts > totals]] = workers[2 * counts > totals]
+    if len(shared := np.unique(rows[counts < totals])):
+        check.table.notes.append(
+            f"{len(shared):,} of the shards have rollouts of several workers, as that of "
+            f"{check.table.place(int(shared[0]))} has. Each has the name of a worker that ran most of them, "
+            "or none, so to redo all of a worker's, name the shards"
+        )
 
 
 def _note_unscored(check: Checker, metric: int, unscored: Ints, rollouts: int) -> None:

@@ -132,11 +132,12 @@ def check_samples_are_tasks(check: Checker) -> None:
     if "shard" in table.columns or not own or table.by_heading()[own[0]] != table.columns.get("sample"):
         return
     samples = check.labels("sample")[0].tolist()
+    groups = check.labels("suite" if "suite" in table.columns else "group")[0].tolist()
     for heading, cells in table.by_heading(unread_only=True).items():
         if names_tasks(heading, surely=True) and plain(heading) != "taskname":
             texts = list(map(_text, cells))
-            pairs = {pair for pair in zip(texts, samples, strict=True) if pair[0]}
-            if 1 < len({text for text, _ in pairs}) < len(pairs):
+            found = {one for one in zip(texts, groups, samples, strict=True) if one[0]}
+            if len({one[0] for one in found}) > 1 and len({one[:2] for one in found}) < len(found):
                 raise Invalid(
                     f"one {shown(heading)} has several {shown(own[0])}, and either may name the tasks. "
                     "Choose with --shard-by"
