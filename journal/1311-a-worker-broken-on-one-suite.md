@@ -17,6 +17,6 @@ What they find is a `workers_counted` doubt, and its shards are `undecided`. It 
 | One of 3 scores 0.4 for 0.7, on 100 tasks of 4 rollouts | 74% | 73% |
 | Four honest layouts | 97 to 100% | 1% |
 
-**Left open.** A partial fault, as in rows 3 and 4, is often within what chance gives to one of a job's many such parts. It has a test in `tests/known_issues/test_numbers.py`.
+**Left open.** A partial fault, as in rows 3 and 4, is often within what chance gives to one of a job's many such parts. See [1543](1543-two-narrow-intervals-of-groups.md).
 
 **Tests:** `tests/pooling/test_fleets.py`.

@@ -18,6 +18,6 @@
 
 The room is on the far side of a real difference, so no layout lost a point of its power to find one.
 
-**Left open.** In the fourth row, noise gives the differences two tails, which hides much of the skew. It has a test in `tests/known_issues/test_numbers.py`.
+**Left open.** In the fourth row, noise gives the differences two tails, which hides much of the skew. See [1543](1543-two-narrow-intervals-of-groups.md).
 
 **Test:** `test_a_comparison_of_skewed_costs_has_room_on_the_long_side`.

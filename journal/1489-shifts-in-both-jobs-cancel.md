@@ -7,7 +7,7 @@
 **Cause.** It took doubts of like size for a difference between tasks, without asking whether the same workers are shifted. And a job that had just missed its own test got no room.
 
 **Fix.** Where the pairs differ by worker, estimator 8 gives each job the covariance of its workers' shifts with the pairs', plus a standard error. The two biases add.
-The pairs must pass a job's own test, or 2 deviations if a job has the doubt and the pairs share over 15% of this one's shifts.
+The pairs must pass a job's own test, by both jobs' workers if neither has the doubt, or 2 deviations if a job has the doubt and the pairs share over 15% of this one's shifts.
 
 | 400 comparisons: shards, workers, the share that is off in each job | Covered by 0.8.0 | Now |
 |---|---|---|

@@ -12,12 +12,12 @@ An early look holds every bias that those two and the mean do not rule out toget
 | 400 goals: shards and rollouts, workers, those that are off | Covered by 0.8.0 | Now |
 |---|---|---|
 | 2,000 of 20, 600, a tenth keep 43% | 30% | 99.5% |
-| The same, and they keep 80% | 59% | 97% |
-| 1,000 of 10, 300, a tenth keep half | 53% | 98.5% |
-| 2,000 of 1, 600, a tenth keep 30% | 73% | 93% |
-| 3,000 of 8, 1,000, 15% keep 70% | 28% | 95% |
-| 2,000 of 20, 600, a fifth keep 60% | 9% | 94.5% |
-| The same, and they keep 75% | 16% | 89.5% |
+| The same, and they keep 80% | 59% | 95% |
+| 1,000 of 10, 300, a tenth keep half | 53% | 95% |
+| 2,000 of 1, 600, a tenth keep 30% | 73% | 92.8% |
+| 3,000 of 8, 1,000, 15% keep 70% | 28% | 94.5% |
+| 2,000 of 20, 600, a fifth keep 60% | 9% | 93.5% |
+| The same, and they keep 75% | 16% | 88% |
 
 The limit was chosen on these seeds from 2.1 and 2.2, and the rest on others.
 
@@ -30,7 +30,11 @@ The limit was chosen on these seeds from 2.1 and 2.2, and the rest on others.
 | The same on 20 workers | 559 | 625 |
 | A tenth of the tasks keep 40%, on 600 workers | 264 | 706 |
 
-**Tried.** Room for only the skew that a look shows covered 82 to 91% where the shifts were small. Taking shifted workers to be as noisy as the rest covered 80% with single rollouts.
+With no change and a margin of 0.02, the benchmark's 600 workers save 0.3% of the rollouts, from 29%, and 20 workers 33%, from 38%. For a gain of 0.05 it is 76%, from 91%.
+These costs were measured before the following change, which only narrows.
+
+**Tried.** Taking 1% of workers that lie outright for a shifted tenth cut the last look's `within` from 48% to 7%. The test now leaves out the 1% that differ most, and it is 48% again.
+Room for only the skew that a look shows covered 82 to 91% where the shifts were small. Taking shifted workers to be as noisy as the rest covered 80% with single rollouts.
 Room for a fifth on both sides covered 93% in the last row, but the drop of 0.02 then took 1,383 shards at a limit of 2.1.
 
 **Still open.** The more workers are off, the nearer their reports come to a changed model's. If all are, or each has sent one, they are the same reports. It has a test in `tests/known_issues/test_numbers.py`.

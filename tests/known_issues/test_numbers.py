@@ -123,11 +123,11 @@ def test_an_equal_group_of_two_skewed_tasks_beside_tasks_that_are_alike():
 
 
 @known("a few failures in one suite look like chance")
-def test_a_worker_that_halves_its_passes_in_one_suite():
+def test_a_worker_that_halves_its_passes_on_fifteen_tasks_of_one_suite():
     def covers(rng):
-        worker, group = rng.integers(8, size=1200), IDS[:1200] // 200
-        run = Run.of_passes(rng, np.where((worker == 0) & (group == 0), 0.4, 0.8), 1, worker)
-        return holds(run.pool(group=group).by_group["g0"].interval, 0.8)
+        worker, group = rng.integers(4, size=180), IDS[:180] // 60
+        run = Run.of_passes(rng, np.where((worker == 0) & (group == 0), 0.3, 0.6), 2, worker)
+        return holds(run.pool(group=group).by_group["g0"].interval, 0.6)
 
     assert sum(covers(np.random.default_rng(seed)) for seed in range(200)) >= 186
 
@@ -150,14 +150,3 @@ def test_rare_tasks_that_always_pass_beside_a_suite_whose_rollouts_do_not_go_tog
     is_quiz = IDS[:530] >= 30  # two fifths of samples meet none of the 3% of the other tasks that pass
     run = Run.of_passes(rng, 0.7 * is_quiz, np.where(is_quiz, 2, 20), IDS[:530] % 8)
     assert holds(run.pool(group=is_quiz).by_group["g0"].interval, 0.03)
-
-
-@known("noise gives a small rise in skewed costs two tails")
-def test_small_groups_of_skewed_costs_that_rose_by_a_tenth():
-    def covered(rng):
-        costs = rng.lognormal(0, 1, (100, 1))
-        a, b = (Run.of_rollouts(by * costs * rng.gamma(10, 0.1, (100, 10)), IDS[:100] % 4) for by in (1, 1.1))
-        found = compare(a, b, group=IDS[:100] // 5, value_range=None, own_scores=True)
-        return [holds(one.interval, 0.1 * np.exp(0.5)) for one in found.by_group.values()]
-
-    assert np.mean([covered(np.random.default_rng(seed)) for seed in range(100)]) >= 0.93

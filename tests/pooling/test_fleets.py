@@ -53,6 +53,15 @@ def test_a_worker_that_is_broken_on_one_suite_is_a_doubt_there(fleet, rollouts, 
     assert np.median([np.ptp(own["5"].interval) for own in suites]) < 0.15 / np.sqrt(rollouts)
 
 
+def test_a_worker_that_halves_its_passes_in_one_suite():
+    def covers(rng):
+        worker, group = rng.integers(8, size=1200), SHARDS[:1200] // 200
+        run = Run.of_passes(rng, np.where((worker == 0) & (group == 0), 0.4, 0.8), 1, worker)
+        return holds(run.pool(group=group).by_group["g0"].interval, 0.8)
+
+    assert sum(map(covers, rngs(200))) >= 186
+
+
 def test_sound_workers_are_seldom_in_doubt_within_a_suite():
     assert sum(bool(ten_suites(rng, 8, 1, 0.8).doubts) for rng in rngs(100)) <= 4
 

@@ -66,6 +66,17 @@ def test_a_goal_still_stops_early_where_the_model_is_worse_on_every_worker(fleet
     assert {one.outcome for one in stops} == {"worse"} and np.median([one.shards for one in stops]) <= 225
 
 
+def test_a_few_outright_liars_cost_a_last_look_no_more_width_than_they_did():
+    def widths(rng):
+        rates, worker = rng.random(2000), rng.permutation(2000) % 600
+        a, b = (Run.of_passes(rng, rates, 20, own) for own in (rng.permutation(worker), worker))
+        spec = goal_against(a, rollouts_per_shard=20, assignment="random")
+        scores = scores_and_names(spec, b.sending(worker < 6, x=1.0, precision=np.inf).reports())
+        return [np.ptp(Rule(spec, at).look(np.arange(2000), *scores).difference.interval) for at in (7, 8)]
+
+    assert np.median([now / before for before, now in map(widths, rngs(9))]) < 1.05
+
+
 def test_workers_that_only_ran_other_tasks_cost_a_comparison_no_width():
     worker = np.arange(1000) // 5
     for rng in rngs(10):
@@ -117,6 +128,18 @@ def test_a_comparison_of_skewed_costs_has_room_on_the_long_side():
         assert compare(b, a, **fields).interval == pytest.approx(-np.flip(found.interval))
         assert not found.widened
     assert held >= 0.93 * 400
+
+
+def test_small_groups_of_skewed_costs_that_rose_by_a_tenth():
+    ids = np.arange(100)
+
+    def covered(rng):
+        costs = rng.lognormal(0, 1, (100, 1))
+        a, b = (Run.of_rollouts(by * costs * rng.gamma(10, 0.1, (100, 10)), ids % 4) for by in (1, 1.1))
+        found = compare(a, b, group=ids // 5, value_range=None, own_scores=True)
+        return [holds(one.interval, 0.1 * np.exp(0.5)) for one in found.by_group.values()]
+
+    assert np.mean([covered(np.random.default_rng(seed)) for seed in range(100)]) >= 0.93
 
 
 def test_an_easy_suite_beside_a_small_hard_one_costs_the_job_no_width():

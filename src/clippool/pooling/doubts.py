@@ -22,6 +22,7 @@ GATHERED = 3.0  # times the pairs of far reports that chance gives to one worker
 BY_CHANCE, MAX_RUN = 0.05, 32  # honest jobs with a worker in doubt, and the most reports that tell
 THINNING = 1.5  # times as many scores farther in as next to an end
 CELL_ODDS, CELL_MEDIANS = 3.0, 4.0  # a logarithm, which leaves about 1 honest job in 100; in deviations
+IN_GROUP_ODDS, IN_GROUP_MEDIANS = 1.0, 3.0  # the same, where only that group's interval is at stake
 STUCK_ROOTS = 1.4  # the root of a count varies by a half
 MAX_FAR_SHARE = 0.2
 
@@ -220,9 +221,17 @@ def _if_workers_differ_in_a_group(interval: Interval) -> None:
     if survey.settings.assignment != "random":  # where all workers differ, they were dealt other tasks
         limit = max(limit, CELL_MEDIANS * CELL_MEDIANS * float(np.median(by_cell)))
     # One that is far off makes the group's others look off the other way.
-    is_apart = (squares > limit) & (2 * squares > groups.each(groups.max(squares)))
+    is_farthest = 2 * squares > groups.each(groups.max(squares))
     for side in pull > 0, pull < 0:
-        interval.consider("workers_counted", is_apart & side, 0.0)
+        interval.consider("workers_counted", is_farthest & (squares > limit) & side, 0.0)
+    if survey.settings.version >= 8:
+        # A group's own interval need not allow for the many chances that all the other groups' parts have.
+        cells = groups.each(groups.sum(is_tested / of_cell(np.ones(len(cell)))))
+        own_limit = 2 * (IN_GROUP_ODDS + 0.7 * np.frexp(cells + 0.5)[1])
+        if survey.settings.assignment != "random":
+            own_limit = np.maximum(own_limit, IN_GROUP_MEDIANS * IN_GROUP_MEDIANS * float(np.median(by_cell)))
+        for side in pull > 0, pull < 0:
+            interval.consider_in_groups(is_farthest & (squares > own_limit) & side)
 
 
 def _if_far_reports_gather(interval: Interval) -> None:

@@ -96,6 +96,14 @@ class Interval:
             if chosen is undecided and abs(mean - here) >= abs(farthest - here):
                 self.other_reading = mean
 
+    def consider_in_groups(self, suspects: Mask) -> None:
+        """Hold the reading without these reports in their groups' intervals, and not in the job's."""
+        if count(suspects) and most(kept := self.fit.kept * ~suspects):
+            other = self.read(kept, self.fit.full)
+            is_held = np.append(self.groups.max(1.0 * suspects) > 0, False) & (other.unknown == 0)
+            ends = (np.where(is_held, other.mean + way * other.margin, self.chance.mean) for way in (-1, 1))
+            self.low, self.high = self._hull(*ends)
+
     def consider_sizes(self, large: Mask, full: Floats) -> None:
         """Hold the reading in which these reports' clipped n are true, and they weigh `full`."""
         survey, kept = self.fit.judge.survey, np.where(large, 1.0, self.fit.kept)

@@ -204,7 +204,7 @@ class Pairs:
 
         Two jobs of one layout then differ by worker alike, as they would for tasks. But so do their pairs.
         """
-        reading, margin, bias = self._likelier, self._likelier.margin, 0.0
+        reading, margin, biases = self._likelier, self._likelier.margin, []
         is_doubted = any(side.differing[at].any() for side, at in zip(self.sides, self.at, strict=True))
         for job in 0, 1:
             in_job, in_other, in_pairs = self._shifts(job, self.trusted, reading)
@@ -214,7 +214,8 @@ class Pairs:
             needed = SHOWN_DEVIATIONS if is_likely else CLEAR_DEVIATIONS / math.sqrt(2)  # a job's own test
             if in_pairs.between > needed * in_pairs.by_chance and own > 0:
                 margin = np.maximum(margin, in_pairs.margin(reading.stderr, reading.stderr[-1]))
-                bias += bias_of(min(own + in_pairs.by_chance, in_pairs.between))
+                biases.append(bias_of(min(own + in_pairs.by_chance, in_pairs.between)))
+        bias = sum(biases) * (is_doubted or len(biases) > 1)  # one job's alone are for `_judge_workers`
         ends = reading.difference - margin - bias, reading.difference + margin + bias
         return np.where((reading.pairs > 0) & (bias > 0), ends, reading.difference)
 
@@ -242,7 +243,7 @@ class Pairs:
             self._version >= 7 and not self.differences[kept].any()
         ):  # all agree, and no sign tells the jobs apart
             return None
-        unit, pooled = self._pooled(kept, 1.0, worker=workers, weighting="shards")
+        unit, pooled = self._pooled(self.differences[kept], kept, 1.0, worker=workers, weighting="shards")
         if not any(doubt.cause in _OF_WORKERS for doubt in pooled.doubts):
             return None
         parts: list[Any] = [*pooled.by_group.values(), pooled]
@@ -250,15 +251,14 @@ class Pairs:
         estimates = [part.estimate if pooled.suspect_workers else None for part in parts]
         return np.array([*np.sort(ends, axis=0), unit * np.array(estimates, np.float64)])
 
-    def _pooled(self, kept: Ints, n: Floats, **settings: Any) -> tuple[float, Result]:
-        """A unit, and these pairs' differences in it, pooled as a job's scores are."""
+    def _pooled(self, values: Floats, kept: Ints, n: Floats, **settings: Any) -> tuple[float, Result]:
+        """A unit, and these pairs' values in it, pooled as a job's scores are."""
         # Pooling knows scales that start at 0, so it gets the same values whichever job is first.
-        differences = self.differences[kept]
-        first = differences[(differences != 0).argmax() if self._version >= 7 else 0]
-        unit = math.copysign(self._step, total(differences) or first)
+        first = values[(values != 0).argmax() if self._version >= 7 else 0]
+        unit = math.copysign(self._step, total(values) or first)
         return unit, pool_counted(
             np.arange(len(kept)),
-            np.stack(np.broadcast_arrays(differences / unit, math.inf, n), axis=-1)[:, None],
+            np.stack(np.broadcast_arrays(values / unit, math.inf, n), axis=-1)[:, None],
             name_of=str,
             total_shards=len(kept),
             group=self.group[kept],
@@ -270,10 +270,32 @@ class Pairs:
     def _skewed_ends(self) -> Floats:
         """The room that a job with these differences for scores has on its long side, as far as scores go."""
         (a, b), mean, kept = self.sides, self._likelier.difference, np.flatnonzero(self.trusted)
-        ends, found = np.array([mean, mean]), dict[int, Interval]()
+        ends = np.array([mean, mean])
         if self._is_look or self._version < 7 or not self.differences[kept].any():
             return ends
+        ends += self._room_for_skew(kept, self.differences[kept])
+        if self._version >= 8 and len(self._count) > 1:
+            ends = _hull(ends, self._if_changed_by_a_factor(kept))
+        least, most = b.extremes[0] - a.extremes[1], b.extremes[1] - a.extremes[0]
+        return np.clip(ends, np.minimum(least, mean), np.maximum(most, mean))
+
+    def _if_changed_by_a_factor(self, kept: Ints) -> Floats:
+        """The groups' ends. Noise hides the skew of a small change in skewed scores, but not their own."""
+        (a, b), (i, j), likelier = self.sides, self.at, self._likelier
+        level = (a.estimate[i] + b.estimate[j]) / 2
+        apart = self.trusted * (level - self._sum(likelier.parts * level)[self.group]) / self._step
+        change = total(self.weights * apart * self.differences) / self._step
+        slope = change / (total(self.weights * apart * apart) + ROUNDING * ROUNDING)
+        room = np.sort(slope * self._room_for_skew(kept, level[kept]), axis=0)
+        room[:, -1] = 0.0
+        margin = np.sqrt(room * room + likelier.margin * likelier.margin)
+        return likelier.difference + np.sign(room) * margin
+
+    def _room_for_skew(self, kept: Ints, values: Floats) -> Floats:
+        """Down and up, for a job with these pairs' values for scores."""
+        rooms, found = np.zeros((2, len(self._count) + 1)), dict[int, Interval]()
         unit, _ = self._pooled(
+            values,
             kept,
             self.weights[kept],
             worker=np.zeros(len(kept), np.uint64),
@@ -283,9 +305,8 @@ class Pairs:
         )
         for interval in found.values():
             room = unit * (np.array(skewed_ends(interval.fit, interval.chance)) - interval.chance.mean)
-            ends[:, [*interval.groups.present, -1]] += np.sort(room.reshape(2, -1), axis=0)
-        least, most = b.extremes[0] - a.extremes[1], b.extremes[1] - a.extremes[0]
-        return np.clip(ends, np.minimum(least, mean), np.maximum(most, mean))
+            rooms[:, [*interval.groups.present, -1]] += np.sort(room.reshape(2, -1), axis=0)
+        return rooms
 
     def _if_size_follows_score(self) -> Floats:
         """The interval's ends with a group's tasks weighing alike, where that is clearly another figure."""

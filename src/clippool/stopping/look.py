@@ -18,13 +18,12 @@ from clippool.pooling.pairs import Paired, Pairs, Strata
 from clippool.pooling.reports import TINY
 from clippool.pooling.sides import Side, pool_sides
 from clippool.stopping.order import MIN_LOOK_COVERAGE, Z_95
-from clippool.stopping.shifted import margins_for_shifts
+from clippool.stopping.shifted import FEW, margins_for_shifts
 
 Ints = NDArray[np.int64]
 Ends = tuple[float, float]
 Floats = NDArray[np.float64]
 
-LYING_SHARE = 0.01  # of the workers
 BUSY = 1.5  # times the median worker's reports
 UNMET_SHARDS = 4  # n shards cannot rule out that about 4 in n tasks lie at the far end of the range
 
@@ -207,7 +206,7 @@ class Look:
         ]
         pulls, sent = np.bincount(author, terms), np.bincount(author)
         busy = float(pulls[sent > BUSY * np.median(sent)].sum())
-        liars, pulls = math.ceil(LYING_SHARE * len(pulls)), np.sort(pulls)
+        liars, pulls = math.ceil(FEW * len(pulls)), np.sort(pulls)
         return max(float(pulls[-liars:].clip(0).sum()), busy), max(
             float((-pulls[:liars]).clip(0).sum()), -busy
         )

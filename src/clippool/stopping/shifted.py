@@ -14,6 +14,7 @@ from clippool.pooling.shifts import LYING_SHARE, SHOWN_DEVIATIONS
 
 RULED_OUT = 2.2  # standard errors, of the mean and of both signs together
 QUIETER = 1 / 3  # of the variance, which shifted workers may lack: scores near an end vary less
+FEW = 0.01  # of the workers: a look has other room for so many
 STEPS = np.arange(129) / 128
 
 
@@ -27,13 +28,14 @@ def margins_for_shifts(
         return 0.0, 0.0
     apart, author = apart / deviation, Workers(worker).of_report
 
-    def within_workers(values: Floats) -> float:
-        """The sum of the products of one worker's different values."""
-        return float(total(np.square(np.bincount(author, values)) - np.bincount(author, values * values)))
+    def within_workers(values: Floats) -> Floats:
+        """For each, the sum of the products of its different values."""
+        return np.square(np.bincount(author, values)) - np.bincount(author, values * values)
 
-    excess, pairs = within_workers(weights * apart), within_workers(weights)
-    by_chance = math.sqrt(2 * max(within_workers(weights * weights), 0.0))
-    is_shown = min(pairs, by_chance) > 0 and excess > SHOWN_DEVIATIONS * by_chance
+    excess, pairs = total(alike := within_workers(weights * apart)), total(within_workers(weights))
+    by_chance = math.sqrt(2 * max(total(within_workers(weights * weights)), 0.0))
+    of_rest = excess - total(np.sort(alike)[::-1][: int(FEW * len(alike))])
+    is_shown = min(pairs, by_chance) > 0 and of_rest > SHOWN_DEVIATIONS * by_chance
     cubes = weights * apart * apart * apart
     skew = total(cubes)
     error = math.sqrt(total(np.square(cubes - weights * (3 * apart + skew))))
