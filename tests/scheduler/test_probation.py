@@ -115,3 +115,15 @@ def test_a_teams_worker_serves_the_probation_of_its_name_unless_a_shared_worker_
     fleet.verdicts["0"] = Verdict(worker="0", kind="convicted", reason="", task="t", bet=8)
     fleet.scheduler.set_verdicts(fleet.verdicts.values(), fleet.now, of_unknown_team)
     assert is_out_after(fleet) == (not of_unknown_team)
+
+
+def test_an_exhibit_that_begins_with_its_lowest_scores_does_not_keep_a_mended_worker_out():
+    fleet = convicted_on_swe(mended)
+    verdict = fleet.verdicts["0"]
+    scores, shards = zip(
+        *sorted(zip(verdict.exhibit.scores, verdict.exhibit.shards, strict=True)), strict=True
+    )
+    exhibit = replace(verdict.exhibit, shards=shards, scores=scores)
+    fleet.verdicts["0"] = replace(verdict, exhibit=exhibit, bet=6)
+    fleet.move_scheduler()
+    assert not is_out_after(fleet, shards=8000, params="math")

@@ -64,6 +64,7 @@ class _Tally:
     shards: int = 0
     winnings: float = 0
     unscored: int = 0  # in a row
+    order: list[int] = field(default_factory=list)  # of a replay
 
     @property
     def acquits(self) -> bool:
@@ -138,7 +139,10 @@ class Probation:
 
     def deal_replay(self, worker: str, job: TaskJob, exhibit: Exhibit, now: float) -> Trial:
         round = self._rounds[worker]
-        at = round.replays.shards % len(exhibit.shards)
+        replays, size = round.replays, len(exhibit.shards)
+        # In a fixed order, an exhibit that begins with low scores would fail a sound worker in every round.
+        replays.order = replays.order or self._random.sample(range(size), size)
+        at = replays.order[replays.shards % size]
         others = exhibit.scores[:at] + exhibit.scores[at + 1 :]
         trial = self._start(round, job, exhibit.shards[at], others, now)
         trial.is_replay, trial.until = True, now + job.spec.deadline_s
