@@ -64,3 +64,14 @@ def test_a_redone_shard_has_three_times_as_long_as_the_first_runs():
 def test_a_process_that_is_first_asked_midway_does_not_hold_the_look():
     times = LookTimes()
     assert [times.is_overdue(at(100), 99, 1e9, now) for now in (70, 72, 74)] == [False, False, True]
+
+
+@pytest.mark.parametrize(("is_timed", "limit_s"), [(True, 3 * SHARD_S), (False, 3 * 1000)])
+def test_a_rerun_in_a_new_loop_has_three_times_the_longest_shard_or_else_the_jobs_age(is_timed, limit_s):
+    times = LookTimes()
+    if is_timed:
+        hand_out(times, at(0), at(100), 0)
+        times.is_overdue(at(100), 100, 0, SHARD_S)
+    hand_out(times, at(0), at(7, 1), 1000, reports=99)
+    ages = 1000 + limit_s - 1, 1000 + limit_s + 1
+    assert [times.is_rerun_overdue(at(7, 1), age_s, age_s) for age_s in ages] == [False, True]

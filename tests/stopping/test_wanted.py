@@ -245,3 +245,21 @@ def test_redone_shards_come_no_more_than_count_at_a_time(client, name):
                 reporter.flush()
                 job.redo(range(25))
     assert batches == 2 * [list(order[at : at + 10]) for at in (0, 10, 20)]
+
+
+@pytest.mark.parametrize("is_new_loop", [False, True])
+def test_a_hung_rerun_does_not_hold_the_loop_of_a_held_job_that_meets_its_goal(client, name, is_new_loop):
+    job, order = submit(client, name, stop={"half_width": 0.1}, close="hold", min_coverage=0.9, deadline_s=90)
+    again = []
+    with client.reporter(worker="w") as reporter:
+        for shards in job.wanted():
+            if shards.generation:
+                again += shards
+                continue
+            reporter.report_many(job.id, shards, NEW[shards], None, 20)
+            reporter.flush()
+            job.redo([int(order[0])])
+            if is_new_loop:
+                again += [shard for shards in job.wanted() for shard in shards]
+                break
+    assert (again, job.status().status) == ([order[0]], "running")

@@ -33,6 +33,7 @@ class _Times:
 class LookTimes:
     def __init__(self) -> None:
         self._times: OrderedDict[Cursor, _Times] = OrderedDict()
+        self._longest_s: OrderedDict[str, float] = OrderedDict()  # by job, of all its looks and loops
 
     def _keep(self, cursor: Cursor, times: _Times) -> None:
         self._times[cursor] = times
@@ -43,10 +44,18 @@ class LookTimes:
     def is_overdue(self, cursor: Cursor, reports: int, quiet_s: float, now: float) -> bool:
         """`quiet_s` is the newest stamp's age. It only says where between two requests a new report came."""
         self._keep(cursor, times := self._times.get(cursor) or _Times(reports, now, now))
-        if reports > times.reports:
+        if reports > times.reports and cursor.start:  # every loop begins at 0, with nothing handed out
             times.longest_s = max(times.longest_s, max(now - quiet_s, times.asked_at) - times.began_at)
+            self._longest_s[cursor.job] = max(times.longest_s, self._longest_s.pop(cursor.job, 0))
+            if len(self._longest_s) > MAX_CURSORS:
+                self._longest_s.popitem(last=False)
         times.reports, times.asked_at = reports, now
         return waiting.is_overdue(now - times.began_at, times.longest_s)
+
+    def is_rerun_overdue(self, cursor: Cursor, age_s: float, now: float) -> bool:
+        """Ask after `is_overdue`. If no shard was timed, one may have taken all of the job's age."""
+        running_s = now - self._times[cursor].began_at
+        return waiting.is_overdue(running_s, self._longest_s.get(cursor.job, age_s - running_s))
 
     def move(self, cursor: Cursor, to: Cursor, looks: Sequence[int], now: float) -> None:
         """The caller has been answered."""

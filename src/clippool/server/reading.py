@@ -87,9 +87,10 @@ class JobReader:
         count, newest_ns = len(reports.array), int(np.frombuffer(reports.stamps, np.uint64).max(initial=0))
         quiet_s, cursor = max(self._clock.wall_ns() - newest_ns, 0) / 1e9, Cursor(job_id, start, generation)
         is_overdue = bool(spec.stop) and self._times.is_overdue(cursor, count, quiet_s, now)
+        is_late = is_overdue and self._times.is_rerun_overdue(cursor, max(one.age_s for one in answer), now)
         wanted = await self._offload(
             costs.pooling_work(
-                spec, count, _wanted, spec, answer, start, generation, limit, quiet_s, is_overdue
+                spec, count, _wanted, spec, answer, start, generation, limit, quiet_s, is_overdue, is_late
             )
         )
         if spec.stop:
@@ -166,19 +167,25 @@ def _wanted(
     limit: int,
     quiet_s: float,
     is_overdue: bool,
+    is_rerun_overdue: bool,
 ) -> Wanted:
-    """Before `start` the caller has had every shard, so only those of a later redo are listed again."""
+    """Before `start` the caller has had every shard, so only those of a later redo are listed again.
+
+    A met goal waits for its look's redone shards, until they have been handed out and are overdue.
+    """
     rule, redos = Rule(spec), redone(states[0].redos)
     seen = np.logical_or.reduce([from_bitmap(one.seen, spec.shards) for one in states])
     failed = [one.shard for one in add_up([one.note for one in states]).failures if not seen[one.shard]]
     lacking = np.flatnonzero(~seen[rule.order])  # as places in the order
+    is_void = _are_redone(spec, redos[generation:])
     is_met, deal_to = False, spec.shards
     if spec.stop:
         awaited = np.setdiff1d(lacking[lacking < start], rule.place[failed])
         is_met, deal_to = _advise(rule, states, failed, awaited, start, quiet_s, is_overdue)
         to_rerun = np.setdiff1d(rule.order[lacking[lacking < deal_to]], failed)
+        if is_rerun_overdue:
+            to_rerun = to_rerun[is_void[to_rerun] | (rule.place[to_rerun] >= start)]
         is_met = is_met and not _are_redone(spec, redos)[to_rerun].any()
-    is_void = _are_redone(spec, redos[generation:])
     again = lacking[(lacking < start) & is_void[rule.order[lacking]]]
     new = lacking[(lacking >= start) & (lacking < deal_to)][:limit]
     shards = [] if is_met else rule.order[np.concatenate([again, new])].tolist()
