@@ -5,6 +5,7 @@ from random import Random
 import pytest
 
 from clippool.model.fleet import Verdict
+from clippool.model.stop import Goal
 from clippool.wire.work import News, Tell, WorkerInfo
 from tests.scheduler.fleet import Fleet, Machine, OneJob, Plan
 from tests.scheduler.waves import RECORDS
@@ -247,3 +248,39 @@ def test_nor_does_one_shard_that_is_retried_for_long():
     fleet = Fleet([Machine(2) for _ in range(8)], plan)
     fleet.submit(shards=10_000, max_attempts=100)
     assert [worker for worker, *_ in fleet.run(until=11).convictions] == [0]
+
+
+def weak_worker_beside(fails):
+    """Worker 0 passes 0.7 times as often as the others. `fails(worker, shard, place)` says what raises."""
+    places = {}
+
+    def plan(worker, job, shard):
+        if fails(worker, shard, places.setdefault((job.id, shard), len(places))):
+            return Plan(0.01, None)
+        draw = Random(f"{job.id} {shard}").random
+        return Plan(0.01, RECORDS[sum(draw() < (0.7 if worker else 0.49) for _ in range(20))])
+
+    return Fleet([Machine(2) for _ in range(5)], plan)
+
+
+@pytest.mark.parametrize("bad_places", [{0}, {0, 40, 80}, {5, 6, 7, 8, 70, 140}])
+def test_shards_that_fail_everywhere_hold_back_no_block_while_they_are_retried(bad_places):
+    fleet = weak_worker_beside(lambda _, __, place: place in bad_places)
+    fleet.submit(shards=600, min_coverage=0.95, max_attempts=100)
+    assert [worker for worker, *_ in fleet.run(until=1).convictions] == [0]
+
+
+def test_blocks_that_await_a_retry_are_scored_if_their_job_closes():
+    fleet = weak_worker_beside(lambda worker, shard, _: worker == 1 and shard % 4 == 0)
+    job = fleet.submit(shards=2000)
+    fleet.run(until=0).scheduler.jobs[job.id]._retries.allows = lambda *_: False
+    assert not fleet.run(until=1).convictions
+    fleet.scheduler.close(job.id)
+    assert list(fleet.scheduler.standings.to_store) == ["0"]
+
+
+def test_they_are_scored_before_a_job_may_stop_on_its_goal():
+    fleet = weak_worker_beside(lambda worker, shard, _: worker == 1 and shard % 4 == 0)
+    job = fleet.submit(shards=4000, min_coverage=0.9, value_range=(0, 1), stop=Goal(half_width=0.04))
+    fleet.run(until=0).scheduler.jobs[job.id]._retries.allows = lambda *_: False
+    assert [worker for worker, *_ in fleet.run(until=2).convictions] == [0]

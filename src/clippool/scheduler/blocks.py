@@ -6,7 +6,8 @@ the same reason a report is charged to whoever was dealt its shard first, and no
 Under `replicate` any shard may be won by a copy, so the first attempt runs on and gives its own score.
 
 A block with a failed shard completes late. The blocks that pass it are those in which a worker that fails the
-hard shards drew none, which is no fair deal either. So they wait for it, though not for long.
+hard shards drew none, which is no fair deal either. So they wait for it, though not for long, if the job's
+failures fall unevenly on its workers. Otherwise a bad shard would hide a broken worker until its job stops.
 """
 
 import math
@@ -15,12 +16,17 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from itertools import count
 
+import numpy as np
+from numpy.typing import NDArray
+
 from clippool.scheduler.fleet import Worker
 
 MIN_SHARDS, USUAL_SHARDS, MAX_SHARDS = 32, 128, 2048
 WORKERS = 8
 MIN_WORKERS = 3  # of two that differ, either may be the broken one
 RETRIES_S = 10.0  # how long a failed shard holds back later blocks
+LOSS_ODDS = np.array([0.05, 0.5, 0.75, 1.5, 3, 20])  # bets on the odds that a worker loses a shard
+UNEVEN = 20  # what such bets must win
 
 
 @dataclass(slots=True, eq=False)
@@ -29,6 +35,7 @@ class BlockEntry:
     charged: Worker
     reporter: Worker | None = None
     values: Sequence[float] = ()  # estimate, precision and n of each metric in turn
+    has_failed: bool = False
 
 
 @dataclass(slots=True, eq=False)
@@ -62,12 +69,22 @@ def comparable(entries: Sequence[BlockEntry]) -> list[BlockEntry]:
     return kept
 
 
+def loss_payoffs(lost: NDArray[np.int64], dealt: NDArray[np.int64]) -> NDArray[np.float64]:
+    """What each of `LOSS_ODDS` pays on each worker, by their counts of shards. Chance pays 1."""
+    part = dealt[:, None] / dealt.sum()
+    logs = lost[:, None] * np.log(LOSS_ODDS) - lost.sum() * np.log1p(part * (LOSS_ODDS - 1))
+    payoffs: NDArray[np.float64] = np.exp(np.clip(logs, -100, 100))
+    return payoffs
+
+
 class Blocks:
     """One job's blocks."""
 
     def __init__(self, group_of: Sequence[int] | None) -> None:
         self._complete: list[Block] = []
         self._retrying: set[Block] = set()
+        self._dealt, self._failed = Counter[Worker](), Counter[Worker]()  # shards, by who was charged
+        self._is_uneven: bool | None = None  # None: not worked out since the last failure
         self._numbers = count()
         self._group_of = group_of
         self._filling: dict[int, Block] = {}
@@ -80,6 +97,7 @@ class Blocks:
         block.entries.append(entry := BlockEntry(shard, worker))
         block.workers.add(worker)
         block.awaited += 1
+        self._dealt[worker] += 1
         self._awaited[shard] = block, entry
         size = len(block.entries)
         is_large = size >= min(max(2 * fleet_workers, MIN_SHARDS), USUAL_SHARDS)
@@ -111,6 +129,22 @@ class Blocks:
         if awaited := self._awaited.get(shard):
             self._retrying.add(block := awaited[0])
             block.failed_at = min(block.failed_at, now)
+            if not (entry := awaited[1]).has_failed:
+                entry.has_failed, self._is_uneven = True, None
+                self._failed[entry.charged] += 1
+
+    def await_no_retries(self) -> None:
+        """The job has ended, or may end without its failed shards. They are scored as given up."""
+        for entry in [entry for block in self._retrying for entry in block.entries if entry.has_failed]:
+            if entry.shard in self._awaited and self._awaited[entry.shard][1] is entry:
+                self.note_outcome(entry.shard)
+        self._retrying.clear()
+
+    def _fails_unevenly(self) -> bool:
+        if self._is_uneven is None:
+            failed = np.array([self._failed[worker] for worker in self._dealt])
+            self._is_uneven = bool(loss_payoffs(failed, np.array([*self._dealt.values()])).mean() > UNEVEN)
+        return self._is_uneven
 
     def to_score(self, now: float) -> Iterator[Block]:
         """Each complete block, once."""
@@ -119,7 +153,8 @@ class Blocks:
         self._retrying = {
             each for each in self._retrying if each.awaited and now < each.failed_at + RETRIES_S
         }
-        first = min((each.number for each in self._retrying if each.is_full), default=math.inf)
+        holding = self._retrying if self._retrying and self._fails_unevenly() else ()
+        first = min((each.number for each in holding if each.is_full), default=math.inf)
         ready = [each for each in self._complete if each.number < first]
         self._complete = [each for each in self._complete if each.number > first]
         yield from sorted(ready, key=lambda each: each.number)

@@ -21,7 +21,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from clippool.scheduler.blocks import MIN_WORKERS, BlockEntry, comparable
+from clippool.scheduler.blocks import LOSS_ODDS, MIN_WORKERS, UNEVEN, BlockEntry, comparable, loss_payoffs
 
 Floats = NDArray[np.float64]
 
@@ -39,8 +39,7 @@ FINDINGS = [
 ]
 BETS = len(FINDINGS)
 MAX_METRICS = 64
-LOSS_ODDS = np.array([0.05, 0.5, 0.75, 1.5, 3, 20])  # bets on the odds that a worker's shard is given up
-UNEVEN, MAX_UNEVEN = 20, 1e4  # what one of them has won. The cap lets old wins fade
+MAX_UNEVEN = 1e4  # what a bet on a worker's given-up shards may have won. The cap lets old wins fade
 
 HONEST_TAIL = 8  # measured: an honest worker's doubt is above x for about this / x of the time, or less
 ALARM_LEVELS = (300, 3_000, 30_000)
@@ -141,10 +140,8 @@ class Reputation:
         """
         losses: Floats = self._losses[rows]
         if lost:
-            own = np.bincount(lost, minlength=len(rows))[:, None]
-            part = np.bincount(dealt)[:, None] / len(dealt)
-            logs = own * np.log(LOSS_ODDS) - len(lost) * np.log1p(part * (LOSS_ODDS - 1))
-            losses = np.minimum(np.maximum(losses, 1) * np.exp(np.clip(logs, -100, 100)), MAX_UNEVEN)
+            payoffs = loss_payoffs(np.bincount(lost, minlength=len(rows)), np.bincount(dealt))
+            losses = np.minimum(np.maximum(losses, 1) * payoffs, MAX_UNEVEN)
         return losses
 
     def score(self, entries: Sequence[BlockEntry], metrics: Mapping[str, int]) -> Iterator[Conviction]:

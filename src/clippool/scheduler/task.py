@@ -117,6 +117,9 @@ class TaskScheduler:
         self.unknown_jobs.pop(id, None)
         if job := self.jobs.pop(id, None):
             job.shards.close()
+            if job.shards.deck:
+                job.blocks.await_no_retries()
+                self._score(job, self._ticked_at)
             if not job.shards.is_settled:
                 self._witnesses.stop(id)
             self._order.file(job, is_ready=False)
@@ -138,6 +141,8 @@ class TaskScheduler:
         self._unread.pop(job.id, None)
         self._active[job.id] = self._owing[job.id] = job
         self._witnesses.adopt(job, now)
+        if job.spec.stop and job.shards.is_last_wave:
+            job.blocks.await_no_retries()
         self._score(job, now)
         job.review(now)
         if job.shards.is_settled or job.outbox.must_read or job.policy.kind == "parity":
