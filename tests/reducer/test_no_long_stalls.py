@@ -144,6 +144,9 @@ def test_a_job_that_an_outdated_reading_sealed_is_opened_again_and_goes_on(monke
         for looks, reading, is_met in held:
             assert is_met is True
             on_read(looks, reading, is_met)
+        for job in (one.reducer.state.jobs[key_of("job")] for one in world.processes.values()):
+            job.take_redos([], 0)  # as when a peer's copy is merged, which must not put off a stop
+            assert job.looks._is_met
         await asyncio.sleep(30)
         for job in (one.reducer.state.jobs[key_of("job")] for one in world.processes.values()):
             assert (len(job.redos), job.is_sealed, job.setbacks.describe()) == (1, False, "")

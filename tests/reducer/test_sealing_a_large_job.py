@@ -156,5 +156,11 @@ def test_a_result_with_very_many_ranges_is_decoded_beside_the_loop_to_explain_a_
             assert answer.state == state
         assert in_thread == [True, True]
 
+        async def explain_many(reducer):
+            await asyncio.gather(*(reducer.reading.explain("job", shard) for shard in range(20)))
+
+        await world.call(explain_many, "n1/0")
+        assert in_thread == [True] * 3
+
     in_thread, real = [], values.Closed.job
     run(scenario)

@@ -105,7 +105,7 @@ class JobReplica:
             if one.request:
                 self.table.redo(shards_of(one), now)
                 self._closes_from = self._closes_from if one.keeps_close else self.table.generation
-        if self.looks:
+        if self.looks and redos:
             self.looks.on_unsealed()
         if self.table.generation > before:
             self.table.outdate(Outdated.by(redos, before + 1))

@@ -72,6 +72,7 @@ from clippool.stopping import Scores, check_baseline, earlier_results, with_base
 
 MAX_CACHED_ENTRY_BYTES, ENTRY_OVERHEAD_BYTES = 16 * 2**20, 1000
 MAX_OFFERS = 4
+_ITEM_BYTES = 8  # of a range's end, as JSON. A long name takes no longer to decode
 KNOWN_WORKERS_FORMAT = 5  # an earlier release does not say whether it knows a worker
 
 
@@ -114,6 +115,8 @@ class Jobs:
         self._entries: OrderedDict[int, tuple[int, Entry]] = OrderedDict()  # of other partitions, by epoch
         self._entry_bytes = 0
         self._redo_polls = SharedReads[Closed | list[JobState]]()
+        self._decodings: dict[bytes, asyncio.Task[Job]] = {}
+        self._decoding_turn = asyncio.Lock()
         self._late, self._refusals = late, Refusals(ports.clock)
         peers.on_heartbeat = self._refusals.hear
 
@@ -170,11 +173,23 @@ class Jobs:
         return await look(self._quorum, key, detail, shard)
 
     async def decoded(self, closed: Closed) -> Job:
-        """A large result is decoded in a process, since that holds the GIL throughout."""
-        if len(closed.body) <= values.SLICE_BYTES:
+        """A result of very many items is decoded in a process, since that holds the GIL throughout.
+
+        One runs at a time, for all the calls that wait for it, so that other jobs' work gets its threads.
+        """
+        if closed.body.count(b",") * _ITEM_BYTES <= values.SLICE_BYTES:
             return closed.job
-        job: Job = await self._offload(Heavy(getattr, closed, "job"))
-        return job
+        if not (decoding := self._decodings.get(closed.body)):
+            decoding = self._decodings[closed.body] = asyncio.create_task(self._decode_in_turn(closed))
+        return await asyncio.shield(decoding)
+
+    async def _decode_in_turn(self, closed: Closed) -> Job:
+        try:
+            async with self._decoding_turn:
+                job: Job = await self._offload(Heavy(getattr, closed, "job"))
+                return job
+        finally:
+            del self._decodings[closed.body]
 
     async def wait(self, job_id: str, wait_s: float) -> Closed | None:
         found = await self.find(job_id)
