@@ -10,8 +10,8 @@ from aetcd import rpc
 from clippool.ledger import admin
 from clippool.model.errors import Unavailable
 from clippool.node import ledger_process as ledger_process_module
-from tests.node.test_bad_disks import ledger_process
-from tests.node.test_guard import reports
+from tests.node.test_bad_disks import NODES, ledger_process
+from tests.node.test_guard import reports, roster
 
 
 def test_a_slow_member_of_a_working_quorum_gives_a_join_its_time(tmp_path, monkeypatch):
@@ -94,3 +94,29 @@ def test_a_member_that_never_gets_as_far_as_its_log_is_ended(has_log, tmp_path, 
     monkeypatch.setattr(ledger_process_module, "FIRST_LOG_S", 0)
     asyncio.run(run())
     assert child.kill.called != has_log
+
+
+@pytest.mark.parametrize(("size", "last_step"), [(3, "end_term"), (5, "change_leader")])
+def test_a_voter_starts_only_after_a_commit_without_it_and_the_end_of_that_term(
+    size, last_step, tmp_path, monkeypatch
+):
+    async def gathered():
+        return reports(*[(2, 7)] * size, waiting="n0")
+
+    async def known_to(_):
+        return [admin.MemberInfo(at, node, False) for at, node in enumerate(voters)]
+
+    voters = [*NODES, *roster(size).voters[3:]]
+    member, ledger = ledger_process(tmp_path, monkeypatch), mock.AsyncMock()
+    status = types.SimpleNamespace(version="3.5.1", raftAppliedIndex=7)
+    ledger.__aexit__.return_value = False
+    ledger.__aenter__.return_value, ledger.leader.return_value = ledger, admin.Leader(None, status, [])
+    member._reports, member._read_nodes = gathered, mock.AsyncMock()
+    member._choose_etcd = mock.AsyncMock(return_value=None)
+    monkeypatch.setattr(admin, "connect", lambda *_: ledger)
+    monkeypatch.setattr(admin, "members_known_to", known_to)
+    assert asyncio.run(member._join()).members == voters
+    assert [call[0] for call in ledger.method_calls] == ["leader", "confirm", last_step]
+    for step in "confirm", last_step:
+        with mock.patch.object(ledger, step, side_effect=Unavailable("no")), pytest.raises(Unavailable):
+            asyncio.run(member._join())
