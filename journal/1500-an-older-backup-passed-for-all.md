@@ -14,7 +14,7 @@ A job that has been restored, or whose late reports were dropped, answers only o
 
 **Cost.** 40 bytes on each disk for each job whose late reports expire, and 80 in a backup for each that has any. To go on with the fewer reports of an older backup, restore it alone into a new cluster.
 
-**Limit.** Late reports that expired under an earlier release left no digest. A cluster where one came after the backup, and one where none did, then hold the same bytes.
+**Limit.** Late reports that expired under an earlier release left no digest (a strict xfail in `tests/known_issues/test_storage.py`). A cluster where one came after the backup, and one where none did, then hold the same bytes.
 The same goes for a job whose whole row is lost from an earlier release's backup, which the restore counts as damaged.
 
 **Tests:** the last four in `tests/reducer/test_restoring_in_turn.py`. Two older tests restored a backup from before a late report that then expired, and expected a `from_job` to go on without it.

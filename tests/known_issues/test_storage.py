@@ -5,11 +5,13 @@ import asyncio
 import pytest
 
 from clippool.node import backup
+from clippool.storage.late_owed import Owed
 from tests.node.test_backup_late import back_up, operator_of
 from tests.reducer.staging import report, restart, run, submit
-from tests.reducer.test_late_gaps import healthy
+from tests.reducer.test_late_gaps import healthy, set_clocks
 from tests.reducer.test_late_proofs import lose, store_repeats
 from tests.reducer.test_late_reports import NODES, close_with_shard_0, send
+from tests.reducer.test_restoring_in_turn import is_refused_or_has
 
 
 def known(reason):
@@ -41,5 +43,22 @@ def test_an_old_releases_backup_mends_repeats_that_were_lost_before_the_upgrade_
             await lose(world, NODES)
         await healthy(world)
         assert not (await backup.restore(operator_of(world, monkeypatch), tmp_path / "whole")).without_late
+
+    run(scenario)
+
+
+@known("late reports that expired before 0.9 left no digest, so a backup that lacks one passes for all")
+def test_an_older_backup_does_not_pass_for_reports_that_an_earlier_release_expired(tmp_path, monkeypatch):
+    async def scenario(world):
+        await close_with_shard_0(world)
+        await send(world, "slow", 1)
+        await back_up(world, tmp_path / "older", monkeypatch)
+        await send(world, "slow", 2)
+        with monkeypatch.context() as patch:
+            patch.setattr(Owed, "add", lambda *_, **__: None)  # as releases before 0.9 do
+            await set_clocks(world, NODES, world.tuning.keep_reports_s + 60)
+        await set_clocks(world, NODES, 0)
+        await backup.restore(operator_of(world, monkeypatch), tmp_path / "older")
+        await is_refused_or_has(world, 3)
 
     run(scenario)

@@ -377,13 +377,26 @@ class Archive:
                         store.seal()  # or a trickle of new jobs would keep this segment from ever expiring
             return False
 
-        while await self._write(
-            lambda: (
-                expire_one(self._counted.store, self._counted.remove)
-                or expire_one(self._late.store, self._late.remove)
+        def expire_next(debts: Mapping[int, list[Debt]]) -> bool:
+            return expire_one(self._counted.store, self._counted.remove) or expire_one(
+                self._late.store, partial(self._late.remove, debts)
             )
-        ):
+
+        while await self._write(partial(expire_next, await self._next_debts(before_ms))):
             pass
+
+    async def _next_debts(self, before_ms: int) -> dict[int, list[Debt]]:
+        """Of the segment that expires next. It is read in steps, so that no write waits for that."""
+
+        def due(store: SegmentStore) -> list[int]:
+            return [number for number, span in store.spans.copy().items() if span.newest_ms < before_ms]
+
+        debts = dict[int, list[Debt]]()
+        for number in [] if due(self._counted.store) else due(self._late.store)[:1]:
+            keys = await self._read(partial(self._late.keys_in, number))
+            for at in range(0, len(keys), CHECKED_CHAINS):
+                debts |= await self._read(partial(self._late.debts_by_head, keys[at : at + CHECKED_CHAINS]))
+        return debts
 
     async def drop(self, partitions: Sequence[int]) -> None:
         def drop() -> None:

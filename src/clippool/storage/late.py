@@ -28,11 +28,11 @@ from clippool.protocol.late import Grouped, LateGaps, LateOfJob, LateRows, group
 from clippool.protocol.partitions import PARTITIONS, partition_of
 from clippool.protocol.values import Reports
 from clippool.storage.index import MASK, Index, row_hashes
-from clippool.storage.late_owed import Debt, Owed, debts_in
+from clippool.storage.late_owed import Debt, Owed, table_of
 from clippool.storage.late_seen import RecentlySeen, Seen
-from clippool.storage.late_tags import UNKNOWN_TAG, hashes, tag_for_all, tag_of, unfound
+from clippool.storage.late_tags import UNKNOWN_TAG, hashes, newest_tags, tag_for_all, tag_of, unfound
 from clippool.storage.segment import Record
-from clippool.storage.store import SegmentStore, places
+from clippool.storage.store import SegmentStore
 
 MAX_UNSORTED_BYTES = 16 * 2**20  # while a job's records are read, which may hold any number of repeats
 MAX_READ_AHEAD_BYTES = 4 * 2**20
@@ -91,6 +91,12 @@ def _rewritten(chain: Chain, tag: int = 0) -> Record:
     key, closed_ms, own, lost, is_restored = chain
     link = ChainLink(NOWHERE if lost else 0, own.rows, own.names, own.metrics, own.stamps, is_restored, lost)
     return Record(key, closed_ms, tag if lost else tag_of(own, is_restored=is_restored), _encode(link))
+
+
+def _debts(chain: Chain) -> list[Debt]:
+    """They come from its rows, since no copy may give the tag that it is stored with."""
+    tags = [tag_of(chain.reports)] if chain.is_whole else chain.lost + newest_tags(chain.reports)
+    return [(chain.key, chain.closed_ms, tag) for tag in tags]
 
 
 class LateReports:
@@ -209,8 +215,22 @@ class LateReports:
 
     def debts_of(self, jobs: Sequence[tuple[int, int]]) -> list[Debt]:
         """Each job is a key and when it closed. What has expired counts, though it may still be stored."""
-        stored = [(key, ms, self.digests.get(key) or 0) for key, ms in jobs if ms < self.expired_before_ms]
-        return [debt for debt in stored if debt[2]] + self.owed.of(np.array([k for k, _ in jobs], np.uint64))
+        stored = self.debts_by_head([key for key, ms in jobs if ms < self.expired_before_ms]).values()
+        return [debt for some in stored for debt in some] + self.owed.of(
+            np.array([key for key, _ in jobs], np.uint64)
+        )
+
+    def debts_by_head(self, keys: Sequence[int]) -> dict[int, list[Debt]]:
+        """What these jobs' expired chains will leave, by the place of each chain's newest record."""
+        heads = [self.store.index.get(key) for key in keys]
+        return {
+            head: _debts(chain)
+            for head, chain in zip(heads, self.read_many(keys, expired_too=True), strict=True)
+            if head and chain and chain.closed_ms < self.expired_before_ms
+        }
+
+    def keys_in(self, number: int) -> list[int]:
+        return sorted(set(self.store.table(number)["key"].tolist()))
 
     def take_offered(self) -> set[int]:
         """The broken chains of which a whole copy was seen since the last call."""
@@ -225,7 +245,7 @@ class LateReports:
         """None if the job has no late reports here, or they have expired. `shards` is as in `of_shards`."""
         return self._read(key, {}, shards)
 
-    def read_many(self, keys: Sequence[int]) -> Iterator[Chain | None]:
+    def read_many(self, keys: Sequence[int], *, expired_too: bool = False) -> Iterator[Chain | None]:
         """Quick for neighbouring keys, whose records lie side by side in each batch.
 
         So their chains are followed together, newest record first. A system call for each record would hand
@@ -241,13 +261,18 @@ class LateReports:
                 size += len(record.payload)
                 if link.previous:
                     heapq.heappush(heads, (-link.previous, key))
-        return (self._read(key, ahead) for key in keys)
+        return (self._read(key, ahead, expired_too=expired_too) for key in keys)
 
     def _link(self, key: int, place: int) -> tuple[Record, ChainLink] | None:
         return (record, _decode(record.payload)) if (record := self.store.read(key, place)) else None
 
     def _read(
-        self, key: int, ahead: dict[int, tuple[Record, ChainLink]], shards: Collection[int] | None = None
+        self,
+        key: int,
+        ahead: dict[int, tuple[Record, ChainLink]],
+        shards: Collection[int] | None = None,
+        *,
+        expired_too: bool = False,
     ) -> Chain | None:
         if not (head := self.store.index.get(key)):
             return None
@@ -269,12 +294,15 @@ class LateReports:
         if closed_ms is None:
             closed_ms = int(self.store.row_at(head)["closed_ms"].max(initial=0))
         if place and self.store.index.get(key) != head:  # it was mended or dropped meanwhile
-            return self._read(key, {})
-        if closed_ms < self.expired_before_ms:
+            return self._read(key, {}, expired_too=expired_too)
+        if (has_expired := closed_ms < self.expired_before_ms) and not expired_too:
             return None
         lost = [] if not place else _lost_before(*oldest) if oldest else [self.digests.get(key) or 0]
         if not (lost := lost and unfound(lost, parts[::-1])):  # the log may have given the rows again
             self._broken.pop(key, None)
+        elif has_expired:
+            if place != NOWHERE and place >> 32 not in self.store.spans:  # it was owed when that segment went
+                lost = [UNKNOWN_TAG]
         elif key not in self._broken:
             logger.error("the late reports of job %016x are damaged, and will be copied again", key)
             self._broken[key] = closed_ms
@@ -287,26 +315,45 @@ class LateReports:
         self.read(key)
 
     def add(self, batches: Iterable[LateRows]) -> None:
-        """Append the rows that their chains lack."""
+        """Append the rows that their chains lack. Those of a job that has expired are only owed."""
         for group in grouped(batches):
             keys, is_new = group.keys.tolist(), np.zeros(len(group.rows), bool)
             hashed, shards, seen = row_hashes(group.rows), group.rows["shard"], self._seen_of(keys)
-            for key, (start, end) in zip(keys, group.spans(), strict=True):
+            expired_before_ms = self.expired_before_ms
+            for key, closed_ms, (start, end) in zip(
+                keys, group.closed_ms.tolist(), group.spans(), strict=True
+            ):
                 more = Seen(hashed[start:end], group.stamps[start:end], shards[start:end])
-                seen[key], new = seen[key].plus(more)
+                both, new = seen[key].plus(more)
                 is_new[start + new] = True
+                if closed_ms >= expired_before_ms:
+                    seen[key] = both
             group.keep(is_new)
+            self._owe_expired(group, expired_before_ms)
             if len(group.rows):
                 added = np.add.reduceat(hashes(group.rows, group.stamps), group.starts)
                 tags = (self.digests.get_many(group.keys) + added).tolist()
-                self._append(
-                    map(Record, group.keys.tolist(), group.closed_ms.tolist(), tags, self._links(group))
-                )
+                links = self._links(group)
+                self._store(list(map(Record, group.keys.tolist(), group.closed_ms.tolist(), tags, links)))
             for key, one in seen.items():
                 if place := self.store.index.get(key):
                     self._seen.put(key, place, one)
                 if full := full_shards(one.shards):
                     self.crowded = self.crowded | {key: full}
+
+    def _owe_expired(self, group: Grouped, before_ms: int) -> None:
+        """They leave the group. Each is owed by itself, as it may repeat a row of a chain that is gone."""
+        if (has_expired := group.closed_ms < before_ms).any():
+            jobs = zip(group.keys.tolist(), group.closed_ms.tolist(), group.spans(), strict=True)
+            debts = [
+                (key, closed_ms, tag)
+                for key, closed_ms, span in jobs
+                if closed_ms < before_ms
+                for tag in newest_tags(group.reports(*span))
+            ]
+            self._results.raise_late_from(max(closed_ms for _, closed_ms, _ in debts) + 1)
+            self.owed.add(debts, are_capped=True)
+            group.keep(~has_expired.repeat(np.diff(group.starts, append=len(group.rows))))
 
     def _seen_of(self, keys: Sequence[int]) -> dict[int, Seen]:
         seen, unknown = dict[int, Seen](), list[int]()
@@ -317,7 +364,7 @@ class LateReports:
                 seen[key] = known
             else:
                 unknown.append(key)
-        for key, found in zip(unknown, self.read_many(unknown), strict=True):
+        for key, found in zip(unknown, self.read_many(unknown, expired_too=True), strict=True):
             seen[key] = Seen.of(found.reports) if found else Seen()
         return seen
 
@@ -383,14 +430,20 @@ class LateReports:
         Releases before 0.8 counted repeats, and those before 0.6 hashed only the shards."""
         return [
             one.key
-            for one in self.read_many(keys)
+            for one in self.read_many(keys, expired_too=True)
             if one
             and one.is_whole
             and tag_of(one.reports, is_restored=one.is_restored) != self.digests.get(one.key)
         ]
 
     def renew_tags(self, keys: Sequence[int]) -> None:
-        self._append(_rewritten(one) for one in self.read_many(keys) if one and one.is_whole)
+        """A chain that has expired is not stored again, but a backup still lists its tag."""
+        records = [_rewritten(one) for one in self.read_many(keys, expired_too=True) if one and one.is_whole]
+        before_ms = self.expired_before_ms
+        self._store([one for one in records if one.closed_ms >= before_ms])
+        if expired := [one for one in records if one.closed_ms < before_ms]:
+            table = table_of(one[:3] for one in expired)
+            self.digests.set_many(table["key"], table["tag"])
 
     def make_whole(self, job: LateOfJob) -> None:
         """`job` has every late report that was saved, which may be none."""
@@ -423,22 +476,27 @@ class LateReports:
             self.read(key)
 
     def _append(self, records: Iterable[Record]) -> None:
-        records = list(records)
-        expired = [one[:3] for one in records if one.closed_ms < self.expired_before_ms]
-        self._results.raise_late_from(max((closed_ms + 1 for _, closed_ms, _ in expired), default=0))
-        self.owed.add(expired)
-        table = self.store.append([one for one in records if one.closed_ms >= self.expired_before_ms])
+        """Each record is a whole chain, or all that is left of one."""
+        records, before_ms = list(records), self.expired_before_ms
+        expired = [one for one in records if one.closed_ms < before_ms]
+        self._results.raise_late_from(max((one.closed_ms + 1 for one in expired), default=0))
+        self.owed.add((*one[:2], tag) for one in expired for tag in _decode(one.payload).lost or [one.tag])
+        self._store([one for one in records if one.closed_ms >= before_ms])
+
+    def _store(self, records: Sequence[Record]) -> None:
+        table = self.store.append(records)
         self.digests.set_many(table["key"], table["tag"])
         for key in table["key"][table["tag"] == 0].tolist():  # it has no rows
             self.digests.discard(key, 0)
 
-    def remove(self, number: int) -> None:
-        """Remove a segment that has expired."""
+    def remove(self, known: Mapping[int, list[Debt]], number: int) -> None:
+        """Remove a segment that has expired. `known` is from `debts_by_head`, and saves reading them."""
         self._results.raise_late_from(self.store.spans[number].newest_ms + 1)
-        table = self.store.table(number)
-        self.owed.add(debts_in(table[self.store.index.get_many(table["key"]) == places(number, table)]))
-        for key, _, digest, _, _ in self.store.remove(number).tolist():
-            self.digests.discard(key, digest)
+        heads = {key: self.store.index.get(key) or 0 for key in self.keys_in(number)}
+        debts = {**known, **self.debts_by_head([key for key, head in heads.items() if head not in known])}
+        self.owed.add(debt for head in heads.values() for debt in debts.get(head, ()))
+        for key in self.store.remove(number)["key"].tolist():
+            self.digests.discard(key, self.digests.get(key) or 0)
 
     def drop(self, partitions: Sequence[int]) -> None:
         self.store.drop(partitions)

@@ -16,7 +16,7 @@ from clippool.storage.segment import TABLE
 from clippool.storage.witness import checked_rows, sound_rows
 
 SUFFIX = ".owed"
-MAX_TAGS = 8  # of one job, since a worker may go on reporting to it
+MAX_TAGS = 64  # of one job, since a worker may go on reporting to it
 
 Debt = tuple[int, int, int]  # a key, when its job closed, and a tag
 
@@ -59,14 +59,15 @@ class Owed:
             debts += debts_in(table.take(places))
         return debts
 
-    def add(self, debts: Iterable[Debt]) -> None:
-        if not (debts := sorted({debt for debt in debts if debt[2] not in (0, UNKNOWN_TAG, RESTORED)})):
+    def add(self, debts: Iterable[Debt], *, are_capped: bool = False) -> None:
+        if not (debts := [debt for debt in debts if debt[2] not in (0, UNKNOWN_TAG, RESTORED)]):
             return
         held, new = dict[tuple[int, int], set[int]](), list[Debt]()
-        for debt in self.of(table_of(debts)["key"]):
+        for debt in self.of(np.unique(table_of(debts)["key"])):
             held.setdefault(debt[:2], set()).add(debt[2])
         for debt in debts:
-            if debt[2] not in (tags := held.setdefault(debt[:2], set())) and len(tags) < MAX_TAGS:
+            tags = held.setdefault(debt[:2], set())
+            if debt[2] not in tags and not (are_capped and len(tags) >= MAX_TAGS):
                 tags.add(debt[2])
                 new.append(debt)
         if new:

@@ -1,6 +1,7 @@
 """A chain of late reports has a tag: the sum of a hash of each row, with its stamp.
 
 So the tag that a chain had at a hole names the rows that were lost, and can prove that a copy has them all.
+Where no such sum is known, a row has a tag of its own, without its stamp, which a resend would change.
 """
 
 from collections.abc import Iterable, Sequence
@@ -12,6 +13,7 @@ from clippool.protocol.late import stamps_of
 from clippool.protocol.values import Reports
 from clippool.storage.index import MASK, Keys, mixed, row_hashes
 
+NEWEST_ROWS = 16
 UNKNOWN_TAG = 1  # of a chain that no copy is known to equal
 RESTORED = 0x5265_7374_6F72_6564  # added to the tag of a chain with that mark, so that replicas copy the mark
 
@@ -23,6 +25,12 @@ def hashes(rows: Rows, stamps: Keys) -> Keys:
 
 def tag_of(reports: Reports, *, is_restored: bool = False) -> int:
     return int(hashes(reports.array, stamps_of([reports])).sum()) + RESTORED * is_restored & MASK
+
+
+def newest_tags(reports: Reports) -> list[int]:
+    """The newest rows' own tags, newest first. A copy that has these rows was made after the others came."""
+    newest = stamps_of([reports]).argsort(kind="stable")[::-1][:NEWEST_ROWS]
+    return row_hashes(reports.array).take(newest).tolist() if reports.rows else []
 
 
 def tag_for_all(lost: Sequence[int]) -> int:
@@ -40,5 +48,8 @@ def unfound(lost: Iterable[int], parts: Sequence[Reports]) -> list[int]:
     if parts := [part for part in parts if part.rows]:
         hashed = np.concatenate([hashes(part.array, stamps_of([part])) for part in parts])
         sums += hashed.cumsum(), hashed.take(stamps_of(parts).argsort(kind="stable")).cumsum()
-    known = set(np.concatenate(sums).tolist())
-    return [tag for tag in lost if known.isdisjoint((tag, tag - RESTORED & MASK))]
+        sums += [row_hashes(part.array) for part in parts]
+    known = np.concatenate(sums)
+    return [
+        tag for tag in lost if np.uint64(tag) not in known and np.uint64(tag - RESTORED & MASK) not in known
+    ]
