@@ -143,3 +143,27 @@ def test_a_page_that_is_lost_from_the_largest_file_takes_no_jobs_reports(tmp_pat
             return [await archive.counted(key_of(number)) for number in range(300)].count(None)
 
     assert asyncio.run(lost()) == 0
+
+
+def test_records_that_were_bad_before_they_had_parity_cost_no_stripe_each(tmp_path, monkeypatch):
+    draw, path = random.Random(0), tmp_path / "store" / "00000000.data"
+    records = append(store := store_in(tmp_path), draw, [1000] * 200 + [STRIPE_BYTES])
+    shutil.rmtree(tmp_path / "parity")
+    overwrite(path, 20_000, bytes(100_000))
+    store.seal()
+    store = store_in(tmp_path)
+    bad = [one for step in store.find_corrupt(0) for one in step]
+    sizes, plain_read = [], DiskFolder.read
+    monkeypatch.setattr(DiskFolder, "read", lambda *a: sizes.append(len(data := plain_read(*a))) or data)
+    assert len(bad) > 80 and not any(store.read(*one) for one in bad)
+    assert sum(sizes) < 2 * STRIPE_BYTES
+    overwrite(path, 150_000, bytes(LOST_BYTES))
+    assert read(store, records[120:]) == records[120:]
+
+
+@pytest.mark.parametrize("size, said", [(4096, ["1 of 1 bad pages"]), (2 * ROW_BYTES, [])])
+def test_the_log_names_only_the_pages_that_parity_rebuilds(tmp_path, caplog, size, said):
+    records = append(store := store_in(tmp_path), random.Random(0), [1000] * 300)
+    overwrite(tmp_path / "store" / "00000000.data", 8192, bytes(size))
+    assert (read(store, records) == records) == bool(said)
+    assert [line.split("will be copied from its parity: ")[-1] for line in caplog.messages] == said

@@ -12,6 +12,7 @@ import logging
 import threading
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import partial
 
 import numpy as np
 from google_crc32c import extend as extend_crc32c
@@ -79,6 +80,7 @@ class Parity:
     def __init__(self, segments: Folder, folder: Folder) -> None:
         self._segments, self._folder, self._lock = segments, folder, threading.Lock()
         self._hopeless: set[tuple[str, int]] = set()  # stripes that are not worth reading for each record
+        self._checked: tuple[str, int, _Block] | None = None  # the block that `mend` last looked at
 
     def _copies(self, name: str, stripe: int) -> list[_Block]:
         at = stripe // STRIPE_BYTES * 2 * SLOT_BYTES
@@ -87,6 +89,7 @@ class Parity:
 
     def _save(self, name: str, stripe: int, block: _Block) -> None:
         at, packed = stripe // STRIPE_BYTES * 2 * SLOT_BYTES, block.packed()
+        self._checked = None
         try:
             self._folder.write(name, at, packed, sync=False)
         except FileNotFoundError:
@@ -118,43 +121,56 @@ class Parity:
             return size > 0 and any(stripe + block.size == size for block in self._copies(name, stripe))
 
     def mend(self, name: str, start: int, end: int) -> None:
-        """Rebuild what can be, in the stripes that have these bytes."""
+        """Rebuild what can be, in the stripes in which these bytes have changed since they were covered."""
         for stripe in _stripes(start, end):
             with self._lock, suppress(OSError):
-                if (name, stripe) not in self._hopeless:
+                if (name, stripe) not in self._hopeless and self._has_changed(name, stripe, start, end):
                     self._hopeless.add((name, stripe))
                     if (copies := self._copies(name, stripe)) and self._mend(name, stripe, copies[0]):
                         self._hopeless.discard((name, stripe))
 
+    def _has_changed(self, name: str, stripe: int, start: int, end: int) -> bool:
+        """Records that were bad before they had parity stay so, and thousands may be read in a row."""
+        if not self._checked or self._checked[:2] != (name, stripe):
+            self._checked = name, stripe, next(iter(self._copies(name, stripe)), _Block())
+        block, first = self._checked[2], max(start - stripe, 0) // PAGE_BYTES * PAGE_BYTES
+        pages = range(first, min(end - stripe, block.size), PAGE_BYTES)
+        return not all(self._sound_page(name, stripe, block, at) for at in pages)
+
+    def _sound_page(self, name: str, stripe: int, block: _Block, at: int) -> bytes | None:
+        page = self._read(name, stripe + at, min(PAGE_BYTES, block.size - at))
+        return page if page and crc32c(page) == block.checksums[at // PAGE_BYTES] else None
+
     def _mend(self, name: str, stripe: int, block: _Block) -> bool:
         """Returns whether the stripe is now sound."""
-
-        def sound_page(at: int) -> bytes | None:
-            page = self._read(name, stripe + at, min(PAGE_BYTES, block.size - at))
-            return page if page and crc32c(page) == block.checksums[at // PAGE_BYTES] else None
-
-        bad = []
+        sound_page, bad = partial(self._sound_page, name, stripe, block), []
         for at in range(0, block.size, PAGE_BYTES):
             if page := sound_page(at):
                 block.flip(at, page)
             else:
                 bad.append(at)
-        if not bad:
-            return True
-        logger.error(
-            "%s/%s is damaged, and will be copied from parity or another replica", self._segments, name
-        )
-        size = self._segments.sizes().get(name, 0)
+        size, rebuilt = self._segments.sizes().get(name, 0), {}
         for at in bad:
             page = block.row[at % ROW_BYTES :][: min(PAGE_BYTES, block.size - at)].tobytes()
             if stripe + at + len(page) <= size and crc32c(page) == block.checksums[at // PAGE_BYTES]:
                 if stripe + at == 0:  # the disk takes only a whole page in place of one that it cannot read
                     page = self._segments.read(name, 0, MARK_BYTES).ljust(MARK_BYTES) + page[MARK_BYTES:]
-                self._segments.write(name, stripe + at, page, sync=False)
+                rebuilt[at] = page
+        if rebuilt:  # the readers of the other pages say what becomes of their records
+            logger.error(
+                "%s/%s is damaged, and will be copied from its parity: %d of %d bad pages",
+                self._segments,
+                name,
+                len(rebuilt),
+                len(bad),
+            )
+        for at, page in rebuilt.items():
+            self._segments.write(name, stripe + at, page, sync=False)
         return all(map(sound_page, bad))
 
     def remove(self, name: str) -> None:
         with self._lock, suppress(OSError):
+            self._checked = None
             self._folder.remove(name)
 
     def keep_only(self, names: set[str]) -> None:
