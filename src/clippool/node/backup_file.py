@@ -14,6 +14,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
+from clippool.client.locks import lock
 from clippool.migration.values import OldClosed, load, sound_reports
 from clippool.model.errors import Conflict, Invalid
 from clippool.model.files import sync_folder
@@ -118,11 +119,7 @@ class Writer:
 @contextlib.contextmanager
 def writing(path: Path) -> Iterator[Writer]:
     """The file appears only once it is whole and durable."""
-    if path.exists():
-        raise Conflict(f"{path} exists: give a new name")
-    partial = path.with_name(path.name + ".partial")
-    os.close(os.open(partial, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600))
-    try:
+    with _partial_of(path) as partial:
         with _opened(partial, "rw") as db:
             db.executescript(_SCHEMA)
             yield (writer := Writer(db))
@@ -130,8 +127,28 @@ def writing(path: Path) -> Iterator[Writer]:
             db.commit()
         partial.replace(path)
         sync_folder(path.parent)
+
+
+@contextlib.contextmanager
+def _partial_of(path: Path) -> Iterator[Path]:
+    """An empty file that no other backup uses. The lock is another file, since SQLite locks this one."""
+    partial, lock_path = (path.with_name(path.name + end) for end in (".partial", ".partial.lock"))
+    _require_new(path)
+    if not (held := lock(lock_path, os.O_CREAT)):
+        raise Conflict(f"another backup is writing {path}: give a new name")
+    try:
+        _require_new(path)  # the last to hold the lock may have just made it
+        os.close(os.open(partial, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600))
+        yield partial
     finally:
-        partial.unlink(missing_ok=True)
+        with contextlib.closing(held):
+            partial.unlink(missing_ok=True)
+            lock_path.unlink(missing_ok=True)
+
+
+def _require_new(path: Path) -> None:
+    if path.exists():
+        raise Conflict(f"{path} exists: give a new name")
 
 
 def _header(path: Path, db: sqlite3.Connection) -> Header | None:
