@@ -53,6 +53,21 @@ def test_a_repeated_add_finds_its_node_and_a_second_must_be_asked_for(shared):
     assert on(shared, "127.0.0.4") == [first, "second"]
 
 
+def test_a_drained_node_still_counts_as_its_machines(shared):
+    name = add(shared, "--host", "127.0.0.8")
+    cli("cluster", "drain", shared.dir, name, "--timeout", PATIENCE_S)
+    done = cli("cluster", "add", shared.dir, "--host", "127.0.0.8")
+    assert on(shared, "127.0.0.8") == [name] and "drain --undo" in done.stdout + done.stderr
+    refusal = cli("cluster", "replace", shared.dir, "n1", "--host", "127.0.0.8", "--timeout", 0, code=1)
+    assert f"already has {name}" in refusal.stderr
+    assert on(shared, "127.0.0.8") == [name]
+
+
+def test_a_drained_node_can_be_replaced_on_its_own_machine():
+    nodes = [Node(name=name, host=name, port=7400, reducers=1, ledger=True, draining=True) for name in "abc"]
+    assert Newcomer("a", replaces="a").beside(nodes, ()).host == "a"
+
+
 def test_an_add_that_ended_before_its_certificate_is_finished(shared):
     name = add(shared, "--host", "127.0.0.5")
     shutil.copy(certificate(shared.dir, "n1"), certificate(shared.dir, name))

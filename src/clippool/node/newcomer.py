@@ -42,7 +42,7 @@ class Newcomer(NamedTuple):
             is_alike = all(one in (None, other) for one, other in zip(asked, has, strict=True))
             if (
                 is_alike
-                and not node.draining
+                and not (node.draining and self.replaces)
                 and node.name in added
                 and self.replaces in ("", added[node.name])
             ):
@@ -54,10 +54,11 @@ class Newcomer(NamedTuple):
         host = self.host or nodes[0].host
         like = next((node for node in nodes if node.name == self.replaces), nodes[-1])
         there = [node for node in nodes if node.host.lower() == host.lower()]
-        staying = [node.name for node in there if not node.draining]
-        if staying and not (self.name or self.port or self._is_local(nodes) or self.replaces in staying):
+        is_in_place = any(node.name == self.replaces for node in there)
+        if there and not (self.name or self.port or self._is_local(nodes) or is_in_place):
+            listed = ", ".join(node.name + " (drained)" * node.draining for node in there)
             raise Conflict(
-                f"{host} already has {', '.join(staying)}, and two nodes on a machine fail together. "
+                f"{host} already has {listed}, and two nodes on a machine fail together. "
                 "To add another there all the same, give --name or --port"
                 + (self.replaces and f". To drop {self.replaces} with no new node, use `remove`")
             )

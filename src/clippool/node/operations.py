@@ -59,6 +59,8 @@ class Operator:
         async with self._folder_to_itself():
             if found := await self.added_as(newcomer):
                 self._say(f"An earlier command has added {found.name} on {found.host}, so this adds no other")
+                if found.draining:
+                    self._say(f"{found.name} is drained: it takes jobs after `clippool cluster drain --undo`")
                 if not certificates.is_issued(folder, found):
                     certificates.Authority(folder).issue(found)
                 self._save(await self.nodes())
