@@ -9,7 +9,9 @@
 **Fix.** A replica that asks for a result which it cannot read sends what is left of it: its time, size and checksum. Only decided results are archived, so a vote that gives all three is the result.
 The voter then learns it as from a `Decide`, and the others copy it. A vote with another time was outbid, and counts as none. The model needed no change, since there a replica may learn a decided value at any time.
 
-**Still open.** If the checksum is lost too, past what parity rebuilds, a vote with the same time waits as before. So does one that another release packs differently.
+**Still open.** If the checksum is lost too, past what parity rebuilds, a vote with the same time waits as before.
 Two proposers can close a job in one millisecond with different reports, so time and size prove nothing, and the vote is probably the last copy.
 
 **Tests:** the last in `tests/reducer/test_lost_results.py`, and a strict xfail in `tests/known_issues/test_lost_results.py`.
+
+**Later.** An independent test of the core, run by a model, noted that 0.8.0 packs a result with one field fewer, so its remains proved no vote. Each earlier packing is now tried too (`tests/storage/test_remains.py`).

@@ -3,6 +3,8 @@
 import io
 import sys
 import threading
+from collections.abc import Iterator
+from contextlib import suppress
 from typing import NamedTuple
 
 import msgspec
@@ -45,7 +47,19 @@ def decompress(data: bytes) -> bytes:
 
 
 def pack_closed(closed: Closed) -> bytes:
-    plain = _encode(closed)
+    return _packed_result(_encode(closed))
+
+
+def packings(closed: Closed) -> Iterator[bytes]:
+    """As this release packs it, and then as earlier ones did, which lacked its last fields."""
+    fields = msgspec.msgpack.decode(_encode(closed))
+    with suppress(msgspec.ValidationError):
+        while _decode_closed(plain := _encode(fields)) == closed:
+            yield _packed_result(plain)
+            fields.popitem()
+
+
+def _packed_result(plain: bytes) -> bytes:
     return _compress(plain, RESULT_LEVEL) if len(plain) > MAX_PLAIN_RESULT_BYTES else plain
 
 

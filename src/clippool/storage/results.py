@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 from clippool.model.rows import Rows
 from clippool.protocol.search import matches_closed
 from clippool.protocol.values import Closed, Listed, Search, Unreadable
-from clippool.storage.encoding import pack_closed, unpack_closed
+from clippool.storage.encoding import packings, unpack_closed
 from clippool.storage.folder import verified, with_checksum
 from clippool.storage.index import Keys
 from clippool.storage.segment import Record
@@ -38,8 +38,7 @@ class Remains(NamedTuple):
     checksum: int | None  # None if its header is lost too
 
     def are_of(self, closed: Closed) -> bool:
-        packed = pack_closed(closed)
-        return (closed.closed_ms, len(packed), crc32c(packed)) == self[1:]
+        return any((closed.closed_ms, len(one), crc32c(one)) == self[1:] for one in packings(closed))
 
 
 class Matches(NamedTuple):
