@@ -2,7 +2,7 @@
 
 import pytest
 
-from clippool.server.look_times import Cursor, LookTimes
+from clippool.server.look_times import Cursor, LookTimes, guess_longest_s
 
 LOOKS = 100, 150, 2000
 SHARD_S = 100
@@ -75,3 +75,10 @@ def test_a_rerun_in_a_new_loop_has_three_times_the_longest_shard_or_else_the_job
     hand_out(times, at(0), at(7, 1), 1000, reports=99)
     ages = 1000 + limit_s - 1, 1000 + limit_s + 1
     assert [times.is_rerun_overdue(at(7, 1), age_s, age_s) for age_s in ages] == [False, True]
+
+
+@pytest.mark.parametrize(("age_s", "limit_s"), [(SHARD_S, 3 * SHARD_S), (3200, 100), (4000, 3)])
+def test_a_process_asked_midway_waits_by_the_jobs_age_and_the_time_left(age_s, limit_s):
+    times, guess_s = LookTimes(), guess_longest_s(age_s, 3600)
+    asked = [times.is_overdue(at(100), 98, 1e9, now, guess_s) for now in (0, limit_s - 1, limit_s + 1)]
+    assert asked == [False, False, True]

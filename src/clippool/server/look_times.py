@@ -1,7 +1,8 @@
 """How long the shards of a look have taken since `wanted` handed out the first, by a monotonic clock.
 
 A job's age includes its time in a queue, and reports' stamps are of other nodes' clocks, or are missing. A
-process that is first asked midway starts timing then. It may deal past a look too soon, but never holds one.
+process that is first asked midway starts timing then. It takes the job's age for the longest shard, which is
+too long after a queue, so that guess may cost only a part of the time that the job has left.
 """
 
 from collections import OrderedDict
@@ -12,6 +13,7 @@ from typing import NamedTuple
 from clippool.stopping import waiting
 
 MAX_CURSORS = 50_000
+MAX_GUESSED_WAIT = 0.25  # of the time until the deadline
 
 
 class Cursor(NamedTuple):
@@ -30,6 +32,10 @@ class _Times:
     longest_s: float = 0
 
 
+def guess_longest_s(age_s: float, deadline_s: float) -> float:
+    return min(age_s, MAX_GUESSED_WAIT * (deadline_s - age_s) / waiting.OVERDUE)
+
+
 class LookTimes:
     def __init__(self) -> None:
         self._times: OrderedDict[Cursor, _Times] = OrderedDict()
@@ -41,9 +47,12 @@ class LookTimes:
         if len(self._times) > MAX_CURSORS:
             self._times.popitem(last=False)
 
-    def is_overdue(self, cursor: Cursor, reports: int, quiet_s: float, now: float) -> bool:
+    def is_overdue(
+        self, cursor: Cursor, reports: int, quiet_s: float, now: float, guess_s: float = 0
+    ) -> bool:
         """`quiet_s` is the newest stamp's age. It only says where between two requests a new report came."""
-        self._keep(cursor, times := self._times.get(cursor) or _Times(reports, now, now))
+        times = self._times.get(cursor) or _Times(reports, now, now, guess_s if cursor.start else 0)
+        self._keep(cursor, times)
         if reports > times.reports and cursor.start:  # every loop begins at 0, with nothing handed out
             times.longest_s = max(times.longest_s, max(now - quiet_s, times.asked_at) - times.began_at)
             self._longest_s[cursor.job] = max(times.longest_s, self._longest_s.pop(cursor.job, 0))

@@ -28,7 +28,7 @@ from clippool.reducer.late import LateLost
 from clippool.reducer.looking import reports_in
 from clippool.reducer.process import Reducer
 from clippool.server import explaining
-from clippool.server.look_times import Cursor, LookTimes
+from clippool.server.look_times import Cursor, LookTimes, guess_longest_s
 from clippool.stopping import Advice, Rule, Scores, looks_of, waiting
 
 MAX_INLINE_SHARDS = 100_000  # of a job whose progress is worked out on the event loop
@@ -86,8 +86,9 @@ class JobReader:
         reports, now = reports_in(answer), self._clock.now()
         count, newest_ns = len(reports.array), int(np.frombuffer(reports.stamps, np.uint64).max(initial=0))
         quiet_s, cursor = max(self._clock.wall_ns() - newest_ns, 0) / 1e9, Cursor(job_id, start, generation)
-        is_overdue = bool(spec.stop) and self._times.is_overdue(cursor, count, quiet_s, now)
-        is_late = is_overdue and self._times.is_rerun_overdue(cursor, max(one.age_s for one in answer), now)
+        guess_s = guess_longest_s(age_s := max(one.age_s for one in answer), spec.deadline_s)
+        is_overdue = bool(spec.stop) and self._times.is_overdue(cursor, count, quiet_s, now, guess_s)
+        is_late = is_overdue and self._times.is_rerun_overdue(cursor, age_s, now)
         wanted = await self._offload(
             costs.pooling_work(
                 spec, count, _wanted, spec, answer, start, generation, limit, quiet_s, is_overdue, is_late
