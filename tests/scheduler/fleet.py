@@ -185,7 +185,8 @@ class Fleet:
         while True:
             self.scheduler.tick(self.now)
             for id in self.scheduler.wanted_specs:
-                self.scheduler.recall(id, self.jobs[id].spec if id in self.jobs else None, self.now)
+                job = self.jobs.get(id)
+                self.scheduler.recall(id, job and job.spec, job and job.owner, self.now)
             self._act()
             yield TICK_S
 

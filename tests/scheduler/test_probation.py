@@ -127,3 +127,55 @@ def test_an_exhibit_that_begins_with_its_lowest_scores_does_not_keep_a_mended_wo
     fleet.verdicts["0"] = replace(verdict, exhibit=exhibit, bet=6)
     fleet.move_scheduler()
     assert not is_out_after(fleet, shards=8000, params="math")
+
+
+def after_the_model_changes(rate, factor, **spec):
+    """Worker 0 is convicted on `swe`. Then that job passes `rate`, and `factor` times that on worker 0."""
+
+    def plan(worker, job, shard):
+        own = 0.5
+        if job is swe:
+            own = (rate if fleet.convictions else 0.5) * (
+                1 if worker else factor if fleet.convictions else 0.6
+            )
+        return Plan(1, RECORDS[sum(fleet.random.random() < own for _ in range(20))])
+
+    fleet = Fleet([Machine(4) for _ in range(5)], plan)
+    swe = fleet.submit(shards=600, params="swe", **spec)
+    assert list(fleet.run().verdicts) == ["0"]
+    return fleet
+
+
+def test_a_broken_worker_is_not_freed_by_a_model_that_has_improved_since():
+    assert is_out_after(after_the_model_changes(0.95, 0.65, groups={"swe": [(0, 599)]}), params="math")
+
+
+@pytest.mark.parametrize("rate", [0, 0.2, 0.5])
+def test_a_mended_worker_is_not_kept_out_by_a_model_that_is_worse_or_gone(rate):
+    assert not is_out_after(after_the_model_changes(rate, 1), shards=8000, params="math")
+
+
+@pytest.mark.parametrize("is_mended", [False, True])
+def test_a_worker_that_small_jobs_convicted_replays_the_last_of_them(is_mended):
+    def plan(worker, job, shard):
+        is_broken = (worker, job.spec.params) == (0, "swe") and not (is_mended and fleet.convictions)
+        return zeros() if is_broken else Plan(1, RECORDS[fleet.random.randint(5, 15)])
+
+    fleet = Fleet([Machine() for _ in range(4)], plan)
+    while not fleet.verdicts:
+        fleet.submit(at=max(fleet.now, 0), shards=6, params="swe")
+        fleet.run()
+    assert is_out_after(fleet, shards=2000, params="math") != is_mended
+
+
+def test_no_worker_of_another_team_reruns_the_job_that_convicted():
+    def plan(worker, job, shard):
+        assert worker < 4 or job.owner == "blue"
+        return zeros() if (worker, job.owner) == (0, "red") else Plan(1, RECORDS[5 + shard % 11])
+
+    fleet = Fleet([Machine(4) for _ in range(8)], plan)
+    fleet.infos[4:] = [replace(each, team="blue") for each in fleet.infos[4:]]
+    fleet.submit(owner="red", shards=400, params="swe")
+    assert "0" in fleet.run().verdicts
+    fleet.move_scheduler()
+    assert is_out_after(fleet, owner="blue", params="math")

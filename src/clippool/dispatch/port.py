@@ -89,7 +89,7 @@ class SchedulingPort(Protocol):
     async def look_up(self, job: str) -> OpenJob:
         """For a job that a worker speaks of, before `on_job` has named it."""
 
-    async def spec_of(self, job: str) -> Spec:
+    async def spec_and_owner(self, job: str) -> tuple[Spec, str | None]:
         """Of a closed job too."""
 
     async def so_far(self, job: str) -> SoFar: ...

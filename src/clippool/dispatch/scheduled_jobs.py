@@ -26,6 +26,7 @@ from clippool.protocol.outcome import redone
 from clippool.protocol.timing import FAILURE_TIMEOUT_S, TICK_S
 from clippool.protocol.values import Closed, Decision, Entry, Search
 from clippool.protocol.verdicts import kept_out
+from clippool.reducer.jobs import owner_of
 from clippool.reducer.looking import reports_in
 from clippool.reducer.process import Reducer
 
@@ -190,8 +191,8 @@ class ScheduledJobs:
             raise Conflict(f"job {job} is closed")
         return _open_job(found, len(redone(answer[0].redos)))
 
-    async def spec_of(self, job: str) -> Spec:
-        return (await self._jobs.find(job)).spec
+    async def spec_and_owner(self, job: str) -> tuple[Spec, str | None]:
+        return (found := await self._jobs.find(job)).spec, owner_of(found)
 
     async def so_far(self, job: str) -> SoFar:
         """The shards whose reports are sure to count, so that their workers can be let go.

@@ -246,9 +246,9 @@ class Schedulers:
 
     async def _recall(self, task: _Task, job: str) -> None:
         try:
-            task.scheduler.recall(job, await self._port.spec_of(job), self._port.now())
+            task.scheduler.recall(job, *await self._port.spec_and_owner(job), self._port.now())
         except NotFound:
-            task.scheduler.recall(job, None, self._port.now())
+            task.scheduler.recall(job, None, None, self._port.now())
         except ClippoolError:
             await asyncio.sleep(RECORDS_EVERY_S)
         self._looking_up.remove(job)

@@ -6,6 +6,9 @@ is still broken keeps winning that bet, and a mended one loses it.
 A job with other `params` may be another suite, which a broken worker runs well. So a worker that passes on
 such jobs also replays its verdict's exhibit, and stays out if the fault still shows there. The replay alone
 frees one whose group is no longer run, but only if it is as convincing as a whole round.
+
+The model behind that job may have changed or gone. So unless the worker gives exactly the exhibit's scores, a
+sound worker runs each shard after it, as a control. A shard that now hangs or crashes reaches no sound one.
 """
 
 import math
@@ -28,7 +31,8 @@ FIRST_WAIT_S, MAX_WAIT_S = 10.0, 3600.0
 PASS_AT, FAIL_AT = -math.log(10_000), math.log(20)  # a broken worker passes one round in 10,000 at most
 MIN_SHARDS, MAX_SHARDS = 20, 1_000
 BUDGET, MAX_CREDIT = 0.005, 200.0  # trials for each shard dealt, and how many may be saved up
-MIN_EXHIBIT, MAX_EXHIBIT = 8, 128  # shards
+MIN_EXHIBIT, MAX_EXHIBIT = 8, 128  # shards. A smaller one can keep a worker out, but not free it
+MIN_CONTROLS = 12  # before any replay is ranked among them
 MAX_UNSCORED = 3  # replays in a row. Then the exhibit's job cannot be run any more
 
 
@@ -41,7 +45,7 @@ def exhibit_of(job: TaskJob, block: Sequence[BlockEntry], worker: str, metric: s
         for each in block
         if each.reporter and worker not in (each.charged.id, each.reporter.id) and each.values[3 * column + 2]
     ]
-    if len(others) < MIN_EXHIBIT:
+    if not others:
         return UNSET
     shards, scores = zip(*others[:MAX_EXHIBIT], strict=True)
     return Exhibit(job.id, job.params_digest, shards, scores)
@@ -52,10 +56,13 @@ class Trial:
     job: str
     attempt: int
     shard: int
-    others: Sequence[float]  # the scores that its own is ranked among
+    others: Sequence[
+        float
+    ]  # the scores that its own is ranked among. For a replay, the exhibit's of that shard
     column: int
     heard_at: float
     is_replay: bool = False
+    is_control: bool = False
     until: float = math.inf  # any other ends with its job
 
 
@@ -64,11 +71,39 @@ class _Tally:
     shards: int = 0
     winnings: float = 0
     unscored: int = 0  # in a row
-    order: list[int] = field(default_factory=list)  # of a replay
 
     @property
     def acquits(self) -> bool:
         return self.winnings <= PASS_AT and self.shards >= MIN_SHARDS
+
+
+def _log_payoff(score: float, others: Sequence[float], bet: int) -> float:
+    return float(log_payoffs(np.array([score, *others]))[0, bet % BETS])
+
+
+@dataclass(slots=True)
+class _Replays(_Tally):
+    order: list[int] = field(default_factory=list)  # of places in the exhibit
+    own: list[float] = field(default_factory=list)
+    controls: list[float] = field(default_factory=list)  # of the same shards
+    has_differed: bool = False  # from the exhibit's scores, which stand in for controls until then
+
+    def add(self, trial: Trial, score: float | None, bet: int) -> None:
+        """Each of the worker's scores is ranked among the other shards' controls, once they are enough."""
+        if score is None:
+            del self.own[len(self.controls) :]
+        elif trial.is_control:
+            self.controls.append(score)
+        else:
+            self.own.append(score)
+            self.has_differed |= [score] != trial.others
+            if self.has_differed:
+                return
+            self.controls.append(score)
+        self.shards += 1
+        if score is not None and (pairs := len(self.controls)) >= MIN_CONTROLS:
+            for at in range(pairs) if pairs == MIN_CONTROLS else [pairs - 1]:
+                self.winnings += _log_payoff(self.own[at], self.controls[:at] + self.controls[at + 1 :], bet)
 
 
 @dataclass(slots=True)
@@ -78,13 +113,16 @@ class _Round:
     replay_at: float  # with no trial before it
     wait_s: float
     trials: _Tally = field(default_factory=_Tally)  # of open jobs
-    replays: _Tally = field(default_factory=_Tally)
+    replays: _Replays = field(default_factory=_Replays)
     has_strayed: bool = False  # some trial had other `params` than the exhibit
     trial: Trial | None = None
 
     @property
     def has_begun(self) -> bool:
         return bool(self.trials.shards or self.replays.shards)
+
+    def is_free(self, now: float) -> bool:
+        return not self.trial or now - self.trial.heard_at > LEASE_S
 
 
 class Probation:
@@ -93,6 +131,7 @@ class Probation:
     def __init__(self, random: Random) -> None:
         self._random = random
         self._rounds: dict[str, _Round] = {}
+        self._replaying: list[str] = []  # every worker that awaits a control, and some that did
         self._credit = MAX_CREDIT
 
     def note_deal(self) -> None:
@@ -119,13 +158,15 @@ class Probation:
         round = self._rounds.get(worker)
         if not round or now < round.opens_at or self._credit < (1 if round.has_begun else MIN_SHARDS):
             return False
-        return not round.trial or now - round.trial.heard_at > LEASE_S
+        return round.is_free(now)
 
     def needs_only_replay(self, worker: str) -> bool:
         return self._rounds[worker].trials.acquits
 
     def may_begin_with_replay(self, worker: str, now: float) -> bool:
         round = self._rounds[worker]
+        if not (exhibit := round.verdict.exhibit) or len(exhibit.shards) < MIN_EXHIBIT:
+            return False
         return round.verdict.group is not UNSET and not round.trials.shards and now >= round.replay_at
 
     def deal(self, worker: str, job: TaskJob, block: Sequence[BlockEntry], now: float) -> Trial:
@@ -134,19 +175,31 @@ class Probation:
         others = [each.values[at] for each in block if each is not entry and each.values[at + 2]]
         if exhibit := round.verdict.exhibit:
             round.has_strayed |= exhibit.params != job.params_digest
-        round.replays = _Tally()
+        round.replays = _Replays()
         return self._start(round, job, entry.shard, others, now)
 
     def deal_replay(self, worker: str, job: TaskJob, exhibit: Exhibit, now: float) -> Trial:
+        """The worker's own next replay, or else the control of its last."""
         round = self._rounds[worker]
         replays, size = round.replays, len(exhibit.shards)
         # In a fixed order, an exhibit that begins with low scores would fail a sound worker in every round.
         replays.order = replays.order or self._random.sample(range(size), size)
         at = replays.order[replays.shards % size]
-        others = exhibit.scores[:at] + exhibit.scores[at + 1 :]
-        trial = self._start(round, job, exhibit.shards[at], others, now)
+        trial = self._start(round, job, exhibit.shards[at], [exhibit.scores[at]], now)
         trial.is_replay, trial.until = True, now + job.spec.deadline_s
+        trial.is_control = self.awaits_control(worker)
+        self._credit += trial.is_control  # the replay has paid for both
         return trial
+
+    def awaits_control(self, worker: str) -> bool:
+        replays = self._rounds[worker].replays
+        return len(replays.own) > len(replays.controls)
+
+    def wanting_controls(self, now: float) -> list[Verdict]:
+        self._replaying = [
+            each for each in self._replaying if each in self._rounds and self.awaits_control(each)
+        ]
+        return [self._rounds[each].verdict for each in self._replaying if self._rounds[each].is_free(now)]
 
     def _start(self, round: _Round, job: TaskJob, shard: int, others: Sequence[float], now: float) -> Trial:
         number = FIRST_ATTEMPT + self._random.getrandbits(29)
@@ -154,18 +207,27 @@ class Probation:
         self._credit -= 1
         return round.trial
 
-    def trial(self, worker: str, attempt: int) -> Trial | None:
-        round = self._rounds.get(worker)
-        return round.trial if round and round.trial and round.trial.attempt == attempt else None
+    def trial(self, worker: str, attempt: int) -> tuple[str, Trial] | None:
+        """With the worker whose probation it is. Any other may have been dealt a control."""
+        for each in worker, *self._replaying:
+            trial = self._rounds[each].trial if each in self._rounds else None
+            if trial and trial.attempt == attempt and trial.is_control == (each != worker):
+                return each, trial
+        return None
 
     def judge(self, worker: str, trial: Trial, values: Sequence[float] | None, now: float) -> bool:
         """End the running trial, which gave these values or none. Returns whether the worker has passed."""
         round = self._rounds[worker]
         round.trial, tally = None, round.replays if trial.is_replay else round.trials
-        tally.shards += 1
         tally.unscored = 0 if values else tally.unscored + 1
-        if values and values[(at := 3 * trial.column) + 2]:
-            tally.winnings += log_payoffs(np.array([values[at], *trial.others]))[0, round.verdict.bet % BETS]
+        score = values[at] if values and values[(at := 3 * trial.column) + 2] else None
+        if trial.is_replay:
+            round.replays.add(trial, score, round.verdict.bet)
+            if self.awaits_control(worker) and worker not in self._replaying:
+                self._replaying.append(worker)
+        else:
+            tally.shards += 1
+            tally.winnings += 0 if score is None else _log_payoff(score, trial.others, round.verdict.bet)
         if tally.winnings >= FAIL_AT or round.trials.unscored or round.trials.shards >= MAX_SHARDS:
             self.begin(round.verdict, now, min(2 * round.wait_s, MAX_WAIT_S))
             if not round.trials.shards:  # an old exhibit may be out of date, so open jobs' trials do not wait
@@ -175,7 +237,7 @@ class Probation:
             return tally.acquits and not round.has_strayed
         if tally.acquits:
             return True
-        if tally.shards <= max(len(trial.others), MIN_SHARDS - 1) and tally.unscored < MAX_UNSCORED:
+        if tally.shards < max(len(round.replays.order), MIN_SHARDS) and tally.unscored < MAX_UNSCORED:
             return False
-        round.replays, round.replay_at = _Tally(), now + MAX_WAIT_S  # more would only show the exhibit's luck
+        round.replays, round.replay_at = _Replays(), now + MAX_WAIT_S  # more would only repeat the shards
         return round.trials.acquits

@@ -113,9 +113,9 @@ class Standings:
                 )
                 self._find(id, verdict, now)
 
-    def end_trial(self, worker: Worker, trial: Trial, values: Sequence[float] | None, now: float) -> None:
-        if self.probation.judge(self.tried_as(worker), trial, values, now):
-            self.acquit(worker, now)
+    def end_trial(self, convict: str, trial: Trial, values: Sequence[float] | None, now: float) -> None:
+        if self.probation.judge(convict, trial, values, now):
+            self._find(convict, None, now)
 
     def acquit(self, worker: Worker, now: float) -> None:
         self._find(self.tried_as(worker), None, now)

@@ -85,8 +85,8 @@ class TaskScheduler:
 
     # Jobs
 
-    def recall(self, id: str, spec: Spec | None, now: float) -> None:
-        self._exhibited[id] = TaskJob(id, spec, 0, None, self._shared, now) if spec else None
+    def recall(self, id: str, spec: Spec | None, owner: str | None, now: float) -> None:
+        self._exhibited[id] = TaskJob(id, spec, 0, owner, self._shared, now) if spec else None
 
     def open(
         self,
@@ -252,6 +252,8 @@ class TaskScheduler:
             return None
         if worker.verdict:
             return self._deal_trial(worker, info, now)
+        if control := self._deal_control(worker, info, now):
+            return control
         for job, may_finish in self._offers(info):
             if dealt := job.deal(worker, info, now, keep_last=not may_finish and self._keeps_last(job, now)):
                 break
@@ -291,17 +293,29 @@ class TaskScheduler:
     def _deal_replay(
         self, worker: Worker, verdict: Verdict, info: WorkerInfo, now: float
     ) -> Assignment | None:
-        """If the exhibit's job is lost, or is of another version, the trials of open jobs decide."""
+        """If the exhibit's job is lost, or has no sound worker any more, the trials of open jobs decide."""
         probation, convict = self.standings.probation, self.standings.tried_as(worker)
         if not (exhibit := verdict.exhibit) or exhibit.job not in self._exhibited:
             return None
         job = self._exhibited[exhibit.job]
         is_same = job and job.params_digest == exhibit.params and verdict.metric in job.judged
-        if job and is_same and job.invited.admits(info):
+        if job and is_same and job.invited.admits(info) and self.fleet.census(job.invited, now).workers:
+            if probation.awaits_control(convict):
+                return None
             trial = probation.deal_replay(convict, job, exhibit, now)
             return self._assignment(job, trial.shard, trial.attempt, worker.name, MAX_BEAT_S)
         if probation.needs_only_replay(convict):
             self.standings.acquit(worker, now)
+        return None
+
+    def _deal_control(self, worker: Worker, info: WorkerInfo, now: float) -> Assignment | None:
+        if worker.is_hasty or worker.is_suspect or worker.is_slow or worker.streak.is_wide:
+            return None
+        for verdict in (probation := self.standings.probation).wanting_controls(now):
+            exhibit = verdict.exhibit
+            if exhibit and (job := self._exhibited.get(exhibit.job)) and job.invited.admits(info):
+                trial = probation.deal_replay(id_of(verdict.worker, verdict.team), job, exhibit, now)
+                return self._assignment(job, trial.shard, trial.attempt, worker.name, MAX_BEAT_S)
         return None
 
     def _blocks_for_trials(self, group: str | UnsetType) -> Iterator[tuple[str, list[BlockEntry]]]:
@@ -368,17 +382,17 @@ class TaskScheduler:
         return False
 
     def _hear_trial(self, worker: Worker, job: TaskJob | None, news: News, now: float) -> float | None:
-        trial = self.standings.probation.trial(self.standings.tried_as(worker), news.attempt)
-        if trial and trial.is_replay:
-            job = self._exhibited.get(trial.job)
-        if not (job and trial):
+        if not (found := self.standings.probation.trial(self.standings.tried_as(worker), news.attempt)):
+            return None
+        convict, trial = found
+        if not (job := self._exhibited.get(trial.job) if trial.is_replay else job):
             return None
         if news.state == "running" and now < trial.until:
             trial.heard_at = now
             return MAX_BEAT_S
         values = news.record.values(job.metrics) if news.record else None
         is_unfit = values and why_unfit(job.spec, values)
-        self.standings.end_trial(worker, trial, None if is_unfit else values, now)
+        self.standings.end_trial(convict, trial, None if is_unfit else values, now)
         return None
 
     def _assemble(self, fragment: Fragment, now: float) -> None:
@@ -400,7 +414,7 @@ class TaskScheduler:
             group = job.group_names[block.group]
             self.standings.score(block.entries, group, job, now)
             if job.id in self.wanted_specs:
-                self.recall(job.id, job.spec, now)
+                self.recall(job.id, job.spec, job.owner, now)
             if self.jobs.get(job.id) is not job:
                 continue
             key = job.id, group if self.standings.probation.needs(group) else UNSET
