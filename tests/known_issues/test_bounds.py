@@ -1,14 +1,17 @@
 """Open bugs of overload and of very large requests."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
 from clippool.model.errors import Overloaded
 from clippool.protocol import failures, values
+from clippool.protocol import job as job_module
 from clippool.protocol.job import JobReplica
 from clippool.protocol.late import LateRows
 from clippool.protocol.partitions import partition_of
+from clippool.protocol.state import State
 from clippool.reducer import tasks
 from clippool.storage.encoding import unpack_reports
 from clippool.storage.repair import Repair
@@ -98,3 +101,20 @@ def test_a_replica_that_lacks_one_late_report_does_not_copy_all(monkeypatch):
     monkeypatch.setattr(MemoryArchive, "absorb", absorb)
     asyncio.run(scenario())
     assert max(copied) < 5000
+
+
+@known("the running sum of a large table's coverage is too rough for a tie")
+def test_coverage_that_is_exactly_at_its_limit_needs_no_reading_of_the_table(monkeypatch):
+    job = mock.MagicMock(spec=["table", "spec"])
+    job.table.rough_coverage.return_value = job.spec.min_coverage = 0.98
+    monkeypatch.setattr(job_module, "metric_coverages", lambda *_: [0.98])
+    monkeypatch.setattr(job_module, "headline_column", lambda _: 0)
+    JobReplica._rollout_coverage(job)
+    job.table.column.assert_not_called()
+
+
+@known("names are pruned by the workers of all open jobs at once")
+def test_workers_names_are_pruned_a_part_at_a_time():
+    state = mock.MagicMock(jobs={key: mock.Mock() for key in range(100)}, _fillings={})
+    State.prune_names(state)
+    assert sum(job.table.workers.called for job in state.jobs.values()) < 100
