@@ -20,4 +20,6 @@ gains time only if the look then misses its goal.
 - A new loop hands out failed shards, and ends without waiting for them. Two histories: the retry is running, or it has failed as before, which changes nothing that is
   stored. After a `redo` the old failure is dropped, so that loop does wait.
 
+Both were [tried later](1572-three-attempts-that-failed.md).
+
 **Test:** `tests/scheduler/test_stopping.py` and `tests/stopping/test_wanted.py`.

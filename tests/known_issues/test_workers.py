@@ -12,15 +12,18 @@ from msgspec.structs import replace
 
 from benchmarks.compare import final_job
 from clippool.client.audit import pool_reports
+from clippool.dispatch.verdicts import Verdicts
 from clippool.model.fleet import Verdict
 from clippool.model.spec import Spec
+from clippool.protocol.partitions import PartitionMap
 from clippool.wire.work import WorkerInfo
+from tests.reducer.staging import run
 from tests.scheduler.fleet import Fleet, Machine, Plan
 from tests.scheduler.test_hangs import fleet_of
 from tests.scheduler.test_identities import is_dealt
 from tests.scheduler.test_no_stalls import record
 from tests.scheduler.test_own_scores import is_out_after_jobs_with
-from tests.scheduler.test_probation import convicted_on_swe, is_out_after
+from tests.scheduler.test_probation import after_the_model_changes, convicted_on_swe, is_out_after
 from tests.scheduler.test_races import instant_and_sound
 from tests.scheduler.waves import RECORDS, Wave
 from tests.worker.test_shard_functions import default_names
@@ -218,3 +221,34 @@ def test_the_only_able_worker_is_not_convicted_though_a_quarter_of_the_shards_fa
         fleet = Fleet([Machine(2) for _ in range(8)], plan, seed)
         fleet.submit(shards=4000, max_attempts=1, min_coverage=0.3, seed=seed)
         assert not fleet.run().convictions, seed
+
+
+@known("a few controls may be low by chance, and would free a broken worker too")
+def test_a_mended_worker_whose_rollouts_ignore_their_seeds_returns_though_no_job_has_its_group():
+    assert not is_out_after(after_the_model_changes(0.5, 1, groups={"swe": [(0, 599)]}), params="math")
+
+
+@known("0.5.1 can read no team in a verdict, so it is stored as a shared worker's")
+def test_a_teams_worker_that_is_convicted_beside_a_node_of_0_5_returns_once_mended(monkeypatch):
+    async def scenario(world):
+        verdicts = Verdicts(next(iter(world.processes.values())).reducer)
+        with monkeypatch.context() as patch:
+            patch.setattr(PartitionMap, "known_format", 3)
+            verdicts.find(("0", "red"), Verdict(worker="0", kind="convicted", reason="", task="t", bet=8))
+        fleet.verdicts["0"] = verdicts.all[0]
+        fleet.scheduler.set_verdicts(verdicts.all, fleet.now, verdicts.of_unknown_team)
+
+    fleet = Fleet([Machine(4) for _ in range(5)], lambda _, __, shard: Plan(1, RECORDS[5 + shard % 11]))
+    fleet.infos[0] = replace(fleet.infos[0], team="red")
+    run(scenario)
+    assert not is_out_after(fleet)
+
+
+@known("`start` and `generation` cannot say how much of a redo the caller has had")
+def test_wanted_over_http_keeps_to_count_after_a_redo(client, name):
+    job = client.submit(name, shards=25, deadline_s=600, close="hold")
+    with client.reporter() as reporter:
+        reporter.report_many(job.id, range(25), 0.5, None, 1)
+    job.redo(range(25))
+    answer = client.call("GET", f"/v1/jobs/{name}/wanted?start=25&count=10")
+    assert len(json.loads(answer.body)["shards"]) == 10

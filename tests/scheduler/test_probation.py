@@ -179,3 +179,19 @@ def test_no_worker_of_another_team_reruns_the_job_that_convicted():
     assert "0" in fleet.run().verdicts
     fleet.move_scheduler()
     assert is_out_after(fleet, owner="blue", params="math")
+
+
+def test_a_replay_alone_frees_no_worker_whose_scores_differ_from_those_that_counted():
+    """A few lucky controls would pass it."""
+    fleet = after_the_model_changes(0.5, 1.1, groups={"swe": [(0, 599)]})
+    assert is_out_after(fleet, params="math")
+
+
+def test_a_worker_returns_though_its_groups_last_job_ended_in_the_midst_of_its_trials():
+    fleet = convicted_on_swe(mended, shards=400, groups={"swe": [(0, 399)]})
+    job = fleet.submit(at=fleet.now, shards=4000, params="swe", groups={"swe": [(0, 3999)]})
+    while not fleet.standing("probation"):
+        fleet.run(until=fleet.now + 1)
+    fleet.scheduler.close(job.id)
+    fleet.submit(at=fleet.now, shards=4000, params="math")
+    assert "0" not in fleet.run(until=fleet.now + 150).verdicts

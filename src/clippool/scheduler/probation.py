@@ -5,7 +5,7 @@ is still broken keeps winning that bet, and a mended one loses it.
 
 A job with other `params` may be another suite, which a broken worker runs well. So a worker that passes on
 such jobs also replays its verdict's exhibit, and stays out if the fault still shows there. The replay alone
-frees one whose group is no longer run, but only if it is as convincing as a whole round.
+frees one whose group is no longer run, but only if it gives exactly the exhibit's scores, for a whole round.
 
 The model behind that job may have changed or gone. So unless the worker gives exactly the exhibit's scores, a
 sound worker runs each shard after it, as a control. A shard that now hangs or crashes reaches no sound one.
@@ -92,6 +92,7 @@ class _Replays(_Tally):
         """Each of the worker's scores is ranked among the other shards' controls, once they are enough."""
         if score is None:
             del self.own[len(self.controls) :]
+            self.has_differed = True
         elif trial.is_control:
             self.controls.append(score)
         else:
@@ -110,7 +111,7 @@ class _Replays(_Tally):
 class _Round:
     verdict: Verdict
     opens_at: float
-    replay_at: float  # with no trial before it
+    replay_at: float  # unless its trials have acquitted it
     wait_s: float
     trials: _Tally = field(default_factory=_Tally)  # of open jobs
     replays: _Replays = field(default_factory=_Replays)
@@ -163,11 +164,11 @@ class Probation:
     def needs_only_replay(self, worker: str) -> bool:
         return self._rounds[worker].trials.acquits
 
-    def may_begin_with_replay(self, worker: str, now: float) -> bool:
+    def may_replay_alone(self, worker: str, now: float) -> bool:
         round = self._rounds[worker]
         if not (exhibit := round.verdict.exhibit) or len(exhibit.shards) < MIN_EXHIBIT:
             return False
-        return round.verdict.group is not UNSET and not round.trials.shards and now >= round.replay_at
+        return round.verdict.group is not UNSET and now >= round.replay_at
 
     def deal(self, worker: str, job: TaskJob, block: Sequence[BlockEntry], now: float) -> Trial:
         round, entry = self._rounds[worker], self._random.choice(block)
@@ -235,9 +236,10 @@ class Probation:
             return False
         if not trial.is_replay:
             return tally.acquits and not round.has_strayed
-        if tally.acquits:
-            return True
-        if tally.shards < max(len(round.replays.order), MIN_SHARDS) and tally.unscored < MAX_UNSCORED:
-            return False
-        round.replays, round.replay_at = _Replays(), now + MAX_WAIT_S  # more would only repeat the shards
+        if round.trials.acquits or not round.replays.has_differed:  # a few controls may be low by chance
+            if tally.acquits:
+                return True
+            if tally.shards < max(len(round.replays.order), MIN_SHARDS) and tally.unscored < MAX_UNSCORED:
+                return False
+        round.replays, round.replay_at = _Replays(), now + MAX_WAIT_S
         return round.trials.acquits

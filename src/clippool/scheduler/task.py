@@ -286,7 +286,7 @@ class TaskScheduler:
                 if is_fit and job.shards.undealt > 1 and (sound := comparable(block)):
                     trial = probation.deal(convict, job, sound, now)
                     return self._assignment(job, trial.shard, trial.attempt, worker.name, MAX_BEAT_S)
-            if not (self._order and probation.may_begin_with_replay(convict, now)):
+            if not (self._order and probation.may_replay_alone(convict, now)):
                 return None
         return self._deal_replay(worker, worker.verdict, info, now)
 
