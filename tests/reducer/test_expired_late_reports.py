@@ -8,6 +8,7 @@ import pytest
 from clippool.node import backup
 from clippool.node.backup_late import LateCopies
 from clippool.storage import late
+from clippool.storage.late_owed import SUFFIX
 from tests.node.test_backup_late import back_up, operator_of, send_late
 from tests.reducer.staging import restart, run
 from tests.reducer.test_late_gaps import healthy, set_clocks
@@ -112,3 +113,32 @@ def test_an_earlier_releases_tag_is_not_what_expired_reports_leave(then, tmp_pat
     run(scenario)
     if then == "backed up":
         run(in_a_new_cluster)
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_digests_that_rot_on_each_disk_in_turn_are_copied_again(restarts, tmp_path, monkeypatch):
+    def rot(world, node):
+        folder = world.machines[node].disks[f"{node}/0"].archive.folders["results"]
+        names = [name for name in folder.files if name.endswith(SUFFIX)]
+        assert names
+        for name in names:
+            folder.replace(name, bytes(len(folder.files[name])))
+
+    async def scenario(world):
+        await with_two_backups(world, tmp_path, monkeypatch)
+        await drop_logs(world)
+        await expire(world, is_still_stored=False)
+        await set_clocks(world, NODES, 0)
+        for node in NODES:
+            rot(world, node)
+            if restarts:
+                restart(world, node)
+            else:
+                async for _ in world.processes[f"{node}/0"].reducer.ports.archive.scrub():
+                    pass
+            await asyncio.sleep(2)
+            await healthy(world)
+        await restart_each(world)
+        await only_whole_mends(world, tmp_path, monkeypatch)
+
+    run(scenario)

@@ -167,3 +167,17 @@ def test_the_log_names_only_the_pages_that_parity_rebuilds(tmp_path, caplog, siz
     overwrite(tmp_path / "store" / "00000000.data", 8192, bytes(size))
     assert (read(store, records) == records) == bool(said)
     assert [line.split("will be copied from its parity: ")[-1] for line in caplog.messages] == said
+
+
+def test_the_scrub_makes_a_deleted_folder_of_parity_again(tmp_path):
+    async def run():
+        with opened(tmp_path) as archive:
+            await fill_all(archive)
+            shutil.rmtree(tmp_path / "parity")
+            async for _ in archive.scrub():
+                pass
+            for path in tmp_path.glob("*/*.data"):
+                damage.zero_page(path, 0.5)
+            await has_all(archive)
+
+    asyncio.run(run())

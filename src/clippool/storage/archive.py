@@ -345,9 +345,23 @@ class Archive:
 
         return await self._read(lambda: self._late.unpaid(list(filter(binds, self._late.owed.of(keys)))))
 
-    async def late_debts(self, results: Sequence[Item]) -> list[Debt]:
-        """What another archive must `owe_late` before it absorbs these."""
-        return await self._read(lambda: self._late.debts_of([item[:2] for item in results]))
+    async def late_debts(self, jobs: Sequence[tuple[int, int]]) -> list[Debt]:
+        """What another archive must `owe_late` before it absorbs these jobs: keys, and when each closed."""
+        return await self._read(lambda: self._late.debts_of(jobs))
+
+    @property
+    def has_lost_debts(self) -> bool:
+        return self._late.owed.is_damaged
+
+    async def settle_debts(self) -> None:
+        """Call once it owes all that the other replicas do."""
+        await self._write(self._late.owed.rewrite)
+
+    async def all_jobs(self) -> AsyncIterator[list[tuple[int, int]]]:
+        """Their keys and when they closed, a segment at a time."""
+        for number in sorted(self._results.store.spans.copy()):
+            table = await self._read(partial(self._results.store.table, number))
+            yield table[["key", "closed_ms"]].tolist()
 
     async def owe_late(self, debts: Sequence[Debt]) -> None:
         if debts:
@@ -482,6 +496,7 @@ class Archive:
 
     def _check_newest(self) -> None:
         """Verify the newest records now, not at the scrub, since their jobs may have only two copies yet."""
+        self._late.owed.check()
         for part in self._parts:
             for number in sorted(part.store.spans.copy())[-2:]:
                 for bad in part.store.find_corrupt(number, CHECKED_AT_START_BYTES):
@@ -570,9 +585,15 @@ class Archive:
 
     async def scrub(self) -> AsyncIterator[None]:
         """Read everything once, to find corruption while other copies are good. Yields after each step."""
+
+        def mend(store: SegmentStore, number: int) -> None:
+            store.mend(number)
+            if store is self._results.store and number == store.active:
+                self._late.owed.check()
+
         for part in self._parts:
             for number in sorted({part.store.active, *part.store.spans.copy()}):
-                await self._write(partial(part.store.mend, number))
+                await self._write(partial(mend, part.store, number))
                 steps = part.store.find_corrupt(number)
 
                 def step() -> bool:
@@ -610,7 +631,8 @@ class DiskArchive(Archive):
         self._readers, read = _threads(READER_THREADS, "archive-read")
         self._writers, write = _threads(1, "archive-write")
         self._folders = {kind: DiskFolder(folder / kind) for kind in get_args(Kind)}
-        parity = {kind: DiskFolder(folder / "parity" / kind) for kind in get_args(Kind)}
+        self._parity_path = folder / "parity"
+        parity = {kind: DiskFolder(self._parity_path / kind) for kind in get_args(Kind)}
         super().__init__(
             self._folders.__getitem__, on_damage, read, write, parity_folder_of=parity.get, **sizes
         )
@@ -624,6 +646,17 @@ class DiskArchive(Archive):
         for folder in self._folders.values():
             folder.require_sound()
         super()._check_files()
+
+    async def scrub(self) -> AsyncIterator[None]:
+        await self._write(self._make_parity_folders)
+        async for _ in super().scrub():
+            yield
+
+    def _make_parity_folders(self) -> None:
+        """Never the archive's own, whose loss must be noticed."""
+        with suppress(OSError):
+            for path in self._parity_path, *(self._parity_path / kind for kind in get_args(Kind)):
+                path.mkdir(exist_ok=True)
 
     async def _keep_checking(self) -> None:
         while True:

@@ -103,7 +103,7 @@ class LateReports:
     def __init__(self, store: SegmentStore, results: SegmentStore, on_corrupt: Callable[[], None]) -> None:
         self.store, self._results, self._on_corrupt = store, results, on_corrupt
         self.expired_before_ms = 0
-        self.owed = Owed(results.folder)
+        self.owed = Owed(results.folder, on_corrupt)
         self._broken: dict[int, int] = {}  # by key, when the job closed
         self._seen = RecentlySeen()
         self.crowded: dict[int, bytes] = {}  # as in `crowding`. Replaced, never changed

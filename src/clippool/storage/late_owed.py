@@ -3,8 +3,9 @@
 They lie beside the results, in files that never change, and travel with a job's result and in backups.
 """
 
+import logging
 import threading
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 import numpy as np
 
@@ -20,6 +21,8 @@ MAX_TAGS = 64  # of one job, since a worker may go on reporting to it
 
 Debt = tuple[int, int, int]  # a key, when its job closed, and a tag
 
+logger = logging.getLogger(__name__)
+
 
 def table_of(debts: Iterable[Debt]) -> Rows:
     return np.array([(*debt, 0, 0) for debt in debts], TABLE)
@@ -27,6 +30,11 @@ def table_of(debts: Iterable[Debt]) -> Rows:
 
 def debts_in(table: Rows) -> list[Debt]:
     return [row[:3] for row in table.tolist()]
+
+
+def _name(table: Rows) -> str:
+    """It shows whether a file still has all its rows."""
+    return f"{int(row_hashes(table).sum()):016x}{SUFFIX}"
 
 
 def _by_key(*tables: Rows) -> tuple[Keys, Rows]:
@@ -38,16 +46,37 @@ def _by_key(*tables: Rows) -> tuple[Keys, Rows]:
 class Owed:
     """One thread adds, and any may read. The files are read when they are first needed."""
 
-    def __init__(self, folder: Folder) -> None:
-        self._folder, self._lock = folder, threading.Lock()
+    def __init__(self, folder: Folder, on_corrupt: Callable[[], None]) -> None:
+        self._folder, self._on_corrupt, self._lock = folder, on_corrupt, threading.Lock()
+        self.is_damaged = False  # until `rewrite`
         self._runs: list[tuple[Keys, Rows]] | None = None  # each is sorted, and longer than the next
+
+    def _names(self) -> list[str]:
+        return sorted(name for name in self._folder.sizes() if name.endswith(SUFFIX))
+
+    def _tables(self) -> list[Rows]:
+        tables = {name: sound_rows(self._folder.read(name)) for name in self._names()}
+        if not self.is_damaged and any(name != _name(table) for name, table in tables.items()):
+            logger.error("the digests of expired late reports are damaged, and will be copied again")
+            self.is_damaged = True
+            self._on_corrupt()
+        return list(tables.values())
+
+    def check(self) -> None:
+        self._tables()
+
+    def rewrite(self) -> None:
+        """Put all that is known in one file. Call once the other replicas' debts have been added."""
+        table = np.concatenate([table_of([]), *(table for _, table in self._loaded())])
+        self._folder.replace(kept := _name(table), checked_rows(table))
+        for name in set(self._names()) - {kept}:
+            self._folder.remove(name)
+        self.is_damaged = False
 
     def _loaded(self) -> list[tuple[Keys, Rows]]:
         with self._lock:
             if self._runs is None:
-                names = [name for name in self._folder.sizes() if name.endswith(SUFFIX)]
-                tables = [sound_rows(self._folder.read(name)) for name in sorted(names)]
-                self._runs = [_by_key(*tables)] if tables else []
+                self._runs = [_by_key(*tables)] if (tables := self._tables()) else []
             return self._runs
 
     def of(self, keys: Keys) -> list[Debt]:
@@ -72,7 +101,7 @@ class Owed:
                 new.append(debt)
         if new:
             table, runs = table_of(new), self._loaded()[:]
-            self._folder.replace(f"{int(row_hashes(table).sum()):016x}{SUFFIX}", checked_rows(table))
+            self._folder.replace(_name(table), checked_rows(table))
             while runs and len(runs[-1][0]) <= 2 * len(table):
                 table = np.append(runs.pop()[1], table)
             self._runs = [*runs, _by_key(table)]

@@ -74,6 +74,7 @@ class FetchItems(msgspec.Struct, tag=2):
     takes_slices: bool = False
     takes_parcels: bool = False
     remains: list[Remains] = []  # of the results that the asker cannot read. An earlier release ignores them
+    debts_of: list[tuple[int, int]] = []  # jobs, by key and closing time. Likewise
 
 
 class FetchSlice(msgspec.Struct, tag=4):
@@ -95,7 +96,7 @@ class FetchedItems(msgspec.Struct):
     unsure: list[int] = []
     restored: list[int] = []  # keys of late reports that a backup gave back after they had expired
     lost: list[LostResult] = []  # no holder can read them. An earlier release ignores that, and waits
-    debts: list[Debt] = []  # of the results in `items`
+    debts: list[Debt] = []  # of the results in `items`, and of `FetchItems.debts_of`
     # For those of `broken` whose digest stands for several losses: each of those, in the same form.
     losses: list[tuple[int, int, int]] = []
     gone: list[int] = []  # keys of counted reports that it lacks, as did every other holder when it asked
@@ -177,6 +178,7 @@ class Repair:
         self._flush, self._rest = flush, rest
         self._late_turns: dict[str, _LateTurn] = {}  # by holder
         self._late_copied: dict[str, set[int]] = {}  # by holder, the partitions compared in full
+        self._debts_copied: set[str] = set()  # the holders that have given theirs since damage took some
         self.parcels = Parcels()
         self.is_being_rebuilt: Callable[[int], bool] = lambda partition: False
         self.is_left_behind: Callable[[int], bool] = lambda key: False
@@ -237,8 +239,8 @@ class Repair:
         if request.kind == "counted":
             reply.gone = sorted(filter(self._archive.is_gone, lacking))
         with _unless_disk_fails():
-            if request.kind == "results" and items:
-                reply.debts = await self._archive.late_debts(items)
+            if request.kind == "results" and (jobs := [item[:2] for item in items] + request.debts_of):
+                reply.debts = await self._archive.late_debts(jobs)
             if told:
                 reply.losses = await self._archive.late_losses([key for key, _, _ in told])
         return seal(reply)
@@ -434,6 +436,31 @@ class Repair:
                 await self._archive.settle_late(doubts)
         return silent if self._archive.doubts_late else 0
 
+    async def _mend_debts(self, holders_of: Holders, silent: set[str]) -> int:
+        """After damage, copy debts from every holder. Returns how many of them did not answer."""
+        if not self._archive.has_lost_debts:
+            return 0
+        shared = self._partitions_by_holder(holders_of)
+        for holder in sorted(shared.keys() - self._debts_copied - silent):
+            try:
+                await self._copy_debts(holder, set(shared[holder]))
+                self._debts_copied.add(holder)
+            except Unavailable:
+                silent.add(holder)
+        if not (waiting := len(shared.keys() - self._debts_copied)):
+            await self._archive.settle_debts()
+            self._debts_copied.clear()
+        return waiting
+
+    async def _copy_debts(self, donor: str, partitions: set[int]) -> None:
+        step = MAX_FETCHED_KEYS["results"]
+        async for some in self._archive.all_jobs():
+            jobs = [job for job in some if job[0] >> PARTITION_SHIFT in partitions]
+            for at in range(0, len(jobs), step):
+                body = await self._ask(donor, seal(FetchItems("results", [], debts_of=jobs[at : at + step])))
+                await self._archive.owe_late(unseal(body, FetchedItems).debts)
+                await self._rest(donor, len(body) * BYTE_S + step * COMPARED_KEY_S)
+
     def forget_late_copies(self) -> None:
         """Make the next `copy_reports` compare all late reports. Any thread may call it."""
         self._late_copied = {}
@@ -490,6 +517,7 @@ class Repair:
                 waiting += len(await self._worth_waiting_for(rest))
                 lost += (more_lost := await self._archive.never_expired_among(more_lost))
                 self._archive.note_gone(more_lost)
+            waiting += await self._mend_debts(holders_of, silent)
         if len(lost) > self.lost:
             logger.error(
                 "no replica has a good copy of the result or the reports of %d closed jobs", len(lost)
