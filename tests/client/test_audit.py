@@ -9,12 +9,13 @@ from msgspec.structs import replace
 
 from benchmarks.compare import final_job, graded
 from clippool.cli import audit as verbs
-from clippool.client.audit import pool_reports, verify
+from clippool.client.audit import pool_reports, scores_and_names, verify
 from clippool.model.codec import from_json
 from clippool.model.errors import Expired
 from clippool.model.job import Job
 from clippool.model.report import CountedReport
 from clippool.model.spec import Spec
+from clippool.stopping import Rule
 from tests.client.test_compare import changed, with_metrics
 from tests.pooling.worlds import Run, goal_against
 
@@ -105,6 +106,39 @@ def test_the_verb_says_plainly_that_a_stored_verdict_is_not_borne_out(monkeypatc
     verbs.verify(job.id)
     printed = capsys.readouterr().out
     assert "does not bear out" in printed and re.search(r'stop.outcome +"better" +"unmet"', printed)
+
+
+def stop_of_0_8(seed):
+    """An honest drop on a large fleet, and today's interval at the look where it stopped."""
+    rng = np.random.default_rng(seed)
+    rates, worker = rng.random(2000), rng.integers(600, size=2000)
+    a, b = (Run.of_passes(rng, kept * rates, 20, worker) for kept in (1, 0.93))
+    job, reports = b.closed("b", spec := goal_against(a, rollouts_per_shard=20), version=7)
+    shards = (rule := Rule(spec)).order[: job.result.stop.shards]
+    return job, reports, rule.look(shards, *scores_and_names(spec, reports)).difference.interval
+
+
+def test_verify_lists_an_honest_stop_of_0_8_only_if_todays_interval_lacks_its_verdict():
+    listed = set()
+    for job, reports, today in map(stop_of_0_8, range(6)):
+        stop = job.result.stop
+        narrow = replace(stop, interval=(stop.difference - 1e-3, stop.difference + 1e-3))
+        assert stop.outcome == "worse" and verify(job, reports).matches
+        for one in job, forged(job, stop=narrow):
+            assert bool(verify(one, reports).outdated) == (today[1] >= 0)
+        listed.add(today[1] >= 0)
+    assert listed == {True, False}
+
+
+def test_an_interval_within_the_margin_that_excludes_no_change_bears_out_a_gain():
+    rng, worker = np.random.default_rng(0), np.arange(2000) % 20
+    a = Run.of_passes(rng, 0.4, 20, worker)
+    b = Run.of_passes(rng, 0.5, 20, worker)
+    job, reports = b.closed("b", goal_against(a, 0.3, rollouts_per_shard=20), version=7)
+    assert job.result.stop.outcome == "within"
+    for outcome in "better", "worse":
+        said = forged(job, stop=replace(job.result.stop, outcome=outcome))
+        assert bool(verify(said, reports).outdated) == (outcome == "worse")
 
 
 def goal_and_baseline(grouped=True, **of_baseline):

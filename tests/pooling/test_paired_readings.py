@@ -1,10 +1,13 @@
 """A comparison and a goal hold what each job's own interval holds."""
 
+from functools import partial
+
 import numpy as np
 import pytest
 
 from clippool.client.audit import scores_and_names
 from clippool.client.compare import compare_jobs
+from clippool.pooling.pairs import Pairs
 from clippool.stopping import Rule
 from tests.pooling.test_fleets import rngs
 from tests.pooling.worlds import Run, compare, goal_against, holds, stop
@@ -99,6 +102,19 @@ def test_compare_does_not_repeat_an_earlier_releases_false_within():
     assert holds(found.interval, -0.2225) and found.difference < -0.15
 
 
+def test_compare_does_not_repeat_a_verdict_that_shifted_workers_gave_to_0_8():
+    false = 0
+    for rng in rngs(5):
+        rates, worker = rng.beta(14, 6, 2000), rng.integers(600, size=2000)
+        a, b = (Run.of_passes(rng, rates * np.where(worker < 60, own, 1), 20, worker) for own in (1, 0.43))
+        old = b.closed("b", goal_against(a, rollouts_per_shard=20), version=7)
+        baseline = a.closed("a", rollouts_per_shard=20)
+        false += old[0].result.stop.outcome == "worse"
+        assert holds(found := compare_jobs(*baseline, *old).interval, 0)
+        assert compare_jobs(*old, *baseline).interval == pytest.approx(-np.flip(found))
+    assert false >= 2
+
+
 def test_a_comparison_mirrors_where_every_pair_ties():
     group = np.arange(60) // 10
     run = Run.of_passes(np.random.default_rng(0), 0.5, 1, group)
@@ -140,6 +156,23 @@ def test_small_groups_of_skewed_costs_that_rose_by_a_tenth():
         return [holds(one.interval, 0.1 * np.exp(0.5)) for one in found.by_group.values()]
 
     assert np.mean([covered(np.random.default_rng(seed)) for seed in range(100)]) >= 0.93
+
+
+@pytest.mark.parametrize("suites", [2, 10])
+def test_a_costly_suite_that_doubles_hides_no_saving_in_the_others(monkeypatch, suites):
+    group = np.arange(20 * suites) // 20
+    for rng in rngs(4):
+        costs = rng.lognormal(0, 1, len(group)) * np.where(group, 1, 10)
+        a, b = (
+            Run.of_rollouts((by * costs)[:, None] * rng.gamma(100, 0.01, (len(group), 10)), group)
+            for by in (1, np.where(group, 0.8, 2))
+        )
+        highs = []
+        for version in 7, 8:
+            monkeypatch.setattr("clippool.client.compare.Pairs", partial(Pairs, version=version))
+            found = compare(a, b, group=group, value_range=None, own_scores=True).by_group
+            highs.append([found[f"g{at}"].interval[1] for at in range(1, suites)])
+        assert highs[1] == pytest.approx(highs[0])
 
 
 def test_an_easy_suite_beside_a_small_hard_one_costs_the_job_no_width():

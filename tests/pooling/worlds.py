@@ -12,6 +12,7 @@ from clippool.model.ranges import ranges_of
 from clippool.model.report import CountedReport, Measure
 from clippool.model.spec import Metric, Spec
 from clippool.model.stop import Goal
+from clippool.pooling import ESTIMATOR_VERSION
 from clippool.stopping import with_baseline
 
 
@@ -86,9 +87,10 @@ class Run:
             fields |= {"value_range": None, "metrics": {"pass": Metric((0, 1)), "cost": Metric()}}
         return Spec(len(self.x), 60, **{"min_coverage": 0.9, "value_range": (0, 1), "seed": 1} | fields)
 
-    def closed(self, name="job", spec=None, **fields):
+    def closed(self, name="job", spec=None, version=ESTIMATOR_VERSION, **fields):
         spec, reports = spec or self.spec(**fields), self.reports()
-        job = Job(id=name, status="final", spec=spec, accepted_at="", result=pool_reports(spec, reports))
+        result = pool_reports(spec, reports, version=version)
+        job = Job(id=name, status="final", spec=spec, accepted_at="", result=result)
         return job, [one for one in reports if one.shard in job.result.counted]
 
     def pool(self, **fields):

@@ -15,6 +15,7 @@ from clippool.model.result import MetricResult, Result
 from clippool.model.scores import NO_SCORE
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec, key_of
+from clippool.model.stop import Stop
 from clippool.pooling import ESTIMATOR_VERSION, OLDEST_VERSION, arguments_of, pool_counted
 from clippool.stopping import Rule, Scores, pool_to_goal, with_baseline
 
@@ -169,7 +170,7 @@ def _outdated(result: Result, today: Result) -> Iterator[tuple[Mismatch, bool]]:
     metrics = [name for name in list(result.metrics)[1:] if name in today.metrics]
     parts: list[tuple[str, Result | MetricResult, Result | MetricResult]] = [("", result, today)]
     parts += [(f"metrics.{name}.", result.metrics[name], today.metrics[name]) for name in metrics]
-    intervals = []
+    intervals, may_be_narrow = [], None
     for path, old, new in parts:
         intervals.append((f"{path}interval", old.interval, new.interval, new.estimate))
         if result.closed_by != "stopped":
@@ -182,13 +183,22 @@ def _outdated(result: Result, today: Result) -> Iterator[tuple[Mismatch, bool]]:
         ]
     if result.stop and today.stop:
         intervals.append(("stop.interval", result.stop.interval, today.stop.interval, today.stop.difference))
-        if result.stop.outcome not in ("unmet", today.stop.outcome):
+        if not _is_borne_out(result.stop, today.stop):
             yield Mismatch("stop.outcome", result.stop.outcome, today.stop.outcome), False
+        elif result.closed_by == "stopped" and result.estimator_version == 7:
+            may_be_narrow = "stop.interval"  # it lacks only the room for shifts that its look cannot rule out
     for field, stored, ours, estimate in intervals:
         if stored and ours and estimate is not None:
             is_missed = not _same(min(max(estimate, stored[0]), stored[1]), estimate)
-            if is_missed or stored[1] - stored[0] < MUCH_NARROWER * (ours[1] - ours[0]):
+            is_narrow = stored[1] - stored[0] < MUCH_NARROWER * (ours[1] - ours[0])
+            if is_missed or (is_narrow and field != may_be_narrow):
                 yield Mismatch(field, stored, ours), is_missed
+
+
+def _is_borne_out(stop: Stop, today: Stop) -> bool:
+    """An interval within the margin may show a gain or a loss as well."""
+    low, high = today.interval or (0.0, 0.0)
+    return stop.outcome in ("unmet", today.outcome, "better" if low > 0 else "worse" if high < 0 else None)
 
 
 def _shared_with_0_5(result: Result, today: Result) -> list[str]:

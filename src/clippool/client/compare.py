@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from typing import Any, Literal, NamedTuple
 
 import msgspec
@@ -11,7 +12,7 @@ from msgspec.structs import asdict, replace
 from clippool.client.audit import scores_and_names
 from clippool.client.errors import Incomplete
 from clippool.client.pairing import Match, Tasks, check_same_scale, headlines, match, strata_of
-from clippool.model.errors import Conflict
+from clippool.model.errors import Conflict, Invalid
 from clippool.model.job import Job
 from clippool.model.report import CountedReport
 from clippool.model.result import GroupResult, MetricResult, Result
@@ -20,7 +21,7 @@ from clippool.model.stop import Stop
 from clippool.pooling import ESTIMATOR_VERSION, arguments_of
 from clippool.pooling.pairs import MIN_PAIRS, ROUNDING, Paired, Pairs
 from clippool.pooling.sides import Side, pool_sides
-from clippool.stopping import unmet_share, widened
+from clippool.stopping import Rule, Scores, unmet_share, widened, with_baseline
 from clippool.stopping.baseline import is_read_alike
 
 Z_975 = 1.96
@@ -106,6 +107,7 @@ class _Counted(NamedTuple):
     job: Job
     tasks: Tasks
     side_at: Callable[[int], Side | None]
+    scores: Scores
 
     @classmethod
     def of(cls, job: Job, reports: Reports) -> "_Counted":
@@ -115,7 +117,7 @@ class _Counted(NamedTuple):
         samples = np.array([one.sample for one in reports], np.uint64).view(np.int64)
         scores, name_of = scores_and_names(job.spec, reports)
         sides = pool_sides(*scores, name_of, arguments_of(job.spec))[1]
-        return cls(job, Tasks(job.spec, shards, samples, past), sides)
+        return cls(job, Tasks(job.spec, shards, samples, past), sides, scores)
 
     def side(self, metric: str | None) -> Side | None:
         return self.side_at(list(self.job.spec.metrics or ()).index(metric) if metric else 0)
@@ -182,6 +184,16 @@ def _is_verdict_ours(job: Job, baseline: _Counted) -> bool:
     return _final(job).estimator_version == ESTIMATOR_VERSION and bool(side and is_read_alike(job.spec, side))
 
 
+def _retaken(own: _Counted, baseline: _Counted, stop: Stop) -> tuple[float, ...]:
+    """The ends of today's interval at the look where a goal ended, if it has one."""
+    spec = own.job.spec
+    with suppress(Invalid):  # a baseline that is refused today can only be read as the spec holds it
+        spec = with_baseline(spec, baseline.job, baseline.scores)
+    rule = Rule(spec)
+    paired = rule.look(rule.order[: stop.shards], own.scores).difference
+    return paired.interval if paired else ()
+
+
 def _after_looks(found: Difference, a: Job, b: Job, unmet: float, counted: Sequence[_Counted]) -> Difference:
     """Widen the interval for jobs that could stop early. A verdict against a job's own baseline stands."""
     stops = [(job, stop) for job in (a, b) if (stop := _final(job).stop)]
@@ -192,10 +204,11 @@ def _after_looks(found: Difference, a: Job, b: Job, unmet: float, counted: Seque
             low, high = sorted(way * end for end in stop.interval)
             if found.paired and counted and not _is_verdict_ours(job, counted[job is a]):
                 # An earlier estimator lacked some readings, so its interval stands only if it holds ours.
-                slack = ROUNDING * (high - low)
-                if found.interval[0] < low - slack or high + slack < found.interval[1]:
-                    ours = _with_looks(found, stops, unmet).interval
-                    return replace(found, interval=(min(low, ours[0]), max(high, ours[1])))
+                retaken = _retaken(counted[job is b], counted[job is a], stop)
+                slack, ours = ROUNDING * (high - low), [*found.interval, *(way * end for end in retaken)]
+                if min(ours) < low - slack or high + slack < max(ours):
+                    ends = low, high, *ours, *_with_looks(found, stops, unmet).interval
+                    return replace(found, interval=(min(ends), max(ends)))
             if not found.paired:
                 found = replace(found, paired=True, pairs=len(_final(job).counted), widened={})
             difference = way * (stop.difference or 0)

@@ -13,7 +13,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from clippool.model.result import Result
-from clippool.pooling.chance import error_of_shares, t_975
+from clippool.pooling.chance import Z_975, error_of_shares, t_975
 from clippool.pooling.counted import pool_counted
 from clippool.pooling.doubts import CLEAR_DEVIATIONS
 from clippool.pooling.gaps import Gaps, highest, limits_of
@@ -284,12 +284,21 @@ class Pairs:
         (a, b), (i, j), likelier = self.sides, self.at, self._likelier
         level = (a.estimate[i] + b.estimate[j]) / 2
         apart = self.trusted * (level - self._sum(likelier.parts * level)[self.group]) / self._step
-        change = total(self.weights * apart * self.differences) / self._step
-        slope = change / (total(self.weights * apart * apart) + ROUNDING * ROUNDING)
-        room = np.sort(slope * self._room_for_skew(kept, level[kept]), axis=0)
-        room[:, -1] = 0.0
+        room = np.sort(np.append(self._slopes(apart), 0.0) * self._room_for_skew(kept, level[kept]), axis=0)
         margin = np.sqrt(room * room + likelier.margin * likelier.margin)
         return likelier.difference + np.sign(room) * margin
+
+    def _slopes(self, apart: Floats) -> Floats:
+        """Of each group's differences on `apart`: the median group's, as far as its own pairs allow that."""
+        parts, terms = self._likelier.parts, self._likelier.terms / self._step
+        spread, freedom = self._sum(parts * apart * apart), self._likelier.pairs[:-1] - 2
+        if not (is_known := (spread > ROUNDING * ROUNDING) & (freedom > 0)).any():
+            return np.zeros(len(spread))
+        spread, freedom = np.where(is_known, spread, math.inf), np.maximum(freedom, 1)
+        own = self._sum(apart * terms) / spread
+        left = np.maximum(self._sum(terms * terms / (parts + TINY)) / spread - own * own, 0.0)
+        margin = Z_975 * np.sqrt(left / freedom)
+        return np.clip(np.median(own[is_known]), own - margin, own + margin)
 
     def _room_for_skew(self, kept: Ints, values: Floats) -> Floats:
         """Down and up, for a job with these pairs' values for scores."""
