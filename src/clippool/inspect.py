@@ -42,6 +42,7 @@ from clippool.formats.table import Table, take
 from clippool.model import limits
 from clippool.model.coverage import are_short, metric_coverages
 from clippool.model.errors import Conflict, Invalid, NotFound
+from clippool.model.job import Job
 from clippool.model.rows import Rows
 from clippool.model.scores import Score
 from clippool.model.shard import Shard
@@ -433,6 +434,12 @@ def _is_enough(coverage: float, spec: Spec, share: float = 1) -> bool:
     return coverage + 1e-12 >= spec.min_coverage * share
 
 
+def _has_coverage(job: Job) -> bool:
+    if not (progress := job.progress):
+        return False
+    return _is_enough(min(progress.metric_coverage.values(), default=progress.coverage), job.spec)
+
+
 def _is_faulty(entry: Entry) -> bool:
     return has_fault(entry) or not scores_of(entry["scores"] or {})
 
@@ -451,7 +458,8 @@ def _send_if_enough(plan: _Plan, handle: JobHandle, reporter: Reporter, held: li
         progress.metric_coverage.get(name, progress.coverage) + own
         for name, own in zip(metrics, more, strict=True)
     )
-    share = (len(progress.counted) + len(progress.failures)) / shards
+    uncounted = {one.shard for one in progress.failures}.union(rows["shard"].tolist())
+    share = (len(progress.counted) + len(uncounted)) / shards
     if _is_enough(least, state.spec, share):
         plan.report(reporter, rows)
         held.clear()
@@ -526,6 +534,8 @@ def run(
     state = handle.status()
     if exist_ok and state.status != "running":
         return handle
+    if _has_coverage(state):  # the rest may be mostly broken, and would abort every run
+        options = options | {"fail_on_error": False}
     errors: list[Undelivered] = []
     held: list[Rows] = []
     ended: set[int] = set()
@@ -547,8 +557,8 @@ def run(
     # A job that is told of its end closes at min_coverage, which would cut short the run that resumes it.
     state = handle.status()
     if (progress := state.progress) and state.spec.close != "hold":
-        least = min(progress.metric_coverage.values(), default=progress.coverage)
-        if _is_enough(least, state.spec) and not (is_aborted and set(progress.missing) - ended):
+        is_cut_short = is_aborted and set(progress.missing) - ended
+        if _has_coverage(state) and not is_cut_short:
             handle.close(expect=progress.counted)
     return handle
 

@@ -5,7 +5,7 @@ import math
 import inspect_ai
 import pytest
 from inspect_ai import Epochs
-from inspect_ai.scorer import Score, accuracy, mean_score, scorer, value_to_float
+from inspect_ai.scorer import Score, accuracy, mean_score, multi_scorer, scorer, value_to_float
 
 from tests.formats.test_same_run import read, task
 
@@ -39,3 +39,14 @@ def test_a_grader_that_failed_in_one_epoch_gives_no_best_of_two(options):
 )
 def test_no_answer_is_not_taken_for_an_edit_of_a_wrong_one(options, reducer, grades, expected):
     assert scores(options, Epochs(4, reducer), graded(grades))[:, 0, 0].tolist() == expected
+
+
+def test_a_panel_whose_judges_all_decline_has_not_failed(options):
+    panel = multi_scorer([graded([[1, math.nan]]), graded([[1, math.nan]])], "mean")
+    values = scores(
+        options,
+        Epochs(2, "max"),
+        graded([[0, 1]]),
+        scorer(metrics=[accuracy()], name="panel")(lambda: panel)(),
+    )
+    assert values[:, :, 2].tolist() == [[1, 1]] * 3

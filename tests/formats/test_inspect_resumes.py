@@ -64,7 +64,7 @@ def steps_if_solved():
 
 
 def test_a_resume_does_not_draw_the_failures_again(options, client, name):
-    failing.add(8)
+    failing.add(7)
     for _ in range(2):
         job = clippool.inspect.run(
             task(scorer=steps_if_solved),
@@ -74,7 +74,7 @@ def test_a_resume_does_not_draw_the_failures_again(options, client, name):
             max_samples=1,
             **options,
         )
-    assert len(calls) == 9 and not job.result(timeout=60).redone
+    assert set(calls[:6]).isdisjoint(calls[6:]) and not job.result(timeout=60).redone
 
 
 @pytest.mark.parametrize(
@@ -147,3 +147,41 @@ def test_a_shard_with_a_crashed_epoch_is_saved_before_the_next_evaluation(option
     one = task(epochs=2, fail_on_error=False)
     job = clippool.inspect.run(one, name, client=client, spec={"min_coverage": 0.8}, max_samples=1, **options)
     assert job.result(timeout=60).coverage == 1 and counted[1] >= 3 and not job.result().redone
+
+
+def test_an_abort_keeps_the_reduced_scores_of_a_metric_that_only_some_epochs_have(options):
+    @scorer(metrics={"pass": [accuracy()], "steps": [mean()]})
+    def first_epoch_passes():
+        async def score(state, target):
+            return Score(value={"pass": 2 - state.epoch, "steps": 5 if state.epoch == 1 else math.nan})
+
+        return score
+
+    failing.add(16)
+    inspect_ai.eval(task(scorer=first_epoch_passes, epochs=Epochs(2, "max")), max_samples=1, **options)
+    assert read(options["log_dir"]).rows["values"][:, :, 2].tolist() == [[1, 1]] * 7
+
+
+def test_an_abort_sends_no_shard_whose_failed_grader_the_job_cannot_afford(options, client, name):
+    @scorer(metrics=[accuracy()])
+    def shaky():
+        async def score(state, target):
+            return Score.unscored(reason="grader_failed") if len(calls) in (9, 10) else Score(value=1)
+
+        return score
+
+    failing.add(16)
+    for _ in range(2):
+        job = clippool.inspect.run(
+            task(scorer=shaky, epochs=2), name, client=client, max_samples=1, **options
+        )
+    assert job.result(timeout=60).rollout_coverage == 1
+
+
+def test_samples_that_always_crash_do_not_keep_a_job_with_its_coverage_open(options, client, name):
+    failing.update(range(6, 100))
+    for _ in range(2):
+        job = clippool.inspect.run(
+            task(), name, client=client, spec={"min_coverage": 0.6}, max_samples=1, **options
+        )
+    assert job.result(timeout=60).coverage == 5 / 8

@@ -15,7 +15,7 @@ Key = tuple[str, str]  # a sample's id, and a metric
 
 _GRADES = {"C": 1.0, "P": 0.5, "I": 0.0, "N": 0.0}
 _ANSWERS = {"yes": 1.0, "true": 1.0, "no": 0.0, "false": 0.0}
-_FAULTS = ("grader_failed", "scoring_failed")
+_FAULT = "grader_failed"  # not "scoring_failed", which a panel also gives if all its judges decline
 _WITH_K = re.compile(r"(at_least|pass_at)_(\d+)")
 
 
@@ -52,7 +52,7 @@ def has_fault(entry: dict[str, Any], scorer: str | None = None) -> bool:
     scores = entry.get("scores") or {}
     asked = [scores[scorer]] if scorer in scores else [] if scorer else scores.values()
     is_unreached = bool(entry.get("error")) and scorer not in scores
-    return is_unreached or any(score.get("reason") in _FAULTS for score in asked)
+    return is_unreached or any(score.get("reason") == _FAULT for score in asked)
 
 
 def run_of(entry: dict[str, Any]) -> tuple[str, Any]:
@@ -83,7 +83,6 @@ class Reduction:
 
     def __init__(self, log: Log, reducer: str) -> None:
         self._reducer = reducer
-        self._planned = (log["eval"].get("config") or {}).get("epochs") or 1
         self._is_finished = log.get("status") == "success"
         self._has_options = bool(log.get("converts_epochs"))
         self._stored: dict[Key, Any] = {
@@ -122,17 +121,15 @@ class Reduction:
         return self.differing <= self._edited
 
     def by_sample(self, notes: list[str]) -> dict[str, Scores]:
-        """A failed run stores no reduced scores, and one that was scored again may store only the new."""
+        """A failed run stores no reduced scores, and one that was scored again may store only the new.
+
+        A sample that lacks an epoch is reduced too, so the caller must leave it out.
+        """
         scores = dict(self._stored)
         stored = {metric for _, metric in scores}
         if lacking := [key for key in self._fresh if key[1] not in stored]:
             is_plain = self.is_default and not self._has_options
-            fresh = {
-                key: self._fresh[key]
-                for key in lacking
-                if is_plain and (self._is_finished or len(self._epochs[key]) == self._planned)
-                if self._fresh[key] is not None
-            }
+            fresh = {key: self._fresh[key] for key in lacking if is_plain and self._fresh[key] is not None}
             if self._is_finished and not fresh:
                 raise Invalid(
                     f"the log has no scores of {shown(lacking[0][1])} reduced by {shown(self._reducer)}; "
