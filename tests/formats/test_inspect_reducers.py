@@ -42,7 +42,10 @@ def test_no_answer_is_not_taken_for_an_edit_of_a_wrong_one(options, reducer, gra
 
 
 def test_a_panel_whose_judges_all_decline_has_not_failed(options):
-    panel = multi_scorer([graded([[1, math.nan]]), graded([[1, math.nan]])], "mean")
+    async def judge(state, target):
+        return Score(value=1) if state.epoch == 1 else None
+
+    panel = multi_scorer([judge, judge], "mean")
     values = scores(
         options,
         Epochs(2, "max"),

@@ -18,8 +18,9 @@ from tests.formats.test_same_run import calls, failing, read, says_yes, task
 
 
 @pytest.fixture(autouse=True)
-def _no_earlier_calls():
+def _own_calls():
     calls.clear()
+    yield
     failing.clear()
 
 

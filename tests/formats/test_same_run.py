@@ -39,8 +39,8 @@ calls, failing = [], set()
 @pytest.fixture(autouse=True)
 def options(options):
     calls.clear()
+    yield options | {"max_samples": 1}
     failing.clear()
-    return options | {"max_samples": 1}
 
 
 async def answer(state, word):
