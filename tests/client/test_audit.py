@@ -11,7 +11,7 @@ from benchmarks.compare import final_job, graded
 from clippool.cli import audit as verbs
 from clippool.client.audit import pool_reports, scores_and_names, verify
 from clippool.model.codec import from_json
-from clippool.model.errors import Expired
+from clippool.model.errors import Expired, Unavailable
 from clippool.model.job import Job
 from clippool.model.report import CountedReport
 from clippool.model.spec import Spec
@@ -166,18 +166,18 @@ def test_verify_lists_nothing_if_the_baseline_is_still_read_alike():
     assert not verify(job, reports, baseline).outdated
 
 
-@pytest.mark.parametrize("has_expired", [False, True])
-def test_the_verb_reads_a_goals_baseline_afresh_or_says_that_it_cannot(monkeypatch, capsys, has_expired):
+@pytest.mark.parametrize("error", [None, Expired, Unavailable])
+def test_the_verb_reads_a_goals_baseline_afresh_or_says_that_it_cannot(monkeypatch, capsys, error):
     handles, client = {}, MagicMock()
     for job, reports in goal_and_baseline(equal_groups=True):
         handles[job.id] = MagicMock(**{"status.return_value": job, "reports.return_value": reports})
-    if has_expired:
-        handles["a"].reports.side_effect = Expired("its reports have expired")
+    if error:
+        handles["a"].reports.side_effect = error("its reports are gone")
     client.return_value.__enter__.return_value.job = handles.get
     monkeypatch.setattr("clippool.Client", client)
     verbs.verify("b")
     printed = capsys.readouterr()
-    assert ("stop.outcome" in printed.out, "expired" in printed.err) == (not has_expired, has_expired)
+    assert ("stop.outcome" in printed.out, "are gone" in printed.err) == (not error, bool(error))
 
 
 def test_workers_that_got_only_a_tasks_hard_reruns_are_not_taken_for_proved_liars():

@@ -61,6 +61,49 @@ def test_a_goal_where_two_fifths_of_many_workers_are_a_little_off():
     assert sum(covers(np.random.default_rng(seed)) for seed in range(10)) >= 9
 
 
+@known("a faint shift in a few reports of each worker looks like chance, even in a whole job")
+def test_a_comparison_of_single_rollouts_where_a_tenth_of_each_jobs_workers_are_off():
+    def covers(rng):
+        rates, worker = rng.beta(12, 8, 1000), IDS[:1000] % 100
+        a = Run.of_passes(rng, np.where(worker >= 90, 1 - 0.4 * (1 - rates), rates), 1, worker)
+        b = Run.of_passes(rng, np.where(worker < 10, 0.4 * rates, rates), 1, worker)
+        return holds(compare(a, b).interval, 0)
+
+    assert sum(covers(np.random.default_rng(seed)) for seed in range(60)) >= 55
+
+
+@known("a baseline whose workers pass their own test is taken for sound")
+def test_a_goal_where_a_tenth_of_the_baselines_workers_are_a_little_off():
+    def covers(rng):
+        rates, (i, j) = rng.beta(12, 8, 1000), rng.integers(300, size=(2, 1000))
+        a, b = Run.of_passes(rng, rates * np.where(i < 30, 0.8, 1), 20, i), Run.of_passes(rng, rates, 20, j)
+        return holds(stop(a, b, rollouts_per_shard=20).interval, 0)
+
+    assert sum(covers(np.random.default_rng(seed)) for seed in range(150)) >= 140
+
+
+@known("a look cannot tell workers that never repeat from a large fleet")
+def test_a_goal_with_a_worker_for_each_shard_stops_early_against_a_baseline_from_a_fleet(rng):
+    rates = rng.beta(14, 6, 2000)
+    a, b = Run.of_passes(rng, rates, 20, IDS % 20), Run.of_passes(rng, 0.97 * rates, 20, IDS)
+    assert stop(a, b, rollouts_per_shard=20).shards <= 1139
+
+
+@known("five skewed costs show neither their tail nor how they changed")
+@pytest.mark.parametrize(("sigma", "by", "others", "shape"), [(1.5, 1.1, 1.1, 10), (1, 0.8, 2, 100)])
+def test_a_comparison_of_groups_of_five_skewed_costs(sigma, by, others, shape):
+    def covered(rng):
+        costs, group = rng.lognormal(0, sigma, 100), IDS[:100] // 5
+        a, b = (
+            Run.of_rollouts((own * costs)[:, None] * rng.gamma(shape, 1 / shape, (100, 10)), group)
+            for own in (1, np.where(group % 2, by, others))
+        )
+        found = compare(a, b, group=group, value_range=None, own_scores=True).by_group
+        return [holds(found[f"g{at}"].interval, (by - 1) * np.exp(sigma**2 / 2)) for at in range(1, 20, 2)]
+
+    assert np.mean([covered(np.random.default_rng(seed)) for seed in range(200)]) >= 0.93
+
+
 @known("a vast honest score looks like a lie")
 def test_an_honest_score_a_million_times_the_rest(rng):
     x = np.where(IDS == 0, 1e6, rng.normal(1, 0.1, 2000))

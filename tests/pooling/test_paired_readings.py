@@ -9,6 +9,7 @@ from clippool.client.audit import scores_and_names
 from clippool.client.compare import compare_jobs
 from clippool.pooling.pairs import Pairs
 from clippool.stopping import Rule
+from clippool.stopping.shifted import margins_for_shifts
 from tests.pooling.test_fleets import rngs
 from tests.pooling.worlds import Run, compare, goal_against, holds, stop
 
@@ -51,6 +52,37 @@ def test_two_jobs_of_one_layout_in_which_other_workers_are_shifted(shards, fleet
     assert sum(map(covers, rngs(20))) >= 18
 
 
+@pytest.mark.parametrize(("shards", "rollouts", "fleet", "kept"), [(800, 10, 200, 0.6), (2000, 20, 600, 0.7)])
+def test_two_jobs_dealt_at_random_in_which_other_workers_are_shifted(shards, rollouts, fleet, kept):
+    def covers(rng):
+        rates, (i, j) = rng.beta(12, 8, shards), (rng.permutation(shards) % fleet for _ in "ab")
+        a = Run.of_passes(rng, np.where(i >= 0.9 * fleet, 1 - kept * (1 - rates), rates), rollouts, i)
+        b = Run.of_passes(rng, np.where(j < 0.1 * fleet, kept * rates, rates), rollouts, j)
+        found = compare(a, b).interval
+        assert compare(b, a).interval == pytest.approx(-np.flip(found))
+        return holds(found, 0)
+
+    assert sum(map(covers, rngs(40))) >= 35
+
+
+def test_a_goal_does_not_wait_to_compare_workers_where_each_runs_one_shard():
+    for rng in rngs(5):
+        rates = rng.beta(14, 6, 2000)
+        a, b = (Run.of_passes(rng, kept * rates, 20, np.arange(2000) % 1990) for kept in (1, 0.97))
+        spec = goal_against(a, rollouts_per_shard=20)
+        assert b.pool(spec=spec).stop.shards == b.pool(spec=spec, version=7).stop.shards < 2000
+
+
+def test_a_baseline_with_a_worker_for_each_shard_does_not_excuse_a_fleet_that_repeats():
+    def covers(rng):
+        rates, worker = rng.beta(14, 6, 2000), rng.integers(600, size=2000)
+        a = Run.of_passes(rng, rates, 20, np.arange(2000))
+        b = Run.of_passes(rng, rates * np.where(worker < 60, 0.43, 1), 20, worker)
+        return holds(stop(a, b, rollouts_per_shard=20).interval, 0)
+
+    assert sum(map(covers, rngs(10))) >= 9
+
+
 def goal_on_a_fleet(rng, fleet, off, kept):
     """The first `off` workers of the second job keep only a share of their passes."""
     rates, worker = rng.beta(14, 6, 2000), rng.integers(fleet, size=2000)
@@ -78,6 +110,18 @@ def test_a_few_outright_liars_cost_a_last_look_no_more_width_than_they_did():
         return [np.ptp(Rule(spec, at).look(np.arange(2000), *scores).difference.interval) for at in (7, 8)]
 
     assert np.median([now / before for before, now in map(widths, rngs(9))]) < 1.05
+
+
+def test_room_for_a_few_liars_does_not_hide_a_shifted_tenth_from_a_last_look():
+    rng, others = np.random.default_rng(0), np.arange(2000) // 4
+    found = []
+    for _ in range(200):
+        apart = rng.standard_normal(2000) - 0.8 * (others < 50)
+        margins = margins_for_shifts(
+            apart - apart.mean(), np.ones(2000), 1 + others.astype(np.uint64), 0, False
+        )
+        found.append(min(margins) > 0)
+    assert np.mean(found) > 0.6
 
 
 def test_workers_that_only_ran_other_tasks_cost_a_comparison_no_width():
@@ -173,6 +217,19 @@ def test_a_costly_suite_that_doubles_hides_no_saving_in_the_others(monkeypatch, 
             found = compare(a, b, group=group, value_range=None, own_scores=True).by_group
             highs.append([found[f"g{at}"].interval[1] for at in range(1, suites)])
         assert highs[1] == pytest.approx(highs[0])
+
+
+def test_rare_passes_that_rise_fivefold_cost_their_groups_little_width(monkeypatch):
+    group, widths = np.arange(200) // 10, {7: [], 8: []}
+    for rng in rngs(5):
+        rates = rng.beta(0.3, 60, 200)
+        a, b = (Run.of_passes(rng, by * rates, 20, group) for by in (1, 5))
+        for version, own in widths.items():
+            monkeypatch.setattr("clippool.client.compare.Pairs", partial(Pairs, version=version))
+            own += [
+                np.ptp(one.interval) for one in compare(a, b, group=group, own_scores=True).by_group.values()
+            ]
+    assert np.mean(widths[8]) < 1.4 * np.mean(widths[7])
 
 
 def test_an_easy_suite_beside_a_small_hard_one_costs_the_job_no_width():

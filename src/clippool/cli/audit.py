@@ -11,7 +11,7 @@ from clippool.cli import render
 from clippool.cli.doubts import NOTICEABLE_STDERRS
 from clippool.cli.options import EXIT_ERROR, AsJson, JobId
 from clippool.model.codec import to_json
-from clippool.model.errors import Conflict, Expired, Forbidden, NotFound
+from clippool.model.errors import Conflict, Expired, Forbidden, NotFound, Unavailable
 from clippool.model.job import Job
 
 if TYPE_CHECKING:
@@ -60,7 +60,7 @@ def _baseline_of(job: Job, client: "clippool.Client") -> "Counted | None":
     handle = client.job(job.spec.stop.baseline)
     try:
         return handle.status(), handle.reports()
-    except (Conflict, Expired, Forbidden, NotFound) as error:
+    except (Conflict, Expired, Forbidden, NotFound, Unavailable) as error:
         print(f"The baseline is taken as the job's spec holds it, since: {error}", file=sys.stderr)
         return None
 

@@ -19,13 +19,14 @@ from clippool.pooling.doubts import CLEAR_DEVIATIONS
 from clippool.pooling.gaps import Gaps, highest, limits_of
 from clippool.pooling.interval import Interval
 from clippool.pooling.reports import ESTIMATOR_VERSION, TINY, Floats, Ints, Mask, Workers, total
-from clippool.pooling.shifts import SHOWN_DEVIATIONS, Shifts, bias_of
+from clippool.pooling.shifts import SHOWN_DEVIATIONS, Shifts, bias_of, shared_shifts
 from clippool.pooling.sides import Side
 from clippool.pooling.skew import skewed_ends
 
 MIN_PAIRS = 3
 TIE_ROLLOUTS = 1.5  # no disagreement in 600 rollouts is not +/- 0
 ROUNDING = 1e-6
+SMALL_CHANGE = 0.25  # of a score: the differences show the skew of a larger one themselves
 IN_PAIRS, IN_OTHER_JOB = 0.5, 0.85  # of a job's shifts: with less, or with more, they are its tasks' own
 LEAST_STEP = 1e-30  # of the largest score, so that no difference is too many steps to square
 
@@ -205,16 +206,18 @@ class Pairs:
         Two jobs of one layout then differ by worker alike, as they would for tasks. But so do their pairs.
         """
         reading, margin, biases = self._likelier, self._likelier.margin, []
+        found = [self._shifts(job, self.trusted, reading) for job in (0, 1)]
+        shared = [shared_shifts(*shifts) for shifts in found]
+        # Where the layouts differ, each job's workers show only their own half of it.
+        signs = [own / (by_chance + TINY) for own, by_chance in shared]
+        in_both = min(signs) > 1 and sum(signs) > CLEAR_DEVIATIONS
         is_doubted = any(side.differing[at].any() for side, at in zip(self.sides, self.at, strict=True))
-        for job in 0, 1:
-            in_job, in_other, in_pairs = self._shifts(job, self.trusted, reading)
-            # The covariance of a worker's shift in this job with that in its pairs.
-            own = (in_job.between - in_other.between + in_pairs.between) / 2
+        for (in_job, _, in_pairs), (own, _) in zip(found, shared, strict=True):
             is_likely = is_doubted and own > (1 - IN_OTHER_JOB) * in_job.between
             needed = SHOWN_DEVIATIONS if is_likely else CLEAR_DEVIATIONS / math.sqrt(2)  # a job's own test
-            if in_pairs.between > needed * in_pairs.by_chance and own > 0:
+            if in_both or (in_pairs.between > needed * in_pairs.by_chance and own > 0):
                 margin = np.maximum(margin, in_pairs.margin(reading.stderr, reading.stderr[-1]))
-                biases.append(bias_of(min(own + in_pairs.by_chance, in_pairs.between)))
+                biases.append(bias_of(min(own + in_pairs.by_chance, max(in_pairs.between, own * in_both))))
         bias = sum(biases) * (is_doubted or len(biases) > 1)  # one job's alone are for `_judge_workers`
         ends = reading.difference - margin - bias, reading.difference + margin + bias
         return np.where((reading.pairs > 0) & (bias > 0), ends, reading.difference)
@@ -298,7 +301,7 @@ class Pairs:
         own = self._sum(apart * terms) / spread
         left = np.maximum(self._sum(terms * terms / (parts + TINY)) / spread - own * own, 0.0)
         margin = Z_975 * np.sqrt(left / freedom)
-        return np.clip(np.median(own[is_known]), own - margin, own + margin)
+        return np.clip(np.median(own[is_known]), own - margin, own + margin).clip(-SMALL_CHANGE, SMALL_CHANGE)
 
     def _room_for_skew(self, kept: Ints, values: Floats) -> Floats:
         """Down and up, for a job with these pairs' values for scores."""

@@ -54,3 +54,10 @@ class Shifts(NamedTuple):
     def margin(self, stderr: Floats, of_job: float) -> Floats:
         """For figures with these errors, before the bias."""
         return self.spread * self.unit * np.maximum(stderr / (of_job + TINY), 1.0)
+
+
+def shared_shifts(in_job: Shifts, in_other: Shifts, in_pairs: Shifts) -> tuple[float, float]:
+    """The covariance of a worker's shift in one job with that in its pairs, and about its standard error."""
+    variance = in_pairs.by_chance * (in_job.by_chance + in_pairs.by_chance / 4) / 2
+    error = math.sqrt(variance) + 1e-9 * in_job.by_chance  # pairs that all agree still differ by rounding
+    return (in_job.between - in_other.between + in_pairs.between) / 2, error

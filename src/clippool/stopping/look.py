@@ -18,7 +18,7 @@ from clippool.pooling.pairs import Paired, Pairs, Strata
 from clippool.pooling.reports import TINY
 from clippool.pooling.sides import Side, pool_sides
 from clippool.stopping.order import MIN_LOOK_COVERAGE, Z_95
-from clippool.stopping.shifted import FEW, margins_for_shifts
+from clippool.stopping.shifted import FEW, margins_for_shifts, runs_one_each
 
 Ints = NDArray[np.int64]
 Ends = tuple[float, float]
@@ -162,8 +162,10 @@ class Look:
         low, high = self._widened(mean, stderr, found.interval, ends, sample, largest)
         # The whole baseline has had its test of workers, so they are in doubt only if that found them so.
         fleets = [worker] + [whole.worker[self.shards[pairs.at[0]]]] * bool(whole.differing.any())
+        # A look cannot tell a large fleet from workers that never repeat, but a whole baseline can.
+        may_show = self._is_early and not (runs_one_each(whole.worker) and runs_one_each(worker))
         for fleet in fleets if self._version >= 8 else ():
-            below, above = margins_for_shifts(*sample.apart(), fleet[sample.trusted], stderr, self._is_early)
+            below, above = margins_for_shifts(*sample.apart(), fleet[sample.trusted], stderr, may_show)
             low, high = min(low, max(mean - below, -width)), max(high, min(mean + above, width))
         return found._replace(interval=(low, high))
 

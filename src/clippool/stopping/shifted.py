@@ -15,13 +15,22 @@ from clippool.pooling.shifts import LYING_SHARE, SHOWN_DEVIATIONS
 RULED_OUT = 2.2  # standard errors, of the mean and of both signs together
 QUIETER = 1 / 3  # of the variance, which shifted workers may lack: scores near an end vary less
 FEW = 0.01  # of the workers: a look has other room for so many
+ONCE = 0.99  # workers for each report, where each shard has its own but for a few retries
 STEPS = np.arange(129) / 128
 
 
+def runs_one_each(worker: NDArray[np.uint64]) -> bool:
+    """Whether these reports name a new worker for each shard, as where each runs in a sandbox."""
+    return len(np.unique(worker[worker != 0])) >= ONCE * max(count(worker), len(worker) / 2)
+
+
 def margins_for_shifts(
-    apart: Floats, weights: Floats, worker: NDArray[np.uint64], stderr: float, is_early: bool
+    apart: Floats, weights: Floats, worker: NDArray[np.uint64], stderr: float, may_show: bool
 ) -> tuple[float, float]:
-    """Below, and above. `apart` is each difference less its group's mean, and `weights` its part in all."""
+    """Below, and above. `apart` is each difference less its group's mean, and `weights` its part in all.
+
+    With `may_show`, running on may yet show a shift.
+    """
     weights = weights / (total(weights) or 1)
     deviation = math.sqrt(total(weights * apart * apart))
     if not deviation or 2 * count(worker) <= len(worker):  # with no names, running on would show no more
@@ -34,7 +43,7 @@ def margins_for_shifts(
 
     excess, pairs = total(alike := within_workers(weights * apart)), total(within_workers(weights))
     by_chance = math.sqrt(2 * max(total(within_workers(weights * weights)), 0.0))
-    of_rest = excess - total(np.sort(alike)[::-1][: int(FEW * len(alike))])
+    of_rest = total(np.minimum(alike, np.sort(alike)[-1 - int(FEW * len(alike))]))
     is_shown = min(pairs, by_chance) > 0 and of_rest > SHOWN_DEVIATIONS * by_chance
     cubes = weights * apart * apart * apart
     skew = total(cubes)
@@ -45,7 +54,7 @@ def margins_for_shifts(
         odds, least = (1 - share) / share, 0.0
         if is_shown:
             least = deviation * math.sqrt(min((excess + by_chance) / pairs, 1.0) / odds) + RULED_OUT * stderr
-        if not is_early:
+        if not may_show:
             return least
         bias = STEPS * min(_of_highest(way * apart, weights, share), 1 / math.sqrt(odds))
         between = odds * bias * bias
