@@ -33,7 +33,7 @@ The limit was chosen on these seeds from 2.1 and 2.2, and the rest on others.
 With no change and a margin of 0.02, the benchmark's 600 workers save 0.3% of the rollouts, from 29%, and 20 workers 33%, from 38%. For a gain of 0.05 it is 76%, from 91%.
 These costs were measured before the following change, which only narrows.
 
-**Tried.** Taking 1% of workers that lie outright for a shifted tenth cut the last look's `within` from 48% to 7%. The test now leaves out the 1% that differ most, and it is 48% again.
+**Tried.** Taking 1% of workers that lie outright for a shifted tenth cut the last look's `within` from 48% to 7%. The test now leaves out the 1% that differ most, and it is 48% again. [1547](1547-faint-shifts-in-whole-jobs.md) gives part of that back.
 Room for only the skew that a look shows covered 82 to 91% where the shifts were small. Taking shifted workers to be as noisy as the rest covered 80% with single rollouts.
 Room for a fifth on both sides covered 93% in the last row, but the drop of 0.02 then took 1,383 shards at a limit of 2.1.
 
