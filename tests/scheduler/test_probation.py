@@ -1,6 +1,7 @@
 """A convicted worker returns only if the shards that convicted it no longer show its fault."""
 
 import math
+from itertools import cycle
 from random import Random
 
 import pytest
@@ -73,6 +74,12 @@ def test_a_job_that_now_fails_or_hangs_does_not_keep_a_worker_out(plan):
 def test_one_failed_replay_does_not_free_a_broken_worker():
     plans = [Plan(1, None)]
     assert is_out_after(convicted_on_swe(lambda: plans.pop() if plans else zeros()), params="math")
+
+
+@pytest.mark.parametrize("crashes", [3, 2])
+def test_replays_that_only_the_broken_worker_fails_do_not_free_it(crashes):
+    plans = cycle([zeros(), *[Plan(1, None)] * crashes])
+    assert is_out_after(convicted_on_swe(lambda: next(plans), shards=160), params="math")
 
 
 def test_a_job_that_fails_frees_no_worker_whose_group_is_not_run():

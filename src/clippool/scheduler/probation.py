@@ -87,12 +87,20 @@ class _Replays(_Tally):
     own: list[float] = field(default_factory=list)
     controls: list[float] = field(default_factory=list)  # of the same shards
     has_differed: bool = False  # from the exhibit's scores, which stand in for controls until then
+    has_control_failed: bool = False
+
+    @property
+    def are_spoiled_by_worker(self) -> bool:
+        """Whether they end with too little to judge by, though every control could run the job."""
+        is_cut_short = self.unscored >= MAX_UNSCORED or len(self.controls) < MIN_CONTROLS
+        return is_cut_short and bool(self.controls) and not self.has_control_failed
 
     def add(self, trial: Trial, score: float | None, bet: int) -> None:
         """Each of the worker's scores is ranked among the other shards' controls, once they are enough."""
         if score is None:
             del self.own[len(self.controls) :]
             self.has_differed = True
+            self.has_control_failed |= trial.is_control
         elif trial.is_control:
             self.controls.append(score)
         else:
@@ -241,5 +249,8 @@ class Probation:
                 return True
             if tally.shards < max(len(round.replays.order), MIN_SHARDS) and tally.unscored < MAX_UNSCORED:
                 return False
+        if round.trials.acquits and round.replays.are_spoiled_by_worker:
+            self.begin(round.verdict, now, min(2 * round.wait_s, MAX_WAIT_S))
+            return False
         round.replays, round.replay_at = _Replays(), now + MAX_WAIT_S
         return round.trials.acquits
