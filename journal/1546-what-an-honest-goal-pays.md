@@ -2,6 +2,8 @@
 
 [1540](1540-a-look-took-shifted-workers-for-a-change.md) cut the saving with no change on 600 workers from 29% to 0.3%. **Choice: the room stays, except where no worker repeats.**
 
+Random pairs of real models, 1,000 of each benchmark, save 60% on LiveCodeBench, 51% on SWE-bench and 45% on CRUXEval. Release 0.5.1 saved 78, 76 and 73%.
+
 ## Two worlds
 
 A look of 506 shards on 600 workers has one report from each. Every task gains. In one world, a tenth of the tasks also lose enough passes to cancel that, on any worker.
