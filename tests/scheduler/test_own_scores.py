@@ -1,11 +1,13 @@
 """A report counts only for the attempt that made it, and a worker is tested on the scores that it sent."""
 
 from random import Random
+from unittest import mock
 
 import pytest
 
 from clippool.model.fleet import Verdict
 from clippool.model.stop import Goal
+from clippool.scheduler.blocks import Blocks
 from clippool.wire.work import News, Tell, WorkerInfo
 from tests.scheduler.fleet import Fleet, Machine, OneJob, Plan
 from tests.scheduler.waves import RECORDS
@@ -284,3 +286,19 @@ def test_they_are_scored_before_a_job_may_stop_on_its_goal():
     job = fleet.submit(shards=4000, min_coverage=0.9, value_range=(0, 1), stop=Goal(half_width=0.04))
     fleet.run(until=0).scheduler.jobs[job.id]._retries.allows = lambda *_: False
     assert [worker for worker, *_ in fleet.run(until=2).convictions] == [0]
+
+
+def test_a_first_retry_that_can_run_is_scored_though_the_job_may_stop_first():
+    blocks = Blocks(None)
+    workers = [mock.Mock() for _ in range(4)]
+    for shard in range(32):
+        blocks.note_dealt(shard, workers[shard % 4], 4)
+    for shard in range(2, 32):
+        blocks.note_outcome(shard, workers[shard % 4], [1, 1, 1])
+    for shard in 0, 1, 1:
+        blocks.note_failure(shard, 0)
+    blocks.await_no_retries(lambda *_: True)
+    assert not list(blocks.to_score(0))
+    blocks.note_outcome(0, workers[1], [1, 1, 1])
+    [block] = blocks.to_score(0)
+    assert [entry.shard for entry in block.entries if not entry.reporter] == [1]

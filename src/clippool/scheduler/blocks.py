@@ -12,7 +12,7 @@ failures fall unevenly on its workers. Otherwise a bad shard would hide a broken
 
 import math
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from itertools import count
 
@@ -35,7 +35,7 @@ class BlockEntry:
     charged: Worker
     reporter: Worker | None = None
     values: Sequence[float] = ()  # estimate, precision and n of each metric in turn
-    has_failed: bool = False
+    failures: int = 0
 
 
 @dataclass(slots=True, eq=False)
@@ -129,16 +129,25 @@ class Blocks:
         if awaited := self._awaited.get(shard):
             self._retrying.add(block := awaited[0])
             block.failed_at = min(block.failed_at, now)
-            if not (entry := awaited[1]).has_failed:
-                entry.has_failed, self._is_uneven = True, None
+            (entry := awaited[1]).failures += 1
+            if entry.failures == 1:
+                self._is_uneven = None
                 self._failed[entry.charged] += 1
 
-    def await_no_retries(self) -> None:
-        """The job has ended, or may end without its failed shards. They are scored as given up."""
-        for entry in [entry for block in self._retrying for entry in block.entries if entry.has_failed]:
-            if entry.shard in self._awaited and self._awaited[entry.shard][1] is entry:
-                self.note_outcome(entry.shard)
-        self._retrying.clear()
+    def await_no_retries(self, can_retry: Callable[[int, set[Worker]], bool] = lambda *_: False) -> None:
+        """The job has ended, or may end without its failed shards. They are scored as given up.
+
+        A first retry that can run is awaited, or a worker that fails at random seems to lose hard shards.
+        """
+        retrying, self._retrying = self._retrying, set()
+        for block in retrying:
+            for entry in block.entries:
+                if not entry.failures or self._awaited.get(entry.shard, (None, None))[1] is not entry:
+                    continue
+                if entry.failures == 1 and can_retry(entry.shard, block.workers):
+                    self._retrying.add(block)
+                else:
+                    self.note_outcome(entry.shard)
 
     def _fails_unevenly(self) -> bool:
         if self._is_uneven is None:

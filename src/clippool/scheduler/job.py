@@ -100,6 +100,13 @@ class TaskJob:
         has_work = bool(shards.deck and (shards.deck.size or shards.wanting))
         return has_work and now >= self.opens_at and not self.outbox.is_failing
 
+    def can_retry(self, index: int, workers: set[Worker], now: float) -> bool:
+        """Whether a failed shard runs again, or one of these workers may take it."""
+        if not (shard := self.shards.open.get(index)):
+            return False
+        fleet = self._census(now)
+        return bool(shard.live) or any(self._retries.allows(shard, one, fleet, now) for one in workers)
+
     def _census(self, now: float) -> Census:
         return self._shared.fleet.census(self.eligibility, now)
 

@@ -142,7 +142,7 @@ class TaskScheduler:
         self._active[job.id] = self._owing[job.id] = job
         self._witnesses.adopt(job, now)
         if job.spec.stop and job.shards.is_last_wave:
-            job.blocks.await_no_retries()
+            job.blocks.await_no_retries(lambda shard, workers: job.can_retry(shard, workers, now))
         self._score(job, now)
         job.review(now)
         if job.shards.is_settled or job.outbox.must_read or job.policy.kind == "parity":
