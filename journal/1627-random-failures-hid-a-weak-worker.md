@@ -6,6 +6,6 @@
 
 **Cause.** In a look's last wave each failed shard was scored as given up at once. That worker then seemed to lose the hard shards, which excuses low scores.
 
-**Fix.** A first retry that can run is awaited. Awaiting every first retry was tried, and left a job's blocks unscored when no worker might take it.
+**Fix.** A first retry that can run is awaited. Awaiting every first retry was tried, and left a job's blocks unscored when no worker might take it. In one run the script's worker was then convicted after 36 jobs.
 
 **Test:** the last in `tests/scheduler/test_own_scores.py`.
