@@ -26,7 +26,7 @@ if TYPE_CHECKING:
     from clippool.model.shardset import ShardSet
     from clippool.pooling import pool
 
-__version__ = "0.9.0"
+__version__ = "0.10.0"
 
 __all__ = [
     "AsyncClient",

@@ -19,6 +19,8 @@ DoubtCause = Literal[
     "sizes",  # n varies with the score, so the mean over shards differs from the mean over rollouts
     "precision",  # the mean by precision differs from the mean by n
     "missing",  # shards or rollouts gave no score
+    "redrawn",  # reruns stand in for draws whose scores are unknown
+    "workers_doubted",  # workers were counted whose scores in other recent jobs were unlike the rest
     "stopped",  # the job stopped early, at one of several looks and before it had met every kind of task
 ]
 RangeBasis = Literal["declared", "evident", "seen"]
@@ -123,3 +125,5 @@ class Result(msgspec.Struct, frozen=True, kw_only=True):
     skipped: ShardSet = msgspec.field(default_factory=ShardSet)  # past the stop, and never reported
     unused: ShardSet = msgspec.field(default_factory=ShardSet)  # past the stop, and kept for `from_job`
     earlier_results: int = 0  # as in the spec. Each is one more chance of 5% that some interval missed
+    redrawn: dict[str, int] = {}  # rollouts for which a rerun stands in, by the first draw's `LossCause`
+    doubted_workers: list[str] = []  # counted, though their scores in other recent jobs were unlike the rest

@@ -22,9 +22,10 @@ Weighting = Literal["auto", "precision", "shards"]
 Assignment = Literal["unknown", "random"]
 Name = Annotated[str, Meta(min_length=1, max_length=limits.MAX_NAME_CHARS)]
 ShardName = Annotated[str, Meta(min_length=1, max_length=limits.MAX_SHARD_NAME_CHARS)]
+Seconds = Annotated[float, Meta(gt=0, le=limits.MAX_DEADLINE_S)]
 
 DEFAULT_MIN_COVERAGE = 0.98
-FORMAT = 7  # the latest format of specs, messages and records that this release knows
+FORMAT = 8  # the latest format of specs, messages and records that this release knows
 
 JOB_ID = re.compile(r"[A-Za-z0-9._-]{1,128}")
 _REDUNDANCY = re.compile(r"(none|hedge)|replicate:([2-9])|parity:([0-9]{1,2})\+([1-8])")
@@ -108,11 +109,20 @@ class _Fields(msgspec.Struct, frozen=True, omit_defaults=True):
     shard_names: list[ShardName] | None = None  # of the task that each shard runs, from shard 0 on
     stop: Goal | None = None
     earlier_results: int = 0  # the service counts the final jobs that this one carries on, by `from_job`
+    # Format 8
+    max_rollouts_per_shard: Annotated[int, Meta(ge=1, le=10**9)] | None = None  # for shards of uneven size
+    seeded: bool = False  # a rollout gives the same score whenever it runs, so any draw of it may count
+    rollout_timeout_s: Seconds | dict[Name, Seconds] | None = None  # for the job, or by group
+    score_on_timeout: float | dict[Name, float] | None = None  # for the first metric, or by metric
+    score_on_error: float | dict[Name, float] | None = None
+    cleanup_s: Seconds | None = None  # between asking an attempt to stop and killing it
+    shared_with: list[Name] | None = None  # the other teams that may read the job
 
 
 _NAMES = _Fields.__struct_fields__
 _FORMAT_2_FIELDS = _NAMES[_NAMES.index("groups") : _NAMES.index("own_scores")]
-_FORMAT_3_FIELDS = _NAMES[_NAMES.index("own_scores") :]
+_FORMAT_3_FIELDS = _NAMES[_NAMES.index("own_scores") : _NAMES.index("max_rollouts_per_shard")]
+_FORMAT_8_FIELDS = _NAMES[_NAMES.index("max_rollouts_per_shard") :]
 _written_assignment = vars(_Fields)["assignment"]
 
 
@@ -157,7 +167,8 @@ class Spec(_Fields, frozen=True):
             formats['close="hold"'] = 3
         if any(metric.judge for metric in (self.metrics or {}).values()):
             formats["a metric's judge"] = 3
-        return formats | {name: 3 for name in _FORMAT_3_FIELDS if name in written}
+        formats |= {name: 3 for name in _FORMAT_3_FIELDS if name in written}
+        return formats | {name: 8 for name in _FORMAT_8_FIELDS if name in written}
 
     @property
     def format(self) -> int:

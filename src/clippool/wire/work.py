@@ -43,6 +43,9 @@ class WorkerInfo(Struct, frozen=True, omit_defaults=True, gc=False):
     code: Name | None = None
     team: str | None = None
     run_id: Name | None = None  # new each time that the worker starts
+    # "record": it tells only of whole shards. "shard": it tells of each draw, but runs a shard from its first
+    # rollout. "rollout": it can also run any rollout alone.
+    form: Literal["record", "shard", "rollout"] = "record"
 
 
 class Take(Struct, gc=False):
@@ -53,7 +56,11 @@ class Take(Struct, gc=False):
 
 
 class Assignment(Struct, omit_defaults=True, gc=False):
-    """`metrics` are the job's names, with its headline first."""
+    """One attempt: the rollouts of one shard from `first` up to `end`, to run in order on one slot.
+
+    `rollouts` is the size of the whole shard. A shard function replays the rollouts before `first`, which do
+    not count. `metrics` are the job's names, with its headline first.
+    """
 
     job: str
     shard: int
@@ -65,6 +72,19 @@ class Assignment(Struct, omit_defaults=True, gc=False):
     beat_s: float
     parity: tuple[int, int] | None = None
     metrics: tuple[str, ...] = ()
+    first: int = 0
+    end: int | None = None  # by default, the shard's end
+    name: str | None = None  # from the spec's `shard_names`
+    timeout_s: float | None = None  # the declared limit on one draw, which the worker enforces
+    cleanup_s: float | None = None  # by default, the worker's own
+
+
+class Draw(Struct, frozen=True, omit_defaults=True, gc=False):
+    """One finished run of one rollout. `scores` are in the order of the assignment's `metrics`."""
+
+    rollout: Count
+    seconds: Seconds
+    scores: Annotated[tuple[float | None, ...], Meta(max_length=limits.MAX_METRICS)]
 
 
 class Record(Struct, frozen=True, omit_defaults=True, gc=False):
@@ -92,7 +112,10 @@ class News(Struct, omit_defaults=True, gc=False):
     """The status of an attempt. `steps` counts the rollouts so far, and `elapsed_s` is on the worker's
     clock.
 
-    A failure with `retry_s` is the task's `RetryLater`.
+    A failure with `retry_s` is the task's `RetryLater`. Any failure ends the attempt.
+
+    The rollouts from `steps` up to `started` are running, or were when the attempt ended. Both count from the
+    shard's first rollout.
     """
 
     job: Name
@@ -105,6 +128,12 @@ class News(Struct, omit_defaults=True, gc=False):
     record: Record | None = None
     error: Annotated[str, Meta(max_length=limits.MAX_FAILURE_CHARS)] = ""
     retry_s: Annotated[float, Meta(ge=0, le=MAX_RETRY_S)] | None = None
+    draws: list[Draw] = []  # in order, from the last order's `have`
+    started: Count | None = None  # None if all of the attempt's rollouts may have started
+    age_s: Seconds = 0  # of the draw of rollout `steps`
+    first: Count = 0  # as assigned
+    end: Count | None = None  # the worker's word that no draw that counts will start from here on
+    cause: Literal["error", "crashed", "timeout", "preempted"] | None = None  # of a failure or a release
 
 
 class Fragment(Struct, frozen=True, gc=False):
@@ -149,6 +178,8 @@ class Order(Struct, omit_defaults=True, gc=False):
     beat_s: float | None
     start: Assignment | None = None
     ticket: str | None = None
+    have: int = 0  # the scheduler has the draws before this rollout. It falls when the scheduler moves
+    end: int | None = None  # give up the rollouts from here on, except those that have started
 
 
 encode = msgspec.json.Encoder().encode
