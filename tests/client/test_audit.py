@@ -71,12 +71,11 @@ def results_of_0_6():
 
 
 @pytest.mark.parametrize("name", results_of_0_6())
-def test_verify_checks_every_figure_of_a_result_of_0_6(name):
+def test_verify_checks_what_it_can_of_a_result_of_0_6_and_names_that_release(name):
     job, reports = results_of_0_6()[name]
-    assert verify(job, reports).matches and verify(job, reports).recompute_with is None
-    assert wrong(forged(job, estimator_version=6), reports)
-    low, high = job.result.interval
-    assert wrong(forged(job, interval=(low, high + 1e-6 * (high - low))), reports) == {"interval"}
+    assert verify(job, reports).matches and verify(job, reports).recompute_with == "clippool 0.6"
+    assert wrong(forged(job, plain_mean=job.result.plain_mean + 0.01), reports) == {"plain_mean"}
+    assert wrong(job, reports[1:]) >= {"counted", "reports"}
 
 
 @pytest.mark.parametrize(
@@ -87,7 +86,7 @@ def test_verify_says_which_figures_of_0_6_were_wrong(name, field):
     assert field in {one.field for one in verify(*results_of_0_6()[name]).outdated}
 
 
-@pytest.mark.parametrize("version", [1, 2, 3, 4])
+@pytest.mark.parametrize("version", range(1, 9))
 def test_verify_checks_the_interval_of_an_earlier_estimator(version):
     job, reports = final_job(graded(np.random.default_rng(3), 50).a)
     job, mean = forged(job, estimator_version=version), job.result.estimate
@@ -113,7 +112,7 @@ def stop_of_0_8(seed):
     rng = np.random.default_rng(seed)
     rates, worker = rng.random(2000), rng.integers(600, size=2000)
     a, b = (Run.of_passes(rng, kept * rates, 20, worker) for kept in (1, 0.93))
-    job, reports = b.closed("b", spec := goal_against(a, rollouts_per_shard=20), version=7)
+    job, reports = b.closed_by_0_8("b", spec := goal_against(a, rollouts_per_shard=20))
     shards = (rule := Rule(spec)).order[: job.result.stop.shards]
     return job, reports, rule.look(shards, *scores_and_names(spec, reports)).difference.interval
 
@@ -134,7 +133,7 @@ def test_an_interval_within_the_margin_that_excludes_no_change_bears_out_a_gain(
     rng, worker = np.random.default_rng(0), np.arange(2000) % 20
     a = Run.of_passes(rng, 0.4, 20, worker)
     b = Run.of_passes(rng, 0.5, 20, worker)
-    job, reports = b.closed("b", goal_against(a, 0.3, rollouts_per_shard=20), version=7)
+    job, reports = b.closed_by_0_8("b", goal_against(a, 0.3, rollouts_per_shard=20))
     assert job.result.stop.outcome == "within"
     for outcome in "better", "worse":
         said = forged(job, stop=replace(job.result.stop, outcome=outcome))
@@ -182,12 +181,11 @@ def test_the_verb_reads_a_goals_baseline_afresh_or_says_that_it_cannot(monkeypat
 
 def test_workers_that_got_only_a_tasks_hard_reruns_are_not_taken_for_proved_liars():
     rng = np.random.default_rng(0)
-    job, reports = final_job(1.0 * (rng.random((400, 20)) < np.repeat([0.8, 0.1], [360, 40])[:, None]))
+    _, reports = final_job(1.0 * (rng.random((400, 20)) < np.repeat([0.8, 0.1], [360, 40])[:, None]))
     reports = [
         replace(one, worker=f"old-{one.shard % 8}" if one.shard < 360 else f"new-{one.shard % 2}")
         for one in reports
     ]
     spec = Spec(shards=400, deadline_s=60, rollouts_per_shard=20, value_range=(0, 1), task="t:f")
-    now, before = pool_reports(spec, reports), pool_reports(spec, reports, version=6)
-    assert now.interval[0] < now.plain_mean < before.interval[0]
-    assert verify(replace(job, spec=spec, result=before), reports).matches
+    result = pool_reports(spec, reports)
+    assert result.interval[0] < result.plain_mean

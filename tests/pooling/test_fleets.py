@@ -87,8 +87,8 @@ def test_small_groups_of_passes_pass_on_no_more_room_than_their_range_has():
     for rng in rngs(30):
         run = Run.of_passes(rng, 0.25, 1, -np.ones(20, int))
         spec, reports = run.spec(group=SHARDS[:20] // 10), run.reports()
-        before, after = (pool_reports(spec, reports, version=version).interval for version in (6, 7))
-        assert before == after
+        alike = run.spec(group=SHARDS[:20] // 10, equal_groups=True)
+        assert pool_reports(alike, reports).interval == pytest.approx(pool_reports(spec, reports).interval)
 
 
 @pytest.mark.parametrize(("shards", "rate"), [(16, 0.8), (30, 0.9), (40, 0.07)])

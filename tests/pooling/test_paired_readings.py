@@ -1,7 +1,5 @@
 """A comparison and a goal hold what each job's own interval holds."""
 
-from functools import partial
-
 import numpy as np
 import pytest
 
@@ -11,9 +9,10 @@ from clippool.pooling.pairs import Pairs
 from clippool.stopping import Rule
 from clippool.stopping.shifted import margins_for_shifts
 from tests.pooling.test_fleets import rngs
-from tests.pooling.worlds import Run, compare, goal_against, holds, stop
+from tests.pooling.worlds import Run, compare, goal_against, holds, no_room_for_shifts, stop
 
 pytestmark = pytest.mark.filterwarnings("error")
+BY_A_FACTOR = {"without": lambda *_: [np.nan] * 2, "with": Pairs._if_changed_by_a_factor}
 
 
 def with_shifted_workers(rng, *factors):
@@ -70,7 +69,7 @@ def test_a_goal_does_not_wait_to_compare_workers_where_each_runs_one_shard():
         rates = rng.beta(14, 6, 2000)
         a, b = (Run.of_passes(rng, kept * rates, 20, np.arange(2000) % 1990) for kept in (1, 0.97))
         spec = goal_against(a, rollouts_per_shard=20)
-        assert b.pool(spec=spec).stop.shards == b.pool(spec=spec, version=7).stop.shards < 2000
+        assert b.pool(spec=spec).stop.shards == b.closed_by_0_8("b", spec)[0].result.stop.shards < 2000
 
 
 def test_a_baseline_with_a_worker_for_each_shard_does_not_excuse_a_fleet_that_repeats():
@@ -107,7 +106,9 @@ def test_a_few_outright_liars_cost_a_last_look_no_more_width_than_they_did():
         a, b = (Run.of_passes(rng, rates, 20, own) for own in (rng.permutation(worker), worker))
         spec = goal_against(a, rollouts_per_shard=20, assignment="random")
         scores = scores_and_names(spec, b.sending(worker < 6, x=1.0, precision=np.inf).reports())
-        return [np.ptp(Rule(spec, at).look(np.arange(2000), *scores).difference.interval) for at in (7, 8)]
+        with no_room_for_shifts():
+            before = Rule(spec).look(np.arange(2000), *scores).difference
+        return np.ptp(before.interval), np.ptp(Rule(spec).look(np.arange(2000), *scores).difference.interval)
 
     assert np.median([now / before for before, now in map(widths, rngs(9))]) < 1.05
 
@@ -151,7 +152,7 @@ def test_compare_does_not_repeat_a_verdict_that_shifted_workers_gave_to_0_8():
     for rng in rngs(5):
         rates, worker = rng.beta(14, 6, 2000), rng.integers(600, size=2000)
         a, b = (Run.of_passes(rng, rates * np.where(worker < 60, own, 1), 20, worker) for own in (1, 0.43))
-        old = b.closed("b", goal_against(a, rollouts_per_shard=20), version=7)
+        old = b.closed_by_0_8("b", goal_against(a, rollouts_per_shard=20))
         baseline = a.closed("a", rollouts_per_shard=20)
         false += old[0].result.stop.outcome == "worse"
         assert holds(found := compare_jobs(*baseline, *old).interval, 0)
@@ -212,24 +213,24 @@ def test_a_costly_suite_that_doubles_hides_no_saving_in_the_others(monkeypatch, 
             for by in (1, np.where(group, 0.8, 2))
         )
         highs = []
-        for version in 7, 8:
-            monkeypatch.setattr("clippool.client.compare.Pairs", partial(Pairs, version=version))
+        for reading in BY_A_FACTOR.values():
+            monkeypatch.setattr(Pairs, "_if_changed_by_a_factor", reading)
             found = compare(a, b, group=group, value_range=None, own_scores=True).by_group
             highs.append([found[f"g{at}"].interval[1] for at in range(1, suites)])
         assert highs[1] == pytest.approx(highs[0])
 
 
 def test_rare_passes_that_rise_fivefold_cost_their_groups_little_width(monkeypatch):
-    group, widths = np.arange(200) // 10, {7: [], 8: []}
+    group, widths = np.arange(200) // 10, {"without": [], "with": []}
     for rng in rngs(5):
         rates = rng.beta(0.3, 60, 200)
         a, b = (Run.of_passes(rng, by * rates, 20, group) for by in (1, 5))
-        for version, own in widths.items():
-            monkeypatch.setattr("clippool.client.compare.Pairs", partial(Pairs, version=version))
+        for name, own in widths.items():
+            monkeypatch.setattr(Pairs, "_if_changed_by_a_factor", BY_A_FACTOR[name])
             own += [
                 np.ptp(one.interval) for one in compare(a, b, group=group, own_scores=True).by_group.values()
             ]
-    assert np.mean(widths[8]) < 1.4 * np.mean(widths[7])
+    assert np.mean(widths["with"]) < 1.4 * np.mean(widths["without"])
 
 
 def test_an_easy_suite_beside_a_small_hard_one_costs_the_job_no_width():

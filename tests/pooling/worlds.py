@@ -1,6 +1,7 @@
 """Jobs with a known truth, as columns, and what a job, a comparison and a look make of them."""
 
 from dataclasses import dataclass, replace
+from unittest.mock import patch
 
 import numpy as np
 from msgspec import structs
@@ -12,7 +13,6 @@ from clippool.model.ranges import ranges_of
 from clippool.model.report import CountedReport, Measure
 from clippool.model.spec import Metric, Spec
 from clippool.model.stop import Goal
-from clippool.pooling import ESTIMATOR_VERSION
 from clippool.stopping import with_baseline
 
 
@@ -87,14 +87,24 @@ class Run:
             fields |= {"value_range": None, "metrics": {"pass": Metric((0, 1)), "cost": Metric()}}
         return Spec(len(self.x), 60, **{"min_coverage": 0.9, "value_range": (0, 1), "seed": 1} | fields)
 
-    def closed(self, name="job", spec=None, version=ESTIMATOR_VERSION, **fields):
+    def closed(self, name="job", spec=None, **fields):
         spec, reports = spec or self.spec(**fields), self.reports()
-        result = pool_reports(spec, reports, version=version)
+        result = pool_reports(spec, reports)
         job = Job(id=name, status="final", spec=spec, accepted_at="", result=result)
         return job, [one for one in reports if one.shard in job.result.counted]
 
+    def closed_by_0_8(self, name, spec):
+        """A goal as release 0.8 ended it, with no room for shifted workers."""
+        with no_room_for_shifts():
+            job, reports = self.closed(name, spec)
+        return structs.replace(job, result=structs.replace(job.result, estimator_version=7)), reports
+
     def pool(self, **fields):
         return self.closed(**fields)[0].result
+
+
+def no_room_for_shifts():
+    return patch("clippool.stopping.look.margins_for_shifts", return_value=(0.0, 0.0))
 
 
 def compare(a, b, **fields):

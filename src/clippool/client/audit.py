@@ -16,7 +16,7 @@ from clippool.model.scores import NO_SCORE
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec, key_of
 from clippool.model.stop import Stop
-from clippool.pooling import ESTIMATOR_VERSION, OLDEST_VERSION, arguments_of, pool_counted
+from clippool.pooling import ESTIMATOR_VERSION, arguments_of, pool_counted
 from clippool.stopping import Rule, Scores, pool_to_goal, with_baseline
 
 # Another processor or numpy build may round the last digits differently.
@@ -44,6 +44,10 @@ _RELEASES: dict[int | None, str] = {
     2: "clippool 0.4",
     3: "clippool 0.5",
     4: "clippool 0.5.1",
+    5: "clippool 0.6",
+    6: "clippool 0.7",
+    7: "clippool 0.8",
+    8: "clippool 0.9",
 }
 
 
@@ -70,18 +74,15 @@ class Verdict(msgspec.Struct, frozen=True, kw_only=True):
 def verify(job: Job, reports: Sequence[CountedReport], baseline: Counted | None = None) -> Verdict:
     """Recompute a closed job's result, with every metric and group, from its counted reports.
 
-    Where its estimator's formulas are not here, only what it shares with today's is checked, and that its
-    intervals hold today's estimates. With a goal's `baseline`, its verdict is also held to today's reading
-    of that job.
+    Of an earlier estimator's result, this checks the counts and the figures whose formulas have not changed,
+    and names the release that can recompute the rest. With a goal's `baseline`, its verdict is also held to
+    today's reading of that job.
     """
     if job.result is None:
         raise Conflict(f"job {job.id} is still running, so it has no result to verify")
     version = job.result.estimator_version
-    has_formulas = version is None or OLDEST_VERSION <= version <= ESTIMATOR_VERSION
-    formulas = version if version and has_formulas else ESTIMATOR_VERSION
-    pooled = pool_reports(
-        job.spec, reports, to_goal=has_formulas and job.status != "cancelled", version=formulas
-    )
+    has_formulas = version in (None, ESTIMATOR_VERSION)
+    pooled = pool_reports(job.spec, reports, to_goal=has_formulas and job.status != "cancelled")
     pooled = with_unused(pooled, job.result.unused)
     if job.status == "final" and has_formulas:
         stored, recomputed = dict(_fields(job.result)), dict(_fields(pooled))
@@ -92,11 +93,13 @@ def verify(job: Job, reports: Sequence[CountedReport], baseline: Counted | None 
         ]
         stored = {name: getattr(job.result, name) for name in (*counts, *(_FIGURES if has_formulas else ()))}
         recomputed = {name: getattr(pooled, name) for name in counts}
-    if (version or 0) < OLDEST_VERSION and stored.get("unscored") == sum(one.unscored for one in reports):
+    if version != ESTIMATOR_VERSION and stored.get("unscored") == sum(one.unscored for one in reports):
         del stored["unscored"], recomputed["unscored"]  # before 0.6, it was only what the reports said
     stored["reports"], recomputed["reports"] = len(job.result.counted), len(reports)
     if job.result.closed_by == "stopped" and not has_formulas:  # another estimator may stop elsewhere
-        stored, recomputed = {"reports": stored["reports"]}, {"reports": len(reports)}
+        stored, recomputed = (
+            {name: own[name] for name in ("counted", "reports")} for own in (stored, recomputed)
+        )
     elif job.status != "cancelled":
         stored["stopped"], recomputed["stopped"] = (
             one.closed_by == "stopped" for one in (job.result, pooled)
@@ -110,11 +113,12 @@ def verify(job: Job, reports: Sequence[CountedReport], baseline: Counted | None 
     outdated: list[Mismatch] = []
     if job.status == "final" and version and version < ESTIMATOR_VERSION and reports:
         today = _as_of_today(job.spec, job.result, reports)
+        unchanged = _unchanged(job.result, today)
         for found, is_missed in _outdated(job.result, today):
             outdated.append(found)
-            if is_missed and not has_formulas:
+            if is_missed and "estimate" in unchanged and found.field == "interval":
                 stored[found.field], recomputed[found.field] = found.stored, found.recomputed
-        for name in _shared_with_0_5(job.result, today) if version in (3, 4) else ():
+        for name in unchanged if version >= 3 else ():
             stored[name], recomputed[name] = getattr(job.result, name), getattr(today, name)
     if job.status == "final" and baseline and reports:
         listed = {one.field for one in outdated}
@@ -201,8 +205,8 @@ def _is_borne_out(stop: Stop, today: Stop) -> bool:
     return stop.outcome in ("unmet", today.outcome, "better" if low > 0 else "worse" if high < 0 else None)
 
 
-def _shared_with_0_5(result: Result, today: Result) -> list[str]:
-    """Its intervals were others, but a plain estimate is still the same."""
+def _unchanged(result: Result, today: Result) -> list[str]:
+    """The figures that every estimator since version 3 computes alike: the estimate too, if none was cut."""
     is_plain = not any(one.flags.get("downweighted") or one.precision_share for one in (result, today))
     return ["plain_mean", "rollouts"] + ["estimate"] * is_plain
 
@@ -232,17 +236,13 @@ def scores_and_names(spec: Spec, reports: Sequence[CountedReport]) -> tuple[Scor
     return Scores(shards, values_of(spec, reports), keys, unscored), name_of
 
 
-def pool_reports(
-    spec: Spec, reports: Sequence[CountedReport], *, to_goal: bool = True, version: int = ESTIMATOR_VERSION
-) -> Result:
+def pool_reports(spec: Spec, reports: Sequence[CountedReport], *, to_goal: bool = True) -> Result:
     """What a job with this spec makes of these reports. Of a repeated shard, the first counts."""
     scores, name_of = scores_and_names(spec, reports)
     if spec.stop and to_goal and reports:
-        return pool_to_goal(spec, scores, name_of, version)
+        return pool_to_goal(spec, scores, name_of)
     shards, values, keys, unscored = scores
-    return pool_counted(
-        shards, values, keys, name_of, unscored=unscored, version=version, **arguments_of(spec)
-    )
+    return pool_counted(shards, values, keys, name_of, unscored=unscored, **arguments_of(spec))
 
 
 def with_unused(pooled: Result, unused: ShardSet) -> Result:

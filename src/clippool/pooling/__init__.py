@@ -5,12 +5,11 @@ from clippool.pooling.chance import t_975
 from clippool.pooling.counted import arguments_of, pool_counted
 from clippool.pooling.doubts import CLEAR_DEVIATIONS
 from clippool.pooling.intake import pool
-from clippool.pooling.reports import ESTIMATOR_VERSION, OLDEST_VERSION
+from clippool.pooling.reports import ESTIMATOR_VERSION
 
 __all__ = [
     "CLEAR_DEVIATIONS",
     "ESTIMATOR_VERSION",
-    "OLDEST_VERSION",
     "arguments_of",
     "pool",
     "pool_counted",

@@ -93,7 +93,7 @@ class Chance:
         Where nothing differs, they may all go together. A look makes its own room for tasks not yet met.
         """
         survey, groups = self.fit.judge.survey, self.fit.judge.reports.groups
-        if survey.settings.is_look or survey.settings.version < 6 or not most(1.0 * is_tied):
+        if survey.settings.is_look or not most(1.0 * is_tied):
             return 1.0
         size, weights, ops = survey.size, survey.size * self.fit.kept, groups.ops
         apart = np.abs(survey.offset - groups.each(self.fit.means - survey.centre))
@@ -103,12 +103,11 @@ class Chance:
         if total(spread) > 0:
             effect = ops.minimum(effect, total(weights * size * between) / total(spread))
         effect = ops.minimum(effect, odd / unit)
-        if survey.settings.version >= 7:
-            # Small tasks cannot show a large one's effect. From two rollouts up, they show the correlation.
-            room, shared = total(spread * (size - 1)), total(weights * size * between - spread)
-            correlation = min(shared / room, 1.0) if room > 0 else 1.0
-            limit = usual * most(np.abs(survey.offset) * (weights > 0)) / unit
-            effect = ops.maximum(effect, ops.minimum(1 + (usual - 1) * correlation, limit))
+        # Small tasks cannot show a large one's effect. From two rollouts up, they show the correlation.
+        room, shared = total(spread * (size - 1)), total(weights * size * between - spread)
+        correlation = min(shared / room, 1.0) if room > 0 else 1.0
+        limit = usual * most(np.abs(survey.offset) * (weights > 0)) / unit
+        effect = ops.maximum(effect, ops.minimum(1 + (usual - 1) * correlation, limit))
         return ops.where(self._is_suite(), 1.0, ops.maximum(effect, 1.0))
 
     def _is_suite(self) -> Floats:
@@ -171,7 +170,7 @@ class Chance:
             )
             tails = groups.with_job(tails, most(square * tails) + of_shares - in_stderr)
             of_job = square * unmet
-            if self.may_tie and not (self.is_fixed or survey.settings.is_look or survey.settings.version < 6):
+            if self.may_tie and not (self.is_fixed or survey.settings.is_look):
                 # The odd rollouts that a count is taken to lack are the job's, not each small group's own.
                 share = sqrt(square)
                 draws = rollouts / self.together + 2 * UNSEEN_ROLLOUTS * share

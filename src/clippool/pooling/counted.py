@@ -91,7 +91,6 @@ def pool_counted(
     equal_groups: bool = False,
     judged: Collection[str] = (),
     is_look: bool = False,
-    version: int = ESTIMATOR_VERSION,
     conflicting: ShardSet = _NONE,
     on_interval: OnInterval | None = None,
 ) -> Result:
@@ -101,17 +100,17 @@ def pool_counted(
     Worker key 0 is anonymous. `group` indexes `group_names`, for every planned shard.
     `on_interval` is given the place and the interval of each metric that has an estimate.
     """
-    if is_scheduled and version >= 7:  # reruns, and a `from_job`'s new shards, are chosen by their content
+    if is_scheduled:  # reruns, and a `from_job`'s new shards, are chosen by their content
         assignment = "unknown"
     planned, of_report = np.array([total_shards]), None
     if group is not None and len(group_names):
         planned, of_report = np.bincount(group, minlength=len(group_names)), group[shard]
-    elif version >= 7:  # it has no groups to weigh alike, so it must not ask that of a job paired with it
+    else:  # it has no groups to weigh alike, so it must not ask that of a job paired with it
         equal_groups = False
     plan = Plan(
         total_shards, () if of_report is None else tuple(group_names), planned, metrics, value_range, judged
     )
-    settings = Settings(rollouts_per_shard, weighting, assignment, own_scores, equal_groups, is_look, version)
+    settings = Settings(rollouts_per_shard, weighting, assignment, own_scores, equal_groups, is_look)
     return pool_planned(
         shard, values, unscored, of_report, worker, name_of, plan, settings, conflicting, on_interval
     )
@@ -148,7 +147,7 @@ def pool_planned(
     return Result(
         **first,
         interval_with_missing=figures[0].interval if _ranges(plan)[0] else None,
-        estimator_version=settings.version,
+        estimator_version=ESTIMATOR_VERSION,
         counted=counted,
         missing=missing,
         short=ShardSet.of_sorted(shard[are_short(values[:, :, 2], unscored)]),
@@ -209,7 +208,7 @@ def _pool_metrics(
         )
         if at in weighed and (fitted := fit(weighed[at], verdict)):
             reports, interval = fitted.judge.reports, interval_of(fitted)
-            if reports.count < k and settings.version >= 6:
+            if reports.count < k:
                 interval.blanks = _blanks(fitted, (n[at] == 0) & ~verdict.false, shard, lacking[at], group)
             intervals[at] = interval
             is_whole = len(reports.groups.present) == len(groups.present)

@@ -41,10 +41,10 @@ def interval_of(fit: Fit) -> Interval:
     if fit.judge.survey.is_tested:
         _if_workers_differ(interval)
         _if_workers_are_stuck(interval, reports.worker)
-        if reports.groups.several and reports.most_sent > 1 and settings.version >= 7:
+        if reports.groups.several and reports.most_sent > 1:
             _if_workers_are_stuck(interval, reports.cell)
             _if_workers_differ_in_a_group(interval)
-        if fit.judge.survey.workers_vote and settings.version >= 7:
+        if fit.judge.survey.workers_vote:
             _if_spared_workers_are_broken(interval)
         _if_a_pile_lies(interval)
         (_if_far_reports_gather if fit.judge.survey.workers_vote else _if_far_set_lies)(interval)
@@ -188,7 +188,7 @@ def _margin_by_worker(survey: Survey, reading: Reading) -> Floats | None:
     found = Shifts.of(
         reports.worker, len(reports.sent), reports.senders, share * reading.terms, share * reading.parts
     )
-    by_chance = max(found.squares - found.fourths * (survey.settings.version >= 7), 0.0)
+    by_chance = max(found.squares - found.fourths, 0.0)
     if found.excess <= CLEAR_DEVIATIONS * math.sqrt(by_chance) + 1e-9:
         return None
     margin = found.margin(reading.stderr, reports.groups.of_job(reading.stderr))
@@ -224,14 +224,13 @@ def _if_workers_differ_in_a_group(interval: Interval) -> None:
     is_farthest = 2 * squares > groups.each(groups.max(squares))
     for side in pull > 0, pull < 0:
         interval.consider("workers_counted", is_farthest & (squares > limit) & side, 0.0)
-    if survey.settings.version >= 8:
-        # A group's own interval need not allow for the many chances that all the other groups' parts have.
-        cells = groups.each(groups.sum(is_tested / of_cell(np.ones(len(cell)))))
-        own_limit = 2 * (IN_GROUP_ODDS + 0.7 * np.frexp(cells + 0.5)[1])
-        if survey.settings.assignment != "random":
-            own_limit = np.maximum(own_limit, IN_GROUP_MEDIANS * IN_GROUP_MEDIANS * float(np.median(by_cell)))
-        for side in pull > 0, pull < 0:
-            interval.consider_in_groups(is_farthest & (squares > own_limit) & side)
+    # A group's own interval need not allow for the many chances that all the other groups' parts have.
+    cells = groups.each(groups.sum(is_tested / of_cell(np.ones(len(cell)))))
+    own_limit = 2 * (IN_GROUP_ODDS + 0.7 * np.frexp(cells + 0.5)[1])
+    if survey.settings.assignment != "random":
+        own_limit = np.maximum(own_limit, IN_GROUP_MEDIANS * IN_GROUP_MEDIANS * float(np.median(by_cell)))
+    for side in pull > 0, pull < 0:
+        interval.consider_in_groups(is_farthest & (squares > own_limit) & side)
 
 
 def _if_far_reports_gather(interval: Interval) -> None:
@@ -294,7 +293,7 @@ def _if_a_pile_lies(interval: Interval) -> None:
     Honest scores do so too where they thicken toward that end. A pile is in doubt where they thin out.
     """
     fit, survey, reports = interval.fit, interval.fit.judge.survey, interval.fit.judge.reports
-    if survey.settings.is_look or survey.settings.version < 6:  # a look makes its own room for lies
+    if survey.settings.is_look:  # a look makes its own room for lies
         return
     # Single rollouts often pile up at an end, as ratings do.
     is_lone = reports.each(reports.workers.named & (reports.sent == 1)) & (reports.n > 1)

@@ -24,17 +24,14 @@ def for_these_tasks(interval: Interval) -> Interval:
         # With no precision, a shard's noise is unknown, unless its several rollouts all pass or all fail.
         is_silent = ~survey.has_claim & ((reports.n < 2) | ~np.isin(reports.x, reports.scale_ends))
         terms = share * chance.terms * is_silent
-        if survey.settings.version >= 6:
-            # Its distance from its group's other shards shows it. With none, its group has borrowed a spread.
-            is_single = chance.parts > SINGLE
-            borrowed = share * np.sqrt(groups.each(chance.scatter)) * is_silent
-            terms = np.where(is_single, borrowed, terms / np.maximum(1 - chance.parts, 1 - SINGLE))
+        # Its distance from its group's other shards shows it. With none, its group has borrowed a spread.
+        is_single = chance.parts > SINGLE
+        borrowed = share * np.sqrt(groups.each(chance.scatter)) * is_silent
+        terms = np.where(is_single, borrowed, terms / np.maximum(1 - chance.parts, 1 - SINGLE))
         variance, claims = variance + total(terms * terms), claims + count(is_silent)
     ends = reports.value_range or (min(survey.ascending[0], 0.0), max(survey.ascending[-1], 1.0))
     unseen = UNSEEN_ROLLOUTS * (ends[1] - ends[0]) / total(survey.believed_n)
-    if (
-        survey.settings.version >= 7 and groups.several
-    ):  # they may be in the group where a rollout counts most
+    if groups.several:  # they may be in the group where a rollout counts most
         unseen = UNSEEN_ROLLOUTS * (ends[1] - ends[0]) * most(chance.planned / groups.sum(survey.believed_n))
     square = t_975(claims) * t_975(claims) * variance + unseen * unseen
     # A report that was cut leaves its task's score unknown.

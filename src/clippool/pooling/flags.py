@@ -47,7 +47,7 @@ def accused(interval: Interval) -> Mask:
     if survey.settings.own_scores:
         return fit.false
     named, convicted = fit.false, (fit.trust < 0.25) & ~fit.absurd
-    if count(fit.absurd) == 1 and survey.settings.version >= 6:  # no other report is like it
+    if count(fit.absurd) == 1:  # no other report is like it
         named = fit.absurd
     if survey.settings.weighting != "shards":
         named = named | (reports.rollouts > ABSURD_N * survey.max_size)

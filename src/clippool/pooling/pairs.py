@@ -18,7 +18,7 @@ from clippool.pooling.counted import pool_counted
 from clippool.pooling.doubts import CLEAR_DEVIATIONS
 from clippool.pooling.gaps import Gaps, highest, limits_of
 from clippool.pooling.interval import Interval
-from clippool.pooling.reports import ESTIMATOR_VERSION, TINY, Floats, Ints, Mask, Workers, total
+from clippool.pooling.reports import TINY, Floats, Ints, Mask, Workers, total
 from clippool.pooling.shifts import SHOWN_DEVIATIONS, Shifts, bias_of, shared_shifts
 from clippool.pooling.sides import Side
 from clippool.pooling.skew import skewed_ends
@@ -75,10 +75,9 @@ class Pairs:
         strata: Strata,
         by_shard: bool,
         is_look: bool = False,
-        version: int = ESTIMATOR_VERSION,
     ) -> None:
         """If `is_look`, the caller makes room for tasks unlike any of these."""
-        self._is_look, self._version = is_look, version
+        self._is_look = is_look
         scored = ~np.isnan(b.estimate[at[1]] - a.estimate[at[0]])
         self._gaps = strata.gaps.adding((at[0][~scored], at[1][~scored]), strata.of_pair[~scored])
         self.sides, self._strata, self._by_shard = (a, b), strata, by_shard
@@ -138,10 +137,8 @@ class Pairs:
         for side, own in zip(self.sides, self.at, strict=True):
             if (found := self._judge_workers(side, own)) is not None:
                 ends, other = _hull(ends, found[:2]), _farther(mean, other, found[2])
-        if self._version >= 7:
-            ends = _hull(ends, self._if_workers_differ())
-        if self._version >= 8:
-            ends = _hull(ends, self._if_both_fleets_differ())
+        ends = _hull(ends, self._if_workers_differ())
+        ends = _hull(ends, self._if_both_fleets_differ())
         with_sizes = whole = _hull(ends, self._if_size_follows_score())
         for own, room in [(with_sizes, rooms[0][1]), *rooms]:
             whole = _hull(whole, own + room)
@@ -242,9 +239,7 @@ class Pairs:
         kept = np.flatnonzero(settled)[own[settled].argsort()]
         if len(np.unique(workers := side.worker[own[kept]])) < 2:
             return None
-        if (
-            self._version >= 7 and not self.differences[kept].any()
-        ):  # all agree, and no sign tells the jobs apart
+        if not self.differences[kept].any():  # all agree, and no sign tells the jobs apart
             return None
         unit, pooled = self._pooled(self.differences[kept], kept, 1.0, worker=workers, weighting="shards")
         if not any(doubt.cause in _OF_WORKERS for doubt in pooled.doubts):
@@ -257,7 +252,7 @@ class Pairs:
     def _pooled(self, values: Floats, kept: Ints, n: Floats, **settings: Any) -> tuple[float, Result]:
         """A unit, and these pairs' values in it, pooled as a job's scores are."""
         # Pooling knows scales that start at 0, so it gets the same values whichever job is first.
-        first = values[(values != 0).argmax() if self._version >= 7 else 0]
+        first = values[(values != 0).argmax()]
         unit = math.copysign(self._step, total(values) or first)
         return unit, pool_counted(
             np.arange(len(kept)),
@@ -266,7 +261,6 @@ class Pairs:
             total_shards=len(kept),
             group=self.group[kept],
             group_names=[str(group) for group in range(len(self._count))],
-            version=self._version,
             **settings,
         )
 
@@ -274,10 +268,10 @@ class Pairs:
         """The room that a job with these differences for scores has on its long side, as far as scores go."""
         (a, b), mean, kept = self.sides, self._likelier.difference, np.flatnonzero(self.trusted)
         ends = np.array([mean, mean])
-        if self._is_look or self._version < 7 or not self.differences[kept].any():
+        if self._is_look or not self.differences[kept].any():
             return ends
         ends += self._room_for_skew(kept, self.differences[kept])
-        if self._version >= 8 and len(self._count) > 1:
+        if len(self._count) > 1:
             ends = _hull(ends, self._if_changed_by_a_factor(kept))
         least, most = b.extremes[0] - a.extremes[1], b.extremes[1] - a.extremes[0]
         return np.clip(ends, np.minimum(least, mean), np.maximum(most, mean))
@@ -357,9 +351,9 @@ class Pairs:
         in_job, in_group = (np.bincount(one, kept)[one] for one in self._ties)
         step = max(self._step, widest := float((self._disagreement * kept).max(initial=0)))
         # Where no pair disagrees, nothing shows that a task's rollouts would not all change together.
-        by_task = widest <= ROUNDING * step and not self._is_look and self._version >= 6
+        by_task = widest <= ROUNDING * step and not self._is_look
         odd = self._sum(parts if by_task else parts / self._sizes)
-        if self._version >= 7 and not self._is_look:
+        if not self._is_look:
             # A large task may move as far as any did at least. Single rollouts say nothing of that.
             moves = (self._disagreement / self._sizes)[kept & (self._sizes > 1)] / step
             odd = np.maximum(odd, self._sum(parts) * moves[moves > ROUNDING].min(initial=1.0))
@@ -393,8 +387,7 @@ class Pairs:
             largest = self._max(weights * (reading.parts > 0))
             largest = np.where(largest > 0, largest, max(largest.max(), 1))
             is_limited = np.isfinite(heaviest := np.minimum(a_size, b_size))
-            if self._version >= 6:  # or as any other gap
-                np.maximum.at(largest, gaps.group[is_limited], heaviest[is_limited])
+            np.maximum.at(largest, gaps.group[is_limited], heaviest[is_limited])  # or as any other gap
             heaviest = np.where(is_limited, heaviest, largest[gaps.group])
         weight, scale = self._count * reading.usual, strata.planned / np.maximum(self._sampled, TINY)
         is_in, room = self._sampled > 0, []

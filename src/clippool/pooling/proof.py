@@ -81,7 +81,7 @@ def absurd_claims(survey: Survey) -> tuple[list[Mask | None], list[Mask | None]]
         is_common = lone + 3 * side > COMMON_SHARE * (reports.count - side) + 2
         if is_shared or is_common:
             return None
-        if survey.settings.version < 6 or not count(is_absurd):
+        if not count(is_absurd):
             return is_absurd
         return is_absurd & ~borne_out(survey, is_absurd, limits, side)
 
@@ -153,7 +153,7 @@ def _either(first: Mask | None, second: Mask | None) -> Mask | None:
 def proved_false(survey: Survey, found: Mask) -> Mask:
     """Those of the absurd reports that the interval leaves out too."""
     false = _unless_rare_or_a_suite(survey, found)
-    if survey.settings.version < 6 or not count(false):
+    if not count(false):
         return false
     others = _either(absurd_values(survey, HERE), absurd_sizes(survey))
     claims = found if others is None else found & ~others

@@ -16,8 +16,7 @@ Mask = NDArray[np.bool_]
 Range = tuple[float, float]
 
 # Raise it with any change that alters the bits of a result or a look: `clippool verify` recomputes them.
-ESTIMATOR_VERSION = 8
-OLDEST_VERSION = 5  # whose formulas are still here, for `verify`
+ESTIMATOR_VERSION = 9
 
 WITNESSES = 3  # something unusual is believed once this many workers show it
 MAX_N = 2.0**40
@@ -43,7 +42,6 @@ class Settings(Struct, frozen=True):
     own_scores: bool = False
     equal_groups: bool = False
     is_look: bool = False  # the plan is a sample of a job's, whose groups have more shards
-    version: int = ESTIMATOR_VERSION
 
 
 class Workers:

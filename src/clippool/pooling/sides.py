@@ -89,7 +89,7 @@ def _side(interval: Interval, n: Floats, ran: Floats, worker: NDArray[np.uint64]
         unclipped = np.maximum(size, by_shard(interval.unclipped.size, 0.0))
     others = {(row := by_shard(kept >= 1, False)).tobytes(): row for kept in interval.other_kept}
     others.pop(trusted.tobytes(), None)
-    if survey.settings.own_scores and survey.settings.version >= 6:  # they are facts, whoever sent them
+    if survey.settings.own_scores:  # they are facts, whoever sent them
         worker = np.zeros_like(worker)
     (least, most), scored = extremes, np.minimum(n / np.maximum(ran, 1), 1)
     known = np.nan_to_num(estimate) * scored

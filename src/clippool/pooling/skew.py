@@ -23,7 +23,7 @@ MIN_ROOT = 0.2  # the approximation of a gamma quantile fails below it
 def skewed_ends(fit: Fit, chance: Reading) -> tuple[Floats, Floats]:
     """For every group and then the job. Each is the mean itself where that side needs no more room."""
     groups, settings = fit.judge.reports.groups, fit.judge.survey.settings
-    if settings.is_look or settings.weighting == "precision" or settings.version < 6:
+    if settings.is_look or settings.weighting == "precision":
         return chance.mean, chance.mean  # a look makes its own room for tasks not yet met
     ops, shards = groups.ops, 1 / groups.ops.maximum(groups.sum(chance.parts * chance.parts), 1e-12)
     error = ops.sqrt(groups.sum(chance.terms * chance.terms))
@@ -48,7 +48,7 @@ def skewed_ends(fit: Fit, chance: Reading) -> tuple[Floats, Floats]:
         way, borrowed = _borrowed(fit, chance, shards[:-1])
         own = above if way > 0 else below
         own[:-1] = np.maximum(own[:-1], borrowed)
-        if settings.version >= 7 and settings.equal_groups:
+        if settings.equal_groups:
             # A small group that has most of the job's error passes its own room on.
             portion = chance.planned * chance.planned / shards[:-1]
             say = chance.planned * np.square(portion / total(portion)) * fade(shards[:-1], SMALL_GROUP, 2.0)

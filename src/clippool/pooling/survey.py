@@ -118,7 +118,7 @@ class Survey:
         self.changes = 1  # how many of the reference's values a neighbour can differ in
         if quota < math.inf:
             turn, first = np.empty(reports.count, np.int64), reports.sent.cumsum() - reports.sent
-            order = scrambled(reports.shard).argsort() if settings.version >= 7 else np.arange(reports.count)
+            order = scrambled(reports.shard).argsort()
             order = order[reports.worker[order].argsort(kind="stable")]
             turn[order] = np.arange(reports.count) - first.repeat(reports.sent)
             self.reference, self.changes = turn < quota, 2

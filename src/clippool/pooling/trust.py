@@ -191,10 +191,10 @@ class Judge:
 
     def _levels(self, side: int, to_cut: bool = True) -> tuple[float, float, float]:
         """A worker is cut if all its reports lie past the level for one, two, or more reports."""
-        survey, is_careful = self.survey, to_cut and self.survey.settings.version >= 7
+        survey = self.survey
         k, votes, raised, slack = self.reports.count - side, self.votes[side], 1, side * survey.drift
         typical = survey.typical[side]
-        if is_careful and survey.changes > 1:  # a busy worker has one vote too, so it votes from a sample
+        if to_cut and survey.changes > 1:  # a busy worker has one vote too, so it votes from a sample
             sampled = self.reports.worker_max(self.believable(side) * survey.reference)
             votes = ordered(sampled * (self._nearest_of_several <= typical + slack))
             k, raised = len(survey.ascending) - side, survey.changes
@@ -203,11 +203,10 @@ class Judge:
             return max(_vote(votes, rank, side, raised) + slack, NEAR * typical)
 
         pair, several = (level(WITNESSES + k // part) for part in (200, 25))
-        if is_careful and survey.is_tied(upper_quartile(self.reports.count), side):
+        if to_cut and survey.is_tied(upper_quartile(self.reports.count), side):
             # Every odd report is past the typical distance. Chance gives a pair to one worker, seldom to two.
             all_far = count(self._nearest_of_several - slack > pair) - 2 * side
-            if survey.settings.version >= 8:  # a small sample does not make a small job
-                k = max(k, min(self.reports.count - side, REPORTS_PER_VOTE))
+            k = max(k, min(self.reports.count - side, REPORTS_PER_VOTE))  # a small sample is no small job
             pair = max(pair, level(max(k // REPORTS_PER_VOTE, all_far * (all_far > 1))))
         if not self.liars[side]:  # one far report convicts only among liars
             return HUGE, pair, several

@@ -17,13 +17,12 @@ from clippool.model.report import CountedReport
 from clippool.model.rows import Rows
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec, key_of
-from clippool.pooling import pool
+from clippool.pooling import ESTIMATOR_VERSION, pool
 from clippool.simulate.generator import Handed
 from clippool.simulate.rollouts import Floats
 from clippool.simulate.schedule import Sends, due_s, honest_rows, rows_of, sends_of
 from clippool.simulate.team import Outcome, digest_of
 from clippool.simulate.workload import ROLLOUTS_PER_SHARD, Workload, worker_name
-from clippool.stopping import estimator_version_of
 
 MIN_HEALTHY_COUNTED = 0.995
 MAX_ERROR_RATIO = 1.25
@@ -101,9 +100,7 @@ def audit(load: Workload, outcome: Outcome, job: Job, reports: list[CountedRepor
     errors = (np.array(estimates, float) - metric.truth) / stderr
     lost = saved_but_missing(job, counted, sends, due, handed)
     found = Audit(None, len(healthy), int(counted[healthy].sum()), lost, *errors.tolist())
-    return found._replace(
-        job=outcome.job, missing=job.result.missing, pooled_again=_can_pool(job.result, job.spec)
-    )
+    return found._replace(job=outcome.job, missing=job.result.missing, pooled_again=_can_pool(job.result))
 
 
 def saved_but_missing(job: Job, counted: NDArray[np.bool_], sends: Sends, due: Floats, handed: Handed) -> int:
@@ -125,16 +122,16 @@ def why_not_sent(reports: list[CountedReport], sent: set[CountedReport]) -> str 
     return next((f"nobody had sent {report}" for report in reports if report not in sent), None)
 
 
-def _can_pool(result: Result, spec: Spec) -> bool:
+def _can_pool(result: Result) -> bool:
     """Only the release that made a result has its formulas."""
-    return result.estimator_version == estimator_version_of(spec)
+    return result.estimator_version == ESTIMATOR_VERSION
 
 
 def why_not_pooled(result: Result, spec: Spec, reports: list[CountedReport]) -> str | None:
     """None if a final result is exactly `pool` of these reports, and they are one for each counted shard."""
     if sorted(report.shard for report in reports) != list(result.counted):
         return "its reports are not one for each counted shard"
-    if not _can_pool(result, spec):
+    if not _can_pool(result):
         return None
     expected = with_unused(pool_reports(spec, reports), result.unused)
     # Only the service knows how the job closed, and of the reports that did not count.

@@ -3,7 +3,7 @@
 from clippool.stopping.baseline import check_baseline
 from clippool.stopping.look import Scores, unmet_share, widened
 from clippool.stopping.order import looks_of, order_of
-from clippool.stopping.result import earlier_results, estimator_version_of, pool_to_goal, with_baseline
+from clippool.stopping.result import earlier_results, pool_to_goal, with_baseline
 from clippool.stopping.rule import Advice, Rule
 
 __all__ = [
@@ -12,7 +12,6 @@ __all__ = [
     "Scores",
     "check_baseline",
     "earlier_results",
-    "estimator_version_of",
     "looks_of",
     "order_of",
     "pool_to_goal",

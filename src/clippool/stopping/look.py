@@ -12,7 +12,7 @@ from clippool.model.coverage import metric_coverages
 from clippool.model.rows import Rows
 from clippool.model.spec import Spec
 from clippool.model.stop import Outcome
-from clippool.pooling import ESTIMATOR_VERSION, arguments_of
+from clippool.pooling import arguments_of
 from clippool.pooling.gaps import Gaps
 from clippool.pooling.pairs import Paired, Pairs, Strata
 from clippool.pooling.reports import TINY
@@ -82,7 +82,6 @@ class Look:
         z: float,
         baseline: Side | None,
         name_of: Callable[[int], str] = str,
-        version: int = ESTIMATOR_VERSION,
     ) -> None:
         if not spec.stop or not spec.first_range:
             raise ValueError("a look needs a goal and a range")
@@ -98,8 +97,8 @@ class Look:
         group = arguments["group"] if spec.groups else np.zeros(spec.shards, np.int64)
         self._group, self._planned = group[shards], (planned := np.bincount(group))
         self.sampled = np.bincount(self._group, minlength=len(planned)) / planned  # of each group's shards
-        self._is_early, self._version = len(shards) < spec.shards, version
-        arguments.update(total_shards=len(shards), group=self._group, is_look=self._is_early, version=version)
+        self._is_early = len(shards) < spec.shards
+        arguments.update(total_shards=len(shards), group=self._group, is_look=self._is_early)
         self.pooled, self._side_of = pool_sides(*self.scores, name_of, arguments)
 
     @property
@@ -147,12 +146,10 @@ class Look:
         """This job less the baseline, as `compare` pairs them."""
         if not (whole := self._baseline) or not (after := self._side):
             return None
-        at, sides = np.arange(len(self.shards)), (after, whole) if self._version >= 7 else (after,)
+        at, sides = np.arange(len(self.shards)), (after, whole)
         by_shard = any(side.by_shard for side in sides)
         strata = Strata(self._group, Gaps.none(), self._planned, any(side.equal_groups for side in sides))
-        pairs = Pairs(
-            whole.of_shards(self.shards), after, (at, at), strata, by_shard, self._is_early, self._version
-        )
+        pairs = Pairs(whole.of_shards(self.shards), after, (at, at), strata, by_shard, self._is_early)
         if not (found := pairs.figures()[-1]):
             return None
         worker, width = after.worker[pairs.at[1]], self._range[1] - self._range[0]
@@ -164,7 +161,7 @@ class Look:
         fleets = [worker] + [whole.worker[self.shards[pairs.at[0]]]] * bool(whole.differing.any())
         # A look cannot tell a large fleet from workers that never repeat, but a whole baseline can.
         may_show = self._is_early and not (runs_one_each(whole.worker) and runs_one_each(worker))
-        for fleet in fleets if self._version >= 8 else ():
+        for fleet in fleets:
             below, above = margins_for_shifts(*sample.apart(), fleet[sample.trusted], stderr, may_show)
             low, high = min(low, max(mean - below, -width)), max(high, min(mean + above, width))
         return found._replace(interval=(low, high))

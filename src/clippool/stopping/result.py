@@ -13,18 +13,13 @@ from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec
 from clippool.model.stop import Stop
 from clippool.model.submission import differences
-from clippool.pooling import ESTIMATOR_VERSION, arguments_of
+from clippool.pooling import arguments_of
 from clippool.pooling.sides import pool_sides
 from clippool.stopping.baseline import check_baseline, packed
 from clippool.stopping.look import Look, Scores
 from clippool.stopping.rule import Rule
 
 Figures = TypeVar("Figures", Result, MetricResult)
-
-
-def estimator_version_of(spec: Spec) -> int:
-    """Of the results that this release makes for such a job. Looks and pooling share one sequence."""
-    return ESTIMATOR_VERSION
 
 
 def with_baseline(spec: Spec, baseline: Job, scores: Scores) -> Spec:
@@ -46,14 +41,12 @@ def earlier_results(spec: Spec, old: Job) -> int:
     return old.spec.earlier_results + (old.status == "final" and ends_elsewhere)
 
 
-def pool_to_goal(
-    spec: Spec, scores: Scores, name_of: Callable[[int], str], version: int = ESTIMATOR_VERSION
-) -> Result:
+def pool_to_goal(spec: Spec, scores: Scores, name_of: Callable[[int], str]) -> Result:
     """At the first look that meets the goal, with `closed_by` "stopped", or else over the whole job.
 
     Reports past that look decide nothing but `unused`, so the result is the same whatever was in flight.
     """
-    rule, looks = Rule(spec, version), []
+    rule, looks = Rule(spec), []
     for size in (*rule.readable(rule.place[scores.shard], spare=1), spec.shards):
         looks.append(look := rule.look(rule.order[:size], scores, name_of))
         if look.is_met:

@@ -9,7 +9,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from clippool.model.spec import Spec
-from clippool.pooling import ESTIMATOR_VERSION
 from clippool.pooling.sides import Side
 from clippool.stopping.baseline import unpacked
 from clippool.stopping.look import Ints, Look, Scores
@@ -27,8 +26,7 @@ class Advice(NamedTuple):
 class Rule:
     """Each answer follows from its arguments. Keep one for a job, to pool only the looks that change."""
 
-    def __init__(self, spec: Spec, version: int = ESTIMATOR_VERSION) -> None:
-        self._version = version
+    def __init__(self, spec: Spec) -> None:
         self.spec, self.order, self.looks, self.z = spec, order_of(spec), looks_of(spec), z_of(spec)
         self.place = np.empty(spec.shards, np.int64)  # each shard's, in the order
         self.place[self.order] = np.arange(spec.shards)
@@ -75,9 +73,7 @@ class Rule:
         is_in = np.zeros(self.spec.shards, bool)
         is_in[shards] = True
         own = scores.where(is_in[scores.shard])
-        return Look(
-            self.spec, is_in.nonzero()[0], own, self.z * z_scale, self._baseline, name_of, self._version
-        )
+        return Look(self.spec, is_in.nonzero()[0], own, self.z * z_scale, self._baseline, name_of)
 
     @cached_property
     def _baseline(self) -> Side | None:

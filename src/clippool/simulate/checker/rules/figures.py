@@ -9,11 +9,10 @@ from clippool.client.audit import pool_reports
 from clippool.model.codec import from_json
 from clippool.model.job import Job
 from clippool.model.report import CountedReport
-from clippool.model.spec import Spec
+from clippool.pooling import ESTIMATOR_VERSION
 from clippool.simulate.checker.history import History, JobHistory, Json, shards_of
 from clippool.simulate.checker.rules.registry import Findings, for_closed_jobs, some
 from clippool.simulate.gates import why_not_pooled
-from clippool.stopping import estimator_version_of
 
 ROUNDING = 1e-12
 ABSURD_PRECISION = 1e12
@@ -25,8 +24,7 @@ def _has_figures(job: JobHistory) -> bool:
 
 def _can_pool(job: JobHistory) -> bool:
     """Only the release that made a result has its formulas."""
-    current = estimator_version_of(msgspec.convert(job.spec, Spec))
-    return _has_figures(job) and job.result["estimator_version"] == current
+    return _has_figures(job) and job.result["estimator_version"] == ESTIMATOR_VERSION
 
 
 def _typed(job: JobHistory) -> tuple[Job, list[CountedReport]]:
