@@ -18,6 +18,10 @@ _CAUSES = {
         "the workers' results differ by more than chance",
         "declare the suites as groups, or look for workers that are set up differently",
     ),
+    "workers_doubted": (
+        "workers were counted whose scores in other recent jobs were unlike the rest",
+        "check the doubted workers, and run their shards again elsewhere",
+    ),
     "outvoted": (
         "a few workers sent much of the job and disagree with the rest",
         "check the suspect workers, and run their shards again elsewhere",

@@ -169,6 +169,7 @@ def _worker_fields(result: Result) -> Fields:
     named = [
         ("suspect workers", result.suspect_workers, ""),
         ("convicted workers", result.convicted_workers, "  (by their record in many jobs)"),
+        ("doubted workers", result.doubted_workers, "  (counted, though unlike the rest in other jobs)"),
         ("unvouched workers", result.unvouched_workers, "  (took over their share before they had a record)"),
     ]
     fields = [(name, some(workers) + why) for name, workers, why in named if workers]

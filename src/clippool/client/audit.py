@@ -1,7 +1,7 @@
 """Check a result against its counted reports. Loads numpy."""
 
 import math
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any
 
 import msgspec
@@ -82,7 +82,8 @@ def verify(job: Job, reports: Sequence[CountedReport], baseline: Counted | None 
         raise Conflict(f"job {job.id} is still running, so it has no result to verify")
     version = job.result.estimator_version
     has_formulas = version in (None, ESTIMATOR_VERSION)
-    pooled = pool_reports(job.spec, reports, to_goal=has_formulas and job.status != "cancelled")
+    to_goal = has_formulas and job.status != "cancelled"
+    pooled = pool_reports(job.spec, reports, to_goal=to_goal, doubted=job.result.doubted_workers)
     pooled = with_unused(pooled, job.result.unused)
     if job.status == "final" and has_formulas:
         stored, recomputed = dict(_fields(job.result)), dict(_fields(pooled))
@@ -146,8 +147,8 @@ def verify(job: Job, reports: Sequence[CountedReport], baseline: Counted | None 
 def _as_of_today(spec: Spec, result: Result, reports: Sequence[CountedReport]) -> Result:
     """Today's figures for these reports, at the look where the job ended."""
     if not result.stop:
-        return pool_reports(spec, reports, to_goal=False)
-    rule = Rule(spec)
+        return pool_reports(spec, reports, to_goal=False, doubted=result.doubted_workers)
+    rule = Rule(spec, frozenset(result.doubted_workers))
     look = rule.look(rule.order[: result.stop.shards], *scores_and_names(spec, reports))
     stop = msgspec.structs.replace(result.stop, outcome=look.outcome)
     if paired := look.difference:
@@ -236,13 +237,17 @@ def scores_and_names(spec: Spec, reports: Sequence[CountedReport]) -> tuple[Scor
     return Scores(shards, values_of(spec, reports), keys, unscored), name_of
 
 
-def pool_reports(spec: Spec, reports: Sequence[CountedReport], *, to_goal: bool = True) -> Result:
+def pool_reports(
+    spec: Spec, reports: Sequence[CountedReport], *, to_goal: bool = True, doubted: Iterable[str] = ()
+) -> Result:
     """What a job with this spec makes of these reports. Of a repeated shard, the first counts."""
     scores, name_of = scores_and_names(spec, reports)
     if spec.stop and to_goal and reports:
-        return pool_to_goal(spec, scores, name_of)
+        return pool_to_goal(spec, scores, name_of, frozenset(doubted))
     shards, values, keys, unscored = scores
-    return pool_counted(shards, values, keys, name_of, unscored=unscored, **arguments_of(spec))
+    return pool_counted(
+        shards, values, keys, name_of, unscored=unscored, doubted=frozenset(doubted), **arguments_of(spec)
+    )
 
 
 def with_unused(pooled: Result, unused: ShardSet) -> Result:

@@ -110,17 +110,25 @@ class _Counted(NamedTuple):
     scores: Scores
 
     @classmethod
-    def of(cls, job: Job, reports: Reports) -> "_Counted":
+    def of(cls, job: Job, reports: Reports, other: Job) -> "_Counted":
         result, past = _final(job), np.zeros(job.spec.shards, bool)
         past[[*result.skipped, *result.unused]] = True
         shards = np.array([one.shard for one in reports], np.int64)
         samples = np.array([one.sample for one in reports], np.uint64).view(np.int64)
         scores, name_of = scores_and_names(job.spec, reports)
-        sides = pool_sides(*scores, name_of, arguments_of(job.spec))[1]
+        sides = pool_sides(*scores, name_of, arguments_of(job.spec) | {"doubted": _doubted(job, other)})[1]
         return cls(job, Tasks(job.spec, shards, samples, past), sides, scores)
 
     def side(self, metric: str | None) -> Side | None:
         return self.side_at(list(self.job.spec.metrics or ()).index(metric) if metric else 0)
+
+
+def _doubted(job: Job, other: Job) -> frozenset[str]:
+    """The workers to doubt in `job`. A fault that only the later job knew of may be in the earlier too."""
+    own = frozenset(_final(job).doubted_workers)
+    if (goal := other.spec.stop) and goal.baseline == job.id:
+        return own.union(goal.baseline_doubted)
+    return own.union(_final(other).doubted_workers) if job.owner == other.owner else own
 
 
 def compare_jobs(a: Job, a_reports: Reports | None, b: Job, b_reports: Reports | None) -> Comparison:
@@ -138,7 +146,7 @@ def compare_jobs(a: Job, a_reports: Reports | None, b: Job, b_reports: Reports |
     counted: Sequence[_Counted] = ()
     unmet = 0.0
     if a_reports is not None and b_reports is not None:
-        counted = x, y = _Counted.of(a, a_reports), _Counted.of(b, b_reports)
+        counted = x, y = _Counted.of(a, a_reports, b), _Counted.of(b, b_reports, a)
         matched = match(x.tasks, y.tasks)
         if not (why := _why_unpaired(x, y, matched)):
             why = "too few tasks have a score in both jobs"

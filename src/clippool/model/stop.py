@@ -18,6 +18,7 @@ class Goal(msgspec.Struct, frozen=True, omit_defaults=True):
     margin: Annotated[float, Meta(ge=0, le=limits.MAX_ESTIMATE)] = 0.0
     # The service packs the baseline's scores here when it accepts the job, so the verdict outlives them.
     baseline_scores: str | None = None
+    baseline_doubted: tuple[str, ...] = ()  # and it names the baseline's workers that were in doubt then
 
     def __repr__(self) -> str:
         if self.baseline is None:

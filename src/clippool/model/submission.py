@@ -45,10 +45,11 @@ class Submission(NamedTuple):
     @classmethod
     def parse(cls, body: bytes) -> "Submission":
         given = from_json(body, dict[str, Any])
-        # A copied spec has earlier_results and baseline_scores, but only the service may set them.
+        # A copied spec has earlier_results and a baseline's facts, but only the service may set them.
         given.pop("earlier_results", None)
         if isinstance(given.get("stop"), dict):
             given["stop"].pop("baseline_scores", None)
+            given["stop"].pop("baseline_doubted", None)
         if (
             len(body) > limits.MAX_SPEC_BYTES // 8
             or body.count(b"[") + body.count(b"{") > limits.MAX_PARAMS_DEPTH
@@ -105,7 +106,7 @@ def _meaning(spec: Spec, field: str) -> object:
     if field == "params":
         return _with_booleans_apart(value)
     if field == "stop" and value:
-        return msgspec.structs.replace(value, baseline_scores=None)
+        return msgspec.structs.replace(value, baseline_scores=None, baseline_doubted=())
     if field == "without_shards":
         return shard_set(value or [], spec.shards, field)
     return set(value or ()) if field == "without_workers" else value

@@ -91,6 +91,7 @@ def pool_counted(
     equal_groups: bool = False,
     judged: Collection[str] = (),
     is_look: bool = False,
+    doubted: frozenset[str] = frozenset(),
     conflicting: ShardSet = _NONE,
     on_interval: OnInterval | None = None,
 ) -> Result:
@@ -110,7 +111,7 @@ def pool_counted(
     plan = Plan(
         total_shards, () if of_report is None else tuple(group_names), planned, metrics, value_range, judged
     )
-    settings = Settings(rollouts_per_shard, weighting, assignment, own_scores, equal_groups, is_look)
+    settings = Settings(rollouts_per_shard, weighting, assignment, own_scores, equal_groups, is_look, doubted)
     return pool_planned(
         shard, values, unscored, of_report, worker, name_of, plan, settings, conflicting, on_interval
     )
@@ -152,6 +153,9 @@ def pool_planned(
         missing=missing,
         short=ShardSet.of_sorted(shard[are_short(values[:, :, 2], unscored)]),
         suspect_workers=sorted(name_of(key) for key in workers.keys[named].tolist() if key)[:MAX_SUSPECTS],
+        doubted_workers=workers.among(settings.doubted)[1]
+        if settings.doubted and not settings.own_scores
+        else [],
         unscored=total_unscored(values[:, :, 2], unscored),
         metrics=dict(zip(plan.metrics, figures, strict=True)) if plan.metrics else {},
     )

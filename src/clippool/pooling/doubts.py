@@ -35,6 +35,7 @@ def interval_of(fit: Fit) -> Interval:
     _if_size_follows_score(interval)
     if settings.own_scores:
         return interval
+    _if_doubted_are_broken(interval)
     _if_cut_are_honest(interval)
     _if_excused_are_broken(interval)
     _if_sole_sources_are_broken(interval)
@@ -51,6 +52,25 @@ def interval_of(fit: Fit) -> Interval:
     else:
         _if_untested_workers_are_broken(interval)
     return interval
+
+
+def _if_doubted_are_broken(interval: Interval) -> None:
+    """Add the reading without the workers that other jobs have cast doubt on.
+
+    They go out together. Splitting them by their scores here, as `consider` does, would only select noise.
+    """
+    fit, reports = interval.fit, interval.fit.judge.reports
+    if not (names := fit.judge.survey.settings.doubted):
+        return
+    is_sound = np.ones(len(reports.sent), bool)
+    is_sound[reports.workers.among(names)[0]] = False
+    kept = fit.kept * reports.each(is_sound)
+    if count(kept < fit.kept):
+        interval.other_kept.append(kept)
+        if most(kept):
+            interval.hold_reading("workers_doubted", interval.read(kept, fit.full))
+        else:
+            interval.hold("workers_doubted", *(end + 0 * interval.low for end in interval.possible[0]))
 
 
 def _if_cut_are_honest(interval: Interval) -> None:

@@ -44,6 +44,7 @@ def pool(
     metrics: Mapping[str, Any] | None = None,
     own_scores: bool = False,
     equal_groups: bool = False,
+    doubted_workers: Iterable[Any] = (),
 ) -> Result:
     """Pool shard reports into an estimate of the mean score over all their rollouts.
 
@@ -54,6 +55,7 @@ def pool(
     first valid report stands, and it is flagged "conflicting" if another differs. `workers` names each
     report's source, which tells lying workers from hard tasks. `total_shards` is the planned number of
     shards, by default the largest id + 1. `groups` is one name for each report, or each group's shard ids.
+    The interval also holds the mean without `doubted_workers`, which a job takes from the workers' record.
 
     For several metrics, give each of the first three arguments as a dict of columns. An n of 0 or an
     estimate of NaN is then no score for that metric. The other keywords mean what they do in a job's spec.
@@ -106,7 +108,12 @@ def pool(
         value_range,
         _judged(metrics),
     )
-    settings = Settings(rollouts_per_shard, weighting, assignment, bool(own_scores), bool(equal_groups))
+    if isinstance(doubted_workers, str | bytes) or not isinstance(doubted_workers, Iterable):
+        raise Invalid(f"doubted_workers must be a list of workers' names, not {doubted_workers!r}")
+    doubted = frozenset(map(str, doubted_workers))
+    settings = Settings(
+        rollouts_per_shard, weighting, assignment, bool(own_scores), bool(equal_groups), doubted=doubted
+    )
     columns = (
         ids[chosen],
         values[chosen],

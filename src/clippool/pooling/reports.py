@@ -1,6 +1,7 @@
 """One metric's reports, with sums over each group and each worker."""
 
 import math
+from functools import lru_cache
 from types import SimpleNamespace
 from typing import Any
 
@@ -8,7 +9,7 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from clippool.model.spec import Assignment, Weighting
+from clippool.model.spec import Assignment, Weighting, key_of
 
 Floats = Any  # an array of float64, or one number that stands for every element
 Ints = NDArray[np.int64]
@@ -42,6 +43,7 @@ class Settings(Struct, frozen=True):
     own_scores: bool = False
     equal_groups: bool = False
     is_look: bool = False  # the plan is a sample of a job's, whose groups have more shards
+    doubted: frozenset[str] = frozenset()  # workers whose scores in other jobs were unlike the rest
 
 
 class Workers:
@@ -57,6 +59,18 @@ class Workers:
         self.keys, self.of_report = ascending.compress(is_first), np.empty(len(keys), np.int64)
         self.of_report[order] = is_first.cumsum() - 1
         self.named = self.keys != 0
+
+    def among(self, names: frozenset[str]) -> tuple[Ints, list[str]]:
+        """The numbers and the sorted names of the workers that have one of these names."""
+        ordered, keys = _keys_of(names)
+        places = self.keys.searchsorted(keys)
+        found = (self.keys.take(places, mode="clip") == keys).nonzero()[0]
+        return places[found], [ordered[at] for at in found.tolist()]
+
+
+@lru_cache(maxsize=256)
+def _keys_of(names: frozenset[str]) -> tuple[list[str], NDArray[np.uint64]]:
+    return (ordered := sorted(names)), np.array(list(map(key_of, ordered)), np.uint64)
 
 
 # numpy takes a microsecond for any operation, however small. These work on one group's figures instead.

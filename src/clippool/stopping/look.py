@@ -82,6 +82,7 @@ class Look:
         z: float,
         baseline: Side | None,
         name_of: Callable[[int], str] = str,
+        doubted: frozenset[str] = frozenset(),
     ) -> None:
         if not spec.stop or not spec.first_range:
             raise ValueError("a look needs a goal and a range")
@@ -98,7 +99,7 @@ class Look:
         self._group, self._planned = group[shards], (planned := np.bincount(group))
         self.sampled = np.bincount(self._group, minlength=len(planned)) / planned  # of each group's shards
         self._is_early = len(shards) < spec.shards
-        arguments.update(total_shards=len(shards), group=self._group, is_look=self._is_early)
+        arguments.update(total_shards=len(shards), group=self._group, is_look=self._is_early, doubted=doubted)
         self.pooled, self._side_of = pool_sides(*self.scores, name_of, arguments)
 
     @property

@@ -1,6 +1,6 @@
 """The result of a job that has a goal, and the spec that it starts from."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import TypeVar
 
 import numpy as np
@@ -22,16 +22,22 @@ from clippool.stopping.rule import Rule
 Figures = TypeVar("Figures", Result, MetricResult)
 
 
-def with_baseline(spec: Spec, baseline: Job, scores: Scores) -> Spec:
-    """`scores` are the reports that the baseline counted."""
-    check_baseline(spec, baseline)
+def with_baseline(spec: Spec, baseline: Job, scores: Scores, doubted: Iterable[str] = ()) -> Spec:
+    """`scores` are the reports that the baseline counted.
+
+    Its workers are in doubt if they are `doubted` now, or were when it closed or when the spec was made.
+    """
+    result = check_baseline(spec, baseline)
     low, high = spec.first_range or (0, 0)
     estimate, _, n = scores.values[:, 0].T
     if not spec.stop or (((estimate < low) | (estimate > high)) & (n > 0)).any():
         raise Invalid(f"stop.baseline: job {baseline.id} has scores outside the value_range {[low, high]}")
-    if not (side := pool_sides(*scores, str, arguments_of(baseline.spec))[1](0, (low, high))):
+    doubted = frozenset([*doubted, *result.doubted_workers, *spec.stop.baseline_doubted])
+    pooled, side_of = pool_sides(*scores, str, arguments_of(baseline.spec) | {"doubted": doubted})
+    if not (side := side_of(0, (low, high))):
         raise Invalid(f"stop.baseline: job {baseline.id} has no score that is believed")
-    return replace(spec, stop=replace(spec.stop, baseline_scores=packed(side)))
+    goal = replace(spec.stop, baseline_scores=packed(side), baseline_doubted=tuple(pooled.doubted_workers))
+    return replace(spec, stop=goal)
 
 
 def earlier_results(spec: Spec, old: Job) -> int:
@@ -41,12 +47,14 @@ def earlier_results(spec: Spec, old: Job) -> int:
     return old.spec.earlier_results + (old.status == "final" and ends_elsewhere)
 
 
-def pool_to_goal(spec: Spec, scores: Scores, name_of: Callable[[int], str]) -> Result:
+def pool_to_goal(
+    spec: Spec, scores: Scores, name_of: Callable[[int], str], doubted: frozenset[str] = frozenset()
+) -> Result:
     """At the first look that meets the goal, with `closed_by` "stopped", or else over the whole job.
 
     Reports past that look decide nothing but `unused`, so the result is the same whatever was in flight.
     """
-    rule, looks = Rule(spec), []
+    rule, looks = Rule(spec, doubted), []
     for size in (*rule.readable(rule.place[scores.shard], spare=1), spec.shards):
         looks.append(look := rule.look(rule.order[:size], scores, name_of))
         if look.is_met:

@@ -26,7 +26,8 @@ class Advice(NamedTuple):
 class Rule:
     """Each answer follows from its arguments. Keep one for a job, to pool only the looks that change."""
 
-    def __init__(self, spec: Spec) -> None:
+    def __init__(self, spec: Spec, doubted: frozenset[str] = frozenset()) -> None:
+        self.doubted = doubted  # workers, by their record. It may be changed between two calls
         self.spec, self.order, self.looks, self.z = spec, order_of(spec), looks_of(spec), z_of(spec)
         self.place = np.empty(spec.shards, np.int64)  # each shard's, in the order
         self.place[self.order] = np.arange(spec.shards)
@@ -73,7 +74,9 @@ class Rule:
         is_in = np.zeros(self.spec.shards, bool)
         is_in[shards] = True
         own = scores.where(is_in[scores.shard])
-        return Look(self.spec, is_in.nonzero()[0], own, self.z * z_scale, self._baseline, name_of)
+        return Look(
+            self.spec, is_in.nonzero()[0], own, self.z * z_scale, self._baseline, name_of, self.doubted
+        )
 
     @cached_property
     def _baseline(self) -> Side | None:
@@ -82,7 +85,8 @@ class Rule:
     def _meets(self, size: int, shards: Ints, scores: Scores) -> bool:
         """Whether these of that look's shards meet the goal, were they all that it had planned."""
         own = scores.where(self.place[scores.shard] < size)
-        key, state = (size, len(shards) < size), hash((shards.tobytes(), *(part.tobytes() for part in own)))
+        key = size, len(shards) < size
+        state = hash((self.doubted, shards.tobytes(), *(part.tobytes() for part in own)))
         if self._known.get(key, (None,))[0] != state:
             z_scale = EARLY_Z_SCALE if len(shards) < size else 1.0
             self._known[key] = state, self.look(shards, own, z_scale=z_scale).is_met

@@ -10,6 +10,8 @@ const DOUBTS = {
     "Workers unlike the rest were cut, but may have been dealt the hard shards. Run their shards again elsewhere, or declare groups or a random assignment where those hold.",
   workers_counted:
     "Workers unlike the rest were counted, as a suite perhaps, but may be broken. Declare groups, or run their shards again.",
+  workers_doubted:
+    "Workers were counted whose scores in other recent jobs were unlike the rest. Run their shards again elsewhere.",
   outvoted: "A worker or two sent much of the job, and disagree with the rest. Run their shards again.",
   workers_differ: "Workers disagree more than chance allows. Declare groups, or look for workers set up differently.",
   far_cut: "A few far reports were cut, but may be honest. Run those shards again, or declare a value range.",
