@@ -4,9 +4,21 @@ A *draw* is one run of one rollout. A rollout's first draw to start is the one t
 score it is *lost*, and a later draw *stands in* for it.
 """
 
+import hashlib
+import math
+from array import array
+from collections.abc import Iterable, Mapping, Sequence
+from functools import lru_cache
+from itertools import chain
 from typing import Literal
 
 import msgspec
+from msgspec.structs import replace
+
+from clippool.model import limits
+from clippool.model.spec import key_of
+
+PROVENANCE_FORMAT = 8  # an earlier release can read only a worker's name
 
 LossCause = Literal[
     "preempted",  # its machine went with notice, or in a wave
@@ -31,7 +43,7 @@ class LostDraw(msgspec.Struct, frozen=True, gc=False):
     age_s: float = 0
 
 
-class Provenance(msgspec.Struct, frozen=True, omit_defaults=True):
+class Provenance(msgspec.Struct, frozen=True, omit_defaults=True, gc=False, cache_hash=True):
     """What a stored report's `worker` key stands for, when that is more than one worker's name."""
 
     worker: str  # the shard was dealt to this one, and the estimator charges the report to it
@@ -41,3 +53,115 @@ class Provenance(msgspec.Struct, frozen=True, omit_defaults=True):
     lost: tuple[LostDraw, ...] | None = None
     seconds: bytes = b""  # a little-endian float32 for each rollout: how long its scored draw ran, or NaN
     scores: bytes = b""  # a little-endian float64 for each rollout and metric, by sorted name, or NaN
+    retried: bool = False  # every scored rollout lost a draw as "retried", before any that `lost` lists
+
+
+# What a stored report's `worker` key stands for. A plain name is a worker's, and "" is an anonymous one.
+Source = str | Provenance
+Numbers = list[float | None]  # one for each rollout
+RolloutScores = Numbers | dict[str, Numbers]  # of the one unnamed metric, or by metric
+
+_encode = msgspec.msgpack.Encoder().encode
+_FIXED_BYTES, _LOST_DRAW_BYTES = 64, 48  # at most, once encoded
+
+
+def worker_of(source: Source) -> str:
+    return source if isinstance(source, str) else source.worker
+
+
+def workers_of(source: Source) -> tuple[str, ...]:
+    """Every worker that ran some of the report's rollouts."""
+    return (source,) if isinstance(source, str) else (source.worker, *source.others)
+
+
+def token_of(source: Source) -> str:
+    return "" if isinstance(source, str) else source.token
+
+
+def source_key(source: Source) -> int:
+    """The 64-bit number that stands for a source in stored reports. Only the anonymous worker's is 0."""
+    if isinstance(source, str):
+        return key_of(source) if source else 0
+    return _hashed(source) if source.seconds or source.lost else _hashed_once(source)
+
+
+def _hashed(provenance: Provenance) -> int:
+    """An encoded map is never valid UTF-8, so no name has the same input to the hash."""
+    return int.from_bytes(hashlib.blake2b(_encode(provenance), digest_size=8).digest(), "little") or 1
+
+
+_hashed_once = lru_cache(maxsize=16_384)(_hashed)
+
+
+def stamped(source: Source, token: str) -> Source:
+    """The source with the name of the token that sent it, whatever the sender claimed.
+
+    >>> stamped("w1", ""), token_of(stamped("w1", "evals"))
+    ('w1', 'evals')
+    """
+    if isinstance(source, str):
+        return _with_token(source, token) if token else source
+    return source if source.token == token else replace(source, token=token)
+
+
+@lru_cache(maxsize=16_384)
+def _with_token(worker: str, token: str) -> Provenance:
+    return Provenance(worker, token=token)
+
+
+def affects_result(source: Source) -> bool:
+    """Whether its worker's name alone would hide a lost draw from the result, or a worker from a redo."""
+    return not isinstance(source, str) and bool(source.lost or source.retried or source.others)
+
+
+def extra_bytes(source: Source) -> int:
+    """About how much room it takes beyond the names of its worker and token, which many reports share."""
+    if isinstance(source, str):
+        return 0
+    size = len(source.seconds) + len(source.scores)
+    if source.lost:
+        size += _LOST_DRAW_BYTES * len(source.lost)
+    if source.others:
+        size += sum(map(len, source.others)) + 2 * len(source.others)
+    return size and size + _FIXED_BYTES
+
+
+def fitted(source: Source) -> Source:
+    """The source within `MAX_PROVENANCE_BYTES`. It loses the correction for age first, and hides no loss."""
+    if isinstance(source, Provenance) and extra_bytes(source) > limits.MAX_PROVENANCE_BYTES:
+        source = replace(source, seconds=b"", scores=b"")
+        if source.lost and extra_bytes(source) > limits.MAX_PROVENANCE_BYTES:
+            source = replace(source, lost=(), retried=True)
+    return source
+
+
+def pack_seconds(seconds: Iterable[float | None]) -> bytes:
+    return _packed("f", seconds)
+
+
+def pack_scores(scores: Sequence[float | None] | Mapping[str, Sequence[float | None]]) -> bytes:
+    if isinstance(scores, Mapping):
+        return _packed("d", chain.from_iterable(zip(*map(scores.__getitem__, sorted(scores)), strict=True)))
+    return _packed("d", scores)
+
+
+def _packed(kind: str, numbers: Iterable[float | None]) -> bytes:
+    return array(kind, [math.nan if number is None else number for number in numbers]).tobytes()
+
+
+def unpack_seconds(seconds: bytes) -> Numbers:
+    return _unpacked("f", seconds)
+
+
+def unpack_scores(scores: bytes, metrics: Sequence[str] = ()) -> RolloutScores:
+    """`metrics` are the sorted names of the columns.
+
+    >>> unpack_scores(pack_scores({"pass": [1, 0], "cost": [2.5, None]}), ["cost", "pass"])
+    {'cost': [2.5, None], 'pass': [1.0, 0.0]}
+    """
+    numbers = _unpacked("d", scores)
+    return {name: numbers[at :: len(metrics)] for at, name in enumerate(metrics)} if metrics else numbers
+
+
+def _unpacked(kind: str, packed: bytes) -> Numbers:
+    return [number if number == number else None for number in array(kind, packed)]

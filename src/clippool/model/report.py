@@ -10,6 +10,7 @@ import msgspec
 
 from clippool.model import limits
 from clippool.model.errors import Invalid
+from clippool.model.provenance import LostDraw, Numbers, Provenance, RolloutScores, pack_scores, pack_seconds
 
 # Version 1: job key, shard, attempt, estimate, precision (inf: no spread), n
 PACKED = struct.Struct("<QIIddd")
@@ -64,6 +65,23 @@ class CountedReport(msgspec.Struct, frozen=True, omit_defaults=True):
     generation: int = 0
     metrics: dict[str, Measure] | None = None
     sample: int = 0  # pairs it with another job's report of the same task; 0 if none was given
+    # The rest is its `Provenance`, with lists in place of the packed numbers.
+    others: tuple[str, ...] = ()
+    token: str = ""
+    lost: tuple[LostDraw, ...] | None = None
+    seconds: Numbers | None = None
+    scores: RolloutScores | None = None
+    retried: bool = False
+
+    @property
+    def provenance(self) -> Provenance | None:
+        """As the estimator takes it, or None if nothing is known but its worker's name."""
+        if self.lost is None and not (
+            self.others or self.token or self.seconds or self.scores or self.retried
+        ):
+            return None
+        seconds, scores = pack_seconds(self.seconds or ()), pack_scores(self.scores or ())
+        return Provenance(self.worker, self.others, self.token, self.lost, seconds, scores, self.retried)
 
 
 class CountedReports(msgspec.Struct, frozen=True):

@@ -180,6 +180,16 @@ class Spec(_Fields, frozen=True):
         return Redundancy.parse(self.redundancy or "none")
 
     @property
+    def planned_rollouts(self) -> int | None:
+        """How many rollouts every shard must have. Those that a report lacks are missing."""
+        return None if self.max_rollouts_per_shard else self.rollouts_per_shard
+
+    @property
+    def most_rollouts(self) -> int | None:
+        """The most that a shard can have. A report that claims more is not believed."""
+        return self.max_rollouts_per_shard or self.rollouts_per_shard
+
+    @property
     def min_shards(self) -> int:
         """The least count with count / shards >= min_coverage, as floating point evaluates that."""
         count = max(math.ceil(self.min_coverage * self.shards) - 1, 1)
