@@ -11,6 +11,7 @@ import msgspec
 
 from clippool.dispatch.verdicts import Verdicts
 from clippool.model.note import Note
+from clippool.model.provenance import Source
 from clippool.model.report import Refusal
 from clippool.model.rows import Rows
 from clippool.model.spec import Spec
@@ -33,7 +34,8 @@ class SoFar(NamedTuple):
     workers: Sequence[str]
     age_s: float
     without: Sequence[str] = ()  # the workers that the job's team named in a redo
-    rows: Rows | None = None
+    rows: Rows | None = None  # each one's `worker` is the key of its name in `workers`
+    sources: Sequence[Source] = ()
 
 
 class FleetView(msgspec.Struct, frozen=True):
@@ -94,10 +96,11 @@ class SchedulingPort(Protocol):
 
     async def so_far(self, job: str) -> SoFar: ...
 
-    async def save(self, job: str, workers: Sequence[str], rows: bytes) -> list[Refusal]:
-        """Save assigned reports of one job, each with its worker.
+    async def save(self, job: str, sources: Sequence[Source], rows: bytes) -> list[Refusal]:
+        """Save assigned reports of one job, each with its source.
 
-        Rows are packed in version 2, with all of the job's metrics. `unavailable` is raised, never returned.
+        Rows are packed in version 2, with all of the job's metrics. `unavailable` is raised, never returned,
+        and only once the other reports are settled.
         """
 
     async def note(self, job: str, note: Note) -> None:

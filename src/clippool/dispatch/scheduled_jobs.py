@@ -17,12 +17,14 @@ from clippool.ledger.store import PAST_ALL, Txn
 from clippool.model import limits
 from clippool.model.errors import Conflict, Unavailable
 from clippool.model.note import Note
+from clippool.model.provenance import Source, fitted, worker_of
 from clippool.model.report import Refusal, packed
 from clippool.model.spec import Spec, key_of
 from clippool.protocol import values
 from clippool.protocol.comparing import from_bitmap
 from clippool.protocol.messages import Reconcile
 from clippool.protocol.outcome import redone
+from clippool.protocol.sources import for_pooling
 from clippool.protocol.timing import FAILURE_TIMEOUT_S, TICK_S
 from clippool.protocol.values import Closed, Decision, Entry, Search
 from clippool.protocol.verdicts import kept_out
@@ -200,7 +202,7 @@ class ScheduledJobs:
         One on a single disk may yet be lost. One that a replica copied from another after it had sealed may
         be left out of the result.
         """
-        key, shards = key_of(job), (await self._jobs.find(job)).spec.shards
+        key, spec = key_of(job), (await self._jobs.find(job)).spec
         for tries_left in reversed(range(MAX_READS)):
             if isinstance(found := await self._jobs.look(key, "reports"), Closed):
                 raise Conflict(f"job {job} is closed")
@@ -212,15 +214,18 @@ class ScheduledJobs:
             for name in self._reducer.maps.current.placement_of(key).reducers:
                 self._peers.tell(name, Reconcile([key]))
             await asyncio.sleep(TICK_S)
-        reports, seen = reports_in(answer), [from_bitmap(one.seen, shards) for one in answer]
-        rows = reports.array[np.logical_and.reduce(seen)[reports.array["shard"]]]
-        workers = list(map(reports.names.__getitem__, rows["worker"].tolist()))
+        reports, seen = reports_in(answer), [from_bitmap(one.seen, spec.shards) for one in answer]
+        is_sure = np.logical_and.reduce(seen)[reports.array["shard"]]
+        sources = list(map(reports.names.__getitem__, reports.array["worker"][is_sure].tolist()))
+        rows, workers = for_pooling(spec, reports).rows[is_sure], list(map(worker_of, sources))
         redos, age_s = answer[0].redos, max(one.age_s for one in answer)
-        return SoFar(len(redone(redos)), rows["shard"].tolist(), workers, age_s, kept_out(redos), rows)
+        return SoFar(
+            len(redone(redos)), rows["shard"].tolist(), workers, age_s, kept_out(redos), rows, sources
+        )
 
-    async def save(self, job: str, workers: Sequence[str], rows: bytes) -> list[Refusal]:
-        metrics = (await self._jobs.find(job)).spec.metric_names
-        size, refused, left = packed(len(metrics) or 1).size, list[Refusal](), len(workers)
+    async def save(self, job: str, sources: Sequence[Source], rows: bytes) -> list[Refusal]:
+        metrics = (spec := (await self._jobs.find(job)).spec).metric_names
+        size, refused, left = packed(len(metrics) or 1).size, list[Refusal](), len(sources)
         settled = asyncio.Event()
 
         def done(index: int, refusals: list[Refusal], _conflicting: list[int]) -> None:
@@ -229,11 +234,15 @@ class ScheduledJobs:
             if not (left := left - 1):
                 settled.set()
 
-        for at, worker in enumerate(workers):
+        for at, source in enumerate(sources):
             self._reducer.ingest.submit(
-                worker, rows[at * size : (at + 1) * size], metrics, partial(done, at), True
+                fitted(source, spec.shards),
+                rows[at * size : (at + 1) * size],
+                metrics,
+                partial(done, at),
+                True,
             )
-        if workers:
+        if sources:
             await settled.wait()
         for refusal in refused:
             if refusal.code == "unavailable":

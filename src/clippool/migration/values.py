@@ -62,7 +62,7 @@ class OldReports(msgspec.Struct, array_like=True, tag="Reports"):
             (old["estimate"], old["precision"], np.where(folded, scored, old["n"]))
         ):
             rows["values"][:, 0, column] = values
-        return Reports(rows.tobytes(), self.names, 1, self.stamps)
+        return Reports(rows.tobytes(), dict(self.names), 1, self.stamps)
 
 
 def sound_reports(stored: bytes | None, digest: bytes) -> OldReports | None:

@@ -6,6 +6,7 @@ MAX_ESTIMATE = 1e50
 MAX_ATTEMPT = 2**31 - 1
 MAX_WORKER_CHARS = 128
 MAX_PROVENANCE_BYTES = 1024 * 1024  # of one report: about 85,000 timed draws of one metric, or 21,000 lost
+MAX_JOB_DRAWS_BYTES = 256 * 1024 * 1024  # of all its draws' lengths and scores: 22 million of one metric
 MAX_SPEC_BYTES = 64 * 1024  # apart from its lists of shards
 MAX_SHARD_NAME_CHARS = 256
 MAX_SHARD_NAMES_BYTES = 2 * 1024 * 1024  # in total, since every read of the job includes them

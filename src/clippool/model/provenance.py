@@ -82,7 +82,7 @@ def source_key(source: Source) -> int:
     """The 64-bit number that stands for a source in stored reports. Only the anonymous worker's is 0."""
     if isinstance(source, str):
         return key_of(source) if source else 0
-    return _hashed(source) if source.seconds or source.lost else _hashed_once(source)
+    return _hashed(source) if extra_bytes(source) else _hashed_once(source)
 
 
 def _hashed(provenance: Provenance) -> int:
@@ -126,12 +126,18 @@ def extra_bytes(source: Source) -> int:
     return size and size + _FIXED_BYTES
 
 
-def fitted(source: Source) -> Source:
-    """The source within `MAX_PROVENANCE_BYTES`. It loses the correction for age first, and hides no loss."""
-    if isinstance(source, Provenance) and extra_bytes(source) > limits.MAX_PROVENANCE_BYTES:
+def fitted(source: Source, shards: int = 1) -> Source:
+    """The source within the limits for a job of so many shards. It may widen an interval, but hides no loss.
+
+    The job's limit ignores `lost`, so that losses do not decide whether a shard's lengths are kept.
+    """
+    if isinstance(source, str):
+        return source
+    is_over_share = len(source.seconds) + len(source.scores) > limits.MAX_JOB_DRAWS_BYTES // shards
+    if is_over_share or extra_bytes(source) > limits.MAX_PROVENANCE_BYTES:
         source = replace(source, seconds=b"", scores=b"")
-        if source.lost and extra_bytes(source) > limits.MAX_PROVENANCE_BYTES:
-            source = replace(source, lost=(), retried=True)
+    if source.lost and extra_bytes(source) > limits.MAX_PROVENANCE_BYTES:
+        source = replace(source, lost=(), retried=True)
     return source
 
 

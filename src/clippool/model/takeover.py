@@ -1,14 +1,15 @@
 """`from_job`: whether a job may take over an earlier one's reports, and which of them it takes."""
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
 
 from clippool.model.errors import Invalid
+from clippool.model.provenance import Source, source_key, workers_of
 from clippool.model.ranges import ids_in
 from clippool.model.rows import Rows
-from clippool.model.spec import Spec, key_of
+from clippool.model.spec import Spec
 from clippool.model.submission import SHARED_WITH_FROM_JOB, Submission, differences
 
 
@@ -57,8 +58,16 @@ def check_rollouts(spec: Spec, old: Spec, reports: Sequence[Rows]) -> None:
         )
 
 
-def are_taken_over(spec: Spec, shard: NDArray[np.uint32], worker: NDArray[np.uint64]) -> NDArray[np.bool_]:
-    """For each of the earlier job's reports, by shard and worker key. Those taken keep their flags."""
-    workers = np.array([key_of(name) if name else 0 for name in spec.without_workers or ()], np.uint64)
+def are_taken_over(
+    spec: Spec,
+    shard: NDArray[np.uint32],
+    worker: NDArray[np.uint64],
+    sources: Mapping[int, Source] | None = None,
+) -> NDArray[np.bool_]:
+    """For each of the earlier job's reports, by its shard and its key in `sources`. They keep their flags."""
+    keys = list(map(source_key, left_out := set(spec.without_workers or ())))
+    if left_out and sources:
+        keys += (key for key, source in sources.items() if not left_out.isdisjoint(workers_of(source)))
+    workers = np.array(keys, np.uint64)
     shards = ids_in(spec.without_shards or [], spec.shards, "without_shards")
     return ~(np.isin(worker, workers) | np.isin(shard, shards))

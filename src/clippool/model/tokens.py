@@ -41,6 +41,11 @@ class Caller:
     def team_key(self) -> int:
         return team_key(self.team)
 
+    @cached_property
+    def stamp(self) -> str:
+        """The `token` in the provenance of its reports."""
+        return self.name or ""
+
     def check_owns(self, job_id: str, owner: str | None) -> None:
         if not self.owns(owner):
             whose = f"the token {owner}" if owner else "the cluster's own submit token"

@@ -14,9 +14,9 @@ from operator import attrgetter, mul, sub
 import numpy as np
 
 from clippool.model import limits
+from clippool.model.provenance import Source, source_key
 from clippool.model.report import Refusal, RefusalCode, packed
 from clippool.model.rows import report_dtype
-from clippool.model.spec import key_of
 from clippool.protocol._place import split
 from clippool.protocol.crowding import FULL, Crowded, are_full
 from clippool.protocol.health import PeerHealth, has_lost_quorum
@@ -98,16 +98,18 @@ def _voters(placement: Placement, partitions: list[int], health: PeerHealth) -> 
     return voters if len(voters) >= majority(len(voters)) == placement.quorum else placement.reducers
 
 
-@lru_cache(maxsize=16_384)
-def _packed_key(name: str) -> bytes:
-    return (key_of(name) if name else 0).to_bytes(8, "little")
+def _packed_key(source: Source) -> bytes:
+    return source_key(source).to_bytes(8, "little")
+
+
+_cached_key = lru_cache(maxsize=16_384)(_packed_key)
 
 
 class Batch:
     """Requests with the same metrics, all assigned or all not. A request is known by its number here.
 
-    `names` has each request's worker, unless `name_counts` says how many rows in turn have each name.
-    `teams` has the key of each name's `Caller.team`, or 0.
+    `names` has each request's source, unless `name_counts` says how many rows in turn have each name.
+    `teams` has the key of each name's `Caller.team`, or 0. `extra_bytes` is the sum of the sources'.
     """
 
     def __init__(
@@ -115,18 +117,20 @@ class Batch:
         metrics: tuple[str, ...],
         assigned: bool,
         chunks: list[bytes],
-        names: list[str],
+        names: list[Source],
         stamp: int,
         now: float,
         name_counts: Sequence[int] = (),
         teams: Sequence[int] = (),
+        extra_bytes: int = 0,
     ) -> None:
         self._metrics, self._assigned, self._names, self._stamp = metrics, assigned, names, stamp
         self.started_at, self.tries, self._sent_ns = now, 0, 0
         self.awaited: set[str] = set()  # kept by the sender, for its flow control
         dtype = report_dtype(len(metrics) or 1)
         self._bytes, size = b"".join(chunks), dtype.itemsize
-        self.rows = np.frombuffer(self._bytes, dtype)
+        self.rows, self.size_bytes = np.frombuffer(self._bytes, dtype), len(self._bytes) + extra_bytes
+        self._has_extras = extra_bytes > 0
         counts = [len(chunk) // size for chunk in chunks]
         self._ends, self._name_counts = list(accumulate(counts)), list(name_counts or counts)
         self._teams = list(teams) if any(teams) else []
@@ -138,6 +142,10 @@ class Batch:
         self.unsent: list[Places] = [np.arange(len(self.rows))] if self._bytes else []
 
     # Sending
+
+    @cached_property
+    def _keys(self) -> list[bytes]:
+        return list(map(_packed_key if self._has_extras else _cached_key, self._names))
 
     @cached_property
     def _name_numbers(self) -> Places:
@@ -165,7 +173,7 @@ class Batch:
         """Those rows, and for a replica the keys of their workers, and of their teams if any has one."""
         columns, counts = [self._bytes, b"", b""], self._name_counts
         if not is_relayed:
-            columns[1] = b"".join(map(mul, map(_packed_key, self._names), counts))
+            columns[1] = b"".join(map(mul, self._keys, counts))
             if self._teams:
                 columns[2] = np.array(self._teams, np.uint64).repeat(counts).tobytes()
         if len(places) == len(self.rows):
@@ -204,9 +212,9 @@ class Batch:
             part, frame = runs[0][0], Append(*head, rows, keys, names, False, teams, self._sent_ns)
             yield from ((reducer, [part], frame) for reducer in part.reducers)
             return
-        # Each frame lists all of the batch's worker names, unless that list would be larger than its rows.
-        is_thin = len(names) * len(runs) > 4 * (len(keys) // 8)
-        by_key = {key_of(name) if name else 0: name for name in names} if is_thin else {}
+        # Each frame lists all of the batch's sources, unless that list would be larger than its rows.
+        is_thin = self._has_extras or len(names) * len(runs) > 4 * (len(keys) // 8)
+        by_key = dict(zip(memoryview(b"".join(self._keys)).cast("Q"), names, strict=True)) if is_thin else {}
         shares: dict[str, list[tuple[Part, memoryview, bytes, bytes]]] = defaultdict(list)
         size, view = self.rows.itemsize, memoryview(rows)
         for part, start, end in runs:

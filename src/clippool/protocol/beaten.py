@@ -79,8 +79,11 @@ class Beaten:
         most, step = self._most_bytes, self._slice_shards
         return {at * step: len(packed) - most for at, packed in self._by_slice.items() if len(packed) > most}
 
-    def bars(self, start: int, winners: Sequence[Cells], outdated: Outdated) -> bytes:
-        """For each shard of the slice from `start`, the worst of the ranks that these replicas hold."""
+    def bars(self, start: int, winners: Sequence[Cells], outdated: Outdated, earlier: bytes = b"") -> bytes:
+        """For each shard of the slice from `start`, the worst of the ranks that these replicas hold.
+
+        `earlier` are the bars from another quorum's read of some of the slice. The better of the two holds.
+        """
         bars = np.zeros((2, self._slice_shards), np.uint64)
         for cells in winners:
             cells = cells.compress(
@@ -89,6 +92,9 @@ class Beaten:
             ranks = np.full_like(bars, 2**64 - 1)
             ranks[:, self._rows(cells)["shard"] - start] = self._ranks(cells, outdated)
             bars = np.where(_are_better(bars, ranks), ranks, bars)
+        if earlier:
+            ranks = np.frombuffer(earlier, np.uint64).reshape(2, -1)
+            bars = np.where(_are_better(ranks, bars), ranks, bars)
         return bars.tobytes()
 
     def _ranks(self, cells: Cells, outdated: Outdated) -> Ranks:

@@ -71,4 +71,4 @@ def lacked(table: Table, names: Names, have: bytes, given: Reports | None) -> li
         both &= wanted
         theirs = np.frombuffer(given.rows, np.uint64).reshape(len(given.array), -1)
         wanted[both] = (table.words(both) != theirs[both[given.array["shard"]]]).any(axis=1)
-    return [table.copy(names, wanted, part) for part in table.slices() if wanted[part].any()]
+    return [table.copy(names, wanted, part) for part in table.slices_to_copy() if wanted[part].any()]

@@ -57,7 +57,7 @@ def donate(state: State, recover: Recover, after: int, donation: Donation, now: 
             if job.entry:
                 compared = min(part.stop, job.spec.shards) - part.start
                 size += (
-                    len(copy.reports.rows) + len(job.entry.stored.packed) + COMPARED_SHARD_BYTES * compared
+                    copy.reports.size_bytes + len(job.entry.stored.packed) + COMPARED_SHARD_BYTES * compared
                 )
                 if have and (shared := overlap(job.table, have, part)):
                     donation.overlaps.append((key, shared))
@@ -65,7 +65,7 @@ def donate(state: State, recover: Recover, after: int, donation: Donation, now: 
 
 
 def _parts(job: JobReplica | None, start: int) -> Iterator[tuple[slice, bool]]:
-    parts = [part for part in job.table.slices() if part.stop > start] if job and job.entry else [WHOLE]
+    parts = job.table.slices_to_copy(start) if job and job.entry else [WHOLE]
     return ((part, part is parts[-1]) for part in parts)
 
 

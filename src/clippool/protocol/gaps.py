@@ -109,7 +109,7 @@ class Gaps:
         if not job or not job.entry or job.step != prepare.step:
             return 0
         table = job.table
-        most = MAX_FILLED_SLICES * values.SLICE_BYTES // table.tables.dtype.itemsize
+        most = MAX_FILLED_SLICES * values.SLICE_BYTES // table.row_bytes()
         if table.shards - table.count <= most:
             return 0
         if (lacking := int((from_bitmap(prepare.have, table.shards) > table.seen()).sum())) <= most:
@@ -151,14 +151,14 @@ class Gaps:
             elif job.entry and job.step >= step + (not have):
                 have = agreeing(job.table, have, pull.hints.get(key, b"")) if job.step == step else b""
                 wanted = job.table.seen() > from_bitmap(have, job.spec.shards)
-                part = slice(0, next_slice(wanted, 0, job.table.tables.dtype.itemsize) or None)
+                part = slice(0, next_slice(wanted, 0, job.table.row_bytes()) or None)
                 self._out.messages.append((sender, job.copy(self._state.names, now, but=have, part=part)))
 
     def on_copy(self, sender: str, copy: Copy, now: float) -> None:
         """A pull is answered with one slice, so a full one that brought new reports calls for the next."""
         held = self._count(copy.key)
         self._replica.on_copy(copy, now)
-        is_full = len(copy.reports.rows) + copy.reports.array.itemsize > values.SLICE_BYTES
+        is_full = 2 * copy.reports.size_bytes > values.SLICE_BYTES  # its size is an estimate
         if is_full and self._count(copy.key) > held and copy.key in self._pulled_until:
             del self._pulled_until[copy.key]
             self._pull({copy.key: (sender,)}, now, with_rows=True)

@@ -11,6 +11,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from clippool.model.provenance import Source
 from clippool.model.rows import Rows
 from clippool.protocol import values
 from clippool.protocol.values import CONFLICTING, Closed, Reports, row_dtype
@@ -28,7 +29,7 @@ class LateRows(msgspec.Struct, array_like=True, gc=False, frozen=True, tag=60):
     jobs: bytes  # the key of each row's job, as uint64
     closed_ms: bytes  # when that closed, as uint64
     rows: bytes  # as `row_dtype(metrics)`
-    names: dict[int, str]  # of at least its workers
+    names: dict[int, Source]  # at least its rows' sources
     metrics: int
     stamps: bytes = b""  # of each row, as uint64. Releases before 0.6 kept none
 
@@ -37,6 +38,10 @@ class LateRows(msgspec.Struct, array_like=True, gc=False, frozen=True, tag=60):
         count = len(reports.array)
         jobs, times = key.to_bytes(8, "little") * count, closed_ms.to_bytes(8, "little") * count
         return cls(jobs, times, reports.rows, reports.names, reports.metrics, reports.stamps)
+
+    @property
+    def size_bytes(self) -> int:
+        return Reports(self.rows, self.names).size_bytes
 
 
 class LateGaps(msgspec.Struct, array_like=True, gc=False):
@@ -61,7 +66,7 @@ class Grouped:
         self.keys = jobs.take(self.starts)
         times = np.frombuffer(b"".join([one.closed_ms for one in batches]), np.uint64)
         self.closed_ms = times.take(order.take(self.starts))
-        self.names: dict[int, str] = {}
+        self.names: dict[int, Source] = {}
         for one in batches:
             self.names |= one.names
 

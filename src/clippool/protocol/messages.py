@@ -10,6 +10,7 @@ import msgspec
 
 from clippool.model.fleet import Ruling
 from clippool.model.note import Note
+from clippool.model.provenance import Source
 from clippool.protocol.late import LateGaps, LateRows
 from clippool.protocol.partitions import PartitionMap
 from clippool.protocol.recovery import Disk, DiskHistory
@@ -32,8 +33,8 @@ class Append(Message, tag=1):
     metrics: tuple[str, ...]
     assigned: bool
     rows: bytes
-    workers: bytes  # the key of each row's worker, as uint64
-    names: list[str]  # of at least those workers
+    workers: bytes  # the key of each row's source, as uint64
+    names: list[Source]  # at least those that the keys stand for
     is_trickle: bool = False  # other reducers' frames are on their way, so it may wait a moment for them
     teams: bytes = b""  # the key of each row's `Caller.team`, or 0, as uint64. Empty if none has one
     sent_ns: int = 0  # of this try. See `fences`
@@ -45,7 +46,7 @@ class Forward(Message, tag=35):
     metrics: tuple[str, ...]
     assigned: bool
     rows: bytes
-    names: list[str]  # the workers, in the order of their rows
+    names: list[Source]  # in the order of their rows
     counts: list[int]  # how many rows each has
     teams: list[int] = []  # the key of each one's `Caller.team`. Empty if none has one
     sent_ns: int = 0  # as in `Append`, to which the relay passes it on
@@ -233,7 +234,7 @@ class Piece(Message, tag=117):
     label: Label
     start: int  # in the units of the label's size
     data: bytes
-    names: dict[int, str] = {}
+    names: dict[int, Source] = {}
 
 
 # Reading

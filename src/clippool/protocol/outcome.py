@@ -16,8 +16,8 @@ from clippool.model.spec import Spec
 from clippool.pooling import arguments_of, pool_counted
 from clippool.protocol.job import headline_column
 from clippool.protocol.looks import GoalUnmet
-from clippool.protocol.names import distinct
 from clippool.protocol.redone import shards_of
+from clippool.protocol.sources import for_pooling, worker_keys
 from clippool.protocol.values import CONFLICTING, Closed, Entry, RedoDecision, Reports
 from clippool.protocol.verdicts import redone_for_verdicts
 from clippool.stopping import Scores, pool_to_goal
@@ -50,14 +50,15 @@ def redone(redos: list[RedoDecision]) -> list[Redone]:
 def pool_reports(spec: Spec, reports: Reports) -> Result:
     if not reports.rows:
         reports = Reports(metrics=len(spec.metric_names) or 1)
-    rows, values = reports.array, reports.array["values"]
+    rows, name_of, _provenance = for_pooling(spec, reports)
+    values = rows["values"]
     if spec.metrics:
         values = values[:, [spec.metric_names.index(name) for name in spec.metrics]]
     return pool_counted(
         rows["shard"],
         values,
         rows["worker"],
-        reports.names.__getitem__,
+        name_of,
         unscored=rows["unscored"],
         conflicting=_conflicting(reports),
         **arguments_of(spec),
@@ -68,7 +69,8 @@ def _final_result(spec: Spec, reports: Reports, is_covered: bool) -> Result | No
     """A goal that these reports meet stops the job, whatever sealed it."""
     if not spec.stop or not reports.rows:
         return pool_reports(spec, reports) if is_covered else None
-    result = pool_to_goal(spec, Scores.of_rows(spec, reports.array), reports.names.__getitem__)
+    rows, name_of, _provenance = for_pooling(spec, reports)
+    result = pool_to_goal(spec, Scores.of_rows(spec, rows), name_of)
     conflicting = ShardSet.of(_conflicting(reports) & result.counted)
     is_final = is_covered or result.closed_by == "stopped"
     return replace(result, flags=result.flags | {"conflicting": conflicting}) if is_final else None
@@ -137,7 +139,7 @@ def conclude(sealed: Sealed, closed_ms: int) -> Closed | GoalUnmet:
         rollouts_run=_rollouts_run(sealed),
     )
     job = replace(running(entry), status=status, result=result)
-    workers = distinct(reports.array["worker"]).tobytes() if entry.spec.task else b""
+    workers = worker_keys(reports) if entry.spec.task else b""
     closed = Closed(
         to_json(job),
         to_json(summary_of(job)),

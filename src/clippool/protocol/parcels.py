@@ -12,6 +12,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from clippool.model.provenance import Source
 from clippool.protocol import values
 from clippool.protocol.messages import (
     Accept,
@@ -63,7 +64,7 @@ _CARRIED_BYTES: dict[type, Callable[[Any], int]] = {
     Submit: lambda one: one.proposal.carried_bytes,
     Prepare: lambda one: one.submitted.carried_bytes if one.submitted else 0,
     Promise: lambda one: one.accepted.carried_bytes if one.accepted else 0,
-    Accept: lambda one: len(one.reports.rows) if one.reports else len(one.packed) * values.SLICE_BYTES,
+    Accept: lambda one: one.reports.size_bytes if one.reports else len(one.packed) * values.SLICE_BYTES,
     Copy: lambda one: one.register.carried_bytes if one.register else 0,
     Donation: lambda one: max(map(_CARRIED_BYTES[Copy], one.copies), default=0),
 }
@@ -104,7 +105,7 @@ class Parcel:
         self.logged = 0  # how much of its size
         self.segment: float = math.inf  # of the log, from which on its pieces lie
         self._gathered: io.BytesIO | list[bytes] = []
-        self._names: dict[int, str] = {}
+        self._names: dict[int, Source] = {}
 
     @property
     def is_logged(self) -> bool:
@@ -115,8 +116,8 @@ class Parcel:
             return None
         if isinstance(content, list):
             return Piece(self.label, start, content[start])
-        names = content.names_in_slice(start) if self.label.metrics else {}
-        return Piece(self.label, start, content.rows[start : start + values.SLICE_BYTES], names)
+        piece = content.piece(start)
+        return Piece(self.label, start, piece.rows, piece.names if self.label.metrics else {})
 
     def add(self, piece: Piece) -> None:
         """Take a piece that is being logged. The first begins afresh, and one out of turn is ignored."""

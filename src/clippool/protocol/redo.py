@@ -6,9 +6,10 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from clippool.model.provenance import workers_of
 from clippool.model.shardset import ShardSet
 from clippool.protocol.job import JobReplica
-from clippool.protocol.names import Names, distinct, worker_key
+from clippool.protocol.names import Names, distinct
 from clippool.protocol.redone import fields_of, paint, shards_of
 from clippool.protocol.register import Proposal
 from clippool.protocol.tables import Table
@@ -64,7 +65,7 @@ def decide_redos(
         void = np.zeros(end - first, bool)
         if request.workers:
             is_unsure = _unsure_winners(job.table, worker, promised) if is_unsure is None else is_unsure
-            keys = np.array(list(map(worker_key, request.workers)), np.uint64)
+            keys = names.keys_of(request.workers)
             void = left & (np.isin(worker, keys) if is_exact else np.isin(worker, keys) | is_unsure)
         paint(void, named, True, first)
         lost = worker[first:end].compress(void & left[first:end])
@@ -75,7 +76,7 @@ def decide_redos(
             RedoDecision(
                 request.request,
                 ranges,
-                sorted(names.by_key[key] for key in distinct(lost).tolist()),
+                sorted({name for key in distinct(lost).tolist() for name in workers_of(names.by_key[key])}),
                 without=request.workers if is_batch else [],
                 kept=count if is_exact else None,
                 packed=packed,

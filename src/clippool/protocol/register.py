@@ -26,7 +26,7 @@ class Proposal(msgspec.Struct, frozen=True):
     @property
     def carried_bytes(self) -> int:
         """Of its reports, once they are unpacked."""
-        return len(self.reports.rows) + len(self.packed) * values.SLICE_BYTES
+        return self.reports.size_bytes + len(self.packed) * values.SLICE_BYTES
 
     def slices(self) -> Iterator[Reports]:
         """Its reports. No slice needs a name that it or an earlier one does not have."""

@@ -35,7 +35,6 @@ from clippool.protocol.messages import (
     Record,
     Reject,
 )
-from clippool.protocol.names import worker_key
 from clippool.protocol.partitions import PARTITIONS, PartitionMap, Placement, partition_of
 from clippool.protocol.redone import paint
 from clippool.protocol.register import NO_BALLOT, Proposal
@@ -343,8 +342,7 @@ class Replica:
             state.is_sealed = job.is_sealed
             if named := set(look.workers):
                 was_voided = any(not named.isdisjoint(redo.workers) for redo in job.redos)
-                keys = list(map(worker_key, named))
-                state.knows_workers = was_voided or table.has_heard_from(keys)
+                state.knows_workers = was_voided or table.has_heard_from(named)
             if look.detail in ("progress", "reports"):
                 state.seen, state.note = to_bitmap(table.seen()), job.note(look.shard)
                 state.setback = job.setbacks.describe()
@@ -359,7 +357,7 @@ class Replica:
                 if look.shard is not None:
                     part = slice(look.shard, look.shard + 1)
                 elif look.start is not None:
-                    state.next = next_slice(wanted, look.start, row_bytes) or end % table.shards
+                    state.next = next_slice(wanted, look.start, table.row_bytes()) or end % table.shards
                     part = slice(look.start, state.next or None)
                 state.reports = table.copy(self.state.names, wanted, part)
             return state

@@ -1,12 +1,13 @@
 """Which of a shard's reports counts: the one with the lowest attempt, and then the earliest stamp."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from clippool.protocol.names import distinct, worker_key
+from clippool.model.provenance import Provenance, Source, source_key, workers_of
+from clippool.protocol.names import distinct
 from clippool.protocol.values import CONFLICTING, RedoDecision
 
 OUTDATED_RESULT_FORMAT = 6  # an earlier release would store the result without its redone workers
@@ -18,10 +19,11 @@ class Outdated(NamedTuple):
     """A job's redone workers, each with the generation that its redo began. Older reports come last.
 
     A redo voids a worker's reports that count. But a replica that was away may hold others, whose attempts or
-    stamps would win against the reruns.
+    stamps would win against the reruns. A report is a worker's if that worker ran any of its rollouts.
     """
 
-    generations: dict[int, int]
+    generations: dict[int, int]  # by the key of the worker's name
+    source_of: Callable[[int], Source | None] = lambda key: None  # of the reports that it will rank
     start: int = 0  # the places of the job's cells
     end: int = 2**62
 
@@ -29,11 +31,24 @@ class Outdated(NamedTuple):
     def by(cls, redos: Iterable[RedoDecision], first: int = 1) -> "Outdated":
         """`first` is the generation that the first of them began."""
         began = enumerate((one for one in redos if one.request), first)
-        return cls({worker_key(name): at for at, one in began if one.outdates for name in one.without})
+        return cls({source_key(name): at for at, one in began if one.outdates for name in one.without})
+
+    def knowing(self, source_of: Callable[[int], Source | None]) -> "Outdated":
+        return self._replace(source_of=source_of)
+
+    def _by_source(self, keys: NDArray[np.uint64]) -> dict[int, int]:
+        """`generations`, with an entry also for each provenance among these that has a redone worker."""
+        found, of_worker = dict(self.generations), self.generations.get
+        for key in distinct(keys).tolist():
+            if isinstance(source := self.source_of(key), Provenance) and (
+                generation := max(of_worker(source_key(name), 0) for name in workers_of(source))
+            ):
+                found[key] = generation
+        return found
 
     def are_older(self, rows: NDArray[np.void]) -> NDArray[np.bool_]:
-        keys, generations = np.array(sorted(self.generations.items()), np.uint64).T
-        at = keys.searchsorted(workers := rows["worker"]).clip(max=len(keys) - 1)
+        keys, generations = np.array(sorted(self._by_source(workers := rows["worker"]).items()), np.uint64).T
+        at = keys.searchsorted(workers).clip(max=len(keys) - 1)
         is_older: NDArray[np.bool_] = (keys[at] == workers) & (rows["generation"] < generations[at])
         return is_older
 

@@ -265,7 +265,7 @@ class Round:
         # So it does if the promises brought many reports, or they would all go with the proposal.
         table, holders = self.job.table, self._prepared_holders
         gained = table.count - np.count_nonzero(holders.has) if holders else 0
-        if self._reason != "redo" or gained * table.tables.dtype.itemsize > values.SLICE_BYTES:
+        if self._reason != "redo" or gained * table.row_bytes() > values.SLICE_BYTES:
             self.end()
             return
         promised, replica = list(self._holders.values()), self._replica

@@ -184,7 +184,7 @@ class State:
         if isinstance(proposal.value, Entry) and not job.entry:
             self.expected.add(job.key, cells_of(proposal.value.stored))
         if isinstance(proposal.value, RedoDecision) and job.entry:  # see `decide_redos`
-            self.names.by_key.update(proposal.reports.names)
+            self.names.add(proposal.reports.names)
             job.table.merge(proposal.reports, now)
         job.register_changed_at = now
 
@@ -226,7 +226,7 @@ class State:
 
     def _tables_for(self, spec: Spec) -> Tables:
         metrics = len(spec.metrics or ()) or 1
-        return self.tables.get(metrics) or self.tables.setdefault(metrics, Tables(metrics))
+        return self.tables.get(metrics) or self.tables.setdefault(metrics, Tables(metrics, self.names))
 
     def has_room_for(self, spec: Spec) -> bool:
         """Map the memory for a job's table before the job is accepted, while it can still be refused."""
@@ -262,7 +262,7 @@ class State:
 
     def _fill(self, filling: Filling, now: float) -> bool:
         if part := next(filling.parts, None):
-            self.names.by_key.update(part.names)
+            self.names.add(part.names)
             filling.table.merge(part, now)
         return bool(part)
 
@@ -294,7 +294,7 @@ class State:
         """Merge the reports from the job's `from_job`. The vote for its entry may hold their last copy."""
         if named := first_register.naming(entry.digest):
             for part in named.slices():
-                self.names.by_key.update(part.names)
+                self.names.add(part.names)
                 table.merge(part, now)
 
     def set_aside(self, job: JobReplica) -> None:
@@ -351,7 +351,7 @@ class State:
             if is_new:
                 self._open(job, copy.entry, now)
             job.take_redos(copy.redos[len(job.redos) :], now)
-            self.names.by_key.update(copy.reports.names)
+            self.names.add(copy.reports.names)
             job.table.merge(copy.reports, now)
             job.table.beaten.workers.update(memoryview(copy.beaten_workers).cast("Q"))
             job.take_age(copy.age_s, now)

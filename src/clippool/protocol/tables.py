@@ -8,7 +8,7 @@ have seen the same reports hold the same bytes, unless two of a shard's reports 
 import bisect
 import hashlib
 import io
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
 
 import numpy as np
@@ -16,13 +16,14 @@ import xxhash
 from numpy.typing import NDArray
 
 from clippool.model.coverage import are_short
+from clippool.model.provenance import Source, extra_bytes
 from clippool.model.rows import Rows
 from clippool.model.shardset import ShardSet
 from clippool.protocol import values
 from clippool.protocol._place import gather, malformed, place
 from clippool.protocol.beaten import Beaten, Step
 from clippool.protocol.columns import Column
-from clippool.protocol.names import Names, distinct
+from clippool.protocol.names import Names, distinct, names_of
 from clippool.protocol.redone import paint
 from clippool.protocol.rivals import Cells, Outdated, resolve
 from clippool.protocol.shortfall import Shortfall
@@ -76,8 +77,8 @@ def _cells_of(reports: Reports) -> Cells:
 class Tables:
     """A job's `handle` indexes `count`, `wake_at_count`, `changed_at` and `edits`."""
 
-    def __init__(self, metrics: int) -> None:
-        self.metrics, self.dtype = metrics, row_dtype(metrics)
+    def __init__(self, metrics: int, names: Names | None = None) -> None:
+        self.metrics, self.dtype, self.names = metrics, row_dtype(metrics), names or Names()
         self.cell_dtype = cell_dtype(metrics)
         cells = FIRST_CELLS if metrics == 1 else FIRST_WIDE_CELLS
         self._cells = Column(np.dtype((np.void, self.cell_dtype.itemsize)), cells, huge_pages=True)
@@ -312,7 +313,7 @@ class Table:
     def __init__(self, tables: Tables, key: int, handle: int, base: int, shards: int) -> None:
         self.tables, self.key, self.handle, self.base, self.shards = tables, key, handle, base, shards
         self.generation = 0
-        self.outdated = Outdated({}, base, base + shards)
+        self.outdated = Outdated({}, tables.names.get, base, base + shards)
         self.beaten = Beaten(tables.cell_dtype, min(shards, self._slice_shards))
         self._shortfall: Shortfall | None = None
         # Caches, each tagged with its `edit`.
@@ -391,6 +392,7 @@ class Table:
         self._settle()
         self.outdated.generations.update(more.generations)
         self.beaten.drop_void(self._own(self.tables._floors))
+        more = more.knowing(self.outdated.source_of)
         for cells in self.beaten.take_challengers(self._own(self.tables._cells), self.outdated, more):
             self._resolve(cells)
 
@@ -401,11 +403,13 @@ class Table:
         tables.to_thin.add(self.key)
         self._weigh(duplicates.view(tables.cell_dtype)["row"])
 
-    def bars(self, start: int, winners: Sequence[Reports]) -> bytes:
+    def bars(self, start: int, winners: Sequence[Reports], earlier: bytes = b"") -> bytes:
         """As in `Beaten`."""
+        for one in winners:
+            self.tables.names.add(one.names)
         none = self._own(self.tables._cells)[:0]
         return self.beaten.bars(
-            start, [_cells_of(one) if one.rows else none for one in winners], self.outdated
+            start, [_cells_of(one) if one.rows else none for one in winners], self.outdated, earlier
         )
 
     def thin(self, start: int, bars: bytes) -> Iterator[Step]:
@@ -432,9 +436,17 @@ class Table:
             return np.append(workers, self.beaten.within(range(self.shards))["row"]["worker"])
         return workers
 
-    def has_heard_from(self, workers: list[int]) -> bool:
-        holds_one = np.isin(self.column("worker"), np.array(workers, np.uint64)).any()
-        return bool(holds_one) or not self.beaten.workers.isdisjoint(workers)
+    def has_heard_from(self, workers: Iterable[str]) -> bool:
+        keys = self.tables.names.keys_of(workers)
+        return bool(np.isin(self.column("worker"), keys).any()) or not self.beaten.workers.isdisjoint(
+            keys.tolist()
+        )
+
+    def sources_with(self, workers: Iterable[str]) -> list[Source]:
+        """The sources of its reports in which one of these workers ran some rollouts."""
+        names = self.tables.names
+        keys = names.keys_of(workers)
+        return [names.by_key[key] for key in keys[np.isin(keys, self.column("worker"))].tolist()]
 
     def merge(self, reports: Reports, now: float) -> None:
         """Rows with no stamps were taken over from an earlier job, and come before all others."""
@@ -511,6 +523,20 @@ class Table:
         """Its shards, in slices of about `SLICE_BYTES`."""
         step = self._slice_shards
         return [slice(start, start + step) for start in range(0, self.shards, step)]
+
+    def row_bytes(self) -> int:
+        """The mean size of its reports with their provenance, from an evenly spaced sample."""
+        names, size = self.tables.names, self.tables.dtype.itemsize
+        if not names.has_extras or not self.count:
+            return size
+        shards = self._own(self.tables._seen).nonzero()[0][:: self.count // values.SAMPLED_SOURCES + 1]
+        keys = self._own(self.tables._cells).take(shards).view(self.tables.cell_dtype)["row"]["worker"]
+        return size + sum(extra_bytes(names.by_key[key]) for key in keys.tolist()) // len(keys)
+
+    def slices_to_copy(self, start: int = 0) -> list[slice]:
+        """Its shards from `start` on, in slices of about `SLICE_BYTES` with their provenance."""
+        step = max(values.SLICE_BYTES // self.row_bytes(), 1)
+        return [slice(at, at + step) for at in range(start, self.shards, step)]
 
     def copy(
         self,
@@ -598,7 +624,7 @@ class Table:
             yield
             if self.edit != edit:
                 return
-        keys, named = distinct(np.concatenate(workers)), dict[int, str]()
+        keys, named = distinct(np.concatenate(workers)), dict[int, Source]()
         for start in range(0, len(keys), NAMED_WORKERS):
             if start:
                 yield
@@ -622,9 +648,9 @@ def merged(sets: Sequence[Reports], redos: Sequence[RedoDecision] = ()) -> Repor
     dtype, cells = cell_dtype(sets[0].metrics), np.concatenate(list(map(_cells_of, sets)))
     shards = cells.view(dtype)["row"]["shard"]
     _, firsts, places = np.unique(shards, return_index=True, return_inverse=True)
-    held = cells.take(firsts)
+    held, names = cells.take(firsts), {0: ""} | {key: name for one in sets for key, name in one.names.items()}
     if (differs := cells != held.take(places)).any():
         bases = (places - shards).compress(differs)
-        resolve(held, dtype, cells.compress(differs), bases, [Outdated.by(redos)])
-    names = Names({key: name for one in sets for key, name in one.names.items()})
-    return reports_of(held.view(dtype)["row"].copy(), names, held.view(dtype)["stamp"].tobytes())
+        resolve(held, dtype, cells.compress(differs), bases, [Outdated.by(redos).knowing(names.get)])
+    rows, stamps = held.view(dtype)["row"], held.view(dtype)["stamp"].tobytes()
+    return Reports(rows.tobytes(), names_of(rows["worker"], names), sets[0].metrics, stamps)

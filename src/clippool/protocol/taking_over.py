@@ -9,6 +9,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from clippool.model.provenance import workers_of
 from clippool.model.rows import Rows
 from clippool.model.spec import Spec
 from clippool.model.takeover import are_taken_over
@@ -42,17 +43,20 @@ def taken_over(
     if not (arrays := [one.array for one in (counted, late) if one.rows]):
         return TakenOver()
     shards = np.concatenate([array["shard"] for array in arrays])
-    allowed = np.concatenate([_are_allowed(spec, array) for array in arrays]).nonzero()[0]
+    allowed = np.concatenate([_are_allowed(spec, one) for one in (counted, late) if one.rows]).nonzero()[0]
     first, last, dtype = arrays[0], arrays[-1], arrays[0].dtype
     late_from = len(shards) - len(late.array)
     best_first = allowed
     if late.rows and outdated and outdated.generations:
-        is_last = np.append(np.zeros(late_from, bool), outdated.are_older(late.array)).take(allowed)
+        is_last = np.append(
+            np.zeros(late_from, bool), outdated.knowing(late.names.get).are_older(late.array)
+        ).take(allowed)
         best_first = np.append(allowed[~is_last], allowed[is_last])
     places = best_first.take(np.unique(shards.take(best_first), return_index=True)[1])
     disputed = _disputed(late.array, allowed[allowed >= late_from] - late_from)
     names, metrics = Introductions(ChainMap(counted.names, late.names, {0: ""})), dtype["values"].shape[0]
-    step, digest, packed = max(values.SLICE_BYTES // dtype.itemsize, 1), hashlib.sha256(), []
+    row_bytes = (counted.size_bytes + late.size_bytes) // len(shards)
+    step, digest, packed = max(values.SLICE_BYTES // row_bytes, 1), hashlib.sha256(), []
     is_packed = known_format >= PACKED_FORMAT and len(places) > step
     plain = io.BytesIO(bytes(0 if is_packed else len(places) * dtype.itemsize))  # `getvalue` will not copy it
     for start in range(0, len(places), step):
@@ -68,13 +72,13 @@ def taken_over(
         else:
             plain.write(part)
     reports = Reports() if is_packed else Reports(plain.getvalue(), names.given, metrics)
-    return TakenOver(
-        reports, packed, digest.digest(), len(places), frozenset(name for name in names.given.values())
-    )
+    workers = frozenset(name for source in names.given.values() for name in workers_of(source))
+    return TakenOver(reports, packed, digest.digest(), len(places), workers)
 
 
-def _are_allowed(spec: Spec, rows: Rows) -> NDArray[np.bool_]:
-    allowed = are_taken_over(spec, rows["shard"], rows["worker"])
+def _are_allowed(spec: Spec, reports: Reports) -> NDArray[np.bool_]:
+    rows = reports.array
+    allowed = are_taken_over(spec, rows["shard"], rows["worker"], reports.names)
     for column, value_range in enumerate(column_ranges(spec)):
         estimate, _, n = rows["values"][:, column].T
         if value_range:

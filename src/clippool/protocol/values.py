@@ -6,12 +6,14 @@ Each is a map of named fields, so a later release can add some.
 import hashlib
 from collections.abc import Iterator
 from functools import cache, cached_property
+from itertools import islice
 
 import msgspec
 import numpy as np
 
 from clippool.model.codec import decode_extra
 from clippool.model.job import Job, JobSummary
+from clippool.model.provenance import Source, extra_bytes
 from clippool.model.rows import Rows, report_dtype
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import FORMAT, Spec, StoredSpec
@@ -19,11 +21,12 @@ from clippool.protocol.names import names_of
 
 CONFLICTING = 1 << 31  # set in `attempt` once reports of the shard have differed
 SLICE_BYTES = 2**20  # of reports. More are copied, logged and sent in slices, so that no other job waits long
+SAMPLED_SOURCES = 32  # to estimate the size of a set's provenance, which may be a million records
 
 
 @cache
 def row_dtype(metrics: int) -> np.dtype[np.void]:
-    """A packed report, with its worker's key in place of its job's."""
+    """A packed report, with its source's key in place of its job's."""
     packed = report_dtype(metrics)
     return np.dtype([("worker" if name == "job" else name, packed[name]) for name in packed.names or ()])
 
@@ -32,7 +35,7 @@ class Reports(msgspec.Struct, frozen=True, gc=False):
     """At most one report for each shard, in shard order."""
 
     rows: bytes = b""  # as `row_dtype(metrics)`
-    names: dict[int, str] = {}  # of its workers by key, and perhaps of a few others
+    names: dict[int, Source] = {}  # its rows' sources by key, and perhaps a few others
     metrics: int = 1
     stamps: bytes = b""  # uint64, to choose between reports of one attempt; absent once the set is chosen
 
@@ -43,10 +46,23 @@ class Reports(msgspec.Struct, frozen=True, gc=False):
     def digest(self) -> bytes:
         return hashlib.sha256(self.rows).digest()
 
-    def names_in_slice(self, start: int) -> dict[int, str]:
-        """Of the rows that end within `SLICE_BYTES` after that byte."""
-        size = row_dtype(self.metrics).itemsize
-        return names_of(self.array["worker"][start // size : (start + SLICE_BYTES) // size], self.names)
+    @property
+    def size_bytes(self) -> int:
+        """Of its rows, and by estimate of its provenance."""
+        sampled = sum(map(extra_bytes, islice(self.names.values(), SAMPLED_SOURCES)))
+        return len(self.rows) + sampled * max(len(self.names), SAMPLED_SOURCES) // SAMPLED_SOURCES
+
+    @property
+    def slice_rows(self) -> int:
+        """How many of its rows take about `SLICE_BYTES`, with their provenance."""
+        return max(SLICE_BYTES * len(self.array) // (self.size_bytes or 1), 1)
+
+    def piece(self, start: int) -> "Reports":
+        """A slice of its rows from that byte on, with the sources of the rows that end in the slice."""
+        size, is_plain = row_dtype(self.metrics).itemsize, self.size_bytes == len(self.rows)
+        end = start + (SLICE_BYTES if is_plain else self.slice_rows * size)
+        names = names_of(self.array["worker"][start // size : end // size], self.names)
+        return Reports(self.rows[start:end], names, self.metrics)
 
     def slices(self) -> "Iterator[Reports]":
         """Its rows, about `SLICE_BYTES` at a time, with no names or stamps."""

@@ -8,11 +8,10 @@ import hashlib
 from collections.abc import Iterable, Sequence
 
 import msgspec
-import numpy as np
 
 from clippool.model.fleet import Ruling, Subject, Verdict
 from clippool.model.note import Note, RedoRequest
-from clippool.model.spec import key_of
+from clippool.model.provenance import workers_of
 from clippool.model.tokens import may_report
 from clippool.protocol.job import JobReplica
 from clippool.protocol.values import RedoDecision
@@ -24,7 +23,6 @@ _FOR_VERDICT, _FOR_TEAM = f"{OWN_REDO}verdict ", f"{OWN_REDO}kept out "
 class _Names:
     def __init__(self, names: Iterable[str]) -> None:
         self._names = sorted(set(names))
-        self._keys = np.array([key_of(name) for name in self._names], np.uint64)
 
     def __contains__(self, name: str) -> bool:
         return name in self._names
@@ -32,7 +30,8 @@ class _Names:
     def with_reports_in(self, job: JobReplica) -> list[str]:
         if not self._names:
             return []
-        return [self._names[at] for at in np.isin(self._keys, job.table.column("worker")).nonzero()[0]]
+        found = {name for source in job.table.sources_with(self._names) for name in workers_of(source)}
+        return [name for name in self._names if name in found]
 
 
 class Rulings:

@@ -145,7 +145,7 @@ class Answers:
         finally:
             if timer := self._read_timers.pop(key, None):
                 timer.cancel()
-            if reports and len(reports.rows) > values.SLICE_BYTES:
+            if reports and reports.size_bytes > values.SLICE_BYTES:
                 self._read_timers[key] = read.get_loop().call_later(SLOW_TICK_S, self._forget_read, key)
             else:
                 self._forget_read(key)
@@ -169,10 +169,9 @@ class Answers:
         return None
 
     def _slice_from(self, start: int, reports: Reports) -> Reports:
-        if len(reports.rows) <= values.SLICE_BYTES or self._replica.map.known_format < SLICED_NAMES_FORMAT:
-            names = {} if start else reports.names
-        else:
-            names = reports.names_in_slice(start)
+        if reports.size_bytes > values.SLICE_BYTES and self._replica.map.known_format >= SLICED_NAMES_FORMAT:
+            return reports.piece(start)
+        names = {} if start else reports.names
         return Reports(reports.rows[start : start + values.SLICE_BYTES], names, reports.metrics)
 
     async def _on_find(self, _sender: str, find: Find) -> Found | None:

@@ -47,19 +47,19 @@ class Archiver:
 
     def is_backed_up(self) -> bool:
         """One large job's reports are no sign of a slow disk, so the largest is left out."""
-        sizes = (len(one.reports.rows) for one in self._state.unarchived.values() if one.reports)
+        sizes = (one.reports.size_bytes for one in self._state.unarchived.values() if one.reports)
         return self._waiting_bytes() - max(sizes, default=0) > MAX_UNARCHIVED_BYTES
 
     def _waiting_bytes(self) -> int:
         waiting = self._state.unarchived.values()
-        size = sum(len(one.reports.rows) for one in waiting if one.reports)
-        return size + sum(len(one.rows) for one in self._state.late)
+        size = sum(one.reports.size_bytes for one in waiting if one.reports)
+        return size + sum(one.size_bytes for one in self._state.late)
 
     def _portions(self) -> Iterator[list[int]]:
         portion, size = [], 0
         for key, one in list(self._state.unarchived.items()):
             portion.append(key)
-            size += len(one.closed.body) + len(one.reports.rows if one.reports else b"")
+            size += len(one.closed.body) + (one.reports.size_bytes if one.reports else 0)
             if size > MAX_PUT_BYTES:
                 yield portion
                 portion, size = [], 0
@@ -156,7 +156,7 @@ class Archiver:
         """The job's slices, for the log. A replay opens the job at the first, so it misses no later
         change."""
         self._driver.flush()
-        segment, parts = self._log.segment, job.table.slices() if job.entry else [WHOLE]
+        segment, parts = self._log.segment, job.table.slices_to_copy() if job.entry else [WHOLE]
         for part in parts:
             if self._state.jobs.get(job.key) is not job:
                 return

@@ -12,6 +12,7 @@ from itertools import islice
 
 from clippool.model.errors import Overloaded, Unavailable
 from clippool.model.presence import Presence
+from clippool.model.provenance import PROVENANCE_FORMAT, Source, affects_result, extra_bytes
 from clippool.model.report import Receipt, Refusal, packed
 from clippool.protocol import crowding
 from clippool.protocol.batch import VOTES, Batch, Routes
@@ -33,6 +34,7 @@ WINDOW_BYTES = 2**22  # in flight at once, so that a replica's turn of the loop 
 MAX_ROUND_S = 0.07  # plus one round, this must stay under `closing.DRAIN_QUIET_S`
 BUSY_LAG_S = 0.005
 RELAY_WAIT_SHARE = 0.2  # of a round, at most, for the other reducers' frames
+NEEDS_UPGRADE = "a report with lost draws or other workers needs every node to be upgraded"
 
 Kind = tuple[tuple[str, ...], bool]  # the reports' metrics, and whether they were assigned
 
@@ -40,11 +42,12 @@ Kind = tuple[tuple[str, ...], bool]  # the reports' metrics, and whether they we
 @dataclass(slots=True)
 class Gathered:
     chunks: list[bytes] = field(default_factory=list)
-    names: list[str] = field(default_factory=list)
+    names: list[Source] = field(default_factory=list)
     name_counts: list[int] = field(default_factory=list)  # empty if each chunk has one name
     teams: list[int] = field(default_factory=list)  # for each name
     callbacks: list[Done] = field(default_factory=list)
     size_bytes: int = 0
+    extra_bytes: int = 0  # the part of that which is provenance
     is_forwarded: bool = False
     sent_ns: int = 0  # the earliest of the forwarded frames'
     stamp: int = 0  # if its request has waited
@@ -70,7 +73,7 @@ class Ingest:
         self.reporters, self._linger, self._relays = Reporters(), Linger(), Relays(peers)
         self._map: PartitionMap | None = None
         self._routes: Routes | None = None
-        self._are_routes_stale = False
+        self._are_routes_stale = self.takes_provenance = False
         self._gathered: dict[Kind, Gathered] = {}
         self._forwarded: dict[Kind, Gathered] = {}
         self._batches: dict[Batch, Gathered] = {}
@@ -90,7 +93,7 @@ class Ingest:
 
     def set_map(self, partition_map: PartitionMap) -> None:
         self._routes = routes = Routes(partition_map, health=self._peers)
-        self._map = partition_map
+        self._map, self.takes_provenance = partition_map, partition_map.known_format >= PROVENANCE_FORMAT
         self._relays.set_map(partition_map)
         self._linger.round_s = round_s(routes.reducer_count)
 
@@ -99,7 +102,7 @@ class Ingest:
 
     def submit(
         self,
-        worker: str,
+        worker: Source,
         rows: bytes,
         metrics: tuple[str, ...],
         done: Done,
@@ -113,14 +116,27 @@ class Ingest:
 
         `team` is the `team_key` of the caller's team. A call with several parts checks for room once, and
         then says `has_room`, so that it is refused whole or not at all. One that has waited has a `stamp`.
+
+        While a node cannot read provenance, reports go under their worker's name, unless that would hide a
+        lost draw or a worker. Those are `unavailable`, so their sender keeps them.
         """
+        extra = 0
+        if not isinstance(worker, str):
+            if self.takes_provenance:
+                extra = extra_bytes(worker)
+            elif affects_result(worker):
+                count = len(rows) // packed(len(metrics) or 1).size
+                done([Refusal(index, "unavailable", NEEDS_UPGRADE) for index in range(count)], [])
+                return
+            else:
+                worker = worker.worker
         if len(rows) > NEVER_WIDE_BYTES and is_wide(rows, len(metrics) or 1):
             if not has_room:
                 self.check_room()
             self._start_in_parts((metrics, assigned), worker, rows, done, team, stamp)
             return
         if stamp:
-            alone = Gathered([rows], [worker], teams=[team], callbacks=[done], stamp=stamp)
+            alone = Gathered([rows], [worker], teams=[team], callbacks=[done], extra_bytes=extra, stamp=stamp)
             self._start((metrics, assigned), alone)
             return
         if not (gathered := self._gathered.get(kind := (metrics, assigned))):
@@ -133,13 +149,14 @@ class Ingest:
         gathered.names.append(worker)
         gathered.teams.append(team)
         gathered.callbacks.append(done)
-        gathered.size_bytes += len(rows)
+        gathered.size_bytes += len(rows) + extra
+        gathered.extra_bytes += extra
         if gathered.size_bytes > MAX_BATCH_BYTES:
             self._start(kind, self._gathered.pop(kind))
 
     async def save(
         self,
-        worker: str,
+        worker: Source,
         rows: bytes,
         metrics: tuple[str, ...],
         assigned: bool = False,
@@ -158,7 +175,7 @@ class Ingest:
         return Receipt(len(rows) // packed(len(metrics) or 1).size - len(refused), refused, conflicting)
 
     async def save_kinds(
-        self, worker: str, kinds: dict[Kind, bytes], team: int, presence: Presence
+        self, worker: Source, kinds: dict[Kind, bytes], team: int, presence: Presence
     ) -> list[Receipt]:
         """One request's reports. Very many kinds go some at a time, with their stamps set on arrival."""
         if len(kinds) <= 1:
@@ -242,7 +259,8 @@ class Ingest:
         gathered.teams += frame.teams or [0] * len(frame.names)
         gathered.name_counts += frame.counts
         gathered.callbacks.append(partial(_acknowledge, reply))
-        gathered.size_bytes += len(frame.rows)
+        gathered.extra_bytes += (extra := sum(map(extra_bytes, frame.names)))
+        gathered.size_bytes += len(frame.rows) + extra
         if gathered.size_bytes > MAX_BATCH_BYTES:
             self._start(kind, self._forwarded.pop(kind))
         now, round_s = self._now(), self._linger.round_s
@@ -273,23 +291,37 @@ class Ingest:
         # A replica of release 0.4 checks no owner, so it would count a report that the others refuse.
         are_owners_checked = gathered.is_forwarded or not self._map or self._map.known_format >= 3
         teams = gathered.teams if are_owners_checked else []
-        batch = Batch(*kind, chunks, gathered.names, stamp, self._now(), gathered.name_counts, teams)
+        batch = Batch(
+            *kind,
+            chunks,
+            gathered.names,
+            stamp,
+            self._now(),
+            gathered.name_counts,
+            teams,
+            gathered.extra_bytes,
+        )
         if self._crowded:
             batch.refuse_for_full_shards(self._crowded)
-        self.backlog_bytes += batch.rows.nbytes
+        self.backlog_bytes += batch.size_bytes
         if not gathered.is_forwarded:
             self.reports_received += len(batch.rows)
         return batch
 
     def _start_in_parts(
-        self, kind: Kind, worker: str, rows: bytes, done: Done, team: int, stamp: int
+        self, kind: Kind, worker: Source, rows: bytes, done: Done, team: int, stamp: int
     ) -> None:
         if earlier := self._gathered.pop(kind, None):  # so that its stamp is earlier too
             self._start(kind, earlier)
         is_idle = not self._parts
         for at, (part, part_done) in enumerate(parts_of(rows, len(kind[0]) or 1, done)):
             gathered = Gathered(
-                [part], [worker], teams=[team], callbacks=[part_done], stamp=stamp and stamp + at
+                [part],
+                [worker],
+                teams=[team],
+                callbacks=[part_done],
+                extra_bytes=extra_bytes(worker),
+                stamp=stamp and stamp + at,
             )
             self._parts.append((self._batch_of(kind, gathered), gathered))
         if is_idle:
@@ -314,12 +346,12 @@ class Ingest:
         while self._queued and self._window_bytes < WINDOW_BYTES:
             batch, self._batches[batch] = self._queued.popleft()
             self._window[batch] = batch.started_at = self._now()
-            self._window_bytes += batch.rows.nbytes
+            self._window_bytes += batch.size_bytes
             self._send(batch, self._direct_routes())
 
     def _leave_window(self, batch: Batch) -> None:
         if self._window.pop(batch, None) is not None:
-            self._window_bytes -= batch.rows.nbytes
+            self._window_bytes -= batch.size_bytes
             self._fill_window()
             if self._parts and self._parts[0][0] is batch:
                 self._parts.popleft()
@@ -391,7 +423,7 @@ class Ingest:
             return
         if batch.is_settled:
             del self._batches[batch]
-            self.backlog_bytes -= batch.rows.nbytes
+            self.backlog_bytes -= batch.size_bytes
         callbacks = gathered.callbacks
         for number, refused, conflicting in batch.answers():
             if refused and not gathered.is_forwarded:

@@ -10,7 +10,6 @@ from contextlib import suppress
 from functools import partial
 from typing import cast
 
-import numpy as np
 from msgspec.structs import replace
 
 from clippool.model import limits
@@ -41,7 +40,6 @@ from clippool.protocol.messages import (
     Submit,
     encode,
 )
-from clippool.protocol.names import worker_key
 from clippool.protocol.notes import last_asked_ms
 from clippool.protocol.outcome import redone, task_code_of
 from clippool.protocol.redo import ORDERING_FORMAT
@@ -49,6 +47,7 @@ from clippool.protocol.redone import fields_of
 from clippool.protocol.refused_ids import stamped
 from clippool.protocol.register import Proposal
 from clippool.protocol.rivals import Outdated
+from clippool.protocol.sources import for_pooling, workers_in
 from clippool.protocol.state import State
 from clippool.protocol.taking_over import TakenOver, taken_over
 from clippool.protocol.timing import (
@@ -263,7 +262,10 @@ class Jobs:
     async def _with_baseline(self, spec: Spec, job_id: str) -> Spec:
         closed = await self._closed(job_id, "stop.baseline")
         check_baseline(spec, baseline := closed.job)
-        scores = Scores.of_rows(baseline.spec, (await self.counted(closed)).array)
+        rows, _, _provenance = await self._offload(
+            partial(for_pooling, baseline.spec, await self.counted(closed))
+        )
+        scores = Scores.of_rows(baseline.spec, rows)
         return await self._offload(partial(with_baseline, spec, baseline, scores))
 
     async def _take_over(self, asked: Submission) -> tuple[Spec, TakenOver, dict[str, list[str]]]:
@@ -276,12 +278,7 @@ class Jobs:
         known_format = self._maps.current.known_format
 
         def take() -> tuple[Spec, TakenOver, dict[str, list[str]]]:
-            named = np.array(list(map(worker_key, asked.spec.without_workers or ())), np.uint64)
-            on_offer = [
-                one.names[key]
-                for one in (counted, late)
-                for key in named[np.isin(named, one.array["worker"])].tolist()
-            ]
+            on_offer = workers_in(counted) | workers_in(late) if asked.spec.without_workers else set()
             spec = spec_taking_over(asked, old.spec, on_offer)
             check_rollouts(spec, old.spec, [counted.array, late.array])
             taken = taken_over(spec, counted, late, known_format, Outdated(old.outdated))

@@ -56,7 +56,7 @@ class LateReads:
         if not own or not own.reports:
             return own
         reports = of_shards(own.reports, None if fetch.shard is None else [fetch.shard])
-        if len(reports.rows) <= values.SLICE_BYTES or sender == self._peers.name or not fetch.takes_parcel:
+        if reports.size_bytes <= values.SLICE_BYTES or sender == self._peers.name or not fetch.takes_parcel:
             return Fetched(reports)
         packed = await self._offload(partial(pack_reports, reports, with_stamps=True))
         return Fetched(None, len(packed), parcel=self.parcels.keep(packed))
@@ -81,7 +81,7 @@ class LateReads:
             return Fetched(None, is_lost=True, has_expired=True)
         if reports is None:
             return Fetched(None, is_lost=True)
-        if len(reports.rows) + sum(len(one.rows) for one in recent) <= values.SLICE_BYTES:
+        if reports.size_bytes + sum(one.size_bytes for one in recent) <= values.SLICE_BYTES:
             return Fetched(ranked([reports, *recent]))
         return Fetched(await self._offload(partial(ranked, [reports, *recent])) if recent else reports)
 

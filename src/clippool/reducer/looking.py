@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from clippool.model.coverage import are_short
+from clippool.model.provenance import Source
 from clippool.protocol.messages import Detail, JobState, ReadJob
 from clippool.protocol.tables import merged
 from clippool.protocol.values import Closed, RedoDecision, Reports
@@ -30,7 +31,7 @@ async def look(quorum: Quorum, key: int, detail: Detail, shard: int | None) -> C
         seen = np.unpackbits(np.bitwise_or.reduce([np.frombuffer(one.seen, np.uint8) for one in first]))
         row_bytes = max(one.reports.array.itemsize for one in first if one.reports)
         with room_for(int(np.count_nonzero(seen)) * row_bytes) as rows:
-            names, page = dict[int, str](), first
+            names, page = dict[int, Source](), first
             while page[0].step == first[0].step:  # after a redo, it starts again
                 end = min((one.next for one in page if one.next), default=len(seen))
                 part = _merged_before(page, end, seen.view(bool), first[0].redos)

@@ -5,9 +5,9 @@ from contextlib import suppress
 
 from clippool.model.errors import Unavailable
 from clippool.protocol.job import JobReplica
-from clippool.protocol.messages import ReadJob, Thinned
+from clippool.protocol.messages import JobState, ReadJob, Thinned
 from clippool.protocol.timing import SLOW_TICK_S
-from clippool.protocol.values import Closed
+from clippool.protocol.values import Closed, Reports
 from clippool.reducer.driver import Driver
 from clippool.reducer.quorum import Quorum
 from clippool.reducer.tasks import PAUSE_S, Tasks
@@ -47,6 +47,17 @@ class Thinning:
         return self._state.jobs.get(job.key) is job and job.may_thin(step)
 
     async def _ask(self, job: JobReplica, start: int) -> Thinned | None:
+        """Reports with provenance may take several reads to cover one slice."""
+        step, at, bars = job.step, start, b""
+        end = min(start + job.table.slices()[0].stop, job.spec.shards)
+        while at < end:
+            if not (states := await self._read(job, at)) or job.step != step:
+                return None
+            bars = job.table.bars(start, [one.reports or Reports() for one in states], bars)
+            at = min(one.next or end for one in states)
+        return Thinned(job.key, step, start, bars)
+
+    async def _read(self, job: JobReplica, start: int) -> list[JobState] | None:
         states = await self._quorum.ask(
             job.key,
             lambda version: ReadJob(version, job.key, "more", start=start),
@@ -57,7 +68,7 @@ class Thinning:
             return None
         if states[0].is_sealed:  # a report that came after its promise may be unknown to a redo
             return None
-        return Thinned(job.key, job.step, start, job.table.bars(start, [one.reports for one in states]))
+        return states
 
     async def _carry_out(self, job: JobReplica, thinned: Thinned) -> bool:
         """The record follows the last step at once, so that a replay thins the same reports."""

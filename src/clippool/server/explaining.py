@@ -1,10 +1,12 @@
 """Reports as a team reads them, and the sentences that explain a shard or a job's wait."""
 
 import math
+from collections import Counter
 from collections.abc import Iterator
 from typing import Any, Literal
 
 from clippool.model.job import Failure, Job, Result
+from clippool.model.provenance import Source, unpack_scores, unpack_seconds, worker_of
 from clippool.model.report import CountedReport, Measure
 from clippool.model.result import GroupResult, MetricResult, Redone
 from clippool.model.spec import Spec
@@ -29,10 +31,19 @@ def counted_reports(spec: Spec, reports: Reports, start: int, end: int) -> Itera
             if names
             else None
         )
+        source = reports.names[worker]
         yield CountedReport(
-            shard, attempt % CONFLICTING, x, None if p == math.inf else p, int(n), reports.names[worker],
-            unscored, generation, metrics, sample,
+            shard, attempt % CONFLICTING, x, None if p == math.inf else p, int(n), worker_of(source),
+            unscored, generation, metrics, sample, *_provenance_fields(source, names),
         )  # fmt: skip
+
+
+def _provenance_fields(source: Source, metrics: tuple[str, ...]) -> tuple[Any, ...]:
+    if isinstance(source, str):
+        return ()
+    seconds = unpack_seconds(source.seconds) if source.seconds else None
+    scores = unpack_scores(source.scores, metrics) if source.scores else None
+    return source.others, source.token, source.lost, seconds, scores, source.retried
 
 
 def _measure(estimate: float, precision: float, n: float) -> Measure:
@@ -73,12 +84,25 @@ def _report_of(
 ) -> CountedReport | None:
     at, end = reports.array["shard"].searchsorted([shard, shard + 1]).tolist()
     if end > at and outdated and outdated.generations:
-        at += int(outdated.are_older(reports.array[at:end]).argmin())
+        at += int(outdated.knowing(reports.names.get).are_older(reports.array[at:end]).argmin())
     return next((one for one in counted_reports(spec, reports, at, at + 1) if one.shard == shard), None)
 
 
 def _by(report: CountedReport | None) -> str:
     return f" by {report.worker}" if report and report.worker else ""
+
+
+def _provenance_text(report: CountedReport | None) -> str:
+    if not report:
+        return ""
+    text = f" Some of its rollouts ran on {', '.join(report.others)}." if report.others else ""
+    if report.retried:
+        text += " All of its scores stand in for an earlier attempt's, which are unknown."
+    elif report.lost:
+        first_causes = Counter({one.rollout: one.cause for one in reversed(report.lost)}.values())
+        causes = ", ".join(f"{count:,} {cause}" for cause, count in sorted(first_causes.items()))
+        text += f" The first draw was lost in {first_causes.total():,} of its rollouts ({causes})."
+    return text + (f" The token {report.token} sent it." if report.token else "")
 
 
 def _why_absent(shard: int, failures: list[Failure], redone: list[Redone]) -> tuple[bool, str]:
@@ -104,7 +128,7 @@ def explain_open(
     job_id: str, spec: Spec, shard: int, reports: Reports, failures: list[Failure], redone: list[Redone]
 ) -> Explanation:
     if report := _report_of(spec, reports, shard):
-        text = f"has a report{_by(report)}. It is weighed when the job closes."
+        text = f"has a report{_by(report)}. It is weighed when the job closes.{_provenance_text(report)}"
         return _explanation(job_id, spec, shard, text, state="counted", report=report)
     failures = [failure for failure in failures if failure.shard == shard]
     is_void, why = _why_absent(shard, failures, redone)
@@ -129,6 +153,7 @@ def explain_closed(job: Job, shard: int, reports: Reports | None, outdated: Outd
         text += f", and flagged as {' and '.join(flags)}." if flags else ", with no flag."
         if shard in result.short:
             text += " Some of its rollouts lack a score."
+        text += _provenance_text(report)
         if report and report.worker in result.suspect_workers:
             text += f" Its worker's reports are unlike the other workers', so {report.worker} is a suspect."
         return _explanation(job.id, job.spec, shard, text, state="counted", report=report, flags=flags)

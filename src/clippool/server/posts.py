@@ -141,7 +141,7 @@ class Posts(asyncio.Protocol):
             self._hand_over()
             return
         try:
-            team = self._router.auth.require(head.credential, "report").team_key
+            caller = self._router.auth.require(head.credential, "report")
         except ClippoolError:
             self._hand_over()
             return
@@ -153,7 +153,7 @@ class Posts(asyncio.Protocol):
             self._data, self._is_serving, self._quiet_s = b"", True, 0
             presence = AwaitingHttp(self._transport, self._answered_at)
             is_quick = head.path == "/v1/reports" and presence.is_recent()
-            if not is_quick or not submit_plain(self._ingest, body, team, self._respond):
+            if not is_quick or not submit_plain(self._ingest, body, caller, self._respond):
                 self._task = asyncio.create_task(self._serve(head, body, presence))
 
     async def _serve(self, head: _Head, body: bytes, presence: AwaitingHttp) -> None:

@@ -22,6 +22,7 @@ from clippool.protocol.notes import add_up
 from clippool.protocol.outcome import pool_reports, redone, running
 from clippool.protocol.redone import paint
 from clippool.protocol.rivals import Outdated
+from clippool.protocol.sources import for_pooling
 from clippool.protocol.values import Closed, Entry, Reports
 from clippool.reducer.jobs import check_shard
 from clippool.reducer.late import LateLost
@@ -149,7 +150,8 @@ def _advise(
         if waiting.are_few(len(stragglers := awaited[awaited < size]), size):
             failed = failed + rule.order[stragglers].tolist()
             break
-    advice = rule.advise(Scores.of_rows(spec, reports.array), failed)
+    rows, _, _provenance = for_pooling(spec, reports)
+    advice = rule.advise(Scores.of_rows(spec, rows), failed)
     if (
         advice.is_met
         and spec.close != "hold"

@@ -6,10 +6,12 @@ import numpy as np
 
 from clippool.model import limits
 from clippool.model.errors import ClippoolError
+from clippool.model.provenance import source_key, stamped
 from clippool.model.report import Refusal, RefusalCode
 from clippool.model.rows import report_dtype
-from clippool.model.spec import Spec, key_of
+from clippool.model.spec import Spec
 from clippool.model.takeover import are_taken_over
+from clippool.model.tokens import Caller
 from clippool.protocol.judging import NO_SUCH_JOB
 from clippool.reducer.process import Reducer
 from clippool.wire.stream import Records, Saved
@@ -17,7 +19,7 @@ from clippool.wire.stream import Records, Saved
 LEFT_OUT = "the job was submitted without this worker or shard, so it leaves them out"
 
 
-async def save_recounted(reducer: Reducer, records: Records, team: int) -> Saved:
+async def save_recounted(reducer: Reducer, records: Records, caller: Caller) -> Saved:
     """Save the reports, each with the `unscored` of its job's first metric, and none that it left out."""
     rows = np.frombuffer(records.rows, report_dtype(len(records.metrics) or 1)).copy()
     keys = np.unique(rows["job"]).tolist() if records.unscored_of or records.are_moved else []
@@ -33,7 +35,7 @@ async def save_recounted(reducer: Reducer, records: Records, team: int) -> Saved
             is_passed_on[own] = False
             continue
         if records.are_moved and spec.from_job:
-            worker = np.full(len(own), key_of(records.worker) if records.worker else 0, np.uint64)
+            worker = np.full(len(own), source_key(records.worker), np.uint64)
             out = own[~are_taken_over(spec, rows["shard"][own], worker)]
             refused += (Refusal(index, "void", LEFT_OUT) for index in out.tolist())
             is_passed_on[out] = False
@@ -46,7 +48,10 @@ async def save_recounted(reducer: Reducer, records: Records, team: int) -> Saved
     if not (indexes := is_passed_on.nonzero()[0].tolist()):
         return Saved(records.id, sorted(refused, key=lambda one: one.index))
     receipt = await reducer.ingest.save(
-        records.worker, rows[is_passed_on].tobytes(), records.metrics, team=team
+        stamped(records.worker, caller.stamp),
+        rows[is_passed_on].tobytes(),
+        records.metrics,
+        team=caller.team_key,
     )
     refused += (Refusal(indexes[one.index], one.code, one.detail) for one in receipt.refused)
     return Saved(

@@ -14,8 +14,10 @@ from msgspec import UNSET, Meta, UnsetType
 from clippool.model import limits
 from clippool.model.codec import to_json
 from clippool.model.errors import ClippoolError, Invalid, Malformed, TooLarge
+from clippool.model.provenance import stamped
 from clippool.model.report import Receipt, Refusal, packed
 from clippool.model.spec import Name, key_of
+from clippool.model.tokens import Caller
 from clippool.reducer.ingest import Ingest
 from clippool.reducer.process import Reducer
 from clippool.scheduler.tickets import is_genuine
@@ -187,7 +189,7 @@ def _answer(receipt: Receipt) -> Response:
     return Response(to_json(receipt))
 
 
-def submit_plain(ingest: Ingest, body: bytes, team: int, respond: Callable[[Response], None]) -> bool:
+def submit_plain(ingest: Ingest, body: bytes, caller: Caller, respond: Callable[[Response], None]) -> bool:
     """Submit the usual batch without starting a task. Returns False, having done nothing, for others."""
 
     def done(refused: list[Refusal], conflicting: list[int]) -> None:
@@ -197,7 +199,7 @@ def submit_plain(ingest: Ingest, body: bytes, team: int, respond: Callable[[Resp
         batch = _decode_flawless(body)
         check_count(len(batch.reports))
         if rows := _pack_plain(batch.reports):
-            ingest.submit(batch.worker, rows, (), done, False, team)
+            ingest.submit(stamped(batch.worker, caller.stamp), rows, (), done, False, caller.team_key)
     except (ValueError, msgspec.DecodeError, RecursionError, ClippoolError):
         return False
     return bool(rows)
@@ -209,13 +211,14 @@ def routes(reducer: Reducer, secret: str) -> list[Route]:
     async def save(request: Request) -> Response:
         batch, team = await work_on(request.body, partial(_decode, request.body)), request.caller.team_key
         check_count(len(batch.reports))
+        source = stamped(batch.worker, request.caller.stamp)
         if plain := await work_on(request.body, partial(_pack_plain, batch.reports)):
             await lobby.confirm(request.presence, [((), plain)])
-            return _answer(await ingest.save(batch.worker, plain, (), team=team))
+            return _answer(await ingest.save(source, plain, (), team=team))
         refused, alike = await work_on(request.body, partial(_sorted_out, batch, secret))
         kinds = {kind: b"".join(rows.values()) for kind, rows in alike.items()}
         await lobby.confirm(request.presence, ((metrics, rows) for (metrics, _), rows in kinds.items()))
-        outcomes = await ingest.save_kinds(batch.worker, kinds, team, request.presence)
+        outcomes = await ingest.save_kinds(source, kinds, team, request.presence)
         conflicting: list[int] = []
         for indexes, receipt in zip(map(list, alike.values()), outcomes, strict=True):
             refused += (Refusal(indexes[one.index], one.code, one.detail) for one in receipt.refused)
@@ -230,7 +233,7 @@ def routes(reducer: Reducer, secret: str) -> list[Route]:
             raise Malformed(f"the body is not a Records message: {error}") from None
         check_records(records)
         await lobby.confirm(request.presence, [(records.metrics, records.rows)])
-        saved = await save_recounted(reducer, records, request.caller.team_key)
+        saved = await save_recounted(reducer, records, request.caller)
         return Response(encode(saved), content_type="application/msgpack")
 
     return [

@@ -11,6 +11,7 @@ import msgspec
 
 from clippool.model import limits
 from clippool.model.errors import ClippoolError, Unavailable
+from clippool.model.provenance import stamped
 from clippool.model.report import Refusal
 from clippool.model.tokens import Caller
 from clippool.reducer.process import Reducer
@@ -162,8 +163,8 @@ class Stream(Framed):
                 if request.unscored_of or request.are_moved:
                     self._start_call("POST", self._save_recounted, request, caller, len(frame))
                     return
-                done = partial(self._saved, request.id)
-                self._reducer.ingest.submit(request.worker, request.rows, request.metrics, done, False, team)
+                source, done = stamped(request.worker, caller.stamp), partial(self._saved, request.id)
+                self._reducer.ingest.submit(source, request.rows, request.metrics, done, False, team)
                 if not self._is_polled and len(frame) < READ_BYTES and self._writable.is_set():
                     self._set_polled(True)
             elif isinstance(request, Call):
@@ -187,7 +188,7 @@ class Stream(Framed):
     async def _save_recounted(self, records: Records, caller: Caller, size: int) -> None:
         try:
             with self._router.calls.holding(caller, size):
-                self.send_frame(encode(await save_recounted(self._reducer, records, caller.team_key)))
+                self.send_frame(encode(await save_recounted(self._reducer, records, caller)))
         except ClippoolError as error:
             self._answer(records.id, problem(error))
 

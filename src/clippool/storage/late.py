@@ -23,6 +23,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from clippool.model.provenance import Source
 from clippool.protocol.crowding import full_shards
 from clippool.protocol.late import Grouped, LateGaps, LateOfJob, LateRows, grouped, of_shards, ranked
 from clippool.protocol.partitions import PARTITIONS, partition_of
@@ -45,7 +46,7 @@ logger = logging.getLogger(__name__)
 class ChainLink(msgspec.Struct, array_like=True, gc=False):
     previous: int  # a place, or 0
     rows: bytes  # in any order
-    names: dict[int, str]
+    names: dict[int, Source]
     metrics: int
     stamps: bytes = b""
     is_restored: bool = False  # a backup gave the job's late reports back after they had expired
