@@ -14,6 +14,7 @@ from clippool.protocol.names import Names
 from clippool.protocol.packing import unpack_slice
 from clippool.protocol.state import State
 from clippool.reducer import answers, courier
+from clippool.storage import encoding
 from clippool.storage.encoding import pack_reports, unpack_reports
 from tests.reducer.staging import restart, run, submit, until
 from tests.reducer.test_large_jobs import ROW_BYTES, SHARDS
@@ -40,7 +41,8 @@ def test_packed_slices_keep_every_name():
 
 @pytest.fixture(params=[True, False], ids=["sliced", "before the upgrade ends"])
 def is_sliced(request, monkeypatch):
-    monkeypatch.setattr(values, "SLICE_BYTES", 50 * ROW_BYTES + 3)
+    for module in values, encoding:
+        monkeypatch.setattr(module, "SLICE_BYTES", 50 * ROW_BYTES + 3)
     for module in () if request.param else (answers, courier):
         monkeypatch.setattr(module, "SLICED_NAMES_FORMAT", math.inf, raising=False)
     return request.param

@@ -7,7 +7,15 @@ import pytest
 
 from clippool.model import limits
 from clippool.model.errors import Invalid
-from clippool.model.provenance import LostDraw, Provenance, fitted, pack_scores, pack_seconds, stamped
+from clippool.model.provenance import (
+    RETRIED,
+    LostDraw,
+    Provenance,
+    fitted,
+    pack_scores,
+    pack_seconds,
+    stamped,
+)
 from clippool.model.report import packed
 from clippool.model.spec import Spec, key_of
 from clippool.model.submission import Submission
@@ -91,7 +99,9 @@ def test_a_redo_voids_every_shard_in_which_the_worker_ran_a_rollout():
 def test_a_resend_by_another_token_is_no_conflict_before_or_after_the_close():
     async def scenario(world):
         await submit(world, "job", shards=2)
-        assert await send(world, stamped("w", "first"), 0) == await send(world, stamped("w", "second"), 0) == []
+        assert (
+            await send(world, stamped("w", "first"), 0) == await send(world, stamped("w", "second"), 0) == []
+        )
         assert await sources_in(world, "job") == {0: stamped("w", "first")}
         assert await send(world, stamped("w", "third"), 0) == []
         closed = await world.call(lambda reducer: reducer.jobs.find("job"), "n1/0")
@@ -121,7 +131,7 @@ def test_until_every_node_can_read_it_none_is_sent_and_a_lost_draw_waits(monkeyp
         await submit(world, "job", shards=5)
         frames = spy_on(monkeypatch, fakes.Network, "send")
         assert await send(world, Provenance("w", token="a-token", lost=(), seconds=b"1234"), 0) == []
-        for source in drawn("w", 1), Provenance("w", others=("x",)), Provenance("w", retried=True):
+        for source in drawn("w", 1), Provenance("w", others=("x",)), Provenance("w", lost=(RETRIED,)):
             assert await send(world, source, 1) == ["unavailable"]
         assert await sources_in(world, "job") == {0: "w"}
         assert frames and not any(b"a-token" in one or b"preempted" in one for one in frames)
@@ -157,7 +167,9 @@ def test_the_provenance_of_closed_jobs_is_forgotten(monkeypatch):
         await send(world, drawn("open", 1), 1, job="open")
         (state := world.processes["n1/0"].reducer.state).prune_names()
         assert {one and one.worker for one in state.names.by_key.values()} == {"", "open"}
-        assert state.jobs[key_of("open")].table.sources_with(["helper"]) == [drawn("open", 0, others=("helper",))]
+        assert state.jobs[key_of("open")].table.sources_with(["helper"]) == [
+            drawn("open", 0, others=("helper",))
+        ]
 
     monkeypatch.setattr(names, "MIN_BYTES_TO_PRUNE", 1)
     run(scenario)
@@ -173,4 +185,4 @@ def test_provenance_past_a_limit_loses_its_lengths_and_never_a_loss():
     assert fitted(drawn("w", 0, rollouts=40), limits.MAX_SHARDS) == Provenance("w", lost=one.lost)
     assert fitted(drawn("w", 0, rollouts=100_000)) == Provenance("w", lost=one.lost)
     many = Provenance("w", lost=tuple(LostDraw(at, "error") for at in range(30_000)))
-    assert fitted(many) == Provenance("w", lost=(), retried=True)
+    assert fitted(many) == Provenance("w", lost=(RETRIED,))

@@ -43,6 +43,10 @@ class LostDraw(msgspec.Struct, frozen=True, gc=False):
     age_s: float = 0
 
 
+EVERY_ROLLOUT = -1  # as a `LostDraw.rollout`: all of the report's rollouts were lost together
+RETRIED = LostDraw(EVERY_ROLLOUT, "retried")
+
+
 class Provenance(msgspec.Struct, frozen=True, omit_defaults=True, gc=False, cache_hash=True):
     """What a stored report's `worker` key stands for, when that is more than one worker's name."""
 
@@ -53,7 +57,6 @@ class Provenance(msgspec.Struct, frozen=True, omit_defaults=True, gc=False, cach
     lost: tuple[LostDraw, ...] | None = None
     seconds: bytes = b""  # a little-endian float32 for each rollout: how long its scored draw ran, or NaN
     scores: bytes = b""  # a little-endian float64 for each rollout and metric, by sorted name, or NaN
-    retried: bool = False  # every scored rollout lost a draw as "retried", before any that `lost` lists
 
 
 # What a stored report's `worker` key stands for. A plain name is a worker's, and "" is an anonymous one.
@@ -111,7 +114,7 @@ def _with_token(worker: str, token: str) -> Provenance:
 
 def affects_result(source: Source) -> bool:
     """Whether its worker's name alone would hide a lost draw from the result, or a worker from a redo."""
-    return not isinstance(source, str) and bool(source.lost or source.retried or source.others)
+    return not isinstance(source, str) and bool(source.lost or source.others)
 
 
 def extra_bytes(source: Source) -> int:
@@ -137,7 +140,7 @@ def fitted(source: Source, shards: int = 1) -> Source:
     if is_over_share or extra_bytes(source) > limits.MAX_PROVENANCE_BYTES:
         source = replace(source, seconds=b"", scores=b"")
     if source.lost and extra_bytes(source) > limits.MAX_PROVENANCE_BYTES:
-        source = replace(source, lost=(), retried=True)
+        source = replace(source, lost=(RETRIED,))
     return source
 
 

@@ -71,17 +71,14 @@ class CountedReport(msgspec.Struct, frozen=True, omit_defaults=True):
     lost: tuple[LostDraw, ...] | None = None
     seconds: Numbers | None = None
     scores: RolloutScores | None = None
-    retried: bool = False
 
     @property
     def provenance(self) -> Provenance | None:
         """As the estimator takes it, or None if nothing is known but its worker's name."""
-        if self.lost is None and not (
-            self.others or self.token or self.seconds or self.scores or self.retried
-        ):
+        if self.lost is None and not (self.others or self.token or self.seconds or self.scores):
             return None
         seconds, scores = pack_seconds(self.seconds or ()), pack_scores(self.scores or ())
-        return Provenance(self.worker, self.others, self.token, self.lost, seconds, scores, self.retried)
+        return Provenance(self.worker, self.others, self.token, self.lost, seconds, scores)
 
 
 class CountedReports(msgspec.Struct, frozen=True):

@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from clippool.model.provenance import Provenance, Source, source_key, worker_of, workers_of
 from clippool.model.rows import Rows
@@ -15,7 +16,7 @@ from clippool.protocol.values import Reports
 class ForPooling(NamedTuple):
     rows: Rows  # each one's `worker` is the key of a plain name
     name_of: Callable[[int], str]
-    provenance: list[Provenance | None] | None  # for each row, or None if no row says anything of its draws
+    provenance: NDArray[np.object_] | None  # each row's or None. None if no row says anything of its draws
 
 
 def for_pooling(spec: Spec, reports: Reports) -> ForPooling:
@@ -29,7 +30,7 @@ def for_pooling(spec: Spec, reports: Reports) -> ForPooling:
     rows = np.frombuffer(bytearray(reports.rows), rows.dtype)
     rows["worker"] = np.array(list(map(key_by_name.__getitem__, workers)), np.uint64).take(places)
     told = list(map(_of_draws, own))
-    provenance = list(map(told.__getitem__, places.tolist())) if any(told) else None
+    provenance = np.fromiter(told, object, len(told)).take(places) if any(told) else None
     return ForPooling(rows, {key: name for name, key in key_by_name.items()}.__getitem__, provenance)
 
 
@@ -38,7 +39,7 @@ def _are_plain(sources: Iterable[Source]) -> bool:
 
 
 def _of_draws(source: Source) -> Provenance | None:
-    if isinstance(source, str) or not (source.lost or source.retried or source.seconds or source.scores):
+    if isinstance(source, str) or not (source.lost or source.seconds or source.scores):
         return None
     return source
 

@@ -52,15 +52,14 @@ class Reports(msgspec.Struct, frozen=True, gc=False):
         sampled = sum(map(extra_bytes, islice(self.names.values(), SAMPLED_SOURCES)))
         return len(self.rows) + sampled * max(len(self.names), SAMPLED_SOURCES) // SAMPLED_SOURCES
 
-    @property
-    def slice_rows(self) -> int:
-        """How many of its rows take about `SLICE_BYTES`, with their provenance."""
-        return max(SLICE_BYTES * len(self.array) // (self.size_bytes or 1), 1)
+    def rows_in(self, size_bytes: int) -> int:
+        """How many of its rows take about so many bytes, with their provenance. At least one."""
+        return max(size_bytes * len(self.array) // (self.size_bytes or 1), 1)
 
     def piece(self, start: int) -> "Reports":
         """A slice of its rows from that byte on, with the sources of the rows that end in the slice."""
         size, is_plain = row_dtype(self.metrics).itemsize, self.size_bytes == len(self.rows)
-        end = start + (SLICE_BYTES if is_plain else self.slice_rows * size)
+        end = start + (SLICE_BYTES if is_plain else self.rows_in(SLICE_BYTES) * size)
         names = names_of(self.array["worker"][start // size : end // size], self.names)
         return Reports(self.rows[start:end], names, self.metrics)
 

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from typing import Any, Literal
 
 from clippool.model.job import Failure, Job, Result
-from clippool.model.provenance import Source, unpack_scores, unpack_seconds, worker_of
+from clippool.model.provenance import EVERY_ROLLOUT, Source, unpack_scores, unpack_seconds, worker_of
 from clippool.model.report import CountedReport, Measure
 from clippool.model.result import GroupResult, MetricResult, Redone
 from clippool.model.spec import Spec
@@ -43,7 +43,7 @@ def _provenance_fields(source: Source, metrics: tuple[str, ...]) -> tuple[Any, .
         return ()
     seconds = unpack_seconds(source.seconds) if source.seconds else None
     scores = unpack_scores(source.scores, metrics) if source.scores else None
-    return source.others, source.token, source.lost, seconds, scores, source.retried
+    return source.others, source.token, source.lost, seconds, scores
 
 
 def _measure(estimate: float, precision: float, n: float) -> Measure:
@@ -96,8 +96,8 @@ def _provenance_text(report: CountedReport | None) -> str:
     if not report:
         return ""
     text = f" Some of its rollouts ran on {', '.join(report.others)}." if report.others else ""
-    if report.retried:
-        text += " All of its scores stand in for an earlier attempt's, which are unknown."
+    if whole := [one.cause for one in report.lost or () if one.rollout == EVERY_ROLLOUT]:
+        text += f" All of its scores stand in for those of an earlier attempt, which were lost ({whole[0]})."
     elif report.lost:
         first_causes = Counter({one.rollout: one.cause for one in reversed(report.lost)}.values())
         causes = ", ".join(f"{count:,} {cause}" for cause, count in sorted(first_causes.items()))

@@ -13,11 +13,11 @@ from clippool.server.bodies import Body, LargeBody
 from clippool.server.explaining import counted_reports
 
 VALUES_AT_ONCE = 400  # reports times metrics
-PARTS_OF_A_SLICE = 16  # so that reports with large provenance go a few at a time
+BYTES_AT_ONCE = 2**16  # as stored, so that reports with large provenance go a few at a time
 
 
 def reports(spec: Spec, counted: Reports) -> Iterator[bytes]:
-    step = min(VALUES_AT_ONCE // (len(spec.metric_names) or 1), counted.slice_rows // PARTS_OF_A_SLICE + 1)
+    step = min(VALUES_AT_ONCE // (len(spec.metric_names) or 1), counted.rows_in(BYTES_AT_ONCE))
     yield b'{"reports":['
     for at in range(0, len(counted.array), step):
         yield b"," * bool(at) + to_json(list(counted_reports(spec, counted, at, at + step)))[1:-1]

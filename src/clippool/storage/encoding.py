@@ -12,7 +12,7 @@ import msgspec
 from clippool.model.provenance import Source
 from clippool.protocol.names import Introductions
 from clippool.protocol.packing import pack_slice, unpack_slice
-from clippool.protocol.values import Closed, Reports, row_dtype
+from clippool.protocol.values import SLICE_BYTES, Closed, Reports, row_dtype
 from clippool.storage.old_rows import have_digest
 
 if sys.version_info >= (3, 14):
@@ -71,7 +71,7 @@ def unpack_closed(packed: bytes) -> Closed:
 def pack_reports(reports: Reports, *, with_stamps: bool = False) -> bytes:
     """A large set is a list of slices, since one long copy would hold the GIL."""
     size = row_dtype(reports.metrics).itemsize
-    step, slices, names = reports.slice_rows, [], Introductions(reports.names)
+    step, slices, names = reports.rows_in(SLICE_BYTES), [], Introductions(reports.names)
     for at in range(0, len(reports.rows) // size or 1, step):
         stamps = reports.stamps[8 * at : 8 * (at + step)] if with_stamps else b""
         rows = reports.rows[size * at : size * (at + step)]
