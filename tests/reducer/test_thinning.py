@@ -51,7 +51,7 @@ def test_a_rewritten_job_knows_the_workers_of_dropped_reports(little_room):
         await flood(await Team(world).submit(close="hold"))
         reducer, state = world.processes["n0/0"].reducer, State(lambda key: None)
         replay(state, reducer.archiver._copies(reducer.state.jobs[key_of("job")]), 0)
-        assert state.jobs[key_of("job")].table.has_heard_from([key_of("w19")])
+        assert state.jobs[key_of("job")].table.has_heard_from(["w19"])
 
     run(scenario)
 
