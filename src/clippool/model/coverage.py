@@ -22,6 +22,18 @@ def required_column(spec: Spec, accepted_in_format: int) -> int:
     return spec.metric_names.index(next(iter(spec.metrics))) if accepted_in_format < 3 else -1
 
 
+def with_plan(n: NDArray[Any], unscored: NDArray[Any], planned: int | None, first: int = 0) -> NDArray[Any]:
+    """Each report's `unscored`, with the rollouts that it lacks of a `Spec.planned_rollouts`.
+
+    >>> with_plan(np.array([[20], [1], [15], [30]]), np.array([0, 0, 2, 1]), 20).tolist()
+    [0, 19, 5, 1]
+    """
+    if not planned:
+        return unscored
+    padded: NDArray[Any] = np.maximum(unscored, np.fmax(planned - n[:, first], 0).astype(unscored.dtype))
+    return padded
+
+
 def rollouts_run(n: NDArray[Any], unscored: NDArray[Any], first: int = 0) -> NDArray[np.float64]:
     """Each report's rollouts, scored or not."""
     run: NDArray[np.float64] = np.maximum(n[:, first].astype(float) + unscored, n.max(axis=1, initial=0))
@@ -49,9 +61,11 @@ def total_unscored(n: NDArray[Any], unscored: NDArray[Any], first: int = 0) -> i
     return int(min(np.sort(lacking).sum(), 2.0**62))
 
 
-def are_short(n: NDArray[Any], unscored: NDArray[Any]) -> NDArray[np.bool_]:
-    """Whether each report lacks some rollout's score for some metric."""
+def are_short(n: NDArray[Any], unscored: NDArray[Any], planned: int | None = None) -> NDArray[np.bool_]:
+    """Whether each report lacks a score for some metric, of a rollout that it ran or that was `planned`."""
     short: NDArray[np.bool_] = unscored > 0
+    if planned:
+        short |= n[:, 0] < planned
     return short | (n != n[:, :1]).any(axis=1) if n.shape[1] > 1 else short
 
 
