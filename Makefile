@@ -17,7 +17,7 @@ test: $(VENV)/installed-dev
 # Each dependency at the least version that pyproject.toml allows, in an environment of its own.
 FLOORS := build/floors
 FLOOR_TESTS := tests/storage tests/protocol tests/coding tests/test_http_api.py tests/cli/test_job_verbs.py \
-	tests/migration/test_release_0_4.py
+	tests/migration/test_fixtures.py
 test-floors:
 	$(PYTHON) -m venv $(FLOORS)
 	$(PYTHON) -c 'import tomllib; print(*tomllib.load(open("pyproject.toml", "rb"))["project"]["dependencies"], sep="\n")' \

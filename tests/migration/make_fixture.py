@@ -1,7 +1,8 @@
-"""Wrote tests/fixtures/cluster-0.4.tar.xz. Run it on release 0.4.0: python make_0_4_fixture.py FOLDER FIXTURE
+"""Freezes the stored data of the release that runs it: python make_fixture.py FOLDER FIXTURE
 
 It packs the ledger's keys and the reducers' files as a kill under load left them, a backup from just before,
-and what the cluster had promised.
+the spool of a killed reporter, and what the cluster had promised. A fixture never changes once it is made.
+That of release 0.4 lacks `lasting_jobs` and the spool.
 """
 
 import asyncio
@@ -23,6 +24,25 @@ from clippool.ledger import admin
 from clippool.node.local import LocalCluster
 
 FOREVER_S = 10**7
+TASK = """
+import os, time
+
+def run(shard):
+    for seed in shard.rollout_seeds:
+        while shard.index in shard.params["stuck"] and "STICK" in os.environ:
+            time.sleep(1)
+        yield seed % 2
+"""
+SPOOLER = """
+import os, signal, sys, time, clippool
+
+reporter = clippool.Client().reporter("spooler", spool=sys.argv[1])
+for shard in range(10):
+    reporter.report("spooled", shard, shard / 10, 90, 20)
+    reporter.report_scores("spooled-metrics", shard, [{"pass": 1, "cost": shard}, {"pass": 0, "cost": 1}])
+time.sleep(2)
+os.kill(os.getpid(), signal.SIGKILL)
+"""
 promised = {"bodies": {}, "reports": {}, "saved": {}, "shards": {}}
 
 
@@ -74,6 +94,44 @@ def odd_jobs(client, team):
     report(client, redone, range(4), generation=redone.redo(shards=range(4)))
 
 
+def lasting_jobs(client):
+    """Open jobs of the kinds that a later release must carry on."""
+    forever = {"deadline_s": FOREVER_S, "value_range": (0, 1)}
+    client.submit("spooled", shards=10, **forever)
+    client.submit("spooled-metrics", shards=10, deadline_s=FOREVER_S, metrics={"pass": {}, "cost": {}})
+    client.submit("resumed", shards=3, deadline_s=FOREVER_S, from_job="late")
+    client.submit("uneven", shards=10, rollouts_per_shard=20, **forever)
+    client.submit("held", shards=10, close="hold", **forever)
+    baseline = client.submit("baseline", shards=400, rollouts_per_shard=4, **forever)
+    with client.reporter("first") as first, client.reporter("rival") as rival:
+        for shard in range(400):
+            first.report_scores("baseline", shard, [0, 0, 0, shard % 2])
+        for shard in range(9):
+            first.report("uneven", shard, 0.5, 20, shard + 1)
+            first.report("held", shard, 0.25, 90, 20)
+            rival.report("held", shard, 0.75, 90, 20, attempt=1)
+        first.fail("held", 9, "out of memory")
+    read_closed(client, baseline)
+    goal = client.submit("goal", shards=400, rollouts_per_shard=4, stop={"baseline": "baseline"}, **forever)
+    with client.reporter("first") as first:
+        for shard in json.loads(client.call("GET", "/v1/jobs/goal/wanted?count=5").body)["shards"]:
+            first.report_scores(goal.id, shard, [1, 1, 1, shard % 2])
+
+
+def jobs_with_a_task(client, cluster):
+    """One is final. The other stays open, since one of its shards never ends."""
+    (cluster.dir / "frozen_task.py").write_text(TASK)
+    command = [sys.executable, "-P", "-m", "clippool", "worker", "--task", "frozen_task:run", "--slots", "3"]
+    command += ["--name", "frozen"]
+    spec = {"shards": 30, "rollouts_per_shard": 4, "deadline_s": FOREVER_S, "task": "frozen_task:run"}
+    with subprocess.Popen(command, cwd=cluster.dir, env=os.environ | cluster.env() | {"STICK": ""}) as worker:
+        read_closed(client, client.submit("task", params={"stuck": []}, **spec))
+        client.submit("open-task", params={"stuck": [7]}, min_coverage=1, **spec)
+        while json.loads(client.call("GET", "/v1/jobs/open-task").body)["progress"]["coverage"] < 0.9:
+            time.sleep(0.1)
+        worker.kill()
+
+
 def load(cluster, lane):
     with clippool.Client(cluster.urls, cluster.token) as client:
         for number in itertools.count():
@@ -94,12 +152,12 @@ def main(folder, fixture):
         command = [sys.executable, "-P", "-m", "clippool", "cluster", *map(str, arguments)]
         return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
 
-    assert clippool.__version__ == "0.4.0"
     with LocalCluster(folder, reducers=2) as cluster:
         promised["token"] = operate("token", "add", folder, "team").split()[0]
-        odd_jobs(
-            clippool.Client(cluster.urls, cluster.token), clippool.Client(cluster.urls, promised["token"])
-        )
+        client = clippool.Client(cluster.urls, cluster.token)
+        odd_jobs(client, clippool.Client(cluster.urls, promised["token"]))
+        lasting_jobs(client)
+        jobs_with_a_task(client, cluster)
         operate("backup", folder, folder / "backup.db")
         for lane in range(4):
             threading.Thread(target=load, args=(cluster, lane), daemon=True).start()
@@ -107,9 +165,10 @@ def main(folder, fixture):
         for pid in [pid for name in cluster.names for pid in cluster.reducer_pids(name)]:
             os.kill(pid, signal.SIGSTOP)
         (folder / "ledger.json").write_text(json.dumps(asyncio.run(ledger_keys(cluster))))
+    subprocess.run([sys.executable, "-P", "-c", SPOOLER, folder / "spool"], env=os.environ | cluster.env())
     (folder / "promised.json").write_text(json.dumps(promised))
     with tarfile.open(fixture, "w:xz") as packed:
-        for pattern in "ledger.json", "promised.json", "backup.db", "data/*/reducer-*":
+        for pattern in "ledger.json", "promised.json", "backup.db", "spool", "*.py", "data/*/reducer-*":
             for path in sorted(folder.glob(pattern)):
                 packed.add(path, path.relative_to(folder))
     os._exit(0)  # the lanes still wait for answers

@@ -1,7 +1,8 @@
-"""A cluster of release 0.4 that was killed under load opens whole, and so does its backup."""
+"""A cluster of each release that was killed under load opens whole, and so do its backup and its spool."""
 
 import json
 import os
+import subprocess
 
 import pytest
 
@@ -9,10 +10,10 @@ import clippool
 from clippool.model.cluster import Tuning
 from clippool.node.local import LocalCluster
 from tests.migration.stored import from_fixture, unpack
-from tests.node.harness import cli, eventually
+from tests.node.harness import cli, command, eventually
 from tests.plain_http import Api, report
 
-FIXTURE = "cluster-0.4.tar.xz"
+RELEASES = "0.4", "0.5", "0.6", "0.7", "0.8", "0.9"
 
 
 def check_closed(cluster, promised, jobs):
@@ -31,9 +32,41 @@ def check_closed(cluster, promised, jobs):
     eventually(lambda: "broken" in cli("workers", env=os.environ | cluster.env()).stdout)
 
 
+def finish_lasting_jobs(cluster, client):
+    env = os.environ | cluster.env()
+    cli("resend", cluster.dir / "spool", env=env)
+    assert client.job("spooled").result(timeout=60).plain_mean == pytest.approx(0.45)
+    assert client.job("spooled-metrics").result(timeout=60).metrics["cost"].plain_mean == pytest.approx(2.75)
+
+    held, goal = client.job("held"), client.job("goal")
+    assert [failure.error for failure in held.status().progress.failures] == ["out of memory"]
+    with client.reporter("last") as reporter:
+        reporter.report("resumed", 2, 0.5, 90, 20)
+        reporter.report("uneven", 9, 0.5, 20, 3)
+        reporter.report("held", 9, 0.25, 90, 20)
+        for shard in Api(cluster)("GET", "/v1/jobs/goal/wanted?count=400").json["shards"]:
+            reporter.report_scores("goal", shard, [1, 1, 1, shard % 2])
+    held.close(expect=10)
+    result = held.result(timeout=60)
+    assert result.plain_mean == 0.25 and list(result.flags["conflicting"]) == list(range(9))
+    assert client.job("resumed").result(timeout=60).coverage == 1
+    assert client.job("uneven").result(timeout=60).rollout_coverage == 1  # its size was a limit, and no plan
+    assert goal.result(timeout=60).closed_by == "stopped"
+
+    with subprocess.Popen(command("worker", "--task", "frozen_task:run"), cwd=cluster.dir, env=env) as worker:
+        try:
+            assert client.job("open-task").result(timeout=90).rollouts == 120
+        finally:
+            worker.kill()
+    assert sum(one.worker == "frozen" for one in client.job("open-task").reports()) >= 27
+    for job in "held", "resumed", "uneven", "goal", "open-task", "task", "baseline":
+        cli("verify", job, env=env)
+
+
 @pytest.mark.parametrize("wiped", [None, "n2"])
-def test_its_folders_open_whole(tmp_path, wiped):
-    with from_fixture(tmp_path, FIXTURE) as cluster:
+@pytest.mark.parametrize("release", RELEASES)
+def test_its_folders_open_whole(tmp_path, release, wiped):
+    with from_fixture(tmp_path, f"cluster-{release}.tar.xz") as cluster:
         promised, api = json.loads((tmp_path / "promised.json").read_text()), Api(cluster)
         if wiped:
             cluster.wipe(wiped)
@@ -58,10 +91,14 @@ def test_its_folders_open_whole(tmp_path, wiped):
                     "open-suites", 39, [{"pass": 1, "cost": 0.5}, {"pass": 0, "cost": 0.2}]
                 )
             assert client.job("open-suites").result(timeout=60).coverage == 1
+            if release != "0.4":
+                finish_lasting_jobs(cluster, client)
 
 
-def test_its_backup_restores(tmp_path):
-    unpack(FIXTURE, tmp_path)
+@pytest.mark.parametrize("release", RELEASES)
+def test_its_backup_restores(tmp_path, release):
+    unpack(f"cluster-{release}.tar.xz", tmp_path)
+    promised = json.loads((tmp_path / "promised.json").read_text())
     with LocalCluster(tmp_path / "new", reducers=1, tuning=Tuning(keep_reports_s=1e10)) as cluster:
         cli("cluster", "restore", cluster.dir, tmp_path / "backup.db")
-        check_closed(cluster, json.loads((tmp_path / "promised.json").read_text()), ["suites", "late"])
+        check_closed(cluster, promised, [job for job in promised["bodies"] if not job.startswith("job-")])
