@@ -1,4 +1,8 @@
+import os
+import shutil
 import uuid
+from pathlib import Path
+from tempfile import TemporaryDirectory
 
 import pytest
 
@@ -33,3 +37,15 @@ def client(cluster):
 def name():
     """A job id that no other test uses."""
     return uuid.uuid4().hex
+
+
+@pytest.fixture(autouse=True)
+def spools(tmp_path_factory):
+    """Where this test's programs have their default spools, so that no other hears of their leftovers."""
+    with TemporaryDirectory(dir=tmp_path_factory.getbasetemp(), ignore_cleanup_errors=True) as folder:
+        os.environ["CLIPPOOL_SPOOLS"] = folder
+        yield Path(folder)
+
+
+def pytest_sessionfinish():
+    shutil.rmtree(clippool.program.folder, ignore_errors=True)  # what tests gave up on purpose

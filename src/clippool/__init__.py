@@ -3,10 +3,12 @@
 Names load on first use, so that importing the client loads no server and no numpy.
 """
 
+import atexit
+import os
 from importlib import import_module
 from typing import TYPE_CHECKING, Any
 
-from clippool import lineage  # noqa: F401
+from clippool import program
 
 if TYPE_CHECKING:
     from clippool.client import AsyncClient, AsyncReporter, Client, Reporter, StillRunning, Undelivered
@@ -68,3 +70,10 @@ def __getattr__(name: str) -> Any:
         raise AttributeError(f"module 'clippool' has no attribute {name!r}")
     value = globals()[name] = getattr(import_module(f"clippool.{_HOMES.get(name, 'model.errors')}"), name)
     return value
+
+
+@atexit.register
+def _at_exit() -> None:
+    """A process answers for its children's reports even if it has made no client itself."""
+    if os.path.isdir(program.folder):
+        import_module("clippool.client.process").at_exit()

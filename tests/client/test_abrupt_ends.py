@@ -7,34 +7,7 @@ import sys
 import pytest
 
 from tests.client.fake_node import on_fakes
-from tests.client.test_lineage import METHODS, pool, run_main
-
-AT_ONCE = """
-    from clippool.client import relay
-    relay.TAKE_OVER_S = 600
-    {}
-    os._exit(0)
-"""
-KILLED = """spawning = multiprocessing.get_context("spawn")
-    (child := spawning.Process(target=work_and_stay, args=[ready := spawning.Semaphore(0)])).start()
-    ready.acquire(), child.kill()"""
-STAYING = "def work_and_stay(ready):\n    list(map(work, range(4))), ready.release(), time.sleep(600)"
-
-
-@pytest.mark.parametrize(("method", "ending"), [*((one, "run_pool()") for one in METHODS), ("", KILLED)])
-@on_fakes(1)
-async def test_a_parent_may_exit_as_soon_as_it_has_ended_its_children(nodes, tmp_path, method, ending):
-    main = AT_ONCE.format(f"from clippool.client import process; process.BRIEF_WAIT_S = 60; {ending}")
-    await run_main(tmp_path, pool(main, at_import=STAYING), nodes[0].url, method)
-    assert set(nodes[0].shards) == {0, 1, 2, 3}
-
-
-@on_fakes(1)
-async def test_in_an_outage_a_pool_ends_with_one_warning(nodes, tmp_path):
-    nodes[0].hold = True
-    done = await run_main(tmp_path, pool(AT_ONCE.format("run_pool()")), nodes[0].url, "fork")
-    assert (done.returncode, done.stderr.count("not saved yet")) == (0, 1)
-
+from tests.client.test_lineage import METHODS, run_main
 
 UNANSWERED = """
 import concurrent.futures, multiprocessing, os, sys, time, types
@@ -55,9 +28,6 @@ CHILDREN = {
     **{f"an executor's, by {method}": f"run_executor({method!r})" for method in METHODS},
     "a spawned one of a copy of multiprocessing": """worker = types.SimpleNamespace(daemon=True)
     sys.modules["multiprocess"] = types.SimpleNamespace(current_process=lambda: worker); work()""",
-    "with no private field to replace": """process = multiprocessing.current_process()
-    config = vars(process).pop("_config"); import clippool; process._config = config
-    run_executor("spawn")""",
 }
 
 
@@ -71,8 +41,8 @@ async def test_any_child_that_nobody_answers_for_waits(nodes, tmp_path, child):
 # Each process's thread is slow to send, and a parent would take nothing over in time.
 TOGETHER = """
 import multiprocessing, os, signal, sys, time, clippool
-from clippool.client import process, relay
-relay.TAKE_OVER_S = process.CHILDS_WAIT_S = 600
+from clippool.client import children, process
+children.READ_GAP_S = process.CHILDS_WAIT_S = 600
 def work(shard):
     reporter = clippool.Client(sys.argv[1], "secret", timeout=600).reporter()
     process.background().loop.call_soon_threadsafe(time.sleep, 0.5)
@@ -133,7 +103,7 @@ async def test_a_child_waits_only_once_for(nodes, tmp_path, is_outage, wait_s):
     (await run_main(tmp_path, IN_A_FORK.format(wait_s=wait_s), nodes[0].url)).check_returncode()
 
 
-# The parent has sent its child's report, and stands still while the child gives that up and fills the line.
+# The parent has sent its child's report, and stands still while the child gives it up and reports more.
 STOPPED = """
 import multiprocessing, os, signal, sys, time, clippool
 from clippool.client import process
@@ -155,7 +125,8 @@ def work(go):
 client, given = clippool.Client(sys.argv[1], "secret"), os.dup(0)
 forking = multiprocessing.get_context("fork")
 (child := forking.Process(target=work, args=[go := forking.Event()])).start()
-while not (client._heir and (sender := client._heir._sender)._retry_s == 1 and not sender._requests):
+children = process.children.children()
+while not any(one.error and not one.requests for one in list(children._reporters())):
     time.sleep(0.01)
 go.set(), child.join(), client.close()
 """
@@ -180,8 +151,8 @@ async def test_a_parent_that_stood_still_sends_nothing_that_was_refused_meanwhil
 
 def test_the_clients_thread_takes_no_signal_that_the_program_has_blocked():
     program = """
-import multiprocessing, os, signal, clippool
-multiprocessing.Process()
+import os, signal, clippool
+clippool.Client("http://127.0.0.1:9", "secret")
 assert not signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
 os.kill(os.getpid(), signal.SIGTERM)
 signal.sigwait([signal.SIGTERM])
@@ -250,14 +221,3 @@ os.wait()
 """
     command = [sys.executable, "-W", "ignore::DeprecationWarning", "-c", program]  # for a fork beside threads
     assert subprocess.run(command, capture_output=True, timeout=120).stderr == b""
-
-
-BOTH_END_ABRUPTLY = """
-    run_killed_child(), os._exit(0)
-"""
-
-
-@on_fakes(1)
-async def test_a_report_outlasts_the_abrupt_end_of_both_its_child_and_the_parent(nodes, tmp_path):
-    (await run_main(tmp_path, pool(BOTH_END_ABRUPTLY), nodes[0].url)).check_returncode()
-    assert nodes[0].shards

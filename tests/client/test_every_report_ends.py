@@ -355,7 +355,8 @@ import socket
 reporter = client.reporter()
 if not os.fork():
     mine, other = socket.socketpair()
-    os.dup2(mine.fileno(), clippool.lineage.lines[0].{})
+    for descriptor in range(3, mine.fileno()):
+        os.dup2(mine.fileno(), descriptor)
     reporter.report("j", 0, 0.5, 10, 20)
     reporter.flush()
     mine.send(b"mine")
@@ -364,10 +365,9 @@ print(os.wait()[1])
 """
 
 
-@pytest.mark.parametrize("part", ["file", "bell"])
 @on_fakes(1)
-async def test_a_child_that_reuses_an_inherited_descriptor_gets_nothing_written_to_it(nodes, part):
-    assert ((await run_python(START + DAEMON.format(part), nodes[0].url)).stdout, nodes[0].shards) == (
+async def test_a_child_that_reuses_an_inherited_descriptor_gets_nothing_written_to_it(nodes):
+    assert ((await run_python(START + DAEMON, nodes[0].url)).stdout, nodes[0].shards) == (
         "0\n",
         [0],
     )

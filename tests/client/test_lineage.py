@@ -77,8 +77,8 @@ def work():
     client.reporter().report("j", 0, 0.5, 10, 20)
     os.kill(os.getpid(), signal.SIGKILL)
 if not (middle := os.fork()):
-    from clippool.client import relay
-    relay.TAKE_OVER_S = 600
+    from clippool.client import children
+    children.READ_GAP_S = 600
     (child := forking.Process(target=work)).start()
     child.join()
     os._exit(0)
@@ -179,7 +179,7 @@ if __name__ == "__main__":
     spawning, client = multiprocessing.get_context("spawn"), clippool.Client(sys.argv[1], "secret")
     (child := spawning.Process(target=work, args=[both := spawning.Barrier(2)])).start()
     both.wait()
-    while not clippool.client.process._stand_ins:
+    while not any(one.refused for one in list(clippool.client.children.children()._reporters())):
         time.sleep(0.01)
     both.wait(), child.join()
     try:
@@ -196,8 +196,8 @@ async def test_a_parent_raises_only_the_refusals_that_its_child_has_not(nodes, t
 
 
 CANCELLING = """
-    from clippool.client import relay
-    relay.TAKE_OVER_S = 600
+    from clippool.client import children
+    children.READ_GAP_S = 600
     run_killed_child()
     try:
         connect().job("j").cancel()
@@ -298,9 +298,9 @@ BESIDE_A_CHILD = """
 reading, writing = os.pipe()
 forking.Process(target=os.read, args=[reading, 1]).start()
 if not os.fork():
-    reporter = client.reporter()
-    clippool.lineage.lines.clear()
-    clippool.lineage.is_forked = False  # or the report would wait
+    reporter = client.reporter(spool=False)
+    clippool.program.lineage = clippool.program.lineage[-1:]
+    clippool.program.is_forked = False  # or the report would wait
     clippool.client.background.background().loop.call_soon_threadsafe(time.sleep, 1)
     reporter.report("j", 0, 0.5, 10, 20)
     sys.exit()
@@ -317,10 +317,10 @@ async def test_a_process_flushes_at_exit_though_the_hook_of_multiprocessing_fail
 
 
 FAILED = """
-from clippool.client import relay, sender
-relay.TAKE_OVER_S = 600
+from clippool.client.sender import Sender
 def work():
-    sender.Sender._failure_done = lambda *_: os._exit(0)
+    changed = Sender._failure_changed
+    Sender._failure_changed = lambda *given: changed(*given) if given[3] else os._exit(0)
     client.reporter().fail("j", 0, "why")
     time.sleep(600)
 (child := forking.Process(target=work)).start()

@@ -1,16 +1,11 @@
 """A pool's reports arrive, whatever became of the client or the process that it was started from."""
 
 import asyncio
-import os
-import socket
 import subprocess
 import sys
 
 import pytest
 
-from clippool import lineage
-from clippool.client import relay
-from clippool.line import Reader
 from tests.client.fake_node import on_fakes
 from tests.client.test_every_report_ends import START
 from tests.client.test_reporter import run_python
@@ -79,21 +74,6 @@ async def test_a_reporter_that_is_opened_at_import(nodes, tmp_path, method):
     assert (done.stderr, set(nodes[0].shards)) == ("", set(range(20)))
 
 
-def test_a_parent_reads_its_childrens_news_without_giving_up_the_gil_for_each(monkeypatch):
-    """Beside a thread that computes, each `socket.recv` would cost 5 ms."""
-    loop, taken = asyncio.new_event_loop(), []
-    children = relay.Children(loop, reader := Reader(), lambda *news: taken.append(news[-1]), None)
-    monkeypatch.setattr(lineage, "lines", [reader.line])
-    for _ in range(100):
-        relay.ToParent(relay.Owner(0, 0)).tell("taken", None, "j", b"news")
-    reads, pread = [], os.pread
-    monkeypatch.setattr(os, "pread", lambda *arguments: reads.append(None) or pread(*arguments))
-    monkeypatch.setattr(socket.socket, "recv", None)
-    children.take_over_all()
-    loop.close()
-    assert (taken, len(reads)) == (100 * [b"news"], 1)
-
-
 HANDLER = """
 def work():
     clippool.Client(sys.argv[1], "secret").reporter().report("j", 0, 0.5, 10, 20)
@@ -112,19 +92,23 @@ async def test_sigterm_still_ends_a_forked_worker_at_once(nodes):
 PATIENT_CHILD = """
 def work():
     clippool.client.background.background().loop.call_soon_threadsafe(time.sleep, 600)
-    client.reporter(wait_for_job_s=600).report("j", 0, 0.5, 10, 20)
+    client.reporter(wait_for_job_s=float(sys.argv[2])).report("j", 0, 0.5, 10, 20)
     os.kill(os.getpid(), signal.SIGKILL)
+client = clippool.Client(sys.argv[1], "secret", timeout=0.2)
 (child := forking.Process(target=work)).start()
 child.join()
-while not client._heir or not client._heir._sender.saved:
-    time.sleep(0.01)
-print(client._heir._sender.wait_for_job_s)
+try:
+    client.close(3)
+except clippool.Undelivered as error:
+    print(*(one.code for one in error.refused + error.unsent))
 """
 
 
+@pytest.mark.parametrize(("wait_s", "code"), [(600, "unsent"), (0, "unknown_job")])
 @on_fakes(1)
-async def test_a_parent_waits_for_a_job_as_long_as_its_child_would(nodes):
-    assert float((await run_python(START + PATIENT_CHILD, nodes[0].url)).stdout) == 600
+async def test_a_parent_waits_for_a_job_as_long_as_its_child_would(nodes, wait_s, code):
+    nodes[0].refuse = {0: "unknown_job"}
+    assert (await run_python(START + PATIENT_CHILD, nodes[0].url, wait_s)).stdout == f"{code}\n"
 
 
 REPORTER_FOR_EACH_TASK = """

@@ -2,14 +2,12 @@
 
 import pytest
 
-from clippool import AsyncClient
-from clippool.client import receipts
-from clippool.client.records import Source
-from clippool.model.report import packed
-from tests.client.fake_node import TOKEN, on_fakes, until
+from tests.client.fake_node import on_fakes
+from tests.client.test_every_report_ends import START
 from tests.client.test_lineage import pool, run_main
+from tests.client.test_reporter import run_python
 
-# The child acts once its parent has taken its report over, or with `take_over=False`, before.
+# The child acts once its parent has sent a copy of its report, or with `take_over=False`, before.
 PAIR = """
 import multiprocessing, os, sys, clippool
 def connect(**options):
@@ -24,12 +22,12 @@ def work(both):
         os._exit(0)
 if __name__ == "__main__":
     spawning, client = multiprocessing.get_context("spawn"), connect()
-    from clippool.client import process, relay
-    relay.TAKE_OVER_S = 600
+    from clippool.client import children
+    children.READ_GAP_S, children.STALLED_S = 600, 0
     (child := spawning.Process(target=work, args=[both := spawning.Barrier(2)])).start()
     both.wait()
     if {take_over}:
-        client._run(process._catch_up(0))
+        client._run(children.children().wait(0))
     both.wait(), child.join()
     try:
         client.close(3)
@@ -60,38 +58,33 @@ async def test_a_parent_stops_sending_what_ended_in_its_child(
     assert (done.returncode, done.stdout) == (0, printed), done.stderr
 
 
-CHILD = Source("child", ())
+# The child's thread stands still until the parent has flushed, and the child then goes on or is killed.
+STALLED = """
+go, reported = forking.Event(), forking.Event()
+def work():
+    clippool.client.process.CHILDS_WAIT_S = 0
+    reporter.saved, reporter._loop.call_soon_threadsafe(go.wait)
+    reporter.report_many("j", range(3), 0.5, 10, 20)
+    reported.set(), go.wait()
+reporter = client.reporter(on_receipt=lambda rows, refused: print("a receipt", len(refused), flush=True))
+(child := forking.Process(target=work)).start()
+reported.wait()
+for end in {ending}, lambda: None:
+    try:
+        reporter.flush()
+    except clippool.Undelivered as error:
+        print(*(one.code for one in error.refused + error.unsent))
+    print(reporter.saved, len(reporter.late), flush=True)
+    end(), child.join()
+"""
 
 
-def record(shard):
-    return packed(1).pack(1, shard, 0, 0, 0, 0, 0.5, 10, 20)
-
-
+@pytest.mark.parametrize("ending", ["go.set", "child.kill"])
 @on_fakes(1)
-async def test_what_a_child_has_saved_leaves_its_batch_and_the_rest_goes_on(nodes):
-    nodes[0].never_answers_for = {0}
-    async with AsyncClient(nodes[0].url, TOKEN) as client:
-        sender = (reporter := client.reporter())._sender
-        sender.take_over(CHILD, record(0) + record(1))
-        await until(lambda: nodes[0].batches)
-        sender.note_saved_elsewhere(CHILD, record(0))
-    assert (reporter.saved, reporter.pending, nodes[0].shards[-1]) == (2, 0, 1)
-
-
-@pytest.mark.parametrize("is_flushed", [False, True])
-@on_fakes(1)
-async def test_a_receipt_is_given_in_the_parent_only_if_the_child_has_had_none(
-    nodes, monkeypatch, is_flushed
-):
-    monkeypatch.setattr(receipts, "HOLD_S", 600 if is_flushed else 1)
-    given = []
-    async with AsyncClient(nodes[0].url, TOKEN) as client:
-        reporter = client.reporter(on_records=lambda records, *_: given.append(records))
-        reporter._sender.take_over(CHILD, record(0) + record(1))
-        await reporter._sender.wait_for_answers(None)
-        reporter._sender.note_saved_elsewhere(CHILD, record(0))
-        await (reporter.flush() if is_flushed else until(lambda: given))
-        assert given == [record(1)]
+async def test_a_report_that_both_send_is_counted_raised_and_given_a_receipt_once(nodes, ending):
+    nodes[0].refuse = {1: "invalid", 2: "closed"}
+    done = await run_python(START + STALLED.format(ending=ending), nodes[0].url)
+    assert done.stdout == "invalid\n1 1\na receipt 2\n1 1\n", done.stderr
 
 
 TWO_RUNS = """
@@ -117,22 +110,19 @@ async def test_one_clients_close_takes_nothing_from_another(nodes, tmp_path, cod
 
 
 MANY_SETTINGS = """
-import json, os, sys, clippool
-from clippool.client import process, relay
-from clippool.client.records import Source
-from clippool.model.report import packed
-async def take_over(number):
-    urls = [sys.argv[1], f"{sys.argv[1]}/{number}"]
-    owner = relay.Owner(0, 0, json.dumps([urls, "secret", None, 30 + number]))
-    process._take_over(owner, Source("w", ()), "", packed(1).pack(1, number, 0, 0, 0, 0, 0.5, 10, 20))
-    await process._catch_up(2)
-for number in range(100):
-    process.background().run(take_over(number))
+if not os.fork():
+    clippool.client.process.CHILDS_WAIT_S = 0
+    clippool.client.background.background().loop.call_soon_threadsafe(time.sleep, 600)
+    for number in range(100):
+        urls = [sys.argv[1], f"{sys.argv[1]}/{number}"]
+        clippool.Client(urls, "secret").reporter().report("j", number, 0.5, 10, 20)
+    os._exit(0)
+os.wait(), client.close()
 print(len(os.listdir("/dev/fd")))
 """
 
 
 @on_fakes(1)
 async def test_a_parent_keeps_no_connection_for_each_of_its_childrens_settings(nodes, tmp_path):
-    done = await run_main(tmp_path, MANY_SETTINGS, nodes[0].url)
+    done = await run_main(tmp_path, START + MANY_SETTINGS, nodes[0].url)
     assert int(done.stdout) < 40 and set(nodes[0].shards) == set(range(100))

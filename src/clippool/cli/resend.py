@@ -1,6 +1,7 @@
 """The verb that empties a reporter's spool."""
 
 import math
+from contextlib import suppress
 from http import HTTPStatus
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -8,6 +9,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 import clippool
+from clippool import program
 from clippool.cli import render
 from clippool.cli.options import EXIT_ERROR, AsJson
 from clippool.model import limits
@@ -23,7 +25,12 @@ def register(app: typer.Typer) -> None:
 
 
 def resend(
-    folder: Annotated[Path, typer.Argument(exists=True, file_okay=False, help="A reporter's spool.")],
+    folder: Annotated[
+        Path | None,
+        typer.Argument(
+            exists=True, file_okay=False, help="A spool. With none, list those that programs left."
+        ),
+    ] = None,
     job: Annotated[str | None, typer.Option(metavar="OLD", help="Only this job's refused reports.")] = None,
     to: Annotated[
         str | None,
@@ -35,21 +42,34 @@ def resend(
             min=0, max=limits.MAX_GENERATION, help="Send the refused ones as reruns of this `redo`."
         ),
     ] = None,
+    any_cluster: Annotated[
+        bool, typer.Option("--any-cluster", help="Also send what a program meant for other URLs and tokens.")
+    ] = False,
     as_json: AsJson = False,
 ) -> None:
     """Send the reports that a spool holds: those that were refused, and those never sent."""
     import logging
 
+    from clippool.client import leftovers
+
+    if folder is None:
+        _list_leftovers(as_json)
+        return
     logging.getLogger("clippool.reporter").setLevel(logging.CRITICAL)  # the summary says it once
-    with clippool.Client() as client, _open(client, folder, _moving(client, folder, job, to)) as reporter:
-        # Unsent ones go first, so that any of them that is refused now is sent on with the rest.
-        _flush(reporter)
-        _take_late(reporter)
-        reporter.resend(job, to=to, generation=generation)
-        refused = _flush(reporter) + _take_late(reporter)
-        spool = reporter._sender.outbox.spool
+    with clippool.Client() as client:
+        left = leftovers.make_sendable(folder, None if any_cluster else client._access)
+        with _open(client, folder, _moving(client, folder, job, to)) as reporter:
+            # Unsent ones go first, so that any of them that is refused now is sent on with the rest.
+            _flush(reporter)
+            _take_late(reporter)
+            reporter.resend(job, to=to, generation=generation)
+            refused = _flush(reporter) + _take_late(reporter)
+            spool = reporter._sender.outbox.spool
     assert spool
-    left = spool.left
+    left += spool.left
+    if folder.name.startswith(program.FOLDER_PREFIX):
+        with suppress(OSError):  # it is not empty
+            folder.rmdir()
     if as_json:
         render.print_json(
             {"saved": reporter.saved, "refused": [one._asdict() for one in refused], "left": left}
@@ -68,6 +88,21 @@ def resend(
             render.say("Void reports stay in the folder. If they are reruns, give their --generation.")
     if refused or left:
         raise typer.Exit(EXIT_ERROR)
+
+
+def _list_leftovers(as_json: bool) -> None:
+    from clippool.client import leftovers
+
+    found = list(leftovers.find())
+    if as_json:
+        render.print_json(
+            {"leftovers": [{"folder": str(one.folder), "jobs": dict(one.jobs())} for one in found]}
+        )
+    elif found:
+        print(*(f"A program left {one}" for one in found), sep="\n")
+        render.say("Delete a folder whose reports you do not want.")
+    else:
+        print(f"No program has left reports in {program.home()}.")
 
 
 def _moving(client: "clippool.Client", folder: Path, job: str | None, to: str | None) -> int | None:

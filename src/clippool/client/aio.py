@@ -6,13 +6,15 @@ import math
 import os
 import time
 import uuid
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
 from http import HTTPStatus
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, Literal
 from urllib.parse import urlencode
 
+from clippool import program
+from clippool.client import children, leftovers
 from clippool.client.address import Access
 from clippool.client.arguments import (
     Moment,
@@ -27,13 +29,15 @@ from clippool.client.arguments import (
 )
 from clippool.client.blocks import AsyncClosesOnExit
 from clippool.client.channel import Channel, Outcome, Request
+from clippool.client.default_spool import ReporterLog
 from clippool.client.errors import Cancelled, Incomplete, StillRunning, body_of, raise_together
+from clippool.client.locks import HAS_LOCKS
 from clippool.client.names import job_key, plain
 from clippool.client.outbox import Outbox
-from clippool.client.receipts import OnRecords
 from clippool.client.records import Metrics, rows_of_records
+from clippool.client.report_log import Identity, Opened, new_number
 from clippool.client.reporter import AsyncReporter, worker_name
-from clippool.client.sender import Sender
+from clippool.client.sender import OnRecords, Sender
 from clippool.client.submits import check_is_open
 from clippool.client.tables import ReportList
 from clippool.client.waits import HeldRequest, Waits
@@ -58,9 +62,7 @@ LAST_ANSWER_S = 2  # how long past a wait's end its answer may come
 log = logging.getLogger("clippool.client")
 
 OnReceipt = Callable[[bytes, list[Refusal]], object]
-
-# `process` adds the wait for what child processes have reported. It takes the client's timeout.
-before_closing_a_job: list[Callable[[float], Awaitable[None]]] = []
+SpoolOption = str | os.PathLike[str] | Literal[False] | None
 
 
 def _call(method: str, target: str, body: bytes, nonce: str = "") -> Call:
@@ -96,10 +98,13 @@ class AsyncClient(AsyncClosesOnExit):
         timeout: float = DEFAULT_TIMEOUT_S,
     ) -> None:
         self.timeout = timeout
-        self._channel = Channel(Access.of(url, token, ca).addresses())
+        access = Access.of(url, token, ca)
+        self._channel = Channel(access.addresses())
+        self._access = access._replace(ca=access.ca and os.path.abspath(access.ca))
         self._senders: set[Sender] = set()
         self._channel.on_new_loop = partial(_resume, self._senders)
         self._waits = Waits()
+        leftovers.warn_of_others()
 
     async def _ask(self, request: Request) -> Answer:
         future: asyncio.Future[Outcome] = asyncio.get_running_loop().create_future()
@@ -220,14 +225,15 @@ class AsyncClient(AsyncClosesOnExit):
         self,
         worker: str | None = None,
         *,
-        spool: str | os.PathLike[str] | None = None,
+        spool: SpoolOption = None,
         wait_for_job_s: float | None = None,
         on_receipt: OnReceipt | None = None,
         on_records: OnRecords | None = None,
     ) -> AsyncReporter:
         """A reporter that sends as `worker`, by default the host's name and the process id.
 
-        With a `spool` folder, reports outlive this process: the next reporter on that folder sends them.
+        Unsaved reports outlive this process in the program's default spool, unless `spool` is False. In a
+        `spool` folder of your own they are synced too, and the next reporter on that folder sends them.
         A report to an unknown job is sent again for `wait_for_job_s`, by default half of `timeout`.
         `on_records(records, metrics, refused)` gets reports once they are saved or refused for good, packed
         as `report_records` takes them, with the refusals that index them. `on_receipt(rows, refused)` is the
@@ -241,10 +247,12 @@ class AsyncClient(AsyncClosesOnExit):
     def _new_sender(
         self,
         worker: str | None,
-        spool: str | os.PathLike[str] | None,
+        spool: SpoolOption,
         wait_for_job_s: float | None,
         on_receipt: OnReceipt | None,
         on_records: OnRecords | None,
+        *,
+        identity: Identity | None = None,
     ) -> Sender:
         if self._channel.closed:
             raise ClippoolError("the client is closed")
@@ -252,11 +260,17 @@ class AsyncClient(AsyncClosesOnExit):
             raise Invalid("give on_receipt or on_records, not both")
         sender = Sender(
             self._channel,
-            Outbox(worker_name(worker), spool),
+            Outbox(worker_name(worker), None if spool is False else spool),
             _as_rows(on_receipt) if on_receipt else on_records,
             self.timeout,
             self.timeout / 2 if wait_for_job_s is None else wait_for_job_s,
         )
+        # Beside a named spool, the default one only lets an ancestor answer for this process.
+        if HAS_LOCKS and spool is not False and (spool is None or program.has_living_ancestor()):
+            identity = identity or Identity(new_number())
+            sender.outbox.log = ReporterLog(
+                Opened.of(identity, self._access, sender.wait_for_job_s, self.timeout)
+            )
         self._senders.add(sender)
         sender.on_close = self._senders.discard
         return sender
@@ -291,6 +305,8 @@ class AsyncJobHandle:
     async def _wait(self, wait_s: float, grace_s: float) -> Job:
         if not wait_s >= 0:
             raise Invalid(f"the time to wait must be 0 or more seconds, not {wait_s}")
+        if wait_s:
+            children.watch()  # the job may need what an ended child has left unsent
         began, has_warned = time.monotonic(), False
         held_until = began + wait_s
         while True:
@@ -350,8 +366,7 @@ class AsyncJobHandle:
         in, and waits 2 s at most for any that are still on their way.
         """
         expected = None if expect is None else as_expected(expect)
-        for wait in before_closing_a_job:
-            await wait(self._client.timeout)
+        await children.wait_from_any_loop(self._client.timeout)
         # Every try names the same generation, so none can undo a redo that comes after another has acted.
         progress = (await self.status()).progress
         await self._close(Close(expected, progress.generation if progress else 0))

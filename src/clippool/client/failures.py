@@ -20,7 +20,6 @@ from clippool.wire.stream import Answer, Call
 MAX_IN_FLIGHT = 256
 MAX_WAITING = 100_000
 RETRY_S = 0.25
-TAG_BYTES = 8  # of the name by which a child and its ancestors know one failure
 
 log = logging.getLogger("clippool.reporter")
 
@@ -30,7 +29,7 @@ class _Queued(NamedTuple):
     job: str
     failure: Failure
     added_at: float
-    tag: bytes
+    tag: int  # by which the default spool knows it
     # A dry run learns it. Every later try names it, so that none can act after a redo.
     generation: int | None = None
 
@@ -41,24 +40,24 @@ class Failures:
         channel: Channel,
         timeout_s: float,
         wait_for_job_s: float,
-        on_done: Callable[[str, Failure, bytes], None],
+        on_change: Callable[[int, str, Failure | None, int | None], None],
     ) -> None:
+        """`on_change` gets a failure with its tag, job and generation, and None in its place at the end."""
         self.added = 0
-        # From a failure's tag and its job's generation, the one that all its senders name.
-        self.agree_on: Callable[[bytes, int], int] = lambda _, generation: generation
         self._channel = channel
         self._timeout_s = timeout_s
         self.wait_for_job_s = wait_for_job_s
-        self._on_done = on_done
+        self._on_change = on_change
         self._waiting: deque[_Queued] = deque()
         self._in_flight: dict[int, tuple[_Queued, Request]] = {}
         self._stopped = False
 
-    def add(self, job: str, failure: Failure, tag: bytes = b"") -> None:
+    def add(self, job: str, failure: Failure, tag: int, generation: int | None = None) -> None:
         if self._stopped or len(self._waiting) >= MAX_WAITING:
             log.warning("did not record that %s shard %d failed: %s", job, failure.shard, failure.error)
+            self._on_change(tag, job, None, None)
             return
-        self._waiting.append(_Queued(self.added, job, failure, time.monotonic(), tag))
+        self._waiting.append(_Queued(self.added, job, failure, time.monotonic(), tag, generation))
         self.added += 1
         self._send_next()
 
@@ -95,7 +94,8 @@ class Failures:
     def _answered(self, queued: _Queued, outcome: Outcome) -> None:
         number, job, failure, added_at, tag, generation = queued
         if generation is None and isinstance(outcome, Answer) and outcome.status == 202:
-            generation = self.agree_on(tag, from_json(outcome.body, Noted).later_generation or 0)
+            generation = from_json(outcome.body, Noted).later_generation or 0
+            self._on_change(tag, job, failure, generation)
             self._send(queued._replace(generation=generation))
             return
         if isinstance(outcome, Answer) and outcome.status >= 300:
@@ -110,4 +110,4 @@ class Failures:
         del self._in_flight[number]
         if not self._channel.closed:
             self._send_next()
-        self._on_done(job, failure, tag)
+        self._on_change(tag, job, None, None)

@@ -1,11 +1,17 @@
 """The locks on a spool's files. Taking one never waits, and no forked child keeps one."""
 
-import fcntl
 import os
 from contextlib import suppress
 from io import FileIO
 from pathlib import Path
 from weakref import WeakSet
+
+try:
+    import fcntl
+
+    HAS_LOCKS = True
+except ModuleNotFoundError:  # so Windows has no spools
+    HAS_LOCKS = False
 
 _held: WeakSet[FileIO] = WeakSet()
 
@@ -34,6 +40,18 @@ def unlock(file: FileIO | None) -> None:
             fcntl.flock(file, fcntl.LOCK_UN)  # closing is not enough while a child has a copy
 
 
+def is_locked(path: Path) -> bool:
+    """Whether a living process holds that lock. Those who only ask do not disturb each other."""
+    try:
+        with FileIO(path) as file:
+            fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+    except FileNotFoundError:
+        pass
+    except BlockingIOError:
+        return True
+    return False
+
+
 def count_held() -> int:
     return len(_held)
 
@@ -44,4 +62,5 @@ def _close_inherited() -> None:
     _held.clear()
 
 
-os.register_at_fork(after_in_child=_close_inherited)
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_close_inherited)

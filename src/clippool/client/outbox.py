@@ -2,18 +2,16 @@
 
 import os
 import threading
-from collections import Counter, deque
-from collections.abc import Callable
+from collections import deque
 from dataclasses import dataclass
-from typing import TYPE_CHECKING, NamedTuple
+from typing import NamedTuple
 
+from clippool.client.default_spool import ReporterLog
+from clippool.client.locks import HAS_LOCKS
 from clippool.client.names import job_id_of, job_key, plain
-from clippool.client.records import Source, by_job, each_record, record_bytes, take_one
+from clippool.client.records import Source, by_job, record_bytes
+from clippool.client.spool import Spool
 from clippool.model.errors import ClippoolError, Invalid, Overloaded
-
-if TYPE_CHECKING:
-    from clippool.client.relay import ToParent
-    from clippool.client.spool import Spool
 
 MAX_PENDING_REPORTS = 2_000_000  # of one metric: 112 MB
 MAX_BATCH_BYTES = 1_000_000  # nginx refuses a body over 1 MiB by default
@@ -21,8 +19,6 @@ SMALL_BATCH_BYTES = 8_000
 WAKE_EVERY = 4096  # arrivals, which take more memory than the same reports in a batch
 
 _MAX_PENDING_BYTES = MAX_PENDING_REPORTS * record_bytes(())
-
-Announce = Callable[[Source, str, bytes], object]
 
 
 @dataclass(slots=True, eq=False)
@@ -66,17 +62,6 @@ class Batcher:
             self._cut.extend(Batch(source, part, start) for part in parts)
         return self._cut.popleft() if self._cut else None
 
-    def sift(self, source: Source, keep: Callable[[bytes], bytes]) -> None:
-        """Leave, of that source's records, only those that `keep` returns."""
-        for batch in self._cut:
-            if batch.source == source:
-                batch.records = keep(batch.records)
-        self._cut = deque(batch for batch in self._cut if batch.records)
-        if gathered := self._open.get(source):
-            gathered[1][:] = keep(bytes(gathered[1]))
-            if not gathered[1]:
-                del self._open[source]
-
     def starts(self) -> list[int]:
         return [*(batch.start for batch in self._cut), *(start for start, _ in self._open.values())]
 
@@ -107,7 +92,8 @@ class Outbox:
         self.settled = 0
         self.closed = False
         self.spool: Spool | None = None
-        self.parent: ToParent | None = None
+        self.log: ReporterLog | None = None  # in the default spool
+        self.is_logged = False  # whether that has the latest report
         self.fresh = Batcher()
         self.in_flight: list[Batch] = []
         self.to_retry = Batcher()
@@ -116,7 +102,7 @@ class Outbox:
         self._arriving = threading.RLock()  # among callers only
         self._added = self._added_bytes = self._settled_bytes = 0
         self._gathered = 0, 0  # the totals of the last arrival that was gathered
-        self._adopted = self._adopted_bytes = 0  # from children and ended reporters, which do not arrive
+        self._adopted = self._adopted_bytes = 0  # from ended reporters, which do not arrive
         self._is_idle = True
         if spool is not None:
             self._open_spool(spool)
@@ -142,11 +128,8 @@ class Outbox:
         return bool(self.spool and self.spool.backlog)
 
     def _open_spool(self, folder: str | os.PathLike[str]) -> None:
-        try:
-            from clippool.client.spool import Spool
-        except ModuleNotFoundError as error:  # the rest of the client needs no `fcntl`
-            raise Invalid(f"a spool needs the file locks of Linux or macOS: {error}") from None
-
+        if not HAS_LOCKS:
+            raise Invalid("a spool needs the file locks of Linux or macOS")
         self.spool = Spool(folder)
         self.tend_spool()
 
@@ -175,13 +158,8 @@ class Outbox:
             )
             spool.copy_out(entries, position)
 
-    def add(
-        self, job: str, records: bytes, source: Source | None = None, announce: Announce | None = None
-    ) -> bool:
-        """True if the caller must wake the sender. No `source` is this worker's one unnamed metric.
-
-        `announce` gets reports that will be taken, before the sender can.
-        """
+    def add(self, job: str, records: bytes, source: Source | None = None) -> bool:
+        """True if the caller must wake the sender. No `source` is this worker's one unnamed metric."""
         source, job = source or self._plain, plain(job)
         if self.closed:
             raise ClippoolError("the reporter is closed, and did not take this report")
@@ -193,8 +171,8 @@ class Outbox:
             )
         if not records:
             return False
-        if announce:
-            announce(source, job, records)
+        if self.log:  # before the sender can settle them
+            self.is_logged = self.log.take(source, job, records)
         self.arrive(job, records, source)
         if self._is_idle:
             self._is_idle = False
@@ -215,7 +193,7 @@ class Outbox:
         return is_spooled
 
     def take_over(self, source: Source, records: bytes) -> None:
-        """Add another process's reports. With a spool, that process has written them there."""
+        """Add reports that an ended reporter has left in the spool."""
         self._adopted += len(records) // record_bytes(source.metrics)
         self._adopted_bytes += len(records)
         self._make_fresh(source, records)
@@ -265,33 +243,6 @@ class Outbox:
         self.settled += (count := size // record_bytes(batch.source.metrics))
         self.tend_spool()
         return count
-
-    def withdraw(self, source: Source, records: bytes) -> tuple[bytes, list[Batch]]:
-        """Settle these with no answer. Returns those that it had, and the batches that it took out of flight.
-
-        The rest of such a batch waits to be sent again.
-        """
-        wanted, found = Counter(each_record(records, source.metrics)), list[bytes]()
-
-        def keep(records: bytes) -> bytes:
-            others = list[bytes]()
-            for one in each_record(records, source.metrics):
-                (found if take_one(wanted, one) else others).append(one)
-            return b"".join(others)
-
-        self.to_retry.sift(source, keep)
-        self.fresh.sift(source, keep)
-        recalled = []
-        for batch in list(self.in_flight):
-            if batch.source == source and (rest := keep(batch.records)) != batch.records:
-                self.in_flight.remove(batch)
-                recalled.append(batch)
-                if rest:
-                    self.to_retry.add(source, rest, batch.start)
-        self.settled += len(found)
-        self._settled_bytes += sum(map(len, found))
-        self.tend_spool()
-        return b"".join(found), recalled
 
     def is_settled_to(self, position: float) -> bool:
         return self._settled_before() >= position

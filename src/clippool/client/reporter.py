@@ -267,7 +267,7 @@ class Reporting:
         """
         outbox = self._sender.outbox
         if (spool := outbox.spool) is None:
-            raise Invalid("only a reporter with a spool keeps refused reports")
+            raise Invalid("only a reporter with a spool folder of its own keeps refused reports")
         from clippool.client import refused
 
         paths, count, key = refused.files_in(spool.folder, job), 0, None if to is None else job_key(to)
@@ -359,7 +359,7 @@ class AsyncReporter(Reporting, AsyncClosesOnExit):
         self._sender.send_next()
 
     def _queue_failure(self, job: str, failure: Failure) -> None:
-        self._sender.failures.add(job, failure)
+        self._sender.failures.add(job, failure, self._sender.log_failure(job, failure)[0])
 
     async def flush(self, timeout: float | None = None) -> None:
         """Wait until the service has answered for every report so far, or for the client's `timeout`.

@@ -6,24 +6,25 @@ for now waits in a queue of its own.
 """
 
 import asyncio
+import itertools
 import logging
 import math
 import threading
 import time
-from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Container, Sequence
 from contextlib import suppress
 from functools import partial
 
+from clippool import program
+from clippool.client import default_spool
+from clippool.client.background import as_the_program
 from clippool.client.channel import Channel, Outcome, Request
 from clippool.client.errors import Undelivered, Unsaved, error_of, name_some
 from clippool.client.failures import Failures
 from clippool.client.outbox import Batch, Outbox
 from clippool.client.plain import SLOWEST_BYTES_PER_S
-from clippool.client.receipts import OnRecords, Receipts
-from clippool.client.records import Source, by_job, each_record, pick, record_bytes, take_one
-from clippool.client.unsent import Unsent, unsaved_at
-from clippool.model.codec import to_json
+from clippool.client.records import Metrics, Source, by_job, pick, record_bytes
+from clippool.client.unsent import Unsent, refused_in, unsaved_at
 from clippool.model.errors import ClippoolError, Invalid, Unauthorized, Unavailable
 from clippool.model.report import Refusal
 from clippool.model.result import Failure
@@ -38,18 +39,24 @@ MAX_BATCH_GAP_S = 0.25
 FIRST_RETRY_S = 0.01
 MAX_RETRY_S = 1
 LOG_GAP_S = 30
-WITHDRAW_S = 0.5  # what a child has saved is first left to get its own answer here
+
+OnRecords = Callable[[bytes, Metrics, list[Refusal]], object]
 
 log = logging.getLogger("clippool.reporter")
 
 
-def _identity(report: Unsaved) -> str:
-    """As text, since a NaN equals nothing."""
-    return repr(report._replace(code="", detail=""))
+def request_for(batch: Batch) -> Request:
+    # A batch is never given up. The deadline only brings it back to its sender, to be logged.
+    deadline = time.monotonic() + LOG_GAP_S + len(batch.records) / SLOWEST_BYTES_PER_S
+    worker, metrics, unscored_of, are_moved = batch.source
+    return Request(Records(0, worker, batch.records, metrics, unscored_of, are_moved), deadline)
 
 
-def _never(_: str) -> bool:
-    return False
+def without(batch: Batch, refusals: list[Refusal], indexes: Container[int]) -> tuple[bytes, list[Refusal]]:
+    """The batch's other records, and the refusals that index them."""
+    places = {index: at for at, index in enumerate(i for i in range(len(batch)) if i not in indexes)}
+    kept = [Refusal(places[one.index], one.code, one.detail) for one in refusals if one.index in places]
+    return pick(batch.records, batch.source.metrics, places), kept
 
 
 class Sender:
@@ -66,9 +73,8 @@ class Sender:
         self.late: list[Unsaved] = []
         self.keeps_rivals_of: int | None = None  # a job's key. The spool keeps them as it does late reports
         self.on_close: Callable[[Sender], object] = lambda _: None
-        self.before_resending: Callable[[], None] = lambda: None  # which may withdraw reports
         self._channel = channel
-        self.receipts = on_records and Receipts(on_records)
+        self._on_records = on_records
         self.timeout_s = timeout_s
         self.wait_for_job_s = wait_for_job_s
         self._requests: dict[Batch, Request] = {}
@@ -80,10 +86,8 @@ class Sender:
         self._error: ClippoolError | None = None  # why some reports are being sent again
         self._logged_at = -math.inf
         self._refused: list[Unsaved] = []
-        self._raised_elsewhere: Counter[str] = Counter()  # since the last flush, by `_identity`
-        self._saved_elsewhere: dict[Source, bytearray] = {}
-        self._untold: list[tuple[Source, bytes]] = []  # refused reports that a parent process answers for
-        self.failures = Failures(channel, timeout_s, wait_for_job_s, self._failure_done)
+        self._tags = itertools.count()
+        self.failures = Failures(channel, timeout_s, wait_for_job_s, self._failure_changed)
         self._loop: asyncio.AbstractEventLoop | None = None
         self._changed: asyncio.Event | None = None
         self._waiters: list[tuple[int, int, threading.Lock]] = []  # with the counts that each waits for
@@ -125,11 +129,7 @@ class Sender:
             self.send_next()
 
     def _send(self, batch: Batch) -> None:
-        # A batch is never given up. The deadline only brings it back here, to be logged.
-        deadline = time.monotonic() + LOG_GAP_S + len(batch.records) / SLOWEST_BYTES_PER_S
-        worker, metrics, unscored_of, are_moved = batch.source
-        message = Records(0, worker, batch.records, metrics, unscored_of, are_moved)
-        request = self._requests[batch] = Request(message, deadline)
+        request = self._requests[batch] = request_for(batch)
         request.on_overdue = self._overdue
         self._channel.send(request, partial(self._answered, batch))
 
@@ -160,120 +160,42 @@ class Sender:
             records, refused = self._settle_in_part(batch, request, refused)
         else:
             self.saved += self.outbox.settle(batch)
-        saved = self._tell_parent_of_refused(batch.source, records, refused)
-        if not self.receipts:
-            self._tell_parent_of_saved(batch.source, saved)
+        if not self._on_records:
+            self._log_settled(batch.source, records, refused)
         if self._error and not self._retry_timer and not self._requests:
             self._forget_error()
         self.send_next()
         self._wake()
-        if self.receipts:
-            self.receipts.give(batch.source, records, refused)
-            self._tell_parent_of_saved(batch.source, saved)  # or it gives them, if this process is ended
+        if self._on_records:
+            self.give_receipt(batch.source, records, refused)
+            self._log_settled(
+                batch.source, records, refused
+            )  # if this process ends first, its parent gives it
+
+    def _log_settled(self, source: Source, records: bytes, refused: list[Refusal]) -> None:
+        if self.outbox.log and records:
+            self.outbox.log.settle(source, records, refused)
+
+    def give_receipt(self, source: Source, records: bytes, refused: list[Refusal]) -> None:
+        try:
+            if self._on_records and records:
+                with as_the_program():
+                    self._on_records(records, source.metrics, refused)
+        except Exception:
+            log.exception("on_receipt raised")
 
     def _forget_error(self) -> None:
         self._error, self._retry_s = None, 0
         self._unknown_since.clear()
 
-    def _tell_parent_of_refused(self, source: Source, records: bytes, refused: list[Refusal]) -> bytes:
-        """Returns the others."""
-        if refused and self.outbox.parent:
-            others = set(range(len(records) // record_bytes(source.metrics))).difference(
-                one.index for one in refused
-            )
-            if raised := [one.index for one in refused if one.code != "closed"]:
-                self._untold.append((source, pick(records, source.metrics, raised)))
-            # A repeat of any other refused report is refused too. These could count in a later job.
-            if unknown := [one for one in refused if one.code == "unknown_job"]:
-                refused_records = pick(records, source.metrics, (one.index for one in unknown))
-                self.outbox.parent.tell("unknown_job", source, "", refused_records)
-            records = pick(records, source.metrics, others)
-        return records
+    def log_failure(self, job: str, failure: Failure) -> tuple[int, bool]:
+        """Any thread may call this. Returns the failure's tag, and whether the default spool has it."""
+        tag = next(self._tags)
+        return tag, bool(self.outbox.log and self.outbox.log.fail(tag, job, failure))
 
-    def _tell_parent_of_saved(self, source: Source, records: bytes) -> None:
-        if self.outbox.parent:
-            self.outbox.parent.tell("saved", source, "", records)
-
-    def tell_parent_of_raised(self) -> None:
-        """The program has heard of the refusals so far, so its parent process need not raise them too.
-
-        Nor should that go on sending what the program has given up, by closing.
-        """
-        while self._untold and self.outbox.parent:
-            source, records = self._untold.pop()
-            self.outbox.parent.tell("told", source, "", records)
-        if self._stopped and self.outbox.parent:
-            for batch in self.outbox.unsettled(math.inf):
-                self.outbox.parent.tell("dropped", batch.source, "", batch.records)
-
-    def take_over(self, source: Source, records: bytes) -> None:
-        """Send a child's reports."""
-        self.outbox.take_over(source, records)
-        if self.receipts:
-            self.receipts.note_taken_over(source, records)
-        self.send_next()
-
-    def withdraw(self, source: Source, records: bytes) -> bytes:
-        """Stop sending reports that were taken over. Returns those that had had no answer here."""
-        if self._stopped or not self.outbox.pending:
-            return b""
-        found, recalled = self.outbox.withdraw(source, records)
-        for batch in recalled:
-            self._channel.abandon(self._requests.pop(batch))
-            if batch is self._newest:
-                self._newest = None
-        for record in each_record(found, source.metrics):
-            self._unknown_since.pop(record, None)
-        if self.receipts:
-            self.receipts.note_withdrawn(source, found)
-        if not self.outbox.pending:
-            self._forget_error()
-        if not self._retry_timer:
-            self._retry()
-        self.send_next()
-        self._wake()
-        return found
-
-    def note_saved_elsewhere(self, source: Source, records: bytes) -> None:
-        """A child has saved these after they were taken over. This process may be unable to."""
-        if self.receipts:
-            self.receipts.note_given_in_child(source, records)
-        if not self._saved_elsewhere:
-            asyncio.get_running_loop().call_later(WITHDRAW_S, self._withdraw_saved)
-        self._saved_elsewhere.setdefault(source, bytearray()).extend(records)
-
-    def _withdraw_saved(self) -> None:
-        while self._saved_elsewhere:
-            source, records = self._saved_elsewhere.popitem()
-            self.saved += len(self.withdraw(source, bytes(records))) // record_bytes(source.metrics)
-
-    def note_unknown_job(self, source: Source, records: bytes) -> None:
-        """A child's reports were refused for that, and are not to be sent again."""
-        batch, detail = Batch(source, records, 0), "there was no such job when a child process sent it"
-        self._note_refusals(batch, [Refusal(at, "unknown_job", detail) for at in range(len(batch))])
-
-    def note_raised_elsewhere(self, source: Source, records: bytes) -> None:
-        """A child's caller has heard that these were refused, after they were taken over here."""
-        batch = Batch(source, records, 0)
-        self._raised_elsewhere.update(_identity(unsaved_at(batch, at, "", "")) for at in range(len(batch)))
-
-    def _take_refused(self, is_anothers: Callable[[str], bool]) -> list[Unsaved]:
-        refused, self._refused = self._refused, []
-        raised, self._raised_elsewhere = self._raised_elsewhere, Counter()
-        news = list[Unsaved]()
-        for one in refused:
-            if not (raised and take_one(raised, _identity(one))):
-                (self._refused if is_anothers(one.job) else news).append(one)
-        return news
-
-    @property
-    def is_done(self) -> bool:
-        """Whether it has nothing to send or to raise."""
-        return not (self.outbox.pending or self._refused) and self.failures.are_done_to(self.failures.added)
-
-    def _failure_done(self, job: str, failure: Failure, tag: bytes) -> None:
-        if self.outbox.parent:
-            self.outbox.parent.tell("saved", None, job, tag + to_json(failure))
+    def _failure_changed(self, tag: int, job: str, failure: Failure | None, generation: int | None) -> None:
+        if self.outbox.log:
+            self.outbox.log.update_failure(tag, job, failure, generation)
         self._wake()
 
     def _settle_in_part(
@@ -292,8 +214,7 @@ class Sender:
         if any(one.code == "unavailable" for one in again.values()):
             self._channel.turn_from(request, error)  # the node may be the one that is cut off
         self._retry_later(error, FIRST_RETRY_S)
-        done = {index: at for at, index in enumerate(i for i in range(len(batch)) if i not in again)}
-        return pick(batch.records, metrics, done), [Refusal(done[r.index], r.code, r.detail) for r in final]
+        return without(batch, final, again)
 
     def _is_worth_repeating(self, batch: Batch, refusal: Refusal) -> bool:
         """Workers often start before `submit` has returned, so an unknown job gets some time to appear."""
@@ -308,17 +229,10 @@ class Sender:
         self._error = error
         if self._retry_timer is None:
             self._retry_s = min(max(2 * self._retry_s, least_s), MAX_RETRY_S)
-            self._retry_timer = asyncio.get_running_loop().call_later(self._retry_s, self._retry_when_due)
+            self._retry_timer = asyncio.get_running_loop().call_later(self._retry_s, self._retry)
         if self._retry_s == MAX_RETRY_S and time.monotonic() - self._logged_at >= LOG_GAP_S:
             self._logged_at = time.monotonic()
             log.warning("reports are not saved yet, and will be sent again: %s", error)
-
-    def _retry_when_due(self) -> None:
-        """A process that has stood still meets its timers before the news that came meanwhile."""
-        try:
-            self.before_resending()
-        finally:
-            self._retry()
 
     def _retry(self) -> None:
         self._retry_timer = None
@@ -338,7 +252,7 @@ class Sender:
                 self.saved -= len(rivals) // record_bytes(metrics)  # they count once they are sent on
 
     def _note_refusals(self, batch: Batch, refusals: list[Refusal]) -> None:
-        unsaved = [unsaved_at(batch, one.index, one.code, one.detail) for one in refusals]
+        unsaved = refused_in(batch, refusals)
         kept = self._keep(batch, refusals)
         if late := [one for one in unsaved if one.code == "closed"]:
             self.late += late
@@ -375,16 +289,14 @@ class Sender:
         self._send_now()
         self._wake()
 
-    async def flush(self, timeout_s: float | None, is_anothers: Callable[[str], bool] = _never) -> None:
-        """The refusals of a job that `is_anothers` stay for a later flush."""
-        try:
-            position = await self.wait_for_answers(timeout_s)
-        finally:
-            if self.receipts:
-                self.receipts.release()
+    async def flush(self, timeout_s: float | None, is_heard: bool = True) -> None:
+        """An ancestor process raises the refusals too, unless the error `is_heard` by the program."""
+        position = await self.wait_for_answers(timeout_s)
         if self.outbox.spool and not self.outbox.is_settled_to(position):
             self.outbox.spool.syncer.catch_up()
-        if error := self.undelivered(position, is_anothers=is_anothers):
+        if error := self.undelivered(position):
+            if error.refused and is_heard and self.outbox.log:
+                self.outbox.log.note_raised()
             raise error
 
     async def wait_for_answers(self, timeout_s: float | None) -> int:
@@ -402,8 +314,6 @@ class Sender:
                     await self._changed.wait()
                     if has_backlog:
                         position, has_backlog = self.outbox.position(), self.outbox.has_backlog
-        if not self.outbox.is_settled_to(position):
-            self._withdraw_saved()
         return position
 
     async def close(self, timeout_s: float | None) -> None:
@@ -444,28 +354,33 @@ class Sender:
             self.outbox.spool.backlog.clear()
             self.outbox.tend_spool()
             self.outbox.spool.close()
+        if reports := self.outbox.log:
+            is_done = not self.outbox.pending and self.failures.are_done_to(self.failures.added)
+            unsent = [(one.source, one.records) for one in self.outbox.unsettled(math.inf)]
+            # What a close has raised as unsent is given up. After an exit, an ancestor goes on sending.
+            if is_done or (self._stopped and (self.outbox.spool or not unsent or reports.set_aside(unsent))):
+                reports.close()
+            default_spool.remove_if_spent()
 
-    def undelivered(
-        self, position: float, held_up: str = "", is_anothers: Callable[[str], bool] = _never
-    ) -> Undelivered | None:
+    def undelivered(self, position: float, held_up: str = "") -> Undelivered | None:
         """The error for what is unsent, or newly refused. `held_up` is why the event loop stands still."""
-        refused = self._take_refused(is_anothers)
+        refused, self._refused = self._refused, []
         lines = [f"{len(refused):,} report(s) were refused: {name_some(refused)}"] if refused else []
         unsent: Sequence[Unsaved] = ()
         if batches := self.outbox.unsettled(position):
             unsent = self._unsent(batches, held_up)
-            first, count, spool = unsent[0], sum(map(len, batches)), self.outbox.spool
-            where = f"; they are kept in {spool.folder}" if spool else ""
-            if spool and spool.is_failing:
-                where = f"; {spool.folder} cannot be written, and may lack them"
-            lines.append(
-                f"{count:,} report(s) are not saved, from {first.job} shard {first.shard} on: "
-                f"{first.detail}{where}"
-            )
+            lines.append(unsent.summary(self._where_kept()))
             log.error("%s", lines[-1])
         return Undelivered(". ".join(lines), refused, unsent) if lines else None
 
-    def _unsent(self, batches: list[Batch], held_up: str) -> Sequence[Unsaved]:
+    def _where_kept(self) -> str:
+        if (spool := self.outbox.spool) is None:
+            return f"; they are kept in {program.folder}" if self.outbox.is_logged else ""
+        if spool.is_failing:
+            return f"; {spool.folder} cannot be written, and may lack them"
+        return f"; they are kept in {spool.folder}"
+
+    def _unsent(self, batches: list[Batch], held_up: str) -> Unsent:
         unanswered = (self._channel.why_unanswered(request) for request in list(self._requests.values()))
         why = str(held_up or self._error or next(unanswered, "no answer yet"))
         return Unsent(batches, why)

@@ -3,7 +3,6 @@
 A forked child gets its own connection on first use.
 """
 
-import asyncio
 import math
 import os
 from collections.abc import Coroutine, Iterable, Iterator, Mapping, Sequence
@@ -13,12 +12,12 @@ from typing import TYPE_CHECKING, Any, TypeVar
 
 from clippool.client import process
 from clippool.client.address import Access
-from clippool.client.aio import DEFAULT_TIMEOUT_S, AsyncJobHandle, OnReceipt
+from clippool.client.aio import DEFAULT_TIMEOUT_S, AsyncJobHandle, OnReceipt, SpoolOption
 from clippool.client.arguments import Moment, Shards
 from clippool.client.background import Stuck
 from clippool.client.blocks import ClosesOnExit
-from clippool.client.errors import Undelivered, raise_together
-from clippool.client.receipts import OnRecords
+from clippool.client.errors import raise_together
+from clippool.client.sender import OnRecords
 from clippool.client.sync_reporter import Reporter
 from clippool.client.tables import ReportList
 from clippool.client.wanted import Batch
@@ -113,40 +112,26 @@ class Client(process.ClientInProcess, ClosesOnExit):
         self,
         worker: str | None = None,
         *,
-        spool: str | os.PathLike[str] | None = None,
+        spool: SpoolOption = None,
         wait_for_job_s: float | None = None,
         on_receipt: OnReceipt | None = None,
         on_records: OnRecords | None = None,
     ) -> "Reporter":
-        spool = None if spool is None else Path(spool).absolute()  # a child may work elsewhere
+        spool = (
+            spool if spool is None or spool is False else Path(spool).absolute()
+        )  # a child may work elsewhere
         return Reporter(self, worker, spool, wait_for_job_s, on_receipt, on_records)
 
     def close(self, timeout: float | None = None) -> None:
-        closing: list[process.ClientInProcess] = [self]
-        self._start()
-
-        async def close() -> None:
-            closing.extend(wards := [] if self._is_closed else self._wards())
-            self._is_closed, timeout_s = True, self._timeout if timeout is None else timeout
-            closes = self._start().close(timeout_s), *(self._close_ward(one, timeout_s) for one in wards)
-            raise_together(await asyncio.gather(*closes, return_exceptions=True))
-
-        def reporters() -> list[process.ReporterInProcess]:
-            return [one for one in list(process.reporters.values()) if one._client in closing]
-
+        client = self._start()
         try:
-            try:
-                self._run(process.with_children(close()), timeout)
-            except Stuck as error:
-                senders = [sender for one in closing for sender in list(one._start()._senders)]
-                raise_together([one.undelivered(math.inf, str(error)) for one in senders])
-        except Undelivered:
-            for reporter in reporters():
-                reporter._sender.tell_parent_of_raised()
-            raise
+            self._run(self._close(self._timeout if timeout is None else timeout), timeout)
+        except Stuck as error:
+            raise_together([one.undelivered(math.inf, str(error)) for one in list(client._senders)])
         finally:
-            for reporter in reporters():
-                reporter._forget_if_closed()
+            for reporter in list(process.reporters.values()):
+                if reporter._client is self:
+                    reporter._forget_if_closed()
 
 
 class JobHandle:

@@ -1,4 +1,4 @@
-"""The blocking reporter. A forked child starts with it empty, and `relay` has a child's parent answer too."""
+"""The blocking reporter. A forked child starts with it empty, and its parent answers for it too."""
 
 import math
 import os
@@ -6,19 +6,18 @@ import threading
 from collections.abc import Coroutine
 from typing import Any
 
-from clippool import lineage
-from clippool.client import process
+from clippool import program
+from clippool.client import default_spool, process
+from clippool.client.address import Access
 from clippool.client.background import Stuck, background
 from clippool.client.blocks import ClosesOnExit
-from clippool.client.errors import Undelivered, raise_together
-from clippool.client.failures import TAG_BYTES
+from clippool.client.errors import raise_together
 from clippool.client.records import Source
 from clippool.client.reporter import Reporting
-from clippool.model.codec import to_json
 from clippool.model.result import Failure
 
 # By process and its client's settings. Each is locked until a report that was late is answered.
-_overdue: dict[tuple[int, str], threading.Lock] = {}
+_overdue: dict[tuple[int, Access], threading.Lock] = {}
 
 
 class Reporter(process.ReporterInProcess, Reporting, ClosesOnExit):  # type: ignore[override]
@@ -29,14 +28,9 @@ class Reporter(process.ReporterInProcess, Reporting, ClosesOnExit):  # type: ign
     """
 
     def _queue(self, job: str, records: bytes, source: Source | None = None) -> None:
-        sender, is_told = self._sender, False
-
-        def announce(source: Source, job: str, records: bytes) -> None:
-            nonlocal is_told
-            is_told = self._parent.tell("taken", source, job, records)
-
+        sender = self._sender
         try:
-            if sender.outbox.add(job, records, source, announce if lineage.lines else None):
+            if sender.outbox.add(job, records, source):
                 self._loop.call_soon_threadsafe(sender.send_next)
         except BaseException:  # Ctrl-C may have come between the two
             self._wake()
@@ -44,33 +38,37 @@ class Reporter(process.ReporterInProcess, Reporting, ClosesOnExit):  # type: ign
         if spool := sender.outbox.spool:
             spool.syncer.cover_call()
         if records:
-            self._see_through(is_told)
+            self._see_through(sender.outbox.is_logged)
 
     def _queue_failure(self, job: str, failure: Failure) -> None:
-        sender, tag = self._sender, os.urandom(TAG_BYTES)
-        is_told = self._parent.tell("taken", None, job, tag + to_json(failure))
+        tag, is_logged = (sender := self._sender).log_failure(job, failure)
         self._loop.call_soon_threadsafe(sender.failures.add, job, failure, tag)
-        self._see_through(is_told)
+        self._see_through(is_logged)
 
-    def _see_through(self, is_told: bool) -> None:
+    def _see_through(self, is_logged: bool) -> None:
         """Wait for what nothing would send if the process ended now."""
-        if not (self._is_late or lineage.is_forked or lineage.is_child()) or background().is_current:
+        if not (self._is_late or program.is_forked or program.is_child()) or background().is_current:
             return
-        spool = self._sender.outbox.spool
+        spool, has_ancestor = self._sender.outbox.spool, program.has_living_ancestor()
+        is_covered = is_logged and has_ancestor
         if self._is_late:
-            self._wait(process.flush_for_exit(self._sender), None)
+            self._wait(process.flush_for_exit(self._sender, is_heard=True), None)
         elif spool and not spool.is_failing:
             # What a spool has is safe. But a pool's worker is always ended, and should leave nothing there.
-            if not is_told and lineage.is_pools_worker():
+            if not is_covered and program.is_pools_worker():
                 self._wait_briefly()
-        elif not is_told and lineage.is_child():
+        elif has_ancestor and not is_logged:  # which would not hear of a refusal either
+            self._wait(self._sender.flush(None), None)
+        elif not is_covered and program.is_child():
             self._wait(self._wait_for_answers(), None)
         else:  # one signal may end it and all of its ancestors
             self._wait_briefly()
+        if not has_ancestor:
+            default_spool.remove_if_spent()
 
     def _wait_briefly(self) -> None:
         """Once a report is overdue, none of this process waits until that one has its answer."""
-        cluster = os.getpid(), self._owner.settings
+        cluster = os.getpid(), self._client._access
         if (overdue := _overdue.get(cluster)) and overdue.locked():
             return
         (answered := threading.Lock()).acquire()
@@ -85,25 +83,18 @@ class Reporter(process.ReporterInProcess, Reporting, ClosesOnExit):  # type: ign
             raise_together([sender.undelivered(position)])
 
     def flush(self, timeout: float | None = None) -> None:
-        """As `AsyncReporter.flush`. It also waits for what forked children have reported with it."""
-        self._wait(self._sender.flush(timeout), timeout)
+        """As `AsyncReporter.flush`. It also waits for what child processes have reported with it."""
+        self._wait(self._flush(timeout, is_closing=False), timeout)
 
     def close(self, timeout: float | None = None) -> None:
         """As `AsyncReporter.close`."""
         try:
-            self._wait(self._sender.close(timeout), timeout)
+            self._wait(self._flush(timeout, is_closing=True), timeout)
         finally:
             self._forget_if_closed()
 
     def _wait(self, coroutine: Coroutine[Any, Any, None], timeout: float | None) -> None:
         try:
-            try:
-                self._client._run(process.with_children(coroutine), timeout)
-            except Stuck as error:
-                raise_together([self._sender.undelivered(math.inf, str(error))])
-        except Undelivered:
-            self._sender.tell_parent_of_raised()
-            raise
-        finally:
-            if background().is_current:  # it was refused unstarted
-                coroutine.close()
+            self._client._run(coroutine, timeout)
+        except Stuck as error:
+            raise_together([self._sender.undelivered(math.inf, str(error))])

@@ -9,7 +9,7 @@ from clippool.client.errors import Unsaved
 from clippool.client.names import job_name
 from clippool.client.outbox import Batch
 from clippool.client.records import record_bytes
-from clippool.model.report import packed
+from clippool.model.report import Refusal, packed
 
 
 def unsaved_at(batch: Batch, index: int, code: str, detail: str) -> Unsaved:
@@ -21,6 +21,10 @@ def unsaved_at(batch: Batch, index: int, code: str, detail: str) -> Unsaved:
     estimate, precision, n = values[:3]
     name = job_name(key)
     return Unsaved(name, shard, attempt, estimate, precision, n, code, detail, unscored, generation, by_name)
+
+
+def refused_in(batch: Batch, refusals: list[Refusal]) -> list[Unsaved]:
+    return [unsaved_at(batch, one.index, one.code, one.detail) for one in refusals]
 
 
 class Unsent(Sequence[Unsaved]):
@@ -39,3 +43,7 @@ class Unsent(Sequence[Unsaved]):
             return [self[one] for one in place]
         at = bisect_right(self._starts, place) - 1
         return unsaved_at(self._batches[at], place - self._starts[at], "unsent", self._why)
+
+    def summary(self, where_kept: str) -> str:
+        start = f"from {self[0].job} shard {self[0].shard} on"
+        return f"{len(self):,} report(s) are not saved, {start}: {self._why}{where_kept}"
