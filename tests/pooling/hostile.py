@@ -108,7 +108,7 @@ def hostile_case(rng, counts=(3, 4, 5, 8, 12, 20, 30, 50, 100, 200, 400)):
         ns[lying] *= rng.choice([1, 1, 1, 2, 1000, 10**6])
     settings = declarations(rng, count) | ({"weighting": "precision"} if rng.random() < 0.2 else {})
     if rng.random() < 0.3:
-        settings["rollouts_per_shard"] = int(rng.choice([20, 20, 100_000]))
+        settings["max_rollouts_per_shard"] = int(rng.choice([20, 20, 100_000]))
     if rng.random() < 0.3:
         settings["value_range"] = (min(estimates.min(), 0), max(estimates.max(), 1))
     anonymous = rng.random(count) < rng.choice([0, 0, 0, 0.2, 1])
@@ -131,7 +131,7 @@ def brittle_case(rng):
         estimates += 3 * (rng.permutation(count) % 2)
     ns = rng.choice([[20], [20], [1], [5, 20, 22]][rng.integers(4)], count).astype(float)
     precisions = rng.choice([1, 100]) / sigmas**2
-    settings = declarations(rng, count) | {"rollouts_per_shard": [20, 20, 1000, None][rng.integers(4)]}
+    settings = declarations(rng, count) | {"max_rollouts_per_shard": [20, 20, 1000, None][rng.integers(4)]}
     names = [f"w{worker}" for worker in workers]
     return Case(list(zip(estimates.tolist(), precisions.tolist(), ns.tolist(), names, strict=True)), settings)
 

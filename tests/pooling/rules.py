@@ -69,7 +69,7 @@ def honest_job(rng):
     if group.any():
         settings["groups"] = {f"g{one}": np.flatnonzero(group == one) for one in np.unique(group)}
     if rng.random() < 0.3:
-        settings["rollouts_per_shard"] = int(n.max())
+        settings["max_rollouts_per_shard"] = int(n.max())
     return Job(x, precision, dict.fromkeys(x, n.astype(float)), workers, settings)
 
 

@@ -163,15 +163,15 @@ def two_suites():
 @pytest.mark.parametrize("way", [{"equal_groups": True}, {"weighting": "shards"}])
 def test_a_goal_weighs_as_its_baseline_does(way):
     a, b, group = two_suites()
-    spec = goal_against(a, group=group, rollouts_per_shard=40, **way)
+    spec = goal_against(a, group=group, max_rollouts_per_shard=40, **way)
     second = b.closed("b", structs.replace(spec, equal_groups=False, weighting="auto"))
-    found = compare_jobs(*a.closed("a", group=group, rollouts_per_shard=40, **way), *second)
+    found = compare_jobs(*a.closed("a", group=group, max_rollouts_per_shard=40, **way), *second)
     assert second[0].result.stop.outcome == "worse" and found.interval == second[0].result.stop.interval
 
 
 def test_equal_groups_in_a_baseline_with_no_groups_does_nothing():
     a, b, group = two_suites()
-    spec = goal_against(a, rollouts_per_shard=40, equal_groups=True)
+    spec = goal_against(a, max_rollouts_per_shard=40, equal_groups=True)
     assert (
         b.pool(spec=structs.replace(spec, groups=b.spec(group).groups, equal_groups=False)).stop.outcome
         == "better"
@@ -187,7 +187,7 @@ def test_a_goal_against_equal_groups_needs_the_groups():
 
 def test_compare_does_not_repeat_a_verdict_on_a_baseline_that_was_read_before_an_upgrade():
     a, b, group = two_suites()
-    fields = {"group": group, "rollouts_per_shard": 40}
+    fields = {"group": group, "max_rollouts_per_shard": 40}
     second = b.closed("b", goal_against(a, **fields))  # as 0.7 held any baseline: without its way to weigh
     assert second[0].result.stop.outcome == "better"
     found = compare_jobs(*a.closed("a", equal_groups=True, **fields), *second)

@@ -37,7 +37,9 @@ class Obvious:
         for shard in (shard for group in self.groups for shard in group):
             self.workers[names[shard] or shard].append(shard)
         by_shard = case.settings.get("weighting") == "shards"
-        self.size = [min(n, 1 if by_shard else case.settings.get("rollouts_per_shard") or cap) for n in ns]
+        self.size = [
+            min(n, 1 if by_shard else case.settings.get("max_rollouts_per_shard") or cap) for n in ns
+        ]
         roots = [math.sqrt(min(size, cap)) for size in self.size]
 
         place = scrambled(np.arange(self.k)).tolist()

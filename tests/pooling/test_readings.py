@@ -271,8 +271,8 @@ def test_unscored_rollouts_may_have_scored_anything():
     assert (result.missing_range, result.missing_range_basis) == ((0, 1), "evident")
 
 
-def test_a_small_n_alone_is_no_loss():
-    result = pool([0.5] * 40, 4, 2, rollouts_per_shard=20)
+def test_a_small_n_is_no_loss_where_shards_may_be_uneven():
+    result = pool([0.5] * 40, 4, 2, max_rollouts_per_shard=20)
     assert (result.rollout_coverage, result.doubts, result.missing_range) == (1, [], None)
 
 

@@ -17,6 +17,7 @@ from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec, key_of
 from clippool.model.stop import Stop
 from clippool.pooling import ESTIMATOR_VERSION, arguments_of, pool_counted
+from clippool.pooling.draws import column_of
 from clippool.stopping import Rule, Scores, pool_to_goal, with_baseline
 
 # Another processor or numpy build may round the last digits differently.
@@ -234,7 +235,8 @@ def scores_and_names(spec: Spec, reports: Sequence[CountedReport]) -> tuple[Scor
         np.array([getattr(one, name) for one in reports], np.int64) for name in ("shard", "unscored")
     )
     name_of = {key: one.worker for key, one in zip(keys.tolist(), reports, strict=True)}.__getitem__
-    return Scores(shards, values_of(spec, reports), keys, unscored), name_of
+    provenance = column_of([one.provenance for one in reports])
+    return Scores(shards, values_of(spec, reports), keys, unscored, provenance), name_of
 
 
 def pool_reports(
@@ -244,9 +246,16 @@ def pool_reports(
     scores, name_of = scores_and_names(spec, reports)
     if spec.stop and to_goal and reports:
         return pool_to_goal(spec, scores, name_of, frozenset(doubted))
-    shards, values, keys, unscored = scores
+    shards, values, keys, unscored, provenance = scores
     return pool_counted(
-        shards, values, keys, name_of, unscored=unscored, doubted=frozenset(doubted), **arguments_of(spec)
+        shards,
+        values,
+        keys,
+        name_of,
+        unscored=unscored,
+        provenance=provenance,
+        doubted=frozenset(doubted),
+        **arguments_of(spec),
     )
 
 

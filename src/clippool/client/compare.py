@@ -43,7 +43,7 @@ class Difference(msgspec.Struct, frozen=True, kw_only=True):
     paired: bool = False
     pairs: int = 0
     other_reading: float | None = None  # the difference if undecided shards were judged the other way
-    widened: dict[str, float] = {}  # how much "undecided", "sizes" and "missing" each widen the interval
+    widened: dict[str, float] = {}  # the width that "undecided", "sizes", "missing" and "redrawn" each add
     by_group: dict[str, "Difference"] = {}
 
     def finding(self, b: str) -> str:
@@ -325,7 +325,7 @@ def _unpaired(a: Figures, b: Figures, ranges: Sequence[tuple[float, float] | Non
         return found
     widened: dict[str, float] = {}
     for doubt in (*a.doubts, *b.doubts):
-        cause = doubt.cause if doubt.cause in ("missing", "sizes", "stopped") else "undecided"
+        cause = doubt.cause if doubt.cause in ("missing", "redrawn", "sizes", "stopped") else "undecided"
         widened[cause] = widened.get(cause, 0) + doubt.below + doubt.above
     readings = [{one for one in (job.estimate, job.other_reading) if one is not None} for job in (a, b)]
     other = max((y - x for x in readings[0] for y in readings[1]), key=lambda one: abs(one - difference))

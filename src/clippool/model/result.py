@@ -82,6 +82,9 @@ class MetricResult(msgspec.Struct, frozen=True, kw_only=True):
     rollouts: int | None = None
     flags: dict[str, ShardSet] = {}
     by_group: dict[str, GroupResult] = {}
+    age_correction: float = 0.0
+    unknown_draws: int = 0
+    unbounded: bool = False
 
 
 class Result(msgspec.Struct, frozen=True, kw_only=True):
@@ -108,7 +111,7 @@ class Result(msgspec.Struct, frozen=True, kw_only=True):
     closed_at: str | None = None
     other_reading: float | None = None  # the estimate if the undecided shards were judged the other way
     doubts: list[Doubt] = []  # the largest first
-    missing_range: tuple[float, float] | None = None  # where the scores that are missing are taken to lie
+    missing_range: tuple[float, float] | None = None  # where missing and unknown scores are taken to lie
     missing_range_basis: RangeBasis | None = None  # "seen" is an assumption: the range of the uncut values
     rollout_coverage: float | None = None  # None in a result stored by estimator version 1
     unscored: int = 0
@@ -126,4 +129,7 @@ class Result(msgspec.Struct, frozen=True, kw_only=True):
     unused: ShardSet = msgspec.field(default_factory=ShardSet)  # past the stop, and kept for `from_job`
     earlier_results: int = 0  # as in the spec. Each is one more chance of 5% that some interval missed
     redrawn: dict[str, int] = {}  # rollouts for which a rerun stands in, by the first draw's `LossCause`
+    age_correction: float = 0.0  # the part of `estimate` that makes up for preempted draws
+    unknown_draws: int = 0  # the lost draws that `interval` allows any score in `missing_range`
+    unbounded: bool = False  # scores are missing or unknown, and no range limits them
     doubted_workers: list[str] = []  # counted, though their scores in other recent jobs were unlike the rest

@@ -13,8 +13,10 @@ import numpy as np
 
 from clippool.model.limits import MAX_ESTIMATE
 from clippool.pooling import precision
+from clippool.pooling.ages import Sway, correction
+from clippool.pooling.estimator import Fit
 from clippool.pooling.mean import mean_of, mean_size
-from clippool.pooling.reports import WITNESSES, Floats, most, total
+from clippool.pooling.reports import WITNESSES, Floats, count, most, total
 from clippool.pooling.survey import LENIENT, STRICT, Survey
 from clippool.pooling.trust import FENCE_END, Judge
 
@@ -31,6 +33,16 @@ class Limits(NamedTuple):
     if_touched: Floats  # the most, for either of those two
     surely: Floats  # which of the job's reports are not absurd
     possibly: Floats
+
+
+class _Column(NamedTuple):
+    """What a mean is taken of."""
+
+    offset: Floats  # each report's value, from a centre
+    shift: float  # how far a neighbour's centre can be
+    pull: Floats  # the most of a new report's weight times its offset
+    reach: float  # and of its offset alone
+    sway: Sway | None = None  # where the values themselves depend on the weights
 
 
 def limits_of_verdict(tested: list[list[Judge]], reports: int) -> Limits:
@@ -63,22 +75,22 @@ def _limits(judge: Judge, reports: int) -> Limits:
     return Limits(low, losing, gaining, high, touched, allowed(STRICT), allowed(LENIENT))
 
 
-def clip_bound(judges: list[Judge], limits: Limits, estimate: float, is_whole: bool) -> float | None:
+def clip_bound(judges: list[Judge], limits: Limits, fit: Fit, is_whole: bool) -> float | None:
     """Unless `is_whole`, some group has reports but no score, and one report could give it any."""
-    reports, ends = judges[0].reports, judges[0].reports.value_range
+    reports, ends, estimate = judges[0].reports, judges[0].reports.value_range, fit.estimate
     is_limited = is_whole and reports.count >= WITNESSES
     if not ends and (not is_limited or judges[0].survey.settings.own_scores):
         return None
     low, high = ends or (-MAX_ESTIMATE, MAX_ESTIMATE)
     bound = max(high - estimate, estimate - low)
     if is_limited:
-        bound = min(bound, max(_move(judge, limits, estimate) for judge in judges))
+        bound = min(bound, max(_move(judge, limits, fit) for judge in judges))
     return float(bound * (1 + 1e-9) + 1e-12 * abs(estimate) + 1e-140)  # for rounding
 
 
-def _move(judge: Judge, limits: Limits, estimate: float) -> float:
+def _move(judge: Judge, limits: Limits, fit: Fit) -> float:
     """Among the neighbours that have this judge's layout."""
-    survey, reports, settings = judge.survey, judge.reports, judge.survey.settings
+    survey, reports = judge.survey, judge.reports
     fence = judge.suite_fence(LENIENT) if survey.may_have_suites else judge.fence[LENIENT]
 
     def keep(fence: float, side: int, allowed: Floats) -> Floats:
@@ -93,13 +105,37 @@ def _move(judge: Judge, limits: Limits, estimate: float) -> float:
             reports.each(lead > 0), keep(judge.suite_fence(STRICT), STRICT, limits.surely), least
         )
     kept = least, keep(fence, LENIENT, limits.possibly)
+    return _move_of_mean(judge, limits, kept, fence, fit.uncorrected) + _move_of_correction(
+        judge, limits, kept, fit
+    )
+
+
+def _move_of_correction(judge: Judge, limits: Limits, kept: Pair, fit: Fit) -> float:
+    """Step 8 adds a weighted mean of the groups' corrections, each of which the weights also sway."""
+    if not fit.stand_ins:
+        return 0.0
+    survey, reports, by_age = judge.survey, judge.reports, fit.by_age
+    middle = (kept[0] * reports.each(limits.low) + kept[1] * reports.each(limits.high)) / 2
+    if not by_age or judge is not fit.judge or count(middle != fit.kept):
+        by_age = correction(fit.stand_ins, judge, middle)
+    if not (sway := by_age.sway).reach:
+        return abs(fit.estimate - fit.uncorrected)
+    offset = reports.groups.each(by_age.of_group) * np.ones(reports.count)
+    column = _Column(offset, 0.0, survey.max_size * sway.of_new, sway.reach, sway)
+    mean, move = _span(survey, limits, kept, (survey.size, survey.size), survey.max_size, column)
+    return abs(mean - (fit.estimate - fit.uncorrected)) + move
+
+
+def _move_of_mean(judge: Judge, limits: Limits, kept: Pair, fence: float, estimate: float) -> float:
+    survey, reports, settings = judge.survey, judge.reports, judge.survey.settings
     # A new report's size times its offset is at most `pull`, as d * fade(d, fence, 2) is at most the fence.
     per_distance, reach = survey.max_size / math.sqrt(min(survey.cap, survey.max_size)), FENCE_END * fence
     if ends := reports.value_range:
         reach = min(reach, ends[1] - ends[0])
     pull, target = min(per_distance * fence, survey.max_size * reach), estimate - survey.centre
+    column = _Column(survey.offset, survey.shift, pull, reach)
     if settings.weighting != "precision":
-        by_size, move = _span(survey, limits, kept, (survey.size, survey.size), survey.max_size, pull, reach)
+        by_size, move = _span(survey, limits, kept, (survey.size, survey.size), survey.max_size, column)
         if settings.weighting == "shards" or settings.own_scores or not precision.may_help(judge, LENIENT):
             return abs(by_size - target) + move
 
@@ -109,7 +145,7 @@ def _move(judge: Judge, limits: Limits, estimate: float) -> float:
     if settings.weighting == "auto":
         pull = min(pull, per_distance * precision.OWN_ERRORS * math.sqrt(cap))
     precise, precise_move = _span(
-        survey, limits, kept, (lightest, heaviest), survey.max_size * cap, pull, reach
+        survey, limits, kept, (lightest, heaviest), survey.max_size * cap, column._replace(pull=pull)
     )
     if settings.weighting == "precision":
         return abs(precise - target) + precise_move
@@ -123,19 +159,20 @@ def _move(judge: Judge, limits: Limits, estimate: float) -> float:
 
 
 def _span(
-    survey: Survey, trust: Limits, keep: Pair, full: Pair, heaviest: float, pull: float, reach: float
+    survey: Survey, trust: Limits, keep: Pair, full: Pair, heaviest: float, column: _Column
 ) -> tuple[float, float]:
     """A mean, and how far from it a neighbour's can be.
 
     A report weighs `full` times `keep` times its worker's trust, and each pair is a least and a most. A new
-    one weighs up to `heaviest`, and lies within `reach` of the neighbour's centre. With residuals u about a
-    group's mean under weights v, other weights v' move that mean by sum((v' - v) u) / sum(v').
+    one weighs up to `heaviest`. With residuals u about a group's mean under weights v, other weights v' move
+    that mean by sum((v' - v) u) / sum(v').
     """
+    offset, shift, pull, reach, sway = column
     reports, groups = survey.reports, survey.reports.groups
     kept_low, kept_high = keep[0] * reports.each(trust.low), keep[1] * reports.each(trust.high)
     low, high, top = full[0] * kept_low, full[1] * kept_high, full[1] * keep[1]
-    mean = mean_of(survey, middle := (kept_low + kept_high) / 2, full[0])
-    anywhere = abs(mean.of_job) + survey.shift + reach
+    mean = mean_of(survey, middle := (kept_low + kept_high) / 2, full[0], offset=offset)
+    anywhere = abs(mean.of_job) + shift + reach
     # What each worker can lose or regain beyond that, if it is one of the two.
     losing, regained = trust.low - trust.if_losing, trust.if_touched - trust.high
 
@@ -172,8 +209,11 @@ def _span(
     elif not is_steady:
         return mean.of_job, anywhere
     leverage = (planned + change) / groups.ops.where(is_steady, weight, np.inf)
-    residual = np.abs(survey.offset - groups.each(mean.of_group)) * groups.each(leverage)
+    residual = np.abs(offset) + sway.of_report if sway else np.abs(offset - groups.each(mean.of_group))
+    residual = residual * groups.each(leverage)
     by_all = total(np.maximum(high - mean.weights, mean.weights - low) * residual)
+    if sway:
+        by_all += groups.total(leverage * sway.of_clipping)
     residual = top * residual
     if groups.several:
         apart = np.abs(mean.of_group - mean.of_job)
@@ -182,12 +222,15 @@ def _span(
     whole = reports.worker_sum(residual + keep[1] * resize if groups.several else residual)
     by_loser = np.maximum(losing, regained) * whole
     by_gainer = np.maximum(trust.low - trust.if_gaining, regained) * whole
-    by_new, share = leverage * (pull + heaviest * (abs(mean.of_group) + survey.shift)), 1.0
+    by_new, share = leverage * (pull + heaviest * (abs(mean.of_group) + shift)), 1.0
     if groups.several:
         # A group that is not steady may lose its share, or have it at any score that could count.
         at_stake = ~is_steady * planned
-        farthest = groups.max(np.abs(survey.offset - mean.of_job) * (top > 0))
-        cost, is_open = at_stake * (farthest + apart), groups.max((high > low) | (kept_high > kept_low))
+        farthest = groups.max(np.abs(offset - mean.of_job) * (top > 0))
+        is_open = groups.max((high > low) | (kept_high > kept_low))
+        if sway:
+            farthest, is_open = anywhere, is_open | (sway.of_clipping > 0)
+        cost = at_stake * (farthest + apart)
         is_touchable = (losing > 0) | (regained > 0)
         by_all += groups.total(cost * is_open)
         touched = reports.worker_sum(groups.each(cost)) * is_touchable

@@ -57,6 +57,7 @@ class Chance:
 
     def __init__(self, fit: Fit) -> None:
         self.fit, survey, reports = fit, fit.judge.survey, fit.judge.reports
+        self.offset = survey.offset + fit.influence if fit.by_age else survey.offset
         self.error = survey.error / survey.root
         if most(survey.error) > (fence := fit.judge.fence[HERE]):  # a vast claimed error must not widen it
             self.error = np.minimum(survey.error, np.maximum(survey.distance, fence)) / survey.root
@@ -132,9 +133,13 @@ class Chance:
 
     def read(self, kept: Floats, full: Floats, size: Floats | None = None) -> Reading:
         survey, groups = self.fit.judge.survey, self.fit.judge.reports.groups
-        mean, maximum, sqrt = mean_of(survey, kept, full, size), groups.ops.maximum, groups.ops.sqrt
+        mean, maximum, sqrt = (
+            mean_of(survey, kept, full, size, self.offset),
+            groups.ops.maximum,
+            groups.ops.sqrt,
+        )
         parts = mean.weights / groups.each(mean.weight)
-        terms = parts * (survey.offset - groups.each(mean.of_group))
+        terms = parts * (self.offset - groups.each(mean.of_group))
         squares, shards = terms * terms, 1 / maximum(groups.sum(parts * parts), 1e-12)  # Kish's number
         seen = groups.sum(squares) * shards / maximum(shards - 1, 0.5)
         claimed = groups.sum(np.square(parts * self.error))

@@ -4,6 +4,7 @@ The result's bits depend on neither the order of arrival nor the processor: sums
 shards, and use only operations that IEEE 754 rounds exactly.
 """
 
+import math
 from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import Any
 
@@ -11,12 +12,13 @@ import numpy as np
 from msgspec import Struct, structs
 from numpy.typing import NDArray
 
-from clippool.model.coverage import are_short, rollout_coverage, total_unscored, unscored_by_metric
+from clippool.model.coverage import are_short, rollout_coverage, total_unscored, unscored_by_metric, with_plan
 from clippool.model.result import GroupResult, MetricResult, Result
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Assignment, Spec, Weighting
 from clippool.pooling.bound import clip_bound, limits_of_verdict
 from clippool.pooling.doubts import interval_of
+from clippool.pooling.draws import Draws, Provenances
 from clippool.pooling.estimator import Fit, Weighed, fit, judges_of, on_log_scale, verdict_of
 from clippool.pooling.fixed_tasks import for_these_tasks
 from clippool.pooling.flags import accused, flags
@@ -36,6 +38,7 @@ from clippool.pooling.reports import (
     most,
     total,
 )
+from clippool.pooling.stand_ins import StandIns
 from clippool.pooling.survey import ABSURD_N, HERE
 
 MAX_SUSPECTS = 1000
@@ -61,7 +64,8 @@ def arguments_of(spec: Spec) -> dict[str, Any]:
         "group_names": tuple(spec.groups or ()),
         "metrics": spec.metric_ranges,
         "judged": [name for name, metric in (spec.metrics or {}).items() if metric.judge],
-        "rollouts_per_shard": spec.rollouts_per_shard,
+        "rollouts_per_shard": spec.planned_rollouts,
+        "max_rollouts_per_shard": spec.max_rollouts_per_shard,
         "value_range": spec.value_range,
         "weighting": spec.weighting,
         "assignment": spec.assignment,
@@ -79,10 +83,12 @@ def pool_counted(
     *,
     total_shards: int,
     unscored: NDArray[Any] | None = None,
+    provenance: Provenances | None = None,
     group: NDArray[Any] | None = None,
     group_names: Sequence[str] = (),
     metrics: Mapping[str, Range | None] | None = None,
     rollouts_per_shard: int | None = None,
+    max_rollouts_per_shard: int | None = None,
     value_range: Range | None = None,
     weighting: Weighting = "auto",
     assignment: Assignment = "unknown",
@@ -111,18 +117,35 @@ def pool_counted(
     plan = Plan(
         total_shards, () if of_report is None else tuple(group_names), planned, metrics, value_range, judged
     )
-    settings = Settings(rollouts_per_shard, weighting, assignment, own_scores, equal_groups, is_look, doubted)
+    unscored = np.zeros(len(shard)) if unscored is None else unscored
+    if len(shard):
+        unscored = with_plan(
+            values[:, :, 2], unscored, None if max_rollouts_per_shard else rollouts_per_shard
+        )
+    most_rollouts = max_rollouts_per_shard or rollouts_per_shard
+    settings = Settings(most_rollouts, weighting, assignment, own_scores, equal_groups, is_look, doubted)
     return pool_planned(
-        shard, values, unscored, of_report, worker, name_of, plan, settings, conflicting, on_interval
+        shard,
+        values,
+        unscored,
+        of_report,
+        worker,
+        provenance,
+        name_of,
+        plan,
+        settings,
+        conflicting,
+        on_interval,
     )
 
 
 def pool_planned(
     shard: NDArray[Any],
     values: NDArray[Any],
-    unscored: NDArray[Any] | None,
+    unscored: NDArray[Any],
     group: NDArray[Any] | None,
     worker: NDArray[np.uint64],
+    provenance: Provenances | None,
     name_of: Callable[[int], str],
     plan: Plan,
     settings: Settings,
@@ -135,10 +158,15 @@ def pool_planned(
     if not len(shard):
         return Result(coverage=0.0, rollout_coverage=0.0, counted=counted, missing=missing)
     shard, values = np.asarray(shard, np.int64), np.asarray(values, float)
-    unscored = np.zeros(len(shard)) if unscored is None else np.asarray(unscored, float)
+    unscored = np.asarray(unscored, float)
     workers = Workers(np.ascontiguousarray(worker))
     with np.errstate(over="ignore", under="ignore"):
-        figures, named, intervals = _pool_metrics(shard, values, unscored, group, workers, plan, settings)
+        draws = None
+        if provenance is not None:
+            draws = Draws(provenance, values[:, :, 2].max(axis=1), unscored, list(plan.metrics or [""]))
+        figures, named, intervals = _pool_metrics(
+            shard, values, unscored, group, workers, draws, plan, settings
+        )
         if on_interval:
             for at, interval in intervals.items():
                 on_interval(at, interval)
@@ -156,6 +184,7 @@ def pool_planned(
         doubted_workers=workers.among(settings.doubted)[1]
         if settings.doubted and not settings.own_scores
         else [],
+        redrawn=dict(sorted(draws.redrawn.items())) if draws else {},
         unscored=total_unscored(values[:, :, 2], unscored),
         metrics=dict(zip(plan.metrics, figures, strict=True)) if plan.metrics else {},
     )
@@ -172,6 +201,7 @@ def _pool_metrics(
     unscored: Any,
     group: Ints | None,
     workers: Workers,
+    draws: Draws | None,
     plan: Plan,
     settings: Settings,
 ) -> tuple[list[MetricResult], Mask, dict[int, Interval]]:
@@ -210,13 +240,14 @@ def _pool_metrics(
             coverage=(judges[at][0].reports.count if at in judges else 0) / plan.total_shards,
             rollout_coverage=rollout_coverage(n[at], lacking[at], plan.total_shards),
         )
-        if at in weighed and (fitted := fit(weighed[at], verdict)):
+        stand_ins = StandIns(draws, at, values[at], judges[at][0].reports) if draws and at in judges else None
+        if at in weighed and (fitted := fit(weighed[at], verdict, stand_ins)):
             reports, interval = fitted.judge.reports, interval_of(fitted)
             if reports.count < k:
                 interval.blanks = _blanks(fitted, (n[at] == 0) & ~verdict.false, shard, lacking[at], group)
             intervals[at] = interval
             is_whole = len(reports.groups.present) == len(groups.present)
-            bound = clip_bound(judges[at], limits, fitted.estimate, is_whole)
+            bound = clip_bound(judges[at], limits, fitted, is_whole)
             found = structs.replace(found, clip_bound=bound, **_figures(interval, plan))
             named[reports.worker[accused(interval)]] = True
         figures.append(found)
@@ -239,8 +270,12 @@ def _figures(interval: Interval, plan: Plan) -> dict[str, Any]:
     absent_shards = plan.total_shards - int(reports.groups.total(reports.groups.planned))
     absent_groups, fixed = len(plan.group_shards) - len(reports.groups.present), for_these_tasks(interval)
     interval.allow_for_skew()
+    interval.allow_for_unknown()
+    fixed.allow_for_unknown()
     if is_missing := interval.allow_for_missing(absent_shards, absent_groups):
         fixed.allow_for_missing(absent_shards, absent_groups)
+    unknown = total(interval.unknown.share * survey.believed_n * fit.kept) if interval.unknown else 0.0
+    is_missing |= bool(unknown)
     groups, low, high, ends = reports.groups, interval.low, interval.high, reports.value_range
     if not ends and (most(-low) > 0 or most(high) > 1):
         ends = reports.range_of_passes(~fit.false)
@@ -267,6 +302,9 @@ def _figures(interval: Interval, plan: Plan) -> dict[str, Any]:
         "doubts": sorted(interval.doubts.values(), key=lambda doubt: -doubt.below - doubt.above),
         "missing_range": interval.possible[0] if is_missing else None,
         "missing_range_basis": interval.possible[1] if is_missing else None,
+        "unbounded": is_missing and interval.possible[1] == "seen",
+        "unknown_draws": min(math.ceil(round(unknown, 6)), 2**62),
+        "age_correction": fit.estimate - fit.uncorrected,
         "plain_mean": float(total(n * reports.x) / total(n)),
         "precision_share": fit.precision_share,
         "precision_cap": precision_cap(fit.judge, HERE) or None,
@@ -286,6 +324,8 @@ def _by_group(interval: Interval, plan: Plan, low: Any, high: Any) -> dict[str, 
         rollouts[groups.present] = planned
     shares = rollouts / total(rollouts)
     means = np.clip(fit.means, -groups.max(-reports.x), groups.max(reports.x))
+    if fit.by_age:
+        means = np.clip(means + fit.by_age.of_group, *reports.value_range or (-np.inf, np.inf))
     scored = np.round(groups.sum(reports.n / (reports.n + reports.unscored)) / groups.planned, 12)
     stderr, low, high, unknown = map(groups.of_groups, (chance.stderr, low, high, chance.unknown))
     table = np.zeros((8, len(shares)))

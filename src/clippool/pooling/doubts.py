@@ -30,7 +30,7 @@ MAX_FAR_SHARE = 0.2
 def interval_of(fit: Fit) -> Interval:
     interval, settings, reports = Interval(fit), fit.judge.survey.settings, fit.judge.reports
     if fit.precision_share:  # no test rules out a bias in P about as large as N's error
-        estimates = interval.groups.with_job(fit.means, fit.estimate)
+        estimates = interval.groups.with_job(fit.corrected_means, fit.estimate)
         interval.hold("precision", estimates, estimates)
     _if_size_follows_score(interval)
     if settings.own_scores:

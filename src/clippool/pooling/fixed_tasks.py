@@ -20,6 +20,8 @@ def for_these_tasks(interval: Interval) -> Interval:
     margin, share = groups.of_job(chance.margin), groups.each(chance.planned)
     errors = share * chance.parts * survey.error / survey.root
     variance, claims = total(errors * errors), survey.claimed
+    if fit.by_age:
+        variance += max(total(np.square(share * chance.parts) * fit.by_age.noise * (reports.n > 1)), 0.0)
     if claims < reports.count:
         # With no precision, a shard's noise is unknown, unless its several rollouts all pass or all fail.
         is_silent = ~survey.has_claim & ((reports.n < 2) | ~np.isin(reports.x, reports.scale_ends))

@@ -38,7 +38,7 @@ def flags(interval: Interval) -> dict[str, Mask]:
         "downweighted": downweighted,
         "outlying": outlying,
         "undecided": interval.undecided,
-    }
+    } | ({"redrawn": fit.stand_ins.is_redrawn} if fit.stand_ins and count(fit.stand_ins.is_redrawn) else {})
 
 
 def accused(interval: Interval) -> Mask:

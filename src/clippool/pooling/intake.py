@@ -10,7 +10,9 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from clippool.model.arrays import floats
+from clippool.model.coverage import with_plan
 from clippool.model.errors import Invalid
+from clippool.model.provenance import Provenance
 from clippool.model.ranges import Ranges, ids_in
 from clippool.model.report import why_invalid
 from clippool.model.result import Result
@@ -18,6 +20,7 @@ from clippool.model.rows import are_valid
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Assignment, Metric, Weighting, check_value_range, key_of
 from clippool.pooling.counted import Plan, pool_planned
+from clippool.pooling.draws import Provenances, column_of
 from clippool.pooling.reports import Ints, Range, Settings
 
 MAX_WHOLE = 2**53
@@ -33,6 +36,7 @@ def pool(
     ns: ArrayLike | Mapping[str, ArrayLike],
     *,
     rollouts_per_shard: int | None = None,
+    max_rollouts_per_shard: int | None = None,
     value_range: tuple[float, float] | None = None,
     shards: ArrayLike | None = None,
     workers: Iterable[Any] | None = None,
@@ -45,6 +49,7 @@ def pool(
     own_scores: bool = False,
     equal_groups: bool = False,
     doubted_workers: Iterable[Any] = (),
+    provenance: Iterable[Provenance | None] | None = None,
 ) -> Result:
     """Pool shard reports into an estimate of the mean score over all their rollouts.
 
@@ -56,6 +61,7 @@ def pool(
     report's source, which tells lying workers from hard tasks. `total_shards` is the planned number of
     shards, by default the largest id + 1. `groups` is one name for each report, or each group's shard ids.
     The interval also holds the mean without `doubted_workers`, which a job takes from the workers' record.
+    `provenance` has each report's lost draws, lengths and scores, as `CountedReport.provenance` gives them.
 
     For several metrics, give each of the first three arguments as a dict of columns. An n of 0 or an
     estimate of NaN is then no score for that metric. The other keywords mean what they do in a job's spec.
@@ -81,6 +87,9 @@ def pool(
             raise Invalid(f"{name} must be one of {', '.join(map(repr, get_args(choices)))}, not {value!r}")
     if rollouts_per_shard is not None:
         rollouts_per_shard = _positive_whole("rollouts_per_shard", rollouts_per_shard)
+    if max_rollouts_per_shard is not None:
+        max_rollouts_per_shard = _positive_whole("max_rollouts_per_shard", max_rollouts_per_shard)
+    draws = _provenance(provenance, count)
     names, group, planned, last_planned = _groups(groups, ids)
     last = max(int(ids.max()), last_planned)
     total_shards = last + 1 if total_shards is None else _positive_whole("total_shards", total_shards)
@@ -112,14 +121,22 @@ def pool(
         raise Invalid(f"doubted_workers must be a list of workers' names, not {doubted_workers!r}")
     doubted = frozenset(map(str, doubted_workers))
     settings = Settings(
-        rollouts_per_shard, weighting, assignment, bool(own_scores), bool(equal_groups), doubted=doubted
+        max_rollouts_per_shard or rollouts_per_shard,
+        weighting,
+        assignment,
+        bool(own_scores),
+        bool(equal_groups),
+        doubted=doubted,
     )
     columns = (
         ids[chosen],
         values[chosen],
-        lost[chosen],
+        with_plan(
+            values[chosen][:, :, 2], lost[chosen], None if max_rollouts_per_shard else rollouts_per_shard
+        ),
         None if group is None else group[chosen],
         keys[chosen],
+        None if draws is None else draws[chosen],
     )
     result = pool_planned(*columns, name_of, plan, settings, conflicting)
     return msgspec.structs.replace(result, flags={**result.flags, "invalid": invalid}) if invalid else result
@@ -286,6 +303,15 @@ def _worker_keys(workers: Any, count: int) -> tuple[NDArray[np.uint64], Callable
     named = dict(zip(keys.values(), keys, strict=True))
     keys[None] = keys[""] = 0
     return np.fromiter(map(keys.__getitem__, ids), np.uint64, count), lambda key: str(named[key])
+
+
+def _provenance(given: Any, count: int) -> Provenances | None:
+    if given is None:
+        return None
+    listed = list(given) if isinstance(given, Iterable) else [None] * (count + 1)
+    if len(listed) != count or not all(one is None or isinstance(one, Provenance) for one in listed):
+        raise Invalid(f"provenance must be a list with a Provenance or None for each of the {count} reports")
+    return column_of(listed)
 
 
 def _positive_whole(name: str, value: Any) -> int:

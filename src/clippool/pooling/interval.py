@@ -14,6 +14,7 @@ from clippool.pooling.estimator import Fit
 from clippool.pooling.mean import mean_size
 from clippool.pooling.reports import WITNESSES, Floats, Ints, Mask, Range, count, most
 from clippool.pooling.skew import skewed_ends
+from clippool.pooling.stand_ins import Unknown
 
 
 class Sized(NamedTuple):
@@ -127,15 +128,36 @@ class Interval:
 
     @cached_property
     def possible(self) -> tuple[Range, RangeBasis]:
-        """Where a score that is missing is taken to lie."""
+        """Where a score that is missing or unknown is taken to lie."""
         reports, kept = self.fit.judge.reports, self.fit.kept
         if reports.value_range:
             return reports.value_range, "declared"
         uncut = kept >= most(kept) / 2
         least, highest = -most(-reports.x[uncut]), most(reports.x[uncut])
+        if self.unknown and self.fit.stand_ins:  # single draws lie farther out than shards' means do
+            least, highest = self.fit.stand_ins.range_seen(uncut)
         if least >= 0 and (ends := (0.0, 1.0) if 0.5 < highest <= 1 else reports.range_of_passes(uncut)):
             return ends, "evident"
         return (least, highest), "seen"
+
+    @cached_property
+    def unknown(self) -> Unknown | None:
+        """The lost draws that may have had any score, if there are any."""
+        by_age = self.fit.by_age
+        return by_age.unknown if by_age and most(by_age.unknown.share) else None
+
+    def allow_for_unknown(self) -> None:
+        """The ends move as far as they would if each unknown draw had had the least score, or the most."""
+        if not self.unknown:
+            return
+        reports, groups, chance = self.fit.judge.reports, self.groups, self.chance
+        parts = chance.parts * reports.n / (reports.n + reports.unscored)
+        below, above = (
+            groups.with_job(own := groups.sum(parts * room), groups.total(chance.planned * own))
+            for room in self.unknown.rooms(reports.x, self.possible[0])
+        )
+        self.doubts["redrawn"] = Doubt("redrawn", groups.of_job(below), groups.of_job(above))
+        self.low, self.high = self.low - below, self.high + above
 
     def allow_for_missing(self, absent_shards: int, absent_groups: int) -> bool:
         """Shards and rollouts with no score may be the failing ones, so they may lie anywhere in the range.
@@ -205,7 +227,7 @@ class Interval:
         unscored = scores = 0.0
         if most(reports.unscored):
             parts = reading.parts * reports.unscored / (reports.n + reports.unscored)
-            unscored, scores = groups.sum(parts), groups.sum(parts * reports.x)
+            unscored, scores = groups.sum(parts), groups.sum(parts * (reports.x + self.fit.influence))
         absent = absent_shards * most(size) + more_absent
         absent /= absent + groups.total(rollouts)
         if survey.settings.equal_groups and absent_groups:

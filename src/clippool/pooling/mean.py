@@ -26,14 +26,17 @@ def mean_size(survey: Survey, kept: Floats, size: Floats) -> Floats:
     return groups.sum(size * kept) / groups.sum(kept)
 
 
-def mean_of(survey: Survey, kept: Floats, full: Floats, size: Floats | None = None) -> Mean:
+def mean_of(
+    survey: Survey, kept: Floats, full: Floats, size: Floats | None = None, offset: Floats | None = None
+) -> Mean:
     """Each report weighs `full` times `kept`. A group with nothing kept is left out.
 
-    A group's share is its planned shards times their mean `size`, which by default is the survey's.
+    A group's share is its planned shards times their mean `size`, which by default is the survey's,
+    as is `offset`.
     """
     groups, weights = survey.reports.groups, full * kept
     weight = groups.ops.maximum(groups.sum(weights), 1e-300)
-    means = groups.sum(weights * survey.offset) / weight
+    means = groups.sum(weights * (survey.offset if offset is None else offset)) / weight
     if not groups.several:
         return Mean(means, means, weights, weight, 1.0, float(groups.planned))
     known, planned = np.minimum(groups.sum(np.broadcast_to(kept, len(weights))), 1.0), np.ones(len(means))

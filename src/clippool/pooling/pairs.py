@@ -96,6 +96,7 @@ class Pairs:
         usual = np.median(self.differences) if len(i) else 0.0  # a task's rollouts may all change together
         self._disagreement = np.abs(self.differences - usual) * self._sizes
         self._ties = rounded, np.unique(rounded * len(self._count) + self.group, return_inverse=True)[1]
+        self.differences += b.correction[j] - a.correction[i]  # only now, since it breaks every tie
         self._likelier = self._read(self.trusted, self.weights)
         self.shares = self._likelier.shares
 
@@ -115,7 +116,9 @@ class Pairs:
     def means(self) -> tuple[Floats, Floats]:
         """Each job's mean over each group's trusted pairs."""
         (a, b), (i, j), parts = self.sides, self.at, self._likelier.parts
-        return self._sum(parts * a.estimate[i]), self._sum(parts * b.estimate[j])
+        return self._sum(parts * (a.estimate + a.correction)[i]), self._sum(
+            parts * (b.estimate + b.correction)[j]
+        )
 
     def figures(self) -> list[Paired | None]:
         """None for one with too few pairs."""
@@ -143,9 +146,14 @@ class Pairs:
         for own, room in [(with_sizes, rooms[0][1]), *rooms]:
             whole = _hull(whole, own + room)
         spans = np.diff([one[1] - one[0] for one in (by_chance, ends, with_sizes, whole)], axis=0)
+        redrawn = self._sum(
+            likelier.parts * sum(side.redrawn[at] for side, at in zip(self.sides, self.at, strict=True))
+        )
+        redrawn = np.minimum(np.append(redrawn, total(redrawn * likelier.shares)), spans[-1])
+        spans = np.array([*spans[:-1], spans[-1] - redrawn, redrawn])
 
         def paired(at: int) -> Paired:
-            widths = zip(("undecided", "sizes", "missing"), spans[:, at].tolist(), strict=True)
+            widths = zip(("undecided", "sizes", "missing", "redrawn"), spans[:, at].tolist(), strict=True)
             return Paired(
                 float(mean[at]),
                 float(likelier.stderr[at]),
@@ -221,7 +229,7 @@ class Pairs:
 
     def _shifts(self, job: int, kept: Mask, reading: _Reading) -> list[Shifts]:
         """By one job's workers: of its scores, of the other job's, and of the pairs."""
-        scores = (side.estimate[at] for side, at in zip(self.sides, self.at, strict=True))
+        scores = ((side.estimate + side.correction)[at] for side, at in zip(self.sides, self.at, strict=True))
         terms = [reading.parts * (x - self._sum(reading.parts * x)[self.group]) for x in scores]
         worker, share = Workers(self.sides[job].worker[self.at[job]]).of_report, reading.shares[self.group]
         return [

@@ -7,9 +7,10 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from clippool.model.coverage import rollouts_run
+from clippool.model.coverage import rollouts_run, with_plan
 from clippool.model.result import Result
 from clippool.pooling.counted import pool_counted
+from clippool.pooling.draws import Provenances
 from clippool.pooling.interval import Interval
 from clippool.pooling.reports import MAX_N, Floats, Mask, Range
 
@@ -19,7 +20,7 @@ class Side(NamedTuple):
 
     estimate: Floats  # NaN where nothing was scored
     size: Floats  # the rollouts that ran, as the job clipped them; 0 with no report
-    low: Floats  # the least that the shard's score can be, given its unscored rollouts
+    low: Floats  # the least that the shard's score can be, given its unscored and unknown rollouts
     high: Floats
     trusted: Mask  # in the job's likelier reading
     undecided: Mask
@@ -27,6 +28,8 @@ class Side(NamedTuple):
     others: Mask  # a row for each other reading: the shards that it believes
     differing: Mask  # the shards among whose workers some are shifted, if the job found that
     unclipped: Floats  # the size, had a doubtful n not been clipped
+    correction: Floats  # what the correction for age adds to the estimate. `low` and `high` include it
+    redrawn: Floats  # how much of the way from `low` to `high` is for unknown draws
     extremes: Range  # of any score
     limit: float  # on the size of a shard with no report; infinite if none was declared
     by_shard: bool = False  # these two are its job's way to weigh, which serves both sides
@@ -48,6 +51,7 @@ def pool_sides(
     values: NDArray[np.float64],
     worker: NDArray[np.uint64],
     unscored: NDArray[Any],
+    provenance: Provenances | None,
     name_of: Callable[[int], str],
     arguments: dict[str, Any],
 ) -> tuple[Result, Callable[..., Side | None]]:
@@ -56,8 +60,16 @@ def pool_sides(
     That may be given the range of the scores, where another job declares it.
     """
     intervals: dict[int, Interval] = {}
+    unscored = with_plan(values[:, :, 2], unscored, arguments["rollouts_per_shard"])
     result = pool_counted(
-        shard, values, worker, name_of, unscored=unscored, on_interval=intervals.__setitem__, **arguments
+        shard,
+        values,
+        worker,
+        name_of,
+        unscored=unscored,
+        provenance=provenance,
+        on_interval=intervals.__setitem__,
+        **arguments,
     )
 
     def side(at: int, extremes: Range | None = None) -> Side | None:
@@ -92,18 +104,23 @@ def _side(interval: Interval, n: Floats, ran: Floats, worker: NDArray[np.uint64]
     if survey.settings.own_scores:  # they are facts, whoever sent them
         worker = np.zeros_like(worker)
     (least, most), scored = extremes, np.minimum(n / np.maximum(ran, 1), 1)
-    known = np.nan_to_num(estimate) * scored
+    correction = by_shard(fit.influence, 0.0)
+    known = (np.nan_to_num(estimate) + correction) * scored
+    rooms = interval.unknown.rooms(reports.x, extremes) if interval.unknown else (0.0, 0.0)
+    below, above = (by_shard(room, 0.0) * scored for room in rooms)
     return Side(
         estimate,
         size,
-        known + (1 - scored) * least,
-        known + (1 - scored) * most,
+        known - below + (1 - scored) * least,
+        known + above + (1 - scored) * most,
         trusted,
         by_shard(interval.undecided, False),
         worker,
         np.array(list(others.values()), bool).reshape(-1, len(ran)),
         by_shard(interval.differing, False),
         unclipped,
+        correction,
+        below + above,
         extremes,
         survey.settings.rollouts_per_shard or math.inf,
         survey.settings.weighting == "shards",

@@ -8,14 +8,12 @@ import math
 from collections.abc import Iterator
 from typing import NamedTuple
 
-import numpy as np
-
 from clippool.model.spec import Spec
 from clippool.protocol import costs
 from clippool.protocol.costs import pooling_s
 from clippool.protocol.setbacks import Setbacks
 from clippool.protocol.tables import Table
-from clippool.stopping import Rule, Scores
+from clippool.stopping import ROW_COLUMNS, Rule, Scores
 
 SOON_S = 0.05  # between readings, once a look has more reports
 LATER_S = 2.0  # otherwise, as when a report replaces another
@@ -42,7 +40,7 @@ class Reading(NamedTuple):
 
     def may_be_met(self) -> bool | Exception:
         try:
-            scores = Scores(*map(np.concatenate, zip(*self.copied, *self.uncopied, strict=True)))
+            scores = Scores.joined([*self.copied, *self.uncopied])
             self.copied.clear()
             return bool(self.rule.met_at(scores))
         except Exception as error:
@@ -134,7 +132,7 @@ class Looks:
     def _slices(self, rule: Rule, shards: int) -> Iterator[Scores]:
         table = self._table
         for part in table.slices():
-            scores = Scores.of_rows(rule.spec, {name: table.column(name, part) for name in Scores._fields})
+            scores = Scores.of_rows(rule.spec, {name: table.column(name, part) for name in ROW_COLUMNS})
             yield scores.where(rule.place[scores.shard] < shards)
 
 

@@ -9,7 +9,7 @@ import numpy as np
 from clippool.model.rows import Rows
 from clippool.model.spec import Spec, key_of
 from clippool.scheduler.reports import ShardReport
-from clippool.stopping import Advice, Rule, Scores, waiting
+from clippool.stopping import ROW_COLUMNS, Advice, Rule, Scores, waiting
 
 # The pause between two calls of the stopping rule, which blocks the event loop while it pools.
 MIN_REST_S, REST_S_PER_VALUE = 0.05, 2e-5
@@ -51,7 +51,7 @@ class Adviser:
         if not self.advice or (self.is_stale and now >= self._rest_until):
             shards = np.sort(np.fromiter(done, np.int64, len(done)))
             rows = self._rows[shards]
-            columns = {name: rows[name] for name in Scores._fields[1:]} | {"shard": shards}
+            columns = {name: rows[name] for name in ROW_COLUMNS[1:]} | {"shard": shards}
             try:
                 self.advice = self._rule.advise(Scores.of_rows(self._rule.spec, columns), lost)
             except Exception:  # one job's error must not stop the reducer. Its replicas say what is wrong

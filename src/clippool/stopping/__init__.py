@@ -1,12 +1,13 @@
 """Stop a job at the first planned look that meets its goal. `docs/stopping.md` has the method. No I/O."""
 
 from clippool.stopping.baseline import check_baseline
-from clippool.stopping.look import Scores, unmet_share, widened
+from clippool.stopping.look import ROW_COLUMNS, Scores, unmet_share, widened
 from clippool.stopping.order import looks_of, order_of
 from clippool.stopping.result import earlier_results, pool_to_goal, with_baseline
 from clippool.stopping.rule import Advice, Rule
 
 __all__ = [
+    "ROW_COLUMNS",
     "Advice",
     "Rule",
     "Scores",

@@ -18,6 +18,7 @@ from clippool.pooling.survey import ABSURD_N
 # A row for each shard, with the fields of `Side`. Stored specs hold it, so it must not change. A second
 # zlib stream follows, which nodes of 0.5 ignore: `limit` and `unclipped` as floats, and `others` as bytes.
 # A third, which nodes before 0.8 ignore, has `by_shard`, `equal_groups` and `differing`, if any is set.
+# A fourth has `correction` as floats, if the baseline was corrected for age.
 _ROW = np.dtype(
     [
         *((name, "<f8") for name in ("estimate", "size", "low", "high")),
@@ -58,8 +59,10 @@ def packed(side: Side) -> str:
     rows["worker"] = (np.unique(side.worker, return_inverse=True)[1] + 1) * (side.worker != 0)
     sizes = np.append(side.limit, side.unclipped * (side.unclipped > side.size)).astype("<f8")
     streams = [rows.tobytes(), sizes.tobytes() + side.others.tobytes()]
-    if side.by_shard or side.equal_groups or side.differing.any():
+    if side.by_shard or side.equal_groups or side.differing.any() or side.correction.any():
         streams.append(bytes([side.by_shard, side.equal_groups]) + side.differing.tobytes())
+    if side.correction.any():
+        streams.append(side.correction.astype("<f8").tobytes())
     return base64.b64encode(b"".join(map(zlib.compress, streams))).decode()
 
 
@@ -77,11 +80,14 @@ def unpacked(spec: Spec) -> Side | None:
     columns: dict[str, Any] = {name: rows[name].copy() for name in (_ROW.names or ())[:-1]}
     trusted, undecided, size = rows["trusted"], rows["undecided"], rows["size"]
     columns["differing"] = np.zeros(len(rows), bool)
+    columns["correction"] = columns["redrawn"] = np.zeros(len(rows))
     if second := stream.unused_data:
         rest = (stream := zlib.decompressobj()).decompress(second)
-        if stream.unused_data:
-            third = np.frombuffer(zlib.decompress(stream.unused_data), bool)
+        if packed_third := stream.unused_data:
+            third = np.frombuffer((stream := zlib.decompressobj()).decompress(packed_third), bool)
             columns.update(by_shard=bool(third[0]), equal_groups=bool(third[1]), differing=third[2:])
+        if stream.unused_data:
+            columns["correction"] = np.frombuffer(zlib.decompress(stream.unused_data), "<f8")
         sizes = np.frombuffer(rest, "<f8", len(rows) + 1)
         limit, unclipped = float(sizes[0]), np.maximum(size, sizes[1:])
         others = np.frombuffer(rest, bool, offset=sizes.nbytes).reshape(-1, len(rows))

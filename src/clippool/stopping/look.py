@@ -1,18 +1,19 @@
 """One look: a prefix of the seed's order, pooled as if it were the whole job."""
 
 import math
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from functools import cached_property
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from clippool.model.coverage import metric_coverages
+from clippool.model.coverage import metric_coverages, with_plan
 from clippool.model.rows import Rows
 from clippool.model.spec import Spec
 from clippool.model.stop import Outcome
 from clippool.pooling import arguments_of
+from clippool.pooling.draws import Provenances
 from clippool.pooling.gaps import Gaps
 from clippool.pooling.pairs import Paired, Pairs, Strata
 from clippool.pooling.reports import TINY
@@ -24,6 +25,7 @@ Ints = NDArray[np.int64]
 Ends = tuple[float, float]
 Floats = NDArray[np.float64]
 
+ROW_COLUMNS = "shard", "values", "worker", "unscored"  # those that `Scores.of_rows` reads
 BUSY = 1.5  # times the median worker's reports
 UNMET_SHARDS = 4  # n shards cannot rule out that about 4 in n tasks lie at the far end of the range
 
@@ -35,16 +37,30 @@ class Scores(NamedTuple):
     values: NDArray[np.float64]  # (reports, metrics, 3): estimate, precision and n, in the declared order
     worker: NDArray[np.uint64]  # keys, and 0 for none
     unscored: NDArray[Any]
+    provenance: Provenances | None = None  # None if no report tells of its draws
 
     @classmethod
-    def of_rows(cls, spec: Spec, rows: Rows | Mapping[str, NDArray[Any]]) -> "Scores":
+    def of_rows(
+        cls, spec: Spec, rows: Rows | Mapping[str, NDArray[Any]], provenance: Provenances | None = None
+    ) -> "Scores":
         """From rows as replicas hold them, whose metrics are in the order of their names."""
         columns = [spec.metric_names.index(name) for name in spec.metrics or ()] or [0]
         values = rows["values"][:, columns] if len(rows["shard"]) else np.zeros((0, len(columns), 3))
-        return cls(rows["shard"], values, rows["worker"], rows["unscored"])
+        return cls(rows["shard"], values, rows["worker"], rows["unscored"], provenance)
+
+    @classmethod
+    def joined(cls, parts: Sequence["Scores"]) -> "Scores":
+        columns: list[Any] = [np.concatenate(own) for own in zip(*(part[:-1] for part in parts), strict=True)]
+        if any(part.provenance is not None for part in parts):
+            given = [
+                np.full(len(part.shard), None) if part.provenance is None else part.provenance
+                for part in parts
+            ]
+            columns.append(np.concatenate(given))
+        return cls(*columns)
 
     def where(self, kept: NDArray[np.bool_]) -> "Scores":
-        return Scores(self.shard[kept], self.values[kept], self.worker[kept], self.unscored[kept])
+        return Scores._make(None if column is None else column[kept] for column in self)
 
 
 class _Sample(NamedTuple):
@@ -86,7 +102,11 @@ class Look:
     ) -> None:
         if not spec.stop or not spec.first_range:
             raise ValueError("a look needs a goal and a range")
-        self.shards, self.scores = shards, scores._replace(shard=shards.searchsorted(scores.shard))
+        unscored = with_plan(scores.values[:, :, 2], scores.unscored, spec.planned_rollouts)
+        self.shards, self.scores = (
+            shards,
+            scores._replace(shard=shards.searchsorted(scores.shard), unscored=unscored),
+        )
         self._spec, self._goal, self._range, self._z, self._baseline = (
             spec,
             spec.stop,
@@ -137,9 +157,8 @@ class Look:
         size, largest = side.size[at], side.limit
         if self._spec.weighting == "shards":
             size, largest = np.ones(len(at)), 1.0
-        sample = _Sample(
-            self._group[at], self._shares, side.estimate[at], size, side.trusted[at], side.worker[at]
-        )
+        x = side.estimate[at] + side.correction[at]
+        sample = _Sample(self._group[at], self._shares, x, size, side.trusted[at], side.worker[at])
         return self._widened(pooled.estimate, pooled.stderr or 0.0, held, self._range, sample, largest)
 
     @cached_property
