@@ -70,7 +70,10 @@ def submit(
         float | None, _option("The share of shards that a final result needs: 0.98 if not given.", "SHARE")
     ] = None,
     rollouts_per_shard: Annotated[
-        int | None, _option("The planned n. Larger claims are clipped.", "N")
+        int | None, _option("The rollouts of every shard. Any that a report lacks are missing.", "N")
+    ] = None,
+    max_rollouts_per_shard: Annotated[
+        int | None, _option("For shards that differ in size: the most rollouts that one has.", "N")
     ] = None,
     value_range: Annotated[tuple[float, float] | None, _option("The range of a score.", "LOW HIGH")] = None,
     weighting: Annotated[
@@ -161,6 +164,7 @@ def submit(
         "deadline_s": deadline_s,
         "min_coverage": min_coverage,
         "rollouts_per_shard": rollouts_per_shard,
+        "max_rollouts_per_shard": max_rollouts_per_shard,
         "value_range": value_range,
         "weighting": weighting,
         "close": close,

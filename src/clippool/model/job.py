@@ -12,6 +12,8 @@ from clippool.model.spec import Spec
 
 Status = Literal["running", "final", "incomplete", "cancelled"]
 
+PLAN_ESTIMATOR = 9  # the version that came with `spec.PLAN_FORMAT`
+
 
 class Progress(msgspec.Struct, frozen=True, kw_only=True):
     coverage: float
@@ -27,6 +29,7 @@ class Progress(msgspec.Struct, frozen=True, kw_only=True):
     waiting_for: str | None = None  # what the job needs besides reports, in a sentence
     metric_coverage: dict[str, float] = {}  # each named metric's `rollout_coverage`
     void: ShardSet = msgspec.field(default_factory=ShardSet)  # missing, since a redo voided their reports
+    ever_failed: ShardSet = msgspec.field(default_factory=ShardSet)  # also in a `from_job`, or before a redo
 
 
 class Job(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -39,6 +42,11 @@ class Job(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     progress: Progress | None = None
     result: Result | None = None
     owner: str | None = None  # the name of the token that submitted it
+
+    def __post_init__(self) -> None:
+        """A stored result keeps its bytes, so an earlier release's spec is given its meaning on reading."""
+        if self.result and (self.result.estimator_version or PLAN_ESTIMATOR) < PLAN_ESTIMATOR:
+            msgspec.structs.force_setattr(self, "spec", self.spec.as_before_plans())
 
 
 class JobSummary(msgspec.Struct, frozen=True, kw_only=True):

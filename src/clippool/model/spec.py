@@ -26,6 +26,7 @@ Seconds = Annotated[float, Meta(gt=0, le=limits.MAX_DEADLINE_S)]
 
 DEFAULT_MIN_COVERAGE = 0.98
 FORMAT = 8  # the latest format of specs, messages and records that this release knows
+PLAN_FORMAT = 8  # before it, `rollouts_per_shard` was only the most that a shard had
 
 JOB_ID = re.compile(r"[A-Za-z0-9._-]{1,128}")
 _REDUNDANCY = re.compile(r"(none|hedge)|replicate:([2-9])|parity:([0-9]{1,2})\+([1-8])")
@@ -168,6 +169,8 @@ class Spec(_Fields, frozen=True):
         if any(metric.judge for metric in (self.metrics or {}).values()):
             formats["a metric's judge"] = 3
         formats |= {name: 3 for name in _FORMAT_3_FIELDS if name in written}
+        if self.max_rollouts_per_shard == self.rollouts_per_shard:  # see `as_before_plans`
+            written.pop("max_rollouts_per_shard", None)
         return formats | {name: 8 for name in _FORMAT_8_FIELDS if name in written}
 
     @property
@@ -188,6 +191,12 @@ class Spec(_Fields, frozen=True):
     def most_rollouts(self) -> int | None:
         """The most that a shard can have. A report that claims more is not believed."""
         return self.max_rollouts_per_shard or self.rollouts_per_shard
+
+    def as_before_plans(self) -> "Spec":
+        """The spec with the meaning that it had before `PLAN_FORMAT`: its shards may be smaller."""
+        if not self.planned_rollouts:
+            return self
+        return msgspec.structs.replace(self, max_rollouts_per_shard=self.rollouts_per_shard)
 
     @property
     def min_shards(self) -> int:
@@ -244,4 +253,5 @@ class StoredSpec(msgspec.Struct, frozen=True, array_like=True, dict=True):
 
     @cached_property
     def spec(self) -> Spec:
-        return msgspec.msgpack.decode(self.packed, type=Spec)
+        spec = msgspec.msgpack.decode(self.packed, type=Spec)
+        return spec if self.format >= PLAN_FORMAT else spec.as_before_plans()

@@ -10,11 +10,12 @@ from clippool.model import limits
 from clippool.model.codec import from_json, to_json
 from clippool.model.errors import Conflict, Invalid, TooLarge
 from clippool.model.ranges import shard_set
-from clippool.model.spec import FORMAT, Metric, Name, Spec, check_job_id, check_value_range
+from clippool.model.spec import FORMAT, PLAN_FORMAT, Metric, Name, Spec, check_job_id, check_value_range
 from clippool.model.stop import Goal
 
 # These fields define what a report measures, so a job must share them with its `from_job`.
 SHARED_WITH_FROM_JOB = ("task", "task_version", "params", "seed", "metrics")
+_ROLLOUT_FIELDS = ("rollouts_per_shard", "max_rollouts_per_shard")
 
 
 class MetricRequest(Metric, frozen=True, forbid_unknown_fields=True):
@@ -72,9 +73,15 @@ class Submission(NamedTuple):
             )
         supplied = {name: msgspec.to_builtins(getattr(source, name)) for name in SHARED_WITH_FROM_JOB}
         kept = {"seed": source.seed if self.spec.seed is None else self.spec.seed}
-        if source.task and self.spec.rollouts_per_shard is None:
-            kept["rollouts_per_shard"] = source.rollouts_per_shard
-        return _convert(supplied | self.given | kept, Spec)
+        return _convert(supplied | self.given | kept | self._rollouts_from(source), Spec)
+
+    def _rollouts_from(self, source: Spec) -> dict[str, int | None]:
+        """A plan carries on, or short reports would pass as whole. So does a size from before plans."""
+        if not self.spec.most_rollouts and (source.task or source.planned_rollouts):
+            return {name: getattr(source, name) for name in _ROLLOUT_FIELDS}
+        if self.spec.planned_rollouts and source.rollouts_per_shard and not source.planned_rollouts:
+            return {"max_rollouts_per_shard": self.spec.rollouts_per_shard}
+        return {}
 
     def check_same(self, job_id: str, known: Spec, accepted_in_format: int = FORMAT) -> None:
         """Raises `Conflict` unless this is the known job's spec, under the defaults of the format that
@@ -82,6 +89,8 @@ class Submission(NamedTuple):
         asked = msgspec.structs.replace(self.completed_from(known), earlier_results=known.earlier_results)
         if accepted_in_format == 1 and self.given.get("close") is None:
             asked = msgspec.structs.replace(asked, close="auto")
+        if accepted_in_format < PLAN_FORMAT and asked.most_rollouts == known.most_rollouts:
+            asked = msgspec.structs.replace(asked, **{name: getattr(known, name) for name in _ROLLOUT_FIELDS})
         if differing := differences(asked, known, Spec.__struct_fields__):
             raise Conflict(f"job {job_id} exists with another spec: it differs in {', '.join(differing)}")
 
@@ -162,6 +171,11 @@ def _check(spec: Spec) -> None:
         raise Invalid(f"shard_names has {len(names):,} names, and the job has {spec.shards:,} shards")
     if len(set(names)) < len(names):
         raise Invalid(f"shard_names has {Counter(names).most_common(1)[0][0]!r} more than once")
+    if spec.rollouts_per_shard not in (None, spec.most_rollouts):
+        raise Invalid(
+            "give rollouts_per_shard if every shard has that many rollouts, or else max_rollouts_per_shard; "
+            f"they cannot be {spec.rollouts_per_shard:,} and {spec.max_rollouts_per_shard:,}"
+        )
     if spec.metrics and spec.value_range:
         raise Invalid('with metrics, each has its own value_range: {"pass": {"value_range": [0, 1]}}')
     for value_range in filter(None, (spec.metric_ranges or {}).values()):
@@ -183,9 +197,9 @@ def check_goal(spec: Spec) -> None:
             "stop needs a value_range for the first metric: with none, one task that has not run could "
             "outweigh all that have"
         )
-    if goal.half_width and not spec.rollouts_per_shard and spec.weighting == "auto":
+    if goal.half_width and not spec.most_rollouts and spec.weighting == "auto":
         raise Invalid(
-            "stop at a half_width needs rollouts_per_shard, the most rollouts that any shard has, or "
+            "stop at a half_width needs rollouts_per_shard, max_rollouts_per_shard or "
             'weighting "shards": with neither, one shard that has not run could outweigh all that have'
         )
     if spec.weighting == "precision":

@@ -42,19 +42,21 @@ def check_rollouts(spec: Spec, old: Spec, reports: Sequence[Rows]) -> None:
 
     With a task it refuses a smaller one too, since that number decides which seeds each shard has.
     """
-    had = old.rollouts_per_shard or (1 if old.task else None)
-    if had and old.task and (spec.rollouts_per_shard or 1) < had:
+    had, most = old.most_rollouts or (1 if old.task else None), spec.most_rollouts
+    if had and old.task and (most or 1) < had:
         raise Invalid(
             f"from_job: job {spec.from_job} ran {had:,} rollouts a shard. With a rollouts_per_shard of "
-            f"{spec.rollouts_per_shard or 1:,}, other shards would run the same seeds again. Leave it out"
+            f"{most or 1:,}, other shards would run the same seeds again. Leave it out"
         )
-    if not had and spec.rollouts_per_shard:
+    if not spec.rollouts_per_shard and not spec.task:  # its new shards may well be larger
+        return
+    if not had:
         sizes = [(rows["values"][..., 2].max(1) + rows["unscored"]).max() for rows in reports if len(rows)]
         had = int(max(sizes, default=0))
-    if had and (spec.rollouts_per_shard or 0) > had:
+    if had and (most or 0) > had:
         raise Invalid(
             f"from_job: job {spec.from_job} ran {had:,} rollouts a shard, and none can be added to reach a "
-            f"rollouts_per_shard of {spec.rollouts_per_shard:,}. Submit it without from_job"
+            f"rollouts_per_shard of {most:,}. Submit it without from_job"
         )
 
 

@@ -18,6 +18,7 @@ import numpy as np
 from clippool.ledger.partitions import read_map
 from clippool.model.cluster import Node
 from clippool.model.errors import Unavailable
+from clippool.model.provenance import Provenance
 from clippool.model.spec import key_of
 from clippool.node import backup_file, backup_ledger
 from clippool.node.backup_file import Writer
@@ -29,7 +30,7 @@ from clippool.protocol.partitions import PARTITIONS, PartitionMap, majority
 from clippool.protocol.rivals import OUTDATED_RESULT_FORMAT
 from clippool.protocol.values import NO_REPORTS, Closed
 from clippool.server.supervised import Export, LateTags, Listing, ListJobs, LostLate, Outcome, Restore
-from clippool.storage.encoding import CheckedJob, PackedJob, checked, pack_closed
+from clippool.storage.encoding import CheckedJob, PackedJob, checked, pack_closed, unpack_reports
 from clippool.storage.index import Keys
 from clippool.storage.late_owed import Debt, debts_in
 from clippool.storage.late_tags import tag_of
@@ -325,6 +326,14 @@ def _format_needed_for(saved: CheckedJob) -> int:
     return max(for_loss if saved.lacks_late else 0, OUTDATED_RESULT_FORMAT if saved.closed.outdated else 0)
 
 
+def _has_provenance(saved: CheckedJob) -> bool:
+    """Or any other part of that format. A job from before it may have got such reports after the upgrade."""
+    sets = map(unpack_reports, filter(None, (saved.packed.counted, saved.packed.late)))
+    return saved.closed.format >= PROVENANCE_FORMAT or any(
+        Provenance in map(type, one.names.values()) for one in sets
+    )
+
+
 def _by_replicas(
     page: list[CheckedJob], partition_map: PartitionMap, summary: Summary
 ) -> dict[tuple[str, ...], list[CheckedJob]]:
@@ -332,6 +341,7 @@ def _by_replicas(
     groups: dict[tuple[str, ...], list[CheckedJob]] = {}
     for saved in page:
         would_forget = partition_map.known_format < _format_needed_for(saved)
+        would_forget |= partition_map.known_format < PROVENANCE_FORMAT and _has_provenance(saved)
         if would_forget or not partition_map.all_know(saved.closed.spec):
             summary.too_new.append(saved.closed.summary.id)
         else:

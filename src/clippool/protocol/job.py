@@ -2,17 +2,19 @@
 
 import math
 import zlib
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from itertools import compress
-from typing import Literal
+from typing import Any, Literal
 
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from clippool.model.coverage import metric_coverages
+from clippool.model.coverage import metric_coverages, with_plan
 from clippool.model.job import Cause, Failure
 from clippool.model.note import Note
+from clippool.model.provenance import PROVENANCE_FORMAT
+from clippool.model.rows import Rows
 from clippool.model.spec import Spec
 from clippool.protocol.beaten import THINNING_FORMAT
 from clippool.protocol.closing import Arrivals, Ending, infers_end
@@ -88,8 +90,8 @@ class JobReplica:
         self._covered: tuple[int, bool] = -1, False
         self.setbacks = Setbacks(entry.id)
         self.looks = Looks(self.spec, table, self.setbacks) if self.spec.stop else None
-        if entry.task_code:
-            self.notes.add(Note(task_code=entry.task_code))
+        if entry.task_code or entry.failed:
+            self.notes.add(Note(task_code=entry.task_code, failed=entry.failed))
         self._next_step()
         self.start_map(now)
 
@@ -177,6 +179,8 @@ class JobReplica:
         return self._arrivals
 
     def take_note(self, note: Note, now: float) -> None:
+        if note.failures and self.entry and self.entry.stored.format >= PROVENANCE_FORMAT:
+            self.notes.failed.add(one.shard for one in note.failures)
         if note.failures and note.generation < self.table.generation:
             shards = np.array([one.shard for one in note.failures], np.uint32)
             standing = compress(note.failures, ~self._are_failures_void(shards, note.generation))
@@ -255,7 +259,7 @@ class JobReplica:
         if self._fingerprint[0] != (table.edit, of_contents):
             note = self.note()
             facts = (
-                replace(note, failures=[], expect=None, rollouts_run={}),
+                replace(note, failures=[], expect=None, rollouts_run={}, failed=b""),
                 [(f.shard, f.attempt) for f in note.failures],
             )
             reports = table.checksum() if of_contents else to_bitmap(table.seen())
@@ -278,7 +282,7 @@ class JobReplica:
         rough = self.table.rough_coverage()
         if rough is not None and abs(rough - self.spec.min_coverage) > MAX_ERROR:
             return rough
-        n, unscored = self.table.column("values")[:, :, 2], self.table.column("unscored")
+        n, unscored = counts_of(self.spec, {name: self.table.column(name) for name in ("values", "unscored")})
         return min(metric_coverages(n, unscored, self.spec.shards, headline_column(self.spec)))
 
     def due(self, now: float) -> tuple[float, Reason]:
@@ -341,6 +345,12 @@ class JobReplica:
 
 def step_for(reason: Reason) -> Step:
     return "redo" if reason == "redo" else "cancel" if reason == "cancelled" else "result"
+
+
+def counts_of(spec: Spec, rows: Rows | Mapping[str, NDArray[Any]]) -> tuple[NDArray[Any], NDArray[Any]]:
+    """Stored reports' `n` and `unscored` as `model.coverage` takes them, with what they lack of the plan."""
+    n = rows["values"][:, :, 2].reshape(-1, len(spec.metric_names) or 1)  # an empty set may have any width
+    return n, with_plan(n, rows["unscored"], spec.planned_rollouts, headline_column(spec))
 
 
 def headline_column(spec: Spec) -> int:

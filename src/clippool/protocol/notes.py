@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from clippool.model.job import Failure
 from clippool.model.note import Note, RedoRequest
 from clippool.protocol.failures import Failures
+from clippool.protocol.reruns import FailedShards
 from clippool.protocol.values import RedoDecision
 
 _NO_NOTE = Note()
@@ -22,7 +23,7 @@ class Notes:
     def __init__(self) -> None:
         self.cancelled = False
         self.redos: dict[str, RedoRequest] = {}
-        self.failures = Failures()
+        self.failures, self.failed = Failures(), FailedShards()
         self._task_code: dict[str, set[str]] = {}
         self._convicted: set[str] = set()
         self._unvouched: set[str] = set()
@@ -35,6 +36,7 @@ class Notes:
                 self.redos[redo.request] = redo
         for failure in note.failures:
             self.failures.add(failure)
+        self.failed.merge(note.failed)
         for fingerprint, workers in note.task_code.items():
             self._task_code.setdefault(fingerprint, set()).update(workers)
         self._convicted.update(note.convicted_workers)
@@ -51,7 +53,9 @@ class Notes:
 
     def total(self, failures: list[Failure]) -> Note:
         workers = self._task_code or self._convicted or self._unvouched
-        if not (failures or self.cancelled or self.redos or workers or self._rollouts_run):
+        if not (
+            failures or self.failed.packed or self.cancelled or self.redos or workers or self._rollouts_run
+        ):
             return _NO_NOTE
         return Note(
             cancelled=self.cancelled,
@@ -61,6 +65,7 @@ class Notes:
             convicted_workers=sorted(self._convicted),
             unvouched_workers=sorted(self._unvouched),
             rollouts_run=dict(sorted(self._rollouts_run.items())),
+            failed=self.failed.packed,
         )
 
 

@@ -14,9 +14,10 @@ from clippool.model.result import MetricResult, Redone
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec
 from clippool.pooling import arguments_of, pool_counted
-from clippool.protocol.job import headline_column
+from clippool.protocol.job import counts_of, headline_column
 from clippool.protocol.looks import GoalUnmet
 from clippool.protocol.redone import shards_of
+from clippool.protocol.reruns import failed_at_close
 from clippool.protocol.sources import for_pooling, worker_keys
 from clippool.protocol.values import CONFLICTING, Closed, Entry, RedoDecision, Reports
 from clippool.protocol.verdicts import redone_for_verdicts
@@ -47,10 +48,10 @@ def redone(redos: list[RedoDecision]) -> list[Redone]:
     return [Redone(at + 1, shards_of(r), r.workers) for at, r in enumerate(asked_for)]
 
 
-def pool_reports(spec: Spec, reports: Reports) -> Result:
+def pool_reports(spec: Spec, reports: Reports, failed: bytes = b"") -> Result:
     if not reports.rows:
         reports = Reports(metrics=len(spec.metric_names) or 1)
-    rows, name_of, _provenance = for_pooling(spec, reports)
+    rows, name_of, _provenance = for_pooling(spec, reports, failed)
     values = rows["values"]
     if spec.metrics:
         values = values[:, [spec.metric_names.index(name) for name in spec.metrics]]
@@ -65,11 +66,11 @@ def pool_reports(spec: Spec, reports: Reports) -> Result:
     )
 
 
-def _final_result(spec: Spec, reports: Reports, is_covered: bool) -> Result | None:
+def _final_result(spec: Spec, reports: Reports, failed: bytes, is_covered: bool) -> Result | None:
     """A goal that these reports meet stops the job, whatever sealed it."""
     if not spec.stop or not reports.rows:
-        return pool_reports(spec, reports) if is_covered else None
-    rows, name_of, _provenance = for_pooling(spec, reports)
+        return pool_reports(spec, reports, failed) if is_covered else None
+    rows, name_of, _provenance = for_pooling(spec, reports, failed)
     result = pool_to_goal(spec, Scores.of_rows(spec, rows), name_of)
     conflicting = ShardSet.of(_conflicting(reports) & result.counted)
     is_final = is_covered or result.closed_by == "stopped"
@@ -83,10 +84,8 @@ def _conflicting(reports: Reports) -> ShardSet:
 
 def _without_figures(spec: Spec, reports: Reports) -> Result:
     rows = reports.array
-    counted, n = ShardSet.of_sorted(rows["shard"]), rows["values"][:, :, 2]
-    if not len(rows):
-        n = np.zeros((0, len(spec.metric_names) or 1))
-    coverages = metric_coverages(n, rows["unscored"], spec.shards, headline_column(spec))
+    counted, (n, unscored) = ShardSet.of_sorted(rows["shard"]), counts_of(spec, rows)
+    coverages = metric_coverages(n, unscored, spec.shards, headline_column(spec))
     metrics = {
         name: MetricResult(coverage=int((n[:, at] > 0).sum()) / spec.shards, rollout_coverage=coverages[at])
         for at, name in enumerate(spec.metric_names)
@@ -95,8 +94,8 @@ def _without_figures(spec: Spec, reports: Reports) -> Result:
         coverage=len(rows) / spec.shards,
         rollout_coverage=coverages[headline_column(spec)],
         metrics={name: metrics[name] for name in spec.metrics or ()},
-        unscored=total_unscored(n, rows["unscored"], headline_column(spec)),
-        short=ShardSet.of_sorted(rows["shard"][are_short(n, rows["unscored"])]),
+        unscored=total_unscored(n, unscored, headline_column(spec)),
+        short=ShardSet.of_sorted(rows["shard"][are_short(n, unscored)]),
         counted=counted,
         missing=counted.complement(spec.shards),
         flags={"conflicting": _conflicting(reports)},
@@ -112,12 +111,15 @@ def _rollouts_run(sealed: Sealed) -> int | None:
     if spec.from_job or not len(rows):
         return counted
     reported = rollouts_run(rows["values"][:, :, 2], rows["unscored"], headline_column(spec))
-    return max(counted, int(reported.clip(0, spec.rollouts_per_shard or 10**9).sum()))
+    return max(counted, int(reported.clip(0, spec.most_rollouts or 10**9).sum()))
 
 
 def conclude(sealed: Sealed, closed_ms: int) -> Closed | GoalUnmet:
     entry, note, reports = sealed.entry, sealed.note, sealed.reports
-    pooled = None if sealed.cause == "cancelled" else _final_result(entry.spec, reports, sealed.is_covered)
+    failed = failed_at_close(entry, note, reports)
+    pooled = (
+        None if sealed.cause == "cancelled" else _final_result(entry.spec, reports, failed, sealed.is_covered)
+    )
     if sealed.cause == "stopped" and not (pooled and pooled.closed_by == "stopped"):
         return GoalUnmet(f"job {entry.id} was sealed as stopped without meeting its goal")
     if pooled and pooled.estimate is None:  # every score for the first metric was cut
@@ -151,6 +153,7 @@ def conclude(sealed: Sealed, closed_ms: int) -> Closed | GoalUnmet:
         entry.stored.format,
         [redo.request for redo in sealed.redos if redo.request],
         next(iter(note.task_code)) if len(note.task_code) == 1 else "",
+        failed=failed,
     )
     if closed.job.id != closed.summary.id:  # decoding raises for a figure that is not a number
         raise RuntimeError(f"the result of job {entry.id} does not read back")

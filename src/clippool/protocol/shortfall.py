@@ -3,7 +3,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from clippool.model.coverage import are_short, unscored_by_metric
+from clippool.model.coverage import are_short, unscored_by_metric, with_plan
 from clippool.model.rows import Rows
 
 UNIT = 2**-31  # of a shard. Whole numbers add up alike in any order
@@ -11,8 +11,9 @@ MAX_ERROR = 1e-9  # of `coverage`: the units, and the rounding of `metric_covera
 
 
 class Shortfall:
-    def __init__(self, shards: int, metrics: int, first: int) -> None:
-        """`first` is the column of the job's first metric."""
+    def __init__(self, shards: int, metrics: int, first: int, planned: int | None) -> None:
+        """`first` is the column of the job's first metric, and `planned` its `Spec.planned_rollouts`."""
+        self._planned = planned
         self._first, self._is_short = first, np.zeros(shards, bool)
         self._lost = np.zeros((0, metrics), np.uint32)  # by shard, once any is short
         self._total = np.zeros(metrics, np.int64)
@@ -21,7 +22,8 @@ class Shortfall:
     def hold(self, rows: Rows) -> None:
         """These reports, of distinct shards, now count."""
         self._drop(rows["shard"])
-        n, unscored = rows["values"][:, :, 2], rows["unscored"]
+        n = rows["values"][:, :, 2]
+        unscored = with_plan(n, rows["unscored"], self._planned, self._first)
         if not len(short := are_short(n, unscored).nonzero()[0]):
             return
         if not len(self._lost):

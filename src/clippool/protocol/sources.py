@@ -10,6 +10,7 @@ from clippool.model.provenance import Provenance, Source, source_key, worker_of,
 from clippool.model.rows import Rows
 from clippool.model.spec import Spec
 from clippool.protocol.names import distinct
+from clippool.protocol.reruns import with_reruns
 from clippool.protocol.values import Reports
 
 
@@ -19,7 +20,9 @@ class ForPooling(NamedTuple):
     provenance: NDArray[np.object_] | None  # each row's or None. None if no row says anything of its draws
 
 
-def for_pooling(spec: Spec, reports: Reports) -> ForPooling:
+def for_pooling(spec: Spec, reports: Reports, failed: bytes = b"") -> ForPooling:
+    """`failed` is the job's `reruns.failed_before`."""
+    reports = with_reruns(spec, reports, failed)
     rows, sources = reports.array, reports.names
     if _are_plain(sources.values()):
         return ForPooling(rows, lambda key: worker_of(sources[key]), None)

@@ -256,6 +256,7 @@ class State:
                 now,
                 team_key(entry.owner),
                 headline_column(spec),
+                spec.planned_rollouts,
             )
             filling = self._fillings[job.key] = Filling(entry, table, named.slices() if named else iter(()))
         return filling

@@ -113,6 +113,7 @@ class Tables:
         now: float,
         owner: int = 0,
         first: int = 0,
+        planned: int | None = None,
     ) -> "Table":
         base = self._allocate(shards)
         if not self._spare_handles:
@@ -125,10 +126,10 @@ class Tables:
         self._shift(at, jobs, at + 1)
         self._keys[at] = key
         self._gates[at] = key, base, shards, 0, kind, NEVER, headline, handle, owner, ranges
-        self.changed_at[handle], table = now, Table(self, key, handle, base, shards)
+        self.changed_at[handle], table = now, Table(self, key, handle, base, shards, planned)
         self.by_handle[handle] = table
         if shards * self.dtype.itemsize > values.SLICE_BYTES:
-            self._large[key], table._shortfall = table, Shortfall(shards, self.metrics, first)
+            self._large[key], table._shortfall = table, Shortfall(shards, self.metrics, first, planned)
         return table
 
     def close(self, table: "Table") -> None:
@@ -237,8 +238,10 @@ class Tables:
         )
         if self._large:
             offered = np.frombuffer(rows, self.dtype)  # each has its job's key in place of its worker's
-            short = offered.compress(_are_short(offered))
-            for key in self._large.keys() & set(short["worker"].tolist()):
+            short = offered.compress(
+                _are_short(offered, max(one.planned or 0 for one in self._large.values()))
+            )
+            for key in self._large.keys() & distinct(short["worker"]).tolist():
                 self._large[key]._weigh(short.compress(short["worker"] == key))
         size, tail = self.dtype.itemsize, stamp.to_bytes(8, "little")
         for at, handle in zip(duplicates[::2], duplicates[1::2], strict=True):
@@ -284,8 +287,8 @@ class Tables:
         return [self.by_handle[handle].key for handle in handles.tolist()]
 
 
-def _are_short(rows: Rows) -> NDArray[np.bool_]:
-    return are_short(rows["values"][:, :, 2], rows["unscored"])
+def _are_short(rows: Rows, planned: int | None) -> NDArray[np.bool_]:
+    return are_short(rows["values"][:, :, 2], rows["unscored"], planned)
 
 
 def _doubled(array: NDArray[Any]) -> NDArray[Any]:
@@ -306,13 +309,16 @@ class Table:
         "handle",
         "key",
         "outdated",
+        "planned",
         "shards",
         "tables",
     )
 
-    def __init__(self, tables: Tables, key: int, handle: int, base: int, shards: int) -> None:
+    def __init__(
+        self, tables: Tables, key: int, handle: int, base: int, shards: int, planned: int | None
+    ) -> None:
         self.tables, self.key, self.handle, self.base, self.shards = tables, key, handle, base, shards
-        self.generation = 0
+        self.generation, self.planned = 0, planned
         self.outdated = Outdated({}, tables.names.get, base, base + shards)
         self.beaten = Beaten(tables.cell_dtype, min(shards, self._slice_shards))
         self._shortfall: Shortfall | None = None
@@ -353,7 +359,7 @@ class Table:
         self._settle()
         rows = self._own(self.tables._cells).view(self.tables.cell_dtype)["row"][part]
         short = np.zeros(self.shards, bool)
-        short[part] = _are_short(rows)
+        short[part] = _are_short(rows, self.planned)
         short &= self._own(self.tables._seen)
         return short
 
@@ -363,7 +369,9 @@ class Table:
             self._settle()
             return self._shortfall.count > 0
         if self._is_small:
-            if not np.count_nonzero(_are_short(np.frombuffer(self._pack()[0], self.tables.dtype))):
+            if not np.count_nonzero(
+                _are_short(np.frombuffer(self._pack()[0], self.tables.dtype), self.planned)
+            ):
                 return False
             self._packed = _NOT_PACKED
         return bool(self.short().any())
@@ -375,7 +383,7 @@ class Table:
 
     def _weigh(self, offered: Rows) -> None:
         """Call once these reports have been merged, whether or not they won."""
-        if self._shortfall and (self._shortfall.count or _are_short(offered).any()):
+        if self._shortfall and (self._shortfall.count or _are_short(offered, self.planned).any()):
             shards = distinct(offered["shard"][offered["shard"] < self.shards])
             cells = self._own(self.tables._cells).take(shards[self._own(self.tables._seen)[shards]])
             self._shortfall.hold(cells.view(self.tables.cell_dtype)["row"])

@@ -16,7 +16,7 @@ from clippool.model.job import Job, JobSummary
 from clippool.model.provenance import Source, extra_bytes
 from clippool.model.rows import Rows, report_dtype
 from clippool.model.shardset import ShardSet
-from clippool.model.spec import FORMAT, Spec, StoredSpec
+from clippool.model.spec import FORMAT, PLAN_FORMAT, Spec, StoredSpec
 from clippool.protocol.names import names_of
 
 CONFLICTING = 1 << 31  # set in `attempt` once reports of the shard have differed
@@ -85,6 +85,7 @@ class Entry(msgspec.Struct, frozen=True, tag=1):
     task_code: dict[str, list[str]] = {}  # what the workers of those reports ran
     taken_over: int = 0  # how many those reports are. 0 before format 4
     asked_ms: int = 0  # by the `SharedClock`, when its caller was last known to wait. 0 before format 5
+    failed: bytes = b""  # the packed `reruns.FailedShards` of its `from_job`, from format 8 on
 
     @property
     def spec(self) -> Spec:
@@ -132,6 +133,7 @@ class Closed(msgspec.Struct, frozen=True, tag=3, dict=True):
     late_before_ns: int = 0  # it came from a backup, which has a late report with an earlier stamp
     outdated: dict[int, int] = {}  # the `generations` of `rivals.Outdated`, which rank its late reports too
     is_restored: bool = False  # it came from a backup, so it may have had other late reports
+    failed: bytes = b""  # see `reruns.failed_at_close`. From format 8 on
 
     @property
     def job(self) -> Job:
@@ -143,7 +145,8 @@ class Closed(msgspec.Struct, frozen=True, tag=3, dict=True):
 
     @cached_property
     def spec(self) -> Spec:
-        return msgspec.json.decode(self.body, type=_WithSpec).spec
+        spec = msgspec.json.decode(self.body, type=_WithSpec).spec
+        return spec if self.format >= PLAN_FORMAT else spec.as_before_plans()
 
     @property
     def is_from_backup(self) -> bool:

@@ -18,6 +18,7 @@ from clippool.model.errors import Conflict, Expired, Invalid, NotFound, Overload
 from clippool.model.job import Failure, Job
 from clippool.model.note import Note, RedoRequest, keep_end
 from clippool.model.presence import PRESENT, Presence
+from clippool.model.provenance import PROVENANCE_FORMAT
 from clippool.model.ranges import Ranges, shard_set
 from clippool.model.result import Redone
 from clippool.model.spec import FORMAT, Spec, StoredSpec, check_job_id, key_of
@@ -46,6 +47,7 @@ from clippool.protocol.redo import ORDERING_FORMAT
 from clippool.protocol.redone import fields_of
 from clippool.protocol.refused_ids import stamped
 from clippool.protocol.register import Proposal
+from clippool.protocol.reruns import FailedShards
 from clippool.protocol.rivals import Outdated
 from clippool.protocol.sources import for_pooling, workers_in
 from clippool.protocol.state import State
@@ -239,9 +241,13 @@ class Jobs:
         if spec.seed is None:
             spec = replace(spec, seed=self._random.getrandbits(53))
         check_goal(spec)
+        failed = FailedShards()
         if spec.from_job:
-            old = await self.decoded(await self._closed(spec.from_job, "from_job"))
+            old = await self.decoded(closed := await self._closed(spec.from_job, "from_job"))
             spec = replace(spec, earlier_results=earlier_results(spec, old))
+            failed.merge(closed.failed)
+            if old.result and closed.format < PROVENANCE_FORMAT:
+                failed.add(one.shard for one in old.result.failures)
         if not self._maps.current.all_know(spec):
             raise Unavailable(f"{spec.new_features[-1]} needs every node to be upgraded", 10)
         if spec.stop and spec.stop.baseline:
@@ -249,7 +255,9 @@ class Jobs:
         # While older nodes remain, the job takes only the reports that they can pool too.
         stored = StoredSpec.of(spec, min(FORMAT, self._maps.current.known_format))
         count, now_ms = taken.shards if stored.format >= 4 else 0, self._clock.wall_ns() // 10**6
-        entry = Entry(job_id, stored, now_ms, nonce, owner, taken.digest, task_code, count)
+        entry = Entry(
+            job_id, stored, now_ms, nonce, owner, taken.digest, task_code, count, failed=failed.packed
+        )
         return Proposal(entry, taken.reports, list(taken.packed))
 
     async def _closed(self, job_id: str, field: str) -> Closed:
@@ -263,7 +271,7 @@ class Jobs:
         closed = await self._closed(job_id, "stop.baseline")
         check_baseline(spec, baseline := closed.job)
         rows, _, _provenance = await self._offload(
-            partial(for_pooling, baseline.spec, await self.counted(closed))
+            partial(for_pooling, baseline.spec, await self.counted(closed), closed.failed)
         )
         scores = Scores.of_rows(baseline.spec, rows)
         return await self._offload(partial(with_baseline, spec, baseline, scores))

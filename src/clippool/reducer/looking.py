@@ -4,7 +4,6 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from clippool.model.coverage import are_short
 from clippool.model.provenance import Source
 from clippool.protocol.messages import Detail, JobState, ReadJob
 from clippool.protocol.tables import merged
@@ -14,7 +13,10 @@ from clippool.reducer.quorum import Quorum
 
 
 async def look(quorum: Quorum, key: int, detail: Detail, shard: int | None) -> Closed | list[JobState]:
-    """Reports that took several slices are merged already, and are all in the first `JobState`."""
+    """Reports that took several slices are merged already, and are all in the first `JobState`.
+
+    "progress" brings the short reports, or every report if it takes that to see which of two rivals counts.
+    """
 
     async def ask(detail: Detail, start: int) -> Closed | list[JobState]:
         return await quorum.ask(key, lambda version: ReadJob(version, key, detail, shard, start), _step_of)
@@ -24,7 +26,7 @@ async def look(quorum: Quorum, key: int, detail: Detail, shard: int | None) -> C
         if isinstance(first, Closed):
             return first
         if detail == "progress" and _is_disputed(first, first):
-            return await _progress_from_all(quorum, key)
+            return await look(quorum, key, "reports", None)
         if not any(one.next for one in first):
             return first
         # Shards that come meanwhile are left out, so that the reports agree with the rest of the answer.
@@ -45,7 +47,7 @@ async def look(quorum: Quorum, key: int, detail: Detail, shard: int | None) -> C
                 if isinstance(more, Closed):
                     return more
                 if detail == "progress" and _is_disputed(more, first):
-                    return await _progress_from_all(quorum, key)
+                    return await look(quorum, key, "reports", None)
                 page = more
 
 
@@ -58,16 +60,6 @@ def _is_disputed(page: list[JobState], first: list[JobState]) -> bool:
     held_on = sum(np.unpackbits(np.frombuffer(one.seen, np.uint8))[shards] for one in first)
     end = min((one.next for one in page if one.next), default=np.inf)
     return bool(((short_on < held_on) & (shards < end)).any())
-
-
-async def _progress_from_all(quorum: Quorum, key: int) -> Closed | list[JobState]:
-    """From every report and not only the short ones, to see which of two rivals counts."""
-    if isinstance(states := await look(quorum, key, "reports", None), Closed):
-        return states
-    rows = (whole := reports_in(states)).array
-    short = rows[are_short(rows["values"][:, :, 2], rows["unscored"])]
-    reports = replace(whole, rows=short.tobytes(), stamps=b"")
-    return [replace(one, reports=None if at else reports) for at, one in enumerate(states)]
 
 
 def _step_of(state: JobState) -> int:

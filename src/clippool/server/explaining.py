@@ -12,6 +12,8 @@ from clippool.model.result import GroupResult, MetricResult, Redone
 from clippool.model.spec import Spec
 from clippool.model.views import Explanation, Peek, Provisional, ProvisionalMetric
 from clippool.protocol.job import headline_column
+from clippool.protocol.names import names_of
+from clippool.protocol.reruns import with_reruns
 from clippool.protocol.rivals import Outdated
 from clippool.protocol.values import CONFLICTING, Reports
 
@@ -80,12 +82,16 @@ def peek(job_id: str, spec: Spec, pooled: Result, age_s: float, taken_over: int 
 
 
 def _report_of(
-    spec: Spec, reports: Reports, shard: int, outdated: Outdated | None = None
+    spec: Spec, reports: Reports, shard: int, failed: bytes, outdated: Outdated | None = None
 ) -> CountedReport | None:
     at, end = reports.array["shard"].searchsorted([shard, shard + 1]).tolist()
-    if end > at and outdated and outdated.generations:
+    if at == end:
+        return None
+    if outdated and outdated.generations:
         at += int(outdated.knowing(reports.names.get).are_older(reports.array[at:end]).argmin())
-    return next((one for one in counted_reports(spec, reports, at, at + 1) if one.shard == shard), None)
+    row = reports.array[at : at + 1]
+    alone = Reports(row.tobytes(), names_of(row["worker"], reports.names), reports.metrics)
+    return next(counted_reports(spec, with_reruns(spec, alone, failed), 0, 1))
 
 
 def _by(report: CountedReport | None) -> str:
@@ -125,9 +131,15 @@ def _explanation(job_id: str, spec: Spec, shard: int, predicate: str, **fields: 
 
 
 def explain_open(
-    job_id: str, spec: Spec, shard: int, reports: Reports, failures: list[Failure], redone: list[Redone]
+    job_id: str,
+    spec: Spec,
+    shard: int,
+    reports: Reports,
+    failures: list[Failure],
+    redone: list[Redone],
+    failed: bytes,
 ) -> Explanation:
-    if report := _report_of(spec, reports, shard):
+    if report := _report_of(spec, reports, shard, failed):
         text = f"has a report{_by(report)}. It is weighed when the job closes.{_provenance_text(report)}"
         return _explanation(job_id, spec, shard, text, state="counted", report=report)
     failures = [failure for failure in failures if failure.shard == shard]
@@ -136,14 +148,16 @@ def explain_open(
     return _explanation(job_id, spec, shard, f"has no report yet.{why}", state=state, failures=failures)
 
 
-def explain_closed(job: Job, shard: int, reports: Reports | None, outdated: Outdated) -> Explanation:
+def explain_closed(
+    job: Job, shard: int, reports: Reports | None, outdated: Outdated, failed: bytes
+) -> Explanation:
     """`reports` is the counted ones if the shard is counted or unused, and else the late ones.
 
     It is None if they are no longer kept.
     """
     if not (result := job.result):
         raise ValueError(f"job {job.id} is not closed")
-    report = _report_of(job.spec, reports or Reports(), shard, outdated)
+    report = _report_of(job.spec, reports or Reports(), shard, failed, outdated)
     unknown = "" if reports else " Whether one came later is not known, since late reports have expired."
     if shard in result.counted:
         flags = [flag for flag, shards in result.flags.items() if shard in shards]
@@ -183,10 +197,13 @@ def waiting_for(
     """
     if counted >= spec.min_shards and (least := min(coverages)) < spec.min_coverage:
         metric = f" for {spec.metric_names[coverages.index(least)]!r}" if spec.metrics else ""
+        uneven = (
+            " If its shards are meant to differ in size, give the new job max_rollouts_per_shard instead."
+        )
         return (
             f"Only {least:.1%} of the rollouts have a score{metric}, and min_coverage is "
             f"{spec.min_coverage:g}: run the shards in `short` again with redo, or cancel the job "
-            "and submit it with from_job and without_shards."
+            f"and submit it with from_job and without_shards.{uneven if spec.planned_rollouts else ''}"
         )
     if spec.close == "hold" and not map_ended and (counted >= spec.min_shards or (spec.stop and counted)):
         return "It is held: review it with `peek`, and then `redo` or `close` it."

@@ -17,6 +17,7 @@ from clippool.model.submission import Submission
 from clippool.model.tokens import may_report, why_not_theirs
 from clippool.model.views import Close, FailedAttempt, Noted, Redo
 from clippool.protocol.outcome import without_unused
+from clippool.protocol.reruns import with_reruns
 from clippool.protocol.values import Closed, Entry, Search
 from clippool.protocol.verdicts import teams_request
 from clippool.reducer.jobs import owner_of
@@ -170,9 +171,9 @@ def routes(reducer: Reducer, reading: JobReader) -> list[Route]:
         run = f"{job_id} {closed.closed_ms} {closed.digest.hex()}"  # a lost job's id can be used again
 
         async def render() -> LargeBody:
-            return await LargeBody.of(
-                rendering.reports(closed.spec, without_unused(closed, await jobs.counted(closed)))
-            )
+            stored = without_unused(closed, await jobs.counted(closed))
+            reports = await reducer.ports.offload(partial(with_reruns, closed.spec, stored, closed.failed))
+            return await LargeBody.of(rendering.reports(closed.spec, reports))
 
         return Response(await (turns.once(run, render) if _is_large(closed.spec) else render()))
 

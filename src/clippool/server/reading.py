@@ -7,20 +7,22 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from clippool.model.coverage import metric_coverages
+from clippool.model.coverage import are_short, metric_coverages
 from clippool.model.errors import Conflict, Expired, NotFound
 from clippool.model.job import Job, Progress
+from clippool.model.note import Note
 from clippool.model.result import Redone
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec, key_of
 from clippool.model.views import Explanation, Peek, Wanted
 from clippool.protocol import costs
 from clippool.protocol.comparing import from_bitmap
-from clippool.protocol.job import headline_column
+from clippool.protocol.job import counts_of, headline_column
 from clippool.protocol.messages import JobState
 from clippool.protocol.notes import add_up
 from clippool.protocol.outcome import pool_reports, redone, running
 from clippool.protocol.redone import paint
+from clippool.protocol.reruns import failed_before, have_failed
 from clippool.protocol.rivals import Outdated
 from clippool.protocol.sources import for_pooling
 from clippool.protocol.values import Closed, Entry, Reports
@@ -73,16 +75,17 @@ class JobReader:
         if isinstance(answer, Closed) or isinstance(found, Closed):
             raise Conflict(f"job {job_id} is closed: read its result")
         reports, age_s = reports_in(answer), max(one.age_s for one in answer)
+        failed = _failed_before(found, answer)
         return await self._offload(
             costs.pooling_work(
-                spec, len(reports.array), _peek, job_id, spec, reports, age_s, found.taken_over
+                spec, len(reports.array), _peek, job_id, spec, reports, age_s, found.taken_over, failed
             )
         )
 
     async def wanted(self, job_id: str, start: int, generation: int, limit: int) -> Wanted:
-        spec = (await self._jobs.find(job_id)).spec
+        spec = (found := await self._jobs.find(job_id)).spec
         answer = await self._jobs.look(key_of(job_id), "reports" if spec.stop else "progress")
-        if isinstance(answer, Closed):
+        if isinstance(answer, Closed) or isinstance(found, Closed):
             return Wanted(done=True)
         reports, now = reports_in(answer), self._clock.now()
         count, newest_ns = len(reports.array), int(np.frombuffer(reports.stamps, np.uint64).max(initial=0))
@@ -92,7 +95,18 @@ class JobReader:
         is_late = is_overdue and self._times.is_rerun_overdue(cursor, age_s, now)
         wanted = await self._offload(
             costs.pooling_work(
-                spec, count, _wanted, spec, answer, start, generation, limit, quiet_s, is_overdue, is_late
+                spec,
+                count,
+                _wanted,
+                spec,
+                answer,
+                start,
+                generation,
+                limit,
+                quiet_s,
+                is_overdue,
+                is_late,
+                _failed_before(found, answer),
             )
         )
         if spec.stop:
@@ -101,7 +115,7 @@ class JobReader:
         return wanted
 
     async def explain(self, job_id: str, shard: int) -> Explanation:
-        spec = (await self._jobs.find(job_id)).spec
+        spec = (found := await self._jobs.find(job_id)).spec
         check_shard(spec, shard)
         answer = await self._jobs.look(key_of(job_id), "reports", shard)
         if isinstance(answer, Closed):
@@ -113,15 +127,29 @@ class JobReader:
                 raise
             except Expired:
                 reports = None
-            return explaining.explain_closed(job, shard, reports, Outdated(answer.outdated))
+            return explaining.explain_closed(job, shard, reports, Outdated(answer.outdated), answer.failed)
         failures = add_up([one.note for one in answer]).failures
         return explaining.explain_open(
-            job_id, spec, shard, reports_in(answer), failures, redone(answer[0].redos)
+            job_id,
+            spec,
+            shard,
+            reports_in(answer),
+            failures,
+            redone(answer[0].redos),
+            _failed_before(found, answer),
         )
 
 
-def _peek(job_id: str, spec: Spec, reports: Reports, age_s: float, taken_over: int = 0) -> Peek:
-    return explaining.peek(job_id, spec, pool_reports(spec, reports), age_s, taken_over)
+def _failed_before(found: Entry | Closed, states: list[JobState]) -> bytes:
+    if isinstance(found, Closed):
+        return found.failed
+    return failed_before(found, add_up([Note(failed=one.note.failed) for one in states]))
+
+
+def _peek(
+    job_id: str, spec: Spec, reports: Reports, age_s: float, taken_over: int = 0, failed: bytes = b""
+) -> Peek:
+    return explaining.peek(job_id, spec, pool_reports(spec, reports, failed), age_s, taken_over)
 
 
 def _are_redone(spec: Spec, redos: list[Redone]) -> NDArray[np.bool_]:
@@ -139,6 +167,7 @@ def _advise(
     start: int,
     quiet_s: float,
     is_overdue: bool,
+    ever_failed: bytes,
 ) -> Advice:
     """`awaited` are the places of the shards that the caller has had, with no report or failure yet.
 
@@ -150,7 +179,7 @@ def _advise(
         if waiting.are_few(len(stragglers := awaited[awaited < size]), size):
             failed = failed + rule.order[stragglers].tolist()
             break
-    rows, _, _provenance = for_pooling(spec, reports)
+    rows, _, _provenance = for_pooling(spec, reports, ever_failed)
     advice = rule.advise(Scores.of_rows(spec, rows), failed)
     if (
         advice.is_met
@@ -171,6 +200,7 @@ def _wanted(
     quiet_s: float,
     is_overdue: bool,
     is_rerun_overdue: bool,
+    ever_failed: bytes = b"",
 ) -> Wanted:
     """Before `start` the caller has had every shard, so only those of a later redo are listed again.
 
@@ -184,7 +214,7 @@ def _wanted(
     is_met, deal_to = False, spec.shards
     if spec.stop:
         awaited = np.setdiff1d(lacking[lacking < start], rule.place[failed])
-        is_met, deal_to = _advise(rule, states, failed, awaited, start, quiet_s, is_overdue)
+        is_met, deal_to = _advise(rule, states, failed, awaited, start, quiet_s, is_overdue, ever_failed)
         to_rerun = np.setdiff1d(rule.order[lacking[lacking < deal_to]], failed)
         if is_rerun_overdue:
             to_rerun = to_rerun[is_void[to_rerun] | (rule.place[to_rerun] >= start)]
@@ -211,11 +241,11 @@ def with_progress(entry: Entry, states: list[JobState], fleet: Fleet = (None, []
         counted, rows = ShardSet.of_sorted(seen.nonzero()[0]), reports_in(states).array
         if redos:
             void = ShardSet.of_sorted((_are_redone(spec, redos) & ~seen).nonzero()[0])
-        if len(rows):
+        if len(rows := rows[are_short(*counts_of(spec, rows))]):
             short = ShardSet.of_sorted(rows["shard"])
-            scored = metric_coverages(rows["values"][:, :, 2], rows["unscored"], spec.shards, first)
+            scored = metric_coverages(*counts_of(spec, rows), spec.shards, first)
             lost = [len(rows) / spec.shards - share for share in scored]
-    count = len(counted)
+    count, failed = len(counted), note.failed or entry.failed
     shares = [count / spec.shards - share for share in lost]
     progress = Progress(
         coverage=count / spec.shards,
@@ -230,6 +260,9 @@ def with_progress(entry: Entry, states: list[JobState], fleet: Fleet = (None, []
         generation=len(redos),
         metric_coverage=dict(zip(spec.metric_names, shares, strict=False)),
         void=void,
+        ever_failed=ShardSet.of_sorted(have_failed(failed, spec.shards).nonzero()[0])
+        if failed
+        else ShardSet(),
         waiting_for=max((one.setback for one in states), default="")
         or explaining.waiting_for(spec, count, shares, note.map_ended, fleet[0]),
     )
