@@ -18,7 +18,7 @@ import numpy as np
 from clippool.ledger.partitions import read_map
 from clippool.model.cluster import Node
 from clippool.model.errors import Unavailable
-from clippool.model.provenance import Provenance
+from clippool.model.provenance import PROVENANCE_FORMAT, Provenance
 from clippool.model.spec import key_of
 from clippool.node import backup_file, backup_ledger
 from clippool.node.backup_file import Writer

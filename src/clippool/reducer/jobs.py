@@ -255,9 +255,9 @@ class Jobs:
         # While older nodes remain, the job takes only the reports that they can pool too.
         stored = StoredSpec.of(spec, min(FORMAT, self._maps.current.known_format))
         count, now_ms = taken.shards if stored.format >= 4 else 0, self._clock.wall_ns() // 10**6
-        entry = Entry(
-            job_id, stored, now_ms, nonce, owner, taken.digest, task_code, count, failed=failed.packed
-        )
+        entry = Entry(job_id, stored, now_ms, nonce, owner, taken.digest, task_code, count)
+        if failed.packed and stored.format >= PROVENANCE_FORMAT:
+            entry = replace(entry, failed=failed.packed)
         return Proposal(entry, taken.reports, list(taken.packed))
 
     async def _closed(self, job_id: str, field: str) -> Closed:
