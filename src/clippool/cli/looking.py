@@ -59,12 +59,24 @@ def _peek_fields(seen: Peek) -> render.Fields:
     return [*fields, ("time left", f"{left}  (the deadline is in {_duration(seen.deadline_in_s)})")]
 
 
-def wanted(job_id: JobId, as_json: AsJson = False) -> None:
+def wanted(
+    job_id: JobId,
+    patience: Annotated[
+        float | None,
+        typer.Option(metavar="SECONDS", help="Also end once no shard has reported or failed for this long."),
+    ] = None,
+    as_json: AsJson = False,
+) -> None:
     """Print the shards to run, one a line, as the job comes to want them. It ends when it wants no more."""
     with clippool.Client() as client:
-        for batch in client.job(job_id).wanted():
-            lines = [json.dumps({"shards": batch, "generation": batch.generation})] if as_json else batch
-            print(*lines, sep="\n", flush=True)
+        avoid = frozenset[str]()
+        for batch in client.job(job_id).wanted(patience_s=patience):
+            if batch.avoid - avoid and not as_json:
+                render.say(f"give these doubted workers no shard: {render.some(sorted(batch.avoid))}")
+            fields: dict[str, object] = {"shards": batch, "generation": batch.generation}
+            if avoid := batch.avoid:
+                fields["avoid"] = sorted(avoid)
+            print(*([json.dumps(fields)] if as_json else batch), sep="\n", flush=True)
         with suppress(Forbidden):  # a fleet's token may only ask what to run
             if (status := client.job(job_id).status().status) in ("incomplete", "cancelled"):
                 render.say(f"job {job_id} is {status}")

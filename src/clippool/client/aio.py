@@ -10,8 +10,11 @@ from collections.abc import AsyncIterator, Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
 from http import HTTPStatus
+from numbers import Real
 from typing import TYPE_CHECKING, Any, Literal
 from urllib.parse import urlencode
+
+from msgspec.structs import replace
 
 from clippool import program
 from clippool.client import children, leftovers
@@ -50,7 +53,7 @@ from clippool.model.fleet import WorkerList
 from clippool.model.job import Job, JobPage, Status
 from clippool.model.report import CountedReports, Refusal
 from clippool.model.result import Redone, Result
-from clippool.model.views import Close, Explanation, Peek, Redo, Wanted
+from clippool.model.views import Close, DoubtedWorkers, Explanation, Peek, Redo, Wanted
 from clippool.wire.stream import Answer, Call, Ping
 
 if TYPE_CHECKING:
@@ -163,7 +166,8 @@ class AsyncClient(AsyncClosesOnExit):
     async def compare(self, a: str, b: str, *, paired: bool = True) -> "Comparison":
         """Job `b` less job `a`, for each metric and group. Both must be final. Loads numpy.
 
-        It is paired where the jobs ran the same tasks, and their counted reports have not expired.
+        It is paired where the jobs ran the same tasks, and their counted reports have not expired. Then it
+        also allows for the workers that have come under doubt since the jobs closed.
         """
         from clippool.client.compare import compare_jobs
 
@@ -173,8 +177,16 @@ class AsyncClient(AsyncClosesOnExit):
         if paired:
             with suppress(Expired):
                 reports = await asyncio.gather(*(handle.reports() for handle in handles))
+                first, second = await asyncio.gather(*map(self._with_later_doubts, (first, second)))
                 return await asyncio.to_thread(compare_jobs, first, reports[0], second, reports[1])
         return comparison
+
+    async def _with_later_doubts(self, job: Job) -> Job:
+        answer = await self.call("GET", f"/v1/jobs/{job.id}/doubted")
+        if answer.status == HTTPStatus.NOT_FOUND or not job.result:  # a node of 0.9 has no record
+            return job
+        doubted = {*job.result.doubted_workers, *from_json(body_of(answer), DoubtedWorkers).workers}
+        return replace(job, result=replace(job.result, doubted_workers=sorted(doubted)))
 
     async def jobs(
         self,
@@ -398,21 +410,31 @@ class AsyncJobHandle:
         """Provisional figures, suspects and the time left. Later reports will change them."""
         return from_json(body_of(await self._client.call("GET", f"{self._path}/peek")), Peek)
 
-    async def wanted(self, count: int = limits.MAX_WANTED_SHARDS) -> AsyncIterator[Batch]:
+    async def wanted(
+        self, count: int = limits.MAX_WANTED_SHARDS, *, patience_s: float | None = None
+    ) -> AsyncIterator[Batch]:
         """Yields the shards to run next, up to `count` at a time, and each once unless it is redone.
 
         It waits for their reports when the job may stop on them, so call `Reporter.fail` for a shard that
-        will have none. It ends once the job has closed, or wants nothing more.
+        will have none. It ends once the job has closed, or wants nothing more. With `patience_s`, it also
+        ends once no shard has been handed out, reported or failed for that long.
         """
-        last, poll_s = Wanted(), FIRST_POLL_S
+        if patience_s is not None and not (isinstance(patience_s, Real) and patience_s > 0):
+            raise Invalid(f"patience_s must be a number of seconds above 0, not {patience_s!r}")
+        last, poll_s, moved_at = Wanted(), FIRST_POLL_S, time.monotonic()
         while not last.done:
-            query = urlencode({"start": last.next, "generation": last.generation, "count": count})
+            cursor = {"start": last.next, "generation": last.generation, "count": count}
+            query, awaited = urlencode(cursor | ({"since": last.since} if last.since else {})), last.awaited
             last = from_json(body_of(await self._client.call("GET", f"{self._path}/wanted?{query}")), Wanted)
             if last.shards:
-                for at in range(0, len(last.shards), most := int(count)):  # one answer has all of a redo
-                    yield Batch(last.shards[at : at + most], last.generation)
-                poll_s = FIRST_POLL_S
+                for at in range(0, len(last.shards), most := int(count)):  # a node of 0.9 lists a redo whole
+                    yield Batch(last.shards[at : at + most], last.generation, last.avoid)
+                poll_s, moved_at = FIRST_POLL_S, time.monotonic()
             elif not last.done:
+                if last.awaited != awaited:
+                    moved_at = time.monotonic()
+                elif patience_s and time.monotonic() - moved_at > patience_s:
+                    return
                 await asyncio.sleep(poll_s := min(1.5 * poll_s, MAX_POLL_S))
 
     async def explain(self, shard: int) -> Explanation:

@@ -172,8 +172,10 @@ class JobHandle:
     def peek(self) -> Peek:
         return self._run(self._handle().peek())
 
-    def wanted(self, count: int = limits.MAX_WANTED_SHARDS) -> Iterator[Batch]:
-        batches = self._handle().wanted(count)
+    def wanted(
+        self, count: int = limits.MAX_WANTED_SHARDS, *, patience_s: float | None = None
+    ) -> Iterator[Batch]:
+        batches = self._handle().wanted(count, patience_s=patience_s)
 
         async def next_batch() -> Batch | None:
             return await anext(batches, None)

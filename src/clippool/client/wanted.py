@@ -6,8 +6,11 @@ FIRST_POLL_S, MAX_POLL_S = 0.02, 2.0
 
 
 class Batch(list[int]):
-    """Shards to run, the most wanted first. After a redo, their reports must carry this `generation`."""
+    """Shards to run, the most wanted first. After a redo, their reports must carry this `generation`.
 
-    def __init__(self, shards: Iterable[int], generation: int) -> None:
+    `avoid` names the doubted workers. Giving them none of these shards keeps the result's interval narrow.
+    """
+
+    def __init__(self, shards: Iterable[int], generation: int, avoid: Iterable[str] = ()) -> None:
         super().__init__(shards)
-        self.generation = generation
+        self.generation, self.avoid = generation, frozenset(avoid)
