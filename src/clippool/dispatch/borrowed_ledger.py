@@ -10,8 +10,6 @@ import msgspec
 from clippool.ledger.store import Stored, Transacts, Txn
 from clippool.reducer.peers import Peers
 
-LENDING_FORMAT = 6  # an earlier release would not answer
-
 
 class _Call(msgspec.Struct):
     keys: Sequence[bytes] = ()

@@ -65,13 +65,6 @@ class _Statuses(_Message):
     pass
 
 
-class _Changed(_Message):
-    """A ban or a clear, as releases before 0.6.0 tell and hear of one."""
-
-    worker: str
-    verdict: Verdict | None
-
-
 class _Answer(Struct, array_like=True):
     """JSON for the caller, or an error's code and detail."""
 
@@ -99,7 +92,7 @@ class _Envelope(Struct):
 _QueuedTell = tuple[bytes, str | None, asyncio.Future[_Answer]]  # with its team
 
 _pack = msgspec.msgpack.Encoder().encode
-_message = msgspec.msgpack.Decoder(_Tells | _Take | _ParityPeers | _Fleet | _Statuses | _Changed).decode
+_message = msgspec.msgpack.Decoder(_Tells | _Take | _ParityPeers | _Fleet | _Statuses).decode
 _answers = msgspec.msgpack.Decoder(list[_Answer]).decode
 
 
@@ -161,9 +154,6 @@ class Scheduling:
             return encode(self._schedulers.parity_peers(message.worker))
         if isinstance(message, _Fleet):
             return encode(self._schedulers.fleet(message.task, message.version, message.job))
-        if isinstance(message, _Changed):
-            await self._verdicts.refresh(is_fresh=True)
-            return b""
         return encode(self._schedulers.statuses())
 
     async def _ask(self, reducer: str, message: _Message, timeout_s: float = ASK_TIMEOUT_S) -> bytes:
@@ -298,8 +288,6 @@ class Scheduling:
         ruling = await self._verdicts.rule(
             worker, verdict, request, presence.briefly() if nonce else presence
         )
-        if self._verdicts.has_older_peers:
-            await self._ask_all(_Changed(worker, ruling.verdict))
         await self._verdicts.spread(ruling)
         return b"{}"
 

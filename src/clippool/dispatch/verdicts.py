@@ -12,7 +12,7 @@ from contextlib import suppress
 
 import msgspec
 
-from clippool.dispatch.borrowed_ledger import LENDING_FORMAT, BorrowedLedger, lend_ledger
+from clippool.dispatch.borrowed_ledger import BorrowedLedger, lend_ledger
 from clippool.ledger.verdicts import change_ruling, read_rulings
 from clippool.model.errors import Unavailable
 from clippool.model.fleet import Ruling, Subject, Verdict
@@ -26,9 +26,6 @@ from clippool.reducer.process import Reducer
 REFRESH_S = 1.0
 MAX_READS_PER_S = 6  # of all reducers together
 OBEY_S = 2.0  # how long a reducer may take to redo its open jobs
-VOTERS_FORMAT = 5  # an earlier release does not say where it votes
-GROUP_FORMAT = 6  # an earlier release would drop a verdict's group, and then differ in its digest
-EXHIBIT_FORMAT = 7  # and likewise its exhibit
 
 logger = logging.getLogger(__name__)
 
@@ -62,10 +59,6 @@ class Verdicts:
         """Names that an operator ruled on, or a release that knew no teams. Later schedulers count from 1."""
         rulings = self._rulings.latest.values()
         return frozenset(one.worker for one in rulings if one.verdict and not (one.team or one.order[1]))
-
-    @property
-    def has_older_peers(self) -> bool:
-        return self._reducer.maps.current.known_format < 4
 
     def _wall_ms(self) -> int:
         return self._reducer.ports.clock.wall_ns() // 10**6
@@ -195,14 +188,14 @@ class Verdicts:
         peers = self._peers
         others = (name for name in peers.everyone if node_of(name) != node_of(peers.name))
         lenders = [name for name in others if peers.is_live(name) and not peers.heartbeats[name].waiting_for]
-        if not lenders or self._reducer.maps.current.known_format < LENDING_FORMAT:
+        if not lenders:
             return None
         return BorrowedLedger(peers, self._reducer.ports.random.choice(lenders))
 
     async def spread(self, ruling: Ruling) -> None:
         """Returns once no job can close against it. The map may be changing, so it tries for a while."""
         give_up_at = self._now() + SLOW_TICK_S
-        while not await self._tell_all(ruling) and not self.has_older_peers:
+        while not await self._tell_all(ruling):
             if self._now() > give_up_at:
                 raise Unavailable(
                     f"the ruling on {ruling.worker} is stored, but open jobs may not know it yet"
@@ -213,30 +206,20 @@ class Verdicts:
         """Whether a quorum of one epoch obeys it in each partition."""
         peers, partition_map = self._peers, self._reducer.maps.current
         message = _Exchange(self._rulings.digest, [ruling], must_obey=True)
-        message.version = partition_map.version if partition_map.known_format >= VOTERS_FORMAT else 0
+        message.version = partition_map.version
         body, votes = msgspec.msgpack.encode(message), Counter[int]()
 
         async def tell(reducer: str) -> None:
             with suppress(Unavailable):
-                if message.version:
-                    answer = await peers.call_extension(reducer, "verdicts", body, OBEY_S + REFRESH_S)
-                    votes.update(msgspec.msgpack.decode(answer, type=list[int]))
-                else:
-                    await self._exchange(reducer, message)
-                    votes.update(
-                        p for one, some in partition_map.grouped if reducer in one.reducers for p in some
-                    )
+                answer = await peers.call_extension(reducer, "verdicts", body, OBEY_S + REFRESH_S)
+                votes.update(msgspec.msgpack.decode(answer, type=list[int]))
 
         await asyncio.gather(*(tell(name) for name in peers.everyone if not peers.is_lost(name)))
         return all(votes[p] >= one.quorum for one, some in partition_map.grouped for p in some)
 
     def find(self, subject: Subject, verdict: Verdict | None) -> None:
         """A scheduler's finding holds at once, and is stored as soon as it can be."""
-        worker, team = subject[0], None if verdict and self.has_older_peers else subject[1]
-        if verdict and self._reducer.maps.current.known_format < GROUP_FORMAT:
-            verdict = msgspec.structs.replace(verdict, group=msgspec.UNSET)
-        if verdict and self._reducer.maps.current.known_format < EXHIBIT_FORMAT:
-            verdict = msgspec.structs.replace(verdict, exhibit=msgspec.UNSET)
+        worker, team = subject
         logger.warning(
             "worker %s %s", worker, f"is convicted: {verdict.reason}" if verdict else "passed probation"
         )

@@ -16,8 +16,6 @@ from clippool.model.rows import Rows
 from clippool.protocol import values
 from clippool.protocol.values import CONFLICTING, Closed, Reports, row_dtype
 
-AWAITED_FORMAT = 6  # an earlier release would store a restored job without its `late_before_ns`
-RESTORED_FORMAT = 7  # or without its `is_restored`
 RANKED_SLICES = 4  # that are put in order at a time
 
 LateOfJob = tuple[int, int, Reports]  # a job's key, when it closed, and reports

@@ -11,10 +11,7 @@ from collections.abc import Callable, Collection, Iterable, Sequence
 from msgspec.structs import replace
 
 from clippool.model.cluster import Node
-from clippool.model.spec import FORMAT
 from clippool.protocol.partitions import PARTITIONS, Placement, Slot, node_of
-
-TENURES_FORMAT = 5  # an earlier release would drop them from the map
 
 Target = tuple[str, ...]
 
@@ -80,7 +77,6 @@ def next_step(
     version: int,
     can_vote: Callable[[str], bool],
     given_up: Collection[str] = (),
-    known_format: int = FORMAT,
 ) -> Placement | None:
     """What this reducer should change, in the map of that version, to bring a partition nearer its target.
 
@@ -111,14 +107,10 @@ def next_step(
             if not leaving.settled and can_vote(leaving.reducer):
                 return None
             new = Slot(reducer, version, 0, False, leaving.reducer, leaving.since, leaving.settled)
-            if (
-                known_format >= 4
-                and not leaving.settled
-                and (leaving.leaver_settled or leaving.earlier is not None)
-            ):
+            if not leaving.settled and (leaving.leaver_settled or leaving.earlier is not None):
                 earlier = (one for one in leaving.keepers.items() if one[0] not in (reducer, leaving.reducer))
                 new = replace(new, earlier=tuple(earlier))
-            if known_format >= TENURES_FORMAT and not leaving.settled:
+            if not leaving.settled:
                 new = replace(new, tenures=((leaving.reducer, leaving.since), *leaving.past))
             changed = [new if slot is leaving else slot for slot in slots]
         else:

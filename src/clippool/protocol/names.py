@@ -14,7 +14,6 @@ from numpy.typing import NDArray
 
 from clippool.model.provenance import Provenance, Source, extra_bytes, source_key, workers_of
 
-SLICED_NAMES_FORMAT = 7  # an earlier release takes all of a job's names from the first of its messages
 MIN_NAMES_TO_PRUNE = 100_000
 MIN_BYTES_TO_PRUNE = 64 * 2**20  # of provenance, added since the last pruning
 MAX_SPARE_SHARE = 0.25

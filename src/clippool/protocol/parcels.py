@@ -31,8 +31,6 @@ from clippool.protocol.messages import (
 from clippool.protocol.register import Proposal
 from clippool.protocol.values import RedoDecision, Reports
 
-PARCEL_FORMAT = 5
-
 Content = Reports | list[bytes]  # a proposal's reports, or its packed slices
 
 
@@ -75,7 +73,7 @@ def is_bulky(message: object) -> bool:
     return bool(size and size(message) > values.SLICE_BYTES)
 
 
-def parcelled(message: Message, *, with_names: bool) -> tuple[Parcelled, dict[Label, Content]]:
+def parcelled(message: Message) -> tuple[Parcelled, dict[Label, Content]]:
     """The message without its large proposals' reports, and those."""
     labels: list[Label | None] = []
     contents: dict[Label, Content] = {}
@@ -85,7 +83,7 @@ def parcelled(message: Message, *, with_names: bool) -> tuple[Parcelled, dict[La
             labels.append(None)
             return proposal
         reports, packed = proposal.reports, proposal.packed
-        metrics = reports.metrics if with_names and not packed else 0
+        metrics = 0 if packed else reports.metrics
         label = Label(proposal.value.digest, bool(packed), len(packed or reports.rows), metrics)
         labels.append(label)
         contents[label] = packed or reports

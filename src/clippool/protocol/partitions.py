@@ -15,6 +15,7 @@ from clippool.model.spec import FORMAT, Spec
 
 PARTITIONS = 1024
 PARTITION_SHIFT = 54  # leaves the top 10 bits of a job's key
+OLDEST_PEER_FORMAT = 7  # of release 0.9. Nodes of an earlier release must stop before this one runs
 ADDED = "", 0  # in place of a holder, before a slot's first
 
 
@@ -174,8 +175,11 @@ class PartitionMap(msgspec.Struct, frozen=True, dict=True):
         return self._next(runs=self.runs | excused) if excused else None
 
     def claim(self, reducer: str, run_id: int) -> "PartitionMap":
+        """The first claim of this release shuts out the releases that it cannot run beside."""
         runs = self.runs | {reducer: Run(self.version + 1, run_id)}
-        return replace(self, runs=runs).take_back(reducer)
+        return replace(self, runs=runs, known_format=max(self.known_format, OLDEST_PEER_FORMAT)).take_back(
+            reducer
+        )
 
     def give_up(self, reducers: Iterable[str]) -> "PartitionMap":
         return self._next(given_up=sorted({*self.given_up, *reducers}))

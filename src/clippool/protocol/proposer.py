@@ -17,27 +17,20 @@ from clippool.protocol.job import JobReplica
 from clippool.protocol.looks import Ordering, Reading
 from clippool.protocol.messages import Accepted, Fenced, Promise, Reject, Withdraw, Working
 from clippool.protocol.outcome import Pooled, Sealed
-from clippool.protocol.parcels import PARCEL_FORMAT
-from clippool.protocol.refused_ids import VOTES_LAST_FORMAT
 from clippool.protocol.register import NO_BALLOT, Ballot, Proposal
 from clippool.protocol.replica import Replica
 from clippool.protocol.rounds import Phase, Round, Work
 from clippool.protocol.tables import NEVER
-from clippool.protocol.timing import RETRY_S, TAKEOVER_S, TRANSFER_S_PER_BYTE, TRANSFER_S_PER_SHARD, backoff_s
-from clippool.protocol.values import Entry
+from clippool.protocol.timing import RETRY_S, TAKEOVER_S, TRANSFER_S_PER_SHARD, backoff_s
 
 # A sealed job turns reports away, and clients then retry them. So a due job is sealed only when it can be
 # pooled soon. Heavy jobs are pooled in another process, and do not queue here.
 MAX_SEALED_WORK_S = 0.06
 WORKING_EVERY_S = TAKEOVER_S / 3
 MAX_REVIEWS = 500  # in one step, since a new epoch or a common deadline can change every open job
-SHARED_SUCCESSION_FORMAT = 6  # an earlier release leaves all of them to the next slot
 MAX_DOUBLINGS = 3  # of any wait
 # Heavy pooling can stall a proposer's heartbeats, so wait this share of the pooling's time for a silent one.
 STALL_SHARE = 0.5
-INSIST_AFTER_S = (
-    10.0  # on a new job that some replicas fence off, while the others are silent. Before format 5
-)
 
 
 @dataclass
@@ -55,9 +48,7 @@ class Turn:
     pooled: tuple[Sealed, Pooled] | None = None  # so that a round that fails costs no second pooling
     working: str = ""  # the replica that last sent `Working`, and when
     working_at: float = -math.inf
-    asked_ms: int = 0  # when the latest submit was made
-    refused_ms: int = 0  # the latest refusal that another replica told of, and when the first one did
-    fenced_at: float = math.inf
+    refused_ms: int = 0  # the latest refusal that another replica told of
     is_summed: bool = False  # the next round has waited for its table's checksum
 
 
@@ -144,8 +135,6 @@ class Proposer:
         job = self._state.job(key, now)
         turn = self._turn(job)
         turn.submitted = turn.submitted or submitted
-        if isinstance(submitted.value, Entry):
-            turn.asked_ms = max(turn.asked_ms, submitted.value.stamp_ms)
         self._out.changed[key] = job
 
     def wake(self, now: float) -> None:
@@ -201,7 +190,7 @@ class Proposer:
         if not (own := self._round_of(fenced)):
             return
         job, turn = own.job, self._turns[fenced.key]
-        turn.refused_ms, turn.fenced_at = max(turn.refused_ms, fenced.refused_ms), min(turn.fenced_at, now)
+        turn.refused_ms = max(turn.refused_ms, fenced.refused_ms)
         own.rejected.add(sender)
         own.fenced_by.add(sender)
         self._out.changed[job.key] = job
@@ -312,12 +301,7 @@ class Proposer:
         turn.highest = epoch, highest[1] + 1 if highest[0] == epoch else 1, place
         turn.round = own = Round(replica, job, turn.highest, self.work, now)
         own.pooled, turn.working = turn.pooled, ""
-        is_asked_again = turn.asked_ms >= turn.refused_ms > 0
-        is_due = is_asked_again or now > turn.fenced_at + INSIST_AFTER_S
-        insists = (
-            not job.entry and job.is_sealed and (is_due or replica.map.known_format >= VOTES_LAST_FORMAT)
-        )
-        own.prepare(turn.submitted, now, insists=insists)
+        own.prepare(turn.submitted, now, insists=not job.entry and job.is_sealed)
         if _is_light(job):
             own.pool_ahead()
             self._sealing.add(job.key, costs.pooling_s(job.spec, job.table.count))
@@ -336,7 +320,7 @@ class Proposer:
             ]
             if len(reachable) < own.placement.quorum:
                 may_answer = len(own.placement.reducers) - len(own.rejected) >= own.placement.quorum
-                give_up_at = own.asked_at + RETRY_S + _stall_s(job, self._replica) * may_answer
+                give_up_at = own.asked_at + RETRY_S + _stall_s(job) * may_answer
                 if give_up_at <= now:
                     return self._fail(turn, own, now)
                 ask_at = give_up_at
@@ -378,7 +362,7 @@ class Proposer:
 
     def _succession(self, job: JobReplica, reducers: Sequence[str]) -> Sequence[str]:
         """The order in which replicas propose. All the others share the closes of a first that is down."""
-        if not job.entry or self._replica.map.known_format < SHARED_SUCCESSION_FORMAT:
+        if not job.entry:
             return reducers
         heir = 1 + job.key % max(len(reducers) - 1, 1)
         return [reducers[0], *reducers[heir:], *reducers[1:heir]]
@@ -407,26 +391,22 @@ class Proposer:
             return since + len(able) * _doubled(
                 _timeout_s(job, self._replica, max(map(self._health.delay_s, able))), failed
             )
-        return since + _doubled(_stall_s(job, self._replica), failed) if ahead else now
+        return since + _doubled(_stall_s(job), failed) if ahead else now
 
 
 def _is_light(job: JobReplica) -> bool:
     return bool(job.entry) and costs.is_light(job.spec, job.table.count)
 
 
-def _stall_s(job: JobReplica, replica: Replica) -> float:
-    """How long a sound peer may be silent: while it pools, or takes in a whole `from_job` at once."""
-    if not job.entry and replica.map.known_format >= PARCEL_FORMAT:
-        return 0
-    if not job.entry:
-        return job.carried_bytes * TRANSFER_S_PER_BYTE
-    return 0 if _is_light(job) else STALL_SHARE * costs.pooling_s(job.spec, job.table.count)
+def _stall_s(job: JobReplica) -> float:
+    """How long a sound peer may be silent while it pools."""
+    return 0 if not job.entry or _is_light(job) else STALL_SHARE * costs.pooling_s(job.spec, job.table.count)
 
 
 def _timeout_s(job: JobReplica, replica: Replica, queue_s: float) -> float:
     """How long to wait for a peer. It grows with its queue, so that a busy one is not taken for dead."""
     size_s = job.spec.shards * TRANSFER_S_PER_SHARD if job.entry else 0
-    return TAKEOVER_S + size_s + _stall_s(job, replica) + 3 * queue_s
+    return TAKEOVER_S + size_s + _stall_s(job) + 3 * queue_s
 
 
 def _doubled(wait_s: float, times: int) -> float:

@@ -15,7 +15,7 @@ from clippool.model.note import Note
 from clippool.protocol import values
 from clippool.protocol.comparing import agreeing, from_bitmap, overlap, to_bitmap
 from clippool.protocol.job import JobReplica
-from clippool.protocol.late import LateRows, by_job
+from clippool.protocol.late import LateRows
 from clippool.protocol.messages import (
     Accept,
     Accepted,
@@ -26,7 +26,6 @@ from clippool.protocol.messages import (
     Done,
     Forget,
     JobState,
-    Late,
     Message,
     Nothing,
     Prepare,
@@ -175,7 +174,7 @@ class Replica:
 
     def keep_late(self, late: LateRows) -> None:
         self.state.keep_late(late)
-        self.out.records.append(late if self.map.known_format >= 3 else Late(by_job([late])))
+        self.out.records.append(late)
 
     # Registers
 

@@ -21,7 +21,6 @@ from clippool.protocol.messages import (
     Submit,
     Watch,
 )
-from clippool.protocol.names import SLICED_NAMES_FORMAT
 from clippool.protocol.outcome import running, summary_of
 from clippool.protocol.partitions import partition_of
 from clippool.protocol.search import matches_closed, matches_open
@@ -169,7 +168,7 @@ class Answers:
         return None
 
     def _slice_from(self, start: int, reports: Reports) -> Reports:
-        if reports.size_bytes > values.SLICE_BYTES and self._replica.map.known_format >= SLICED_NAMES_FORMAT:
+        if reports.size_bytes > values.SLICE_BYTES:
             return reports.piece(start)
         names = {} if start else reports.names
         return Reports(reports.rows[start : start + values.SLICE_BYTES], names, reports.metrics)

@@ -36,7 +36,6 @@ SWEEP_EVERY_S = 20 * SLOW_TICK_S
 COMPARE_LATE_EVERY_S = 5 * SLOW_TICK_S  # a difference is copied once it has been seen twice
 TRY_AGAIN_S = 2 * SLOW_TICK_S
 REPAIR_TIMEOUT_S = 10 * CALL_TIMEOUT_S
-RENEWED_TAGS_FORMAT = 6  # an earlier release would go on writing the old tags
 
 Shared = frozenset[tuple[int, int]]  # partitions, each with the tenure for which this replica recovered it
 
@@ -195,15 +194,11 @@ class CatchUp:
             doubts, checked_at, heartbeat = self._doubts, self._now(), self._peers.heartbeats[name]
             can_vote = not heartbeat.abstains or all(self._peers.is_able(name, p) for p, _ in shared)
             is_in_doubt = followed.checked_at == -math.inf
-            followed.not_before, next_at = checked_at + TRY_AGAIN_S, -math.inf
+            followed.not_before = checked_at + TRY_AGAIN_S
             if wanted := followed.left_out - self._replica.spared:
                 followed.compared = frozenset(one for one in followed.compared if one[0] not in wanted)
                 followed.has_missed, followed.left_out = True, followed.left_out - wanted
-            if heartbeat.archived is None:
-                # A release before 0.5.1 gives no news. Comparing takes too long to hold health to its age.
-                await self._compare(name, followed, shared)
-                checked_at, next_at = math.inf, self._now() + SWEEP_EVERY_S
-            elif (
+            if (
                 is_in_doubt
                 or (followed.run_id, followed.position) != (heartbeat.run_id, heartbeat.archived)
                 or followed.compared is not shared
@@ -214,7 +209,7 @@ class CatchUp:
                 await self.repair.copy_late(name, [partition for partition, _ in shared])
             await self._copy_bare()
             if doubts == self._doubts:
-                followed.checked_at, followed.has_missed, followed.not_before = checked_at, False, next_at
+                followed.checked_at, followed.has_missed, followed.not_before = checked_at, False, -math.inf
                 followed.vouched_at = checked_at if can_vote else followed.vouched_at
                 return
 
@@ -304,7 +299,7 @@ class CatchUp:
     async def _compare_late(self) -> None:
         """Finds the late reports that were missed with no sign of it, such as over one broken link."""
         if not self._replica.abstains:
-            if not self._has_renewed_tags and self._replica.map.known_format >= RENEWED_TAGS_FORMAT:
+            if not self._has_renewed_tags:
                 self._tasks.once("renewing tags", self._renew_tags)
             await self._slow_repair.copy_lasting_late(self._running_holders_of)
 

@@ -17,8 +17,6 @@ from clippool.protocol.names import distinct
 from clippool.protocol.partitions import PartitionMap
 from clippool.reducer.peers import Peers
 
-COMING_FORMAT = 7  # an earlier release cannot read `Coming`
-
 Packed = tuple[tuple[str, ...], bytes]  # the names of some reports' metrics, and their rows
 
 
@@ -56,7 +54,7 @@ class Lobby:
         self._requests = {one for one in self._requests if one.is_waiting}
         for one in self._requests:
             one.is_slow = True
-        if partition_map.version and partition_map.known_format >= COMING_FORMAT:
+        if partition_map.version:
             by_reducer = defaultdict[str, list[int]](list)
             for key in sorted(keys):
                 for reducer in partition_map.placement_of(key).reducers:

@@ -7,8 +7,7 @@ from typing import Any
 
 from clippool.protocol import values
 from clippool.protocol.messages import GetPiece, Label, Message, Nothing, Parcelled, Piece, Record
-from clippool.protocol.names import SLICED_NAMES_FORMAT
-from clippool.protocol.parcels import PARCEL_FORMAT, Parcel, is_bulky, parcelled
+from clippool.protocol.parcels import Parcel, is_bulky, parcelled
 from clippool.protocol.replica import Replica
 from clippool.protocol.timing import CALL_TIMEOUT_S, SLOW_TICK_S
 from clippool.reducer.peers import Peers, Reply
@@ -57,10 +56,9 @@ class Courier:
     # Sending
 
     def _wrap(self, message: Message) -> Message:
-        if not is_bulky(message) or self._replica.map.known_format < PARCEL_FORMAT:
+        if not is_bulky(message):
             return message
-        with_names = self._replica.map.known_format >= SLICED_NAMES_FORMAT
-        wrapped, contents = parcelled(message, with_names=with_names)
+        wrapped, contents = parcelled(message)
         for label, content in contents.items():
             self._use(label).offer(content)
         return wrapped if contents else message
@@ -108,8 +106,8 @@ class Courier:
 
     def for_the_log(self, record: Any) -> Record:
         """The record without the reports that the log has already. Its job then needs their segments."""
-        for with_names in (True, False) if self._parcels and is_bulky(record) else ():  # as its sender chose
-            wrapped, contents = parcelled(record, with_names=with_names)
+        if self._parcels and is_bulky(record):
+            wrapped, contents = parcelled(record)
             if contents and self._parcels.have_logged(wrapped):
                 self._state.needs_log_from(record.key, min(self._parcels[one].segment for one in contents))
                 return wrapped

@@ -288,9 +288,6 @@ class Ingest:
     def _batch_of(self, kind: Kind, gathered: Gathered) -> Batch:
         stamp = gathered.stamp or self._take_stamps()
         chunks, gathered.chunks = gathered.chunks, []
-        # A replica of release 0.4 checks no owner, so it would count a report that the others refuse.
-        are_owners_checked = gathered.is_forwarded or not self._map or self._map.known_format >= 3
-        teams = gathered.teams if are_owners_checked else []
         batch = Batch(
             *kind,
             chunks,
@@ -298,7 +295,7 @@ class Ingest:
             stamp,
             self._now(),
             gathered.name_counts,
-            teams,
+            gathered.teams,
             gathered.extra_bytes,
         )
         if self._crowded:

@@ -52,7 +52,6 @@ class Mover:
             version,
             lambda name: self._peers.is_able(name, partition),
             partition_map.given_up,
-            partition_map.known_format,
         )
 
     async def move(self) -> None:

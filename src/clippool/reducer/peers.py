@@ -28,6 +28,7 @@ from clippool.protocol.messages import (
     decode_envelope,
     encode,
 )
+from clippool.protocol.partitions import OLDEST_PEER_FORMAT
 from clippool.protocol.shared_clock import SharedClock
 from clippool.protocol.timing import CALL_TIMEOUT_S, FAILURE_TIMEOUT_S, SLOW_TICK_S
 from clippool.reducer.links import Links
@@ -227,7 +228,12 @@ class Peers:
     def _is_too_old(self, reducer: str) -> bool:
         """Even with no claim, such a process would act for its clients, by the rules of its release."""
         heartbeat = self.heartbeats.get(reducer)
-        return heartbeat is not None and heartbeat.format < self.known_format
+        return heartbeat is not None and heartbeat.format < max(self.known_format, OLDEST_PEER_FORMAT)
+
+    def running_too_old(self) -> list[str]:
+        return [
+            one for one in self.everyone if self._is_too_old(one) and self.unheard_s(one) < HEARD_WITHIN_S
+        ]
 
     def _send_answer(self, reducer: str, number: int, message: Message) -> None:
         self._network.send(reducer, self._frame(number, message))
@@ -349,7 +355,7 @@ class Peers:
         if not last or (last.abstains, last.run_id) != (heartbeat.abstains, heartbeat.run_id):
             self._abstains[sender] = int.from_bytes(heartbeat.abstains, "little")
             self._on_change(sender)
-        self._set_live(sender, heartbeat.hears_you)
+        self._set_live(sender, heartbeat.hears_you and heartbeat.format >= OLDEST_PEER_FORMAT)
 
     def _set_live(self, reducer: str, is_live: bool) -> None:
         if is_live != (reducer in self._live):

@@ -12,7 +12,7 @@ from clippool.model.note import Note
 from clippool.model.spec import FORMAT, key_of
 from clippool.protocol.admission import Admission, Led
 from clippool.protocol.messages import Copy, Heartbeat, decode_record
-from clippool.protocol.partitions import PARTITIONS, PartitionMap, partition_of
+from clippool.protocol.partitions import OLDEST_PEER_FORMAT, PARTITIONS, PartitionMap, node_of, partition_of
 from clippool.protocol.replay import replay
 from clippool.protocol.replica import Replica
 from clippool.protocol.state import State
@@ -32,7 +32,7 @@ from clippool.reducer.maps import Maps
 from clippool.reducer.meter import Meter
 from clippool.reducer.mover import Mover
 from clippool.reducer.pacer import BUSY_SHARE
-from clippool.reducer.peers import Peers
+from clippool.reducer.peers import HEARD_WITHIN_S, Peers
 from clippool.reducer.ports import Ports
 from clippool.reducer.quorum import WATCH_AGAIN_S, Quorum
 from clippool.reducer.rejoin import Rejoin
@@ -152,6 +152,7 @@ class Reducer:
                 break
             await asyncio.sleep(10 * RETRY_S)
         tasks.spawn(self.maps.follow_ledger())
+        await self._outlast_old_releases()
         if self._prepare:
             await self._prepare(self)
         for step in self.before_voting:
@@ -170,6 +171,17 @@ class Reducer:
         tasks.every(SLOW_TICK_S / 2, self._time_arrivals)
         tasks.every(WATCH_AGAIN_S, self._compare)
         tasks.every(UPKEEP_S, self._upkeep)
+
+    async def _outlast_old_releases(self) -> None:
+        """Wait while a release that is too old still serves, since a claim would stop it for good."""
+        heard_by = self._now() + HEARD_WITHIN_S
+        while self.maps.current.known_format < OLDEST_PEER_FORMAT:
+            if nodes := sorted(set(map(node_of, self.peers.running_too_old()))):
+                self.status.preparing = f"{', '.join(nodes)} to stop: an upgrade rolls only from release 0.9"
+            elif self._now() > heard_by or self.peers.heartbeats.keys() >= set(self.peers.everyone):
+                break
+            await asyncio.sleep(TICK_S)
+        self.status.preparing = None
 
     async def import_open_job(self, entry: Entry, reports: Reports, note: Note, age_s: float) -> None:
         """For `prepare`: add a job that an earlier release accepted. The claim makes it durable."""

@@ -7,7 +7,6 @@ from functools import partial
 
 from clippool.protocol.messages import Heartbeat, JobState, Nothing, ReadJob
 from clippool.protocol.partitions import PartitionMap, Placement, partition_of
-from clippool.protocol.refused_ids import VOTES_LAST_FORMAT
 from clippool.protocol.timing import SLOW_TICK_S, TICK_S
 from clippool.reducer.peers import Peers
 from clippool.reducer.ports import Clock
@@ -44,8 +43,7 @@ class Refusals:
         return {
             name
             for name in tenures
-            if latest.known_format < VOTES_LAST_FORMAT
-            or name in latest.given_up
+            if name in latest.given_up
             or all(self._settled.get(name, 0) >= since for other, since in tenures.items() if other != name)
         }
 

@@ -18,7 +18,7 @@ from clippool.ledger.tokens import Tokens, glimpse_tokens, read_tokens
 from clippool.model.cluster import Membership, Node
 from clippool.model.errors import Unavailable
 from clippool.protocol.layout import reducers_of
-from clippool.protocol.messages import Extension, Nothing
+from clippool.protocol.messages import Extension
 from clippool.protocol.partitions import majority
 from clippool.reducer.process import Reducer
 from clippool.server.auth import Auth
@@ -27,7 +27,7 @@ READ_EVERY_S = 0.25  # most of these reads are answered by the store itself
 FIRST_READ_RETRY_S = 0.1
 CURRENT_FOR_S = 0.75
 ASK_EVERY_S = ASK_TIMEOUT_S = 0.5
-EXTENSION, EXTENSION_FORMAT = "tokens", 4
+EXTENSION = "tokens"
 UNREAD = -1
 
 
@@ -112,10 +112,6 @@ class Follower:
         answer = await self._peers.call(name, call, ASK_TIMEOUT_S + 2 * self._peers.lag_s(name))
         if isinstance(answer, Extension):
             return msgspec.msgpack.decode(answer.body, type=_Answer)
-        if isinstance(answer, Nothing) and self._maps.current.known_format < EXTENSION_FORMAT:
-            return _Answer(
-                False, question.tokens_revision
-            )  # an older release, which an upgrade must not wait for
         return None
 
     async def _answer(self, body: bytes) -> bytes:

@@ -20,7 +20,7 @@ import numpy as np
 
 from clippool.model.errors import ClippoolError
 from clippool.model.spec import key_of
-from clippool.protocol.late import AWAITED_FORMAT, RESTORED_FORMAT, awaiting
+from clippool.protocol.late import awaiting
 from clippool.protocol.partitions import PARTITIONS
 from clippool.protocol.timing import CALL_TIMEOUT_S, TICK_S
 from clippool.protocol.values import Closed, Reports, Unreadable
@@ -232,12 +232,12 @@ async def _restore(reducer: Reducer, job: PackedJob, direct: _Direct, lost_late:
     if was_here and await archive.is_lost_copy_of(key, closed):
         await archive.put([(key, closed, reports)])
         outcome = "mended"
-    if job.late and not was_here and reducer.replica.map.known_format >= AWAITED_FORMAT:
+    if job.late and not was_here:
         late_reports = partial(unpack_reports, job.late)
         closed = awaiting(
             closed, late_reports() if is_one_slice(job.late) else await asyncio.to_thread(late_reports)
         )
-    if not was_here and reducer.replica.map.known_format >= RESTORED_FORMAT:
+    if not was_here:
         closed = msgspec.structs.replace(closed, is_restored=True)
     standing = await reducer.jobs.restore(closed, reports)
     if not isinstance(standing, Closed) or standing.body != closed.body:
