@@ -7,8 +7,8 @@ from msgspec import Meta, Raw, Struct
 
 from clippool.model import limits
 
-MAX_SLOTS = 512
-MAX_ITEMS = 4096
+MAX_SLOTS = 4096
+MAX_ITEMS = 16_384
 MAX_POLL_S = 2.0
 MAX_BEAT_S = 1.0
 MAX_RETRY_S = 86_400
@@ -31,7 +31,7 @@ class Mailbox(Struct, frozen=True, gc=False):
 class WorkerInfo(Struct, frozen=True, omit_defaults=True, gc=False):
     """`zone` names what fails together with this worker. `code` is a fingerprint of the task's source.
 
-    The service fills in `team` from the caller's token, whatever was sent.
+    The service fills in `team` and `token` from the caller's token, whatever was sent.
     """
 
     name: Name
@@ -46,6 +46,7 @@ class WorkerInfo(Struct, frozen=True, omit_defaults=True, gc=False):
     # "record": it tells only of whole shards. "shard": it tells of each draw, but runs a shard from its first
     # rollout. "rollout": it can also run any rollout alone.
     form: Literal["record", "shard", "rollout"] = "record"
+    token: str = ""
 
 
 class Take(Struct, gc=False):
