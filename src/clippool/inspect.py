@@ -31,13 +31,11 @@ from clippool.client import Client, JobHandle, Reporter
 from clippool.client.errors import Undelivered, raise_together
 from clippool.client.names import job_key
 from clippool.client.wanted import Batch
-from clippool.formats import Rules, inspect_log, inspect_tasks
-from clippool.formats.checker import Checker
-from clippool.formats.inspect_metrics import Log, declared_scores, reducers_of
-from clippool.formats.inspect_scores import has_fault, scores_of
-from clippool.formats.numbering import number_shards
-from clippool.formats.reports import build
-from clippool.formats.settings import telling
+from clippool.formats import Rules, build
+from clippool.formats.readers import inspect_log, inspect_tasks
+from clippool.formats.readers.inspect_metrics import Log, declared_scores, reducers_of
+from clippool.formats.readers.inspect_scores import has_fault, scores_of
+from clippool.formats.readers.settings import telling
 from clippool.formats.table import Table, take
 from clippool.model import limits
 from clippool.model.coverage import are_short, metric_coverages
@@ -117,9 +115,9 @@ class _Plan:
         ]
         table = inspect_log.read({"": self.header | {"samples": samples}}, replace(rules, filter_name="mean"))
         self.reports = build(table, rules)
-        self.rules = replace(rules, metrics=tuple(table.metrics), may_lack_first=True, group_by=None)
+        self.rules = replace(rules, metrics=tuple(self.reports.metrics), may_lack_first=True, group_by=None)
         self.number_of = {name: shard for shard, name in enumerate(self.reports.names or ())}
-        shards = number_shards(Checker(table), np.ones(len(table), bool), None).shard
+        shards = self.reports.rollouts.shard
         self.shard_of = dict(zip(table.columns["id"], shards.tolist(), strict=True))
         self._fingerprints: dict[int, dict[str, str]] = {}
         self.members: list[list[str]] = [[] for _ in range(self.reports.shards)]
@@ -167,8 +165,9 @@ class _Plan:
 
     def spec(self) -> dict[str, Any]:
         rollouts = max(map(len, self.members)) * (self.epochs if self.is_mean else 1)
-        fields = {"deadline_s": DEFAULT_DEADLINE_S, "rollouts_per_shard": rollouts}
-        return self.reports.spec_fields() | fields
+        fields = self.reports.spec_fields()
+        size = "rollouts_per_shard" if "rollouts_per_shard" in fields else "max_rollouts_per_shard"
+        return fields | {"deadline_s": DEFAULT_DEADLINE_S, size: rollouts}
 
     def params(self, known: Any) -> dict[str, Any]:
         """What makes a run this run. Raises if `known`, those of a job that it carries on, show another."""
@@ -356,7 +355,7 @@ def _evaluate(
 
 def _scores_in(table: Table) -> list[list[Any]]:
     """Each metric's column. Empty if none has a score."""
-    columns = [table.columns[table.column("score", at)] for at in range(len(table.metrics))]
+    columns = [table.merged(metric["score"]) for metric in table.declared.metrics.values()]
     return columns if any(score is not None for column in columns for score in column) else []
 
 
@@ -418,7 +417,8 @@ class _Live:
         table.columns["sample"] = [names[plan.shard_of[id]] for id in table.columns["id"]]
         reports = build(table, plan.rules)
         faulty = [plan.shard_of[str(one["id"])] for one in log["samples"] if _is_faulty(one)]
-        for _, rows in reports.by_worker([job_key(self._job)], 0, sorted(plan.rules.metrics)):
+        columns = list(map(reports.metrics.index, sorted(plan.rules.metrics)))
+        for _, rows in reports.by_source(job_key(self._job), 0, columns):
             rows["shard"] = [plan.number_of[(reports.names or [])[own]] for own in rows["shard"].tolist()]
             rows["generation"] = self._batch.generation
             unsent = rows[[shard not in self.sent for shard in rows["shard"].tolist()]]
@@ -617,4 +617,6 @@ class ShardFunction:
             raise RuntimeError(errors[0] if errors else "no sample has a score")
         if len(plan.rules.metrics) == 1:
             return columns[0]
-        return [dict(zip(table.metrics, scores, strict=True)) for scores in zip(*columns, strict=True)]
+        return [
+            dict(zip(table.declared.metrics, scores, strict=True)) for scores in zip(*columns, strict=True)
+        ]

@@ -96,7 +96,9 @@ def test_the_report_verb_counts_unscored_for_the_jobs_first_metric(cluster, clie
     rows = "".join(f"{name},0,{values}\n" for values in ("1,1", "1,0", "1,", ","))
     command = [sys.executable, "-m", "clippool", "report", "--metric", "cost", "--metric", "pass"]
     text = "job,shard,cost,pass\n" + rows
-    subprocess.run(command, input=text, text=True, env=os.environ | cluster.env(), check=True)
+    subprocess.run(
+        [*command, "--whole-shards"], input=text, text=True, env=os.environ | cluster.env(), check=True
+    )
     job.close()
     assert job.wait(60).result.unscored == 2
 

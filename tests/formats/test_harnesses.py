@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from clippool import formats
-from clippool.formats.inspect_archive import zipfile
+from clippool.formats.readers.inspect_archive import zipfile
 from clippool.model.errors import Invalid
 
 FIXTURES = Path(__file__).parents[1] / "fixtures" / "harness"
@@ -104,13 +104,13 @@ def test_plain_mean_is_lm_evals_own_number(read, task, name):
 
 
 def test_a_second_filter_or_copy_is_not_counted_twice(read):
-    reports = read(fixture("lm_eval_filtered.jsonl") * 2)
+    reports = read(fixture("lm_eval_filtered.jsonl") * 2, "exact_match")
     assert (rollouts(reports), plain_mean(reports)) == (12, 0.25)
 
 
 def test_documents_of_joined_tasks_stay_apart(read):
     samples = fixture("lm_eval_choice.jsonl")
-    assert rollouts(read(samples + samples.replace(b'"doc_hash": "', b'"doc_hash": "other'))) == 24
+    assert rollouts(read(samples + samples.replace(b'"doc_hash": "', b'"doc_hash": "other'), "acc")) == 24
 
 
 def lm_eval_folder(folder, *tasks, with_results=True):
@@ -159,7 +159,7 @@ REFUSED = [
     (fixture("lm_eval_choice.jsonl"), "acc,strict", "no filter is named 'strict'; found 'none'"),
     (fixture("lm_eval_results.json"), None, "--log_samples"),
     (fixture("inspect_max.eval"), "f1", "no metric is named 'f1'; found 'match', 'style/brevity'"),
-    (fixture("inspect_max.eval")[:9000], None, "damaged or cut short"),
+    (fixture("inspect_max.eval")[:90], None, "cut short before its first sample"),
     (
         fixture("inspect_named.json").replace(b'"C"', b'"great"'),
         None,

@@ -54,7 +54,9 @@ def test_a_random_split_gives_the_reports_of_the_whole_or_is_refused(tmp_path, s
         return formats.read(formats.find([str(path)], []), rules)
 
     whole = read(rows, rules)
-    spec = msgspec.convert(whole.spec_fields() | fitting.fields_for_parts(whole) | {"deadline_s": 1}, Spec)
+    spec = msgspec.convert(
+        whole.spec_fields() | fitting.fields_for_parts(whole, whole.spec_fields()) | {"deadline_s": 1}, Spec
+    )
     depth, parts, place = draw.choice([2, 3, 4]), [[], [], []], {}  # by suite, by task or by rollout
     for row in rows:
         parts[place.setdefault(row[:depth], draw.randrange(3))].append(row)
@@ -118,13 +120,16 @@ def as_lines(header, rows):
 
 
 @pytest.mark.parametrize("write", [as_csv, as_lines])
-@pytest.mark.parametrize("heading", ["epoch", "trial"])
-def test_a_job_that_plans_no_rollouts_is_not_final_on_one_epoch(client, name, report, write, heading):
+@pytest.mark.parametrize("heading", ["epoch", "note"])
+def test_a_job_that_plans_no_rollouts_is_not_final_on_what_may_be_a_part(
+    client, name, report, write, heading
+):
     job = client.submit(name, shards=2, deadline_s=600)
-    rows = [(shard, epoch, epoch - 1) for epoch in (1, 2) for shard in range(2)]
-    code, _, error = report(stdin=write(f"shard,{heading},score", rows[:2]))
-    assert code and "every row is of rollout '1'" in error and not job.status().progress.counted
-    assert report(stdin=write(f"shard,{heading},score", rows))[0] == 0
+    rows = [(shard, epoch, epoch - 1) for shard in range(2) for epoch in (1, 2)]
+    for part in rows[::2], rows:
+        code, _, error = report(stdin=write(f"shard,{heading},score", part))
+        assert code and "--whole-shards" in error and not job.status().progress.counted
+    assert report("--whole-shards", stdin=write(f"shard,{heading},score", rows))[0] == 0
     assert job.result(timeout=60).estimate == 0.5
 
 
@@ -136,7 +141,9 @@ def test_a_run_of_one_epoch_goes_once_that_is_said(client, name, report, fields,
 
 
 @pytest.mark.parametrize("again", [[], ["--metric", "acc,flexible"]])
-@pytest.mark.parametrize("choice", [["--filter", "flexible"], ["--metric", "acc,flexible"]])
+@pytest.mark.parametrize(
+    "choice", [["--filter", "flexible", "--metric", "acc"], ["--metric", "acc,flexible"]]
+)
 def test_a_printed_spec_keeps_its_filter(submit, report, tmp_path, choice, again):
     records = (
         {"doc_id": at, "resps": [], "filter": name, "metrics": ["acc"], "acc": int(at < passes)}
@@ -191,7 +198,10 @@ def test_a_printed_spec_ends_with_as_many_unscored_rollouts_as_its_files_have(su
 def test_rows_with_a_job_column_go_by_each_jobs_own_names(cluster, client, name):
     long = "deep/" * 30
     names = {f"{name}-1": ["b", long], f"{name}-2": [long, "b"]}
-    jobs = [client.submit(id, shards=2, deadline_s=600, shard_names=own) for id, own in names.items()]
+    jobs = [
+        client.submit(id, shards=2, deadline_s=600, shard_names=own, rollouts_per_shard=1)
+        for id, own in names.items()
+    ]
     text = as_csv("job,task_id,score", [(id, task, int(task == "b")) for id in names for task in (long, "b")])
     assert run("report", stdin=text, env=cluster.env())[:2] == (0, "saved 4 reports\n")
     for job in jobs:
@@ -200,7 +210,9 @@ def test_rows_with_a_job_column_go_by_each_jobs_own_names(cluster, client, name)
 
 
 def test_a_metric_is_sent_as_the_one_that_the_job_spells_otherwise(client, name, report):
-    job = client.submit(name, shards=2, deadline_s=600, metrics={"pass": {}, "cost": {}})
+    job = client.submit(
+        name, shards=2, deadline_s=600, metrics={"pass": {}, "cost": {}}, rollouts_per_shard=1
+    )
     assert report("--metric", "Cost", stdin="Shard,Pass,Cost\n0,1,0.05\n")[0] == 0
     job.cancel()
     assert list(job.reports()[0].metrics) == ["cost"]
@@ -225,7 +237,7 @@ def test_a_file_that_another_replaces_does_not_go_alone(submit, report, tmp_path
 
 
 def test_scores_that_a_closed_job_did_not_count_are_not_called_saved(client, name, report):
-    job = client.submit(name, shards=2, deadline_s=600)
+    job = client.submit(name, shards=2, deadline_s=600, rollouts_per_shard=1)
     first, second = "shard,score\n0,0\n1,1\n", "shard,score\n0,1\n1,1\n"
     assert report(stdin=first)[0] == 0
     job.wait(60)
@@ -234,10 +246,10 @@ def test_scores_that_a_closed_job_did_not_count_are_not_called_saved(client, nam
     assert code and "line 2" in error and "closed with other scores" in error
 
 
-def test_a_part_whose_two_id_columns_both_fit_the_jobs_names_is_refused(submit, report, tmp_path):
+def test_a_part_whose_two_id_columns_both_fit_the_jobs_names_is_refused(client, name, report, tmp_path):
     rows = [(suite, shard, 2 - shard, shard) for suite in ("math", "swe") for shard in range(3)]
     (path := tmp_path / "scores.csv").write_text(as_csv("suite,shard,task_id,score", rows))
-    submit(path)
+    client.submit(name, deadline_s=600, **json.loads(run("pool", "--print-spec", path)[1]) | {"params": None})
     part = as_csv("suite,shard,task_id,score", rows[:3])
     assert "--shard-by" in report(stdin=part)[2]
     assert report("--shard-by", "shard", stdin=part)[0] == 0
@@ -255,7 +267,7 @@ def test_a_task_without_the_jobs_first_metric_is_sent_alone(submit, report, tmp_
 
 
 def test_ids_that_are_numbers_do_not_override_a_shard_column(client, name, report):
-    job = client.submit(name, shards=2, deadline_s=600, shard_names=["1", "0"])
+    job = client.submit(name, shards=2, deadline_s=600, shard_names=["1", "0"], rollouts_per_shard=1)
     assert "--first-shard 0" in report(stdin="shard,sample_id,score\n0,0,0\n1,1,1\n")[2]
     assert report(stdin="shard,sample_id,score\n0,0,0\n1,0,1\n")[0] == 0
     job.wait(60)
@@ -280,7 +292,7 @@ def test_a_closed_job_takes_its_own_reports_again_and_no_others(submit, report, 
     assert report(path)[0] == 0
     job.wait(60)
     assert report(path)[0] == 0
-    code, _, error = report(stdin=file(0.9))
+    code, _, error = report("--whole-shards", stdin=file(0.9))
     assert code and "closed with other scores" in error
 
 
@@ -302,7 +314,9 @@ def test_quotes_that_would_swallow_rows_of_a_tsv_are_refused():
 
 
 def test_a_closed_job_takes_no_other_scores_for_a_later_metric(client, name, report):
-    job = client.submit(name, shards=2, deadline_s=600, metrics={"pass": {}, "cost": {}})
+    job = client.submit(
+        name, shards=2, deadline_s=600, metrics={"pass": {}, "cost": {}}, rollouts_per_shard=1
+    )
     first = "shard,pass,cost\n0,0,3\n1,1,4\n"
     assert report(stdin=first)[0] == 0
     job.wait(60)
@@ -323,8 +337,8 @@ def test_one_run_of_two_is_refused_whatever_its_format(client, name, report, tmp
     assert report(path, "--whole-shards")[0] == 0
 
 
-def test_lists_of_a_smaller_shard_fit_a_plan_that_the_others_fill(client, name, report):
-    job = client.submit(name, shards=2, rollouts_per_shard=2, deadline_s=600)
+def test_lists_of_a_smaller_shard_fit_a_job_of_uneven_shards(client, name, report):
+    job = client.submit(name, shards=2, max_rollouts_per_shard=2, deadline_s=600)
     assert report(stdin=json.dumps([{"shard": 0, "scores": [1, 1]}, {"shard": 1, "scores": [1]}]))[0] == 0
     assert job.result(timeout=60).rollout_coverage == 1
 
@@ -339,7 +353,7 @@ def test_a_printed_spec_keeps_its_column_of_shards(submit, report, tmp_path):
 
 
 def test_an_option_of_shards_may_be_repeated(cluster, client, name, report):
-    job = client.submit(name, shards=4, deadline_s=600, close="hold")
+    job = client.submit(name, shards=4, rollouts_per_shard=1, deadline_s=600, close="hold")
     report(stdin="shard,score\n0,0\n1,0\n2,0\n3,0\n")
     assert run("redo", name, "--shard", 0, "--shard", 1, env=cluster.env())[0] == 0
     assert list(job.status().progress.counted) == [2, 3]

@@ -63,7 +63,7 @@ FIXED_EFFECT = (25 * 3 + 2500 * 0.1) / 2625
 
 def test_a_big_study_gets_its_weight_once_its_size_is_declared():
     result, _ = pool(
-        "estimate,variance,n", STUDIES, "--weighting", "precision", "--rollouts-per-shard", 10_000
+        "estimate,variance,n", STUDIES, "--weighting", "precision", "--max-rollouts-per-shard", 10_000
     )
     assert figures(result) == pytest.approx((FIXED_EFFECT, 2625**-0.5), rel=0.02)
 
@@ -72,7 +72,7 @@ def test_a_big_study_that_was_clipped_stays_in_the_interval():
     low, high = pool("estimate,variance,n", STUDIES, "--weighting", "precision")[0]["interval"]
     assert low < FIXED_EFFECT < high
     out = run("pool", "--weighting", "precision", stdin=as_csv("estimate,variance,n", STUDIES))[1]
-    assert "clipped" in out.splitlines()[-1] and "--rollouts-per-shard" in out.splitlines()[-1]
+    assert "clipped" in out.splitlines()[-1] and "--max-rollouts-per-shard" in out.splitlines()[-1]
 
 
 def test_the_interval_allows_for_rollouts_with_no_score():
@@ -87,7 +87,7 @@ def test_the_interval_allows_for_rollouts_with_no_score():
 def test_rows_that_share_a_key_but_differ_are_refused_or_if_workers_sent_them_flagged():
     rows = [("bank", 7, 1, 1), ("bank", 8, 1, 1), ("mail", 7, 1, 0), ("mail", 8, 1, 1)]
     code, _, error = run("pool", stdin=as_csv("domain,task_id,epoch,score", rows))
-    assert code and "line 4 is of the same rollout as line 2" in error
+    assert code and "--group-by 'domain'" in error
     result, notes = pool("worker,task_id,epoch,score", rows)
     assert result["flags"]["conflicting"] == [[0, 0]]
     assert "differ from another row of the same rollout, as line 4 does from line 2" in notes

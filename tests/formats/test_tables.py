@@ -74,7 +74,7 @@ REFUSED = [
     ("a,b\n1,2\n", "no column is named estimate or score; found 'a', 'b'"),
     ("estimate,precision\n1,2\n", "no column is named n"),
     ("estimate,n\n1,2\n", "no column is named precision, stderr or variance"),
-    ("estimate,n,se,stderr\n1,2,3,4\n", "line 1: two columns give the stderr"),
+    ("estimate,n,se,stderr\n1,2,3,4\n", "line 2: two columns give the stderr"),
     ("Title\n\n" + CLEAN + "\n3,abc,1,1\n", "line 8: estimate 'abc' is not a number"),
     (CLEAN + "3,,1,1\n", "line 5: estimate has no value"),
     (CLEAN + "3,nan,1,1\n", "line 5: estimate must be a finite number"),
@@ -83,7 +83,7 @@ REFUSED = [
     (CLEAN + "-3,1,1,2\n", "line 5: shard '-3' must be a whole number from 0 to 999,999"),
     (CLEAN + "3b,1,1,2\n", "line 5: shard '3b' is not a number"),
     (CLEAN + "3,0,5,1,20\n", "line 5: 5 cells where the header has 4"),
-    (CLEAN + "3,0.5", "line 5: 2 cells where the header has 4"),
+    (CLEAN + "3,0.5\n", "line 5: 2 cells where the header has 4"),
     (CLEAN + '3,"0.5,1,1\n4,1,1,1\n', "line 5: a quote is misplaced or never closed"),
     (CLEAN + "3,\x1b[2J,1,1\n", r"estimate '\x1b[2J' is not"),
     (GERMAN + "3;0.5;1;1\n", "line 5: estimate '0.5' does not have the decimal comma"),
@@ -92,7 +92,7 @@ REFUSED = [
     ("shard,score\n0,1\n0,inf\n", "line 3: score must be a finite number"),
     (HEADER + "x,y,z,1\n" * 9, "and 4 more"),
     (LINES + '{"shard": 3, "estimate": true, "n": 1}', "line 4: estimate True is not a number"),
-    (LINES + '{"shard": 3, "estim', "line 4: not valid JSON"),
+    (LINES + '{"shard": 3, "estim\n' + LINES, "line 4: not valid JSON"),
     (LINES + "7", "line 4: expected an object"),
     (json.dumps([*RECORDS, {"shard": 3, "n": 1}]), "record 4: estimate has no value"),
     ("[" * 100_000, "nested too deeply"),
@@ -128,7 +128,7 @@ def test_a_repeated_shard_counts_once_by_lowest_attempt_then_earliest(read):
     reports = read(HEADER.replace("\n", ",attempt\n") + rows)
     assert values(reports) == [(0, 0.1, 1, 5), (1, 0.5, 1, 5)]
     assert reports.conflicting == {0}
-    assert reports.place("", 0) == "line 3"
+    assert reports.place(0) == "line 3"
 
 
 def test_scores_become_one_report_per_shard(read):
@@ -155,7 +155,7 @@ def test_named_shards_get_numbers_that_ignore_the_order_of_rows(read):
     reports = read("task_id,Reward\nb,1\n10,0\na,0.5\n9,0.25\n", metric="reward")
     assert reports.names == ["9", "10", "a", "b"]
     assert reports.rows["values"][:, 0, 0].tolist() == [0.25, 0, 0.5, 1]
-    assert not reports.has_own_ids
+    assert not reports.plan.numbered
 
 
 def test_names_that_look_alike_are_pointed_out(read):

@@ -42,10 +42,13 @@ def test_the_lists_of_a_shards_tasks_all_count(read, task):
     assert means(read(json.dumps(records), repeats="last")) == {(0.5, 8)}
 
 
-@pytest.mark.parametrize("column", ["problem", "worker"])
-def test_lists_that_may_be_of_several_tasks_must_be_explained(read, column):
-    records = [{"shard": shard, column: name, "scores": [score] * 2} for shard, name, score in TASKS]
-    text = json.dumps([one | {"task_id": one[column]} if column == "worker" else one for one in records])
+def test_the_lists_of_a_shards_tasks_all_count_whoever_ran_them(read):
+    records = [{"shard": at, "task_id": name, "worker": name, "scores": [one] * 2} for at, name, one in TASKS]
+    assert means(read(json.dumps(records))) == {(0.25, 8)}
+
+
+def test_lists_that_may_be_of_several_tasks_must_be_explained(read):
+    text = json.dumps([{"shard": at, "problem": name, "scores": [one] * 2} for at, name, one in TASKS])
     with pytest.raises(Invalid, match="--repeats rollouts"):
         read(text)
     assert means(read(text, repeats="rollouts")) == {(0.25, 8)}
@@ -77,8 +80,8 @@ def test_a_shard_has_a_workers_name_only_if_most_of_its_scores_are_that_ones(rea
     rows += [("c", 1, "w2", 1), ("c", 2, "w1", ""), ("c", 1, "w3", 1)]
     rows += [("d", 1, "w1", 1), ("d", 2, "w3", 0), ("d", 3, "w3", 0)]
     reports = read(as_csv("task_id,epoch,worker,score", rows))
-    assert [reports.workers[at] for at in reports.worker] == ["", "w1", "w2", "w3"]
-    assert not reports.own_scores and any("several workers" in note for note in reports.notes)
+    ran = [(reports.sources[at].worker, reports.sources[at].others) for at in reports.source]
+    assert ran == [("", ("w1", "w2")), ("w1", ()), ("w2", ()), ("w3", ("w1",))] and not reports.own_scores
 
 
 def test_an_id_that_became_a_float_is_the_same(read):

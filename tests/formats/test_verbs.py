@@ -85,14 +85,16 @@ def test_a_part_of_a_job_with_no_shard_numbers_must_say_where_it_starts(cluster,
         assert run("report", INSPECT_LOG, "--job", job.id, "--first-shard", first, env=cluster.env())[0] == 0
     assert job.status().progress.missing == {5, 13}
     job.cancel()
-    code, _, err = run("report", "--job", job.id, stdin="shard,score\n5,1\n", env=cluster.env())
+    code, _, err = run(
+        "report", "--job", job.id, "--whole-shards", stdin="shard,score\n5,1\n", env=cluster.env()
+    )
     assert code == 1 and "line 2: job file-parts closed without this shard" in err
 
 
 def test_a_bad_token_saves_nothing_and_says_so(cluster):
     env = cluster.env() | {"CLIPPOOL_TOKEN": cluster.tokens["read"]}
     code, out, err = run("report", "--job", "file-no-right", stdin=REPORTS, env=env)
-    assert (code, out, err.count("\n")) == (1, "", 1) and "token" in err
+    assert (code, out, err.count("\n") - err.count("plan: ")) == (1, "", 1) and "token" in err
 
 
 def test_a_groups_name_prints_in_an_ascii_locale():

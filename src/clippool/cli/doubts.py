@@ -30,7 +30,7 @@ _CAUSES = {
     "far_counted": ("a set of far reports was counted, though they may be wrong", _RUN_AGAIN),
     "n_clipped": (
         "the n of a few reports is far above the rest and was clipped",
-        "if those shards truly are that large, pass their n as --rollouts-per-shard",
+        "if those shards truly are that large, pass their n as --max-rollouts-per-shard",
     ),
     "sizes": (
         "n varies with the score, so the mean of shards differs from the mean of rollouts",

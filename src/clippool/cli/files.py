@@ -1,7 +1,6 @@
 """The verbs that read a team's files: `pool` and `report`."""
 
 import sys
-from dataclasses import replace
 from enum import StrEnum
 from itertools import islice
 from typing import TYPE_CHECKING, Annotated, Any
@@ -12,7 +11,7 @@ import typer
 from clippool.cli import render
 from clippool.cli.options import AsJson
 from clippool.model import limits
-from clippool.model.errors import ClippoolError, Invalid
+from clippool.model.errors import ClippoolError
 from clippool.model.result import Result
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec, check_value_range, key_of
@@ -26,15 +25,15 @@ Files = Annotated[
     list[str] | None,
     typer.Argument(
         metavar="FILE...",
-        help="Files or folders of CSV, TSV, JSON, JSON Lines, Inspect AI logs or lm-eval samples. "
-        "With none, or -, standard input.",
+        help="Files or folders of CSV, TSV, JSON, JSON Lines or Parquet, or the output of Inspect AI, "
+        "lm-eval, Harbor, tau2-bench, SWE-bench, NeMo Gym or promptfoo. With none, or -, standard input.",
     ),
 ]
 Metrics = Annotated[
     list[str] | None,
     typer.Option(
         "--metric",
-        help="A harness's metric or scorer, or a column of scores. Repeat it for more; the first leads.",
+        help="A metric, or the column or dotted path of scores. Repeat it for more; the first leads.",
     ),
 ]
 Filter = Annotated[
@@ -46,12 +45,24 @@ GroupBy = Annotated[
 ShardBy = Annotated[
     str | None, typer.Option(help="The column, or key of a sample's metadata, that names tasks.")
 ]
+Columns = Annotated[
+    list[str] | None,
+    typer.Option(
+        "--column",
+        metavar="ROLE=NAME",
+        help="The column or dotted path of the task, rollout, attempt, run, group, worker, score, shard, "
+        "suite or uri, or of a JSON file's records. Repeat it for more. An empty NAME means none.",
+    ),
+]
+ErrorsMissing = Annotated[
+    bool, typer.Option("--errors-missing", help="An error that the harness scores as 0 has no score.")
+]
 Where = Annotated[
     list[str] | None, typer.Option(metavar="COLUMN=VALUE", help="Read only such rows. Repeat it for more.")
 ]
 OneModel = Annotated[
     bool,
-    typer.Option("--one-model", help="The logs are of one model, though its arguments or address differ."),
+    typer.Option("--one-model", help="The files are of one model, though its settings differ."),
 ]
 SkipInvalid = Annotated[bool, typer.Option("--skip-invalid", help="Leave invalid rows out, and go on.")]
 
@@ -81,12 +92,34 @@ RepeatsOption = Annotated[
 ]
 
 
-def _choosing(rules: "Rules", where: list[str] | None, repeats: Repeats | None) -> "Rules":
-    conditions = [text.partition("=") for text in where or ()]
-    if not all(column and sign for column, sign, _ in conditions):
-        raise typer.BadParameter("write it as COLUMN=VALUE", param_hint="--where")
-    pairs = tuple((column, value.strip()) for column, _, value in conditions)
-    return replace(rules, where=pairs, repeats=repeats.value if repeats else None)
+def _pairs(texts: list[str] | None, option: str, form: str) -> tuple[tuple[str, str], ...]:
+    parts = [text.partition("=") for text in texts or ()]
+    if not all(name and sign for name, sign, _ in parts):
+        raise typer.BadParameter(f"write it as {form}", param_hint=option)
+    return tuple((name, value.strip()) for name, _, value in parts)
+
+
+def _rules(options: dict[str, Any]) -> "Rules":
+    """From the options of `pool` or `report`, by their parameters' names."""
+    from clippool.formats import Rules
+    from clippool.formats.plan import ROLES
+
+    pairs, roles = _pairs(options["columns"], "--column", "ROLE=NAME"), (*ROLES, "score", "records")
+    if unknown := [role for role, _ in pairs if role not in roles]:
+        raise typer.BadParameter(f"{unknown[0]!r} is not one of {', '.join(roles)}", param_hint="--column")
+    columns = {role: name for role, name in pairs if role != "score"}
+    metrics = [*(options["metrics"] or ()), *(name for role, name in pairs if role == "score")]
+    as_given = ("job", "shards", "value_range", "skip_invalid", "filter_name", "one_model", "errors_missing")
+    return Rules(
+        **{name: options[name] for name in as_given if name in options},
+        metrics=tuple(dict.fromkeys(metrics)),
+        group_by=columns.pop("group", options["group_by"]),
+        shard_by=columns.pop("shard", options["shard_by"]),
+        records=columns.pop("records", None),
+        columns=columns,
+        where=_pairs(options["where"], "--where", "COLUMN=VALUE"),
+        repeats=options["repeats"] and options["repeats"].value,
+    )
 
 
 def register(app: typer.Typer) -> None:
@@ -111,6 +144,13 @@ def _note(text: str) -> None:
     render.say(f"note: {text}")
 
 
+def _explain(parts: "list[FileReports]") -> None:
+    for plan in dict.fromkeys(str(reports.plan) for reports in parts):
+        render.say(f"plan: {plan}")
+    for note in dict.fromkeys(note for reports in parts for note in reports.notes):
+        _note(note)
+
+
 def pool(
     files: Files = None,
     job: Annotated[str | None, typer.Option(help="The job to pool, of a file with several.")] = None,
@@ -118,13 +158,17 @@ def pool(
     filter_name: Filter = None,
     group_by: GroupBy = None,
     shard_by: ShardBy = None,
+    columns: Columns = None,
     where: Where = None,
     repeats: RepeatsOption = None,
     shards: Annotated[
         int | None, typer.Option(min=1, max=limits.MAX_SHARDS, help="How many shards were planned.")
     ] = None,
     rollouts_per_shard: Annotated[
-        int | None, typer.Option(min=1, max=10**9, help="The planned n. Larger claims are clipped to it.")
+        int | None, typer.Option(min=1, max=10**9, help="The planned n. What a shard lacks is missing.")
+    ] = None,
+    max_rollouts_per_shard: Annotated[
+        int | None, typer.Option(min=1, max=10**9, help="For uneven shards. Larger claims are clipped to it.")
     ] = None,
     value_range: Annotated[
         tuple[float, float] | None, typer.Option(metavar="LOW HIGH", help="The range of the first metric.")
@@ -138,6 +182,7 @@ def pool(
     ] = Assignment.unknown,
     skip_invalid: SkipInvalid = False,
     one_model: OneModel = False,
+    errors_missing: ErrorsMissing = False,
     print_spec: Annotated[
         bool,
         typer.Option("--print-spec", help="Print the spec of a job for these files, for `submit --spec`."),
@@ -145,26 +190,23 @@ def pool(
     as_json: AsJson = False,
 ) -> None:
     """Pool files of reports or scores, with no server."""
-    from clippool.formats import Rules, fitting, read
+    from clippool.formats import fitting, read
 
+    rules = _rules(locals())
     if value_range:
         check_value_range(value_range)
-    names = tuple(dict.fromkeys(metrics or ()))
-    rules = Rules(job, shards, value_range, skip_invalid, names, filter_name, group_by, shard_by)
     sources = _find(files)
-    rules = _choosing(replace(rules, one_model=one_model), where, repeats)
     reports = read(sources, rules)
-    for note in reports.notes:
-        _note(note)
-    if len(reports.jobs) > 1:
-        raise Invalid(f"the file has several jobs: {render.some(reports.jobs)}. Choose one with --job")
-    given = {"rollouts_per_shard": rollouts_per_shard, "weighting": weighting and weighting.value}
-    spec = reports.spec_fields(with_names=print_spec) | {
-        name: value for name, value in given.items() if value
+    _explain([reports])
+    spec = reports.spec_fields(with_names=print_spec)
+    sizes = {"rollouts_per_shard": rollouts_per_shard, "max_rollouts_per_shard": max_rollouts_per_shard}
+    spec = {name: value for name, value in spec.items() if name not in sizes or not any(sizes.values())}
+    spec |= {
+        name: value for name, value in (sizes | {"weighting": weighting and weighting.value}).items() if value
     }
     spec["assignment"] = assignment.value
     if print_spec:
-        spec |= fitting.fields_for_parts(reports, sources, rules)
+        spec |= fitting.fields_for_parts(reports, spec, sources)
         if "min_coverage" in spec:
             _note(f"min_coverage is {spec['min_coverage']:.3g}, since no more of these files has a score")
         render.print_json(spec)
@@ -184,13 +226,15 @@ def _pool(reports: "FileReports", spec: dict[str, Any]) -> Result:
     import numpy as np
 
     from clippool.pooling import arguments_of, pool_counted
+    from clippool.pooling.draws import column_of
 
-    rows, keys = reports.rows, [key_of(name) if name else 0 for name in reports.workers]
+    rows, keys = reports.rows, [key_of(one.worker) if one.worker else 0 for one in reports.sources]
     result = pool_counted(
         rows["shard"],
         rows["values"],
-        np.array(keys, np.uint64)[reports.worker],
-        dict(zip(keys, reports.workers, strict=True)).__getitem__,
+        np.array(keys, np.uint64)[reports.source],
+        {key: one.worker for key, one in zip(keys, reports.sources, strict=True)}.__getitem__,
+        provenance=column_of([reports.sources[at] for at in reports.source.tolist()]),
         unscored=rows["unscored"],
         conflicting=reports.conflicting,
         **arguments_of(msgspec.convert(spec | {"deadline_s": 1}, Spec)),
@@ -229,6 +273,7 @@ def report(
     filter_name: Filter = None,
     group_by: GroupBy = None,
     shard_by: ShardBy = None,
+    columns: Columns = None,
     where: Where = None,
     repeats: RepeatsOption = None,
     first_shard: Annotated[
@@ -246,6 +291,7 @@ def report(
     ] = False,
     skip_invalid: SkipInvalid = False,
     one_model: OneModel = False,
+    errors_missing: ErrorsMissing = False,
     as_json: AsJson = False,
 ) -> None:
     """Send files of reports or scores to a job. Sending them again is safe."""
@@ -253,20 +299,17 @@ def report(
     import logging
 
     from clippool.cli import sending
-    from clippool.formats import Rules
 
     logging.getLogger("clippool").addHandler(logging.NullHandler())  # each reporter would repeat the error
-    names = tuple(dict.fromkeys(metrics or ()))
-    rules = Rules(job, None, None, skip_invalid, names, filter_name, group_by, shard_by, one_model=one_model)
-    parts = sending.parts_of(_find(files), _choosing(rules, where, repeats), first_shard, whole_shards)
-    for note in dict.fromkeys(note for part in parts for note in part.reports.notes):
-        _note(note)
+    rules = _rules(locals())
+    parts = sending.parts_of(_find(files), rules, first_shard, whole_shards)
+    _explain([part.reports for part in parts])
     saved, refused = 0, list[dict[str, Any]]()
     for part in parts:
         count, unsaved = asyncio.run(sending.send(part, worker, first_shard, generation))
         saved += count
         refused += [
-            {"place": part.reports.place(one.job, one.shard - (first_shard or 0))}
+            {"place": part.reports.place(one.shard - (first_shard or 0))}
             | {"job": one.job, "shard": one.shard, "code": one.code, "detail": one.detail}
             for one in sorted(unsaved)[: MAX_LISTED_REFUSALS - len(refused)]
         ]

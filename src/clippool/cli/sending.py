@@ -5,8 +5,6 @@ import math
 from contextlib import suppress
 from typing import NamedTuple
 
-import numpy as np
-
 from clippool import formats
 from clippool.cli import render
 from clippool.client import AsyncClient
@@ -14,7 +12,6 @@ from clippool.client.errors import Undelivered, Unsaved
 from clippool.client.names import job_key
 from clippool.client.reporter import NOBODY
 from clippool.formats import FileReports, Rules, Source, fitting
-from clippool.model import limits
 from clippool.model.errors import ClippoolError, Forbidden, Invalid, NotFound
 from clippool.model.job import Job
 from clippool.model.spec import check_job_id
@@ -25,6 +22,7 @@ MAX_OPEN_REPORTERS = 64
 class Part(NamedTuple):
     reports: FileReports
     metrics: list[str]  # sorted; empty for the headline alone, all that a job with no named metrics takes
+    columns: list[int]  # where each of those is in the reports' values
     job: Job | None  # that it was fitted to, as it was then
 
 
@@ -41,52 +39,29 @@ async def _look_up(ids: list[str]) -> dict[str, Job]:
 
 def parts_of(sources: list[Source], rules: Rules, first_shard: int | None, whole_shards: bool) -> list[Part]:
     """What to send to each job. Raises before anything is sent if any part does not fit its job."""
-    whole = None if rules.job else formats.read(sources, rules)
-    if whole and whole.jobs == [""]:
+    ids = [rules.job] if rules.job else formats.jobs_in(sources, rules)
+    if ids == [""]:
         raise Invalid("the file has no job column: name the job with --job")
-    sent_to = [whole.jobs[at] for at in np.unique(whole.rows["job"])] if whole else [rules.job or ""]
-    jobs = asyncio.run(_look_up([check_job_id(job) for job in sent_to]))
+    jobs = asyncio.run(_look_up(list(map(check_job_id, ids))))
     specs = {id: job.spec for id, job in jobs.items()}
     rules_of = {
-        job: fitting.rules_for(specs[job], rules, first_shard is None) if job in specs else rules
-        for job in sent_to
+        id: fitting.rules_for(specs[id], rules, first_shard is None) if id in specs else rules for id in ids
     }
-    if not whole:
-        found = [formats.read(sources, rules_of[sent_to[0]])]
-    else:
-        found = list(formats.read_by_job(sources, rules_of)) if specs else [whole]
-        found[0].notes[:0] = [note for note in whole.notes if note.startswith("left out") and specs]
     parts = []
-    for reports in found:
-        if spec := specs.get(reports.jobs[0]):
-            if not whole_shards:
-                fitting.check_together(sources, spec)
-            reports = fitting.fit(reports, spec, first_shard, whole_shards)
-            if first_shard is None and not reports.has_own_ids and spec.shards != reports.shards:
-                raise Invalid(  # parts that were each numbered from 0 would be taken for repeats
-                    f"the file has {reports.shards:,} unnumbered shards and job {reports.jobs[0]} has "
-                    f"{spec.shards:,}. Give all of the job's files at once, or say where this part starts "
-                    "with --first-shard"
-                )
-        elif first_shard is None and not reports.has_own_ids:
-            raise Invalid(
-                f"the file has no shard numbers, and job {reports.jobs[0]} does not exist or this token may "
-                "not check its size. Say where the file starts with --first-shard, which is 0 for a whole job"
-            )
-        if not whole_shards:
-            fitting.check_no_epoch_of_many(reports, spec)
-        if (first_shard or 0) + reports.shards > limits.MAX_SHARDS:
-            raise Invalid(f"--first-shard {first_shard} puts shards past the limit of {limits.MAX_SHARDS:,}")
-        metrics = sorted(reports.metrics) if len(rules.metrics) > 1 or (spec and spec.metrics) else []
-        if len(reports.metrics) > 1 and not metrics:
+    for reports in formats.read_by_job(sources, rules_of):
+        spec = specs.get(reports.job)
+        reports = fitting.fit(reports, spec, first_shard, whole_shards, sources)
+        names = (spec and fitting.names_in_job(reports.metrics, spec)) or reports.metrics * (
+            len(rules.metrics) > 1
+        )
+        if len(reports.metrics) > 1 and not names:
             reports.notes.append(
                 f"only {reports.metrics[0]!r} is sent: for more, the job must declare them, "
                 "or --metric name them"
             )
+        reports = reports.scored_by_first() if len(names) < 2 else reports
         parts.append(
-            Part(
-                reports.scored_by_first() if len(metrics) < 2 else reports, metrics, jobs.get(reports.jobs[0])
-            )
+            Part(reports, sorted(names), list(map(names.index, sorted(names))) or [0], jobs.get(reports.job))
         )
     return parts
 
@@ -96,11 +71,11 @@ async def send(
 ) -> tuple[int, list[Unsaved]]:
     """How many reports were saved, and those that were not."""
     reports = part.reports
-    saved, unsaved = await _send(reports, part.metrics, worker, first_shard, generation)
+    saved, unsaved = await _send(part, worker, first_shard, generation)
     is_all_invalid = not saved and all(one.code == "invalid" for one in unsaved)
     if is_all_invalid and not (part.job or part.metrics) and len(reports.metrics) == 1:
         # With no sight of the spec, only this refusal shows that the job names its metric.
-        named = await _send(reports, reports.metrics, worker, first_shard, generation)
+        named = await _send(part._replace(metrics=reports.metrics), worker, first_shard, generation)
         return named if named[0] else (saved, unsaved)
     if part.job and part.job.status != "running":
         refused = {one.shard for one in unsaved}
@@ -111,7 +86,7 @@ async def send(
 
 async def _counted_otherwise(part: Part, first_shard: int) -> list[Unsaved]:
     """A closed job takes any report of a counted shard for a resend, though it may hold further rollouts."""
-    id, reports = part.reports.jobs[0], part.reports
+    id, reports = part.reports.job, part.reports
     async with AsyncClient() as client:
         try:
             counted = {one.shard: one for one in await client.job(id).reports()}
@@ -122,7 +97,7 @@ async def _counted_otherwise(part: Part, first_shard: int) -> list[Unsaved]:
         if report := counted.get(shard + first_shard):
             named = report.metrics if part.metrics else None
             pairs = (
-                [(values[reports.metrics.index(name)], named.get(name)) for name in part.metrics]
+                [(values[at], named.get(name)) for at, name in zip(part.columns, part.metrics, strict=True)]
                 if named
                 else [(values[0], report)]
             )
@@ -139,22 +114,20 @@ async def _counted_otherwise(part: Part, first_shard: int) -> list[Unsaved]:
 
 
 async def _send(
-    reports: FileReports, metrics: list[str], worker: str | None, first_shard: int | None, generation: int
+    part: Part, worker: str | None, first_shard: int | None, generation: int
 ) -> tuple[int, list[Unsaved]]:
     """Send each worker's rows under its name, so that the service can tell a lying worker."""
     saved, conflicting, unsaved = 0, 0, list[Unsaved]()
     # The file's `unscored` is of its own first metric, which need not be its job's.
-    unscored_of = reports.metrics[0] if len(metrics) > 1 else ""
-    batches = reports.by_worker(
-        [job_key(job) if job else 0 for job in reports.jobs], first_shard or 0, metrics
-    )
+    unscored_of = part.metrics[part.columns.index(0)] if len(part.metrics) > 1 else ""
+    batches = part.reports.by_source(job_key(part.reports.job), first_shard or 0, part.columns)
 
     async def drain(client: AsyncClient) -> None:
         nonlocal saved, conflicting
-        for name, rows in batches:
-            reporter = client.reporter(name or worker or NOBODY, wait_for_job_s=0)
+        for source, rows in batches:
+            reporter = client.reporter(source.worker or worker or NOBODY, wait_for_job_s=0, spool=False)
             rows["generation"] = generation
-            reporter.report_records(rows, metrics, unscored_of=unscored_of)
+            reporter.report_records(rows, part.metrics, unscored_of=unscored_of)
             try:
                 await reporter.close()
             except Undelivered as error:

@@ -1,15 +1,17 @@
-"""What the caller knows beyond the files, and the choices that follow from it."""
+"""What the caller knows beyond the files: the user's options, and the job that the files are sent to."""
 
 from collections.abc import Collection
-from dataclasses import dataclass
-from typing import Literal
+from dataclasses import dataclass, field
+from functools import cached_property
 
+from clippool.formats.plan import Plan, Repeats
 from clippool.formats.table import listed, shown
 from clippool.model import limits
 from clippool.model.errors import Invalid
+from clippool.model.spec import Spec
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, eq=False)
 class Rules:
     job: str | None = None  # of a file with many jobs, read only this one
     shards: int | None = None
@@ -19,25 +21,40 @@ class Rules:
     filter_name: str | None = None  # lm-eval's filter, or Inspect's reducer
     group_by: str | None = None  # a column, or a key of a sample's metadata
     shard_by: str | None = None
+    columns: dict[str, str] = field(default_factory=dict)  # of the other roles; "" for none
+    records: str | None = None  # the dotted path of the records in a JSON document
+    where: tuple[tuple[str, str], ...] = ()  # read only the rows in which each column has this value
+    repeats: Repeats | None = None  # what a task's further rows are
+    one_model: bool = False  # the files are of one model, though they name it or set it up differently
+    errors_missing: bool = False
     metrics_of_job: bool = False  # a job declared `metrics`, so a file may have only the first
     may_lack_first: bool = False  # it is part of a run, whose other parts have the first metric
-    where: tuple[tuple[str, str], ...] = ()  # read only the rows in which each column has this value
-    repeats: Literal["last", "rollouts", "apart"] | None = None  # what a task's further rows are
     later_ranges: tuple[tuple[str, tuple[float, float] | None], ...] = ()  # of the other metrics, by name
-    one_model: bool = False  # logs are of one model, though their settings for it differ
-    is_one_file: bool = True
-    # Of the job that the files are sent to:
-    job_shards: int | None = None
-    job_names: frozenset[str] = frozenset()
-    job_groups: frozenset[str] = frozenset()
-    job_where: tuple[tuple[str, str], ...] = ()  # for such columns as files have, and `where` lacks
-    job_shard_by: str | None = None  # for files that have such a column, if there is no `shard_by`
-    job_skips_plain: bool = False  # its first metric is only in a column of that name
-    job_filter: str | None = None  # for logs, if there is no `filter_name`
-    by_sample: bool = False  # it takes the mean of a sample's epochs for one rollout
+    spec: Spec | None = None  # of the job that the files are sent to
+    stored: Plan = field(default_factory=Plan)  # that job's plan
 
     def ranges(self, metrics: list[str]) -> list[tuple[float, float] | None]:
         return [self.value_range, *map(dict(self.later_ranges).get, metrics[1:])]
+
+    @cached_property
+    def named(self) -> dict[str, str]:
+        """The column that the user named for each role."""
+        options = {"shard": self.shard_by, "group": self.group_by}
+        return self.columns | {role: name for role, name in options.items() if name is not None}
+
+    @cached_property
+    def numbers(self) -> dict[str, int]:
+        """The job's shards by name."""
+        return {name: at for at, name in enumerate((self.spec.shard_names if self.spec else None) or ())}
+
+    @property
+    def planned_shards(self) -> int | None:
+        return self.spec.shards if self.spec else self.shards
+
+    @property
+    def error_score(self) -> int | None:
+        """For harnesses whose own figure counts a rollout that ended in an error as a failure."""
+        return None if self.errors_missing else 0
 
 
 def choose(what: str, asked: str | None, found: Collection[str], notes: list[str]) -> str:

@@ -1,6 +1,8 @@
 """An Inspect AI log from its `.eval` archive."""
 
+import io
 import json
+import struct
 import sys
 import zlib
 from collections.abc import Iterator
@@ -8,24 +10,28 @@ from contextlib import contextmanager
 from functools import cache, partial
 from typing import Any
 
-from clippool.formats import inspect_tasks
-from clippool.formats.inspect_metrics import Log, all_declared, options_in, reducers_of
-from clippool.formats.inspect_scores import Reduction, run_of
+from clippool.formats.readers import inspect_tasks
+from clippool.formats.readers.inspect_metrics import Log, all_declared, options_in, reducers_of
+from clippool.formats.readers.inspect_scores import Reduction, run_of
+from clippool.formats.readers.sources import Source, Torn
 from clippool.formats.rules import Rules
-from clippool.formats.sources import Source
 from clippool.model.errors import Invalid
 
 if sys.version_info >= (3, 14):
     import zipfile
 
-    from compression.zstd import ZstdError
+    from compression.zstd import ZstdDecompressor, ZstdError
 else:
-    from backports.zstd import ZstdError, zipfile
+    from backports.zstd import ZstdDecompressor, ZstdError, zipfile
 
 _JOURNAL = "_journal/summaries/"
 _CUT_IN_SUMMARIES = ("invalidation", "metadata", "scores")
+_IN_SUMMARIES = ("id", "epoch", "input", "error", "started_at", *_CUT_IN_SUMMARIES)
 _CUT_MARKS = ("...", "Key removed from summary (> 1k)")
 _MAX_MEMBER_BYTES = 2**31
+_MEMBER = struct.Struct(
+    "<8xH16xHH"
+)  # of a local header: the compression, and the lengths of the name and extras
 
 
 class _Archive:
@@ -46,11 +52,35 @@ class _Archive:
         return map(self.load, self.under("samples/"))
 
 
+def _whole_members(data: bytes) -> io.BytesIO:
+    """A new archive of the members that are whole, from one that lacks the index at its end."""
+    members, at = dict[str, bytes](), 0
+    while 0 <= (at := data.find(b"PK\x03\x04", at)) <= len(data) - _MEMBER.size:
+        method, name, extras = _MEMBER.unpack_from(data, at)
+        at += _MEMBER.size + name + extras
+        path, content = data[at - extras - name : at - extras].decode(), bytearray()
+        unpacker = (
+            zlib.decompressobj(-zlib.MAX_WBITS) if method == zipfile.ZIP_DEFLATED else ZstdDecompressor()
+        )
+        while not unpacker.eof and at < len(data) and len(content) <= _MAX_MEMBER_BYTES:
+            content += unpacker.decompress(piece := data[at : at + io.DEFAULT_BUFFER_SIZE])
+            at += len(piece) - len(unpacker.unused_data)
+        members |= {path: bytes(content)} if unpacker.eof else {}
+    with zipfile.ZipFile(file := io.BytesIO(), "w") as archive:
+        for path, whole in members.items():
+            archive.writestr(path, whole)
+    return file
+
+
 @contextmanager
-def _opened(source: Source) -> Iterator[_Archive]:
+def _opened(source: Source, notes: list[str]) -> Iterator[_Archive]:
     try:
-        with source.open() as file, zipfile.ZipFile(file) as archive:
-            yield _Archive(archive)
+        with source.open() as file:
+            is_whole = zipfile.is_zipfile(file)
+            file.seek(0)
+            notes += [] if is_whole else ["the archive is cut short, so only its whole samples are read"]
+            with zipfile.ZipFile(file if is_whole else _whole_members(file.read())) as archive:
+                yield _Archive(archive)
     except (
         zipfile.BadZipFile,
         zlib.error,
@@ -62,17 +92,19 @@ def _opened(source: Source) -> Iterator[_Archive]:
         TypeError,
         ValueError,
     ) as error:
-        raise Invalid(f"the archive is damaged or cut short: {error}") from None
+        raise Invalid(f"the archive is damaged: {error}") from None
 
 
-def unpack(source: Source, rules: Rules) -> Log:
+def unpack(source: Source, rules: Rules, notes: list[str]) -> Log:
     """The `.json` form of an `.eval` archive. Transcripts stay packed where the summaries will do."""
-    with _opened(source) as archive:
+    with _opened(source, notes) as archive:
         names, load = archive.names, archive.load
         if header := next((name for name in ("header.json", "_journal/start.json") if name in names), None):
             # A run that is unfinished, or was killed, has only its journal of summaries.
             parts = names & {"summaries.json"} or archive.under(_JOURNAL)
             samples = [sample for part in parts for sample in load(part)]
+            if notes and "summaries.json" not in names:  # it was cut short, perhaps before they were written
+                samples = [{key: one.get(key) for key in _IN_SUMMARIES} for one in archive.records()]
             reductions = load("reductions.json") if "reductions.json" in names else None
             log: Log = {**load(header), "samples": samples, "reductions": reductions}
             if _summaries_fall_short(log, rules):
@@ -82,11 +114,13 @@ def unpack(source: Source, rules: Rules) -> Log:
                 }
                 log["samples"] = [sample | full.get(run_of(sample), {}) for sample in samples]
             return log | {inspect_tasks.WHOLE_INPUTS: cache(partial(_whole_inputs, source))}
+    if notes:
+        raise Torn("the archive is cut short before its first sample")
     raise Invalid("it is a zip archive, but not an Inspect AI log; save a spreadsheet as CSV")
 
 
 def _whole_inputs(source: Source) -> dict[str, str]:
-    with _opened(source) as archive:
+    with _opened(source, []) as archive:
         return {str(one["id"]): inspect_tasks.input_text(one.get("input")) for one in archive.records()}
 
 

@@ -7,8 +7,9 @@ from typing import Any
 import numpy as np
 
 from clippool.formats import numbers
-from clippool.formats.checker import Floats, Mask
-from clippool.formats.table import Table, shown, take
+from clippool.formats.headings import STANDARD, likely_role
+from clippool.formats.rules import Rules
+from clippool.formats.table import Floats, Mask, Table, plain, shown, take
 
 _PLAIN = re.compile(r"(grand )?totals?|average")  # as a closing row, it needs no proof
 _TOTAL = re.compile(r"(\S+ )?(sub-?)?totals?( \S+)?|sum")
@@ -24,14 +25,32 @@ def _word(cell: Any) -> str:
     return cell.strip(" :.*").casefold() if type(cell) is str and len(cell) <= _MAX_LABEL_CHARS else ""
 
 
-def without_totals(table: Table) -> Table:
+def without_totals(table: Table, rules: Rules) -> Table:
     """Without a closing total, and without labelled rows whose figures show that they are summaries."""
-    if len(table) < 2 or table.origins or not (labels := _labels(table)):
+    if len(table) < 2:
         return table
-    names = [name for name in table.columns if name.rpartition(" ")[2] in ("score", "estimate", "n")]
+    roles = {
+        name: likely_role(name, rules)
+        for name in sorted(table.columns, key=lambda name: plain(name) in STANDARD)
+    }
+    known = {role: table.columns[name] for name, role in roles.items()}
+    names = [
+        name
+        for kind in ("score", "outcome", "estimate", "n")
+        for name in table.columns
+        if roles[name] == kind
+    ]
+    if (
+        not names
+        or not (labels := _labels(table, known, rules))
+        or list in set(map(type, table.columns[names[0]]))
+    ):
+        return table
     mark = numbers.decimal_mark(table.columns[name] for name in names)
-    values = {name: numbers.read_column(name, table.columns[name], mark).values for name in names}
-    rows = _summing_rows(table, labels, values) | _rows_out_of_scale(labels, values)
+    values = {name: numbers.read_column("score", table.columns[name], mark).values for name in names}
+    rows = _summing_rows(table, labels, values) | (
+        set() if "estimate" in known else _rows_out_of_scale(labels, values[names[0]])
+    )
     end = len(table)
     while end - 1 in labels and end > 1:
         end -= 1
@@ -50,11 +69,11 @@ def _is_plain(labels: dict[int, str], row: int) -> bool:
     )
 
 
-def _labels(table: Table) -> dict[int, str]:
+def _labels(table: Table, known: dict[str | None, list[Any]], rules: Rules) -> dict[int, str]:
     """By row. A summary has its label in place of a task's name, or beside a blank one."""
 
     def find(cells: list[Any]) -> dict[int, str]:
-        texts = {cell for cell in cells if type(cell) is str}
+        texts = {cell for cell in cells if type(cell) is str}.difference(rules.numbers)
         found = {text for text in texts if _LABEL.fullmatch(word := _word(text)) or _BESIDE.fullmatch(word)}
         return (
             {row: cell for row, cell in enumerate(cells) if type(cell) is str and cell in found}
@@ -62,10 +81,10 @@ def _labels(table: Table) -> dict[int, str]:
             else {}
         )
 
-    ids = table.columns.get("shard", table.columns.get("sample"))
+    ids = known.get("shard", known.get("task"))
     labels = find(ids) if ids else {}
     if not ids or "" in ids or None in ids:
-        for cells in table.by_heading().values():
+        for cells in table.columns.values():
             found = {row: cell for row, cell in find(cells).items() if not ids or ids[row] in ("", None)}
             if not ids:  # a value of its column, such as a difficulty of "average", comes often
                 uses = Counter(found.values())
@@ -73,10 +92,10 @@ def _labels(table: Table) -> dict[int, str]:
                     row: cell for row, cell in found.items() if uses[cell] == 1 or "total" in _word(cell)
                 }
             labels = found | labels
-    first = next(iter(table.by_heading().values()), [None])
+    first = next(iter(table.columns.values()), [None])
     if any(kind.fullmatch(_word(first[-1])) for kind in (_TOTAL, _PLAIN)) and first.count(first[-1]) == 1:
         labels[len(table) - 1] = str(first[-1])  # a data frame's sum has all names run together
-    if (rollouts := table.columns.get("rollout")) and labels:  # a task's rows have an epoch that others have
+    if (rollouts := known.get("rollout")) and labels:  # a task's rows have an epoch that others have
         usual = {str(cell) for row, cell in enumerate(rollouts) if row not in labels} - {"", "None"}
         uses = Counter(labels.values())
         labels = {
@@ -120,10 +139,8 @@ def _sums_up(value: float, text: str, above: Floats) -> bool:
     return any(abs(value - one) <= 0.51 * 10.0**-digits + 1e-9 * abs(one) for one in figures)
 
 
-def _rows_out_of_scale(labels: dict[int, str], values: dict[str, Floats]) -> set[int]:
+def _rows_out_of_scale(labels: dict[int, str], scores: Floats) -> set[int]:
     """Wherever they are: those that neither pass nor fail as all tasks do, or are over 1 as none is."""
-    if (scores := values.get("score")) is None:
-        return set()
     others = np.delete(scores, list(labels))
     others = others[~np.isnan(others)]
     if len(others) < _MIN_OTHER_ROWS or others.min() < 0 or others.max() > 1:

@@ -6,7 +6,7 @@ import statistics
 from collections import defaultdict
 from typing import Any
 
-from clippool.formats.inspect_metrics import Log
+from clippool.formats.readers.inspect_metrics import Log
 from clippool.formats.table import shown
 from clippool.model.errors import Invalid
 

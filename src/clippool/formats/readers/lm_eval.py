@@ -11,13 +11,17 @@ from pathlib import Path
 from statistics import fmean
 from typing import Any, NamedTuple, cast
 
-from clippool.formats.records import Documents
+import msgspec
+
+from clippool.formats.plan import Plan
+from clippool.formats.readers.json_text import Documents
+from clippool.formats.readers.settings import check_one_model
+from clippool.formats.readers.sources import Source
 from clippool.formats.rules import Rules, choose, choose_metrics
-from clippool.formats.settings import check_one_model
-from clippool.formats.sources import Source
 from clippool.formats.table import Table, listed, shown
 from clippool.model.errors import Invalid
 
+FORMAT = "lm-eval samples"
 _NOT_METRICS = {"doc_id", "doc", "target", "arguments", "resps", "filtered_resps", "filter"}
 _FILE_NAME = re.compile(r"samples_(?P<task>.+)_(?P<time>\d{4}-\d\d-\d\dT[^_]+)\.jsonl")
 _NOT_APPLICABLE = -1  # what RULER scores a document in the metrics of the other lengths
@@ -65,7 +69,7 @@ def load(records: Documents, source: Source) -> Task:
     return task
 
 
-def _check_all_there(tasks: dict[str, Task], rules: Rules, notes: list[str]) -> None:
+def _check_all_there(tasks: dict[str, Task], metric: str, rules: Rules, notes: list[str]) -> None:
     """The harness writes its results first, so one that is killed leaves some tasks with no samples file."""
     given = {task.name for task in tasks.values()}
     for task in {task.time: task for task in tasks.values() if task.totals}.values():
@@ -74,14 +78,17 @@ def _check_all_there(tasks: dict[str, Task], rules: Rules, notes: list[str]) -> 
         groups.update(totals.get("groups") or ())
         if absent := [name for name in totals["results"] if name not in given | groups]:
             cause = f"the results of {task.time} also have tasks whose samples are not here: {listed(absent)}"
-            if task.in_folder and not (rules.shards or rules.job_shards):
+            if task.in_folder and not rules.planned_shards:
                 raise Invalid(f"{cause}. To pool what is there, name its files, or give --shards as planned")
             notes.append(cause)
     if bare := [file for file, task in tasks.items() if not task.totals]:
-        notes.append(
-            f"no results file is beside {listed(Path(file).name for file in bare)}, so each metric is taken "
-            "to be a mean, and any gap in doc_id to be missing documents"
-        )
+        cause = f"no results file is beside {listed(Path(file).name for file in bare)}"
+        if not rules.metrics:
+            raise Invalid(
+                f"{cause}, and only that shows whether the task takes a mean, or a median, say. "
+                f"Keep it there, or pass --metric {shown(metric)} if the mean of that is what you want"
+            )
+        notes.append(f"{cause}, so any gap in doc_id is taken to be missing documents")
 
 
 def with_filter_of_metrics(rules: Rules) -> Rules:
@@ -95,11 +102,19 @@ def with_filter_of_metrics(rules: Rules) -> Rules:
 
 def read(tasks: dict[str, Task], rules: Rules) -> Table:
     """The keys name the files."""
+    if rules.repeats == "apart":
+        raise Invalid("--repeats apart does not apply to lm-eval samples")
     check_one_model(
         "samples", [(str(one.model), _settings(one)) for one in tasks.values() if one.model], rules
     )
     notes: list[str] = []
     refused: dict[str, str] = {}
+    originals: dict[Any, str] = {}
+    for file, task in list(tasks.items()):  # a file's name has its run's time, to the microsecond
+        first = originals.setdefault((task.name, task.time), file)
+        if first != file and tasks[first].records.values == task.records.values:
+            notes.append(f"left out {file}, which is a copy of {first}")
+            del tasks[file]
     given = tasks
     if rules.repeats != "rollouts":
         tasks = _latest_runs(tasks, rules, notes)
@@ -123,20 +138,28 @@ def read(tasks: dict[str, Task], rules: Rules) -> Table:
         notes.append(f"left out the metrics that are of other documents: {listed(elsewhere)}")
         metrics = [name for name in metrics if name not in elsewhere]
 
-    _check_all_there(given, rules, notes)
+    _check_all_there(given, metrics[0], rules, notes)
 
     def place(row: int) -> str:
         one = kept[row]
         return f"{f'{one.file}, ' if len(tasks) > 1 else ''}{one.task.records.place(one.index_in_file)}"
 
     ids = _ids(kept, rules, has_own_ids=not others and not _is_subset(kept, rules))
-    table = Table(ids, place, metrics=metrics, notes=list(dict.fromkeys(notes)))
+    roles = {"shard": "doc_id", "task": "document", "rollout": "doc_hash", "suite": "task", "group": "group"}
+    plan = Plan(
+        format=FORMAT,
+        columns={role: (name,) for role, name in roles.items() if name in ids},
+        metrics={metric: {"score": (f"scores.{metric}",)} for metric in metrics},
+        numbered="doc_id" in ids,
+        scope=("suite",),
+        by_rollout=rules.shard_by is not None,
+    )
+    columns = {f"scores.{metric}": [one.scores.get(metric) for one in kept] for metric in metrics}
+    columns["doc_id"] = [one.sample.get("doc_id") for one in kept]
+    table = Table(columns | ids, place, plan, list(dict.fromkeys(notes)), is_whole=True, is_log=True)
     table.has_reruns = len(tasks) < len(given)
-    table.by_rollout = rules.shard_by is not None
-    for at, metric in enumerate(metrics):
-        table.columns[table.column("score", at)] = [one.scores.get(metric) for one in kept]
     if not rules.group_by:
-        _follow_group(table, kept, given.values())
+        _follow_group(table, metrics[0], kept, given.values())
     return table
 
 
@@ -173,17 +196,17 @@ def _is_subset(documents: list[_Document], rules: Rules) -> bool:
     """Whether the harness ran only these documents, so that the gaps in their numbers are not missing."""
     ids = {str(one.sample.get("doc_id")) for one in documents}
     is_whole = all(one.task.figures for one in documents)
-    is_all_planned = (rules.shards or rules.job_shards or len(ids)) == len(ids)
+    is_all_planned = (rules.planned_shards or len(ids)) == len(ids)
     return is_whole and is_all_planned and ids != set(map(str, range(len(ids))))
 
 
-def _follow_group(table: Table, documents: list[_Document], runs: Iterable[Task]) -> None:
+def _follow_group(table: Table, metric: str, documents: list[_Document], runs: Iterable[Task]) -> None:
     """Weigh the tasks as the harness's group of just these tasks does, in the latest run that has one."""
     by_task: dict[str, list[float]] = {}
     for one in documents:
-        if isinstance(score := one.scores.get(table.metrics[0]), int | float) and abs(score) < 1e50:
+        if isinstance(score := one.scores.get(metric), int | float) and abs(score) < 1e50:
             by_task.setdefault(one.task.name, []).append(score)
-    key = f"{table.metrics[0]},{documents[0].sample.get('filter', 'none')}"
+    key = f"{metric},{documents[0].sample.get('filter', 'none')}"
     times = {one.task.time for one in documents}
     all_totals = {one.time: one.totals for one in runs if one.totals} if len(by_task) > 1 else {}
     for time, totals in sorted(all_totals.items(), reverse=True):
@@ -197,7 +220,7 @@ def _follow_group(table: Table, documents: list[_Document], runs: Iterable[Task]
         for name in groups:
             table.harness_mean = figures[name] if times == {time} else None
             if _is_close(fmean(means), figures[name]) and not _is_close(by_document, figures[name]):
-                table.equal_groups = True
+                table.declared = msgspec.structs.replace(table.declared, equal_groups=True)
                 table.notes.append(f"the tasks weigh alike, as in the harness's group {shown(name)}")
         if groups:
             return
@@ -222,7 +245,7 @@ def _documents(
     filter_name = choose("filter", rules.filter_name, by_filter, notes)
     documents = [_Document(file, at, task, task.records.values[at], {}) for at in by_filter[filter_name]]
     partial = _why_partial(task, documents, filter_name)
-    if partial and not (rules.shards or rules.job_shards):
+    if partial and not rules.planned_shards:
         raise Invalid(
             f"it is partial: {partial}. To pool what is there, give the planned number with --shards"
         )
@@ -327,14 +350,14 @@ def _ids(documents: list[_Document], rules: Rules, has_own_ids: bool) -> dict[st
         file, name = firsts.setdefault((one.task.name, str(ids[at])), (one.file, hashed[at]))
         if one.task.name and file != one.file:
             hashed[at] = name
-    columns: dict[str, list[Any]] = {"task": tasks, "rollout": hashed}
-    columns["sample"] = _field(documents, rules.shard_by) if rules.shard_by else hashed
+    columns: dict[str, list[Any]] = {"task": tasks, "doc_hash": hashed}
+    columns["document"] = _field(documents, rules.shard_by) if rules.shard_by else hashed
     if (
         has_own_ids
         and not rules.shard_by
         and len(set(zip(tasks, hashed, strict=True))) == len(set(map(str, ids)))
     ):
-        columns["shard"] = ids
+        columns["doc_id"] = ids
     if rules.group_by or len(set(tasks)) > 1:
         columns["group"] = _field(documents, rules.group_by) if rules.group_by else tasks
     return columns

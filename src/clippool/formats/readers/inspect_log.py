@@ -7,8 +7,10 @@ from dataclasses import dataclass, field, replace
 from statistics import fmean
 from typing import Any
 
-from clippool.formats import inspect_tasks
-from clippool.formats.inspect_metrics import (
+from clippool.formats.numbering import short_name
+from clippool.formats.plan import Plan
+from clippool.formats.readers import inspect_tasks
+from clippool.formats.readers.inspect_metrics import (
     Figure,
     Log,
     all_declared,
@@ -23,13 +25,13 @@ from clippool.formats.inspect_metrics import (
     reducers_of,
     weighs_groups_alike,
 )
-from clippool.formats.inspect_scores import Reduction, Scores, has_fault, run_of, scores_of
-from clippool.formats.numbering import short_name
+from clippool.formats.readers.inspect_scores import Reduction, Scores, has_fault, run_of, scores_of
+from clippool.formats.readers.settings import check_one_model
 from clippool.formats.rules import Rules, choose, choose_metrics
-from clippool.formats.settings import check_one_model
 from clippool.formats.table import Table, listed, shown
 from clippool.model.errors import Invalid
 
+FORMAT = "an Inspect AI log"
 _MAX_PLANNED_ROLLOUTS = 10**7
 _MAX_SHARED = 0.1  # of rollouts. Parting their clusters in two narrows the interval by 5% at most
 
@@ -89,7 +91,7 @@ def _read(logs: dict[str, Log], rules: Rules) -> Table:
     metrics = _choose_metrics(first, samples, rules, notes)
     metrics = _without_converted(metrics, tasks, samples, rules, notes)
     has_clusters = any(_cluster_key(log, metrics[0][1], rules) for log in tasks.values())
-    by_sample = rules.by_sample or (has_clusters and len({len(sample.runs) for sample in samples}) > 1)
+    by_sample = rules.stored.by_sample or (has_clusters and len({len(sample.runs) for sample in samples}) > 1)
     for sample in samples if by_sample else ():
         sample.runs = {"mean": _mean_of(list(sample.runs.values()))}
     runs = [(sample, epoch) for sample in samples for epoch in sample.runs]
@@ -98,11 +100,22 @@ def _read(logs: dict[str, Log], rules: Rules) -> Table:
         sample, epoch = runs[row]
         return f"{f'{sample.log}, ' if len(logs) > 1 else ''}sample {shown(sample.id)}, epoch {epoch}"
 
-    table = Table({}, place, metrics=[asked for asked, _ in metrics], notes=notes, by_sample=by_sample)
+    columns = {
+        f"scores.{asked}": [one.runs[epoch].get(metric) for one, epoch in runs] for asked, metric in metrics
+    }
+    table = Table(columns, place, notes=notes, is_whole=True, is_log=True)
     table.has_reruns = len(samples) < count or len(kept) < len(logs)
-    for at, (_, metric) in enumerate(metrics):
-        table.columns[table.column("score", at)] = [sample.runs[epoch].get(metric) for sample, epoch in runs]
-    _add_ids(table, runs, rules, tasks, metrics[0][1])
+    equal_groups = _add_ids(table, runs, rules, tasks, metrics[0][1])
+    roles = {"shard": "sample", "rollout": "epoch", "suite": "task", "group": "group"}
+    table.declared = Plan(
+        format=FORMAT,
+        columns={role: (name,) for role, name in roles.items() if name in columns},
+        metrics={asked: {"score": (f"scores.{asked}",)} for asked, _ in metrics},
+        scope=("suite",),
+        by_rollout=has_clusters,
+        by_sample=by_sample,
+        equal_groups=equal_groups,
+    )
     if len(kept) == 1:
         table.harness_mean = own_mean(_figures(first, metrics[0][1], rules))
     for task, log in tasks.items():
@@ -281,8 +294,8 @@ def _without_converted(
 
 def _add_ids(
     table: Table, runs: list[tuple[_Sample, Any]], rules: Rules, tasks: dict[str, Log], metric: str
-) -> None:
-    """Shards and groups, by the keys that the caller names, else those of each task's own metrics."""
+) -> bool:
+    """Add shards and groups, by the caller's keys, else each task's own. True if groups weigh alike."""
     figures = {task: _figures(log, metric, rules) for task, log in tasks.items()}
 
     def values_of(keys: dict[str, Any]) -> list[Any]:
@@ -295,7 +308,7 @@ def _add_ids(
     columns, notes = table.columns, table.notes
     columns["task"] = [one.task for one, _ in runs]
     columns["id"] = columns["sample"] = [one.id for one, _ in runs]
-    columns["rollout"] = [f"{one.id} {epoch}" for one, epoch in runs]
+    columns["epoch"] = [f"{one.id} {epoch}" for one, epoch in runs]
     clusters = {task: _cluster_key(log, metric, rules) for task, log in tasks.items()}
     if keys := dict.fromkeys(filter(None, clusters.values())):
         columns["sample"] = [
@@ -306,7 +319,6 @@ def _add_ids(
             else one.id
             for value, (one, _) in zip(values_of(clusters), runs, strict=True)
         ]
-        table.by_rollout = True
         notes.append(f"samples with the same {listed(keys)} are not independent, so they are one shard")
     several = len(tasks) > 1
     group_keys = {task: rules.group_by or group_key(own) for task, own in figures.items()}
@@ -314,15 +326,15 @@ def _add_ids(
         pairs = zip(values_of(group_keys), columns["task"], strict=True)
         columns["group"] = [task if value is None and several else value for value, task in pairs]
     [own, *others] = figures.values()
-    if not others and weighs_groups_alike(own) and rules.group_by in (None, group_key(own)):
-        table.equal_groups = True
+    if equal_groups := not others and weighs_groups_alike(own) and rules.group_by in (None, group_key(own)):
         notes.append("the groups weigh alike, as in Inspect's headline")
-        if keys and rules.job_names:  # the whole decided, and this may be a part
+        if keys and rules.numbers:  # the whole decided, and this may be a part
             pairs = zip(columns["sample"], columns["group"], strict=True)
             parted = ((one, _part_of(one, group)) for one, group in pairs)
-            columns["sample"] = [part if short_name(part) in rules.job_names else one for one, part in parted]
+            columns["sample"] = [part if short_name(part) in rules.numbers else one for one, part in parted]
         elif keys and not rules.may_lack_first:
             _part_shared_clusters(table, listed(keys))
+    return equal_groups
 
 
 def _part_of(cluster: str, group: Any) -> str:

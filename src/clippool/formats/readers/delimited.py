@@ -2,77 +2,62 @@
 
 import csv
 import io
+import re
 from collections.abc import Iterator
-from dataclasses import replace
 from itertools import islice, product
 from typing import NamedTuple
 
 from clippool.formats import numbers
-from clippool.formats.headings import Named, check_found, name_columns, two_for_one
+from clippool.formats.headings import VALUES, likely_role
 from clippool.formats.rules import Rules
-from clippool.formats.table import VALUES, Table, raw_column, shown
+from clippool.formats.table import Table, shown
 from clippool.model.errors import Invalid
 
 _SEPARATORS = ",;\t|"
 _MAX_TITLE_LINES = 100
 _MAX_CELL_CHARS = 2**31 - 1  # a column that is not read may hold whole transcripts
+_HALF_A_VALUE = re.compile(r"-|-?\d+\.|-?[\d.]+e[+-]?|t(ru?)?|f(a(ls?)?)?", re.IGNORECASE)
+_DECIMALS = re.compile(r"-?\d+(?:\.(\d+))?")
+_MIN_ROWS_OF_A_WIDTH = 10
 
 
 class _Header(NamedTuple):
     line: int
     separator: str
     cells: list[str]
-    named: Named
+    roles: list[str | None]
 
     @property
-    def names(self) -> list[str | None]:
-        return self.named.names
+    def key(self) -> int | None:
+        """The column of values, if it has one."""
+        return next(
+            (self.roles.index(one) for one in ("estimate", "score", "outcome") if one in self.roles), None
+        )
 
     @property
-    def rank(self) -> tuple[bool, int, int]:
-        return self.named.has_values, len(set(self.names) - {None}), -self.line
+    def rank(self) -> tuple[bool, int, int, int]:
+        return self.key is not None, len(set(self.roles) - {None}), -self.line, len(self.cells)
 
 
 def read(text: str, rules: Rules) -> Table:
     csv.field_size_limit(_MAX_CELL_CHARS)
-    header = _find_header(text, rules)
-    cells, lines = _read_rows(text, header)
-    notes, width = header.named.notes, len(header.names)
+    header, notes = _find_header(text, rules), list[str]()
     if any(line.strip() for line in islice(io.StringIO(text, newline=""), header.line - 1)):
         notes.append(f"the header is on line {header.line}, so the lines above it are left out")
+    cells, lines = _read_rows(text, header, header.key, notes) if header.key is not None else ([], [])
     columns: dict[str, list[str]] = {}
-    for at, name in enumerate(header.names):
-        if name in columns:
-            first = header.cells[header.names.index(name)]
-            raise Invalid(f"line {header.line}: {two_for_one(name, first, header.cells[at])}")
-        if name is not None:
-            columns[name] = cells[at::width]
-        columns[raw_column(header.cells[at], name)] = columns[name] if name else cells[at::width]
-    table = Table(columns, lambda row: f"line {lines[row]}", metrics=header.named.metrics, notes=notes)
-    if not (rules.metrics or table.metrics or table.has_scores) and (metrics := _exported_metrics(table)):
-        return read(text, replace(rules, metrics=metrics))
-    values = (cells for name, cells in columns.items() if name.rpartition(" ")[2] in VALUES)
+    for at, heading in enumerate(header.cells):
+        while heading in columns:
+            heading += " "
+        columns[heading] = cells[at :: len(header.cells)]
+    values = (own for role, own in zip(header.roles, columns.values(), strict=True) if role in VALUES)
     # Spreadsheets save with semicolons where the decimal mark is a comma.
     if header.separator == ";" and (cell := numbers.doubtful_point(values)):
         raise Invalid(
             f"{shown(cell)} is ambiguous: among semicolons its point may mark thousands or decimals. "
             "Write the numbers with no marks for thousands, or with another count of decimals"
         )
-    return table
-
-
-def _exported_metrics(table: Table) -> tuple[str, ...]:
-    """The metrics of a `to_pandas` frame. The first is the one that its plain columns repeat."""
-    own = table.by_heading()
-    names = [heading.removesuffix(".estimate") for heading in own if heading.endswith(".estimate")]
-    names = [name for name in names if f"{name}.n" in own and f"{name}.precision" in own]
-
-    def scored(estimates: list[str], counts: list[str]) -> list[tuple[str, str] | None]:
-        return [None if n == "0" else (x, n) for x, n in zip(estimates, counts, strict=True)]
-
-    plain = scored(table.columns["estimate"], table.columns["n"]) if names and "n" in table.columns else None
-    first = [name for name in names if scored(own[f"{name}.estimate"], own[f"{name}.n"]) == plain]
-    return tuple(dict.fromkeys([first[0], *names])) if first else ()
+    return Table(columns, lambda row: f"line {lines[row]}", notes=notes)
 
 
 def _find_header(text: str, rules: Rules) -> _Header:
@@ -84,12 +69,11 @@ def _find_header(text: str, rules: Rules) -> _Header:
         for separator in _SEPARATORS if line.strip() else "":
             if (number, separator) not in taken:
                 cells = next(csv.reader([line], delimiter=separator, skipinitialspace=True))
-                candidates.append(header := _Header(number, separator, cells, name_columns(cells, rules)))
-                taken.update(_within_cells(header, lines) if header.named.has_values else ())
-    blank = _Header(0, ",", [], name_columns([], rules))
-    best = max(candidates, key=lambda header: (header.rank, len(header.cells)), default=blank)
-    check_found(best.named, best.cells, rules)
-    return best
+                candidates.append(
+                    header := _Header(number, separator, cells, [likely_role(cell, rules) for cell in cells])
+                )
+                taken.update(_within_cells(header, lines) if header.key is not None else ())
+    return max(candidates, key=lambda header: header.rank, default=_Header(1, ",", [], []))
 
 
 def _within_cells(header: _Header, lines: list[str]) -> Iterator[tuple[int, str]]:
@@ -107,12 +91,11 @@ def _within_cells(header: _Header, lines: list[str]) -> Iterator[tuple[int, str]
         first = last + 1
 
 
-def _read_rows(text: str, header: _Header) -> tuple[list[str], list[int]]:
+def _read_rows(text: str, header: _Header, key: int, notes: list[str]) -> tuple[list[str], list[int]]:
     """All cells in one flat list, which spares the garbage collector a list per row, and each row's line."""
     body = islice(io.StringIO(text, newline=""), header.line, None)
     reader = csv.reader(body, delimiter=header.separator, skipinitialspace=True, strict=True)
     width = len(header.cells)
-    key = header.names.index("estimate" if "estimate" in header.names else "score")
     heading = header.cells[key]
     cells: list[str] = []
     lines: list[int] = []
@@ -125,9 +108,48 @@ def _read_rows(text: str, header: _Header) -> tuple[list[str], list[int]]:
             first, line = line, header.line + reader.line_num + 1
             if line > first + 1 and header.separator == "\t":
                 _check_one_row(row, first)
-    except csv.Error:
+    except (csv.Error, _ShortRow) as error:
+        first_line, *others = islice(io.StringIO(text, newline=""), line - 1, None)
+        has_rows = 2 * sum(one.count(header.separator) == width - 1 for one in others) > len(others)
+        is_last = "end of data" in str(error) if isinstance(error, csv.Error) else next(body, None) is None
+        if is_last and not has_rows and (not text.endswith(("\n", "\r")) or first_line.count('"') % 2):
+            notes.append(f"left out the last row, on line {line}, which is cut short")
+            return cells, lines
+        if isinstance(error, _ShortRow):
+            raise
         raise Invalid(f"line {line}: a quote is misplaced or never closed") from None
+    is_open = lines and lines[-1] == line - 1 and not text.endswith(("\n", "\r", '"'))
+    if is_open and len(lines) > 1 and _ends_in_half_a_value(cells, header, text):
+        notes.append(
+            f"left out the last row, on line {lines.pop()}, which is cut short. If it is not, end its line"
+        )
+        del cells[-width:]
     return cells, lines
+
+
+class _ShortRow(Invalid):
+    """A row lacks cells that are read."""
+
+
+def _ends_in_half_a_value(cells: list[str], header: _Header, text: str) -> bool:
+    """Many files lack their last line end, so the cell itself must show that it was cut: "0.", say."""
+    width = len(header.cells)
+    at = max((at for at, cell in enumerate(cells[-width:]) if cell), default=0)
+    if text.endswith(header.separator) or not header.roles[at]:
+        return False
+    *others, last = cells[at::width]
+    if last in others:
+        return False
+    if header.roles[at] in ("group", "worker", "run"):
+        return len(others) >= _MIN_ROWS_OF_A_WIDTH * len(set(others)) and any(
+            one.startswith(last) for one in others
+        )
+    if header.roles[at] not in (*VALUES, "outcome"):
+        return False
+    if not (own := _DECIMALS.fullmatch(last)):
+        return bool(_HALF_A_VALUE.fullmatch(last))
+    widths = [len(found[1] or "") for found in map(_DECIMALS.fullmatch, others) if found]
+    return len(widths) >= _MIN_ROWS_OF_A_WIDTH and min(widths) > max(len(own[1] or ""), 1)
 
 
 def _check_one_row(row: list[str], line: int) -> None:
@@ -150,10 +172,10 @@ def _fit(row: list[str], header: _Header, line: int) -> bool:
     if content in ("", "```") or [cell.lstrip("\ufeff") for cell in row] == header.cells:
         return False  # a header comes again where files were joined
     width = len(header.cells)
-    needed = max(at for at, name in enumerate(header.names) if name) + 1
+    needed = max(at for at, role in enumerate(header.roles) if role) + 1
     if len(row) < needed or "".join(row[width:]).strip():
         hint = "; quote a number that has a comma" if header.separator == "," and len(row) > width else ""
-        raise Invalid(
+        raise (_ShortRow if len(row) < needed else Invalid)(
             f"line {line}: {len(row)} cells where the header has {width}, "
             f"in {shown(header.separator.join(row))}{hint}"
         )

@@ -7,11 +7,11 @@ from itertools import combinations, compress, count, islice, pairwise
 from pathlib import PurePath
 from typing import Any
 
-from clippool.formats.inspect_metrics import Log, reducers_of, scorer_name
-from clippool.formats.inspect_scores import run_of, scores_of
 from clippool.formats.numbering import group_name, short_name
+from clippool.formats.readers.inspect_metrics import Log, reducers_of, scorer_name
+from clippool.formats.readers.inspect_scores import run_of, scores_of
+from clippool.formats.readers.settings import differing, telling
 from clippool.formats.rules import Rules
-from clippool.formats.settings import differing, telling
 from clippool.formats.table import shown
 from clippool.model.errors import Invalid
 
@@ -136,7 +136,8 @@ def _share(one: Log, other: Log, key: str) -> bool:
 
 def _name_in_job(name: str, words: dict[str, str], keys: set[str], log: Log, rules: Rules) -> str | None:
     """The job may have been made from more logs than these, and so have told this task from more."""
-    if not (rules.job_names or rules.job_groups):
+    groups = rules.spec.groups or {} if rules.spec else {}
+    if not (rules.numbers or groups):
         return None
     ids = list(map(str, (log["eval"].get("dataset") or {}).get("sample_ids") or []))[:1]
     free = [key for key in words if key not in keys]
@@ -144,9 +145,7 @@ def _name_in_job(name: str, words: dict[str, str], keys: set[str], log: Log, rul
     found = None
     for more in islice(choices, _MAX_TRIED_NAMES):
         task = " ".join([name, *(word for key, word in words.items() if key in keys or key in more)])
-        if group_name(task) in rules.job_groups or any(
-            short_name(f"{task}/{id}") in rules.job_names for id in ids
-        ):
+        if group_name(task) in groups or any(short_name(f"{task}/{id}") in rules.numbers for id in ids):
             found = task
     return found
 

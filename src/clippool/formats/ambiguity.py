@@ -1,0 +1,373 @@
+"""Refusals of rows that do not bear out their plan. Nothing here changes how a row is read.
+
+A repeated task can be a further rollout, a rerun that replaces the first, another model's try, or another
+task under the same id. Where the rows do not show which, the error names the option that says.
+"""
+
+import re
+import unicodedata
+from collections.abc import Iterator
+from itertools import pairwise
+
+import numpy as np
+
+from clippool.formats.headings import LOOSE_IDS, STANDARD, SUBJECT, TASK_WORDS, words_in
+from clippool.formats.plan import Headings
+from clippool.formats.rollouts import Rollouts
+from clippool.formats.rules import Rules
+from clippool.formats.selection import names_in
+from clippool.formats.table import (
+    FILE,
+    PLAIN,
+    Floats,
+    Ints,
+    Labels,
+    Mask,
+    Table,
+    combined,
+    distinct,
+    first_rows,
+    listed,
+    plain,
+    shown,
+)
+from clippool.model.errors import Invalid
+
+# Words in headings: of columns that tell one rollout from another, that say where it ran, that part an
+# evaluation into suites or arms, and that may name tasks.
+_RUN = re.compile(
+    r"((re)?run|seed|trial|repeat|attempt|sample|rollout|epoch|time(stamp)?|date(time)?)s?(id|name|no|idx)?"
+)
+_PLACE = re.compile(r"(host|node|machine|gpu|device|pod|log|file|path|dir|folder)(id|name|path)?")
+_KIND = re.compile(r"type|kind|mode|method|config|variant|setting|arm|condition|strategy")
+_SUITE = re.compile(
+    r"(domain|dataset|bench(mark)?|subset|split|env(ironment)?|category|subject|language|repo|level|year"
+    r"|task|suite|temperature|variant|condition)(name|id)?"
+)
+_TASK = re.compile(
+    "|".join([*TASK_WORDS, "test", "scenario", "challenge", "puzzle", "query", "input", "doc"])
+)
+_ID = re.compile(r"q?id|uu?id|idx|index|name|key|slug|hash|number|no")
+_SETTINGS = ("metadata", "meta", "config", "info")  # objects in which a row may name its model
+_MAX_ARMS = 100
+_MIN_SPLIT_TASKS = 3
+_MIN_EVEN_TASKS = 8  # fewer may be split evenly by chance
+_MIN_PASS_TASKS = 5  # fewer may just have run at one time
+_MOST = 0.9  # of tasks. The others may have lost or gained a row
+_CLEAR_DEVIATIONS = 3.0  # chance passes it in under 0.3% of files
+
+OPTIONS = (
+    "Pass --repeats last if the later rows are reruns, --repeats rollouts if they are further rollouts, "
+    "or --repeats apart if each file has other tasks"
+)
+
+
+def check_plan(rollouts: Rollouts, rules: Rules) -> None:
+    """A part of some files need not show the pattern of the whole, so a stored plan skips most checks."""
+    table, plan = rollouts.table, rollouts.plan
+    if not (table.is_log or plan.one_model):
+        _check_one_subject(rollouts)
+    if table.is_log or rules.stored.format == plan.format:
+        return
+    _check_spellings(rollouts)
+    if plan.format != PLAIN.format or not plan.has_scores or rollouts.record is not None:
+        return
+    rows = np.flatnonzero(rollouts.shard >= 0)
+    shard = combined(rollouts.shard[rows])
+    if shard.max() + 1 == len(rows):
+        if not rules.named.keys() & {"task", "shard"} and not rules.numbers:
+            _check_no_task_repeats(rollouts)
+    elif not plan.repeats:
+        _check_ids_do_not_restart(rollouts)
+        _check_no_column_parts_tasks(rollouts, rows, combined(shard, rollouts.task.code[rows]))
+        if "run" not in rules.named and not plan.of("rollout"):
+            attempts = [rollouts.attempt[rows], rollouts.worker.code[rows] * plan.numbered]
+            _check_further_rollouts(rollouts, rows, combined(shard, *attempts))
+        elif "run" not in rules.named and rollouts.run.code.any():  # a later run may be a rerun
+            key = combined(shard, rollouts.task.code[rows], rollouts.rollout.code[rows])
+            once = np.sort(first_rows(combined(key, rollouts.run.code[rows])))
+            _check_further_rollouts(rollouts, rows[once], key[once])
+
+
+def _unread(rollouts: Rollouts) -> Iterator[Headings]:
+    """The columns that have no role, with those that files head in different ways as one."""
+    table, plan = rollouts.table, rollouts.plan
+    read = {one for roles in (plan.columns, *plan.metrics.values()) for own in roles.values() for one in own}
+    alike: dict[str, list[str]] = {}
+    for heading in table.headings:
+        subject = SUBJECT.fullmatch(word := plain(heading))
+        others = read if subject else table.headings  # an object is looked at by its fields
+        if heading not in read and not any(one.startswith(f"{heading}.") for one in others):
+            own = alike.setdefault((subject and subject[1]) or word, [])
+            (
+                alike.setdefault(f" {heading}", [])
+                if own and table.clash(own[0], heading) is not None
+                else own
+            ).append(heading)
+    return map(tuple, alike.values())
+
+
+def _how_to_part(heading: str, values: list[str]) -> str:
+    return (
+        f"Choose one with --where {shown(f'{heading}={values[0]}')}, "
+        f"or get a figure for each with --group-by {shown(heading)}"
+    )
+
+
+def _check_one_subject(rollouts: Rollouts) -> None:
+    for headings in _unread(rollouts):
+        outer, _, inner = headings[0].partition(".")
+        if SUBJECT.fullmatch(
+            plain(inner if outer in _SETTINGS else headings[0])
+        ) and outer not in rollouts.plan.of("group"):
+            found = list(filter(None, names_in(rollouts.table, headings).texts))
+            if len(found) > 1:
+                raise Invalid(
+                    f"column {shown(headings[0])} has {listed(found)}. {_how_to_part(headings[0], found)}"
+                )
+
+
+def _check_no_task_repeats(rollouts: Rollouts) -> None:
+    """Each row is a shard. If a column shows that rows share a task, the interval would be too narrow."""
+    table, plan = rollouts.table, rollouts.plan
+    if plan.naming and plain(plan.naming[0]) not in LOOSE_IDS:
+        return
+    within = combined(rollouts.run.code, rollouts.rollout.code)
+    for headings in _unread(rollouts):
+        *before, last = words_in(headings[0]) or [""]
+        is_task = _TASK.fullmatch(last) or (_ID.fullmatch(last) and any(map(_TASK.fullmatch, before)))
+        if is_task or (not plan.naming and (_ID.fullmatch(last) or within.any())):
+            labels = table.labels(headings)
+            sizes = np.bincount(labels.code)
+            usual = int(np.bincount(sizes).argmax())
+            is_even = (sizes == usual).mean() >= _MOST and (
+                _ID.fullmatch(last) or distinct(labels.code, within) == len(table)
+            )
+            if (
+                usual > 1
+                and len(sizes) >= max(_MIN_SPLIT_TASKS, min(usual, _MIN_PASS_TASKS))
+                and (is_task or is_even)
+            ):
+                raise Invalid(
+                    f"{len(table):,} rows have only {len(sizes):,} values of {shown(headings[0])}, so those "
+                    f"may be the tasks. Pass --column {shown(f'task={headings[0]}')} if so, "
+                    f"or --column task={''.join(plan.naming[:1])} if each row is a task"
+                )
+    if not plan.naming:
+        table.notes.append(
+            "there is no shard column, so each score is a shard of its own. "
+            "If several scores are of one task, name its column with --shard-by"
+        )
+
+
+def _check_ids_do_not_restart(rollouts: Rollouts) -> None:
+    """Files that each count from 0 or 1, up to different ends, may be parts of one benchmark."""
+    table = rollouts.table
+    spans = [np.arange(start, end) for start, end in pairwise([*table.starts, len(table)]) if start < end]
+    if len(spans) < 2 or rollouts.plan.of("shard"):
+        return
+    ids = (set(rollouts.task.at(span)) for span in spans)
+    if all(own in ({str(at + first) for at in range(len(own))} for first in (0, 1)) for own in ids):
+        shards = [set(rollouts.shard[span].tolist()) for span in spans]
+        if len(set(map(len, shards))) > 1 and shards[0] & shards[1]:
+            raise Invalid(
+                f"each file counts its tasks from the start, as at {table.place(0)} and "
+                f"{table.place(spans[1][0])}, and they have different numbers of them. {OPTIONS}"
+            )
+
+
+def _check_no_column_parts_tasks(rollouts: Rollouts, rows: Ints, task: Ints) -> None:
+    """Refuse a column that sorts the rows of one id into suites, or into an experiment's arms."""
+    for headings in _unread(rollouts):
+        words = words_in(headings[0]) or [""]
+        is_place = any(map(_PLACE.fullmatch, words))
+        # A file for each arm is as common as one for each pass, so a place is harmless only beside ids.
+        is_harmless = any(map(_RUN.fullmatch, words)) or (is_place and rollouts.plan.of("rollout"))
+        if is_harmless and not _KIND.fullmatch(words[-1]):
+            continue
+        probe = rollouts.table.merged(headings)[: 2 * _MAX_ARMS]
+        if list in set(map(type, probe)) or len(set(map(str, probe))) > _MAX_ARMS:
+            continue
+        code, texts = names_in(rollouts.table, headings)
+        is_suite = bool(_SUITE.fullmatch(plain(headings[0].rpartition(".")[2])))
+        are_names = sum(any(map(str.isalpha, text)) for text in texts[: _MAX_ARMS + 1]) > 1
+        if not 1 < len(texts) <= _MAX_ARMS or not (is_suite or are_names):
+            continue
+        if len(texts) == len(rollouts.rollout.texts) == distinct(code, rollouts.rollout.code):
+            continue  # it is another name for the epoch
+        named = Labels(code, texts).where(bool)[rows]
+        if count := _parted_tasks(task[named], code[rows][named], is_suite, is_place):
+            found = list(filter(None, texts))
+            raise Invalid(
+                f"{count:,} of the {task.max() + 1:,} tasks have rows for several {shown(headings[0])}: "
+                f"{listed(found)}. {_how_to_part(headings[0], found)}; --repeats rollouts pools them as one"
+            )
+
+
+def _parted_tasks(task: Ints, value: Ints, is_suite: bool, is_place: bool) -> int:
+    """How many tasks have several values, or 0 if those vary as freely as a rollout's outcome does."""
+    pair = combined(task, value)
+    owner, sizes = task[first_rows(pair)], np.bincount(pair)
+    values = np.bincount(owner)
+    is_split, usual = values > 1, np.bincount(sizes).argmax()
+    is_even = is_split & (np.bincount(owner, sizes != usual) == 0)
+    split, even, kinds = int(is_split.sum()), int(is_even.sum()), distinct(value)
+    is_crossed = (is_even & (values == kinds)).sum() >= max(_MIN_SPLIT_TASKS, _MOST * len(values))
+    is_in_blocks = np.count_nonzero(np.diff(value)) < min(kinds * int(usual), len(value) / _MIN_SPLIT_TASKS)
+    is_common = len(sizes) >= _MIN_SPLIT_TASKS * kinds  # unlike an answer's text
+    is_regular = is_common and (
+        even == split >= _MIN_EVEN_TASKS or (is_in_blocks and even >= max(_MIN_SPLIT_TASKS, _MOST * split))
+    )
+    is_likely = is_suite and (is_in_blocks or even >= _MOST * split)
+    return split if is_crossed or is_likely or (is_regular and not is_place) else 0
+
+
+def _check_further_rollouts(rollouts: Rollouts, rows: Ints, key: Ints) -> None:
+    """Raise unless the rows that share a key look like rollouts of one run."""
+    table, sizes = rollouts.table, np.bincount(key)
+    if sizes.max() == 1:
+        return
+    order, starts = rows[np.argsort(key, kind="stable")], np.cumsum(sizes) - sizes
+    shard, scores = np.repeat(np.arange(len(sizes)), sizes), rollouts.scores
+    least, first = sizes.min(), order[starts][shard]
+    is_extra = np.arange(len(order)) - starts[shard] >= least
+    same = (scores[order] == scores[first]) | np.isnan(scores[order]) & np.isnan(scores[first])
+    extra = np.flatnonzero(is_extra & ~same.all(axis=1))
+    # A `shard` column numbers batches of rollouts, so there a few larger ones are no sign of reruns.
+    is_mostly_single = not _has_batches(rollouts) and 2 * (sizes == 1).sum() > len(sizes)
+    is_scattered = (np.diff(order) > 1)[np.diff(shard) == 0].any()
+    is_appended = len(extra) and is_scattered and order[is_extra].min() > order[~is_extra].max()
+    if len(extra) and (is_mostly_single or is_appended):
+        raise Invalid(
+            f"{table.place(order[extra[0]])} is of the same task as {table.place(first[extra[0]])}, and "
+            f"{int((sizes > least).sum()):,} of the {len(sizes):,} tasks have more rows than the rest. "
+            f"{_telling(rollouts, order[extra[0]], first[extra[0]])}{OPTIONS}"
+        )
+    _check_passes_agree(table, order, shard, scores[:, 0])
+
+
+def _has_batches(rollouts: Rollouts) -> bool:
+    return any(STANDARD.get(plain(heading)) == "shard" for heading in rollouts.plan.of("shard"))
+
+
+def _check_passes_agree(table: Table, order: Ints, shard: Ints, scores: Floats) -> None:
+    """Refuse a last pass over the tasks that differs from the earlier ones by more than rollouts would.
+
+    A pass has each task's rows together. Passes that agree give about the same mean however they are read.
+    """
+    tasks, rank = int(shard[-1]) + 1, np.argsort(np.argsort(order))  # as if other jobs' rows were not there
+    stretch = np.cumsum((np.diff(shard, prepend=-1) != 0) | (np.diff(rank, prepend=-1) != 1))
+    is_earlier = stretch < stretch[np.flatnonzero(np.diff(shard, append=tasks))][shard]
+    comes_again = np.bincount(shard[is_earlier], minlength=tasks) > 0
+    is_last = ~is_earlier & comes_again[shard]
+    if comes_again.sum() < min(tasks, _MIN_PASS_TASKS):
+        return
+    if (last := int(order[is_last].min())) < order[is_earlier].max():
+        return
+
+    def means(among: Mask) -> Floats:
+        among = among & ~np.isnan(scores[order])
+        counts = np.bincount(shard[among], minlength=tasks)
+        return np.bincount(shard[among], scores[order[among]], tasks) / np.where(counts, counts, np.nan)
+
+    changes = means(is_last) - means(is_earlier)
+    changes = changes[~np.isnan(changes)]
+    again = "every task comes again" if comes_again.all() else f"{comes_again.sum():,} tasks come again"
+    if len(changes) < 2:
+        return
+    # Nine tasks or fewer can never pass the first test, so a large change that they agree on counts too.
+    mean, spread = abs(changes.mean()), changes.std(ddof=1) / np.sqrt(len(changes))
+    is_large = 2 * mean >= np.nanmax(scores) - np.nanmin(scores) and mean > _CLEAR_DEVIATIONS * spread
+    if is_large or abs(changes.sum()) > _CLEAR_DEVIATIONS * np.sqrt(np.square(changes).sum()):
+        raise Invalid(
+            f"{again} from {table.place(last)} on, and scores differ there by "
+            f"{changes.mean():+.3g}, which is too much for further rollouts of one run. {OPTIONS}"
+        )
+    if changes.any():
+        table.notes.append(
+            f"{again} from {table.place(last)} on, and those rows count as further rollouts; "
+            "if they are reruns, pass --repeats last"
+        )
+
+
+def _look(name: str) -> str:
+    return unicodedata.normalize("NFKC", name).casefold().rstrip(".")
+
+
+def _check_spellings(rollouts: Rollouts) -> None:
+    """Names that look alike stay apart. A group that is typed in two ways must not split a task, though."""
+    table, plan, groups = rollouts.table, rollouts.plan, rollouts.group
+    ids = table.labels(() if plan.numbered else plan.naming)
+    for what, labels in (("shards", ids), ("groups", groups)):
+        seen: dict[str, int] = {}
+        look = np.array([seen.setdefault(_look(text), at) for at, text in enumerate(labels.texts)])
+        for at in np.flatnonzero(look != np.arange(len(look)))[:1]:
+            one, other = sorted([labels.texts[look[at]], labels.texts[at]])
+            table.notes.append(
+                f"{shown(one)} and {shown(other)} are spelled differently, so they are two {what}"
+            )
+    if plan.scope == ("group",) and any(ids.texts) and distinct(ids.code, groups.code) > len(ids.texts):
+        key = combined(ids.code, look[groups.code])
+        first = first_rows(key)[key]
+        for row in np.flatnonzero(groups.code != groups.code[first])[:1]:
+            one, other = groups.at(np.array([first[row], row]))
+            raise Invalid(
+                f"task {shown(ids.texts[ids.code[row]])} is in the groups {one!a} and {other!a}, which look "
+                "alike. Spell them the same, or pass --repeats apart if they are two groups"
+            )
+        uses = np.bincount(ids.code[first_rows(key)])
+        shared = [ids.texts[at] for at in np.flatnonzero(uses > 1)]
+        table.notes.append(f"a name that is in several groups is a shard in each: {listed(shared)}")
+
+
+def _telling(rollouts: Rollouts, row: int, other: int) -> str:
+    """Advice that names the columns in which two rows differ."""
+    cells = ((headings[0], rollouts.table.merged(headings)) for headings in _unread(rollouts))
+    found = [
+        heading for heading, own in [*cells, (FILE, rollouts.table.cells(FILE))] if own[row] != own[other]
+    ]
+    advice = "name one of suites or models with --group-by, or one of runs with --column run=NAME. "
+    return f"They differ in {listed(found)}: {advice}" if found else ""
+
+
+def check_repeats(rollouts: Rollouts, losers: Ints, winners: Ints, differs: Mask) -> None:
+    """Raise unless each of the `losers` surely repeats the row that counts in its place."""
+    table, plan = rollouts.table, rollouts.plan
+
+    def refuse(among: Mask, text: str, advice: str = "") -> None:
+        for row, winner in zip(losers[among][:1], winners[among][:1], strict=True):
+            advice = advice or _telling(rollouts, row, winner) + OPTIONS
+            raise Invalid(f"{text.format(table.place(row), table.place(winner))}. {advice}")
+
+    def other(code: Ints) -> Mask:
+        return np.not_equal(code[losers], code[winners])
+
+    if not plan.has_scores:
+        has_reruns = distinct(rollouts.shard, rollouts.task.code) < len(table)
+        refuse(
+            other(rollouts.task.code) & (plan.repeats != "last" or has_reruns),
+            "{} reports another task of the shard of {}, and a shard has one report",
+            "Name the column of tasks with --shard-by, or pass --repeats last if the later report is a rerun "
+            "under a new id",
+        )
+        refuse(
+            (differs & (plan.repeats == "rollouts"))
+            | (other(rollouts.rollout.code) & (plan.repeats != "last")),
+            "{} reports other rollouts of the shard of {}, and a shard has one report",
+            "Give each rollout's score, or pass --repeats last if the later report is a rerun",
+        )
+    elif plan.repeats == "last":
+        return
+    elif plan.of("rollout"):
+        is_explained = other(rollouts.worker.code) | other(rollouts.attempt)
+        refuse(differs & ~is_explained, "{} is of the same rollout as {}, with another score")
+    elif (
+        rollouts.record is None
+        or not _has_batches(rollouts)
+        or distinct(rollouts.shard, rollouts.task.code) > distinct(rollouts.shard)
+    ):
+        # Else each is a whole shard's list, as `report_scores` takes them.
+        refuse(
+            differs,
+            "{} is of the same shard as {}, but of another attempt, worker or list, with other scores",
+        )

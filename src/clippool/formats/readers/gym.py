@@ -1,0 +1,32 @@
+"""NeMo Gym's rollouts, with the files of failures and of planned inputs that a run keeps beside them."""
+
+from typing import Any
+
+from clippool.formats.plan import Plan
+from clippool.formats.readers.json_text import Documents
+from clippool.formats.readers.records import harness_table
+from clippool.formats.rules import Rules
+from clippool.formats.table import Table, dig
+
+FORMAT = "NeMo Gym rollouts"
+_TASK, _ROLLOUT, _ATTEMPT = "_ng_task_index", "_ng_rollout_index", "_ng_attempt_index"
+
+
+def recognizes(record: dict[str, Any]) -> bool:
+    return _TASK in record and _ROLLOUT in record
+
+
+def read(files: dict[str, Documents], rules: Rules) -> Table:
+    """Gym's own figures leave out a failed or masked rollout, whatever its reward says, so it is unscored."""
+
+    def row(record: dict[str, Any]) -> dict[str, Any]:
+        ids = {key: record.get(key) for key in (_TASK, _ROLLOUT, _ATTEMPT, "agent_ref")}
+        is_void = record.get("_ng_failure_class") or record.get("mask_sample") is True
+        return ids | {"reward": None} | ({} if is_void else record)
+
+    rows = {name: list(map(row, documents.items())) for name, documents in files.items()}
+    agents = {dig(one, "agent_ref.name") for own in rows.values() for one in own} - {None}
+    group = ("agent_ref.name",) if len(agents) > 1 else ()  # an agent stands for an environment
+    columns = {"task": (_TASK,), "rollout": (_ROLLOUT,), "attempt": (_ATTEMPT,), "group": group}
+    plan = Plan(format=FORMAT, columns={**columns}, metrics={"reward": {"score": ("reward",)}})
+    return harness_table(rows, plan, rules, "task {_ng_task_index}, rollout {_ng_rollout_index}")

@@ -1,0 +1,134 @@
+"""Harbor's job folders. Each trial is a rollout, and has a folder with its `config.json` and `result.json`.
+
+The job's own `result.json` lists every finished trial's reward, so it stands in for folders that are absent.
+"""
+
+from collections import Counter
+from collections.abc import Iterator
+from dataclasses import replace
+from typing import Any
+
+from clippool.formats.plan import Plan
+from clippool.formats.readers.json_text import Documents
+from clippool.formats.readers.records import harness_table
+from clippool.formats.rules import Rules
+from clippool.formats.table import Table, dig, listed
+from clippool.model import limits
+
+FORMAT = "a Harbor job"
+_REWARDS = "verifier_result.rewards"
+
+Record = dict[str, Any]
+
+
+def recognizes(record: Record) -> bool:
+    is_config = "trial_name" in record and ("trials_dir" in record or type(record.get("task")) is dict)
+    return is_config or _is_result(record) or {"n_total_trials", "stats"} <= record.keys()
+
+
+def _is_result(record: Record) -> bool:
+    return {"trial_name", "task_name"} <= record.keys() and (
+        "verifier_result" in record or "agent_info" in record
+    )
+
+
+def read(files: dict[str, Documents], rules: Rules) -> Table:
+    records = [(name, one) for name, documents in files.items() for one in documents.items()]
+    jobs = {
+        str(one.get("id", name)): (name, one) for name, one in records if "n_total_trials" in one
+    }.values()
+    records += [(name, one) for name, job in jobs for one in job.get("trial_results") or ()]
+    trials = [(name, _finished(one)) for name, one in records if _is_result(one)]
+    # The other sources know a task only by the start of its trials' names.
+    tasks = {
+        _start_of(one["trial_name"]): {key: one.get(key) for key in ("task_name", "source", "agent", "model")}
+        for _, one in trials
+    }
+    seen = {one["trial_name"] for _, one in trials}
+    others = [(name, one) for name, job in jobs for one in _listed_in(job)]
+    others += [(name, _started(one)) for name, one in records if "trial_name" in one]
+    for name, one in others:
+        if one["trial_name"] not in seen:
+            seen.add(one["trial_name"])
+            task = tasks.setdefault(_start_of(one["trial_name"]), {"task_name": _start_of(one["trial_name"])})
+            trials.append((name, task | {key: value for key, value in one.items() if value is not None}))
+
+    keys = dict.fromkeys(key for _, one in trials for key in dig(one, _REWARDS) or ()) or {"reward": None}
+    names = sorted(keys, key=lambda key: key != "reward")[: limits.MAX_METRICS]
+    rows: dict[str, list[Record]] = {name: [] for name, _ in trials or records[:1]}
+    errors = Counter[str]()
+    for name, one in trials:
+        if "verifier_result" in one:  # else it has not ended
+            rewards = dig(one, _REWARDS) or {}
+            errors[dig(one, "exception_info.exception_type") or "no reward"] += not rewards
+            one["verifier_result"] = {"rewards": dict.fromkeys(names, rules.error_score) | rewards}
+        rows[name].append(one)
+    notes = []
+    if (errors := +errors) and not rules.errors_missing:
+        notes.append(
+            f"{errors.total():,} of the trials gave no valid reward ({listed(errors)}). They score 0, as in "
+            "Harbor's own mean; --errors-missing leaves them unscored"
+        )
+    if (unseen := sum(job["n_total_trials"] for _, job in jobs) - len(seen)) > 0 and trials:
+        notes.append(f"{unseen:,} of the job's trials have not started, or their folders are not here")
+        rows[trials[-1][0]] += _not_started([one for _, one in trials], unseen, rules)
+    columns = {"task": ("task_name",), "rollout": ("trial_name",), "uri": ("trial_uri",)}
+    groups = {"group": ("source",)} if len({one.get("source") for _, one in trials} - {None}) > 1 else {}
+    plan = Plan(
+        format=FORMAT,
+        columns={**columns, **groups},
+        metrics={name: {"score": (f"{_REWARDS}.{name}",)} for name in names},
+    )
+    return replace(harness_table(rows, plan, rules, "trial {trial_name}"), notes=notes, is_whole=bool(jobs))
+
+
+def _start_of(trial: str) -> str:
+    return trial.rpartition("__")[0] or trial
+
+
+def _finished(result: Record) -> Record:
+    who = {"agent": dig(result, "agent_info.name"), "model": dig(result, "agent_info.model_info.name")}
+    is_valid = result.get("reward_valid") is not False
+    return result | who | {"verifier_result": result.get("verifier_result") if is_valid else None}
+
+
+def _started(config: Record) -> Record:
+    return {"trial_name": config["trial_name"], "source": dig(config, "task.source")}
+
+
+def _listed_in(job: Record) -> Iterator[Record]:
+    for key, stats in (dig(job, "stats.evals") or {}).items():
+        agent, *model, source = key.split("__") if "__" in key else (key, "adhoc")
+        who = {
+            "agent": agent,
+            "model": "__".join(model) or None,
+            "source": None if source == "adhoc" else source,
+        }
+        errors = {
+            trial: error for error, own in (stats.get("exception_stats") or {}).items() for trial in own
+        }
+        rewards: dict[str, Record] = {trial: {} for trial in errors}
+        for metric, by_value in (stats.get("reward_stats") or {}).items():
+            for value, own in by_value.items():
+                for trial in own:
+                    rewards.setdefault(trial, {})[metric] = value
+        for trial, own in rewards.items():
+            error = {"exception_type": errors.get(trial)}
+            yield who | {"trial_name": trial, "verifier_result": {"rewards": own}, "exception_info": error}
+
+
+def _not_started(trials: list[Record], count: int, rules: Rules) -> list[Record]:
+    """Unscored trials for those that a job planned. All tasks get as many, so the rest are new tasks."""
+    by_task: dict[Any, dict[str, Record]] = {}
+    for one in trials:
+        who = {key: one.get(key) for key in ("task_name", "source", "agent", "model")}
+        by_task.setdefault(tuple(who.values()), {})[one["trial_name"]] = who
+    each, count = max(map(len, by_task.values())), min(count, limits.MAX_SHARDS)
+    lacking = [who for own in by_task.values() for who in [next(iter(own.values()))] * (each - len(own))][
+        :count
+    ]
+    if not rules.planned_shards:
+        lacking += [
+            who | {"task_name": f"(not started {at // each + 1})"} for at in range(count - len(lacking))
+        ]
+    return [one | {"trial_name": f"(not started {at + 1})"} for at, one in enumerate(lacking)]

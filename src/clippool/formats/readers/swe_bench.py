@@ -1,0 +1,117 @@
+"""SWE-bench's reports: a run's lists of ids by outcome, each instance's report, and the leaderboard's list.
+
+SWE-bench Pro's report, which maps each id to true or false, is read too.
+"""
+
+import hashlib
+import json
+from dataclasses import replace
+from itertools import chain
+from typing import Any
+
+from clippool.formats.plan import Plan
+from clippool.formats.readers.json_text import Documents
+from clippool.formats.readers.records import harness_table
+from clippool.formats.rules import Rules
+from clippool.formats.table import FILE, Table, shown
+from clippool.model.errors import Invalid
+
+FORMAT = "SWE-bench reports"
+
+Record = dict[str, Any]
+
+
+def recognizes(report: Record) -> bool:
+    if type(report.get("resolved_ids")) is list:
+        return "results" not in report  # Terminal-Bench has these lists too, beside a record for each trial
+    return _is_leaderboards(report) or _is_instances(report) or _is_verdicts(report)
+
+
+def _is_leaderboards(report: Record) -> bool:
+    return type(report.get("resolved")) is list and not report.keys().isdisjoint(
+        {"no_generation", "generated"}
+    )
+
+
+def _is_instances(report: Record) -> bool:
+    return bool(report) and all(
+        type(one) is dict and type(one.get("resolved")) is bool for one in report.values()
+    )
+
+
+def _is_verdicts(report: Record) -> bool:
+    """An instance's id has a number in it, unlike the name of a setting."""
+    return bool(report) and all(type(one) is bool and any(map(str.isdigit, id)) for id, one in report.items())
+
+
+def read(files: dict[str, Documents], rules: Rules) -> Table:
+    notes: list[str] = []
+    reports = [(name, one) for name, documents in files.items() for one in documents.items()]
+    reports.sort(key=lambda pair: _is_instances(pair[1]))
+    rows: dict[str, list[Record]] = {name: [] for name in files}
+    runs, first_file, in_runs, planned = dict[str, str](), dict[str, str](), set[str](), dict[str, str]()
+    may_repeat = rules.repeats or FILE in (*rules.named.values(), *dict(rules.where)) or rules.stored.files
+    for name, report in reports:
+        digest, is_run = (
+            hashlib.sha256(json.dumps(report).encode()).hexdigest()[:8],
+            not _is_instances(report),
+        )
+        if len(report) > 1 and runs.setdefault(digest, name) != name:
+            notes.append(f"left out {name}, which is a copy of {runs[digest]}")
+            continue
+        outcomes = _outcomes(report, digest, rules, notes)
+        for id, score in outcomes.items():
+            if is_run or id not in in_runs:  # a run's report sums up those of its instances
+                if first_file.setdefault(id, name) != name and not may_repeat:
+                    raise Invalid(
+                        f"{first_file[id]} and {name} both have {shown(id)}, and name no model. "
+                        f"Pass --repeats rollouts if they are runs of one model, or --group-by {shown(FILE)}"
+                    )
+                rows[name].append({"instance_id": id, "repo": id.rpartition("-")[0], "resolved": score})
+        in_runs.update(outcomes if is_run else ())
+        planned |= dict.fromkeys(report.get("incomplete_ids") or () if is_run else (), name)
+    if absent := [id for id in planned if id not in first_file]:
+        resolved = sum(one["resolved"] == 1 for one in chain.from_iterable(rows.values()))
+        notes.append(
+            f"{len(absent):,} of the instances have no prediction. The leaderboard would count them as "
+            f"unresolved, which gives {resolved / (sum(map(len, rows.values())) + len(absent)):.4g}"
+        )
+    for id in absent:
+        rows[planned[id]].append({"instance_id": id, "repo": id.rpartition("-")[0], "resolved": None})
+    plan = Plan(
+        format=FORMAT, columns={"task": ("instance_id",)}, metrics={"resolved": {"score": ("resolved",)}}
+    )
+    return replace(harness_table(rows, plan, rules, "instance {instance_id}"), notes=notes, is_whole=True)
+
+
+def _outcomes(report: Record, digest: str, rules: Rules, notes: list[str]) -> Record:
+    if _is_instances(report):
+        return {id: one["resolved"] for id, one in report.items()}
+    if _is_verdicts(report):
+        return report
+    lists = {
+        key.removesuffix("_ids"): list(map(str, ids)) for key, ids in report.items() if type(ids) is list
+    }
+    resolved = dict.fromkeys(lists["resolved"], 1)
+    if lists.keys().isdisjoint({"unresolved", "submitted", "generated"}):
+        if (rules.planned_shards or 0) < max(len(resolved), 1):
+            raise Invalid(
+                f"it lists {len(resolved):,} resolved instances, and not the others. Give the size of the "
+                "benchmark with --shards, such as 500 for Verified"
+            )
+        # With the ids of only the resolved ones, `compare` would pair two runs on just what both resolved.
+        return {f"{digest}-{at}": int(at < len(resolved)) for at in range(rules.planned_shards or 0)}
+    tried = (
+        lists.get(key, ()) for key in ("submitted", "unresolved", "empty_patch", "generated", "no_generation")
+    )
+    outcomes: Record = dict.fromkeys(chain.from_iterable(tried), 0)
+    if type(total := report.get("total_instances")) is int and len(outcomes) > total:
+        # The run was of some of the predictions, and `submitted_ids` has them all.
+        outcomes = dict.fromkeys([*lists.get("unresolved", ()), *lists.get("empty_patch", ())], 0)
+    errors = dict.fromkeys(lists.get("error", ()), rules.error_score)
+    if errors and not rules.errors_missing:
+        notes.append(
+            f"{len(errors):,} of the instances ended in an error. They are unresolved, as published; "
+            "--errors-missing leaves them unscored"
+        )
+    return outcomes | errors | resolved
