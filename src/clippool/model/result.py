@@ -26,13 +26,15 @@ DoubtCause = Literal[
 RangeBasis = Literal["declared", "evident", "seen"]
 
 
-class Failure(msgspec.Struct, frozen=True):
+class Failure(msgspec.Struct, frozen=True, repr_omit_defaults=True):
     """Why an attempt at a shard gave no report."""
 
     shard: int
     error: str
     worker: str = ""
     attempt: int = 0
+    # Only among replicas: when the shard last failed, by their shared clock. `wanted` tells retries by it.
+    at_ms: int | msgspec.UnsetType = msgspec.UNSET
 
 
 class Redone(msgspec.Struct, frozen=True):

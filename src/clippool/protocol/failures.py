@@ -7,6 +7,7 @@ import sys
 from collections.abc import Callable
 
 import numpy as np
+from msgspec import UNSET
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
@@ -66,7 +67,9 @@ class Failures:
     def add(self, failure: Failure) -> None:
         shard = failure.shard
         if known := self.by_shard.get(shard) or self._waiting.get(shard):
-            if failure == known or _order(failure) <= _order(known):
+            at_ms = max(failure.at_ms or 0, known.at_ms or 0)
+            failure = known if _order(failure) <= _order(known) else failure
+            if (failure := replace(failure, at_ms=at_ms) if at_ms else failure) == known:
                 return
             if not self._waiting.pop(shard, None):
                 self._remove([shard])
@@ -107,6 +110,11 @@ class Failures:
 
     def listed(self) -> list[Failure]:
         return [self.by_shard[shard] for shard in sorted(self.by_shard)]
+
+
+def untimed(failure: Failure) -> Failure:
+    """As teams see it."""
+    return replace(failure, at_ms=UNSET) if failure.at_ms else failure
 
 
 def _shortened(failure: Failure) -> Failure:

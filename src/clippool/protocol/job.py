@@ -2,7 +2,7 @@
 
 import math
 import zlib
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from itertools import compress
 from typing import Any, Literal
 
@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from clippool.model.coverage import metric_coverages, with_plan
 from clippool.model.job import Cause, Failure
 from clippool.model.note import Note
-from clippool.model.provenance import PROVENANCE_FORMAT
+from clippool.model.provenance import PROVENANCE_FORMAT, Source
 from clippool.model.rows import Rows
 from clippool.model.spec import Spec
 from clippool.protocol.beaten import THINNING_FORMAT
@@ -21,7 +21,7 @@ from clippool.protocol.closing import Arrivals, Ending, infers_end
 from clippool.protocol.comparing import from_bitmap, to_bitmap
 from clippool.protocol.looks import Looks
 from clippool.protocol.messages import Copy, encode
-from clippool.protocol.names import Names
+from clippool.protocol.names import Names, distinct
 from clippool.protocol.notes import Notes
 from clippool.protocol.partitions import partition_of
 from clippool.protocol.redone import shards_of
@@ -32,6 +32,7 @@ from clippool.protocol.shortfall import MAX_ERROR
 from clippool.protocol.tables import WHOLE, Table
 from clippool.protocol.timing import TAKEOVER_S
 from clippool.protocol.values import NO_REPORTS, Entry, RedoDecision, Reports
+from clippool.record.doubts import NOBODY, Doubts
 
 Reason = Cause | Literal["redo"]
 _NO_FINGERPRINT = (-1, False), 0
@@ -80,7 +81,9 @@ class JobReplica:
     def carried_bytes(self) -> int:
         return max(self.register.carried_bytes, self.offered.carried_bytes if self.offered else 0)
 
-    def open(self, entry: Entry, table: Table, disturbance: Disturbance, now: float) -> None:
+    def open(self, entry: Entry, table: Table, disturbance: Disturbance, doubts: Doubts, now: float) -> None:
+        self._doubts, self._doubted = doubts, NOBODY
+        self._doubted_as_of: tuple[int, ...] = ()
         self._disturbance, self._disturbed_at = disturbance, now
         self.entry, self.spec, self.table = entry, entry.spec, table
         table.beaten.asks_quorum = entry.stored.format >= THINNING_FORMAT
@@ -266,6 +269,23 @@ class JobReplica:
             self._fingerprint = (table.edit, of_contents), zlib.crc32(reports, zlib.crc32(encode(facts)))
         return self._fingerprint[1]
 
+    def doubted(self) -> frozenset[str]:
+        """The workers that its looks and its result doubt. A seal fixes them, so no news delays a close.
+
+        Replicas need not agree on them, since the result stores the proposer's.
+        """
+        as_of = (
+            (self.step,) if self.is_sealed else (self._doubts.edition, int(8 * math.log1p(self.table.count)))
+        )
+        if as_of != self._doubted_as_of and self.entry:
+            self._doubted_as_of, self._doubted = as_of, self._doubts.in_job(self.entry.owner, self._sources())
+        return self._doubted
+
+    def _sources(self) -> Iterator[Source]:
+        yield from filter(
+            None, map(self.table.tables.names.get, distinct(self.table.column("worker")).tolist())
+        )
+
     def is_covered(self) -> bool:
         """Whether it would close as final."""
         table = self.table
@@ -301,7 +321,7 @@ class JobReplica:
         due = self._due_with_no_goal(now)
         # A job that is sure to close needs no look here, since pooling checks its goal whatever sealed it.
         if self.looks and (due[0] > now or due[1] == "inferred"):
-            return min(due, (self.looks.due_at(now, self.is_sealed), "stopped"))
+            return min(due, (self.looks.due_at(now, self.is_sealed, self.doubted()), "stopped"))
         return due
 
     def _due_with_no_goal(self, now: float) -> tuple[float, Reason]:

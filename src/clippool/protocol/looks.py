@@ -67,17 +67,18 @@ class Looks:
         self._table, self._setbacks = table, setbacks
         self.rule = Rule(spec) if spec.shards <= MAX_INLINE_SHARDS else None
         self._edit, self._at, self._count, self._is_met = -1, -math.inf, 0, False  # of the last reading
-        self._is_reading = False
+        self._is_reading, self._doubted = False, frozenset[str]()
         self._error: Exception | None = None  # of a reading, until it is recorded
         # For the caller to take, and give to `on_read` with its outcome.
         self.wanted: Reading | Ordering | None = None if self.rule else Ordering(spec)
 
     @property
     def is_current(self) -> bool:
-        return self._edit == self._table.edit
+        return (self._edit, self.rule and self.rule.doubted) == (self._table.edit, self._doubted)
 
-    def due_at(self, now: float, is_sealed: bool) -> float:
+    def due_at(self, now: float, is_sealed: bool, doubted: frozenset[str] = frozenset()) -> float:
         """In the past if the last reading met the goal. Else it is when to ask again."""
+        self._doubted = doubted
         self._record_error(now)
         if self.rule and not self.is_current:
             early = self.rule.order[: max(self.rule.looks[:-1], default=0)]  # no early look reads the rest
@@ -98,6 +99,7 @@ class Looks:
                 return now + LATER_S
             self._at, self._count = now, count
             reading = Reading(self._table.edit, self.rule.twin(), self._slices(self.rule, readable[-1]), [])
+            reading.rule.doubted = doubted
             if is_costly:
                 self._is_reading, self.wanted = True, reading
             else:
@@ -109,7 +111,7 @@ class Looks:
         self._is_reading = False
         if isinstance(reading, Ordering):
             self.rule = reading.rule
-        elif self._edit < reading.edit:
+        elif self._edit <= reading.edit:
             self._note(reading, may_be_met)
 
     def on_unsealed(self) -> None:

@@ -14,6 +14,7 @@ from clippool.model.result import MetricResult, Redone
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec
 from clippool.pooling import arguments_of, pool_counted
+from clippool.protocol.failures import untimed
 from clippool.protocol.job import counts_of, headline_column
 from clippool.protocol.looks import GoalUnmet
 from clippool.protocol.redone import shards_of
@@ -34,6 +35,7 @@ class Sealed(NamedTuple):
     note: Note
     cause: Cause
     is_covered: bool
+    doubted: frozenset[str] = frozenset()  # workers, by their record
 
 
 Pooled = Closed | Exception  # a result, or why there is none
@@ -48,7 +50,9 @@ def redone(redos: list[RedoDecision]) -> list[Redone]:
     return [Redone(at + 1, shards_of(r), r.workers) for at, r in enumerate(asked_for)]
 
 
-def pool_reports(spec: Spec, reports: Reports, failed: bytes = b"") -> Result:
+def pool_reports(
+    spec: Spec, reports: Reports, failed: bytes = b"", doubted: frozenset[str] = frozenset()
+) -> Result:
     if not reports.rows:
         reports = Reports(metrics=len(spec.metric_names) or 1)
     rows, name_of, _provenance = for_pooling(spec, reports, failed)
@@ -62,16 +66,18 @@ def pool_reports(spec: Spec, reports: Reports, failed: bytes = b"") -> Result:
         name_of,
         unscored=rows["unscored"],
         conflicting=_conflicting(reports),
+        doubted=doubted,
         **arguments_of(spec),
     )
 
 
-def _final_result(spec: Spec, reports: Reports, failed: bytes, is_covered: bool) -> Result | None:
+def _final_result(sealed: Sealed, failed: bytes) -> Result | None:
     """A goal that these reports meet stops the job, whatever sealed it."""
+    spec, reports, is_covered = sealed.entry.spec, sealed.reports, sealed.is_covered
     if not spec.stop or not reports.rows:
-        return pool_reports(spec, reports, failed) if is_covered else None
+        return pool_reports(spec, reports, failed, sealed.doubted) if is_covered else None
     rows, name_of, _provenance = for_pooling(spec, reports, failed)
-    result = pool_to_goal(spec, Scores.of_rows(spec, rows), name_of)
+    result = pool_to_goal(spec, Scores.of_rows(spec, rows), name_of, sealed.doubted)
     conflicting = ShardSet.of(_conflicting(reports) & result.counted)
     is_final = is_covered or result.closed_by == "stopped"
     return replace(result, flags=result.flags | {"conflicting": conflicting}) if is_final else None
@@ -117,9 +123,7 @@ def _rollouts_run(sealed: Sealed) -> int | None:
 def conclude(sealed: Sealed, closed_ms: int) -> Closed | GoalUnmet:
     entry, note, reports = sealed.entry, sealed.note, sealed.reports
     failed = failed_at_close(entry, note, reports)
-    pooled = (
-        None if sealed.cause == "cancelled" else _final_result(entry.spec, reports, failed, sealed.is_covered)
-    )
+    pooled = None if sealed.cause == "cancelled" else _final_result(sealed, failed)
     if sealed.cause == "stopped" and not (pooled and pooled.closed_by == "stopped"):
         return GoalUnmet(f"job {entry.id} was sealed as stopped without meeting its goal")
     if pooled and pooled.estimate is None:  # every score for the first metric was cut
@@ -130,7 +134,7 @@ def conclude(sealed: Sealed, closed_ms: int) -> Closed | GoalUnmet:
     result = pooled or _without_figures(entry.spec, reports)
     result = replace(
         result,
-        failures=note.failures,
+        failures=list(map(untimed, note.failures)),
         closed_by=result.closed_by or sealed.cause,
         earlier_results=entry.spec.earlier_results,
         closed_at=iso_time(closed_ms),

@@ -308,7 +308,9 @@ class Round:
         job = self.job
         if job.entry:
             reports, digest = job.table.snapshot(self._names)
-            sealed = Sealed(job.entry, reports, digest, job.redos[:], job.note(), cause, job.is_covered())
+            sealed = Sealed(
+                job.entry, reports, digest, job.redos[:], job.note(), cause, job.is_covered(), job.doubted()
+            )
             if sealed != self._sealed:
                 self._sealed = sealed
                 self._work.to_pool.append((self, sealed))

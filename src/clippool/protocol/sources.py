@@ -1,6 +1,6 @@
 """Stored reports as the estimator takes them: each with its worker's own key, and its provenance apart."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -47,10 +47,13 @@ def _of_draws(source: Source) -> Provenance | None:
     return source
 
 
+def sources_in(reports: Reports) -> Iterator[Source]:
+    yield from map(reports.names.__getitem__, distinct(reports.array["worker"]).tolist())
+
+
 def workers_in(reports: Reports) -> set[str]:
     """All the workers that ran some of these reports' rollouts."""
-    keys = distinct(reports.array["worker"]).tolist()
-    return {name for key in keys for name in workers_of(reports.names[key])}
+    return {name for source in sources_in(reports) for name in workers_of(source)}
 
 
 def worker_keys(reports: Reports) -> bytes:

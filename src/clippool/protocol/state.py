@@ -25,6 +25,7 @@ from clippool.protocol.register import Proposal, Register
 from clippool.protocol.tables import Table, Tables, gate_dtype
 from clippool.protocol.values import NO_REPORTS, Closed, Entry, RedoDecision, Reports, Unreadable
 from clippool.protocol.work import LARGE_CELLS, OPENING_WORK, cells_of, work_of
+from clippool.record.doubts import Doubts
 
 MAX_CACHED_BYTES = 8 * 2**20  # of closed jobs' JSON, which takes about three times that once decoded
 MAX_OUTLINED_BYTES = 2**16  # a larger result is outlined only when a report needs that
@@ -109,6 +110,7 @@ class State:
         self.jobs: dict[int, JobReplica] = {}
         self.tables: dict[int, Tables] = {}  # by their number of metrics
         self.names, self.disturbance = Names(), Disturbance()
+        self.doubts = Doubts()
         self.unarchived: dict[int, Unarchived] = {}
         self._set_aside: dict[int, SetAside] = {}
         self.late: list[LateRows] = []  # also not archived yet
@@ -287,7 +289,7 @@ class State:
             pass
         del self._fillings[job.key]
         filling.table.tables.changed_at[filling.table.handle] = now
-        job.open(entry, filling.table, self.disturbance, now)
+        job.open(entry, filling.table, self.disturbance, self.doubts, now)
         self.expected.discard(job.key)
         self._weigh(entry, 1)
 

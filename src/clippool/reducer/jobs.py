@@ -49,7 +49,7 @@ from clippool.protocol.refused_ids import stamped
 from clippool.protocol.register import Proposal
 from clippool.protocol.reruns import FailedShards
 from clippool.protocol.rivals import Outdated
-from clippool.protocol.sources import for_pooling, workers_in
+from clippool.protocol.sources import for_pooling, sources_in, workers_in
 from clippool.protocol.state import State
 from clippool.protocol.taking_over import TakenOver, taken_over
 from clippool.protocol.timing import (
@@ -270,11 +270,12 @@ class Jobs:
     async def _with_baseline(self, spec: Spec, job_id: str) -> Spec:
         closed = await self._closed(job_id, "stop.baseline")
         check_baseline(spec, baseline := closed.job)
+        doubted = self._state.doubts.in_job(baseline.owner, sources_in(reports := await self.counted(closed)))
         rows, _, _provenance = await self._offload(
-            partial(for_pooling, baseline.spec, await self.counted(closed), closed.failed)
+            partial(for_pooling, baseline.spec, reports, closed.failed)
         )
         scores = Scores.of_rows(baseline.spec, rows)
-        return await self._offload(partial(with_baseline, spec, baseline, scores))
+        return await self._offload(partial(with_baseline, spec, baseline, scores, doubted))
 
     async def _take_over(self, asked: Submission) -> tuple[Spec, TakenOver, dict[str, list[str]]]:
         old_id = asked.spec.from_job or ""

@@ -8,6 +8,8 @@ from datetime import UTC, datetime
 from functools import partial
 from typing import get_args
 
+from msgspec.structs import replace
+
 from clippool.model import labels_filter, limits
 from clippool.model.codec import from_json, to_json
 from clippool.model.errors import Conflict, Forbidden, Invalid, Overloaded, Unavailable
@@ -29,6 +31,7 @@ from clippool.server.bodies import Body, LargeBody, Turns
 from clippool.server.offload import work_on
 from clippool.server.reading import JobReader, with_progress
 from clippool.server.routing import Request, Response, Route
+from clippool.server.wanted import LOOP_FORMAT, MAX_POSITION, Loop
 
 DEFAULT_PAGE_JOBS = 50
 CLOSE_S = 1.0  # how long `wanted` waits for a job that should be closing
@@ -161,6 +164,8 @@ def routes(reducer: Reducer, reading: JobReader) -> list[Route]:
         if team and not may_report(team, owner := owner_of(await jobs.find(job_id))):
             raise Forbidden(why_not_theirs(job_id, owner))
         failure = Failure(one.shard, one.error, one.worker, one.attempt)
+        if reducer.maps.current.known_format >= LOOP_FORMAT:
+            failure = replace(failure, at_ms=reducer.peers.clock.ms())
         later = await jobs.record_failure(
             job_id, failure, one.generation, dry_run=one.dry_run, presence=request.presence
         )
@@ -182,14 +187,18 @@ def routes(reducer: Reducer, reading: JobReader) -> list[Route]:
             return Response(to_json(await reading.peek(request.params["id"])))
 
     async def wanted(request: Request) -> Response:
-        start = int(request.number("start", 0, 0, limits.MAX_SHARDS))
+        start = int(request.number("start", 0, 0, MAX_POSITION))
         generation = int(request.number("generation", 0, 0, limits.MAX_ATTEMPT))
+        loop = Loop.at(start, generation, int(request.number("since", 0, 0, MAX_POSITION)))
         count = int(request.number("count", limits.MAX_WANTED_SHARDS, 1, limits.MAX_WANTED_SHARDS))
         async with await turn_for(request):
-            answer = await reading.wanted(job_id := request.params["id"], start, generation, count)
+            answer = await reading.wanted(job_id := request.params["id"], loop, count, request.caller.team)
         if answer.done and (await jobs.find(job_id)).spec.close != "hold":
             await jobs.wait(job_id, CLOSE_S)
         return Response(to_json(answer))
+
+    async def doubted(request: Request) -> Response:
+        return Response(to_json(await reading.doubted(request.params["id"], request.caller.team)))
 
     async def explain(request: Request) -> Response:
         if not re.fullmatch(r"[0-9]{1,9}", shard := request.params["shard"]):
@@ -210,8 +219,13 @@ def routes(reducer: Reducer, reading: JobReader) -> list[Route]:
         Route("GET", "/v1/jobs/{id}/reports", "read", counted, bulky=True),
         Route("GET", "/v1/jobs/{id}/peek", ("read", "submit"), peek, bulky=True),
         Route(
-            "GET", "/v1/jobs/{id}/wanted", ("read", "submit"), wanted, query=("start", "generation", "count")
+            "GET",
+            "/v1/jobs/{id}/wanted",
+            ("read", "submit"),
+            wanted,
+            query=("start", "generation", "since", "count"),
         ),
+        Route("GET", "/v1/jobs/{id}/doubted", ("read", "submit"), doubted),
         Route("GET", "/v1/jobs/{id}/shards/{shard}", ("read", "submit"), explain, bulky=True),
         Route("GET", "/v1/jobs", "read", page, bulky=True, query=_FILTERS),
     ]

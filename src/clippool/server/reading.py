@@ -1,43 +1,43 @@
 """What a team can read of a job: its progress, provisional figures, and what became of a shard."""
 
+import asyncio
 from collections.abc import Awaitable, Callable
 from functools import partial
 
 import numpy as np
 from msgspec.structs import replace
-from numpy.typing import NDArray
 
 from clippool.model.coverage import are_short, metric_coverages
 from clippool.model.errors import Conflict, Expired, NotFound
 from clippool.model.job import Job, Progress
 from clippool.model.note import Note
-from clippool.model.result import Redone
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec, key_of
-from clippool.model.views import Explanation, Peek, Wanted
+from clippool.model.views import DoubtedWorkers, Explanation, Peek, Wanted
 from clippool.protocol import costs
 from clippool.protocol.comparing import from_bitmap
+from clippool.protocol.failures import untimed
 from clippool.protocol.job import counts_of, headline_column
 from clippool.protocol.messages import JobState
 from clippool.protocol.notes import add_up
 from clippool.protocol.outcome import pool_reports, redone, running
-from clippool.protocol.redone import paint
 from clippool.protocol.reruns import failed_before, have_failed
 from clippool.protocol.rivals import Outdated
-from clippool.protocol.sources import for_pooling
+from clippool.protocol.sources import sources_in
+from clippool.protocol.timing import TICK_S
 from clippool.protocol.values import Closed, Entry, Reports
-from clippool.reducer.jobs import check_shard
+from clippool.reducer.jobs import check_shard, owner_of
 from clippool.reducer.late import LateLost
 from clippool.reducer.looking import reports_in
 from clippool.reducer.process import Reducer
 from clippool.server import explaining
 from clippool.server.look_times import Cursor, LookTimes, guess_longest_s
-from clippool.stopping import Advice, Rule, Scores, looks_of, waiting
+from clippool.server.wanted import Delays, Loop, are_redone, wanted
+from clippool.stopping import looks_of
 
 MAX_INLINE_SHARDS = 100_000  # of a job whose progress is worked out on the event loop
 MAX_INLINE_FAILURES = 2_000
 
-Places = NDArray[np.int64]  # in a job's order
 Fleet = tuple[int | None, list[str]]  # the live workers that may run a job, and the slow ones
 
 
@@ -45,6 +45,7 @@ class JobReader:
     def __init__(self, reducer: Reducer, fleet: Callable[[str, Spec], Awaitable[Fleet]]) -> None:
         self._jobs, self._offload, self._fleet = reducer.jobs, reducer.ports.offload, fleet
         self._clock, self._times = reducer.ports.clock, LookTimes()
+        self._doubts, self._maps = reducer.state.doubts, reducer.maps
 
     async def read(self, job_id: str, wait_s: float = 0) -> Job | Closed:
         found = (await self._jobs.wait(job_id, wait_s) if wait_s else None) or await self._jobs.find(job_id)
@@ -75,44 +76,48 @@ class JobReader:
         if isinstance(answer, Closed) or isinstance(found, Closed):
             raise Conflict(f"job {job_id} is closed: read its result")
         reports, age_s = reports_in(answer), max(one.age_s for one in answer)
-        failed = _failed_before(found, answer)
+        facts = (
+            found.taken_over,
+            _failed_before(found, answer),
+            self._doubts.in_job(found.owner, sources_in(reports)),
+        )
         return await self._offload(
-            costs.pooling_work(
-                spec, len(reports.array), _peek, job_id, spec, reports, age_s, found.taken_over, failed
-            )
+            costs.pooling_work(spec, len(reports.array), _peek, job_id, spec, reports, age_s, *facts)
         )
 
-    async def wanted(self, job_id: str, start: int, generation: int, limit: int) -> Wanted:
+    async def wanted(self, job_id: str, loop: Loop, limit: int, team: str | None = None) -> Wanted:
         spec = (found := await self._jobs.find(job_id)).spec
         answer = await self._jobs.look(key_of(job_id), "reports" if spec.stop else "progress")
         if isinstance(answer, Closed) or isinstance(found, Closed):
             return Wanted(done=True)
         reports, now = reports_in(answer), self._clock.now()
         count, newest_ns = len(reports.array), int(np.frombuffer(reports.stamps, np.uint64).max(initial=0))
-        quiet_s, cursor = max(self._clock.wall_ns() - newest_ns, 0) / 1e9, Cursor(job_id, start, generation)
+        quiet_s = max(self._clock.wall_ns() - newest_ns, 0) / 1e9
+        cursor = Cursor(job_id, loop.start, loop.generation)
         guess_s = guess_longest_s(age_s := max(one.age_s for one in answer), spec.deadline_s)
         is_overdue = bool(spec.stop) and self._times.is_overdue(cursor, count, quiet_s, now, guess_s)
-        is_late = is_overdue and self._times.is_rerun_overdue(cursor, age_s, now)
-        wanted = await self._offload(
-            costs.pooling_work(
-                spec,
-                count,
-                _wanted,
-                spec,
-                answer,
-                start,
-                generation,
-                limit,
-                quiet_s,
-                is_overdue,
-                is_late,
-                _failed_before(found, answer),
-            )
+        delays = Delays(quiet_s, is_overdue, is_overdue and self._times.is_rerun_overdue(cursor, age_s, now))
+        doubted = self._doubts.in_job(found.owner, sources_in(reports))
+        facts = delays, _failed_before(found, answer), doubted, self._maps.current.known_format
+        listed = await self._offload(
+            costs.pooling_work(spec, count, wanted, spec, answer, loop, limit, *facts)
         )
         if spec.stop:
-            to = Cursor(job_id, wanted.next, wanted.generation)
-            self._times.move(cursor, to, looks_of(spec), self._clock.now())
-        return wanted
+            to = Loop.at(listed.next, listed.generation)
+            self._times.move(
+                cursor, Cursor(job_id, to.start, to.generation), looks_of(spec), self._clock.now()
+            )
+        if listed.since != loop.since:  # so that a retry fails later than that by every reducer's clock
+            await asyncio.sleep(TICK_S)
+        return (
+            replace(listed, avoid=sorted(self._doubts.avoided(found.owner, team)))
+            if listed.shards
+            else listed
+        )
+
+    async def doubted(self, job_id: str, team: str | None) -> DoubtedWorkers:
+        owner = owner_of(await self._jobs.find(job_id))
+        return DoubtedWorkers(sorted(self._doubts.in_job(owner) | self._doubts.in_job(owner or team)))
 
     async def explain(self, job_id: str, shard: int) -> Explanation:
         spec = (found := await self._jobs.find(job_id)).spec
@@ -128,7 +133,7 @@ class JobReader:
             except Expired:
                 reports = None
             return explaining.explain_closed(job, shard, reports, Outdated(answer.outdated), answer.failed)
-        failures = add_up([one.note for one in answer]).failures
+        failures = list(map(untimed, add_up([one.note for one in answer]).failures))
         return explaining.explain_open(
             job_id,
             spec,
@@ -147,87 +152,15 @@ def _failed_before(found: Entry | Closed, states: list[JobState]) -> bytes:
 
 
 def _peek(
-    job_id: str, spec: Spec, reports: Reports, age_s: float, taken_over: int = 0, failed: bytes = b""
-) -> Peek:
-    return explaining.peek(job_id, spec, pool_reports(spec, reports, failed), age_s, taken_over)
-
-
-def _are_redone(spec: Spec, redos: list[Redone]) -> NDArray[np.bool_]:
-    are_redone = np.zeros(spec.shards, bool)
-    for redo in redos:
-        paint(are_redone, redo.shards, True)
-    return are_redone
-
-
-def _advise(
-    rule: Rule,
-    states: list[JobState],
-    failed: list[int],
-    awaited: Places,
-    start: int,
-    quiet_s: float,
-    is_overdue: bool,
-    ever_failed: bytes,
-) -> Advice:
-    """`awaited` are the places of the shards that the caller has had, with no report or failure yet.
-
-    A look's last few are not waited for if they are overdue, or if the caller is past that look already.
-    """
-    spec, reports = rule.spec, reports_in(states)
-    age_s = max(one.age_s for one in states)
-    for size in reversed([size for size in rule.looks if size < start] + [start] * is_overdue):
-        if waiting.are_few(len(stragglers := awaited[awaited < size]), size):
-            failed = failed + rule.order[stragglers].tolist()
-            break
-    rows, _, _provenance = for_pooling(spec, reports, ever_failed)
-    advice = rule.advise(Scores.of_rows(spec, rows), failed)
-    if (
-        advice.is_met
-        and spec.close != "hold"
-        and min(quiet_s, age_s) > waiting.CLOSING_S
-        and not len(awaited)
-    ):
-        return Advice(False, waiting.look_after(rule.looks, start))
-    return advice
-
-
-def _wanted(
+    job_id: str,
     spec: Spec,
-    states: list[JobState],
-    start: int,
-    generation: int,
-    limit: int,
-    quiet_s: float,
-    is_overdue: bool,
-    is_rerun_overdue: bool,
-    ever_failed: bytes = b"",
-) -> Wanted:
-    """Before `start` the caller has had every shard, so only those of a later redo are listed again.
-
-    A met goal waits for its look's redone shards, until they have been handed out and are overdue.
-    """
-    rule, redos = Rule(spec), redone(states[0].redos)
-    seen = np.logical_or.reduce([from_bitmap(one.seen, spec.shards) for one in states])
-    failed = [one.shard for one in add_up([one.note for one in states]).failures if not seen[one.shard]]
-    lacking = np.flatnonzero(~seen[rule.order])  # as places in the order
-    is_void = _are_redone(spec, redos[generation:])
-    is_met, deal_to = False, spec.shards
-    if spec.stop:
-        awaited = np.setdiff1d(lacking[lacking < start], rule.place[failed])
-        is_met, deal_to = _advise(rule, states, failed, awaited, start, quiet_s, is_overdue, ever_failed)
-        to_rerun = np.setdiff1d(rule.order[lacking[lacking < deal_to]], failed)
-        if is_rerun_overdue:
-            to_rerun = to_rerun[is_void[to_rerun] | (rule.place[to_rerun] >= start)]
-        is_met = is_met and not _are_redone(spec, redos)[to_rerun].any()
-    again = lacking[(lacking < start) & is_void[rule.order[lacking]]]
-    new = lacking[(lacking >= start) & (lacking < deal_to)][:limit]
-    shards = [] if is_met else rule.order[np.concatenate([again, new])].tolist()
-    return Wanted(
-        shards=shards,
-        next=int(new[-1]) + 1 if shards and len(new) else start,
-        generation=min(generation, len(redos)) if is_met else len(redos),  # no void shard was listed
-        done=(is_met and spec.close == "hold") or (not shards and len(lacking) == len(failed)),
-    )
+    reports: Reports,
+    age_s: float,
+    taken_over: int = 0,
+    failed: bytes = b"",
+    doubted: frozenset[str] = frozenset(),
+) -> Peek:
+    return explaining.peek(job_id, spec, pool_reports(spec, reports, failed, doubted), age_s, taken_over)
 
 
 def with_progress(entry: Entry, states: list[JobState], fleet: Fleet = (None, [])) -> Job:
@@ -240,7 +173,7 @@ def with_progress(entry: Entry, states: list[JobState], fleet: Fleet = (None, []
         seen = np.logical_or.reduce([from_bitmap(one.seen, spec.shards) for one in states])
         counted, rows = ShardSet.of_sorted(seen.nonzero()[0]), reports_in(states).array
         if redos:
-            void = ShardSet.of_sorted((_are_redone(spec, redos) & ~seen).nonzero()[0])
+            void = ShardSet.of_sorted((are_redone(spec, redos) & ~seen).nonzero()[0])
         if len(rows := rows[are_short(*counts_of(spec, rows))]):
             short = ShardSet.of_sorted(rows["shard"])
             scored = metric_coverages(*counts_of(spec, rows), spec.shards, first)
@@ -252,7 +185,7 @@ def with_progress(entry: Entry, states: list[JobState], fleet: Fleet = (None, []
         counted=counted,
         missing=counted.complement(spec.shards),
         map_ended=note.map_ended,
-        failures=[failure for failure in note.failures if failure.shard not in counted],
+        failures=[untimed(failure) for failure in note.failures if failure.shard not in counted],
         slow_workers=fleet[1],
         workers=fleet[0],
         rollout_coverage=shares[first],

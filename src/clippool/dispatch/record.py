@@ -1,0 +1,172 @@
+"""Every reducer's part in the workers' record: it tallies closed jobs, and learns the keepers' findings.
+
+No close waits for any of this, and what is lost on the way is not sent again.
+"""
+
+import asyncio
+import logging
+from collections import defaultdict, deque
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+from functools import partial
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from clippool.dispatch.record_keeper import Evidence, Keeper
+from clippool.ledger.record import read_findings
+from clippool.model.errors import Unavailable
+from clippool.model.provenance import source_key, token_of, worker_of
+from clippool.model.rows import Rows
+from clippool.protocol.job import headline_column
+from clippool.protocol.timing import SLOW_TICK_S
+from clippool.protocol.values import Closed, Decision, Reports
+from clippool.record.doubts import UNOWNED, Findings
+from clippool.record.tally import added, tally_of
+from clippool.reducer.process import Reducer
+
+RECORD_FORMAT = 8  # an earlier release keeps no record, and its looks would know of no doubt
+MIN_GATHER_S, GATHER_S_PER_REDUCER = 0.2, 0.05  # a burst of closes ends first, and keepers get few messages
+TURN_S, REST_S = 0.001, 0.02
+MAX_QUEUED_BYTES = 32 * 2**20
+MAX_INLINE_BYTES = 2**18  # a larger job is tallied in a thread
+MAX_REPORTS = 30_000  # a larger job is sampled
+REREAD_S = 20.0  # in case a keeper's word did not arrive
+
+logger = logging.getLogger(__name__)
+
+
+class Record:
+    """`keeper_of` names the live reducer that a name hashes to. `is_team` takes the name of a token."""
+
+    def __init__(
+        self, reducer: Reducer, keeper_of: Callable[[str], str | None], is_team: Callable[[str], bool]
+    ) -> None:
+        self.on_change: Callable[[], None] = lambda: None
+        self._reducer, self._peers, self._doubts = reducer, reducer.peers, reducer.state.doubts
+        self._keeper_of, self._is_team = keeper_of, is_team
+        self._keeper = Keeper(reducer, keeper_of, self._publish)
+        self._closed: deque[tuple[Closed, Reports]] = deque()
+        self._queued_bytes = 0
+        reducer.before_voting.append(self._start)
+        reducer.driver.on_decided.append(self._on_decided)
+        self._peers.handle_extension("evidence", self._on_evidence)
+        self._peers.handle_extension("findings", self._on_findings)
+
+    async def _start(self) -> None:
+        with suppress(Unavailable):
+            await self._reread()
+        self._reducer.tasks.every(REREAD_S, self._reread)
+        self._reducer.tasks.every(SLOW_TICK_S, self._keeper.keep_up)
+
+    # Findings
+
+    async def _reread(self) -> None:
+        for findings in await read_findings(self._reducer.ports.store):
+            self._learn(findings)
+
+    def _learn(self, findings: Findings) -> None:
+        if self._doubts.learn(findings):
+            self.on_change()
+
+    async def _on_findings(self, body: bytes) -> bytes:
+        self._learn(msgspec.msgpack.decode(body, type=Findings))
+        return b""
+
+    def _publish(self, findings: Findings) -> None:
+        self._learn(findings)
+        body = msgspec.msgpack.encode(findings)
+        for name in self._peers.everyone:
+            self._reducer.tasks.spawn(self._peers.call_extension(name, "findings", body))
+
+    # Evidence
+
+    async def _on_evidence(self, body: bytes) -> bytes:
+        self._keeper.hear(msgspec.msgpack.decode(body, type=Evidence))
+        return b""
+
+    def _on_decided(self, key: int, value: Decision) -> None:
+        """A closed job is tallied by its first live replica."""
+        if not isinstance(value, Closed) or value.is_from_backup or self._queued_bytes > MAX_QUEUED_BYTES:
+            return
+        partition_map, held = self._reducer.maps.current, self._reducer.state.unarchived.get(key)
+        first = next(filter(self._peers.is_live, partition_map.placement_of(key).reducers), None)
+        if (
+            first == self._peers.name
+            and held
+            and held.reports
+            and partition_map.known_format >= RECORD_FORMAT
+        ):
+            self._closed.append((value, held.reports))
+            self._queued_bytes += _size_bytes(value, held.reports)
+            self._reducer.tasks.once("tallying", self._tally_all)
+
+    async def _tally_all(self) -> None:
+        now = self._reducer.ports.clock.now
+        while self._closed:
+            await asyncio.sleep(max(MIN_GATHER_S, GATHER_S_PER_REDUCER * len(self._peers.everyone)))
+            tallies, names, turn_ends_at = (
+                defaultdict[str, list[Rows]](list),
+                dict[int, str](),
+                now() + TURN_S,
+            )
+            for _ in range(len(self._closed)):
+                for fleet, tally in await self._tally_next(names):
+                    tallies[fleet].append(tally)
+                if now() > turn_ends_at:
+                    await asyncio.sleep(REST_S)
+                    turn_ends_at = now() + TURN_S
+            for fleet, own in tallies.items():
+                self._send(fleet, added(own), names)
+                await asyncio.sleep(0)
+
+    async def _tally_next(self, names: dict[int, str]) -> list[tuple[str, Rows]]:
+        closed, reports = self._closed.popleft()
+        self._queued_bytes -= (size_bytes := _size_bytes(closed, reports))
+        work = partial(list[tuple[str, Rows]], self._tallies(closed, reports, names))
+        try:
+            return await self._reducer.ports.offload(work) if size_bytes > MAX_INLINE_BYTES else work()
+        except Exception:  # one job's error must not stop the reducer
+            logger.exception("failed to add a job to the workers' record")
+            return []
+
+    def _tallies(self, closed: Closed, reports: Reports, names: dict[int, str]) -> Iterator[tuple[str, Rows]]:
+        """For each fleet with a part in the job, of its first metric. It adds their workers to `names`.
+
+        A `from_job` is left out, since the record has had its reports before.
+        """
+        if closed.summary.status != "final" or (spec := closed.spec).own_scores or spec.from_job:
+            return
+        rows, owner, column = reports.array, closed.summary.owner, headline_column(spec)
+        at = rows["values"][:, column, 2].nonzero()[0]
+        if len(at) > MAX_REPORTS:
+            at = np.random.default_rng(closed.closed_ms).choice(at, MAX_REPORTS, replace=False)
+        score = rows["values"][at, column, 0]
+        group = spec.group_index()[rows["shard"][at]] if spec.groups else np.zeros(len(at), np.int64)
+        stored, source_at = np.unique(rows["worker"][at], return_inverse=True)
+        sources = list(map(reports.names.__getitem__, stored.tolist()))
+        workers = list(map(worker_of, sources))
+        keys = stored if workers == sources else np.array(list(map(source_key, workers)), np.uint64)
+        names.update(zip(keys.tolist(), workers, strict=True))
+        parts: dict[str, slice | NDArray[np.bool_]] = {owner or UNOWNED: slice(None)}
+        if not owner and keys is not stored:
+            tokens = list(map(token_of, sources))
+            if teams := sorted(filter(self._is_team, set(tokens) - {""})):
+                token_by_source = np.array(tokens)
+                parts = {team: (token_by_source == team)[source_at] for team in teams}
+                parts[UNOWNED] = ~np.isin(token_by_source, teams)[source_at]
+        for fleet, part in parts.items():
+            doubted = np.array(list(map(source_key, self._doubts.in_job(fleet))), np.uint64)
+            if len(tally := tally_of(keys[source_at[part]], score[part], group[part], doubted)):
+                yield fleet, tally
+
+    def _send(self, fleet: str, tally: Rows, names: dict[int, str]) -> None:
+        if keeper := self._keeper_of(fleet):
+            listed = msgspec.msgpack.encode(list(map(names.__getitem__, tally["worker"].tolist())))
+            body = msgspec.msgpack.encode(Evidence(fleet, tally.tobytes(), msgspec.Raw(listed)))
+            self._reducer.tasks.spawn(self._peers.call_extension(keeper, "evidence", body))
+
+
+def _size_bytes(closed: Closed, reports: Reports) -> int:
+    return len(closed.body) + len(reports.rows)
