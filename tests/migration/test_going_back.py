@@ -8,7 +8,7 @@ from tests.migration.test_rolling import cluster_of, restart
 from tests.node.harness import PATIENCE_S, cli
 from tests.node.test_operations import finish_jobs, start_jobs
 
-OLD = "0.6.0"
+OLD = "0.9.0"
 
 
 def test_nodes_go_back_after_a_bad_page_and_after_a_node_was_given_up(tmp_path):

@@ -1,4 +1,4 @@
-"""The upgrade from the real release 0.4 goes one node at a time, while its SDK and workers keep working."""
+"""The upgrade from the real release 0.9 goes one node at a time, while its SDK and workers keep working."""
 
 import contextlib
 import json
@@ -15,10 +15,10 @@ import clippool
 from clippool.node.local import LocalCluster
 from tests.migration.releases import prefix_of, python_of
 from tests.migration.sdk_load import KINDS, TASK
-from tests.node.harness import eventually
+from tests.node.harness import cli, eventually
 from tests.plain_http import Api
 
-OLD = "0.4.0"
+OLD = "0.9.0"
 SDK_LOAD = Path(__file__).with_name("sdk_load.py")
 
 
@@ -75,8 +75,8 @@ def restart(cluster, name, *, old, end):
     cluster.start(name)
 
 
-def takes_format_3(cluster, **fields):
-    spec = {"shards": 1, "deadline_s": 3600} | (fields or {"own_scores": True})
+def takes_a_new_field(cluster):
+    spec = {"shards": 1, "deadline_s": 3600, "seeded": True}
     api = Api(cluster)
     return any(api("PUT", "/v1/jobs/new-field", spec).status in (200, 201) for _ in api.urls)
 
@@ -109,15 +109,11 @@ def test_the_upgrade_rolls_under_load_and_can_be_undone_until_the_last_node(old_
             ("n3", False, cluster.stop),
             ("n2", False, cluster.stop),
         ]:
-            assert not takes_format_3(cluster)
-            assert not takes_format_3(
-                cluster, value_range=[0, 1], rollouts_per_shard=1, stop={"half_width": 0.1}
-            )
-            assert not takes_format_3(cluster, close="hold")
+            assert not takes_a_new_field(cluster)
             restart(cluster, name, old=old, end=end)
             cluster.wait_healthy()
             old_load.advance()
-        eventually(lambda: takes_format_3(cluster))
+        eventually(lambda: takes_a_new_field(cluster))
         new_load = Load(cluster, [sys.executable, SDK_LOAD], tmp_path / "new.jsonl")
         stack.callback(stack.enter_context(new_load.process).kill)
         new_load.advance()
@@ -132,7 +128,7 @@ def test_the_old_release_gets_no_vote_once_every_node_is_upgraded(old_cluster):
     for name in cluster.names:
         restart(cluster, name, old=False, end=cluster.stop)
         cluster.wait_healthy()
-    eventually(lambda: takes_format_3(cluster))
+    eventually(lambda: takes_a_new_field(cluster))
     logged = len(cluster.log_path("n3").read_text())
     restart(cluster, "n3", old=True, end=cluster.stop)
     eventually(lambda: "the ledger member is serving" in cluster.log_path("n3").read_text()[logged:])
@@ -142,3 +138,31 @@ def test_the_old_release_gets_no_vote_once_every_node_is_upgraded(old_cluster):
         assert cluster.trouble("n3")
     restart(cluster, "n3", old=False, end=cluster.stop)
     cluster.wait_healthy()
+
+
+@pytest.mark.parametrize("release", ["0.4.0", "0.8.0"])
+def test_an_older_cluster_serves_on_until_all_of_its_nodes_have_stopped(release, tmp_path):
+    with cluster_of(release, tmp_path) as cluster:
+        job = Api(cluster).submit(10)
+        restart(cluster, "n1", old=False, end=cluster.stop)
+        eventually(lambda: "n2, n3 to stop" in (cluster.trouble("n1") or ""))
+        (old_nodes := Api(cluster)).urls = cluster.urls[1:]
+        old_nodes.save(job, range(3))
+        restart(cluster, "n1", old=True, end=cluster.stop)
+        cluster.wait_healthy()
+        Api(cluster).save(job, range(3, 6))
+        for name in cluster.names:
+            restart(cluster, name, old=False, end=cluster.kill)
+        cluster.wait_healthy()
+        (api := Api(cluster)).save(job, range(6, 10))
+        assert api.closed(job)["result"]["coverage"] == 1
+
+
+def test_a_restore_loads_no_job_that_a_running_node_cannot_read(old_cluster, tmp_path):
+    with LocalCluster(tmp_path / "new", reducers=1) as new:
+        job = (api := Api(new)).submit(seeded=True)
+        api("POST", f"/v1/jobs/{job}/cancel")
+        cli("cluster", "backup", new.dir, tmp_path / "backup.db")
+    refusal = cli("cluster", "restore", old_cluster.dir, tmp_path / "backup.db", code=1).stderr
+    assert "need every node to be upgraded" in refusal
+    assert Api(old_cluster)("GET", f"/v1/jobs/{job}").status == 404

@@ -235,25 +235,6 @@ def test_a_shorter_setting_in_the_operators_file_costs_a_backup_nothing(tmp_path
     run(restore)
 
 
-def test_a_loss_is_not_restored_while_some_node_could_not_note_it(tmp_path, monkeypatch):
-    async def make(world):
-        await with_a_chain(world)
-        with backup_file.writing(tmp_path / "backup.db") as writer:
-            await backup._Backup(operator_of(world, monkeypatch), writer).run()
-            writer.header.lacking_late = [1]
-
-    async def restore(world):
-        async def mixed(_):
-            return reducers_of(world.membership.nodes), replace(world.map, known_format=4)
-
-        operator = operator_of(world, monkeypatch)
-        monkeypatch.setattr(backup, "_cluster", mixed)
-        assert (await backup.restore(operator, tmp_path / "backup.db")).too_new == ["old"]
-
-    run(make)
-    run(restore)
-
-
 def test_a_restore_repeats_a_page_whose_replicas_have_moved(tmp_path, monkeypatch):
     async def make(world):
         await with_a_chain(world)
@@ -266,7 +247,6 @@ def test_a_restore_repeats_a_page_whose_replicas_have_moved(tmp_path, monkeypatc
         left = sorted(world.processes.keys() - set(world.map.placement_of(KEY).reducers))
         placement = types.SimpleNamespace(reducers=tuple(left))
         maps = [types.SimpleNamespace(all_know=lambda _: True, placement_of=lambda _: placement)]
-        maps[0].known_format = world.map.known_format
         operator = operator_of(world, monkeypatch)
         monkeypatch.setattr(backup, "_cluster", cluster)
         assert (await backup.restore(operator, tmp_path / "backup.db")).jobs == 1

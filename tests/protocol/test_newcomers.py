@@ -1,6 +1,7 @@
 """What a newcomer may conclude from a disk that shows no vote in its slot."""
 
 import pytest
+from msgspec.structs import replace
 
 from clippool.protocol.layout import next_step
 from clippool.protocol.partitions import PARTITIONS, Placement, Slot, node_of
@@ -27,7 +28,9 @@ def moved_twice(known_format, newcomers=("d/0", NEW)):
     partition_map = first_map().claim("d/0", 1).claim(NEW, 1)
     for newcomer in newcomers:
         aimed = Placement(partition_map.placement(0).slots, (newcomer, B, C))
-        step = next_step(aimed, newcomer, partition_map.version + 1, {B, C}.__contains__, (), known_format)
+        step = next_step(aimed, newcomer, partition_map.version + 1, {B, C}.__contains__)
+        if known_format < 5:  # a stored map may be from before slots had tenures
+            step = replace(step, slots=tuple(replace(slot, tenures=()) for slot in step.slots))
         partition_map = partition_map.place(dict.fromkeys(range(PARTITIONS), step))
     return partition_map
 
@@ -67,12 +70,6 @@ def test_a_disk_that_was_wiped_between_two_tenures_speaks_only_for_the_second():
     for remembers_from, expected in (first - 1, VOTE), (first, ASK_OPERATOR):
         memories = {A: Memory(0, 1), "f/0": Memory(-1, 0), "d/0": Memory(-1, remembers_from)}
         assert verdict(moves, copied, 0, memories) == expected
-
-
-def test_earlier_holders_are_not_recorded_while_an_older_release_might_drop_their_data():
-    twice = moved_twice(3)
-    assert twice.placement(0).kept_since(A) is None
-    assert verdict(twice, {"d/0": BLANK, B: UNSURE, C: UNSURE}, 0) == ASK_OPERATOR
 
 
 def test_an_added_slot_that_has_not_voted_is_no_lost_disk():

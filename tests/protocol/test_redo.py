@@ -1,7 +1,6 @@
 from clippool.model.note import Note, RedoRequest
 from clippool.protocol.messages import Decide, Vote
 from clippool.protocol.names import Names
-from clippool.protocol.partitions import PartitionMap
 from tests.protocol.cluster import NAMES, A, B, C, Cluster
 
 
@@ -56,16 +55,6 @@ def test_a_redone_workers_report_cannot_hide_behind_one_that_was_never_saved():
     assert cluster.result(B).estimate == 0.1
 
 
-def test_beside_an_earlier_release_the_shard_of_such_a_report_is_redone(monkeypatch):
-    monkeypatch.setattr(PartitionMap, "known_format", 3)
-    cluster = Cluster.with_job()
-    cluster.report([A], 1, worker="good", estimate=0.1)
-    cluster.report([A, B], 1, worker="bad", estimate=0.9)
-    cluster.note([A, C], redo(workers=["bad"]))
-    cluster.run([A, C])
-    assert redone(cluster)[0][0] == [(1, 1)]
-
-
 def test_a_redo_of_a_worker_spares_other_workers_rival_reports():
     cluster = Cluster.with_job()
     cluster.report(NAMES, 0, worker="bad")
@@ -116,8 +105,3 @@ def _ask_twice(cluster):
 
 def test_redos_that_wait_together_take_one_decision_and_act_as_if_in_turn():
     assert _ask_twice(Cluster.with_job()) == 1
-
-
-def test_beside_an_earlier_release_each_redo_has_its_own_decision(monkeypatch):
-    monkeypatch.setattr(PartitionMap, "known_format", 2)
-    assert _ask_twice(Cluster.with_job()) == 2

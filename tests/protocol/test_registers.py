@@ -17,10 +17,10 @@ from clippool.protocol.messages import (
     Vote,
     Working,
 )
-from clippool.protocol.partitions import PARTITIONS, PartitionMap, Placement, Slot
+from clippool.protocol.partitions import PARTITIONS, Placement, Slot
 from clippool.protocol.register import Proposal, Register
 from clippool.protocol.timing import TAKEOVER_S
-from clippool.protocol.values import Closed, Reports, row_dtype
+from clippool.protocol.values import Closed
 from tests.protocol.cluster import KEY, NAMES, A, B, C, Cluster, entry_of
 
 
@@ -295,20 +295,3 @@ def test_a_drain_goes_on_for_shards_that_land_fast_and_not_for_one_straggler(arr
     cluster.run()
     cluster.run(after_s=DRAIN_QUIET_S / 2 + 0.001)
     assert (not cluster.result(A)) == waits
-
-
-@pytest.mark.parametrize("silent", [(), (A,), (B, C)])
-def test_a_new_job_with_many_reports_is_neither_sent_again_nor_outbid_while_they_are_taken_in(
-    silent, monkeypatch
-):
-    monkeypatch.setattr(PartitionMap, "known_format", 4)  # in which they travel in one frame
-    cluster, reports = Cluster(), Reports(bytes(500_000 * row_dtype(1).itemsize))
-    cluster.proposers[A].submit(KEY, Proposal(replace(entry_of(), digest=reports.digest()), reports), 0)
-    cluster.run(lose=[Accepted, Working])
-    cluster.dead.update(silent)
-    for _ in range(4):
-        cluster.run(lose=[Accepted, Working], after_s=TAKEOVER_S)
-    assert [type(one) for one in cluster.sent if isinstance(one, Accept | Prepare)] == [Accept, Accept]
-    cluster.dead.clear()
-    cluster.run(after_s=10)
-    assert all(cluster.job(name).entry for name in NAMES)

@@ -7,8 +7,7 @@ import pytest
 
 from clippool.client.aio import DEFAULT_TIMEOUT_S
 from clippool.model.errors import NotFound, Overloaded
-from clippool.model.spec import FORMAT, key_of
-from clippool.protocol import proposer
+from clippool.model.spec import key_of
 from clippool.protocol.admission import Admission
 from clippool.protocol.messages import Busy
 from clippool.protocol.rounds import Round
@@ -20,8 +19,7 @@ async def lose_a_node(world):
     await until(lambda: all(one.reducer.peers.is_lost("n2/0") for one in world.processes.values()))
 
 
-@pytest.mark.parametrize("is_upgraded", [True, False])
-def test_the_closes_of_a_dead_first_replica_are_shared_once_every_node_agrees(is_upgraded, monkeypatch):
+def test_the_closes_of_a_dead_first_replica_are_shared(monkeypatch):
     def prepare(own, *arguments, **options):
         if own.job.entry:
             seals[own.ballot[2]] += 1
@@ -34,12 +32,10 @@ def test_the_closes_of_a_dead_first_replica_are_shared_once_every_node_agrees(is
         for name in orphans[:60]:
             assert await finish(world, name)
         assert seals.total() == 60
-        assert min(seals[1], seals[2]) >= 20 if is_upgraded else seals[1] == 60
+        assert min(seals[1], seals[2]) >= 20
 
     seals, real = Counter(), Round.prepare
     monkeypatch.setattr(Round, "prepare", prepare)
-    if not is_upgraded:
-        monkeypatch.setattr(proposer, "SHARED_SUCCESSION_FORMAT", FORMAT + 1)
     run(scenario)
 
 

@@ -10,8 +10,6 @@ from clippool.model.presence import Presence
 from clippool.model.report import packed
 from clippool.model.spec import key_of
 from clippool.protocol.closing import MAX_DRAIN_S
-from clippool.protocol.messages import Coming
-from clippool.protocol.partitions import PartitionMap
 from clippool.server import reports
 from clippool.server.routing import Request
 from clippool.wire.stream import Records, encode
@@ -73,16 +71,4 @@ def test_a_sender_that_does_not_answer_holds_the_job_no_longer_than_a_drain():
     async def scenario(world):
         assert await close_beside(world, "plain", 1.5) == 8
 
-    run(scenario)
-
-
-def test_no_replica_is_told_until_every_node_can_read_that(monkeypatch):
-    async def scenario(world):
-        for process in world.processes.values():
-            process.reducer.peers.handle(Coming, lambda *message: told.append(message))
-        await close_beside(world, "plain", 0.3)
-        assert not told
-
-    told = []
-    monkeypatch.setattr(PartitionMap, "known_format", 6)
     run(scenario)

@@ -9,7 +9,6 @@ from clippool.model.spec import Spec, key_of
 from clippool.model.submission import Submission
 from clippool.protocol import values
 from clippool.protocol.messages import Decide
-from clippool.protocol.partitions import PartitionMap
 from clippool.protocol.replica import Replica
 from tests.reducer.staging import restart, run, submit, until
 from tests.reducer.test_large_jobs import ROW_BYTES, SHARDS, report
@@ -52,11 +51,6 @@ def largest_frame(monkeypatch):
 
 def test_its_frames_are_a_small_part_of_its_table(monkeypatch):
     assert largest_frame(monkeypatch) < 900 * ROW_BYTES / 4
-
-
-def test_beside_an_earlier_release_they_are_not_packed(monkeypatch):
-    monkeypatch.setattr(PartitionMap, "known_format", 3)
-    assert largest_frame(monkeypatch) > 900 * ROW_BYTES
 
 
 @pytest.mark.parametrize("is_decided", [False, True])

@@ -13,7 +13,6 @@ from clippool.protocol import values
 from clippool.protocol.names import Names
 from clippool.protocol.packing import unpack_slice
 from clippool.protocol.state import State
-from clippool.reducer import answers, courier
 from clippool.storage import encoding
 from clippool.storage.encoding import pack_reports, unpack_reports
 from tests.reducer.staging import restart, run, submit, until
@@ -39,13 +38,10 @@ def test_packed_slices_keep_every_name():
     assert unpack_reports(pack_reports(reports := from_a_worker_each(np.arange(50_000)))) == reports
 
 
-@pytest.fixture(params=[True, False], ids=["sliced", "before the upgrade ends"])
-def is_sliced(request, monkeypatch):
+@pytest.fixture
+def small_slices(monkeypatch):
     for module in values, encoding:
         monkeypatch.setattr(module, "SLICE_BYTES", 50 * ROW_BYTES + 3)
-    for module in () if request.param else (answers, courier):
-        monkeypatch.setattr(module, "SLICED_NAMES_FORMAT", math.inf, raising=False)
-    return request.param
 
 
 async def fill(world):
@@ -64,7 +60,7 @@ async def names_in(world, job_id, via):
     return [counted.names[key] for key in counted.array["worker"].tolist()]
 
 
-def test_a_read_and_a_from_job_get_every_name(is_sliced, monkeypatch):
+def test_a_read_and_a_from_job_get_every_name(small_slices, monkeypatch):
     async def scenario(world):
         await fill(world)
         via = min(world.processes.keys() - set(world.map.placement_of(key_of("job")).reducers))
@@ -72,12 +68,12 @@ def test_a_read_and_a_from_job_get_every_name(is_sliced, monkeypatch):
         assert await names_in(world, "job", via) == NAMES
         await take_over(world, via)
         assert await names_in(world, "new", via) == NAMES
-        assert (most_names_in_one(frames) < 300) == is_sliced
+        assert most_names_in_one(frames) < 300
 
     run(scenario, nodes=4)
 
 
-def test_an_accepted_results_names_reach_a_rebuilt_replica_and_its_log(is_sliced, monkeypatch):
+def test_an_accepted_results_names_reach_a_rebuilt_replica_and_its_log(small_slices, monkeypatch):
     async def scenario(world):
         await fill(world)
         *others, last = world.map.placement_of(key_of("job")).reducers
@@ -92,7 +88,7 @@ def test_an_accepted_results_names_reach_a_rebuilt_replica_and_its_log(is_sliced
             await until(lambda: not world.waiting())
             accepted = world.processes[last].reducer.state.jobs[key_of("job")].register.accepted
             assert set(accepted.reports.names.values()) >= set(NAMES)
-        assert (most_names_in_one(records) < 300) == is_sliced
+        assert most_names_in_one(records) < 300
         is_held.clear()
         await until(lambda: not acceptors_of(world, "job"))
         assert await names_in(world, "job", last) == NAMES
@@ -100,7 +96,7 @@ def test_an_accepted_results_names_reach_a_rebuilt_replica_and_its_log(is_sliced
     run(scenario)
 
 
-def test_a_from_job_learns_its_names_with_each_slice_and_no_pruning_drops_them(is_sliced, monkeypatch):
+def test_a_from_job_learns_its_names_with_each_slice_and_no_pruning_drops_them(small_slices, monkeypatch):
     def fill_ahead(state, key, now):
         has_more = real_fill(state, key, now)
         state.prune_names()

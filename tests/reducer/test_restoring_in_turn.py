@@ -6,13 +6,11 @@ import sqlite3
 from contextlib import closing, suppress
 
 import pytest
-from msgspec.structs import replace
 
 from clippool.model.errors import Expired
-from clippool.node import backup, backup_file
+from clippool.node import backup
 from clippool.protocol.messages import Heartbeat
 from tests.node.test_backup_late import back_up, operator_of
-from tests.protocol.cluster import first_map
 from tests.reducer.staging import run
 from tests.reducer.test_catching_up import drop_frames
 from tests.reducer.test_late_gaps import healthy, set_clocks
@@ -76,18 +74,6 @@ async def is_mended_after_rebuilds(world, restore):
 def test_a_whole_backup_mends_a_listed_loss_on_rebuilt_disks(tmp_path, monkeypatch):
     restore = make_backups(tmp_path, monkeypatch)
     run(lambda world: is_mended_after_rebuilds(world, restore))
-
-
-def test_a_restore_during_an_upgrade_leaves_out_what_an_old_node_would_forget(tmp_path, monkeypatch):
-    def is_left_out(saved, known_format):
-        partition_map = replace(first_map(), known_format=known_format)
-        return not backup._by_replicas([saved], partition_map, backup.Summary())
-
-    make_backups(tmp_path, monkeypatch)
-    [whole], [lacking] = (backup_file.read(tmp_path / name) for name in ("whole", "lacking"))
-    assert not is_left_out(whole, 5)
-    for saved in lacking, whole._replace(closed=replace(whole.closed, outdated={1: 1})):
-        assert is_left_out(saved, 5) and not is_left_out(saved, 6)
 
 
 def test_a_whole_backup_mends_a_listed_loss_of_differing_copies_on_rebuilt_disks(tmp_path, monkeypatch):

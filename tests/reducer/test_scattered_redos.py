@@ -2,9 +2,6 @@
 
 import asyncio
 
-import pytest
-
-from clippool.protocol.partitions import PartitionMap
 from tests.reducer.staging import report, restart, run, submit, until
 from tests.seeded import fakes
 
@@ -12,14 +9,13 @@ SHARDS = 20_000
 EVEN = list(range(0, SHARDS, 2))
 
 
-@pytest.mark.parametrize("known_format", [3, 4])
-def test_a_redo_of_every_other_shard_is_packed_once_every_node_can_read_that(known_format, monkeypatch):
+def test_a_redo_of_every_other_shard_is_packed(monkeypatch):
     async def scenario(world):
         await submit(world, "job", shards=SHARDS)
         monkeypatch.setattr(fakes.Network, "send", lambda *args: frames.append(len(args[2])) or send(*args))
         redone = await world.call(lambda reducer: reducer.jobs.redo("job", [[0, SHARDS - 1, 2]], []), "n1/0")
         await world.call(lambda reducer: reducer.reading.read("job"), "n1/0")
-        assert list(redone.shards) == EVEN and (max(frames) < SHARDS) == (known_format == 4)
+        assert list(redone.shards) == EVEN and max(frames) < SHARDS
         await asyncio.sleep(0.1)
         for node in world.machines:
             restart(world, node, empty=node == "n0")
@@ -29,5 +25,4 @@ def test_a_redo_of_every_other_shard_is_packed_once_every_node_can_read_that(kno
         assert list(closed.job.result.redone[0].shards) == EVEN
 
     frames, send = [], fakes.Network.send
-    monkeypatch.setattr(PartitionMap, "known_format", known_format)
     run(scenario)

@@ -27,7 +27,6 @@ from clippool.node.operations import Operator
 from clippool.protocol.late import are_awaited
 from clippool.protocol.layout import reducers_of
 from clippool.protocol.partitions import PARTITIONS, PartitionMap, majority
-from clippool.protocol.rivals import OUTDATED_RESULT_FORMAT
 from clippool.protocol.values import NO_REPORTS, Closed
 from clippool.server.supervised import Export, LateTags, Listing, ListJobs, LostLate, Outcome, Restore
 from clippool.storage.encoding import CheckedJob, PackedJob, checked, pack_closed, unpack_reports
@@ -41,8 +40,6 @@ PAGE_SHARDS = 200_000  # shards in one page of a restore
 LIST_TIMEOUT_S = 5
 RESTART_TIMEOUT_S = 30  # for reducers that are restarting
 RESTART_POLL_S = 0.5
-LOST_LATE_FORMAT = 5  # an earlier release ignores `Restore.lost_late`
-LATE_TAGS_FORMAT = 6  # and `Restore.late_tags`
 
 Home = tuple[Node, int]
 
@@ -321,11 +318,6 @@ def _replicas_of(saved: CheckedJob, partition_map: PartitionMap) -> tuple[str, .
     return partition_map.placement_of(key_of(saved.closed.summary.id)).reducers
 
 
-def _format_needed_for(saved: CheckedJob) -> int:
-    for_loss = LATE_TAGS_FORMAT if saved.late_tags else LOST_LATE_FORMAT
-    return max(for_loss if saved.lacks_late else 0, OUTDATED_RESULT_FORMAT if saved.closed.outdated else 0)
-
-
 def _has_provenance(saved: CheckedJob) -> bool:
     """Or any other part of that format. A job from before it may have got such reports after the upgrade."""
     sets = map(unpack_reports, filter(None, (saved.packed.counted, saved.packed.late)))
@@ -340,8 +332,7 @@ def _by_replicas(
     """Less the jobs that must wait for an upgrade, which `summary` gets."""
     groups: dict[tuple[str, ...], list[CheckedJob]] = {}
     for saved in page:
-        would_forget = partition_map.known_format < _format_needed_for(saved)
-        would_forget |= partition_map.known_format < PROVENANCE_FORMAT and _has_provenance(saved)
+        would_forget = partition_map.known_format < PROVENANCE_FORMAT and _has_provenance(saved)
         if would_forget or not partition_map.all_know(saved.closed.spec):
             summary.too_new.append(saved.closed.summary.id)
         else:

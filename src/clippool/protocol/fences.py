@@ -22,7 +22,6 @@ from clippool.protocol.partitions import PARTITION_SHIFT, PARTITIONS, partition_
 from clippool.protocol.replica import Replica
 from clippool.protocol.tables import NEVER
 
-RESULT_FENCE_FORMAT = 5  # an earlier release would store the result without its fence
 _PASSING = {int(Vote.UNKNOWN), int(Vote.AHEAD)}
 
 

@@ -16,7 +16,6 @@ from clippool.protocol.replica import Replica, next_slice
 from clippool.protocol.timing import FAILURE_TIMEOUT_S, TRANSFER_S_PER_SHARD
 from clippool.protocol.values import Unreadable
 
-CONTENTS_FORMAT = 4  # an earlier release's fingerprint says only which shards have a report
 PULL_AGAIN_S = FAILURE_TIMEOUT_S
 MAX_PULLED_SHARDS = 200_000  # at a time; the rest wait for the next comparison
 MAX_FILLED_SLICES = 16  # a proposer sends all that a promise lacks at once, and a link holds only so much
@@ -74,16 +73,12 @@ class Gaps:
                 wanted.append(key)
         self._pull(dict.fromkeys(wanted, (sender,)), now, with_rows=True)
 
-    @property
-    def _compares_contents(self) -> bool:
-        return self._replica.map.known_format >= CONTENTS_FORMAT
-
     def _fingerprint(self, job: JobReplica) -> int | None:
         """None until a large table's checksum is ready. Fingerprints are sent again until the job closes."""
-        if self._compares_contents and not job.table.has_quick_checksum:
+        if not job.table.has_quick_checksum:
             self._out.to_sum[job.key] = job
             return None
-        return job.fingerprint(self._compares_contents)
+        return job.fingerprint()
 
     def _tell_result(self, to: str, key: int) -> bool:
         try:
@@ -132,7 +127,7 @@ class Gaps:
                 if with_rows and job and job.entry
                 else (b"", 0)
             )
-            if job and have and self._compares_contents:
+            if job and have:
                 # The last pull brought no new shard, so some report may differ. Hints read the whole table.
                 if self._pulled_at_count.get(key) == job.table.count > 0:
                     hinted[key] = hints(job.table, job.table.seen())

@@ -18,7 +18,7 @@ from clippool.model.rows import Rows
 from clippool.model.spec import Spec
 from clippool.protocol.beaten import THINNING_FORMAT
 from clippool.protocol.closing import Arrivals, Ending, infers_end
-from clippool.protocol.comparing import from_bitmap, to_bitmap
+from clippool.protocol.comparing import from_bitmap
 from clippool.protocol.looks import Looks
 from clippool.protocol.messages import Copy, encode
 from clippool.protocol.names import Names, distinct
@@ -35,7 +35,7 @@ from clippool.protocol.values import NO_REPORTS, Entry, RedoDecision, Reports
 from clippool.record.doubts import NOBODY, Doubts
 
 Reason = Cause | Literal["redo"]
-_NO_FINGERPRINT = (-1, False), 0
+_NO_FINGERPRINT = -1, 0
 
 
 class Disturbance:
@@ -256,17 +256,16 @@ class JobReplica:
             copy.beaten_workers = np.fromiter(self.table.beaten.workers, np.uint64).tobytes()
         return copy
 
-    def fingerprint(self, of_contents: bool) -> int:
-        """Of its note, and of which shards have a report, or also of what those reports are."""
+    def fingerprint(self) -> int:
+        """A checksum of its note and its reports."""
         table = self.table
-        if self._fingerprint[0] != (table.edit, of_contents):
+        if self._fingerprint[0] != table.edit:
             note = self.note()
             facts = (
                 replace(note, failures=[], expect=None, rollouts_run={}, failed=b""),
                 [(f.shard, f.attempt) for f in note.failures],
             )
-            reports = table.checksum() if of_contents else to_bitmap(table.seen())
-            self._fingerprint = (table.edit, of_contents), zlib.crc32(reports, zlib.crc32(encode(facts)))
+            self._fingerprint = table.edit, zlib.crc32(table.checksum(), zlib.crc32(encode(facts)))
         return self._fingerprint[1]
 
     def doubted(self) -> frozenset[str]:

@@ -16,10 +16,6 @@ from clippool.protocol.tables import Table
 from clippool.protocol.values import CONFLICTING, RedoDecision, Reports
 from clippool.protocol.verdicts import OWN_REDO, Rulings
 
-BATCH_FORMAT = 3  # an earlier release would apply only the first of a decision's redos, and drop `without`
-EXACT_FORMAT = 4  # an earlier release would drop a redo's reports, so their shards are redone too
-ORDERING_FORMAT = 5  # an earlier release would ignore `outdates` and `asked_ms`
-KEEPING_FORMAT = 6  # an earlier release would ignore `keeps_close`
 # A decision takes redos until their work reaches this. Work is in shards passed over.
 MAX_BATCH_WORK, REDO_WORK, RANGE_WORK = 50_000_000, 50_000, 500
 
@@ -44,17 +40,14 @@ class Holders(NamedTuple):
         return cls(has, worker)
 
 
-def decide_redos(
-    job: JobReplica, names: Names, promised: list[Holders], known_format: int, rulings: Rulings
-) -> Proposal:
+def decide_redos(job: JobReplica, names: Names, promised: list[Holders], rulings: Rulings) -> Proposal:
     """The waiting redo requests as one decision, with the same effect as deciding each in turn.
 
     The job's table has every report of the replicas that promised. A redone worker's saved report may have
     lost its cell to another's. Unless that other is on a whole quorum, the worker's could still come to
     count. So such winners go with the proposal, and whoever accepts it keeps them.
     """
-    is_batch, is_exact = known_format >= BATCH_FORMAT, known_format >= EXACT_FORMAT
-    is_held = job.spec.close == "hold" and known_format >= KEEPING_FORMAT
+    is_held = job.spec.close == "hold"
     left, worker = Holders.of(job.table)  # `left` loses each redo's shards
     is_unsure, count = None, job.table.count
     decisions, work = list[RedoDecision](), 0
@@ -66,27 +59,27 @@ def decide_redos(
         if request.workers:
             is_unsure = _unsure_winners(job.table, worker, promised) if is_unsure is None else is_unsure
             keys = names.keys_of(request.workers)
-            void = left & (np.isin(worker, keys) if is_exact else np.isin(worker, keys) | is_unsure)
+            void = left & np.isin(worker, keys)
         paint(void, named, True, first)
         lost = worker[first:end].compress(void & left[first:end])
         left[first:end] &= ~void
         count -= len(lost)
-        ranges, packed = fields_of(shards := ShardSet.of_sorted(first + void.nonzero()[0]), known_format)
+        ranges, packed = fields_of(shards := ShardSet.of_sorted(first + void.nonzero()[0]))
         decisions.append(
             RedoDecision(
                 request.request,
                 ranges,
                 sorted({name for key in distinct(lost).tolist() for name in workers_of(names.by_key[key])}),
-                without=request.workers if is_batch else [],
-                kept=count if is_exact else None,
+                without=request.workers,
+                kept=count,
                 packed=packed,
-                outdates=known_format >= ORDERING_FORMAT,
+                outdates=True,
                 asked_ms=request.asked_ms,
                 keeps_close=is_held and request.request.startswith(OWN_REDO),
             )
         )
         work += REDO_WORK + end - first + RANGE_WORK * (shards.range_count + len(request.workers))
-        if work >= MAX_BATCH_WORK or not is_batch:
+        if work >= MAX_BATCH_WORK:
             break
     decision = replace(decisions[0], then=decisions[1:])
     if is_unsure is None or not (carried := is_unsure & left).any():

@@ -8,7 +8,6 @@ from numpy.typing import NDArray
 
 from clippool.model.shardset import ShardSet
 
-PACKED_FORMAT = 4  # an earlier release would not find packed ranges
 MAX_PLAIN_RANGES = 500
 SHARDS_PER_RANGE = 50  # a pass over so many shards takes as long as one range does in a loop
 
@@ -23,9 +22,9 @@ class Redo(Protocol):
     def packed(self) -> bytes: ...
 
 
-def fields_of(shards: ShardSet, known_format: int) -> tuple[list[tuple[int, int]], bytes]:
+def fields_of(shards: ShardSet) -> tuple[list[tuple[int, int]], bytes]:
     """A `Redo`'s `shards` and `packed`."""
-    if shards.range_count <= MAX_PLAIN_RANGES or known_format < PACKED_FORMAT:
+    if shards.range_count <= MAX_PLAIN_RANGES:
         return [(first, last) for first, last in shards.ranges], b""
     return [], zlib.compress(np.diff(shards.edges.ravel(), prepend=0).astype("<u4").tobytes(), 1)
 

@@ -14,7 +14,6 @@ time, if its caller still waits.
 """
 
 import numpy as np
-from msgspec.structs import replace
 
 from clippool.protocol.messages import Accept, Fenced, Prepare, Submit
 from clippool.protocol.register import NO_BALLOT
@@ -22,15 +21,7 @@ from clippool.protocol.replica import Replica
 from clippool.protocol.shared_clock import SharedClock
 from clippool.protocol.values import Entry
 
-FENCING_FORMAT = 4
-VOTES_LAST_FORMAT = 5  # an earlier release's proposer votes first, and goes by the wall clock
 SLOTS = 2**19  # ids share them, so that any number of refusals takes 4 MB
-
-
-def stamped(entry: Entry, stamp_ms: int, known_format: int) -> Entry:
-    if known_format >= VOTES_LAST_FORMAT:
-        return replace(entry, asked_ms=stamp_ms)
-    return replace(entry, accepted_ms=stamp_ms)
 
 
 class RefusedIds:
@@ -53,7 +44,7 @@ class RefusedIds:
         else:
             value = request.value if isinstance(request, Accept) else request.proposal.value
         key, replica = request.key, self._replica
-        if not isinstance(value, Entry) or replica.map.known_format < FENCING_FORMAT:
+        if not isinstance(value, Entry):
             return None
         refused_ms = max(self._refused_ms.item(key % SLOTS), self._clock.ms(self._recovered_at))
         if (

@@ -10,8 +10,6 @@ from clippool.model.provenance import Provenance, Source, source_key, workers_of
 from clippool.protocol.names import distinct
 from clippool.protocol.values import CONFLICTING, RedoDecision
 
-OUTDATED_RESULT_FORMAT = 6  # an earlier release would store the result without its redone workers
-
 Cells = NDArray[np.void]  # with no fields, since numpy copies such items far faster
 
 

@@ -10,7 +10,6 @@ from clippool.model.job import Cause
 from clippool.model.note import Note
 from clippool.protocol import values
 from clippool.protocol.comparing import from_bitmap, hints, holds, lacked, to_bitmap
-from clippool.protocol.fences import RESULT_FENCE_FORMAT
 from clippool.protocol.job import JobReplica, Reason, step_for
 from clippool.protocol.looks import GoalUnmet, Ordering, Reading
 from clippool.protocol.messages import Accept, Copy, Decide, Fenced, Prepare, Promise, Reject
@@ -18,7 +17,7 @@ from clippool.protocol.outcome import Pooled, Sealed
 from clippool.protocol.redo import Holders, decide_redos
 from clippool.protocol.register import Ballot, Proposal
 from clippool.protocol.replica import Replica
-from clippool.protocol.rivals import OUTDATED_RESULT_FORMAT, Outdated
+from clippool.protocol.rivals import Outdated
 from clippool.protocol.setbacks import Step
 from clippool.protocol.timing import TAKEOVER_S
 from clippool.protocol.values import Closed, Entry, RedoDecision, Reports
@@ -270,9 +269,7 @@ class Round:
             return
         promised, replica = list(self._holders.values()), self._replica
         try:
-            proposal = decide_redos(
-                self.job, self._names, promised, replica.map.known_format, replica.rulings
-            )
+            proposal = decide_redos(self.job, self._names, promised, replica.rulings)
         except Exception as error:
             self._set_back("redo", error, now)
         else:
@@ -340,10 +337,8 @@ class Round:
         elif isinstance(closed, Exception):
             self._set_back(step_for(self._sealed.cause), closed, now)
         else:
-            if self._replica.map.known_format >= RESULT_FENCE_FORMAT:
-                closed = replace(closed, fence_ns=max(one.heard_ns for one in self._promises.values()))
-            if self._replica.map.known_format >= OUTDATED_RESULT_FORMAT:
-                closed = replace(closed, outdated=Outdated.by(self._sealed.redos).generations)
+            fence_ns = max(one.heard_ns for one in self._promises.values())
+            closed = replace(closed, fence_ns=fence_ns, outdated=Outdated.by(self._sealed.redos).generations)
             is_unchanged = self.job.table.edit == self._prepared_edit
             self.propose(Proposal(closed, self._sealed.reports), now, self._checksum if is_unchanged else b"")
 

@@ -20,8 +20,6 @@ from clippool.protocol.rivals import Outdated, differ
 from clippool.protocol.state import column_ranges
 from clippool.protocol.values import NO_REPORTS, Reports
 
-PACKED_FORMAT = 4  # an earlier release would not find packed reports
-
 
 class TakenOver(NamedTuple):
     """The reports are in `reports`, or else in `packed`."""
@@ -33,9 +31,7 @@ class TakenOver(NamedTuple):
     workers: frozenset[str] = frozenset()
 
 
-def taken_over(
-    spec: Spec, counted: Reports, late: Reports, known_format: int = 0, outdated: Outdated | None = None
-) -> TakenOver:
+def taken_over(spec: Spec, counted: Reports, late: Reports, outdated: Outdated | None = None) -> TakenOver:
     """For each shard its counted report, or else its best late one, of those that `spec` allows.
 
     `late` is `ranked`. A shard whose allowed late reports differ is flagged, as in an open job.
@@ -57,7 +53,7 @@ def taken_over(
     names, metrics = Introductions(ChainMap(counted.names, late.names, {0: ""})), dtype["values"].shape[0]
     row_bytes = (counted.size_bytes + late.size_bytes) // len(shards)
     step, digest, packed = max(values.SLICE_BYTES // row_bytes, 1), hashlib.sha256(), []
-    is_packed = known_format >= PACKED_FORMAT and len(places) > step
+    is_packed = len(places) > step
     plain = io.BytesIO(bytes(0 if is_packed else len(places) * dtype.itemsize))  # `getvalue` will not copy it
     for start in range(0, len(places), step):
         some = places[start : start + step]

@@ -43,9 +43,7 @@ from clippool.protocol.messages import (
 )
 from clippool.protocol.notes import last_asked_ms
 from clippool.protocol.outcome import redone, task_code_of
-from clippool.protocol.redo import ORDERING_FORMAT
 from clippool.protocol.redone import fields_of
-from clippool.protocol.refused_ids import stamped
 from clippool.protocol.register import Proposal
 from clippool.protocol.reruns import FailedShards
 from clippool.protocol.rivals import Outdated
@@ -74,7 +72,6 @@ from clippool.stopping import Scores, check_baseline, earlier_results, with_base
 MAX_CACHED_ENTRY_BYTES, ENTRY_OVERHEAD_BYTES = 16 * 2**20, 1000
 MAX_OFFERS = 4
 _ITEM_BYTES = 8  # of a range's end, as JSON. A long name takes no longer to decode
-KNOWN_WORKERS_FORMAT = 5  # an earlier release does not say whether it knows a worker
 
 
 class _Fenced(Unavailable):
@@ -254,7 +251,7 @@ class Jobs:
             spec = await self._with_baseline(spec, spec.stop.baseline)
         # While older nodes remain, the job takes only the reports that they can pool too.
         stored = StoredSpec.of(spec, min(FORMAT, self._maps.current.known_format))
-        count, now_ms = taken.shards if stored.format >= 4 else 0, self._clock.wall_ns() // 10**6
+        count, now_ms = taken.shards, self._clock.wall_ns() // 10**6
         entry = Entry(job_id, stored, now_ms, nonce, owner, taken.digest, task_code, count)
         if failed.packed and stored.format >= PROVENANCE_FORMAT:
             entry = replace(entry, failed=failed.packed)
@@ -284,13 +281,12 @@ class Jobs:
             why = "is still running; cancel it first" if old[0].step else "does not exist"
             raise Invalid(f"from_job: job {old_id} {why}")
         counted, late = await self.counted(old), await self.late(old)
-        known_format = self._maps.current.known_format
 
         def take() -> tuple[Spec, TakenOver, dict[str, list[str]]]:
             on_offer = workers_in(counted) | workers_in(late) if asked.spec.without_workers else set()
             spec = spec_taking_over(asked, old.spec, on_offer)
             check_rollouts(spec, old.spec, [counted.array, late.array])
-            taken = taken_over(spec, counted, late, known_format, Outdated(old.outdated))
+            taken = taken_over(spec, counted, late, Outdated(old.outdated))
             return spec, taken, task_code_of(old, taken.workers)
 
         return await self._offload(take)
@@ -301,7 +297,7 @@ class Jobs:
         is_suspect = self._refusals.may_have_overtaken(stamp_ms)
         for offers in range(MAX_OFFERS):
             await presence.confirm(is_thorough=is_suspect)
-            entry = stamped(entry, stamp_ms, self._maps.current.known_format)
+            entry = replace(entry, asked_ms=stamp_ms)
             try:
                 return await self._decide_first(key, replace(proposal, value=entry), is_in_doubt, offers > 0)
             except _Fenced as fenced:
@@ -459,12 +455,11 @@ class Jobs:
         presence: Presence = PRESENT,
     ) -> Redone:
         key, spec = key_of(job_id), (await self.find(job_id)).spec
-        total, known_format = spec.shards, self._maps.current.known_format
         if not shards and not workers:
             raise Invalid("redo needs shards or workers")
-        ranges, packed = fields_of(shard_set(shards, total, "shards"), known_format)
+        ranges, packed = fields_of(shard_set(shards, spec.shards, "shards"))
         # With a task, naming a worker also keeps it from the job's later shards.
-        if not shards and not spec.task and known_format >= KNOWN_WORKERS_FORMAT:
+        if not shards and not spec.task:
             await self._check_workers(job_id, workers)
         asked = RedoRequest(request, ranges, list(workers), packed)
         if not request:
@@ -473,8 +468,7 @@ class Jobs:
 
         async def ask(after_ms: int = 0) -> Closed | None:
             nonlocal asked
-            if known_format >= ORDERING_FORMAT:
-                asked = replace(asked, asked_ms=max(self._peers.clock.ms(), after_ms))
+            asked = replace(asked, asked_ms=max(self._peers.clock.ms(), after_ms))
             await presence.confirm(is_thorough=False)
             return await self.note(key, Note(redos=[asked]))
 
@@ -483,7 +477,7 @@ class Jobs:
             return await self.look(key, "count")
 
         answer: Closed | list[JobState] | None = await ask()
-        give_up_at = self._clock.now() + CALL_TIMEOUT_S + total * TRANSFER_S_PER_SHARD
+        give_up_at = self._clock.now() + CALL_TIMEOUT_S + spec.shards * TRANSFER_S_PER_SHARD
         while not isinstance(answer, Closed):
             redos = answer[0].redos if answer else []
             for generation, redo in enumerate((one for one in redos if one.request), 1):
@@ -527,8 +521,8 @@ class Jobs:
                     if first and (reports := await self._rest_of(first, holder, closed)):
                         return reports
                     lacking += bool(first and not first.reports)
-        # From format 3 on, a replica says that it lacks them only if it knows the job as closed.
-        if lacking == len(holders) and self._maps.current.known_format >= 3:
+        # A replica says that it lacks them only if it knows the job as closed.
+        if lacking == len(holders):
             raise Expired(f"no replica has the counted reports of job {job_id} any more; a backup may")
         raise Unavailable(f"no reducer that answers has the reports of job {job_id}")
 
