@@ -116,13 +116,16 @@ def test_an_earlier_releases_tag_is_not_what_expired_reports_leave(then, tmp_pat
 
 
 @pytest.mark.parametrize("restarts", [False, True])
-def test_digests_that_rot_on_each_disk_in_turn_are_copied_again(restarts, tmp_path, monkeypatch):
+@pytest.mark.parametrize("are_deleted", [False, True])
+def test_digests_that_are_lost_on_each_disk_in_turn_are_copied_again(
+    are_deleted, restarts, tmp_path, monkeypatch
+):
     def rot(world, node):
         folder = world.machines[node].disks[f"{node}/0"].archive.folders["results"]
         names = [name for name in folder.files if name.endswith(SUFFIX)]
         assert names
         for name in names:
-            folder.replace(name, bytes(len(folder.files[name])))
+            folder.remove(name) if are_deleted else folder.replace(name, bytes(len(folder.files[name])))
 
     async def scenario(world):
         await with_two_backups(world, tmp_path, monkeypatch)

@@ -1,11 +1,13 @@
 """The tags of late reports that are gone, kept for good, so that an older backup cannot pass for them.
 
-They lie beside the results, in files that never change, and travel with a job's result and in backups.
+They lie beside the results, in files that never change, and travel with a job's result and in backups. A
+manifest lists those files, so that a deleted one counts as damage.
 """
 
 import logging
 import threading
 from collections.abc import Callable, Iterable
+from contextlib import suppress
 
 import numpy as np
 
@@ -17,6 +19,7 @@ from clippool.storage.segment import TABLE
 from clippool.storage.witness import checked_rows, sound_rows
 
 SUFFIX = ".owed"
+MANIFEST = "owed.manifest"
 MAX_TAGS = 64  # of one job, since a worker may go on reporting to it
 
 Debt = tuple[int, int, int]  # a key, when its job closed, and a tag
@@ -50,13 +53,28 @@ class Owed:
         self._folder, self._on_corrupt, self._lock = folder, on_corrupt, threading.Lock()
         self.is_damaged = False  # until `rewrite`
         self._runs: list[tuple[Keys, Rows]] | None = None  # each is sorted, and longer than the next
+        with suppress(OSError):  # a disk that cannot be written can still be read
+            self._list_new_files()
 
     def _names(self) -> list[str]:
         return sorted(name for name in self._folder.sizes() if name.endswith(SUFFIX))
 
+    def _listed(self) -> set[str]:
+        text = self._folder.read(MANIFEST) if MANIFEST in self._folder.sizes() else b""
+        return set(text.decode(errors="replace").split())
+
+    def _list(self, names: Iterable[str]) -> None:
+        self._folder.replace(MANIFEST, "\n".join(sorted(names)).encode())
+
+    def _list_new_files(self) -> None:
+        if not (listed := self._listed()).issuperset(names := self._names()):
+            self._list(listed.union(names))
+
     def _tables(self) -> list[Rows]:
+        listed = self._listed()
         tables = {name: sound_rows(self._folder.read(name)) for name in self._names()}
-        if not self.is_damaged and any(name != _name(table) for name, table in tables.items()):
+        is_whole = listed <= tables.keys() and all(name == _name(table) for name, table in tables.items())
+        if not self.is_damaged and not is_whole:
             logger.error("the digests of expired late reports are damaged, and will be copied again")
             self.is_damaged = True
             self._on_corrupt()
@@ -69,6 +87,7 @@ class Owed:
         """Put all that is known in one file. Call once the other replicas' debts have been added."""
         table = np.concatenate([table_of([]), *(table for _, table in self._loaded())])
         self._folder.replace(kept := _name(table), checked_rows(table))
+        self._list([kept])
         for name in set(self._names()) - {kept}:
             self._folder.remove(name)
         self.is_damaged = False
@@ -102,6 +121,7 @@ class Owed:
         if new:
             table, runs = table_of(new), self._loaded()[:]
             self._folder.replace(_name(table), checked_rows(table))
+            self._list_new_files()
             while runs and len(runs[-1][0]) <= 2 * len(table):
                 table = np.append(runs.pop()[1], table)
             self._runs = [*runs, _by_key(table)]
