@@ -3,8 +3,9 @@ PYTHON ?= python3
 VENV ?= .venv
 BIN := $(VENV)/bin
 BUILD_INPUTS := pyproject.toml $(wildcard setup.py src/clippool/*/*.[ch])
-# Each test process may start a cluster of its own.
-TEST_PROCESSES ?= $(shell $(PYTHON) -c "import os; print(min(max(len(getattr(os, 'sched_getaffinity', lambda _: range(os.cpu_count()))(0)) // 2, 2), 8))")
+# Each test process may start a cluster of its own, so some cores are left for the nodes.
+TEST_PROCESSES ?= $(shell $(PYTHON) -c "import os; print(max(len(os.sched_getaffinity(0)) * 5 // 8, 2))")
+PYTEST_OPTIONS := -n $(TEST_PROCESSES) --dist loadgroup --no-loadscope-reorder -ra
 
 .PHONY: demo test test-floors lint
 
@@ -12,7 +13,7 @@ demo: $(VENV)/installed
 	$(BIN)/clippool demo
 
 test: $(VENV)/installed-dev
-	$(BIN)/pytest -n $(TEST_PROCESSES) --dist loadgroup -ra
+	$(BIN)/pytest $(PYTEST_OPTIONS)
 
 # Each dependency at the least version that pyproject.toml allows, in an environment of its own.
 FLOORS := build/floors
@@ -25,7 +26,7 @@ test-floors:
 	$(FLOORS)/bin/pip install --quiet --disable-pip-version-check --requirement $(FLOORS)/pins.txt \
 		--editable . hypothesis pytest pytest-timeout pytest-xdist
 	$(FLOORS)/bin/python -c 'import google_crc32c; assert google_crc32c.implementation == "c"'
-	$(FLOORS)/bin/pytest -n $(TEST_PROCESSES) --dist loadgroup -ra $(FLOOR_TESTS)
+	$(FLOORS)/bin/pytest $(PYTEST_OPTIONS) $(FLOOR_TESTS)
 
 lint: $(VENV)/installed-dev
 	$(BIN)/ruff check .

@@ -9,15 +9,7 @@ import pytest
 import clippool
 from clippool.node.local import LocalCluster
 
-# Their tests are long and share no fixture, so they may run side by side. Any other file runs in one process.
-SPREAD_OUT = {"test_chaos.py", "test_operations.py", "test_packaging.py", "test_planted.py", "test_seeded.py"}
-
-
-@pytest.hookimpl(tryfirst=True)
-def pytest_collection_modifyitems(items):
-    for item in items:
-        if item.path.name not in SPREAD_OUT:
-            item.add_marker(pytest.mark.xdist_group(f"{item.path.parent.name}.{item.path.stem}"))
+pytest_plugins = ["tests.scheduling"]
 
 
 @pytest.fixture(scope="session")

@@ -43,10 +43,10 @@ class Reducer:
         self.state.decide(Decide(key, 0, Entry(str(key), StoredSpec.of(spec), 0, 0, owner, NO_REPORTS)), 0)
         return True
 
-    def offer(self, spec):
-        if self.admission.refusal(StoredSpec.of(spec), None, None):
+    def offer(self, stored):
+        if self.admission.refusal(stored, None, None):
             return False
-        ticks = round(self.random.choice(self.maps_s) / TICK_S)
+        spec, ticks = stored.spec, round(self.random.choice(self.maps_s) / TICK_S)
         for part in range(1, 11):
             self.coming[ticks * part // 10] += work_of(spec) / 20
         self.coming[ticks] += work_of(spec) / 2
@@ -54,10 +54,10 @@ class Reducer:
 
     def run(self, rate, seconds, spec=SPEC):
         """Jobs accepted and refused a second, and the longest wait."""
-        answers, longest_s = [], 0
+        answers, longest_s, stored = [], 0, StoredSpec.of(spec)
         for _ in range(round(seconds / TICK_S)):
             self.due += rate * TICK_S
-            answers += [self.offer(spec) for _ in range(int(self.due))]
+            answers += [self.offer(stored) for _ in range(int(self.due))]
             self.due %= 1
             self.queued += self.coming.popleft()
             self.coming.append(0.0)

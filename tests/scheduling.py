@@ -1,0 +1,62 @@
+"""Which tests `make quick` runs, and how `make test` spreads all of them over its processes."""
+
+import sys
+
+import pytest
+
+# These folders and files have the longest tests, which start first so that none is left for the end.
+LONGEST = "faults", "migration", "test_model.py", "test_packaging.py", "seeded", "worker", "node"
+LEFT_OUT_OF_QUICK = {
+    "integration": "it opens a socket or starts a process",
+    "slow": "its cases together take over half a second",
+}
+_INTEGRATION_EVENTS = {"socket.bind", "socket.connect", "subprocess.Popen", "os.fork"}
+_guarded = []  # the quick test that is running
+
+
+def pytest_addoption(parser):
+    parser.addoption("--quick", action="store_true", help="leave out the integration tests and the slow ones")
+
+
+def pytest_configure(config):
+    for name, meaning in LEFT_OUT_OF_QUICK.items():
+        config.addinivalue_line("markers", f"{name}: {meaning}")
+    if config.option.quick:
+        sys.addaudithook(_refuse_integration)
+
+
+def _refuse_integration(event, _arguments):
+    if _guarded and event in _INTEGRATION_EVENTS:
+        pytest.fail(f"{event} in a quick test: mark it `integration`")
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_protocol(item):
+    _guarded.append(item)
+    try:
+        return (yield)
+    finally:
+        _guarded.clear()
+
+
+def _is_quick(item):
+    return "cluster" not in item.fixturenames and not any(map(item.get_closest_marker, LEFT_OUT_OF_QUICK))
+
+
+def _shares_a_fixture(item):
+    return any(found[-1].scope == "module" for found in item._fixtureinfo.name2fixturedefs.values())
+
+
+def _turn(item):
+    place = item.path.name if item.path.parent.name == "tests" else item.path.parent.name
+    return LONGEST.index(place) if place in LONGEST else len(LONGEST)
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(config, items):
+    if config.option.quick:
+        config.hook.pytest_deselected(items=[item for item in items if not _is_quick(item)])
+        items[:] = filter(_is_quick, items)
+    for item in filter(_shares_a_fixture, items):
+        item.add_marker(pytest.mark.xdist_group(f"{item.path.parent.name}.{item.path.stem}"))
+    items.sort(key=lambda item: (not _shares_a_fixture(item), _turn(item)))
