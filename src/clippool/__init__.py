@@ -24,6 +24,7 @@ if TYPE_CHECKING:
         Unavailable,
     )
     from clippool.model.job import Result
+    from clippool.model.provenance import EVERY_ROLLOUT, LostDraw
     from clippool.model.shard import Shard
     from clippool.model.shardset import ShardSet
     from clippool.pooling import pool
@@ -31,6 +32,7 @@ if TYPE_CHECKING:
 __version__ = "0.10.0"
 
 __all__ = [
+    "EVERY_ROLLOUT",
     "AsyncClient",
     "AsyncReporter",
     "Cancelled",
@@ -39,6 +41,7 @@ __all__ = [
     "Conflict",
     "Incomplete",
     "Invalid",
+    "LostDraw",
     "NotFound",
     "Overloaded",
     "Reporter",
@@ -58,6 +61,7 @@ _HOMES = {
         ["AsyncClient", "AsyncReporter", "Client", "Reporter", "StillRunning", "Undelivered"], "client"
     ),
     **dict.fromkeys(["Cancelled", "Incomplete"], "client.errors"),
+    **dict.fromkeys(["EVERY_ROLLOUT", "LostDraw"], "model.provenance"),
     "Result": "model.job",
     "Shard": "model.shard",
     "ShardSet": "model.shardset",

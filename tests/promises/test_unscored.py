@@ -25,8 +25,8 @@ def test_a_job_with_every_shard_but_too_few_scores_is_never_final(api):
     assert api.closed(mended)["status"] == "final"
 
 
-def test_a_small_n_alone_is_no_loss(api):
-    job = api.submit(rollouts_per_shard=20)
+def test_a_small_n_is_no_loss_where_shards_may_differ_in_size(api):
+    job = api.submit(max_rollouts_per_shard=20)
     api.post([report(job, shard, n=8) for shard in range(10)])
     assert api.closed(job)["status"] == "final"
 

@@ -3,8 +3,12 @@
 from collections import defaultdict
 
 import numpy as np
+from msgspec.structs import replace
 
 import clippool
+from clippool.model.provenance import RETRIED, Provenance, source_key, worker_of, workers_of
+from clippool.pooling.draws import column_of
+from clippool.protocol.reruns import have_failed
 from clippool.protocol.values import CONFLICTING, Closed, Entry
 from clippool.stopping import Rule, Scores
 from tests.seeded.story import require
@@ -112,32 +116,51 @@ def check_listing(stories, search, summaries, is_partial, asked_at):
 def check_counted(story, reports):
     rows, result = reports.array, story.closed.job.result
     require(rows["shard"].tolist() == sorted(story.kept), "double count", story, rows["shard"])
-    sent = {(*report[1:5], report.values, report.worker) for report in story.candidates()}
+    sent = {(*report[1:5], report.values, report.source) for report in story.candidates()}
     counted = {}
     for row in rows:
-        shard, worker = int(row["shard"]), reports.names[int(row["worker"])]
+        shard, source = int(row["shard"]), reports.names[int(row["worker"])]
         values = tuple(map(tuple, row["values"].tolist()))
         facts = shard, int(row["attempt"]) % CONFLICTING, int(row["generation"]), int(row["unscored"])
-        counted[shard] = found = (*facts, values, worker)
-        require(found in sent, "wrong report", story, f"counts {found}, which was not sent")
+        counted[shard] = found = (*facts, values, source)
+        as_sent = (*facts, values, worker_of(source)) if story.spec.task else found
+        require(as_sent in sent, "wrong report", story, f"counts {found}, which was not sent")
         require(row["generation"] >= story.floor(shard), "void report counts", story, found)
     _check_choice(story, counted)
     _check_redone_workers(story, counted)
+    told = _provenance_by_shard(story, counted)
     if story.spec.stop and len(rows) and story.closed.job.status != "cancelled":
-        _check_stop(story, reports)
+        _check_stop(story, rows.copy(), list(told.values()))
     rows = rows[np.isin(rows["shard"], list(result.counted))]
     if len(rows):
         n = rows["values"][:, _headline(story.spec), 2]
-        scored = (n / (n + rows["unscored"])).sum() / story.spec.shards
+        scored = (
+            n / np.maximum(n + rows["unscored"], story.spec.rollouts_per_shard or 0)
+        ).sum() / story.spec.shards
         require(np.isclose(scored, result.rollout_coverage), "wrong status", story, "rollout coverage")
     if story.closed.job.status == "final":
-        _check_estimate(story, rows, [counted[shard][-1] for shard in result.counted])
+        _check_estimate(story, rows, [told[shard] for shard in result.counted])
 
 
-def _check_stop(story, reports):
+def _provenance_by_shard(story, counted):
+    """What the estimator must have been told. A rerun is a stand-in, unless its team said what it lost."""
+    failed = set(have_failed(story.closed.failed, story.spec.shards).nonzero()[0].tolist())
+    if not story.spec.task:
+        is_right = story.failed(surely=True) <= failed <= story.failed(surely=False)
+        require(is_right, "lost failure", story, f"has the failed shards {failed}")
+    told = {}
+    for shard, attempt, *_, source in counted.values():
+        told[shard] = own = Provenance(source) if isinstance(source, str) else source
+        if shard in failed if story.spec.task else (attempt or shard in failed) and own.lost is None:
+            told[shard] = replace(own, lost=(RETRIED, *(own.lost or ())))
+    return told
+
+
+def _check_stop(story, rows, told):
     """Whoever sealed it and whatever died meanwhile, it ends at the first look that its reports meet."""
     spec, result = story.entry.spec, story.closed.job.result
-    met_at = Rule(spec).met_at(Scores.of_rows(spec, reports.array))
+    rows["worker"] = [source_key(one.worker) for one in told]
+    met_at = Rule(spec).met_at(Scores.of_rows(spec, rows, column_of(told)))
     stopped_at = result.stop.shards if result.closed_by == "stopped" else None
     require(stopped_at == met_at, "wrong stop", story, f"at {stopped_at}, and not {met_at}")
 
@@ -151,11 +174,15 @@ def _check_choice(story, counted):
     values = defaultdict(set)
     requests = (story.redo_requests.get(redone.request) for redone in story.redone)
     redone_in = {worker: at for at, asked in enumerate(requests, 1) for worker in (asked[1] if asked else ())}
+
+    def last_redo_of(source):
+        return max(redone_in.get(worker, 0) for worker in workers_of(source))
+
     for report in story.standing(story.closed_at):
         values[report.shard].add(report.values)
-        _, attempt, generation, *_, worker = counted[report.shard]
-        rank = generation < redone_in.get(worker, 0), attempt
-        its_rank = report.generation < redone_in.get(report.worker, 0), report.attempt
+        _, attempt, generation, *_, source = counted[report.shard]
+        rank = generation < last_redo_of(source), attempt
+        its_rank = report.generation < last_redo_of(report.source), report.attempt
         require(rank <= its_rank, "wrong report", story, f"beats {report}")
     for shard, seen in values.items():
         is_flagged = (
@@ -168,12 +195,12 @@ def _check_redone_workers(story, counted):
     for redone in story.redone:
         _, workers, asked_at = story.redo_requests[redone.request]
         for report, at in story.saved:
-            if report.worker in workers and at < asked_at and report.shard in counted:
-                is_counted = counted[report.shard][4:] == (report.values, report.worker)
+            if report.is_by(workers) and at < asked_at and report.shard in counted:
+                is_counted = counted[report.shard][4:] == (report.values, report.source)
                 require(not is_counted, "void report counts", story, f"{report}, whose worker was redone")
 
 
-def _check_estimate(story, rows, workers):
+def _check_estimate(story, rows, told):
     result, spec = story.closed.job.result, story.entry.spec
     columns = [rows["values"][:, :, at] for at in range(3)]
     if spec.metrics:
@@ -186,12 +213,14 @@ def _check_estimate(story, rows, workers):
         *columns,
         shards=np.searchsorted(look, rows["shard"]),
         total_shards=len(look),
-        workers=workers,
+        workers=[one.worker for one in told],
+        provenance=told,
         unscored=rows["unscored"],
         assignment=spec.assignment,
         rollouts_per_shard=spec.rollouts_per_shard,
         **options,
     )
     require(pooled.estimate == result.estimate, "wrong estimate", story, result.estimate)
+    require(pooled.redrawn == result.redrawn, "wrong estimate", story, result.redrawn)
     for name in spec.metrics or ():
         require(pooled.metrics[name].estimate == result.metrics[name].estimate, "wrong estimate", story, name)

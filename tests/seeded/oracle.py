@@ -88,9 +88,7 @@ class Oracle:
         if old := story.forerunner:
             late = {report.shard for report, at in old.late if at < story.submitted_at}
             left_out = {
-                report.shard
-                for report in old.candidates()
-                if report.worker in (story.spec.without_workers or ())
+                report.shard for report in old.candidates() if report.is_by(story.spec.without_workers)
             }
             story.inherited = (old.kept | late) - left_out - set(story.spec.without_shards or ())
             self._world.counts["jobs with from_job"] += 1
@@ -110,7 +108,7 @@ class Oracle:
             story.redo_requests.setdefault(redo.request, ([], redo.workers, -math.inf))
         asked, workers, _ = story.redo_requests[redo.request]
         reports = story.candidates()
-        theirs = {report.shard for report in reports if report.worker in workers}
+        theirs = {report.shard for report in reports if report.is_by(workers)}
         require(set(asked) <= shards <= {*asked, *theirs}, "wrong redo", story, redo)
         story.redone.append(Redone(redo.request, shards, self._world.now))
         if story.plain_closes:

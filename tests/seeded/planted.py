@@ -10,6 +10,8 @@ from unittest.mock import patch
 
 from msgspec.structs import replace
 
+from clippool.model.provenance import worker_of
+from clippool.protocol import names
 from clippool.protocol import proposer as proposing
 from clippool.protocol.job import JobReplica
 from clippool.protocol.partitions import PARTITION_SHIFT, PARTITIONS
@@ -17,6 +19,7 @@ from clippool.protocol.proposer import Proposer
 from clippool.protocol.recovery import Disk, DiskHistory, Readiness
 from clippool.protocol.register import NO_BALLOT, Proposal, Register
 from clippool.protocol.replica import Replica
+from clippool.protocol.reruns import FailedShards
 from clippool.protocol.state import State
 from clippool.protocol.tables import Table
 from clippool.reducer import driver, process, rejoin
@@ -189,6 +192,12 @@ def ignores_unscored_rollouts(real, job):
     return 1
 
 
+@planted(Table, "__init__", "wrong status")
+def takes_a_short_report_for_whole(real, table, *args):
+    real(table, *args)
+    table.planned = None
+
+
 # Redo and late reports
 
 
@@ -196,6 +205,16 @@ def ignores_unscored_rollouts(real, job):
 def takes_void_reports_again(real, table, ranges, now):
     real(table, ranges, now)
     table._own(table.tables._floors)[:] = 0
+
+
+@planted(names, "workers_of", "void report counts")
+def redoes_only_a_shards_own_worker(real, source):
+    return [worker_of(source)]
+
+
+@planted(FailedShards, "merge", "lost failure")
+def forgets_the_failures_that_others_saw(real, failed, packed):
+    pass
 
 
 @planted(JobReplica, "take_note", "wrong redo")

@@ -5,6 +5,7 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
+from clippool.model.provenance import Provenance, workers_of
 from clippool.model.spec import key_of
 from clippool.model.submission import Submission
 from clippool.protocol.values import Closed, Entry
@@ -21,6 +22,14 @@ class Report(NamedTuple):
     unscored: int
     scores: dict  # (estimate, precision, n) by metric; the unnamed one is ""
     worker: str
+    provenance: Provenance | None = None  # as a team sent it
+
+    @property
+    def source(self):
+        return self.provenance or self.worker
+
+    def is_by(self, workers):
+        return not set(workers or ()).isdisjoint(workers_of(self.source))
 
     @property
     def is_valid(self):
@@ -60,6 +69,7 @@ class Story:
     saved: list = field(default_factory=list)  # (report, when it was confirmed)
     late: list = field(default_factory=list)  # (report, when it was refused as closed)
     inherited: set = field(default_factory=set)  # the shards that from_job must have taken over
+    failures: dict = field(default_factory=dict)  # by shard: when one was first confirmed, or inf
     asked: dict = field(default_factory=dict)  # "close" and "cancel": when a team first tried
     expect: Any = None
     redo_requests: dict = field(default_factory=dict)  # (shards, workers, when it was first tried)
@@ -109,11 +119,14 @@ class Story:
         older = self.forerunner.candidates() if self.forerunner else []
         return own + [report._replace(generation=0) for report in older if self.would_take(report)]
 
+    def failed(self, *, surely):
+        """The shards that had a failure, here or in a forerunner."""
+        own = {shard for shard, at in self.failures.items() if not surely or at < self.closed_at}
+        return own | (self.forerunner.failed(surely=surely) if self.forerunner else set())
+
     def would_take(self, report):
         spec = self.spec
-        is_left_out = report.worker in (spec.without_workers or ()) or report.shard in (
-            spec.without_shards or ()
-        )
+        is_left_out = report.is_by(spec.without_workers) or report.shard in (spec.without_shards or ())
         return not is_left_out and report.generation >= report.story.floor(report.shard) * (
             report.story is self.forerunner
         )

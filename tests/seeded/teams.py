@@ -2,12 +2,15 @@
 
 import asyncio
 from itertools import chain
+from math import inf
+from random import Random
 
 from msgspec.structs import replace
 
 from clippool.model.codec import to_json
 from clippool.model.errors import ClippoolError, Conflict, Expired, Invalid, NotFound, Overloaded, Unavailable
 from clippool.model.job import Failure
+from clippool.model.provenance import LostDraw, Provenance, pack_seconds
 from clippool.model.report import packed
 from clippool.model.submission import Submission
 from clippool.protocol.values import Search
@@ -26,6 +29,18 @@ METRICS = {
     "pass": {"value_range": [0, 1]},
     "cost": {"value_range": [0, 1]},
 }  # not in the order of their names
+
+
+def _with_details(report, random):
+    """A report may have a provenance, and a short one may not say what it lacks."""
+    kinds = (
+        {"token": "a-team"},
+        {"others": (random.choice([name for name in WORKERS if name != report.worker]),)},
+        {"lost": ()},
+        {"lost": (LostDraw(0, "preempted", random.random()),), "seconds": pack_seconds([random.random()])},
+    )
+    provenance = Provenance(report.worker, **random.choice(kinds)) if random.random() < 0.4 else None
+    return report._replace(provenance=provenance, unscored=random.choice((0, report.unscored)))
 
 
 class Teams:
@@ -228,7 +243,11 @@ class Teams:
 
     async def _fail(self, story):
         failure = Failure(self._random.randrange(story.spec.shards), "out of memory", "w0")
-        await self.insist(lambda reducer: reducer.jobs.record_failure(story.id, failure))
+        story.failures.setdefault(failure.shard, inf)
+        if not isinstance(
+            await self.insist(lambda one: one.jobs.record_failure(story.id, failure)), Exception
+        ):
+            story.failures[failure.shard] = min(story.failures[failure.shard], self._world.now)
         await self.counted(story)
 
     async def _redo(self, story):
@@ -238,7 +257,7 @@ class Teams:
         story.redo_requests[request] = shards, workers, self._world.now
         self._world.trace(f"team: redo {story.id} {request} {shards} {workers}")
         may_be_mistyped = not shards and not story.spec.task
-        may_be_mistyped &= not any(one.worker in workers for one in story.standing())
+        may_be_mistyped &= not any(one.is_by(workers) for one in story.standing())
         for _ in range(random.choice((1, 1, 2))):
             answer = await self._ask(
                 story,
@@ -311,7 +330,7 @@ class Teams:
         report = Report(
             story, shard, random.choice((0, 0, 1)), generation, unscored, scores, random.choice(WORKERS)
         )
-        story.sent[shard].append(report)
+        story.sent[shard].append(report := _with_details(report, Random(estimate)))
         return report
 
     async def _work(self, story, shard, delay_s, generation=None):
@@ -336,16 +355,16 @@ class Teams:
     async def _send(self, batch, insists=True):
         names = sorted(batch[0].scores)
         layout = packed(len(names))
-        for worker in sorted({report.worker for report in batch}):
-            reports = [report for report in batch if report.worker == worker]
+        for source in dict.fromkeys(report.source for report in batch):
+            reports = [report for report in batch if report.source == source]
             rows = b"".join(
                 layout.pack(one.story.key, *one[1:5], 0, *chain(*map(one.scores.get, names)))
                 for one in reports
             )
 
-            async def save(reducer, worker=worker, reports=reports, rows=rows):
+            async def save(reducer, source=source, reports=reports, rows=rows):
                 asked_at = self._world.now
-                refused = (await reducer.ingest.save(worker, rows, tuple(filter(None, names)))).refused
+                refused = (await reducer.ingest.save(source, rows, tuple(filter(None, names)))).refused
                 self._world.trace(f"{reducer.name} confirms {reports}, but for {refused}")
                 answers.check_receipt(reports, refused, asked_at, self._world.now)
                 self._world.counts["reports saved"] += len(reports) - len(refused)

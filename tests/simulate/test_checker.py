@@ -10,6 +10,7 @@ from clippool import Invalid, Result, ShardSet
 from clippool.client.audit import pool_reports
 from clippool.model.codec import to_json
 from clippool.model.job import Job, Progress
+from clippool.model.provenance import RETRIED
 from clippool.model.report import CountedReport
 from clippool.model.spec import Spec
 from clippool.simulate.checker import forgeries, rules
@@ -18,7 +19,7 @@ from clippool.simulate.checker.recorder import Record
 
 ASKED = {"shards": 10, "deadline_s": 60, "min_coverage": 0.8, "rollouts_per_shard": 20}
 SPEC = Spec(**ASKED, close="auto", seed=1)
-REPORTS = [CountedReport(shard, 1, 0.3 + shard / 100, 50, 20, "w") for shard in range(9)]
+REPORTS = [CountedReport(shard, 1, 0.3 + shard / 100, 50, 20, "w", lost=()) for shard in range(9)]
 LAST = CountedReport(9, 0, 0.5, 50, 20, "w")
 PROGRESS = Progress(coverage=1, counted=ShardSet([[0, 9]]), missing=ShardSet())
 RUNNING = Job(id="j", status="running", spec=SPEC, accepted_at="then", progress=PROGRESS)
@@ -105,6 +106,10 @@ def test_one_wrong_answer_is_caught(wrong, rule):
         ({"counted": None}, "one_report_a_shard"),
         ({"counted": [*REPORTS, REPORTS[0]]}, "one_report_a_shard"),
         ({"sent": REPORTS[1:]}, "counted_was_sent"),
+        ({"sent": [replace(one, others=("x",)) for one in REPORTS]}, "counted_was_sent"),
+        ({"sent": [replace(one, lost=None) for one in REPORTS]}, "reruns_are_stand_ins"),
+        ({"counted": [replace(one, lost=(RETRIED,)) for one in REPORTS]}, "stand_ins_are_allowed_for"),
+        ({"counted": [replace(one, n=10) for one in REPORTS]}, "status_fits_coverage"),
         ({"end": closed(estimate=RESULT.estimate + 1e-12)}, "figures_follow_from_reports"),
         ({"end": closed(clip_bound=1e-9)}, "bound_holds"),
         ({"end": closed(missing=ShardSet(), unused=RESULT.missing)}, "stop_is_at_a_planned_look"),

@@ -150,7 +150,7 @@ class AsyncClient(AsyncClosesOnExit):
         """
         handle, spec = self.job(id), as_spec(spec)
         if spec.get("from_job") is not None:
-            inherited = inherited_from(await self.job(spec["from_job"]).status())
+            inherited = inherited_from(await self.job(spec["from_job"]).status(), spec)
             spec = inherited | spec
         call = _call("PUT", handle._path, to_json(spec), uuid.uuid4().hex[:16])
         answer = await self._ask(Request(call, self._deadline(timeout)))

@@ -91,11 +91,14 @@ def as_spec(fields: dict[str, Any]) -> dict[str, Any]:
     return spec
 
 
-def inherited_from(old: Job) -> dict[str, Any]:
-    """What `from_job` supplies. The reports that the old job left out are already gone."""
+def inherited_from(old: Job, given: Mapping[str, Any]) -> dict[str, Any]:
+    """What `from_job` supplies beside the `given` fields. What the old job left out is already gone."""
     fields: dict[str, Any] = msgspec.to_builtins(old.spec)
     if old.result and old.result.closed_by == "stopped":  # the same goal would stop it again at once
         del fields["stop"]
+    sizes = "rollouts_per_shard", "max_rollouts_per_shard"
+    if any(name in given for name in sizes):  # either replaces both
+        fields = {name: value for name, value in fields.items() if name not in sizes}
     return {name: value for name, value in fields.items() if not name.startswith("without_")}
 
 

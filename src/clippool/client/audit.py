@@ -8,6 +8,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from clippool.model.coverage import total_unscored
 from clippool.model.errors import Conflict, Invalid
 from clippool.model.job import Job
 from clippool.model.report import CountedReport
@@ -82,6 +83,8 @@ def verify(job: Job, reports: Sequence[CountedReport], baseline: Counted | None 
     if job.result is None:
         raise Conflict(f"job {job.id} is still running, so it has no result to verify")
     version = job.result.estimator_version
+    if version is None and job.spec.planned_rollouts and _ignores_plan(job.spec, job.result, reports):
+        return verify(msgspec.structs.replace(job, spec=job.spec.as_before_plans()), reports, baseline)
     has_formulas = version in (None, ESTIMATOR_VERSION)
     to_goal = has_formulas and job.status != "cancelled"
     pooled = pool_reports(job.spec, reports, to_goal=to_goal, doubted=job.result.doubted_workers)
@@ -143,6 +146,12 @@ def verify(job: Job, reports: Sequence[CountedReport], baseline: Counted | None 
         recompute_with=release,
         outdated=outdated,
     )
+
+
+def _ignores_plan(spec: Spec, result: Result, reports: Sequence[CountedReport]) -> bool:
+    """A result with no estimate names no estimator, so only its counts show that it is from before plans."""
+    scores = scores_and_names(spec, reports)[0]
+    return result.unscored <= total_unscored(scores.values[:, :, 2], scores.unscored)
 
 
 def _as_of_today(spec: Spec, result: Result, reports: Sequence[CountedReport]) -> Result:

@@ -10,12 +10,13 @@ from array import array
 from collections.abc import Iterable, Mapping, Sequence
 from functools import lru_cache
 from itertools import chain
-from typing import Literal
+from typing import Literal, TypeVar
 
 import msgspec
 from msgspec.structs import replace
 
 from clippool.model import limits
+from clippool.model.errors import Invalid
 from clippool.model.spec import key_of
 
 PROVENANCE_FORMAT = 8  # an earlier release can read only a worker's name
@@ -63,6 +64,7 @@ class Provenance(msgspec.Struct, frozen=True, omit_defaults=True, gc=False, cach
 Source = str | Provenance
 Numbers = list[float | None]  # one for each rollout
 RolloutScores = Numbers | dict[str, Numbers]  # of the one unnamed metric, or by metric
+S = TypeVar("S", Provenance, Source)
 
 _encode = msgspec.msgpack.Encoder().encode
 _FIXED_BYTES, _LOST_DRAW_BYTES = 64, 48  # at most, once encoded
@@ -129,7 +131,7 @@ def extra_bytes(source: Source) -> int:
     return size and size + _FIXED_BYTES
 
 
-def fitted(source: Source, shards: int = 1) -> Source:
+def fitted(source: S, shards: int = 1) -> S:
     """The source within the limits for a job of so many shards. It may widen an interval, but hides no loss.
 
     The job's limit ignores `lost`, so that losses do not decide whether a shard's lengths are kept.
@@ -142,6 +144,30 @@ def fitted(source: Source, shards: int = 1) -> Source:
     if source.lost and extra_bytes(source) > limits.MAX_PROVENANCE_BYTES:
         source = replace(source, lost=(RETRIED,))
     return source
+
+
+def check_provenance(provenance: Provenance, metrics: int = 1) -> None:
+    """Raises `Invalid` unless a sender may say this of a report with so many metrics."""
+    if max(map(len, workers_of(provenance))) > limits.MAX_WORKER_CHARS:
+        raise Invalid(f"a worker's name may have {limits.MAX_WORKER_CHARS} characters")
+    if len(provenance.others) > limits.MAX_OTHER_WORKERS:
+        raise Invalid(f"others may name {limits.MAX_OTHER_WORKERS:,} workers")
+    for draw in provenance.lost or ():
+        if not EVERY_ROLLOUT <= draw.rollout <= limits.MAX_UNSCORED:
+            raise Invalid(
+                f"a lost draw's rollout counts from 0, or is -1 for all of them, not {draw.rollout}"
+            )
+        if not 0 <= draw.age_s <= limits.MAX_DEADLINE_S:
+            raise Invalid(f"a lost draw's age_s must be the seconds for which it ran, not {draw.age_s}")
+    if len(provenance.seconds) % 4 or len(provenance.scores) % (8 * metrics):
+        raise Invalid("seconds and scores must be packed as float32, and as float64 for each metric")
+    seconds, scores = array("f", provenance.seconds), array("d", provenance.scores)
+    if len(seconds) > 1 and len(seconds) * metrics != len(scores):
+        raise Invalid("seconds must be one number for the whole shard, or one for each of its scores")
+    if bad := [length for length in seconds if length < 0 or length > limits.MAX_DEADLINE_S]:
+        raise Invalid(f"seconds must say how long each draw ran, not {bad[0]}")
+    if bad := [score for score in scores if abs(score) >= limits.MAX_ESTIMATE]:
+        raise Invalid(f"scores must be finite and under 1e50 in size, not {bad[0]}")
 
 
 def pack_seconds(seconds: Iterable[float | None]) -> bytes:

@@ -28,6 +28,11 @@ def summarize_rollouts(scores: Iterable[Score], headline: str | None = None) -> 
     >>> summarize_rollouts([{"pass": 1, "cost": 2}, None, {"pass": 0, "cost": None}])
     Summary(metrics=('cost', 'pass'), values=(2.0, inf, 1, 0.5, 4.0, 2), unscored=1, unscored_of='pass')
     """
+    return summary_of(read_rollouts(scores), headline)
+
+
+def read_rollouts(scores: Iterable[Score]) -> list[Any]:
+    """A copy of the scores in plain floats, dicts and None."""
     check_not_a_frame(scores)
     try:
         rollouts = [_as_it_stands(score) for score in scores]
@@ -35,6 +40,11 @@ def summarize_rollouts(scores: Iterable[Score], headline: str | None = None) -> 
         raise Invalid(f"scores must be a list with one item for each rollout, not {scores!r}") from None
     if not rollouts or isinstance(scores, Mapping | str | bytes | bytearray):
         raise Invalid("scores is empty, or not a list: a shard with no score is missing, not zero")
+    return rollouts
+
+
+def summary_of(rollouts: list[Any], headline: str | None = None) -> Summary | None:
+    """`summarize_rollouts`, of what `read_rollouts` gave."""
     scored: list[Any] = [score for score in rollouts if score is not None]
     if not scored:
         return None

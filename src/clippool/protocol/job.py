@@ -26,6 +26,7 @@ from clippool.protocol.notes import Notes
 from clippool.protocol.partitions import partition_of
 from clippool.protocol.redone import shards_of
 from clippool.protocol.register import Proposal, Register
+from clippool.protocol.reruns import failed_before
 from clippool.protocol.rivals import Outdated
 from clippool.protocol.setbacks import Setbacks, Step
 from clippool.protocol.shortfall import MAX_ERROR
@@ -319,7 +320,8 @@ class JobReplica:
             return self.opened_at + self.spec.deadline_s, "deadline"
         due = self._due_with_no_goal(now)
         # A job that is sure to close needs no look here, since pooling checks its goal whatever sealed it.
-        if self.looks and (due[0] > now or due[1] == "inferred"):
+        if self.looks and self.entry and (due[0] > now or due[1] == "inferred"):
+            self.looks.failed = failed_before(self.entry, Note(failed=self.notes.failed.packed))
             return min(due, (self.looks.due_at(now, self.is_sealed, self.doubted()), "stopped"))
         return due
 

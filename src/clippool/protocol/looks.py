@@ -11,9 +11,11 @@ from typing import NamedTuple
 from clippool.model.spec import Spec
 from clippool.protocol import costs
 from clippool.protocol.costs import pooling_s
+from clippool.protocol.reruns import Failed
 from clippool.protocol.setbacks import Setbacks
+from clippool.protocol.sources import for_pooling
 from clippool.protocol.tables import Table
-from clippool.stopping import ROW_COLUMNS, Rule, Scores
+from clippool.stopping import Rule, Scores
 
 SOON_S = 0.05  # between readings, once a look has more reports
 LATER_S = 2.0  # otherwise, as when a report replaces another
@@ -31,6 +33,7 @@ class Reading(NamedTuple):
     rule: Rule
     uncopied: Iterator[Scores]  # only the event loop may advance it
     copied: list[Scores]
+    failed: Failed = None
 
     def copy_slice(self) -> bool:
         """False if none was left."""
@@ -68,13 +71,16 @@ class Looks:
         self.rule = Rule(spec) if spec.shards <= MAX_INLINE_SHARDS else None
         self._edit, self._at, self._count, self._is_met = -1, -math.inf, 0, False  # of the last reading
         self._is_reading, self._doubted = False, frozenset[str]()
+        self.failed: Failed = None  # the job's `reruns.failed_before`, which the job keeps current
+        self._failed_when_read: Failed = None
         self._error: Exception | None = None  # of a reading, until it is recorded
         # For the caller to take, and give to `on_read` with its outcome.
         self.wanted: Reading | Ordering | None = None if self.rule else Ordering(spec)
 
     @property
     def is_current(self) -> bool:
-        return (self._edit, self.rule and self.rule.doubted) == (self._table.edit, self._doubted)
+        read = self._edit, self.rule and self.rule.doubted, self._failed_when_read
+        return read == (self._table.edit, self._doubted, self.failed)
 
     def due_at(self, now: float, is_sealed: bool, doubted: frozenset[str] = frozenset()) -> float:
         """In the past if the last reading met the goal. Else it is when to ask again."""
@@ -98,7 +104,8 @@ class Looks:
             if is_costly and (self._is_reading or is_sealed):
                 return now + LATER_S
             self._at, self._count = now, count
-            reading = Reading(self._table.edit, self.rule.twin(), self._slices(self.rule, readable[-1]), [])
+            slices = self._slices(self.rule, readable[-1], self.failed)
+            reading = Reading(self._table.edit, self.rule.twin(), slices, [], self.failed)
             reading.rule.doubted = doubted
             if is_costly:
                 self._is_reading, self.wanted = True, reading
@@ -124,6 +131,7 @@ class Looks:
             self._edit, self._is_met, self._error = -1, False, may_be_met
         else:
             self.rule, self._edit, self._is_met = reading.rule, reading.edit, may_be_met
+            self._failed_when_read = reading.failed
             self._setbacks.discard("look")
 
     def _record_error(self, now: float) -> None:
@@ -131,11 +139,11 @@ class Looks:
             self._setbacks.add("look", self._error, now)
             self._error = None
 
-    def _slices(self, rule: Rule, shards: int) -> Iterator[Scores]:
-        table = self._table
-        for part in table.slices():
-            scores = Scores.of_rows(rule.spec, {name: table.column(name, part) for name in ROW_COLUMNS})
-            yield scores.where(rule.place[scores.shard] < shards)
+    def _slices(self, rule: Rule, shards: int, failed: Failed) -> Iterator[Scores]:
+        table, wanted = self._table, rule.place < shards
+        for part in table.slices_to_copy():
+            rows, _, provenance = for_pooling(rule.spec, table.copy(table.tables.names, wanted, part), failed)
+            yield Scores.of_rows(rule.spec, rows, provenance)
 
 
 def _rest_s(spec: Spec, reports: int) -> float:

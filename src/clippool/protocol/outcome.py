@@ -18,7 +18,7 @@ from clippool.protocol.failures import untimed
 from clippool.protocol.job import counts_of, headline_column
 from clippool.protocol.looks import GoalUnmet
 from clippool.protocol.redone import shards_of
-from clippool.protocol.reruns import failed_at_close
+from clippool.protocol.reruns import Failed, failed_at_close
 from clippool.protocol.sources import for_pooling, worker_keys
 from clippool.protocol.values import CONFLICTING, Closed, Entry, RedoDecision, Reports
 from clippool.protocol.verdicts import redone_for_verdicts
@@ -51,11 +51,11 @@ def redone(redos: list[RedoDecision]) -> list[Redone]:
 
 
 def pool_reports(
-    spec: Spec, reports: Reports, failed: bytes = b"", doubted: frozenset[str] = frozenset()
+    spec: Spec, reports: Reports, failed: Failed = None, doubted: frozenset[str] = frozenset()
 ) -> Result:
     if not reports.rows:
         reports = Reports(metrics=len(spec.metric_names) or 1)
-    rows, name_of, _provenance = for_pooling(spec, reports, failed)
+    rows, name_of, provenance = for_pooling(spec, reports, failed)
     values = rows["values"]
     if spec.metrics:
         values = values[:, [spec.metric_names.index(name) for name in spec.metrics]]
@@ -67,17 +67,18 @@ def pool_reports(
         unscored=rows["unscored"],
         conflicting=_conflicting(reports),
         doubted=doubted,
+        provenance=provenance,
         **arguments_of(spec),
     )
 
 
-def _final_result(sealed: Sealed, failed: bytes) -> Result | None:
+def _final_result(sealed: Sealed, failed: Failed) -> Result | None:
     """A goal that these reports meet stops the job, whatever sealed it."""
     spec, reports, is_covered = sealed.entry.spec, sealed.reports, sealed.is_covered
     if not spec.stop or not reports.rows:
         return pool_reports(spec, reports, failed, sealed.doubted) if is_covered else None
-    rows, name_of, _provenance = for_pooling(spec, reports, failed)
-    result = pool_to_goal(spec, Scores.of_rows(spec, rows), name_of, sealed.doubted)
+    rows, name_of, provenance = for_pooling(spec, reports, failed)
+    result = pool_to_goal(spec, Scores.of_rows(spec, rows, provenance), name_of, sealed.doubted)
     conflicting = ShardSet.of(_conflicting(reports) & result.counted)
     is_final = is_covered or result.closed_by == "stopped"
     return replace(result, flags=result.flags | {"conflicting": conflicting}) if is_final else None

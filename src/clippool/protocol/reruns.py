@@ -12,9 +12,12 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from clippool.model.note import Note
-from clippool.model.provenance import RETRIED, Provenance, Source, source_key
+from clippool.model.provenance import PROVENANCE_FORMAT, RETRIED, Provenance, Source, source_key
 from clippool.model.spec import Spec
 from clippool.protocol.values import CONFLICTING, Entry, Reports
+
+# A job's packed `FailedShards`. None for a job from before format 8, in which no report is taken for a rerun.
+Failed = bytes | None
 
 
 class FailedShards:
@@ -30,7 +33,7 @@ class FailedShards:
             self._bits[shard // 8] |= 128 >> shard % 8
             self._packed = None
 
-    def merge(self, packed: bytes) -> None:
+    def merge(self, packed: Failed) -> None:
         if packed and packed != self._packed:
             theirs = zlib.decompress(packed)
             both = int.from_bytes(self._bits, "little") | int.from_bytes(theirs, "little")
@@ -56,31 +59,33 @@ def have_failed(packed: bytes, shards: int) -> NDArray[np.bool_]:
     return np.unpackbits(bits, count=shards).view(bool)
 
 
-def failed_before(entry: Entry, note: Note) -> bytes:
+def failed_before(entry: Entry, note: Note) -> Failed:
     """The shards of an open job whose reports come after a failure that they may not mention.
 
     Our scheduler lists the draws that it loses, and knows nothing only of the failures in a `from_job`.
     """
+    if entry.stored.format < PROVENANCE_FORMAT:
+        return None
     return entry.failed if entry.spec.task else note.failed
 
 
-def failed_at_close(entry: Entry, note: Note, counted: Reports) -> bytes:
+def failed_at_close(entry: Entry, note: Note, counted: Reports) -> Failed:
     """As `failed_before`, with the failed shards that are left for a later job to run."""
     if not entry.spec.task or not note.failed:
-        return note.failed
+        return failed_before(entry, note)
     are_left = have_failed(note.failed, entry.spec.shards)
     are_left[counted.array["shard"]] = False
     return _compressed(np.packbits(are_left | have_failed(entry.failed, entry.spec.shards)).tobytes())
 
 
-def with_reruns(spec: Spec, reports: Reports, failed: bytes = b"") -> Reports:
+def with_reruns(spec: Spec, reports: Reports, failed: Failed) -> Reports:
     """The reports as they count, with the lost draws that their attempts and their shards' failures imply.
 
     A team that gives a report's `lost` is believed. In a `seeded` job a rerun loses nothing, unless the
     shard's reports differ.
     """
     rows = reports.array
-    if not failed and (spec.task or not np.count_nonzero(rows["attempt"])):
+    if failed is None or (not failed and (spec.task or not np.count_nonzero(rows["attempt"]))):
         return reports
     is_rerun = have_failed(failed, spec.shards).take(rows["shard"])
     if not spec.task:

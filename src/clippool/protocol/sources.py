@@ -4,23 +4,23 @@ from collections.abc import Callable, Iterable, Iterator
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from clippool.model.provenance import Provenance, Source, source_key, worker_of, workers_of
 from clippool.model.rows import Rows
 from clippool.model.spec import Spec
+from clippool.pooling.draws import Provenances, column_of
 from clippool.protocol.names import distinct
-from clippool.protocol.reruns import with_reruns
+from clippool.protocol.reruns import Failed, with_reruns
 from clippool.protocol.values import Reports
 
 
 class ForPooling(NamedTuple):
     rows: Rows  # each one's `worker` is the key of a plain name
     name_of: Callable[[int], str]
-    provenance: NDArray[np.object_] | None  # each row's or None. None if no row says anything of its draws
+    provenance: Provenances | None  # None if no row says anything of its draws
 
 
-def for_pooling(spec: Spec, reports: Reports, failed: bytes = b"") -> ForPooling:
+def for_pooling(spec: Spec, reports: Reports, failed: Failed = None) -> ForPooling:
     """`failed` is the job's `reruns.failed_before`."""
     reports = with_reruns(spec, reports, failed)
     rows, sources = reports.array, reports.names
@@ -32,19 +32,13 @@ def for_pooling(spec: Spec, reports: Reports, failed: bytes = b"") -> ForPooling
     key_by_name = {name: source_key(name) for name in set(workers)}
     rows = np.frombuffer(bytearray(reports.rows), rows.dtype)
     rows["worker"] = np.array(list(map(key_by_name.__getitem__, workers)), np.uint64).take(places)
-    told = list(map(_of_draws, own))
-    provenance = np.fromiter(told, object, len(told)).take(places) if any(told) else None
+    told = column_of([None if isinstance(source, str) else source for source in own])
+    provenance = None if told is None else told.take(places)
     return ForPooling(rows, {key: name for name, key in key_by_name.items()}.__getitem__, provenance)
 
 
 def _are_plain(sources: Iterable[Source]) -> bool:
     return Provenance not in map(type, sources)
-
-
-def _of_draws(source: Source) -> Provenance | None:
-    if isinstance(source, str) or not (source.lost or source.seconds or source.scores):
-        return None
-    return source
 
 
 def sources_in(reports: Reports) -> Iterator[Source]:

@@ -133,7 +133,7 @@ class Closed(msgspec.Struct, frozen=True, tag=3, dict=True):
     late_before_ns: int = 0  # it came from a backup, which has a late report with an earlier stamp
     outdated: dict[int, int] = {}  # the `generations` of `rivals.Outdated`, which rank its late reports too
     is_restored: bool = False  # it came from a backup, so it may have had other late reports
-    failed: bytes = b""  # see `reruns.failed_at_close`. From format 8 on
+    failed: bytes | None = None  # see `reruns.failed_at_close`
 
     @property
     def job(self) -> Job:

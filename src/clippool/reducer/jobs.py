@@ -268,10 +268,8 @@ class Jobs:
         closed = await self._closed(job_id, "stop.baseline")
         check_baseline(spec, baseline := closed.job)
         doubted = self._state.doubts.in_job(baseline.owner, sources_in(reports := await self.counted(closed)))
-        rows, _, _provenance = await self._offload(
-            partial(for_pooling, baseline.spec, reports, closed.failed)
-        )
-        scores = Scores.of_rows(baseline.spec, rows)
+        rows, _, provenance = await self._offload(partial(for_pooling, baseline.spec, reports, closed.failed))
+        scores = Scores.of_rows(baseline.spec, rows, provenance)
         return await self._offload(partial(with_baseline, spec, baseline, scores, doubted))
 
     async def _take_over(self, asked: Submission) -> tuple[Spec, TakenOver, dict[str, list[str]]]:

@@ -13,7 +13,7 @@ from clippool.model.spec import Spec
 from clippool.model.views import Explanation, Peek, Provisional, ProvisionalMetric
 from clippool.protocol.job import headline_column
 from clippool.protocol.names import names_of
-from clippool.protocol.reruns import with_reruns
+from clippool.protocol.reruns import Failed, with_reruns
 from clippool.protocol.rivals import Outdated
 from clippool.protocol.values import CONFLICTING, Reports
 
@@ -82,7 +82,7 @@ def peek(job_id: str, spec: Spec, pooled: Result, age_s: float, taken_over: int 
 
 
 def _report_of(
-    spec: Spec, reports: Reports, shard: int, failed: bytes, outdated: Outdated | None = None
+    spec: Spec, reports: Reports, shard: int, failed: Failed, outdated: Outdated | None = None
 ) -> CountedReport | None:
     at, end = reports.array["shard"].searchsorted([shard, shard + 1]).tolist()
     if at == end:
@@ -137,7 +137,7 @@ def explain_open(
     reports: Reports,
     failures: list[Failure],
     redone: list[Redone],
-    failed: bytes,
+    failed: Failed,
 ) -> Explanation:
     if report := _report_of(spec, reports, shard, failed):
         text = f"has a report{_by(report)}. It is weighed when the job closes.{_provenance_text(report)}"
@@ -149,7 +149,7 @@ def explain_open(
 
 
 def explain_closed(
-    job: Job, shard: int, reports: Reports | None, outdated: Outdated, failed: bytes
+    job: Job, shard: int, reports: Reports | None, outdated: Outdated, failed: Failed
 ) -> Explanation:
     """`reports` is the counted ones if the shard is counted or unused, and else the late ones.
 

@@ -21,7 +21,7 @@ from clippool.protocol.job import counts_of, headline_column
 from clippool.protocol.messages import JobState
 from clippool.protocol.notes import add_up
 from clippool.protocol.outcome import pool_reports, redone, running
-from clippool.protocol.reruns import failed_before, have_failed
+from clippool.protocol.reruns import Failed, failed_before, have_failed
 from clippool.protocol.rivals import Outdated
 from clippool.protocol.sources import sources_in
 from clippool.protocol.timing import TICK_S
@@ -145,7 +145,7 @@ class JobReader:
         )
 
 
-def _failed_before(found: Entry | Closed, states: list[JobState]) -> bytes:
+def _failed_before(found: Entry | Closed, states: list[JobState]) -> Failed:
     if isinstance(found, Closed):
         return found.failed
     return failed_before(found, add_up([Note(failed=one.note.failed) for one in states]))
@@ -157,7 +157,7 @@ def _peek(
     reports: Reports,
     age_s: float,
     taken_over: int = 0,
-    failed: bytes = b"",
+    failed: Failed = None,
     doubted: frozenset[str] = frozenset(),
 ) -> Peek:
     return explaining.peek(job_id, spec, pool_reports(spec, reports, failed, doubted), age_s, taken_over)

@@ -15,6 +15,7 @@ from clippool.protocol.messages import JobState
 from clippool.protocol.notes import add_up
 from clippool.protocol.outcome import redone
 from clippool.protocol.redone import paint
+from clippool.protocol.reruns import Failed
 from clippool.protocol.sources import for_pooling
 from clippool.reducer.looking import reports_in
 from clippool.stopping import Advice, Rule, Scores, waiting
@@ -75,7 +76,7 @@ def wanted(
     loop: Loop,
     limit: int,
     delays: Delays,
-    ever_failed: bytes,
+    ever_failed: Failed,
     doubted: frozenset[str],
     known_format: int,
 ) -> Wanted:
@@ -124,7 +125,7 @@ def _advise(
     awaited: Places,
     start: int,
     delays: Delays,
-    ever_failed: bytes,
+    ever_failed: Failed,
 ) -> Advice:
     """`awaited` are the places of the shards that the caller has had, with no report or failure yet.
 

@@ -125,6 +125,18 @@ def _short(job: JobHistory) -> Any:
     return any(report.get("unscored") for report in job.counted_reports)
 
 
+def _silently_short(job: JobHistory) -> Any:
+    return any(job.unscored(report) and not report.get("unscored") for report in job.counted_reports)
+
+
+def _shared(job: JobHistory) -> Any:
+    return any("others" in sent.report for sent in job.sent)
+
+
+def _retried(job: JobHistory) -> Any:
+    return _final(job) and job.result.get("redrawn", {}).get("retried")
+
+
 def _stopped(job: JobHistory) -> Any:
     return job.is_stopped and job.unused and job.result["skipped"]
 
@@ -258,6 +270,20 @@ FORGERIES: list[tuple[str, Callable[[JobHistory], Any], Forge]] = [
         "status_fits_coverage",
         lambda job: _final(job) and job.spec.get("metrics"),
         _edit("counted", lambda body, _: [report["metrics"].pop("cost", None) for report in body["reports"]]),
+    ),
+    ("rollout_coverage_is_right", _silently_short, _result(rollout_coverage=1.0)),
+    ("status_fits_coverage", _final, _counted(n=1)),
+    ("counted_was_sent", _shared, _counted(others=[])),
+    ("counted_was_sent", _shared, _counted(seconds=[0.5])),
+    ("redo_takes_the_right_shards", _shared, _edit("redo", lambda body, _: body.update(shards=[]))),
+    ("reruns_are_stand_ins", _retried, _counted(lost=None)),
+    ("reruns_are_stand_ins", _shared, _counted(lost=[])),
+    ("stand_ins_are_allowed_for", _retried, _result(redrawn={})),
+    ("stand_ins_are_allowed_for", _retried, _unflag("redrawn")),
+    (
+        "stand_ins_are_allowed_for",
+        _retried,
+        lambda calls, job: _result(interval=[job.result["estimate"]] * 2)(calls, job),
     ),
     ("shards_add_up", _stopped, _result(skipped=[])),
     ("saved_is_counted", _stopped, _result(unused=[])),

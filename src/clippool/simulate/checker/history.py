@@ -144,6 +144,19 @@ class JobHistory:
         begun = (call.json["generation"] if call.status == 200 else len(self.redone) for call in named)
         return generation_of(sent.report) < max(begun, default=0)
 
+    @property
+    def planned(self) -> int:
+        """The rollouts that every shard must have, or 0."""
+        return 0 if self.spec.get("max_rollouts_per_shard") else self.spec["rollouts_per_shard"] or 0
+
+    @property
+    def most_rollouts(self) -> int:
+        return int(self.spec.get("max_rollouts_per_shard") or self.spec["rollouts_per_shard"])
+
+    def unscored(self, report: Json) -> int:
+        """The report's rollouts with no score, whether it says so or just falls short of the plan."""
+        return int(max(report.get("unscored", 0), self.planned - report.get("n", self.planned)))
+
     def is_void(self, report: Json) -> bool:
         """In the end, whatever it was when it was sent."""
         return bool(generation_of(report) < self._least_generations.get(report["shard"], 0))
@@ -213,6 +226,10 @@ def read_calls(paths: Iterable[Path]) -> Iterator[Call]:
                     yield Call(**entry)
         except (OSError, EOFError, KeyError, TypeError, msgspec.DecodeError) as error:
             raise Invalid(f"{path} is not the whole record of a load: {error}") from None
+
+
+def workers_of(report: Json, worker: str) -> set[str]:
+    return {worker, *report.get("others", ())}
 
 
 def generation_of(report: Json) -> int:

@@ -28,6 +28,7 @@ ROUTES = {
     "close": ("POST", "/v1/jobs/{}/close", "submit"),
     "cancel": ("POST", "/v1/jobs/{}/cancel", "submit"),
     "redo": ("POST", "/v1/jobs/{}/redo", "submit"),
+    "fail": ("POST", "/v1/jobs/{}/failures", "report"),
     "counted": ("GET", "/v1/jobs/{}/reports", "read"),
     "peek": ("GET", "/v1/jobs/{}/peek", "read"),
     "explain": ("GET", "/v1/jobs/{}/shards/", "read"),

@@ -20,10 +20,7 @@ EXPECT_S = 2
 
 
 def _scored_share(job: JobHistory) -> float:
-    """The load's reports that lost rollouts had planned `n + unscored` of them."""
-    lost: Any = sum(
-        one["unscored"] / (one["n"] + one["unscored"]) for one in job.counted_reports if one.get("unscored")
-    )
+    lost: Any = sum(job.unscored(one) / (one["n"] + job.unscored(one)) for one in job.counted_reports)
     return float((len(job.counted) - lost) / job.spec["shards"])
 
 
@@ -40,7 +37,7 @@ def status_fits_coverage(job: JobHistory, _: History) -> Findings:
     status, result = job.status, job.result
     wanted = result["stop"]["shards"] / job.spec["shards"] if job.is_stopped else 1
     spare = _least_share(job) / wanted - job.spec["min_coverage"]
-    slack = ROUNDING if job.is_stopped or any(one.get("unscored") for one in job.counted_reports) else 0
+    slack = ROUNDING if job.is_stopped or any(map(job.unscored, job.counted_reports)) else 0
     if status == "final" and (spare < -slack or result["estimate"] is None):
         yield f"final with {_least_share(job)} of its rollouts, and estimate {result['estimate']}"
     if status == "incomplete" and spare >= slack:
@@ -62,7 +59,7 @@ def rollout_coverage_is_right(job: JobHistory, history: History) -> Findings:
         return
     if abs((told := job.result["rollout_coverage"]) - _scored_share(job)) > ROUNDING:
         yield f"rollout_coverage is {told}, and its reports give {_scored_share(job)}"
-    short = [sent for sent in standing(job) if sent.report.get("unscored")]
+    short = [sent for sent in standing(job) if job.unscored(sent.report)]
     for call in job.running if short else []:
         progress = call.json["progress"]
         lacks_rollouts = progress["rollout_coverage"] < job.spec["min_coverage"] <= progress["coverage"]

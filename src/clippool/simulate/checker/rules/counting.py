@@ -7,7 +7,15 @@ from math import inf
 from typing import Any
 
 from clippool.model.report import summarize
-from clippool.simulate.checker.history import History, JobHistory, Json, Sent, generation_of, shards_of
+from clippool.simulate.checker.history import (
+    History,
+    JobHistory,
+    Json,
+    Sent,
+    generation_of,
+    shards_of,
+    workers_of,
+)
 from clippool.simulate.checker.programs import shard_task
 from clippool.simulate.checker.rules.registry import Findings, for_closed_jobs, for_history, for_jobs, some
 from clippool.simulate.checker.samples import is_valid
@@ -21,8 +29,9 @@ def values(report: Json) -> tuple[Any, ...]:
     return report.get("unscored", 0), *((name, m["estimate"], m["precision"], m["n"]) for name, m in metrics)
 
 
-def _identity(report: Json, worker: str) -> tuple[Any, ...]:
-    return report["shard"], report["attempt"], worker, values(report)
+def identity(report: Json, worker: str) -> tuple[Any, ...]:
+    draws = tuple(report.get("others", ())), tuple(report.get("seconds", ()))
+    return report["shard"], report["attempt"], worker, values(report), draws
 
 
 def standing(job: JobHistory) -> list[Sent]:
@@ -36,9 +45,9 @@ def saved_while_open(job: JobHistory) -> list[Sent]:
     return [sent for sent in standing(job) if sent.fate == "saved" and sent.call.t1 < last_open]
 
 
-def is_taken(job: JobHistory, shard: int, worker: str) -> bool:
-    left_out = any(low <= shard <= high for low, high in job.spec.get("without_shards") or [])
-    return not left_out and worker not in (job.spec.get("without_workers") or [])
+def is_taken(job: JobHistory, report: Json, worker: str) -> bool:
+    left_out = any(low <= report["shard"] <= high for low, high in job.spec.get("without_shards") or [])
+    return not left_out and workers_of(report, worker).isdisjoint(job.spec.get("without_workers") or [])
 
 
 def source_of(job: JobHistory, history: History) -> JobHistory | None:
@@ -49,7 +58,7 @@ def inherited(job: JobHistory, history: History) -> list[Json]:
     """The counted reports of `from_job` that this job must take over."""
     source = source_of(job, history)
     reports = source.counted_reports if source else []
-    return [report for report in reports if is_taken(job, report["shard"], report["worker"])]
+    return [report for report in reports if is_taken(job, report, report["worker"])]
 
 
 def maybe_late(job: JobHistory, history: History) -> list[Sent]:
@@ -58,13 +67,11 @@ def maybe_late(job: JobHistory, history: History) -> list[Sent]:
         return []
     in_time = [sent for sent in standing(source) if sent.call.t0 < job.views[0].t1]
     # A rival of a counted report comes in only where that one is left out.
-    left_out = {
-        one["shard"] for one in source.counted_reports if not is_taken(job, one["shard"], one["worker"])
-    }
+    left_out = {one["shard"] for one in source.counted_reports if not is_taken(job, one, one["worker"])}
     settled = source.counted - left_out
     beaten = {id(sent) for sent in saved_while_open(source) if sent.shard in left_out}  # and so not kept
     kept = [sent for sent in in_time if sent.shard not in settled and id(sent) not in beaten]
-    return [sent for sent in kept if is_taken(job, sent.shard, sent.worker)]
+    return [sent for sent in kept if is_taken(job, sent.report, sent.worker)]
 
 
 @for_closed_jobs
@@ -98,17 +105,17 @@ def counted_was_sent(job: JobHistory, history: History) -> Findings:
             if report["shard"] in params["broken"] or told != computed:
                 yield f"no worker computed {report}"
         return
-    taken = {_identity(report, report["worker"]) for report in inherited(job, history)}
-    taken |= {_identity(sent.report, sent.worker) for sent in maybe_late(job, history)}
+    taken = {identity(report, report["worker"]) for report in inherited(job, history)}
+    taken |= {identity(sent.report, sent.worker) for sent in maybe_late(job, history)}
     own = {
-        (generation_of(sent.report), _identity(sent.report, sent.worker))
+        (generation_of(sent.report), identity(sent.report, sent.worker))
         for sent in job.sent
         if sent.call.t0 < job.closed.t1 and is_valid(sent.report, job.spec)
     }
     for report in job.counted_reports:
-        if (identity := _identity(report, report["worker"])) not in taken and (
+        if (found := identity(report, report["worker"])) not in taken and (
             generation_of(report),
-            identity,
+            found,
         ) not in own:
             yield f"nobody sent {report} before the job closed"
 

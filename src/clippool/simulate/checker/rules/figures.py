@@ -38,11 +38,11 @@ def figures_follow_from_reports(job: JobHistory, history: History) -> Findings:
         return
     if not _can_pool(job) and not history.had_older_release:
         yield f"it names estimator {job.result['estimator_version']}, and no older release was running"
-    reports, planned = job.counted_reports, job.spec["rollouts_per_shard"]
+    reports, planned = job.counted_reports, job.most_rollouts
     typed, rows = _typed(job)
     if _can_pool(job) and typed.result and (why := why_not_pooled(typed.result, typed.spec, rows)):
         yield why
-    sizes = [one["n"] + one.get("unscored", 0) for one in reports]
+    sizes = [one["n"] + job.unscored(one) for one in reports]
     expected = {
         "plain_mean": sum(one["estimate"] * size for one, size in zip(reports, sizes, strict=True))
         / sum(sizes),
@@ -59,7 +59,7 @@ def interval_allows_for_missing(job: JobHistory, _: History) -> Findings:
     result, ends = job.result, job.spec["value_range"]
     if not result["interval"] or not ends:
         return
-    lost = len(shards_of(result["missing"])) * job.spec["rollouts_per_shard"]
+    lost = len(shards_of(result["missing"])) * job.most_rollouts
     share, estimate = lost / (lost + result["rollouts"]), result["estimate"]
     (low, high), (widest_low, widest_high) = result["interval"], result["interval_with_missing"]
     if result["estimator_version"] == 1:  # its `interval` is the sampling error alone, so it must be widened
@@ -80,7 +80,7 @@ def clipped_is_flagged(job: JobHistory, _: History) -> Findings:
     if not _has_figures(job):
         return
     reports, flags = job.counted_reports, job.result["flags"]
-    too_many = {one["shard"] for one in reports if one["n"] > job.spec["rollouts_per_shard"]}
+    too_many = {one["shard"] for one in reports if one["n"] > job.most_rollouts}
     if too_many != set(shards_of(flags.get("n_clipped", []))):
         yield "n_clipped is not the shards that claimed too many rollouts"
     absurd = {one["shard"] for one in reports if (one["precision"] or 0) >= ABSURD_PRECISION}

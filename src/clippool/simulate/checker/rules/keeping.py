@@ -54,9 +54,15 @@ def one_spec(job: JobHistory, history: History) -> Findings:
         shown["stop"] = {name: one for name, one in job.spec.get("stop", {}).items() if "scores" not in name}
         return all(shown[name] == value for name, value in wanted.items())
 
+    def meant(spec: Json) -> Json:
+        """Before 0.10, `rollouts_per_shard` meant what later releases show as both sizes."""
+        if history.had_older_release and spec.get("max_rollouts_per_shard") == spec["rollouts_per_shard"]:
+            return {name: value for name, value in spec.items() if name != "max_rollouts_per_shard"}
+        return spec
+
     for call in job.views:
-        told = call.json["id"], call.json["spec"], call.json["accepted_at"]
-        if told != (job.id, job.spec, job.views[0].json["accepted_at"]):
+        told = call.json["id"], meant(call.json["spec"]), call.json["accepted_at"]
+        if told != (job.id, meant(job.spec), job.views[0].json["accepted_at"]):
             yield f"{call} with another id, spec or time of acceptance than {job.views[0]}"
     for call in job.of("put", 200, 201, 409):
         if fits(call.sent) == (call.status == 409):

@@ -3,7 +3,7 @@
 import collections
 from math import inf
 
-from clippool.simulate.checker.history import History, JobHistory, generation_of, shards_of
+from clippool.simulate.checker.history import History, JobHistory, generation_of, shards_of, workers_of
 from clippool.simulate.checker.rules.counting import conflicting, differing, inherited, maybe_late, source_of
 from clippool.simulate.checker.rules.registry import Findings, for_closed_jobs, for_jobs, some
 from clippool.simulate.checker.samples import is_valid
@@ -35,13 +35,13 @@ def redo_takes_the_right_shards(job: JobHistory, history: History) -> Findings:
     """Those named, and those of the workers named. Before 0.6, a shard with rival reports could go too."""
     authors = collections.defaultdict(set)
     for sent in job.sent if job.of("redo", 200) else []:
-        authors[sent.shard].add(sent.worker)
+        authors[sent.shard].add(frozenset(workers_of(sent.report, sent.worker)))
     for call in job.of("redo", 200):
         named, workers = set(shards_of(call.sent["shards"])), set(call.sent.get("workers", []))
         first = min(one.t0 for one in job.of("redo") if one.sent == call.sent)
-        theirs = [sent for sent in job.sent if sent.worker in workers]
+        theirs = [sent for sent in job.sent if workers & workers_of(sent.report, sent.worker)]
         saved = {sent.shard for sent in theirs if sent.fate == "saved" and sent.call.t1 < first}
-        least = named | {shard for shard in saved if authors[shard] <= workers}
+        least = named | {shard for shard in saved if all(workers & own for own in authors[shard])}
         before = (
             sent.report for sent in job.sent if sent.call.t0 < call.t1 and is_valid(sent.report, job.spec)
         )
