@@ -14,11 +14,13 @@ from itertools import product
 from multiprocessing import Pool
 
 import numpy as np
+from scipy import special
 
 from clippool import pool
 from clippool.model.provenance import EVERY_ROLLOUT, LostDraw, Provenance
 
 SLOWNESS = 20
+SUITES = 20
 MAX_TRIES = 12
 
 
@@ -28,7 +30,7 @@ class World:
     fault: str = "steady"  # see `Faults`
     shards: int = 2000
     rollouts: int = 20
-    tasks: str = "differ"  # or "alike", or "sorted" from hard to easy
+    tasks: str = "differ"  # or "alike", or "sorted" into suites, from the lowest mean up
     tail: float = 0.5  # the sigma of the lognormal noise in a draw's length
     lost: float = 0.1  # the share of first draws that are preempted
     crashes: float = 0.0  # the share of the slow outcomes that crash instead
@@ -48,8 +50,12 @@ class World:
     def means(self, rng):
         if self.tasks == "alike":
             return np.full(self.shards, self.truth)
-        means = rng.gamma(4, 1 / 4, self.shards) if self.score == "cost" else rng.beta(1.2, 0.8, self.shards)
-        return np.sort(means) if self.tasks == "sorted" else means
+        ranks = rng.random(self.shards)
+        if self.tasks == "sorted":
+            ranks = (np.arange(self.shards) * SUITES // self.shards + ranks) / SUITES
+        return (
+            special.gammaincinv(4, ranks) / 4 if self.score == "cost" else special.betaincinv(1.2, 0.8, ranks)
+        )
 
     def draw(self, rng, means, speeds):
         """A score and a length for each rollout."""
@@ -100,7 +106,7 @@ class Faults:
         is_slow = (np.arange(len(seconds))[:, None] % round(1 / self.world.lost) == 0) & (turn == 0)
         return np.where(is_slow, 4 * self.usual.mean() / SLOWNESS, np.inf) + 0 * seconds
 
-    unscaled = slow  # and the ages and lengths are reported as they were on the slow worker's clock
+    unscaled = slow  # and the draws that they finished are reported with their lengths on that worker
 
 
 @dataclass
@@ -134,9 +140,7 @@ class Job:
             is_open &= (np.minimum(ages, crash_ages) < seconds) & (turn < MAX_TRIES - 1)
             if not is_open.any():
                 break
-            columns = (
-                own[is_open].tolist() for own in (np.minimum(ages, crash_ages) * clock, crash_ages < ages)
-            )
+            columns = (own[is_open].tolist() for own in (np.minimum(ages, crash_ages), crash_ages < ages))
             for (shard, rollout), age_s, crashed in zip(np.argwhere(is_open).tolist(), *columns, strict=True):
                 draw = LostDraw(
                     EVERY_ROLLOUT if world.whole else rollout, "crashed" if crashed else cause, age_s
@@ -200,7 +204,7 @@ WORLDS = [
                 {"fault": "unscaled"},
                 {"fault": "block", "tasks": "sorted"},
                 {"crashes": 0.02},
-                {"groups": 20, "tasks": "sorted"},
+                {"groups": SUITES, "tasks": "sorted"},
                 {"lost": 0.3},
             ],
             (20, 1),

@@ -16,7 +16,7 @@ EXTREMES = (
 
 @dataclass(frozen=True)
 class Case:
-    reports: list[tuple[float, float, float, str]]  # estimate, precision, n, worker
+    reports: list[tuple]  # estimate, precision, n, worker, and perhaps provenance
     settings: dict
     ids: list[int] | None = None
 
@@ -25,7 +25,8 @@ class Case:
         return self.ids or list(range(len(self.reports)))
 
     def pool(self):
-        estimates, precisions, ns, workers = zip(*self.reports, strict=True)
+        estimates, precisions, ns, workers = zip(*(report[:4] for report in self.reports), strict=True)
+        provenance = [report[4] if len(report) > 4 else None for report in self.reports]
         if "metrics" in self.settings:
             # A second metric that tells against other workers, and has no score where the precision is low.
             estimates = {
@@ -33,7 +34,15 @@ class Case:
                 "second": np.abs(np.array(estimates) - 1) * (np.array(ns) % 3) / 2,
             }
             ns = {"first": ns, "second": np.where(np.array(precisions) < 1, 0, ns)}
-        return pool(estimates, precisions, ns, workers=workers, shards=self.shards, **self.settings)
+        return pool(
+            estimates,
+            precisions,
+            ns,
+            workers=workers,
+            shards=self.shards,
+            provenance=provenance,
+            **self.settings,
+        )
 
     def with_report(self, index, report):
         """A report of None removes the one at `index`."""
@@ -175,13 +184,17 @@ class Changes:
 
     def report(self):
         rng, reports = self.rng, self.case.reports
-        estimate, precision, n, _ = reports[self.index()]
+        estimate, precision, n, *_ = reports[self.index()]
         if rng.random() < 0.8:
             distance = 10 ** rng.uniform(-1, rng.choice([1.5, 1.5, 8]))
             estimate = self.centre + self.spread * rng.choice([-1, 1]) * distance
-        precision = rng.choice([precision, precision, precision * 3, 1e9, 1e-9, math.inf, self.spread**-2])
+        precision = rng.choice(
+            [precision, precision, precision * 3, 1e9, 1e-9, math.inf, max(self.spread, 1e-100) ** -2]
+        )
         worker = rng.choice([reports[self.index()][3]] * 4 + ["", "new"])
-        return self.valid((estimate, float(precision), float(rng.choice([n, n, 1, 2 * n, 1e9])), str(worker)))
+        return self.valid(
+            (estimate, float(precision), float(rng.choice([n, n, 1, min(2 * n, 1e308), 1e9])), str(worker))
+        )
 
     def valid(self, report):
         low, high = self.case.settings.get("value_range", (-1e49, 1e49))
@@ -200,9 +213,9 @@ class Changes:
         return index, (*report[:choice], fresh[choice], *report[choice + 1 :])
 
 
-def largest_move(case, rng, tries):
+def largest_move(case, rng, tries, kind=Changes):
     """Try removals and random replacements, then climb from the best one found."""
-    start, changes = case.pool().estimate, Changes(case, rng)
+    start, changes = case.pool().estimate, kind(case, rng)
     best_move, best = -1.0, (0, None)
     for attempt in range(tries):
         change = changes.any() if attempt < tries / 2 else changes.near(*best)

@@ -18,6 +18,7 @@ from numpy._core._multiarray_umath import __cpu_dispatch__
 from clippool.model.codec import to_json
 from clippool.pooling.trust import Judge
 from tests.pooling.hostile import Case, Changes, brittle_case, extreme_case, hostile_case, largest_move
+from tests.pooling.hostile_draws import LyingChanges, case_with_draws
 from tests.pooling.steps import Proof
 
 pytestmark = pytest.mark.filterwarnings("error")
@@ -52,6 +53,18 @@ def test_a_search_finds_no_report_that_moves_the_estimate_past_the_bound(seed):
         assert move <= case.pool().clip_bound, (case, change)
         closest = max(closest, move / case.pool().clip_bound)
     assert closest > 0.5  # else the search, or the bound, says little
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_search_finds_no_lie_about_draws_that_moves_the_estimate_past_the_bound(seed):
+    rng, corrected = np.random.default_rng(seed), 0
+    for _ in range(20):
+        result = (case := case_with_draws(rng)).pool()
+        move, change = largest_move(case, rng, 30, LyingChanges)
+        assert move <= (result.clip_bound or math.inf), (case, change)
+        assert all(map(math.isfinite, [*result.interval, result.stderr, result.clip_bound or 0])), case
+        corrected += bool(result.age_correction)
+    assert corrected >= 5
 
 
 @pytest.mark.parametrize("seed", range(8))
@@ -182,8 +195,8 @@ def test_naming_one_report_does_not_make_a_suite_of_anonymous_ones():
 
 def test_no_figure_depends_on_the_order_of_the_reports():
     rng = np.random.default_rng(0)
-    for _ in range(100):
-        case = hostile_case(rng)
+    for make in [hostile_case] * 100 + [case_with_draws] * 40:
+        case = make(rng)
         shards = rng.permutation(len(case.reports)).tolist()
         assert (
             replace(case, reports=[case.reports[shard] for shard in shards], ids=shards).pool() == case.pool()
@@ -224,6 +237,7 @@ def test_a_change_to_any_figure_comes_with_a_new_estimator_version():
 def test_no_bit_depends_on_the_processors_vector_instructions(tmp_path):
     rng = np.random.default_rng(0)
     cases = [hostile_case(rng, counts=(30, 200, 2000)) for _ in range(40)]
+    cases += [case_with_draws(rng) for _ in range(40)]
     (tmp_path / "cases").write_bytes(pickle.dumps(cases))
     script = (
         "import pickle, sys; from clippool.model.codec import to_json; "

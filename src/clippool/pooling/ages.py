@@ -16,8 +16,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from clippool.pooling.kaplan_meier import weighted
-from clippool.pooling.reports import TINY, WITNESSES, Floats, count, most
+from clippool.pooling.kaplan_meier import Sample, weighted
+from clippool.pooling.reports import TINY, WITNESSES, Floats, Ints, count
 from clippool.pooling.stand_ins import (
     BY_ROLLOUT,
     HEADROOM,
@@ -41,7 +41,7 @@ class Sway(NamedTuple):
 
     of_report: Floats  # for each unit of weight that a report gains or loses
     of_new: Floats  # by group, for each unit of a new report's weight
-    of_clipping: Floats  # by group, because the values may be clipped elsewhere
+    of_values: Floats  # by group, because values may be clipped elsewhere, and the guess may be any
     reach: float  # no group's correction is ever larger
 
 
@@ -55,53 +55,25 @@ class Correction(NamedTuple):
 
 def correction(stand_ins: StandIns, judge: Judge, kept: Floats) -> Correction:
     """With each report weighing its size times `kept`."""
-    survey, reports, groups = judge.survey, judge.reports, judge.reports.groups
-    widest, unknown = _limits(stand_ins, judge, LENIENT), stand_ins.unknown()
+    reports, groups = judge.reports, judge.reports.groups
+    widest, unknown = _limits(stand_ins, judge, LENIENT), stand_ins.unknown
     reach = max(2 * widest[WHOLE], MAX_LOST * widest[BY_ROLLOUT])
     if not reach or not stand_ins.has_censored:
-        return Correction(
-            0.0 * groups.counts, 0.0, 0.0, unknown, Sway(0.0, reach, 0.0 * groups.counts, reach)
-        )
-
-    line, weights = stand_ins.timeline, survey.size * kept
-    kind, part = line.stratum & 1, np.where(stand_ins.is_kind[WHOLE], 1.0, 1 / reports.n)
-    centre = sum(reports.value_range) / 2 if reports.value_range else survey.centre
-    offset, limit = line.value - centre * (kind == WHOLE), _limits(stand_ins, judge, HERE)[kind]
-    value, weight = np.clip(offset, -limit, limit), (weights * part)[line.report]
-    passed = _Passed(line, weight, value, len(groups.present))
-    by_draw = passed.influence - line.is_censored * value  # a whole report's stand-in is replaced
-    influence = part * stand_ins.sum(line.report, by_draw)
-    of_group = groups.sum(weights * influence) / (groups.sum(weights) + TINY)
-
-    # What is left over is unknown. So is a censored draw that would have failed in the end, as others did.
-    at = (passed.left_over + line.is_failed).nonzero()[0]
-    report, stratum = line.report[at], line.stratum[at]
-    more = (passed.left_over[at] + line.is_failed[at] * (passed.gain[at] - 1)) * (part * stand_ins.finishing)[
-        report
-    ]
-    assumed = reports.x[report] + line.is_censored[at] * (passed.longest[stratum] - value[at])
-    unknown = unknown._replace(
-        listed=unknown.listed + stand_ins.sum(report, more),
-        assumed=unknown.assumed + stand_ins.sum(report, more * assumed),
+        zeros = 0.0 * groups.counts
+        return Correction(zeros, 0.0, 0.0, unknown, Sway(0.0, reach, zeros, reach))
+    passed = _Passed(stand_ins, judge, kept, stand_ins.by_group, len(groups.present))
+    return Correction(
+        passed.of_group,
+        np.where(kept > 0, passed.of_report, groups.each(passed.of_group)),
+        _noise(stand_ins, passed.influence, passed.of_report, reports.n),
+        passed.added_to(unknown),
+        passed.sway(_limits(stand_ins, judge, STRICT), widest, reach),
     )
 
-    # The weight that each draw moves, counted once where it leaves and once where it arrives.
-    held = passed.gain - 1 + passed.has_left_over[line.stratum]
-    moved = (2 * held + line.is_censored * (2 - kind)) * widest[kind]
-    by_new = 2 * (passed.last_gain - 1).reshape(-1, 2) * [1, 1 + MAX_LOST] + [2, MAX_LOST]
-    by_new = ((by_new + 2 * passed.has_left_over.reshape(-1, 2)) * widest).max(axis=1)
-    narrowest = _limits(stand_ins, judge, STRICT)
-    at = (np.abs(offset) > narrowest[kind]).nonzero()[0]
-    unsure = np.minimum(np.abs(offset[at]), widest[kind[at]]) - narrowest[kind[at]]
-    unsure *= weight[at] * (held[at] + line.is_censored[at])
-    sway = Sway(
-        part * stand_ins.sum(line.report, moved),
-        by_new if groups.several else float(by_new[0]),
-        groups.sum(stand_ins.sum(line.report[at], unsure)),
-        reach,
-    )
-    noise = _noise(stand_ins, by_draw, influence, reports.n)
-    return Correction(of_group, np.where(weights > 0, influence, groups.each(of_group)), noise, unknown, sway)
+
+def correction_in_blocks(stand_ins: StandIns, judge: Judge, kept: Floats, block: Ints) -> Floats:
+    """Each group's, if a draw passes its weight on only within its report's `block`. Those are ascending."""
+    return _Passed(stand_ins, judge, kept, stand_ins.timeline(block), int(block[-1]) + 1).of_group
 
 
 def _limits(stand_ins: StandIns, judge: Judge, side: int) -> Floats:
@@ -122,29 +94,66 @@ def _limits(stand_ins: StandIns, judge: Judge, side: int) -> Floats:
 
 
 class _Passed:
-    """`Weighted`, for all strata. What it has one of, this has for each stratum."""
+    """`Weighted` for all the strata of a timeline. Of its last two fields, this has one for each stratum."""
 
-    def __init__(self, line: Timeline, weight: Floats, value: Floats, groups: int) -> None:
-        self.gain, self.last_gain = np.ones(len(weight)), np.ones(2 * groups)
-        self.left_over, self.influence = np.zeros((2, len(weight)))
-        self.longest, self.has_left_over = np.zeros((2, 2 * groups))
-        starts = line.stratum.searchsorted(np.arange(2 * groups + 1))
-        columns = weight, value, line.is_censored, line.is_at_risk, ~(line.is_censored | line.is_failed)
-        for stratum in np.unique(line.stratum[line.is_censored]).tolist():
-            own = slice(starts[stratum], starts[stratum + 1])
-            found = weighted(*(column[own] for column in columns))
-            self.gain[own], self.left_over[own], self.influence[own] = (
-                found.gain,
-                found.left_over,
-                found.influence,
+    def __init__(self, stand_ins: StandIns, judge: Judge, kept: Floats, line: Timeline, parts: int) -> None:
+        self._stand_ins, self._reports, self._line = stand_ins, judge.reports, line
+        groups, ends, weights = judge.reports.groups, judge.reports.value_range, judge.survey.size * kept
+        self._kind, limits = line.stratum & 1, _limits(stand_ins, judge, HERE)
+        self._share = np.where(stand_ins.is_kind[WHOLE], 1.0, 1 / judge.reports.n)  # a draw's, of its report
+        self._weight = (weights * self._share)[line.report]
+        self._offset = line.value - (sum(ends) / 2 if ends else judge.survey.centre) * (self._kind == WHOLE)
+        self._value = np.clip(self._offset, -(limit := limits[self._kind]), limit)
+
+        self.gain, self.last_gain, self.guess = np.ones(len(limit)), np.ones(2 * parts), np.zeros(2 * parts)
+        self.left_over, self.influence = np.zeros((2, len(limit)))
+        starts = line.stratum.searchsorted(np.arange(2 * parts + 1))
+        columns = line.seconds, self._weight, self._value, line.is_censored, line.is_scored, line.is_at_risk
+        for at in np.unique(line.stratum[line.is_censored]).tolist():
+            own = slice(starts[at], starts[at + 1])
+            found = weighted(Sample._make(column[own] for column in columns), limits[at & 1])
+            self.gain[own], self.left_over[own], self.influence[own], self.last_gain[at], self.guess[at] = (
+                found
             )
-            self.last_gain[stratum], self.longest[stratum] = found.last_gain, found.longest
-            self.has_left_over[stratum] = most(found.left_over * weight[own]) > 0
+        self.influence -= line.is_censored * self._value  # a whole report's stand-in is replaced
+        self.of_report = self._share * stand_ins.sum(line.report, self.influence)
+        self.of_group = groups.sum(weights * self.of_report) / (groups.sum(weights) + TINY)
+
+    def added_to(self, unknown: Unknown) -> Unknown:
+        """What is left over is unknown. So is a censored draw that would have failed later, as others did."""
+        line, stand_ins = self._line, self._stand_ins
+        is_failed = ~(line.is_censored | line.is_scored)
+        report = line.report[at := ((self.left_over > 0) | is_failed).nonzero()[0]]
+        more = self.left_over[at] + is_failed[at] * (self.gain[at] - 1)
+        more *= (self._share * stand_ins.finishing)[report]
+        assumed = self._reports.x[report] + line.is_censored[at] * (
+            self.guess[line.stratum[at]] - self._value[at]
+        )
+        return unknown._replace(
+            listed=unknown.listed + stand_ins.sum(report, more),
+            assumed=unknown.assumed + stand_ins.sum(report, more * assumed),
+        )
+
+    def sway(self, narrowest: Floats, widest: Floats, reach: float) -> Sway:
+        """With these limits on a neighbour's values. Weight counts where it leaves and where it arrives."""
+        line, kind, groups, stand_ins = self._line, self._kind, self._reports.groups, self._stand_ins
+        moved = (2 * (self.gain - 1) + line.is_censored * (2 - kind)) * widest[kind]
+        by_new = 2 * (self.last_gain - 1).reshape(-1, 2) * [1, 1 + MAX_LOST] + [2, MAX_LOST]
+        by_new = (by_new * widest).max(axis=1)
+        kind = kind[at := ((np.abs(self._offset) > narrowest[kind]) | (self.left_over > 0)).nonzero()[0]]
+        unsure = np.maximum(np.minimum(np.abs(self._offset[at]), widest[kind]) - narrowest[kind], 0.0)
+        unsure = unsure * (self.gain[at] - 1 + line.is_censored[at]) + self.left_over[at] * 2 * widest[kind]
+        return Sway(
+            self._share * stand_ins.sum(line.report, moved),
+            by_new if groups.several else float(by_new[0]),
+            groups.sum(stand_ins.sum(line.report[at], unsure * self._weight[at])),
+            reach,
+        )
 
 
 def _noise(stand_ins: StandIns, by_draw: Floats, influence: Floats, n: Floats) -> Floats:
     """Where a report has several rollouts, it is how much more they scatter with their influence added."""
-    (slot, report, value), line = stand_ins.scored, stand_ins.timeline
+    (slot, report, residual), line = stand_ins.scored, stand_ins.by_group
     own = np.bincount(line.slot + 1, by_draw, slot.max(initial=0) + 2)[slot + 1] - influence[report]
-    added = stand_ins.sum(report, own * (own + 2 * value / stand_ins.finishing[report]))
+    added = stand_ins.sum(report, own * (own + 2 * residual))
     return np.where(stand_ins.is_kind[WHOLE], influence * influence, added / (n * np.maximum(n - 1, 1)))

@@ -213,7 +213,7 @@ def _span(
     residual = residual * groups.each(leverage)
     by_all = total(np.maximum(high - mean.weights, mean.weights - low) * residual)
     if sway:
-        by_all += groups.total(leverage * sway.of_clipping)
+        by_all += groups.total(leverage * sway.of_values)
     residual = top * residual
     if groups.several:
         apart = np.abs(mean.of_group - mean.of_job)
@@ -229,7 +229,7 @@ def _span(
         farthest = groups.max(np.abs(offset - mean.of_job) * (top > 0))
         is_open = groups.max((high > low) | (kept_high > kept_low))
         if sway:
-            farthest, is_open = anywhere, is_open | (sway.of_clipping > 0)
+            farthest, is_open = anywhere, is_open | (sway.of_values > 0)
         cost = at_stake * (farthest + apart)
         is_touchable = (losing > 0) | (regained > 0)
         by_all += groups.total(cost * is_open)

@@ -270,8 +270,8 @@ def _figures(interval: Interval, plan: Plan) -> dict[str, Any]:
     absent_shards = plan.total_shards - int(reports.groups.total(reports.groups.planned))
     absent_groups, fixed = len(plan.group_shards) - len(reports.groups.present), for_these_tasks(interval)
     interval.allow_for_skew()
-    interval.allow_for_unknown()
-    fixed.allow_for_unknown()
+    interval.allow_for_lost()
+    fixed.allow_for_lost()
     if is_missing := interval.allow_for_missing(absent_shards, absent_groups):
         fixed.allow_for_missing(absent_shards, absent_groups)
     unknown = total(interval.unknown.share * survey.believed_n * fit.kept) if interval.unknown else 0.0

@@ -4,6 +4,7 @@ import math
 
 import numpy as np
 
+from clippool.pooling.ages import correction_in_blocks
 from clippool.pooling.chance import Reading
 from clippool.pooling.estimator import Fit
 from clippool.pooling.interval import Interval
@@ -25,6 +26,7 @@ CELL_ODDS, CELL_MEDIANS = 3.0, 4.0  # a logarithm, which leaves about 1 honest j
 IN_GROUP_ODDS, IN_GROUP_MEDIANS = 1.0, 3.0  # the same, where only that group's interval is at stake
 STUCK_ROOTS = 1.4  # the root of a count varies by a half
 MAX_FAR_SHARE = 0.2
+BLOCKS, MIN_BLOCK, BLOCKS_DIFFER = 20, 10, 2.0  # of shard ids; their variance, over what chance gives
 
 
 def interval_of(fit: Fit) -> Interval:
@@ -33,6 +35,7 @@ def interval_of(fit: Fit) -> Interval:
         estimates = interval.groups.with_job(fit.corrected_means, fit.estimate)
         interval.hold("precision", estimates, estimates)
     _if_size_follows_score(interval)
+    _if_preemption_hit_one_suite(interval)
     if settings.own_scores:
         return interval
     _if_doubted_are_broken(interval)
@@ -102,6 +105,22 @@ def _if_size_follows_score(interval: Interval) -> None:
         error = CLEAR_DEVIATIONS * math.sqrt(total(terms * terms)) + 1e-12 * abs(fit.estimate)
         if abs(interval.groups.of_job(alike.mean - chance.mean)) > error:
             interval.hold_reading("sizes", alike)
+
+
+def _if_preemption_hit_one_suite(interval: Interval) -> None:
+    """Add the reading in which a censored draw is like the longer draws of nearby shards.
+
+    Shards often run in the order of their ids, so a wave hits neighbours. If scores vary with the id, those
+    are unlike the rest of their group.
+    """
+    fit, chance, groups, k = interval.fit, interval.chance, interval.groups, len(interval.fit.kept)
+    if not (fit.stand_ins and fit.by_age and count(fit.by_age.of_group)):
+        return
+    block = np.arange(k) * min(BLOCKS, k // MIN_BLOCK) // k + groups.each(np.arange(len(groups.present)))
+    terms = groups.each(chance.planned) * chance.terms
+    if total(np.square(np.bincount(block, terms))) > BLOCKS_DIFFER * total(terms * terms):
+        local = correction_in_blocks(fit.stand_ins, fit.judge, fit.kept, block)
+        interval.local_shift = local - fit.by_age.of_group
 
 
 def _if_excused_are_broken(interval: Interval) -> None:

@@ -20,6 +20,7 @@ from clippool.pooling.reports import MAX_N, Floats, Ints, Mask, Range
 Provenances = NDArray[np.object_]  # a `Provenance` or None for each report
 
 ROUNDING = 1e-5  # of the scores' mean size: how far their mean may be from the report's
+MAX_S = 1e30
 _NOT_GIVEN = Provenance("")
 
 
@@ -78,7 +79,9 @@ class Draws:
                     if 0 <= draw.rollout < size
                 ]
         slot, age_s, censored, turn = np.array(lost, float).reshape(-1, 4).T
-        self.lost = Lost(slot.astype(np.int64), np.fmax(age_s, 0.0), censored > 0, turn.astype(np.int64))
+        self.lost = Lost(
+            slot.astype(np.int64), np.fmax(age_s, 0.0).clip(max=MAX_S), censored > 0, turn.astype(np.int64)
+        )
 
     def _count_stand_ins(self, at: int, has_score: bytes, n: int, is_short: bool) -> None:
         firsts: dict[int, LostDraw] = {}
@@ -100,7 +103,7 @@ class Draws:
         self.unlisted[at] = n if every else sum(draw.rollout >= len(has_score) for draw in rerun)
         if every or len(rerun) == n:
             rerun += [every] if every else []
-            self.lost_at_s[at] = rerun[0].age_s if rerun[0].age_s > 0 else 0.0
+            self.lost_at_s[at] = min(rerun[0].age_s, MAX_S) if rerun[0].age_s > 0 else 0.0
             self.was_censored[at] = all(map(is_censored, rerun))
 
     @cached_property
@@ -125,7 +128,7 @@ class Draws:
     def _seconds(self, reports: Mask, places: Mask) -> Floats:
         packed = [self._given[at].seconds for at in reports.nonzero()[0].tolist()]
         given, seconds = np.frombuffer(b"".join(packed), "<f4"), np.full(len(places), np.nan, np.float32)
-        seconds[places] = np.where(given >= 0, given, np.nan)
+        seconds[places] = np.where((given >= 0) & (given <= MAX_S), given, np.nan)
         return seconds
 
     def sum(self, by_slot: Floats) -> Floats:

@@ -49,6 +49,9 @@ class Interval:
         self.differing = np.zeros(len(fit.kept), bool)  # the reports among whose workers some are shifted
         self.unclipped: Sized | None = None
         self.blanks: Blanks | None = None
+        self.local_shift: Floats = (
+            0.0 * self.groups.counts
+        )  # by group, if lost draws are like their neighbours
 
     def _hull(self, low: Floats, high: Floats) -> tuple[Floats, Floats]:
         return self.groups.ops.minimum(self.low, low), self.groups.ops.maximum(self.high, high)
@@ -146,15 +149,23 @@ class Interval:
         by_age = self.fit.by_age
         return by_age.unknown if by_age and most(by_age.unknown.share) else None
 
-    def allow_for_unknown(self) -> None:
+    def rooms_for_lost(self, ends: Range | None = None) -> tuple[Floats, Floats] | None:
+        """How far lost draws may have raised each report's score, and lowered it. None if not at all."""
+        if not self.unknown and not count(self.local_shift):
+            return None
+        x, shift = self.fit.judge.reports.x, self.groups.each(self.local_shift)
+        below, above = self.unknown.rooms(x, ends or self.possible[0]) if self.unknown else (0.0, 0.0)
+        return below + np.maximum(-shift, 0.0), above + np.maximum(shift, 0.0)
+
+    def allow_for_lost(self) -> None:
         """The ends move as far as they would if each unknown draw had had the least score, or the most."""
-        if not self.unknown:
+        if not (rooms := self.rooms_for_lost()):
             return
         reports, groups, chance = self.fit.judge.reports, self.groups, self.chance
         parts = chance.parts * reports.n / (reports.n + reports.unscored)
         below, above = (
             groups.with_job(own := groups.sum(parts * room), groups.total(chance.planned * own))
-            for room in self.unknown.rooms(reports.x, self.possible[0])
+            for room in rooms
         )
         self.doubts["redrawn"] = Doubt("redrawn", groups.of_job(below), groups.of_job(above))
         self.low, self.high = self.low - below, self.high + above

@@ -106,7 +106,7 @@ def _side(interval: Interval, n: Floats, ran: Floats, worker: NDArray[np.uint64]
     (least, most), scored = extremes, np.minimum(n / np.maximum(ran, 1), 1)
     correction = by_shard(fit.influence, 0.0)
     known = (np.nan_to_num(estimate) + correction) * scored
-    rooms = interval.unknown.rooms(reports.x, extremes) if interval.unknown else (0.0, 0.0)
+    rooms = interval.rooms_for_lost(extremes) or (0.0, 0.0)
     below, above = (by_shard(room, 0.0) * scored for room in rooms)
     return Side(
         estimate,

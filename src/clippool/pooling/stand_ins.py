@@ -28,7 +28,7 @@ class Unknown(NamedTuple):
     def rooms(self, x: Floats, ends: Range) -> tuple[Floats, Floats]:
         """How far that can lower each report's mean `x`, and raise it."""
         below, above = (
-            np.clip(way * (end * self.listed - self.assumed), 0.0, self.listed * (ends[1] - ends[0]))
+            np.clip(way * (end * self.listed - self.assumed), 0.0, None)
             + np.clip(way * (end - x), 0.0, self.unlisted * (ends[1] - ends[0]))
             for way, end in zip((-1, 1), ends, strict=True)
         )
@@ -36,15 +36,16 @@ class Unknown(NamedTuple):
 
 
 class Timeline(NamedTuple):
-    """The timed draws, by stratum and then by length. A stratum is one kind of report in one group."""
+    """Timed draws, by stratum and then by length. A stratum is one kind of report in a part of a job."""
 
-    stratum: Ints
+    stratum: Ints  # twice the part, plus the kind
+    seconds: Floats
     report: Ints
     slot: Ints  # -1 in a report that is timed whole
     value: Floats  # before clipping
     is_censored: Mask
-    is_failed: Mask  # it ended by itself, but with no score
-    is_at_risk: Mask
+    is_scored: Mask  # a draw that is neither has failed
+    is_at_risk: Mask  # all but the stand-ins of reports that are timed whole
 
 
 class StandIns:
@@ -98,51 +99,50 @@ class StandIns:
 
     @cached_property
     def scored(self) -> tuple[Ints, Ints, Floats]:
-        """Each slot that has a score, its report, and its value."""
+        """Each slot that has a score, its report, and the score less that report's mean."""
         scores, is_scored = self._slot_scores
         report = self._report_of(slot := is_scored.nonzero()[0])
-        return slot, report, (scores[slot] - self._reports.x[report]) * self.finishing[report]
+        return slot, report, scores[slot] - self._reports.x[report]
 
     @cached_property
-    def timeline(self) -> Timeline:
+    def _timed(self) -> list[Floats]:
+        """The columns of a `Timeline` but its first, in no order yet."""
         draws, reports, lost = self._draws, self._reports, self._draws.lost
         seconds, lost_at_s = draws.whole_seconds[reports.rows], draws.lost_at_s[reports.rows]
         whole, is_rerun = (~np.isnan(seconds)).nonzero()[0], ~np.isnan(lost_at_s)
         rerun = whole[is_rerun[whole]]
         was_censored = draws.was_censored[reports.rows][rerun]
         is_timed = self._is_timed[reports.rows][self.scored[1]]
-        slot, report, value = (own[is_timed] for own in self.scored)
-        censored, failed = self._lost
-        ended = censored | failed
+        slot, report, residual = (own[is_timed] for own in self.scored)
+        ended = self._lost[0] | self._lost[1]
+        lost_slot, censored = lost.slot[ended], self._lost[0][ended]
+        value = residual * self.finishing[report]
         parts = (  # the lost come first, so that a draw of the same length ran at least as long
-            (lost_at_s[rerun], rerun, -1, reports.x[rerun], was_censored, ~was_censored, True),
-            (
-                lost.age_s[ended],
-                self._report_of(lost.slot[ended]),
-                lost.slot[ended],
-                0.0,
-                censored[ended],
-                failed[ended],
-                True,
-            ),
-            (seconds[whole], whole, -1, reports.x[whole], False, False, ~is_rerun[whole]),
-            (draws.slot_seconds[slot], report, slot, value, False, False, True),
+            (lost_at_s[rerun], rerun, -1, reports.x[rerun], was_censored, False, True),
+            (lost.age_s[ended], self._report_of(lost_slot), lost_slot, 0.0, censored, False, True),
+            (seconds[whole], whole, -1, reports.x[whole], False, True, ~is_rerun[whole]),
+            (draws.slot_seconds[slot], report, slot, value, False, True, True),
         )
-        lengths, *columns = map(
-            np.concatenate, zip(*(np.broadcast_arrays(*part) for part in parts), strict=True)
-        )
-        group = np.arange(len(reports.groups.present)).repeat(reports.groups.counts)
-        stratum = (2 * group + self.is_kind[BY_ROLLOUT])[columns[0]]
-        order = _by_length(lengths)
-        if stratum.min(initial=0) < stratum.max(initial=0):
+        return list(map(np.concatenate, zip(*(np.broadcast_arrays(*part) for part in parts), strict=True)))
+
+    def timeline(self, part: Ints) -> Timeline:
+        """`part` numbers the part of the job that each report is in."""
+        seconds, report = self._timed[:2]
+        stratum, order = (2 * part + self.is_kind[BY_ROLLOUT])[report], _by_length(seconds)
+        if count(stratum[1:] != stratum[:-1]):
             order = order[stratum.astype(np.min_scalar_type(stratum.max()))[order].argsort(kind="stable")]
-        return Timeline._make(column[order] for column in (stratum, *columns))
+        return Timeline._make(column[order] for column in (stratum, *self._timed))
+
+    @cached_property
+    def by_group(self) -> Timeline:
+        groups = self._reports.groups
+        return self.timeline(np.arange(len(groups.present)).repeat(groups.counts))
 
     @cached_property
     def farthest(self) -> Floats:
-        """Each report's largest value, in ascending order, where it is not timed whole."""
-        farthest, (_, report, value) = np.zeros(self._reports.count), self.scored
-        np.maximum.at(farthest, report, np.abs(value))
+        """How far each report's farthest score lies from its mean, in ascending order."""
+        farthest, (_, report, residual) = np.zeros(self._reports.count), self.scored
+        np.maximum.at(farthest, report, np.abs(residual))
         return ordered(farthest)
 
     def range_seen(self, among: Mask) -> Range:
@@ -154,6 +154,7 @@ class StandIns:
         )
         return -most(-seen), most(seen)
 
+    @cached_property
     def unknown(self) -> Unknown:
         """The stand-ins that no correction replaces."""
         if not count(self.is_redrawn):

@@ -1,0 +1,240 @@
+"""Stand-ins for lost draws: in a result, in `compare`, and in a goal's looks."""
+
+import math
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from msgspec import structs
+
+from benchmarks.lost_draws import Job, World
+from clippool import pool
+from clippool.client.audit import pool_reports, scores_and_names, verify
+from clippool.client.compare import compare_jobs
+from clippool.model.errors import Invalid
+from clippool.model.job import Job as ClosedJob
+from clippool.model.provenance import EVERY_ROLLOUT, RETRIED, LostDraw, Provenance, pack_scores, pack_seconds
+from clippool.model.report import CountedReport
+from clippool.model.spec import Spec
+from clippool.model.stop import Goal
+from clippool.pooling import bound
+from clippool.stopping import Rule, with_baseline
+from tests.pooling.worlds import holds
+
+pytestmark = pytest.mark.filterwarnings("error")
+SCORES = np.random.default_rng(0).uniform(0.2, 0.8, (200, 5))
+
+
+def pooled(lost, scores=SCORES, listed=True, seconds=(), **settings):
+    """`lost` has the lost draws of some shards."""
+    n = (~np.isnan(scores)).sum(axis=1)
+    provenance = [
+        Provenance(
+            "", lost=tuple(lost.get(at, ())), seconds=pack_seconds(seconds), scores=own.tobytes() * listed
+        )
+        for at, own in enumerate(scores)
+    ]
+    settings = {"value_range": (0, 1), "unscored": scores.shape[1] - n, "provenance": provenance} | settings
+    return pool(np.nanmean(scores, axis=1), 200, n, **settings)
+
+
+def added(result, plain, field="interval"):
+    return pytest.approx(np.subtract(getattr(result, field), getattr(plain, field)), abs=1e-12)
+
+
+@pytest.mark.parametrize("cause", ["crashed", "error", "timeout", "unaccounted", "retried"])
+def test_the_interval_holds_every_score_that_an_unknown_draw_may_have_had(cause):
+    result, plain = pooled({at: [LostDraw(2, cause, 1)] for at in range(10)}, seconds=[2] * 5), pooled({})
+    assert (result.estimate, result.coverage, result.rollout_coverage) == (plain.estimate, 1, 1)
+    assert (result.redrawn, result.unknown_draws, result.unbounded) == ({cause: 10}, 10, False)
+    assert result.flags["redrawn"] == set(range(10)) and "redrawn" not in plain.flags
+    expected = -SCORES[:10, 2].sum() / 1000, (10 - SCORES[:10, 2].sum()) / 1000
+    assert expected == added(result, plain) and expected == added(result, plain, "interval_these_tasks")
+    assert [doubt.cause for doubt in result.doubts] == ["redrawn"]
+
+
+def test_a_rollout_is_counted_once_by_its_first_draws_cause():
+    lost = [
+        LostDraw(1, "error"),
+        LostDraw(1, "crashed"),
+        LostDraw(0, "timeout"),
+        RETRIED,
+        LostDraw(3, "error"),
+    ]
+    assert pooled({0: lost}).redrawn == {"error": 1, "retried": 3, "timeout": 1}
+    assert pooled({0: lost}).unknown_draws == 5
+
+
+def test_without_its_score_a_stand_in_is_taken_at_its_worst_for_each_end():
+    assert added(pooled({0: [LostDraw(2, "error")]}, listed=False), pooled({})) == (-0.001, 0.001)
+    mean = SCORES[0].mean()
+    assert added(pooled({0: [RETRIED]}, listed=False), pooled({})) == (-mean / 200, (1 - mean) / 200)
+
+
+def test_scores_that_do_not_add_up_to_their_report_are_not_believed():
+    provenance = [Provenance("", lost=(LostDraw(2, "error"),), scores=pack_scores([0] * 5))] + [None] * 199
+    assert pooled({}, provenance=provenance) == pooled({0: [LostDraw(2, "error")]}, listed=False)
+
+
+@pytest.mark.parametrize("listed", [True, False])
+def test_a_lost_draw_with_no_stand_in_is_only_missing(listed):
+    scores = np.where(np.arange(1000).reshape(200, 5) == 4, np.nan, SCORES)
+    assert pooled({0: [LostDraw(4, "overdue", 9)]}, scores, listed) == pooled({}, scores)
+
+
+def test_only_the_group_that_lost_draws_is_wider():
+    result, plain = (pooled(lost, groups=np.arange(200) // 100) for lost in ({0: [RETRIED]}, {}))
+    assert result.by_group["1"] == plain.by_group["1"]
+    assert np.ptp(result.by_group["0"].interval) - np.ptp(plain.by_group["0"].interval) == pytest.approx(0.01)
+
+
+def test_each_metric_takes_its_own_column_and_says_if_no_range_bounds_it():
+    scores = {"pass": SCORES, "cost": 50 * (2 - SCORES)}
+    provenance = [
+        Provenance(
+            "",
+            lost=(LostDraw(2, "error"),) * (at < 3),
+            scores=pack_scores({name: own[at] for name, own in scores.items()}),
+        )
+        for at in range(200)
+    ]
+    means = {name: own.mean(axis=1) for name, own in scores.items()}
+    result, plain = (pool(means, None, 5, value_range=(0, 1), provenance=own) for own in (provenance, None))
+    for name, ends in ("pass", (0, 1)), ("cost", (scores["cost"].min(), scores["cost"].max())):
+        own = result.metrics[name]
+        assert (own.missing_range, own.unbounded) == (ends, name == "cost")
+        assert (3 * np.array(ends) - scores[name][:3, 2].sum()) / 1000 == added(own, plain.metrics[name])
+
+
+@pytest.mark.parametrize(
+    ("age_s", "seconds", "unknown"), [(1, [2] * 5, 0), (3, [2] * 5, 10), (0, [2] * 5, 10), (1, [], 10)]
+)
+def test_a_preempted_draw_is_unknown_unless_others_are_known_to_have_run_as_long(age_s, seconds, unknown):
+    result = pooled({at: [LostDraw(2, "preempted", age_s)] for at in range(10)}, seconds=seconds)
+    assert (result.redrawn, result.unknown_draws) == ({"preempted": 10}, unknown)
+    assert sum(doubt.below + doubt.above for doubt in result.doubts) == pytest.approx(unknown / 1000)
+
+
+def test_preempted_draws_that_would_have_timed_out_are_unknown_too():
+    lost = {
+        at: [LostDraw(0, "preempted", 1)] if at % 2 else [LostDraw(0, "timeout", 9)] * (at < 20)
+        for at in range(200)
+    }
+    assert pooled(lost, SCORES[:, :1], seconds=[2]).unknown_draws == 20
+
+
+def test_pool_refuses_a_provenance_of_another_shape():
+    for wrong in [None], "ab", 3, [{}, {}]:
+        with pytest.raises(Invalid, match="provenance must be a list"):
+            pool([0.5, 0.6], None, 1, provenance=wrong)
+
+
+@pytest.mark.parametrize(
+    "world",
+    [
+        World("slow failures", "steady", 200, 20, "alike"),
+        World("slow passes", "wave", 400, 2, "alike"),
+        World("slow failures", "steady", 1000, 1),
+        World("cost", "steady", 300, 10),
+        World("cost", "wave", 500, 1, "alike", groups=2),
+        World("slow failures", "steady", 1000, 3, "alike", whole=True),
+    ],
+    ids=str,
+)
+def test_a_tenth_preempted_leaves_little_bias_and_costs_little_width(world):
+    rows = []
+    for rng in map(np.random.default_rng, range(40)):
+        result, sound = (job := Job.run(world, rng)).pool(), job.fault_free()
+        errors = np.array([result.estimate, result.estimate - result.age_correction]) - sound.estimate
+        rows.append([*errors / sound.stderr, np.ptp(result.interval) / np.ptp(sound.interval)])
+    bias, uncorrected, width = np.abs(np.mean(rows, axis=0))
+    assert bias < 0.25 < 1 < uncorrected and width < 1.25
+
+
+@pytest.mark.parametrize("rollouts", [1, 10])
+def test_the_interval_covers_where_a_wave_hits_one_undeclared_suite(rollouts):
+    world = World(fault="block", rollouts=rollouts, tasks="sorted")
+    for rng in map(np.random.default_rng, range(5)):
+        assert holds(Job.run(world, rng).pool().interval, world.truth)
+
+
+def test_a_worker_that_is_cut_lends_its_scores_to_no_lost_draw():
+    job = Job.run(World("cost", shards=300, rollouts=1), np.random.default_rng(0))
+    broken = np.array(job.workers)[:, None] == "w0"
+    result = replace(job, scores=job.scores + 1e4 * broken, seconds=job.seconds + 1e3 * broken).pool()
+    assert result.suspect_workers == ["w0"] and abs(result.estimate - job.pool().estimate) < result.stderr
+
+
+def test_the_bound_holds_for_a_report_that_claims_to_have_outlasted_every_lost_draw(monkeypatch):
+    lost = {at: [LostDraw(EVERY_ROLLOUT, "preempted", 9)] for at in range(1, 60)}
+    result = pooled(lost, SCORES[:, :1], seconds=[2], rollouts_per_shard=1)
+    provenance = [
+        Provenance("", lost=tuple(lost.get(at, ())), seconds=pack_seconds([2 if at else 99]))
+        for at in range(200)
+    ]
+    lying = pooled({}, np.append(1, SCORES[1:, 0])[:, None], provenance=provenance)
+    assert (move := abs(lying.estimate - result.estimate)) <= result.clip_bound
+    assert lying.unknown_draws == 59 - 15  # it speaks for only so many
+    monkeypatch.setattr(bound, "_move_of_correction", lambda *_: 0)
+    assert pooled(lost, SCORES[:, :1], seconds=[2], rollouts_per_shard=1).clip_bound < move
+
+
+def closed(job, name, spec=None, tells=True):
+    world, (means, precisions) = job.world, (own.tolist() for own in job.columns())
+    spec = spec or Spec(
+        world.shards, 60, value_range=(0, 1), rollouts_per_shard=world.rollouts, seed=1, own_scores=True
+    )
+    reports = [
+        CountedReport(
+            at,
+            0,
+            means[at],
+            None if precisions[at] == math.inf else precisions[at],
+            world.rollouts,
+            "",
+            **{"lost": tuple(lost), "seconds": job.seconds[at].tolist(), "scores": job.scores[at].tolist()}
+            if tells
+            else {},
+        )
+        for at, lost in enumerate(job.lost)
+    ]
+    result = pool_reports(spec, reports)
+    counted = [one for one in reports if one.shard in result.counted]
+    return ClosedJob(id=name, status="final", spec=spec, accepted_at="", result=result), counted
+
+
+def one_model_twice(**faults):
+    """With hardly any fault, and with these."""
+    rng, world = np.random.default_rng(0), World(shards=600, lost=1e-9)
+    sound = Job.run(world, rng)
+    return sound, Job.run(replace(world, **faults), rng, sound.means)
+
+
+@pytest.mark.parametrize("faults", [{"lost": 0.1}, {"crashes": 0.1}])
+def test_lost_draws_make_no_difference_between_two_runs_of_one_model(faults):
+    sound, hit = one_model_twice(**faults)
+    a, b = closed(sound, "a"), closed(hit, "b")
+    assert not holds(compare_jobs(*a, *closed(hit, "b", tells=False)).interval, 0)
+    assert holds((found := compare_jobs(*a, *b)).interval, 0) and "missing" not in found.widened
+    assert compare_jobs(*b, *a).interval == pytest.approx(-np.flip(found.interval))
+    assert (found.widened.get("redrawn", 0) > 0.02) == ("crashes" in faults)
+    assert holds(compare_jobs(a[0], None, b[0], None).interval, 0) and verify(*b).matches
+
+
+@pytest.mark.parametrize("faults", [{"lost": 0.1}, {"crashes": 0.1}])
+@pytest.mark.parametrize("in_baseline", [True, False])
+def test_lost_draws_give_a_goal_no_false_verdict(faults, in_baseline):
+    first, second = one_model_twice(**faults)[:: -1 if in_baseline else 1]
+    for tells in True, False:
+        job, reports = closed(first, "a", tells=tells)
+        spec = structs.replace(job.spec, stop=Goal(baseline="a"))
+        goal = closed(second, "b", with_baseline(spec, job, scores_and_names(spec, reports)[0]), tells)
+        assert (goal[0].result.stop.outcome == "unmet") == tells and verify(*goal).matches
+
+
+def test_a_rule_looks_again_when_only_a_reports_provenance_changes():
+    job, reports = closed(one_model_twice()[0], "a")
+    spec = structs.replace(job.spec, stop=Goal(0.08))
+    rule, retried = Rule(spec), [structs.replace(one, lost=(RETRIED,)) for one in reports]
+    assert rule.met_at(scores_and_names(spec, reports)[0])
+    assert not rule.met_at(scores_and_names(spec, retried)[0])
