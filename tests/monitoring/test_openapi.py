@@ -93,6 +93,7 @@ def test_real_answers_of_every_route_fit_it(cluster, fetch, document):
     call("GET /v1/jobs/{id}/reports", 409)
     call("GET /v1/jobs/{id}/peek", 200)
     call("GET /v1/jobs/{id}/wanted", 200)
+    call("GET /v1/jobs/{id}/doubted", 200)
     call("GET /v1/jobs/{id}/shards/{shard}", 200)
     call("POST /v1/jobs/{id}/redo", 200, {"shards": [[2, 4, 2]]})
     call("POST /v1/jobs/{id}/close", 202)
@@ -108,6 +109,15 @@ def test_real_answers_of_every_route_fit_it(cluster, fetch, document):
     call("GET /v1/jobs", 200, query="?limit=2&label=a=b&status=final")
     call("GET /v1/jobs", 422, query="?cursor=x")
     call("POST /v1/jobs/{id}/cancel", 200, job="api-doc-task")
-    for path in ("/v1/cluster", "/healthz", "/metrics", "/openapi.json", "/", "/assets/{name}"):
+    for path in (
+        "/v1/cluster",
+        "/healthz",
+        "/readyz",
+        "/livez",
+        "/metrics",
+        "/openapi.json",
+        "/",
+        "/assets/{name}",
+    ):
         call(f"GET {path}", 200)
     assert call.succeeded == call.operations.keys() - {"POST /v1/records"}  # which is not JSON

@@ -75,6 +75,9 @@ class Cluster:
     def is_live(self, reducer):
         return reducer not in self.dead
 
+    def is_slow(self, reducer):
+        return False
+
     def lag_s(self, reducer):
         return 0
 

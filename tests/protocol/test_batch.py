@@ -18,7 +18,9 @@ from clippool.protocol.partitions import PartitionMap
 from clippool.protocol.timing import CALL_TIMEOUT_S
 from tests.protocol.cluster import first_map
 
-HEALTHY = SimpleNamespace(is_live=lambda name: True, is_lost=lambda name: False, lag_s=lambda name: 0)
+HEALTHY = SimpleNamespace(
+    is_slow=lambda name: False, is_live=lambda name: True, is_lost=lambda name: False, lag_s=lambda name: 0
+)
 ROUTES = Routes(first_map())
 
 
@@ -144,7 +146,11 @@ def test_a_replica_that_cannot_vote_yet_gets_no_rows_unless_that_would_change_th
 ):
     nodes = [Node(name=f"n{at}", host="", port=0, reducers=1, ledger=True) for at in range(replicas)]
     names = [f"{node.name}/0" for node in nodes]
-    health = SimpleNamespace(is_live=lambda name: True, is_able=lambda name, _: name not in names[:behind])
+    health = SimpleNamespace(
+        is_slow=lambda name: False,
+        is_live=lambda name: True,
+        is_able=lambda name, _: name not in names[:behind],
+    )
     routes = Routes(PartitionMap.first(plan(nodes, replicas)), health=health)
     frames = list(batch_of([1]).frames(routes, 0))
     assert [name for name, _, _ in frames] == names[-sent_to:]

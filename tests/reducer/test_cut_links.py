@@ -9,7 +9,7 @@ from clippool.model.errors import ClippoolError
 from clippool.model.spec import Spec
 from clippool.model.submission import Submission
 from clippool.server.routing import Request
-from tests.reducer.staging import run
+from tests.reducer.staging import run, until
 
 TASKS = [f"t:f{number}" for number in range(12)]
 
@@ -44,3 +44,15 @@ def test_no_shard_is_dealt_twice_and_every_node_reaches_the_scheduler(cut):
         assert None not in answers.values()
 
     run(scenario)
+
+
+def test_a_cut_between_the_first_two_nodes_moves_nothing_and_a_death_still_does():
+    async def scenario(world):
+        version = world.map.version
+        world.cuts.update([("n0", "n1"), ("n1", "n0")])
+        await asyncio.sleep(15)
+        assert world.map.version == version
+        world.shut_down(world.machines["n4"])
+        await until(lambda: world.map.planned_for == ["n0/0", "n1/0", "n2/0", "n3/0"])
+
+    run(scenario, nodes=5, replace_after_s=3)

@@ -20,7 +20,7 @@ from clippool.server.supervised import Request
 
 log = logging.getLogger(__name__)
 
-STOP_TIMEOUT_S = 5
+STOP_TIMEOUT_S = 10  # longer than `server.draining` takes
 ANSWER_TIMEOUT_S = 20
 RESTART_POLL_S = 0.05
 # On huge pages, a large job's reports copy far faster. With one arena, threads reuse freed memory.

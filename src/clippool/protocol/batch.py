@@ -264,7 +264,7 @@ class Batch:
                 if part.acks >= part.quorum and (not (votes := part.verdicts()) or _RETRY not in votes.votes):
                     self._conclude(part, votes)
                 else:
-                    is_stuck |= part.is_stuck(health)
+                    is_stuck |= part.is_stuck(health, self.tries)
             offset += len(part.places)
         return is_stuck
 
@@ -305,11 +305,11 @@ class Batch:
             lag_s, waited_s = max(map(health.lag_s, part.reducers)), now - part.sent_at
             if part.is_relayed:  # what a relay does not settle goes straight to the replicas
                 is_silent = min(waited_s, health.unheard_s(part.reducers[0])) > relay_silent_s + 2 * lag_s
-                if is_silent or part.is_stuck(health) or waited_s > CALL_TIMEOUT_S + 8 * lag_s:
+                if is_silent or part.is_stuck(health, self.tries) or waited_s > CALL_TIMEOUT_S + 8 * lag_s:
                     self.unsent += filter(len, [self._give_up_on(part)])
                 continue
             has_no_quorum = has_lost_quorum(health, part.reducers)
-            if has_no_quorum or part.is_stuck(health) or waited_s > 2 * TAKEOVER_S + 4 * lag_s:
+            if has_no_quorum or part.is_stuck(health, self.tries) or waited_s > 2 * TAKEOVER_S + 4 * lag_s:
                 if len(places := self._give_up_on(part)) < len(part.places) and part.has_compared:
                     self.started_at = now  # or a repeat of the whole request would get no further
                 if has_no_quorum or now - self.started_at > CALL_TIMEOUT_S + 8 * lag_s:

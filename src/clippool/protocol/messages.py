@@ -411,6 +411,8 @@ class Heartbeat(Message, tag=26):
     clock_ms: int = 0  # its `SharedClock`
     settled_version: int = 0  # as its `Replica` has it
     format: int = 5  # the latest that its release knows. One before 0.8 does not say, and may know less
+    is_slow: bool = False  # this and the next are as its `Slowness` has them
+    stays_slow: bool = False
 
 
 class GetMap(Message, tag=27):

@@ -3,6 +3,7 @@
 The first replica that can vote starts as soon as a job is due, so there is no election. While a round
 lasts, its proposer sends `Working` heartbeats. Another replica takes over only once those stop, and waits
 longer after each round that failed. Any replica finishes a register that another has left half decided.
+A replica that is far slower than the others goes last, and they do not wait for it.
 """
 
 import heapq
@@ -12,7 +13,7 @@ from dataclasses import dataclass
 
 from clippool.protocol import costs
 from clippool.protocol.due_queue import DueQueue
-from clippool.protocol.health import PeerHealth
+from clippool.protocol.health import IMPATIENT_TRIES, PeerHealth, needed_among
 from clippool.protocol.job import JobReplica
 from clippool.protocol.looks import Ordering, Reading
 from clippool.protocol.messages import Accepted, Fenced, Promise, Reject, Withdraw, Working
@@ -312,11 +313,14 @@ class Proposer:
         if own.phase is not Phase.ACCEPTING and job.register.promised > own.ballot:
             return self._fail(turn, own, now)
         if own.waits_for_answers:
+            needed: Sequence[str] = own.placement.reducers
+            if turn.failures < IMPATIENT_TRIES:
+                needed = needed_among(self._health, needed, job.partition)
             reachable = [
                 name
                 for name in own.placement.reducers
                 if name in own.answered
-                or (name not in own.rejected and self._health.is_able(name, job.partition))
+                or (name in needed and name not in own.rejected and self._health.is_able(name, job.partition))
             ]
             if len(reachable) < own.placement.quorum:
                 may_answer = len(own.placement.reducers) - len(own.rejected) >= own.placement.quorum
@@ -375,7 +379,7 @@ class Proposer:
         # Without a quorum, do not bid. Others may still hear us, and we would outbid one that can finish.
         if len(able) < placement.quorum:
             return now + TAKEOVER_S
-        order = self._succession(job, reducers)
+        order = sorted(self._succession(job, reducers), key=self._health.is_slow)
         ahead, since, failed = set(order[: order.index(name)]), turn.due_since, 0
         if turn.submitted and not job.entry:  # its sender passed them over, so they may know nothing of it
             ahead.clear()
@@ -387,6 +391,8 @@ class Proposer:
             # The others wait for the last bidder. If that is this replica, it must not wait for them too.
             ahead = ahead | {reducers[place]} if reducers[place] != name else ahead & {turn.working}
             since, failed = max(since, job.register_changed_at), max(number - 1, 0)
+        if not self._health.is_slow(name):
+            able = [one for one in able if not self._health.is_slow(one)]
         if able := [one for one in able if one in ahead]:
             return since + len(able) * _doubled(
                 _timeout_s(job, self._replica, max(map(self._health.delay_s, able))), failed

@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from clippool.protocol.health import PeerHealth
+from clippool.protocol.health import IMPATIENT_TRIES, PeerHealth
 from clippool.protocol.messages import Ack, Vote
 from clippool.protocol.partitions import majority
 
@@ -77,9 +77,13 @@ class Part:
         """Whether replicas read closed jobs' reports for it, of which one try has time for only so many."""
         return any(_RIVAL in one.votes or Vote.COUNTED in one.votes for one in self.exceptions)
 
-    def is_stuck(self, health: PeerHealth) -> bool:
+    def is_stuck(self, health: PeerHealth, tries: int) -> bool:
         """Whether a replica has refused or failed, and the answers still expected cannot make a quorum."""
         if not self.exceptions and self.acks + len(self.awaited) == len(self.reducers):
             return False
-        expected = sum(map(health.is_live, self.awaited))
+        awaited = set(self.awaited)
+        sound = [name for name in self.reducers if health.is_live(name) and not health.is_slow(name)]
+        if tries <= IMPATIENT_TRIES and len(sound) >= self.quorum:
+            awaited.intersection_update(sound)
+        expected = sum(map(health.is_live, awaited))
         return not expected or self.acks + expected < self.quorum

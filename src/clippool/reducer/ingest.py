@@ -390,7 +390,7 @@ class Ingest:
                 self._retrying.add(batch)
                 self._loop.call_later(backoff_s(batch.tries), self._review, batch)
         batch.awaited.discard(reducer)
-        if not any(map(self._peers.is_live, batch.awaited)):
+        if not any(self._peers.is_live(one) and not self._peers.is_slow(one) for one in batch.awaited):
             self._leave_window(batch)
 
     def _review(self, batch: Batch) -> None:

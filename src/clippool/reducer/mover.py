@@ -149,7 +149,9 @@ class Mover:
             names = list(reducers_of([node]))
             if node.name not in planned:
                 return 0 if all(map(peers.is_started, names)) else 2
-            return int(max(map(peers.silent_for_s, names)) >= self._tuning.replace_after_s)
+            # One that others hear is behind a cut link. Its end may plan too, and the two must agree.
+            unheard = set(names) - peers.links.broken - peers.links.doubtful
+            return int(max(map(peers.silent_for_s, unheard), default=0) >= self._tuning.replace_after_s)
 
         ranked = sorted(nodes, key=trouble)
         wanted = ranked[: max(replicas, sum(not trouble(node) for node in nodes))]

@@ -84,6 +84,7 @@ class Peers:
         self._watched_since: dict[str, float] = {}
         self._versions: dict[str, int] = {}  # of the map, in each reducer's last frame
         self._heard, self._live = {name}, {name}
+        self._slow: set[str] = set()
         self._slow_beats = 0
         self._told_everyone: object = None
         self._abstains: dict[str, int] = {}
@@ -266,6 +267,9 @@ class Peers:
     def silent_for_s(self, reducer: str) -> float:
         return 0 if reducer in self._live else self._now() - self._live_at.get(reducer, -math.inf)
 
+    def is_slow(self, reducer: str) -> bool:
+        return reducer in self._slow
+
     def lag_s(self, reducer: str) -> float:
         heartbeat = self.heartbeats.get(reducer)
         return heartbeat.lag_s if heartbeat else 0
@@ -331,6 +335,8 @@ class Peers:
             heartbeat.waiting_for,
             heartbeat.short_of,
             heartbeat.broken_links,
+            heartbeat.is_slow,
+            heartbeat.stays_slow,
         )
         if news != self._told_everyone:
             self._told_everyone, turns = news, 1
@@ -354,6 +360,9 @@ class Peers:
             self.tell(sender, self.heartbeats[self.name])
         if not last or (last.abstains, last.run_id) != (heartbeat.abstains, heartbeat.run_id):
             self._abstains[sender] = int.from_bytes(heartbeat.abstains, "little")
+            self._on_change(sender)
+        if heartbeat.is_slow != (sender in self._slow):
+            self._slow ^= {sender}
             self._on_change(sender)
         self._set_live(sender, heartbeat.hears_you and heartbeat.format >= OLDEST_PEER_FORMAT)
 

@@ -5,16 +5,25 @@ import logging
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from functools import partial
+from itertools import filterfalse
 
 from clippool.model.cluster import Node, Tuning
 from clippool.model.errors import Unavailable
 from clippool.model.note import Note
 from clippool.model.spec import FORMAT, key_of
 from clippool.protocol.admission import Admission, Led
+from clippool.protocol.health import needed_among
 from clippool.protocol.messages import Copy, Heartbeat, decode_record
-from clippool.protocol.partitions import OLDEST_PEER_FORMAT, PARTITIONS, PartitionMap, node_of, partition_of
+from clippool.protocol.partitions import (
+    OLDEST_PEER_FORMAT,
+    PARTITIONS,
+    PartitionMap,
+    node_of,
+    partition_of,
+)
 from clippool.protocol.replay import replay
 from clippool.protocol.replica import Replica
+from clippool.protocol.slowness import Slowness
 from clippool.protocol.state import State
 from clippool.protocol.timing import RETRY_S, SLOW_TICK_S, TICK_S
 from clippool.protocol.values import Entry, Reports
@@ -42,6 +51,7 @@ from clippool.reducer.tasks import Tasks, sweep
 from clippool.reducer.thinning import Thinning
 
 TICKS_PER_SLOW_TICK = round(SLOW_TICK_S / TICK_S)
+SLOWNESS_FORMAT = 8  # an earlier release would not pass over a slow reducer, and all must agree
 UPKEEP_S = 10 * SLOW_TICK_S
 
 logger = logging.getLogger(__name__)
@@ -77,18 +87,18 @@ class Reducer:
         self.peers = peers = Peers(name, ports, tasks, self._on_peer_change)
         self.maps = maps = Maps(nodes, peers, ports)
         self.replica = Replica(name, state)
-        self._quorum = Quorum(peers, maps, ports.clock)
-        self.driver = driver = Driver(self.replica, peers, ports, tasks, self._quorum.on_result)
+        self.quorum = Quorum(peers, maps, ports.clock)
+        self.driver = driver = Driver(self.replica, peers, ports, tasks, self.quorum.on_result)
         self.admission = Admission(state, tuning, ports.processor.cores)
         self.archiver = archiver = Archiver(driver, history, ports, tasks)
         self.ingest, self.lobby = Ingest(peers, ports.clock), Lobby(peers)
-        late = LateReads(self.replica, self._quorum, peers, ports)
-        self.jobs = Jobs(state, self._quorum, late, maps, peers, ports, tuning)
+        late = LateReads(self.replica, self.quorum, peers, ports)
+        self.jobs = Jobs(state, self.quorum, late, maps, peers, ports, tuning)
         self.listing = JobLister(self.jobs, maps, peers)
         self._answers = Answers(driver, self.admission, late, peers, ports)
         driver.on_uncounted = LateLimit(state, archiver, ports, tasks).answer
         Rivals(driver, self._answers.counted, tasks, ports.clock.now)
-        self._thinning = Thinning(driver, self._quorum, tasks)
+        self._thinning = Thinning(driver, self.quorum, tasks)
         self._catch_up = catch_up = CatchUp(driver, archiver, late, peers, ports, tasks, tuning)
         catch_up.on_late_doubt = lambda: self._beat(0, to_everyone=True)
         catch_up.repair.is_left_behind = driver.replica.state.is_left_behind
@@ -98,6 +108,7 @@ class Reducer:
         )
         self._mover = Mover(driver, history, archiver, catch_up, maps, peers, ports, tuning)
         self._meter, self._ticks = Meter(state, ports), 0
+        self._slowness = Slowness()
         self._heartbeat = Heartbeat(waiting_for="its own start")
         self._lost: set[str] = set()
         self._sweeps = 0
@@ -234,7 +245,7 @@ class Reducer:
         self.replica.set_disk_works(not self.ports.log.problem)
         self.status.spare_low_disk()
         is_slow = self._ticks % TICKS_PER_SLOW_TICK == 0
-        self._beat(lag_s, to_everyone=is_slow)
+        self._beat(lag_s, to_everyone=self._review_slowness(now) or is_slow)
         self.ingest.tick()
         self.lobby.tick(self.maps.current)
         self._thinning.tick()
@@ -248,15 +259,29 @@ class Reducer:
         self._lost = lost
         if self._has_peer_changed and self.maps.current.version:
             self._has_peer_changed = False
-            self._quorum.watch_again()
+            self.quorum.watch_again()
         wait_s = 2 * TICK_S + 4 * self._worst_delay_s()
         self.driver.gaps.tell(self.driver.proposer.overdue(now - wait_s), now, 0, again=is_slow)
         self.driver.flush()
 
+    def _review_slowness(self, now: float) -> bool:
+        """Returns whether every reducer should hear of a change."""
+        peers, slowness = self.peers, self._slowness
+        before = slowness.is_slow, slowness.stays_slow
+        if peers.known_format >= SLOWNESS_FORMAT:
+            # After each stall its peers have taken it for dead, so they are not live for a moment.
+            heard = (one for one in peers.siblings if one in peers.heartbeats and not peers.is_lost(one))
+            others = (one for one in heard if node_of(one) != node_of(self.name))  # which share no fault
+            slowness.review(self._meter.lag_s, map(peers.lag_s, others), now)
+        if slowness.stays_slow > before[1]:
+            logger.warning("this reducer is far slower than its peers, which now work around it")
+        return (slowness.is_slow, slowness.stays_slow) != before
+
     async def _pace(self) -> None:
         led, peers = [], self.peers
         for placement, partitions in self.replica.held():
-            able = [name for name in placement.reducers if peers.is_able(name, partitions[0])]
+            needed = needed_among(peers, placement.reducers, partitions[0])
+            able = sorted((name for name in needed if peers.is_able(name, partitions[0])), key=peers.is_slow)
             if able[:1] == [self.name]:
                 paces = [pace for name in able[1:] if (pace := peers.heartbeats[name].pace)]
                 has_replica_down = not all(map(peers.is_started, placement.reducers))
@@ -267,7 +292,9 @@ class Reducer:
         self.admission.observe(usage, self.replica.held_partitions / PARTITIONS, led)
 
     def _worst_delay_s(self) -> float:
-        return max(map(self.peers.delay_s, [self.name, *self.peers.siblings]))
+        return max(
+            map(self.peers.delay_s, [self.name, *filterfalse(self.peers.is_slow, self.peers.siblings)])
+        )
 
     async def _time_arrivals(self) -> None:
         """Update the arrival times of jobs that infer their end: at a pause, and now and then while busy."""
@@ -278,7 +305,7 @@ class Reducer:
                     job.arrivals()
 
     async def _compare(self) -> None:
-        self._quorum.watch_again()
+        self.quorum.watch_again()
         await self._tell_quiet(again=False)
 
     async def _tell_quiet(self, *, again: bool) -> None:
@@ -318,5 +345,7 @@ class Reducer:
             refused_ms=self.driver.refused_ids.latest_ms,
             settled_version=replica.settled_version,
             format=FORMAT,
+            is_slow=self._slowness.is_slow,
+            stays_slow=self._slowness.stays_slow,
         )
         self.peers.beat(self._heartbeat, lag_s, to_everyone=to_everyone)

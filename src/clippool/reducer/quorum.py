@@ -1,11 +1,11 @@
 """Asks a job's replicas until a quorum of one epoch agrees, or one of them knows the job's result."""
 
 import asyncio
-from collections.abc import Callable, Hashable, Iterable
+from collections.abc import Callable, Hashable, Iterable, Sequence
 from typing import Any
 
 from clippool.model.errors import Unavailable
-from clippool.protocol.health import has_lost_quorum
+from clippool.protocol.health import IMPATIENT_TRIES, has_lost_quorum, needed_among
 from clippool.protocol.messages import Decide, Message, Nothing, Reconcile, Watch
 from clippool.protocol.partitions import Placement, partition_of
 from clippool.protocol.timing import (
@@ -83,6 +83,12 @@ class Quorum:
         if waiting := self._waiting.pop(key, None):
             _wake(waiting[:], closed)
 
+    def end_waits(self) -> None:
+        """End every wait for a result now, as if its time were up."""
+        for waiting in self._waiting.values():
+            for future in waiting:
+                resolve(future, None)
+
     def watch_again(self) -> None:
         """Renew every watch, since replicas forget their watchers, and partitions move."""
         self._watch(list(self._waiting))
@@ -102,7 +108,7 @@ class Call:
     They are asked at once, or `in_turn`: the first that can vote, and the next whenever one declines or is
     silent for long. `size_s` is the time that the request takes to travel. In a surge, a live replica's
     silence is its queue, so a call that `is_patient` asks no other for a while: that would add to theirs.
-    Any call is patient with replicas that say that they lag.
+    Any call is patient with replicas that say that they lag, but for a slow one that it can do without.
     """
 
     def __init__(
@@ -127,21 +133,31 @@ class Call:
         self.unasked = list(reducers := self.placement.reducers)
         self.tries, self.answers = self.tries + 1, 0
         self.is_split = False  # the replicas disagree, so retry without waiting for a silent one
-        lag_s = max(map(self._peers.lag_s, reducers))
+        lag_s = max(map(self._peers.lag_s, self._needed()))
         self.silence_s = FAILURE_TIMEOUT_S + self._size_s + 3 * lag_s
         self._patient_until = self._now() + self.tries * self.silence_s
         self._message = self._request(self.version)
         self.poll = self._peers.poll((), self._message)
         if self._in_turn:
-            self.unasked.sort(key=lambda name: not self._peers.is_able(name, partition_of(self._key)))
+            self.unasked.sort(
+                key=lambda name: (
+                    not self._peers.is_able(name, partition_of(self._key)),
+                    self._peers.is_slow(name),
+                )
+            )
             if self._must_give_up():  # fail before sending, so that no half-accepted job is left behind
                 raise self._quorum.unavailable(self._key)
         for _ in range(1 if self._in_turn else len(reducers)):
             self.poll.ask(self.unasked.pop(0), self._message)
 
+    def _needed(self) -> Sequence[str]:
+        if self.tries > IMPATIENT_TRIES:
+            return self.placement.reducers
+        return needed_among(self._peers, self.placement.reducers, partition_of(self._key))
+
     def _allowed_s(self) -> float:
         """The time for the whole call. It grows with the live replicas' queues, which are no failure."""
-        live = filter(self._peers.is_live, self.placement.reducers)
+        live = filter(self._peers.is_live, self._needed())
         self._lag_s = max([self._lag_s, *map(self._peers.lag_s, live)])
         lags = LAGS_PER_TRIP * (TRIPS_IN_TURN if self._in_turn else 1)
         return CALL_TIMEOUT_S + 2 * self._size_s + lags * self._lag_s
@@ -155,14 +171,19 @@ class Call:
     def _is_stuck(self) -> bool:
         """Whether this try is unlikely to succeed. A busy replica gets time to answer: a new try drops the
         answers to this one and adds to its queue, so short tries would never end."""
-        is_busy = self._now() < self._patient_until and any(map(self._peers.is_live, self.poll.awaited))
+        awaited = self.poll.awaited.intersection(self._needed())
+        is_busy = self._now() < self._patient_until and any(map(self._peers.is_live, awaited))
         return not self.poll.awaited or (self.is_split and not is_busy)
 
     def is_queued_at(self, reducers: Iterable[str]) -> bool:
         """Whether to go on waiting for them."""
         has_time = self._now() < self._started_at + QUEUED_SHARE * self._allowed_s()
         is_patient = self._is_patient or self._lag_s > FAILURE_TIMEOUT_S
-        return is_patient and has_time and all(map(self._peers.is_live, reducers))
+        return (
+            is_patient
+            and has_time
+            and all(self._peers.is_live(one) and not self._peers.is_slow(one) for one in reducers)
+        )
 
     def _has_new_epoch(self) -> bool:
         return self._quorum.maps.current.epoch(self._quorum.placement(self._key)) > self.version

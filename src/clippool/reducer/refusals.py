@@ -99,7 +99,9 @@ class Witnesses:
         peers, partition, self._submit = self._peers, partition_of(self._read.key), submit
         spare = [name for name in reversed(submit.unasked) if name in self._spare]
         left_out = min(
-            spare, key=lambda name: (peers.is_able(name, partition), name == peers.name), default=""
+            spare,
+            key=lambda name: (peers.is_able(name, partition), not peers.is_slow(name), name == peers.name),
+            default="",
         )
         self._ask([name for name in submit.unasked if name != left_out])
 

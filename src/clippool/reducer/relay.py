@@ -57,7 +57,7 @@ class Relays:
 
         def is_well(name: str) -> bool:
             is_heard = now - peers.unheard_s(name) >= self._missed_at.get(name, -math.inf)
-            return is_heard and peers.is_started(name)
+            return is_heard and peers.is_started(name) and not peers.is_slow(name)
 
         relays = [next(filter(is_well, arc), arc[0]) for arc in self._choices]
         if len(relays) == 1:  # every reducer shares this relay, so do not overload it

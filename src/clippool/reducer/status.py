@@ -16,6 +16,9 @@ from clippool.reducer.peers import Peers
 from clippool.reducer.ports import Log
 from clippool.reducer.rejoin import Rejoin, operator_needed_for
 
+STOPPING = "its calls to end, since it is stopping"
+SLOW = "its speed to return, since it is far slower than the others"
+
 
 class Status:
     def __init__(
@@ -32,7 +35,7 @@ class Status:
         self._maps, self._peers, self._log = maps, peers, log
         self.preparing: str | None = None  # what the reducer's `prepare` waits for
         self._cut_off_from: str | None = "its own start"
-        self._disk_is_low = False
+        self._disk_is_low = self.is_stopping = False
 
     def check_links(self) -> bool:
         """Call at each tick. Returns whether this process is cut off."""
@@ -72,6 +75,15 @@ class Status:
     def cut_off_from(self) -> str | None:
         """Why this process cannot even forward requests. It is quick if nothing is wrong, since pings ask."""
         return self._cut_off_from and self._find_cut_off()
+
+    def why_avoided(self) -> str | None:
+        """Why a client that has another node should move there. This one still serves those that stay."""
+        return STOPPING if self.is_stopping else SLOW if self._peers.is_slow(self._peers.name) else None
+
+    def why_unready(self) -> str | None:
+        """Why a load balancer should send no clients here. A node that cannot vote can still forward."""
+        stays_slow = self._peers.heartbeats[self._peers.name].stays_slow
+        return STOPPING if self.is_stopping else self.cut_off_from() or (SLOW if stays_slow else None)
 
     def _find_cut_off(self) -> str | None:
         partition_map = self._maps.current

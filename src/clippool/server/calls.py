@@ -26,6 +26,10 @@ class Calls:
         self._bytes: Counter[Caller] = Counter()
         self._calls: Counter[Caller] = Counter()
 
+    @property
+    def count(self) -> int:
+        return self._calls.total()
+
     @contextmanager
     def holding(self, caller: Caller, size: int, method: str = "POST") -> Iterator[None]:
         size = size if size > SMALL_BYTES else 0

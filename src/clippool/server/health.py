@@ -1,6 +1,11 @@
-"""`/healthz` and `/v1/cluster`."""
+"""`/v1/cluster`, and the three health checks.
+
+`/livez` says that the process runs, `/readyz` that clients may be sent here, and `/healthz` that the node has
+caught up, so that the next one may be restarted.
+"""
 
 import asyncio
+import time
 from contextlib import suppress
 from pathlib import Path
 from typing import Literal
@@ -13,7 +18,8 @@ from clippool.model.errors import Unavailable
 from clippool.model.files import LACK_OF_ROOM, why_unwritable
 from clippool.protocol.partitions import node_of
 from clippool.reducer.process import Reducer
-from clippool.server.routing import Request, Response, Route
+from clippool.reducer.status import STOPPING
+from clippool.server.routing import Request, Response, Route, Router
 
 LEDGER_TIMEOUT_S = 0.5  # the status must come quickly when the ledger has no quorum
 
@@ -23,7 +29,13 @@ class Health(msgspec.Struct):
     waiting_for: str | None
 
 
-def routes(reducer: Reducer, node_dir: Path) -> list[Route]:
+def _answer(waiting_for: str | None) -> Response:
+    if waiting_for:
+        return Response(to_json(Health("waiting", waiting_for)), 503, retry_after_s=1)
+    return Response(to_json(Health("ok", None)))
+
+
+def routes(reducer: Reducer, node_dir: Path, router: Router) -> list[Route]:
     def waiting_for() -> str | None:
         """Why any reducer of this node is not ready. They share a port, so each answers for all."""
         try:
@@ -47,9 +59,15 @@ def routes(reducer: Reducer, node_dir: Path) -> list[Route]:
         return problem if problem and not problem.startswith(LACK_OF_ROOM) else None
 
     async def health(_: Request) -> Response:
-        if reason := failing_disk() or waiting_for() or reducer.status.waiting_for():
-            return Response(to_json(Health("waiting", reason)), 503, retry_after_s=1)
-        return Response(to_json(Health("ok", None)))
+        stopping = STOPPING if reducer.status.is_stopping else None
+        return _answer(stopping or failing_disk() or waiting_for() or reducer.status.waiting_for())
+
+    async def readiness(_: Request) -> Response:
+        router.readiness_asked_at = time.monotonic()
+        return _answer(reducer.status.why_unready())
+
+    async def liveness(_: Request) -> Response:
+        return _answer(None)
 
     async def cluster(_: Request) -> Response:
         ledger_bytes = 0
@@ -59,4 +77,9 @@ def routes(reducer: Reducer, node_dir: Path) -> list[Route]:
             await asyncio.wait_for(reducer.maps.hear_ledger(), LEDGER_TIMEOUT_S)
         return Response(to_json(msgspec.structs.replace(reducer.status.view(), ledger_bytes=ledger_bytes)))
 
-    return [Route("GET", "/healthz", None, health), Route("GET", "/v1/cluster", "read", cluster)]
+    return [
+        Route("GET", "/healthz", None, health),
+        Route("GET", "/readyz", None, readiness),
+        Route("GET", "/livez", None, liveness),
+        Route("GET", "/v1/cluster", "read", cluster),
+    ]

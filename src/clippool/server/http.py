@@ -115,7 +115,10 @@ class Http:
             headers["WWW-Authenticate"] = "Bearer"
         headers.update(response.headers or {})
         if isinstance(response.body, bytes) and len(response.body) <= SLICE_BYTES:
-            return web.Response(body=response.body, status=response.status, headers=headers)
+            answer = web.Response(body=response.body, status=response.status, headers=headers)
+            if self._router.is_closing:
+                answer.force_close()
+            return answer
         return await self._write(
             request, web.StreamResponse(status=response.status, headers=headers), response.body
         )

@@ -32,6 +32,7 @@ from clippool.server import dashboard, health, jobs, metrics, openapi, reports, 
 from clippool.server.affinity import SPARE_CORES, Affinity
 from clippool.server.auth import Auth
 from clippool.server.bodies import LargeBody
+from clippool.server.draining import drain
 from clippool.server.following import Follower
 from clippool.server.http import Http
 from clippool.server.network import TcpNetwork
@@ -44,9 +45,8 @@ from clippool.server.routing import Router
 from clippool.storage.archive import DiskArchive
 from clippool.storage.log import FileLog
 from clippool.storage.log_end import LogEnd
-from clippool.wire.sockets import is_network_error, tls_context
+from clippool.wire.sockets import is_network_error, probe_when_idle, tls_context
 
-SHUTDOWN_GRACE_S = 1.0
 TRUST_LEDGER_S = 0.9
 LISTEN_BACKLOG = 4096
 WARM_HEAP_BYTES = 32 * 2**20
@@ -86,7 +86,7 @@ def _router(reducer: Reducer, settings: ReducerSettings) -> Router:
     router, scheduled = Router(Auth(settings.tokens)), ScheduledJobs(reducer)
     router.add(reports.routes(reducer, settings.secret))
     router.add(jobs.routes(reducer, JobReader(reducer, scheduled.fleet)))
-    router.add(health.routes(reducer, Path(settings.data_dir).parent))
+    router.add(health.routes(reducer, Path(settings.data_dir).parent, router))
     router.add(workers.routes(Scheduling(scheduled, settings.secret)))
     router.add(
         [
@@ -133,6 +133,8 @@ async def _serve(settings: ReducerSettings) -> None:
         reuse_port=True,
         backlog=LISTEN_BACKLOG,
     )
+    for listener in clients.sockets:
+        probe_when_idle(listener)
     stop = asyncio.Event()
     loop.add_signal_handler(signal.SIGTERM, stop.set)
     loop.add_signal_handler(signal.SIGINT, stop.set)
@@ -149,10 +151,7 @@ async def _serve(settings: ReducerSettings) -> None:
         task.add_done_callback(lambda task: _die(1, "the reducer failed", task.exception()))
     await stop.wait()
 
-    clients.close()
-    give_up_at = time.monotonic() + SHUTDOWN_GRACE_S
-    while (reducer.ingest.backlog_bytes or log.backlog_bytes) and time.monotonic() < give_up_at:
-        await asyncio.sleep(0.01)
+    await drain(reducer, router, clients)
     logger.info("stopped")
     os._exit(0)
 

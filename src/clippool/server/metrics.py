@@ -61,12 +61,13 @@ class _State(Collector):
             ("reports_refused", ingest.reports_refused, "Of those, the ones refused"),
             ("jobs_admitted", admission.jobs_admitted, "New jobs let in"),
             ("jobs_refused", admission.jobs_refused, "New jobs refused as overload"),
-            ("clients_dropped", dropped, "Stalled connections ended to free memory"),
+            ("clients_dropped", dropped, "Connections ended to free memory, or refused for lack of files"),
         ):
             yield CounterMetricFamily(f"clippool_{name}", meaning, value)
         for name, level, meaning in (
             ("reducer_ready", not reducer.status.waiting_for(), "1 if it is caught up and can serve"),
             ("reducer_strained", bool(peers.heartbeats[reducer.name].short_of), "1 if it takes no new jobs"),
+            ("reducer_slow", peers.heartbeats[reducer.name].stays_slow, "1 if the others work around it"),
             ("reducers_silent", sum(not peers.is_live(r) for r in peers.everyone), "Reducers it cannot hear"),
             ("open_jobs", reducer.status.open_jobs(), "Open jobs in the whole cluster"),
             ("replica_jobs", len(reducer.state.jobs), "Open jobs of which it is a replica"),

@@ -15,7 +15,7 @@ from clippool.protocol.layout import reducers_of
 from clippool.server.descriptors import PEER_SHARE, is_past
 from clippool.wire import hosts
 from clippool.wire.frames import LENGTH, Framed
-from clippool.wire.sockets import end_if_unacknowledged, is_network_error, tls_context
+from clippool.wire.sockets import end_if_unacknowledged, is_network_error, probe_when_idle, tls_context
 
 MAX_FRAME_BYTES = 512 * 2**20
 MAX_HELLO_BYTES = 512
@@ -45,6 +45,8 @@ class TcpNetwork:
     async def serve(self, host: str, port: int) -> None:
         loop = asyncio.get_running_loop()
         self._server = await loop.create_server(lambda: _Link(self), host, port, ssl=self._accept_tls)
+        for listener in self._server.sockets:  # a node that was removed gets no heartbeats
+            probe_when_idle(listener)
 
     def proof(self, sender: str, receiver: str) -> bytes:
         return hmac.digest(self._secret, f"peer {PEER_PROTOCOL}\0{sender}\0{receiver}".encode(), "sha256")

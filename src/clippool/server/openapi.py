@@ -19,7 +19,7 @@ from clippool.model.result import Redone
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import JOB_ID
 from clippool.model.submission import SpecRequest
-from clippool.model.views import Close, Explanation, FailedAttempt, Noted, Peek, Redo, Wanted
+from clippool.model.views import Close, DoubtedWorkers, Explanation, FailedAttempt, Noted, Peek, Redo, Wanted
 from clippool.server.auth import any_of
 from clippool.server.health import Health
 from clippool.server.reports import Batch, Report, Unsaved
@@ -66,6 +66,9 @@ OPERATIONS = {
     "GET /v1/jobs/{id}/wanted": Operation(
         "getWanted", "Say which shards to run next", {200: Wanted}, errors=_NO_JOB
     ),
+    "GET /v1/jobs/{id}/doubted": Operation(
+        "getDoubted", "List the workers whose record is in doubt", {200: DoubtedWorkers}, errors=_NO_JOB
+    ),
     "GET /v1/jobs/{id}/shards/{shard}": Operation(
         "explainShard", "Say what became of one shard", {200: Explanation}, errors=_NO_JOB
     ),
@@ -110,7 +113,9 @@ OPERATIONS = {
         "clearWorker", "Lift a ban or a conviction", {200: dict}, WorkerChoice
     ),
     "GET /v1/cluster": Operation("getCluster", "Read the nodes and their health", {200: ClusterView}),
-    "GET /healthz": Operation("getHealth", "200 if this node can serve", {200: Health, 503: Health}),
+    "GET /healthz": Operation("getHealth", "200 if this node has caught up", {200: Health, 503: Health}),
+    "GET /readyz": Operation("getReadiness", "200 if clients may be sent here", {200: Health, 503: Health}),
+    "GET /livez": Operation("getLiveness", "200 while the process runs", {200: Health}),
     "GET /metrics": Operation("getMetrics", "This node's Prometheus metrics", {200: "text/plain"}),
     "GET /openapi.json": Operation("getOpenApi", "This document", {200: Json}),
     "GET /": Operation("getDashboard", "The dashboard", {200: "text/html"}),

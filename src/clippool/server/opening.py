@@ -1,29 +1,38 @@
 """The node's client port: the SDK's stream if a connection opens with its upgrade, else plain HTTP."""
 
 import asyncio
+import logging
+import math
 import re
 import ssl
+import time
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import cast
 
-from clippool.model.errors import ClippoolError, Forbidden
+from clippool.model.errors import ClippoolError, Forbidden, Unavailable
 from clippool.reducer.process import Reducer
 from clippool.server.auth import credential_in
-from clippool.server.descriptors import CLIENT_SHARE, is_past
+from clippool.server.descriptors import CLIENT_SHARE, HEALTH_SHARE, Room, is_past, limit
+from clippool.server.handshakes import Handshakes
 from clippool.server.polling import Poller, receiver_of
 from clippool.server.posts import MAX_HEAD_BYTES, Posts, in_http, plain_head
-from clippool.server.routing import Router, problem
+from clippool.server.routing import Response, Router, problem
 from clippool.server.stream import Stream
 from clippool.wire.stream import FORMAT_HEADER, REQUEST_LINE, SWITCHED
 
 OPENING_TIMEOUT_S = 30
+EXTRA_TIMEOUT_S = 5  # the whole life of a connection past the clients' share of the files
+LOG_GAP_S = 30
 MAX_OPENING_BYTES = 16 * 1024
 _UPGRADE = re.compile(rb"\r\nupgrade: *clippool\.1\b", re.IGNORECASE)  # a proxy may have dropped this header
 _AUTHORIZATION = re.compile(rb"\r\nauthorization:([^\r]*)", re.IGNORECASE)
+_HEALTH_CHECK = re.compile(rb"(GET|HEAD) (/healthz|/livez|/metrics)[ ?]")
+
+logger = logging.getLogger(__name__)
 
 
-@dataclass(frozen=True)
+@dataclass
 class ClientPort:
     """Call it for each new connection's protocol."""
 
@@ -32,9 +41,20 @@ class ClientPort:
     http: Callable[[], asyncio.Protocol]
     poller: Poller
     tls: ssl.SSLContext | None
+    room: Room = field(default_factory=Room)
+    handshakes: Handshakes = field(default_factory=Handshakes)
+    _logged_at: float = -math.inf
 
     def __call__(self) -> asyncio.Protocol:
         return _Opening(self)
+
+    def note_refusal(self) -> Unavailable:
+        error = Unavailable(f"this reducer's connections are near its limit of {limit():,} open files")
+        self.router.arriving.dropped += 1
+        if time.monotonic() > self._logged_at + LOG_GAP_S:
+            self._logged_at = time.monotonic()
+            logger.warning("refusing new clients: %s", error)
+        return error
 
 
 class _Opening(asyncio.Protocol):
@@ -49,19 +69,34 @@ class _Opening(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._socket = cast(asyncio.Transport, transport)
-        loop = asyncio.get_running_loop()
-        self._timer = loop.call_later(OPENING_TIMEOUT_S, self._socket.abort)
-        if is_past(CLIENT_SHARE, transport):
-            self._port.router.arriving.dropped += 1
-            self._socket.abort()
-        elif self._port.tls:
-            self._handshake = asyncio.create_task(self._start_tls(self._port.tls))
-            loop.call_soon(loop.call_soon, self._pass_on_early)  # once TLS has begun, and before it reads
-        else:
+        self._is_extra = is_past(CLIENT_SHARE, transport)
+        timeout_s = EXTRA_TIMEOUT_S if self._is_extra else OPENING_TIMEOUT_S
+        self._timer = asyncio.get_running_loop().call_later(timeout_s, self._abort)
+        if not self._port.tls:
             self._transport = self._socket
+        if self._is_extra:
+            self._port.room.close_idle_streams()
+            self._port.room.add_extra(self._abort)
+            if is_past(HEALTH_SHARE, transport):
+                self._port.note_refusal()
+                self._abort()
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._timer.cancel()
+        self._port.room.extras.pop(self._abort, None)
+        self._port.handshakes.end(self._begin_tls)
+
+    def _abort(self) -> None:
+        self.connection_lost(None)
+        self._socket.abort()
+
+    def _begin_tls(self) -> bool:
+        if self._socket.is_closing() or not self._port.tls:
+            return False
+        loop = asyncio.get_running_loop()
+        self._task = loop.create_task(self._start_tls(self._port.tls))
+        loop.call_soon(loop.call_soon, self._pass_on_early)  # once TLS has begun, and before it reads
+        return True
 
     async def _start_tls(self, tls: ssl.SSLContext) -> None:
         try:
@@ -69,21 +104,25 @@ class _Opening(asyncio.Protocol):
                 self._socket, self, tls, server_side=True
             )
         except (OSError, RuntimeError):  # the latter if the socket has closed already
-            self._timer.cancel()
-            self._socket.abort()
+            self._abort()
+        self._port.handshakes.end(self._begin_tls)
         if self._data:
             self.data_received(b"")
 
     def _pass_on_early(self) -> None:
-        """Give TLS the bytes that came before it began, since uvloop reads a new connection at once."""
-        if len(self._early) > MAX_OPENING_BYTES:
-            self._socket.abort()
-        elif self._early and not self._socket.is_closing():
-            receiver_of(self._socket.get_protocol())(self._early)
+        """Give TLS the bytes that came before it began."""
+        early, self._early = self._early, b""
+        if not self._socket.is_closing():
+            receiver_of(self._socket.get_protocol())(early)
 
     def data_received(self, data: bytes) -> None:
         if self._port.tls and self._socket.get_protocol() is self:
+            if not self._early:
+                address = self._socket.get_extra_info("peername") or ("",)
+                self._port.handshakes.add(address[0], self._begin_tls)
             self._early += data
+            if len(self._early) > MAX_OPENING_BYTES:
+                self._abort()
             return
         self._data += data
         if not (transport := self._transport) or transport.is_closing():
@@ -92,6 +131,11 @@ class _Opening(asyncio.Protocol):
         head, ended, rest = self._data.partition(b"\r\n\r\n")
         if not ended and len(head) < MAX_OPENING_BYTES and head[:1].isupper():
             return
+        if self._is_extra:
+            self._transport = None
+            transport.pause_reading()
+            self._task = asyncio.create_task(self._serve_extra(transport, head))
+            return
         if ended and len(head) < MAX_HEAD_BYTES and plain_head(head):
             posts = Posts(port.reducer.ingest, port.router, port.http, port.poller, self._socket)
             self._hand_over(transport, posts, self._data)
@@ -99,20 +143,30 @@ class _Opening(asyncio.Protocol):
         if not ended or not head.startswith(REQUEST_LINE) or not _UPGRADE.search(head):
             self._hand_over(transport, port.http(), self._data)
             return
-        header = _AUTHORIZATION.search(head)
-        credential = credential_in(header[1].decode("latin-1") if header else "")
+        credential = _credential_in(head)
         try:
             # 403, since that SDK retries any other error.
             if FORMAT_HEADER[0].lower().encode() not in head.lower():
                 raise Forbidden("this cluster no longer serves the SDK of release 0.3: upgrade clippool")
             port.router.auth.require(credential, ("read", "submit", "report"))
         except ClippoolError as error:
-            transport.write(in_http(problem(error)).replace(b"\r\n", b"\r\nConnection: close\r\n", 1))
+            transport.write(_as_last(problem(error)))
             transport.close()
         else:
             transport.write(SWITCHED)
-            stream = Stream(port.reducer, port.router, credential, port.poller, self._socket)
+            stream = Stream(port.reducer, port.router, credential, port.poller, self._socket, port.room)
             self._hand_over(transport, stream, rest)
+
+    async def _serve_extra(self, transport: asyncio.Transport, head: bytes) -> None:
+        """Answer one health check, or refuse any other request, and close."""
+        if check := _HEALTH_CHECK.match(head):
+            response = await self._port.router.serve(_credential_in(head), "GET", check[2].decode(), b"")
+        else:
+            response = problem(self._port.note_refusal())
+        if not transport.is_closing():
+            answer = _as_last(response)
+            transport.write(answer[: -len(response.body)] if head.startswith(b"HEAD ") else answer)
+            transport.close()
 
     def _hand_over(self, transport: asyncio.Transport, protocol: asyncio.Protocol, data: bytes) -> None:
         self._timer.cancel()
@@ -120,3 +174,12 @@ class _Opening(asyncio.Protocol):
         protocol.connection_made(transport)
         if data:
             protocol.data_received(data)
+
+
+def _credential_in(head: bytes) -> bytes:
+    header = _AUTHORIZATION.search(head)
+    return credential_in(header[1].decode("latin-1") if header else "")
+
+
+def _as_last(response: Response) -> bytes:
+    return in_http(response).replace(b"\r\n", b"\r\nConnection: close\r\n", 1)

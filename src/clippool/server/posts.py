@@ -137,7 +137,8 @@ class Posts(asyncio.Protocol):
         if not self._data or self._is_serving or self._is_full or self._transport.is_closing():
             return
         data, ends_at = self._data, self._data.find(b"\r\n\r\n", 0, MAX_HEAD_BYTES)
-        if self._is_paused or ends_at < 0 or not (head := plain_head(data[:ends_at])):
+        is_plain = ends_at >= 0 and not (self._is_paused or self._router.is_closing)
+        if not is_plain or not (head := plain_head(data[:ends_at])):
             self._hand_over()
             return
         try:

@@ -1,6 +1,7 @@
 """Routes, roles and problem documents, the same over HTTP and over the SDK's stream."""
 
 import logging
+import math
 import re
 from collections.abc import Awaitable, Callable, Iterable, Mapping
 from contextlib import AbstractAsyncContextManager, nullcontext
@@ -103,6 +104,9 @@ class Router:
         self.routes: list[Route] = []
         self.auth, self.arriving, self.unread = auth, Buffers(), Buffers(SLICE_BYTES)
         self.calls = Calls()
+        self.readiness_asked_at = -math.inf
+        self.is_finishing = False  # streams then take no new requests
+        self.is_closing = False  # each HTTP connection then ends after its next answer
         self._patterns: list[re.Pattern[str]] = []
 
     def add(self, routes: Iterable[Route]) -> None:

@@ -1,6 +1,7 @@
 """The node's end of the SDK's stream."""
 
 import asyncio
+import time
 from collections import deque
 from collections.abc import AsyncIterator, Callable, Coroutine
 from contextlib import asynccontextmanager
@@ -17,6 +18,7 @@ from clippool.model.tokens import Caller
 from clippool.reducer.process import Reducer
 from clippool.server.bodies import SLICE_BYTES, Body, slices
 from clippool.server.calls import no_room
+from clippool.server.descriptors import Room
 from clippool.server.polling import READ_BYTES, Poller
 from clippool.server.presence import OnStream
 from clippool.server.recounting import save_recounted
@@ -35,17 +37,25 @@ from clippool.wire.stream import (
 )
 
 MAX_CALLS_PER_STREAM = 10_000
+IDLE_S = 2  # after this, with no call in flight, a stream may be closed to make room
 
 
 class Stream(Framed):
     max_frame_bytes = limits.MAX_BODY_BYTES + 2**16
 
     def __init__(
-        self, reducer: Reducer, router: Router, credential: bytes, poller: Poller, socket: asyncio.Transport
+        self,
+        reducer: Reducer,
+        router: Router,
+        credential: bytes,
+        poller: Poller,
+        socket: asyncio.Transport,
+        room: Room,
     ) -> None:
         super().__init__()
         self._poller, self._socket, self._is_polled = poller, socket, False
         self._reducer, self._router, self._credential = reducer, router, credential
+        self._room, self._heard_at = room, time.monotonic()
         self._unsent: deque[Body] = deque()  # waiting for the client to read
         self._unsent_bytes = self._writing_bytes = 0
         self._writer: asyncio.Task[None] | None = None
@@ -57,9 +67,15 @@ class Stream(Framed):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
         self.transport.set_write_buffer_limits(SLICE_BYTES)
+        self._room.streams[self._abort] = self._is_idle
+        self._room.close_idle_streams()
+
+    def _is_idle(self) -> bool:
+        return not (self._calls or self._writer) and time.monotonic() > self._heard_at + IDLE_S
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._set_polled(False)
+        self._room.streams.pop(self._abort, None)
         self._router.arriving.release(self._abort)
         self._router.unread.release(self._abort)
         self._unsent.clear()
@@ -82,7 +98,7 @@ class Stream(Framed):
             self._router.unread.hold(self._abort, self._unsent_bytes + self._writing_bytes)
 
     def data_received(self, data: bytes) -> None:
-        had_part = self.partial_bytes
+        had_part, self._heard_at = self.partial_bytes, time.monotonic()
         if not had_part and int.from_bytes(data[:4], "little") == len(data) - 4:  # nearly always
             self.frame_received(data[4:])
             return
@@ -155,6 +171,8 @@ class Stream(Framed):
             self.transport.abort()
             return
         try:
+            if self._router.is_finishing:
+                raise Unavailable("this node is stopping")
             if isinstance(request, Records):
                 if self._poller.has_hung_up(self._socket):
                     return
@@ -172,6 +190,8 @@ class Stream(Framed):
                 self._start_call(request.method, self._serve, request)
             elif reason := self._reducer.status.cut_off_from():
                 raise Unavailable(f"this node is waiting for {reason}")
+            elif not request.id and (reason := self._reducer.status.why_avoided()):
+                raise Unavailable(f"this node is waiting for {reason}")  # the client moves, if it can
             else:
                 self._answer(request.id, Response(b""))
         except ClippoolError as error:

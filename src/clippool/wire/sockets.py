@@ -5,11 +5,14 @@ import errno
 import socket
 import ssl
 import struct
+from asyncio.trsock import TransportSocket
 from contextlib import suppress
 
 from clippool.model.cluster import Tls
 
 UNACKNOWLEDGED_TIMEOUT_MS = 3_000
+# A client's machine is probed after this much silence and then this often, and is given up after this long.
+IDLE_S, PROBE_EVERY_S, VANISHED_S = 30, 10, 60
 _OF_NETWORKS = {errno.ENOTCONN, errno.ETIMEDOUT, errno.EHOSTUNREACH, errno.ENETUNREACH, errno.ENETDOWN}
 
 
@@ -40,3 +43,14 @@ def end_if_unacknowledged(transport: asyncio.BaseTransport) -> None:
     than TCP's back-off."""
     if connection := transport.get_extra_info("socket"):  # uvloop has none for a transport that has closed
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MS)
+
+
+def probe_when_idle(listener: socket.socket | TransportSocket) -> None:
+    """Have the kernel drop each accepted connection whose other machine has vanished without a FIN.
+
+    Keepalive finds that out for an idle connection, and the time-out for one with an answer on its way.
+    """
+    listener.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, IDLE_S)
+    listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, PROBE_EVERY_S)
+    listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 1000 * VANISHED_S)

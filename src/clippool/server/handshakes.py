@@ -1,0 +1,51 @@
+"""Gives TLS handshakes their turns, so that a crowd of new clients cannot hold up the loop that also votes.
+
+A handshake costs milliseconds of CPU. So one begins in each turn of the loop at most, and few are under way
+at once. The rest wait with nothing but their first bytes. Addresses take turns, so a machine that opens
+thousands of connections does not keep a health check waiting behind them.
+"""
+
+import asyncio
+import time
+from collections import OrderedDict, deque
+from collections.abc import Callable
+
+MAX_UNDER_WAY = 64
+HOLD_S = 0.25  # a client that takes longer keeps its handshake, but gives up its place
+
+Begin = Callable[[], bool]  # returns False if its client has left
+
+
+class Handshakes:
+    """Each handshake is identified by the function that begins it."""
+
+    def __init__(self) -> None:
+        self._waiting: OrderedDict[str, deque[Begin]] = OrderedDict()  # by the client's address
+        self._under_way: dict[Begin, float] = {}  # when each gives up its place, earliest first
+        self._next: asyncio.Handle | None = None
+        self._is_full = False
+
+    def add(self, address: str, begin: Begin) -> None:
+        self._waiting.setdefault(address, deque()).append(begin)
+        self._next = self._next or asyncio.get_running_loop().call_soon(self._begin_one)
+
+    def end(self, begin: Begin) -> None:
+        if self._under_way.pop(begin, None) and self._is_full and self._next:
+            self._next.cancel()
+            self._is_full, self._next = False, asyncio.get_running_loop().call_soon(self._begin_one)
+
+    def _begin_one(self) -> None:
+        loop, now = asyncio.get_running_loop(), time.monotonic()
+        if len(self._under_way) >= MAX_UNDER_WAY:
+            oldest, until = next(iter(self._under_way.items()))
+            if now < until:
+                self._is_full, self._next = True, loop.call_later(until - now, self._begin_one)
+                return
+            del self._under_way[oldest]
+        address, queue = self._waiting.popitem(last=False)
+        begin = queue.popleft()
+        if queue:
+            self._waiting[address] = queue
+        self._is_full, self._next = False, loop.call_soon(self._begin_one) if self._waiting else None
+        if begin():
+            self._under_way[begin] = now + HOLD_S

@@ -1,0 +1,62 @@
+"""Jobs do not wait for a reducer that is far slower than its peers, unless they need its vote."""
+
+import asyncio
+
+import pytest
+
+from clippool.protocol.slowness import FORGOTTEN_S
+from tests.reducer.staging import finish, report, run, submit, until
+
+
+def slow_down(world, name, turn_s):
+    async def hog():
+        while True:
+            loop.spend(turn_s)
+            await asyncio.sleep(1.05 * turn_s)
+
+    loop = world.processes[name].loop
+    return loop.create_task(hog())
+
+
+@pytest.mark.parametrize("slow", ["n0/0", "n2/0"])  # the first is also the relay
+@pytest.mark.parametrize("turn_s", [0.1, 0.5, 1])
+def test_jobs_are_quick_beside_a_slow_reducer_which_later_takes_its_share_again(slow, turn_s):
+    async def scenario(world):
+        peers, status = world.processes["n1/0"].reducer.peers, world.processes[slow].reducer.status
+        slowing = slow_down(world, slow, turn_s)
+        await asyncio.sleep(0.5 + turn_s)
+        for number in range(40):
+            began = world.now
+            assert await finish(world, f"job{number}") and world.now - began < 0.2
+            await asyncio.sleep(0.1)
+        assert "slower" in status.why_unready()
+        slowing.cancel()
+        await until(lambda: not peers.is_slow(slow))
+        await asyncio.sleep(FORGOTTEN_S + 1)
+        assert status.why_unready() is status.why_avoided() is None
+
+    run(scenario)
+
+
+def test_a_slow_reducer_still_votes_while_another_is_down():
+    async def scenario(world):
+        slow_down(world, "n2/0", 0.5)
+        await until(lambda: world.processes["n1/0"].reducer.peers.is_slow("n2/0"))
+        world.shut_down(world.machines["n0"])
+        for job in map("job{}".format, range(9)):
+            assert isinstance(await submit(world, job, shards=1), tuple) and await report(world, job, 0) == []
+            assert await world.call(lambda reducer, job=job: reducer.jobs.wait(job, 5), "n1/0")
+
+    run(scenario)
+
+
+def test_nobody_is_slow_in_a_cluster_that_lags_everywhere():
+    async def scenario(world):
+        for name, turn_s in zip(world.processes, (0.1, 0.2, 0.3), strict=True):
+            slow_down(world, name, turn_s)
+        await asyncio.sleep(2)
+        for _ in range(100):
+            assert not any(one.reducer.peers.is_slow(name) for name, one in world.processes.items())
+            await asyncio.sleep(0.1)
+
+    run(scenario)
