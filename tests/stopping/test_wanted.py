@@ -8,6 +8,7 @@ import pytest
 
 import clippool
 from clippool.client.audit import verify
+from clippool.model.result import Failure
 from clippool.node.local import LocalCluster
 from clippool.stopping import order_of
 from tests.commands import run
@@ -53,7 +54,7 @@ def test_wanted_on_asyncio_goes_past_failed_shards_and_ends(cluster, name):
                             reporter.report(name, shard, NEW[shard], None, 20)
                         else:
                             reporter.fail(name, shard, "no image")
-            return ran, [shard async for shards in job.wanted() for shard in shards]
+            return ran, [shard async for shards in job.wanted(patience_s=0.1) for shard in shards]
 
     ran, again = asyncio.run(asyncio.wait_for(main(), TIMEOUT_S))
     assert (sorted(ran), sorted(again)) == ([*range(300)], [*range(0, 300, 5)])
@@ -65,13 +66,60 @@ def test_wanted_over_http_lists_a_redone_shard_again(client, name):
     def ask(query):
         return json.loads(client.call("GET", f"/v1/jobs/{name}/wanted?{query}").body)
 
-    assert ask("count=3") == {"shards": list(order[:3]), "next": 3, "generation": 0, "done": False}
+    rest = {"done": False, "since": 0, "awaited": 3, "avoid": []}
+    assert ask("count=3") == {"shards": list(order[:3]), "next": 3, "generation": 0} | rest
     send(client, job, order[:2])
     job.redo([int(order[1])])
-    again = ask("start=3&generation=0&count=1")
-    assert again == {"shards": [order[1], order[3]], "next": 4, "generation": 1, "done": False}
+    again = ask("start=3&generation=0&count=2")
+    assert again == {"shards": [order[1], order[3]], "next": 4, "generation": 1} | rest
     assert ask("start=4&generation=1&count=1")["shards"] == [order[4]]
     assert "count must be" in ask("count=0")["detail"]
+    assert "start must be" in ask("start=2000000")["detail"]
+
+
+@pytest.mark.parametrize("goal", [None, {"half_width": 0.001}])
+def test_wanted_over_http_keeps_to_count_after_redos(client, name, goal):
+    job, order = submit(client, name, shards=25, close="hold", stop=goal)
+    send(client, job, range(25))
+    job.redo(range(25))
+    last, answers = {"next": 25, "generation": 0}, []
+    for turn in range(5):
+        query = f"start={last['next']}&generation={last['generation']}&count=10"
+        last = json.loads(client.call("GET", f"/v1/jobs/{name}/wanted?{query}").body)
+        answers.append((last["shards"], last["generation"]))
+        if not turn:  # one that the caller has had, and one that it has not
+            job.redo(order[[0, 24]].tolist())
+    expected = [(order[:10], 1), (order[10:20], 1), (order[20:24], 1), (order[[0, 24]], 2), ([], 2)]
+    assert answers == [(list(shards), generation) for shards, generation in expected] and not last["done"]
+
+
+def test_a_new_loop_lasts_until_each_retry_has_reported_or_failed_as_before(client, name):
+    job, _ = submit(client, name, shards=2, close="hold")
+
+    def ask(last):
+        query = f"start={last['next']}&since={last['since']}"
+        return json.loads(client.call("GET", f"/v1/jobs/{name}/wanted?{query}").body)
+
+    with client.reporter("w") as reporter:
+        for shard in 0, 1:
+            reporter.fail(name, shard, "boom")
+        reporter.flush()
+        first = ask({"next": 0, "since": 0})
+        send(client, job, [0])
+        assert sorted(first["shards"]) == [0, 1] and not ask(first)["done"]
+        reporter.fail(name, 1, "boom")
+    assert ask(first)["done"]
+    assert job.status().progress.failures == job.cancel().result.failures == [Failure(1, "boom", "w")]
+
+
+def test_a_loop_with_patience_ends_though_a_shard_has_neither_report_nor_failure(client, name):
+    job = client.submit(name, shards=100, deadline_s=600)
+    with client.reporter() as reporter:
+        for shards in job.wanted(patience_s=0.2):
+            reporter.report_many(job.id, shards[1:], 0.5, None, 1)
+    assert list(job.status().progress.missing) == shards[:1]
+    with pytest.raises(clippool.Invalid, match="patience_s"):
+        next(job.wanted(patience_s=0))
 
 
 def test_the_command_line_holds_a_job_lists_its_shards_and_grows_it(cluster, client, name):
@@ -86,7 +134,7 @@ def test_the_command_line_holds_a_job_lists_its_shards_and_grows_it(cluster, cli
     for shard in range(5, 8):
         with client.reporter() as reporter:
             reporter.fail(f"{name}-2", shard, "no image")
-    assert sorted(run("wanted", f"{name}-2", env=env)[1].split()) == ["5", "6", "7"]
+    assert sorted(run("wanted", f"{name}-2", "--patience", 0.1, env=env)[1].split()) == ["5", "6", "7"]
 
 
 def test_a_held_job_waits_through_its_goal_and_a_redo(client, name):

@@ -76,7 +76,9 @@ def workers(context: typer.Context, as_json: AsJson = False) -> None:
 def _row(worker: WorkerStatus) -> tuple[object, ...]:
     task = f"{worker.task} ({worker.task_version})" if worker.task_version else worker.task or "-"
     speed = "-" if worker.speed is None else f"{worker.speed:.2f}x"
-    slots = worker.slots if worker.live else "away"
+    slots = (
+        worker.slots if worker.live else "-" if worker.standing == "doubted" and not worker.task else "away"
+    )
     return (
         worker.name,
         task,

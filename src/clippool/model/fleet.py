@@ -7,7 +7,9 @@ from msgspec import UNSET, Meta, UnsetType
 
 from clippool.model import limits
 
-Standing = Literal["new", "good", "slow", "hasty", "failing", "suspect", "convicted", "probation", "banned"]
+Standing = Literal[
+    "new", "good", "slow", "hasty", "failing", "suspect", "doubted", "convicted", "probation", "banned"
+]
 
 
 class Exhibit(msgspec.Struct, frozen=True):
@@ -77,6 +79,7 @@ class WorkerStatus(msgspec.Struct, frozen=True, kw_only=True):
     speed: float | None = None
     reason: str | None = None
     closed_jobs: list[str] = []  # final jobs that counted its reports, if it is convicted or banned
+    team: str | None = None  # of its token, or whose jobs doubt it
 
 
 class WorkerList(msgspec.Struct, frozen=True):

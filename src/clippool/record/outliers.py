@@ -12,8 +12,9 @@ BODY = 2.5  # standard errors from the centre, within which a worker belongs to 
 BODY_VARIANCE = 0.911  # of a normal variable that is cut off there
 SLACK = 1.2  # times the variance of chance, up to which the body is taken to differ by chance alone
 STEPS = 12
-FEW_WORKERS = 100
+FEW_WORKERS = 100  # a fleet of this size may have twice the variance that its main body shows
 ALARM_RATE = 0.001  # of the tests of a sound fleet
+ALARM_FALSE_SHARE = 0.04  # of the workers that raise an alarm, since the main body's spread is an estimate
 FALSE_SHARE = 0.2  # of the outliers of a fleet that has some
 
 
@@ -24,12 +25,11 @@ def distances(means: Floats, noise: Floats, by_tasks: Floats, tail: Floats) -> t
 
     A scheduler that always gives a worker the same tasks makes all workers differ, though none is broken.
     So the errors include the variance between the workers of the main body (Efron's empirical null). A small
-    fleet shows that poorly, and leans on `by_tasks`: the most variance that repeated tasks could explain.
+    fleet shows that poorly, so it gets more, up to `by_tasks`: the most that repeated tasks could explain.
     """
-    least = by_tasks * min(FEW_WORKERS / len(means), 1.0)
-    centre, between, typical = _median(means), 0.0, _median(noise + least)
+    centre, between, typical = _median(means), 0.0, _median(noise)
     for _ in range(STEPS):
-        squares = np.square(means - centre) / (noise + least + between)
+        squares = np.square(means - centre) / (noise + between)
         body, before = squares < BODY * BODY, (centre, between)
         if 2 * np.count_nonzero(body) <= len(means):
             between = max(2 * between, _median(np.square(means - centre)))
@@ -40,28 +40,34 @@ def distances(means: Floats, noise: Floats, by_tasks: Floats, tail: Floats) -> t
         between *= between > (SLACK - 1) * typical
         if (centre, between) == before:
             break
-    apart = means - centre
-    return apart / np.sqrt(noise + least + between + tail * np.abs(apart)), centre
+    apart, variance = means - centre, noise + between
+    variance += np.clip(by_tasks - between, 0, variance * FEW_WORKERS / len(means))
+    return apart / np.sqrt(variance + tail * np.abs(apart)), centre
 
 
 def outliers(distance: Floats) -> NDArray[np.bool_]:
-    """Benjamini and Hochberg's test on each side: a strict one for the alarm, and then a lenient one.
+    """On each side, a strict test raises the alarm, and Benjamini and Hochberg's lenient one then says who.
 
     So a sound fleet seldom has an outlier, and the more workers are off, the less each needs to stand out.
     """
-    found = np.zeros(len(distance), bool)
+    found, (for_alarm, for_naming) = np.zeros(len(distance), bool), _limits(len(distance))
     for side in distance, -distance:
-        falling = np.sort(side)[::-1][: (len(side) - 1) // 2]
-        if (falling > _limits(len(side), ALARM_RATE)).any():
-            found |= side >= falling[falling > _limits(len(side), FALSE_SHARE)][-1]
+        falling = np.sort(side)[::-1][: len(for_alarm)]
+        if (falling > for_alarm).any():
+            found |= side >= falling[falling > for_naming][-1]
     return found
 
 
 @lru_cache(maxsize=64)
-def _limits(workers: int, rate: float) -> Floats:
-    """The distance that the farthest worker must pass, then the second, and so on for under half of them."""
-    tails = rate / 2 * np.arange(1, (workers - 1) // 2 + 1) / workers
-    return np.interp(np.log(tails), _LOG_TAILS, _DISTANCES)
+def _limits(workers: int) -> list[Floats]:
+    """For both tests: the distance that the farthest worker must pass, then the second, and so on to half.
+
+    If m workers pass a distance on average, k do so with a chance of at most m ** k / k!.
+    """
+    k = np.arange(1.0, (workers - 1) // 2 + 1)
+    rare = np.exp((np.log(ALARM_RATE / 2 / (k * k)) + np.log(k).cumsum()) / k)
+    expected = np.minimum(rare, k * ALARM_FALSE_SHARE / 2), k * FALSE_SHARE / 2
+    return [np.interp(np.log(own / workers), _LOG_TAILS, _DISTANCES) for own in expected]
 
 
 def _median(values: Floats) -> float:

@@ -37,6 +37,10 @@ class Auth:
             one.sha256: Caller(frozenset(one.roles), name) for name, one in tokens.items()
         } | self._own
 
+    def is_team(self, name: str) -> bool:
+        """Whether that token is a team's. One that is not known may have been."""
+        return all(one.team for one in self._callers.values() if one.name == name)
+
     def confirm(self, at: float) -> None:
         """The named tokens were current at that time."""
         self._confirmed_at = max(self._confirmed_at, at)

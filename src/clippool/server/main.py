@@ -19,6 +19,7 @@ from typing import Any, NoReturn
 import msgspec
 import uvloop
 
+from clippool.dispatch.record import Record
 from clippool.dispatch.scheduled_jobs import ScheduledJobs
 from clippool.dispatch.scheduling import Scheduling
 from clippool.ledger.etcd import EtcdStore
@@ -87,7 +88,8 @@ def _router(reducer: Reducer, settings: ReducerSettings) -> Router:
     router.add(reports.routes(reducer, settings.secret))
     router.add(jobs.routes(reducer, JobReader(reducer, scheduled.fleet)))
     router.add(health.routes(reducer, Path(settings.data_dir).parent, router))
-    router.add(workers.routes(Scheduling(scheduled, settings.secret)))
+    router.add(workers.routes(Scheduling(scheduled, settings.secret), reducer))
+    Record(reducer, scheduled.scheduler_of, router.auth.is_team)
     router.add(
         [
             *metrics.routes(reducer, (router.arriving, router.unread)),

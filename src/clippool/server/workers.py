@@ -1,28 +1,59 @@
 """The routes for workers and about them."""
 
 from collections.abc import Awaitable, Callable
+from functools import partial
 
+import msgspec
+
+from clippool.dispatch.credentials import Credentials
 from clippool.dispatch.scheduling import Scheduling
+from clippool.model.codec import from_json, to_json
+from clippool.model.fleet import WorkerList
 from clippool.model.presence import Presence
+from clippool.model.tokens import may_report
+from clippool.record.listing import with_doubts
+from clippool.reducer.process import Reducer
 from clippool.server.routing import Request, Response, Route
+from clippool.wire.work import Name
 
 
-def routes(scheduling: Scheduling) -> list[Route]:
+class _Named(msgspec.Struct):
+    name: Name
+
+
+class _FromWorker(msgspec.Struct):
+    worker: _Named | None = None
+    name: Name | None = None  # in a call for mates
+
+
+def routes(scheduling: Scheduling, reducer: Reducer) -> list[Route]:
+    for_worker = partial(_for_worker, Credentials(reducer))
+
+    async def workers(request: Request) -> Response:
+        fleet, team = msgspec.json.decode(await scheduling.workers(), type=WorkerList), request.caller.team
+        findings = [one for one in reducer.state.doubts.findings.values() if may_report(team, one.fleet)]
+        return Response(to_json(WorkerList(with_doubts(fleet.workers, findings), fleet.partial)))
+
     return [
-        Route("POST", "/v1/work/take", "report", _for_worker(scheduling.take)),
-        Route("POST", "/v1/work/tell", "report", _for_worker(scheduling.tell)),
-        Route("POST", "/v1/work/mates", "report", _for_worker(scheduling.parity_peers)),
-        Route("GET", "/v1/workers", "read", _handler(lambda *_: scheduling.workers()), bulky=True),
+        Route("POST", "/v1/work/take", "report", for_worker(scheduling.take)),
+        Route("POST", "/v1/work/tell", "report", for_worker(scheduling.tell)),
+        Route("POST", "/v1/work/mates", "report", for_worker(scheduling.parity_peers)),
+        Route("GET", "/v1/workers", "read", workers, bulky=True),
         Route("POST", "/v1/workers/ban", "admin", _handler(scheduling.ban)),
         Route("POST", "/v1/workers/clear", "admin", _handler(scheduling.clear)),
     ]
 
 
 def _for_worker(
+    credentials: Credentials,
     call: Callable[[bytes, str | None], Awaitable[bytes]],
 ) -> Callable[[Request], Awaitable[Response]]:
     async def handle(request: Request) -> Response:
-        return Response(await call(request.body, request.caller.team))
+        if not credentials.is_shared((caller := request.caller).stamp):
+            sender = from_json(request.body, _FromWorker)
+            if name := (sender.worker or sender).name:
+                await credentials.admit(caller.stamp, caller.team, name)
+        return Response(await call(request.body, caller.team))
 
     return handle
 

@@ -54,6 +54,7 @@ function workersCard(view, { result, progress }, peek) {
     ? [
         ["suspect", "bad", result.suspect_workers, "Its reports are unlike the others':"],
         ["convicted", "bad", result.convicted_workers, "Convicted on the evidence of many jobs:"],
+        ["doubted", "warn", result.doubted_workers, "Counted, though unlike the rest in other jobs:"],
         ["unvouched", "warn", result.unvouched_workers, "Took more than its share of the job:"],
         ...Object.entries(result.task_code ?? {}).map(([code, names]) => [
           code,

@@ -44,7 +44,7 @@ function workersCard(view, jobs, looks, fleet) {
   const ofJobs = [...found.values()].sort((a, b) => b.ids.length - a.ids.length);
   const rows = [
     ...fleet.workers.filter(isTroubled).map((worker) => ({
-      key: `${worker.name} ${worker.task ?? ""}`,
+      key: `${worker.name} ${worker.task ?? ""} ${worker.team ?? ""}`,
       cells: [worker.name, standingBadge(worker), html("a", { href: "#/workers" }, "across jobs")],
     })),
     ...ofJobs.map(({ key, name, kind, ids }) => ({

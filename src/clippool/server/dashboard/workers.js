@@ -1,4 +1,4 @@
-// The workers that `clippool worker` runs, and their standing across jobs.
+// The workers that `clippool worker` runs, with their standing across jobs, and any other that is doubted.
 
 import { get } from "./api.js";
 import { badge, card, count, html, inParts, jobLink, quiet, short, table, warning, whole } from "./dom.js";
@@ -11,6 +11,7 @@ const STANDINGS = {
   banned: "bad",
   probation: "warn",
   suspect: "warn",
+  doubted: "warn",
   failing: "warn",
   hasty: "warn",
   slow: "warn",
@@ -36,13 +37,13 @@ export async function getWorkers(known) {
 
 function row(view, worker) {
   const { name, task, task_version, live, slots, shards, failures, speed, reason, closed_jobs } = worker;
-  const key = `${name} ${task ?? ""}`;
+  const key = `${name} ${task ?? ""} ${worker.team ?? ""}`;
   const jobs = inParts(view, key, closed_jobs, FIRST_JOBS, (ids) => html("span", { class: "names" }, ids.map(jobLink)));
   const cells = [
     name,
     standingBadge(worker),
     [task, task_version && ` (${task_version})`],
-    live ? whole(slots) : "gone",
+    live ? whole(slots) : task || worker.standing !== "doubted" ? "gone" : "",
     whole(shards),
     whole(failures),
     speed === null ? "" : `${short(speed, 2)}×`,
