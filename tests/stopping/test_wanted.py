@@ -66,7 +66,7 @@ def test_wanted_over_http_lists_a_redone_shard_again(client, name):
     def ask(query):
         return json.loads(client.call("GET", f"/v1/jobs/{name}/wanted?{query}").body)
 
-    rest = {"done": False, "since": 0, "awaited": 3, "avoid": []}
+    rest = {"done": False, "failed_by": 0, "awaited": 3, "avoid": []}
     assert ask("count=3") == {"shards": list(order[:3]), "next": 3, "generation": 0} | rest
     send(client, job, order[:2])
     job.redo([int(order[1])])
@@ -97,14 +97,14 @@ def test_a_new_loop_lasts_until_each_retry_has_reported_or_failed_as_before(clie
     job, _ = submit(client, name, shards=2, close="hold")
 
     def ask(last):
-        query = f"start={last['next']}&since={last['since']}"
+        query = f"start={last['next']}&failed_by={last['failed_by']}"
         return json.loads(client.call("GET", f"/v1/jobs/{name}/wanted?{query}").body)
 
     with client.reporter("w") as reporter:
         for shard in 0, 1:
             reporter.fail(name, shard, "boom")
         reporter.flush()
-        first = ask({"next": 0, "since": 0})
+        first = ask({"next": 0, "failed_by": 0})
         send(client, job, [0])
         assert sorted(first["shards"]) == [0, 1] and not ask(first)["done"]
         reporter.fail(name, 1, "boom")

@@ -424,7 +424,10 @@ class AsyncJobHandle:
         last, poll_s, moved_at = Wanted(), FIRST_POLL_S, time.monotonic()
         while not last.done:
             cursor = {"start": last.next, "generation": last.generation, "count": count}
-            query, awaited = urlencode(cursor | ({"since": last.since} if last.since else {})), last.awaited
+            query, awaited = (
+                urlencode(cursor | ({"failed_by": last.failed_by} if last.failed_by else {})),
+                last.awaited,
+            )
             last = from_json(body_of(await self._client.call("GET", f"{self._path}/wanted?{query}")), Wanted)
             if last.shards:
                 for at in range(0, len(last.shards), most := int(count)):  # a node of 0.9 lists a redo whole

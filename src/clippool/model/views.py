@@ -68,13 +68,13 @@ class Peek(Provisional, frozen=True, kw_only=True):
 
 
 class Wanted(msgspec.Struct, frozen=True, kw_only=True):
-    """What to run next. Ask again with `next` as `start`, and with `generation` and `since`."""
+    """What to run next. Ask again with `next` as `start`, and with `generation` and `failed_by`."""
 
     shards: list[int] = []  # in the seed's order. Empty, unless `done`, while the job waits for reports
     next: int = 0
     generation: int = 0  # which the reports must carry
     done: bool = False  # the job has closed, or each shard that it wants has a report or a failure
-    since: int = 0  # failures up to this time are an earlier loop's, so their retries are waited for
+    failed_by: int = 0  # failures up to this time are an earlier loop's, so their retries are waited for
     awaited: int = 0  # the shards that this loop has had, and that have no report or failure yet
     avoid: list[str] = []  # doubted workers, which should run none of these shards
 

@@ -189,7 +189,7 @@ def routes(reducer: Reducer, reading: JobReader) -> list[Route]:
     async def wanted(request: Request) -> Response:
         start = int(request.number("start", 0, 0, MAX_POSITION))
         generation = int(request.number("generation", 0, 0, limits.MAX_ATTEMPT))
-        loop = Loop.at(start, generation, int(request.number("since", 0, 0, MAX_POSITION)))
+        loop = Loop.at(start, generation, int(request.number("failed_by", 0, 0, MAX_POSITION)))
         count = int(request.number("count", limits.MAX_WANTED_SHARDS, 1, limits.MAX_WANTED_SHARDS))
         async with await turn_for(request):
             answer = await reading.wanted(job_id := request.params["id"], loop, count, request.caller.team)
@@ -223,7 +223,7 @@ def routes(reducer: Reducer, reading: JobReader) -> list[Route]:
             "/v1/jobs/{id}/wanted",
             ("read", "submit"),
             wanted,
-            query=("start", "generation", "since", "count"),
+            query=("start", "generation", "failed_by", "count"),
         ),
         Route("GET", "/v1/jobs/{id}/doubted", ("read", "submit"), doubted),
         Route("GET", "/v1/jobs/{id}/shards/{shard}", ("read", "submit"), explain, bulky=True),

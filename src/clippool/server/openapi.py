@@ -137,6 +137,7 @@ _PARAMETERS: dict[str, Json] = {
     "shard": {"type": "integer", "minimum": 0},
     "start": {"type": "integer", "minimum": 0, "description": "The `next` of the last answer."},
     "generation": {"type": "integer", "minimum": 0, "description": "The `generation` of the last answer."},
+    "failed_by": {"type": "integer", "minimum": 0, "description": "The `failed_by` of the last answer."},
     "count": {"type": "integer", "minimum": 1, "maximum": limits.MAX_WANTED_SHARDS},
     "label": {"type": "array", "items": {"type": "string"}, "description": "NAME=VALUE. All must match."},
     "status": {"enum": list(get_args(Status))},

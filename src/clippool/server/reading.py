@@ -107,7 +107,9 @@ class JobReader:
             self._times.move(
                 cursor, Cursor(job_id, to.start, to.generation), looks_of(spec), self._clock.now()
             )
-        if listed.since != loop.since:  # so that a retry fails later than that by every reducer's clock
+        if (
+            listed.failed_by != loop.failed_by
+        ):  # so that a retry fails later than that by every reducer's clock
             await asyncio.sleep(TICK_S)
         return (
             replace(listed, avoid=sorted(self._doubts.avoided(found.owner, team)))

@@ -36,24 +36,29 @@ class Loop(NamedTuple):
 
     start: int
     generation: int
-    since: int = 0  # as in `Wanted`
+    failed_by: int = 0  # as in `Wanted`
     redos: int = 0
     redone_to: int = 0
 
     @classmethod
-    def at(cls, position: int, generation: int, since: int = 0) -> "Loop":
-        """From an answer's `next`, `generation` and `since`."""
+    def at(cls, position: int, generation: int, failed_by: int = 0) -> "Loop":
+        """From an answer's `next`, `generation` and `failed_by`."""
         rest, start = divmod(position, _PLACES)
         redos, redone_to = divmod(rest, _PLACES)
         if start > limits.MAX_SHARDS or redos > generation or redone_to > start * bool(redos):
             raise Invalid(f"start must be 0 or an answer's `next`, with its `generation`, not {position}")
-        return cls(start, generation - redos, since, redos, redone_to)
+        return cls(start, generation - redos, failed_by, redos, redone_to)
 
     def answer(self, shards: list[int], awaited: int, done: bool) -> Wanted:
         position = self.start + _PLACES * (self.redone_to + _PLACES * self.redos)
         generation = self.generation + self.redos
         return Wanted(
-            shards=shards, next=position, generation=generation, since=self.since, awaited=awaited, done=done
+            shards=shards,
+            next=position,
+            generation=generation,
+            failed_by=self.failed_by,
+            awaited=awaited,
+            done=done,
         )
 
 
@@ -88,8 +93,8 @@ def wanted(
     seen = np.logical_or.reduce([from_bitmap(one.seen, spec.shards) for one in states])
     failures = [one for one in add_up([one.note for one in states]).failures if not seen[one.shard]]
     if not start:
-        loop = loop._replace(since=max((one.at_ms or 0 for one in failures), default=0))
-    failed = [one.shard for one in failures if not 0 < (one.at_ms or 0) <= loop.since]
+        loop = loop._replace(failed_by=max((one.at_ms or 0 for one in failures), default=0))
+    failed = [one.shard for one in failures if not 0 < (one.at_ms or 0) <= loop.failed_by]
     lacking = np.flatnonzero(~seen[rule.order])  # as places in the order
     awaited = np.setdiff1d(lacking[lacking < start], rule.place[failed])
 
@@ -114,7 +119,7 @@ def wanted(
     room = max(limit - len(again), 0) if through == len(redos) else 0
     new = lacking[(lacking >= start) & (lacking < deal_to)][:room]
     shards = rule.order[np.concatenate([again, new])].tolist()
-    loop = Loop(int(new[-1]) + 1 if len(new) else start, through, loop.since)
+    loop = Loop(int(new[-1]) + 1 if len(new) else start, through, loop.failed_by)
     return loop.answer(shards, len(awaited) + len(new), not shards and len(lacking) == len(failed))
 
 
