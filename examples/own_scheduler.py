@@ -1,59 +1,66 @@
-"""An evaluation on a team's own scheduler, which backs up missing shards and resumes an incomplete job.
+"""An evaluation on a team's own scheduler, with preempted machines and rollouts that cannot be repeated.
+
+The agent takes longer to fail than to pass, so preemption cuts off more failures than passes, and the plain
+mean of the reruns is too high. Each report therefore says which draws were lost, and how long each draw ran.
 
 Start `clippool up`, export the variables that it prints, and run this file.
 """
 
 import random
-import threading
 import uuid
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import ThreadPoolExecutor
 
 import clippool
 
-SHARDS = 200
+SHARDS = 400
 ROLLOUTS = 20
 PASS_RATE = 0.3
-BACKUP_AFTER_S = 0.5
-MAX_ATTEMPTS = 3
+MAX_DRAWS = 8  # of one rollout
 DEADLINE_S = 5
 
-broken_images = {40, 41, 42, 43, 44, 45}
-run_over = threading.Event()
+broken_images = set(range(40, 52))
 
 
-def run_rollouts(seed, shard, attempt):
-    """Stands in for real rollouts. A few first attempts hang, and some shards cannot run at all."""
-    if shard % 50 == 7 and attempt == 0:
-        run_over.wait()
+class Preempted(Exception):
+    def __init__(self, age_s):
+        self.age_s = age_s
+
+
+def run_agent():
+    """Stands in for a real rollout. Returns its score, and the seconds that it took."""
+    passed = random.random() < PASS_RATE
+    seconds = random.lognormvariate(0, 0.4) * (60 if passed else 240)
+    if (notice_s := random.expovariate(1 / 1000)) < seconds:
+        raise Preempted(notice_s)
+    return passed, seconds
+
+
+def run_rollout(index, lost):
+    """Draw until there is a score. Never race two draws: the first to end is more often a pass."""
+    for _ in range(MAX_DRAWS):
+        try:
+            return run_agent()
+        except Preempted as preempted:
+            lost.append(clippool.LostDraw(index, "preempted", preempted.age_s))
+        except Exception:  # its score is unknown, so the interval will allow for any
+            lost.append(clippool.LostDraw(index, "error"))
+    return None, None  # unscored, and never a score of zero
+
+
+def run_shard(reporter, job_id, shard):
     if shard in broken_images:
-        raise RuntimeError("the sandbox image is missing")
-    # The seed leaves out the attempt. If attempts differed, racing them would favour short rollouts.
-    rng = random.Random(f"{seed}/{shard}")
-    return [rng.random() < PASS_RATE for _ in range(ROLLOUTS)]
-
-
-def run_shard(reporter, job_id, seed, shard, attempt):
-    try:
-        scores = run_rollouts(seed, shard, attempt)
-    except Exception as error:
-        reporter.fail(job_id, shard, error, attempt)  # missing, with a reason; never a score of zero
-    else:
-        reporter.report_scores(job_id, shard, scores, attempt)
+        reporter.fail(job_id, shard, "the sandbox image is missing")
+        return
+    # `lost` is the whole list, so it also says that no rollout started in an attempt that failed as above.
+    lost = []
+    scores, seconds = zip(*[run_rollout(index, lost) for index in range(ROLLOUTS)], strict=True)
+    reporter.report_scores(job_id, shard, scores, lost=lost, seconds=seconds)
 
 
 def evaluate(job, reporter, executor):
-    """Run every shard that the job lacks, and again while it still lacks some."""
-    for attempt in range(MAX_ATTEMPTS):
-        state = job.status()
-        if state.status != "running":
-            break
-        missing = state.progress.missing
-        print(f"attempt {attempt}: running {len(missing)} shards")
-        tries = [
-            executor.submit(run_shard, reporter, job.id, state.spec.seed, shard, attempt) for shard in missing
-        ]
-        wait(tries, timeout=BACKUP_AFTER_S)
-        reporter.flush()
+    """Run every shard that the job lacks."""
+    list(executor.map(lambda shard: run_shard(reporter, job.id, shard), job.status().progress.missing))
+    reporter.flush()
     job.close()
     return job.result()
 
@@ -77,9 +84,8 @@ def main():
             broken_images.clear()  # someone mends the images
             job = client.submit(f"{name}-resumed", from_job=name, deadline_s=3600)
             result = evaluate(job, reporter, executor)
-        finally:
-            run_over.set()
     low, high = result.interval
+    print(f"redrawn {result.redrawn}, plain mean {result.plain_mean:.3f}, truth {PASS_RATE}")
     print(f"estimate {result.estimate:.3f} ({low:.3f} to {high:.3f}), coverage {result.coverage:.0%}")
 
 

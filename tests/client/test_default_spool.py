@@ -183,4 +183,4 @@ def test_a_log_holds_what_was_taken_and_not_settled_through_torn_writes_and_rewr
     contents, read_to = Contents(), 0
     for end in [*sorted(rng.sample(range(len(data)), 20)), len(data)]:
         read_to += contents.read(data[read_to:end])
-    assert Counter(each_record(bytes(contents.accounts[1].unsettled[source]), ())) == Counter(held)
+    assert Counter(each_record(bytes(contents.accounts[1].unsettled[source]), source)) == Counter(held)

@@ -177,8 +177,8 @@ def test_the_example_scheduler_backs_up_stalled_shards_and_resumes(cluster):
     output = subprocess.check_output(
         [sys.executable, example], env=os.environ | cluster.env(), text=True, timeout=120
     )
-    assert "194 of 200 shards counted" in output
-    assert "why: RuntimeError: the sandbox image is missing\nattempt 0: running 6 shards" in output
+    assert "388 of 400 shards counted" in output
+    assert "why: the sandbox image is missing" in output and "preempted" in output and "retried" not in output
     assert output.endswith("coverage 100%\n")
 
 

@@ -46,7 +46,7 @@ def test_a_large_job_counts_its_short_reports_too(client):
     with client.reporter() as reporter:
         reporter.report_many(job.id, range(40_000), 0.5, 12, [4, 2] * 20_000)
     assert job.status().progress.rollout_coverage == 0.75
-    generation = job.redo(shards=range(1, 30_000, 2)).generation
+    generation = job.redo(shards=range(1, 30_000, 2))
     with client.reporter() as reporter:
         reporter.report_many(job.id, range(1, 30_000, 2), 0.5, 12, 4, generation=generation)
     assert job.result().rollout_coverage == 0.9375

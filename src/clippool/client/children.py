@@ -29,7 +29,7 @@ from clippool.client.errors import Undelivered, Unsaved, error_of, name_some
 from clippool.client.failures import Failures
 from clippool.client.locks import is_locked, unlock
 from clippool.client.outbox import MAX_BATCH_BYTES, Batch
-from clippool.client.records import Source, each_record, record_bytes
+from clippool.client.records import Source, each_record
 from clippool.client.report_log import (
     START_BYTES,
     SUFFIX,
@@ -124,7 +124,7 @@ class ChildsReporter:
         for source, held in () if self.is_given_up else self.account.unsettled.items():
             records = bytes(held)
             if self.copied and self.file.ended_at is None:
-                each = each_record(records, source.metrics)
+                each = each_record(records, source)
                 records = b"".join(one for one in each if (source, one) not in self.copied)
             if records:
                 batches.append(Batch(source, records, 0))
@@ -160,9 +160,7 @@ class ChildsReporter:
         self.noted, saved = len(account.refused), account.saved
         if self.copied:
             held = account.unsettled.items()
-            reports = (
-                (source, one) for source, many in held for one in each_record(bytes(many), source.metrics)
-            )
+            reports = ((source, one) for source, many in held for one in each_record(bytes(many), source))
             self.copied = {report: self.copied[report] for report in reports if report in self.copied}
             saved += sum(self.copied.values())
         if saved > self.saved and (sender := counterpart(account.opened)):
@@ -170,7 +168,7 @@ class ChildsReporter:
 
     def note_refusals(self, entry: Settled, place: float) -> None:
         records, batch = (
-            each_record(entry.records, entry.source.metrics),
+            each_record(entry.records, entry.source),
             Batch(entry.source, entry.records, 0),
         )
         for refusal, unsaved in zip(entry.refusals, refused_in(batch, entry.refusals), strict=True):
@@ -300,9 +298,7 @@ class Children:
         if has_failures:
             self._send_failures(reporter, channel)
         for batch in batches:
-            batch.records = batch.records[
-                : MAX_BATCH_BYTES - MAX_BATCH_BYTES % record_bytes(batch.source.metrics)
-            ]
+            batch.records = batch.records[: MAX_BATCH_BYTES - MAX_BATCH_BYTES % batch.source.record_bytes]
             reporter.requests[batch.source] = channel, (request := request_for(batch))
             channel.send(request, partial(self._answered, reporter, batch))
         return len(batches)
@@ -400,9 +396,7 @@ class Children:
 
 def _owed(reporter: ChildsReporter) -> set[bytes | int]:
     """Its reports that have no answer, and the numbers of its failures that have none."""
-    records = (
-        one for batch in reporter.unanswered() for one in each_record(batch.records, batch.source.metrics)
-    )
+    records = (one for batch in reporter.unanswered() for one in each_record(batch.records, batch.source))
     return set() if reporter.is_given_up else {*records, *reporter.account.failures}
 
 
@@ -419,7 +413,7 @@ def _settle(reporter: ChildsReporter, entry: Settled) -> None:
     if reporter.file.ended_at is None:
         reporter.note_refusals(entry, math.inf)
         indexes = {one.index for one in entry.refusals}
-        for index, record in enumerate(each_record(entry.records, entry.source.metrics)):
+        for index, record in enumerate(each_record(entry.records, entry.source)):
             reporter.copied[entry.source, record] = index not in indexes
         return
     reporter.file.append(entry)

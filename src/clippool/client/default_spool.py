@@ -20,7 +20,7 @@ from pathlib import Path
 
 from clippool import program
 from clippool.client.locks import lock, unlock
-from clippool.client.records import Source, record_bytes
+from clippool.client.records import Source
 from clippool.client.report_log import (
     SUFFIX,
     Account,
@@ -215,7 +215,7 @@ class ReporterLog:
 
     def take(self, source: Source, job: str, records: bytes) -> bool:
         """Whether the file has these reports."""
-        file, count = self._file, len(records) // record_bytes(source.metrics)
+        file, count = self._file, len(records) // source.record_bytes
         with file.callers:
             file.taken, self._taken = file.taken + count, self._taken + count
             return file.append_for_caller(self._opened, Taken(self._number, source, job, records))
@@ -237,7 +237,7 @@ class ReporterLog:
 
     def settle(self, source: Source, records: bytes, refusals: list[Refusal]) -> None:
         refusals = refusals if refusals and program.has_living_ancestor() else []
-        count = len(records) // record_bytes(source.metrics)
+        count = len(records) // source.record_bytes
         self._note(Settled(self._number, source, records, refusals), count)
 
     def update_failure(self, number: int, job: str, failure: Failure | None, generation: int | None) -> None:

@@ -18,7 +18,7 @@ from clippool.client.address import Access
 from clippool.client.default_spool import is_private, remove, remove_log, write_log
 from clippool.client.locks import HAS_LOCKS, is_locked
 from clippool.client.names import job_id_of, job_name
-from clippool.client.records import Source, by_job, record_bytes
+from clippool.client.records import Source, by_job
 from clippool.client.report_log import MAGIC, SUFFIX, Account, Contents
 from clippool.client.spool import Spool
 from clippool.model.errors import Invalid
@@ -30,7 +30,7 @@ log = logging.getLogger("clippool.reporter")
 
 def _by_job(account: Account) -> Iterator[tuple[Source, int, bytes]]:
     for source, held in account.unsettled.items():
-        for key, records in by_job(bytes(held), source.metrics).items():
+        for key, records in by_job(bytes(held), source).items():
             yield source, key, bytes(records)
 
 
@@ -45,7 +45,7 @@ class Leftover(NamedTuple):
         counts = Counter[str]()
         for account in self.accounts:
             for source, key, records in _by_job(account):
-                counts[job_name(key)] += len(records) // record_bytes(source.metrics)
+                counts[job_name(key)] += len(records) // source.record_bytes
         return counts
 
     def __str__(self) -> str:

@@ -30,7 +30,7 @@ class Batch:
     start: int
 
     def __len__(self) -> int:
-        return len(self.records) // record_bytes(self.source.metrics)
+        return len(self.records) // self.source.record_bytes
 
 
 class Batcher:
@@ -57,7 +57,7 @@ class Batcher:
             start, records = self._open.pop(source)
             if len(records) <= MAX_BATCH_BYTES:
                 return Batch(source, bytes(records), start)
-            step = MAX_BATCH_BYTES - MAX_BATCH_BYTES % record_bytes(source.metrics)
+            step = MAX_BATCH_BYTES - MAX_BATCH_BYTES % source.record_bytes
             parts = (bytes(records[at : at + step]) for at in range(0, len(records), step))
             self._cut.extend(Batch(source, part, start) for part in parts)
         return self._cut.popleft() if self._cut else None
@@ -154,7 +154,7 @@ class Outbox:
             entries = (
                 (batch.source, job_id_of(key) or "", bytes(records))
                 for batch in batches
-                for key, records in by_job(batch.records, batch.source.metrics).items()
+                for key, records in by_job(batch.records, batch.source).items()
             )
             spool.copy_out(entries, position)
 
@@ -164,7 +164,7 @@ class Outbox:
         if self.closed:
             raise ClippoolError("the reporter is closed, and did not take this report")
         if self._totals()[1] + self._adopted_bytes - self._settled_bytes + len(records) > _MAX_PENDING_BYTES:
-            most = _MAX_PENDING_BYTES // record_bytes(source.metrics)
+            most = _MAX_PENDING_BYTES // source.record_bytes
             raise Overloaded(
                 f"a reporter holds at most {most:,} unsaved reports, and did not take these: "
                 "call flush() first"
@@ -181,7 +181,7 @@ class Outbox:
 
     def arrive(self, job: str, records: bytes, source: Source) -> bool:
         """Add reports, whatever the limit. True if the spool has them. The caller wakes the sender."""
-        count = len(records) // record_bytes(source.metrics)
+        count = len(records) // source.record_bytes
         with self._arriving:
             added, added_bytes = self._totals()
             self._arrivals.append(_Arrival(source, records, added + count, added_bytes + len(records)))
@@ -194,14 +194,14 @@ class Outbox:
 
     def take_over(self, source: Source, records: bytes) -> None:
         """Add reports that an ended reporter has left in the spool."""
-        self._adopted += len(records) // record_bytes(source.metrics)
+        self._adopted += len(records) // source.record_bytes
         self._adopted_bytes += len(records)
         self._make_fresh(source, records)
 
     def _make_fresh(self, source: Source, records: bytes) -> None:
         if records:
             self.fresh.add(source, records, self._added)
-            self._added += len(records) // record_bytes(source.metrics)
+            self._added += len(records) // source.record_bytes
             self._added_bytes += len(records)
 
     def _gather(self) -> int:
@@ -240,7 +240,7 @@ class Outbox:
             self.to_retry.add(batch.source, to_retry, batch.start)
         size = len(batch.records) - len(to_retry)
         self._settled_bytes += size
-        self.settled += (count := size // record_bytes(batch.source.metrics))
+        self.settled += (count := size // batch.source.record_bytes)
         self.tend_spool()
         return count
 

@@ -1,9 +1,17 @@
-"""Packed reports as the client queues and sends them: `model.report.packed`, with their metrics' names."""
+"""Packed reports as the client queues and sends them: `model.report.packed`, with their metrics' names.
 
+A record is a packed report, and then its encoded `Provenance`, if it has one. That is padded to one of a few
+sizes, so that the records of a batch are all alike in size.
+"""
+
+import struct
 from collections import Counter
 from collections.abc import Iterable
 from typing import NamedTuple, TypeVar
 
+import msgspec
+
+from clippool.model.provenance import Provenance
 from clippool.model.report import PACKED, packed
 
 T = TypeVar("T")
@@ -14,6 +22,10 @@ _PLAIN = packed(1)
 _IDS_BYTES = 16  # job, shard and attempt lead both layouts
 _METRIC_BYTES = 24
 _HEAD_BYTES = _PLAIN.size - _METRIC_BYTES
+_MIN_PROVENANCE_BYTES = 256
+_END = b"\1"  # of a provenance, before the zeros that pad it
+
+_decode_provenance = msgspec.msgpack.Decoder(Provenance).decode
 
 
 class Source(NamedTuple):
@@ -23,19 +35,46 @@ class Source(NamedTuple):
     metrics: Metrics
     unscored_of: str = ""  # as in `wire.stream.Records`
     are_moved: bool = False  # the same. In a spool, only the name of a file of refused reports has it
+    provenance_bytes: int = 0  # at the end of each record
+
+    @property
+    def record_bytes(self) -> int:
+        return _HEAD_BYTES + _METRIC_BYTES * (len(self.metrics) or 1) + self.provenance_bytes
 
 
 def record_bytes(metrics: Metrics) -> int:
-    return _HEAD_BYTES + _METRIC_BYTES * (len(metrics) or 1)
+    """Of a record with no provenance."""
+    return Source("", metrics).record_bytes
 
 
-def pick(records: bytes, metrics: Metrics, indexes: Iterable[int]) -> bytes:
-    size = record_bytes(metrics)
+def with_provenance(records: bytes, source: Source, provenance: Provenance | None) -> tuple[bytes, Source]:
+    """Records that have none, each with this provenance."""
+    if provenance is None:
+        return records, source
+    encoded = msgspec.msgpack.encode(provenance) + _END
+    padded = encoded.ljust(max(1 << (len(encoded) - 1).bit_length(), _MIN_PROVENANCE_BYTES), b"\0")
+    joined = b"".join([record + padded for record in each_record(records, source)])
+    return joined, source._replace(provenance_bytes=len(padded))
+
+
+def without_provenance(records: bytes, source: Source) -> bytes:
+    if not source.provenance_bytes:
+        return records
+    return b"".join([record[: -source.provenance_bytes] for record in each_record(records, source)])
+
+
+def provenances_in(records: bytes, source: Source) -> list[Provenance]:
+    padded = (record[-source.provenance_bytes :] for record in each_record(records, source))
+    return [_decode_provenance(one.rpartition(_END)[0]) for one in padded]
+
+
+def pick(records: bytes, source: Source, indexes: Iterable[int]) -> bytes:
+    size = source.record_bytes
     return b"".join([records[index * size : (index + 1) * size] for index in indexes])
 
 
-def each_record(records: bytes, metrics: Metrics) -> list[bytes]:
-    size = record_bytes(metrics)
+def each_record(records: bytes, source: Source) -> list[bytes]:
+    size = source.record_bytes
     return [records[at : at + size] for at in range(0, len(records), size)]
 
 
@@ -59,18 +98,18 @@ def rows_of_records(records: bytes, metrics: Metrics) -> bytes:
     return b"".join([records[at : at + _IDS_BYTES] + records[at + _HEAD_BYTES : at + end] for at in starts])
 
 
-def by_job(records: bytes, metrics: Metrics) -> dict[int, bytearray]:
+def by_job(records: bytes, source: Source) -> dict[int, bytearray]:
     """The records under each job's key."""
-    size, split = record_bytes(metrics), dict[int, bytearray]()
+    size, split = source.record_bytes, dict[int, bytearray]()
     for at in range(0, len(records), size):
         key = int.from_bytes(records[at : at + 8], "little")
         split.setdefault(key, bytearray()).extend(records[at : at + size])
     return split
 
 
-def readdressed(records: bytes, metrics: Metrics, key: int | None, generation: int | None) -> bytes:
+def readdressed(records: bytes, source: Source, key: int | None, generation: int | None) -> bytes:
     """The same reports for another job, or of another generation. None leaves each its own."""
-    layout = packed(len(metrics) or 1)
+    layout = struct.Struct(f"{packed(len(source.metrics) or 1).format}{source.provenance_bytes}s")
     return b"".join(
         layout.pack(key or job, shard, attempt, own if generation is None else generation, *rest)
         for job, shard, attempt, own, *rest in layout.iter_unpack(records)

@@ -19,7 +19,7 @@ import msgspec
 from clippool import program
 from clippool.client.address import Access
 from clippool.client.names import job_id_of, job_key
-from clippool.client.records import Source, each_record, pick, record_bytes
+from clippool.client.records import Source, each_record, pick
 from clippool.model.report import Refusal
 from clippool.model.result import Failure
 
@@ -148,12 +148,12 @@ def pack(entry: Entry) -> bytes:
 
 def _remove(held: bytearray, records: bytes, source: Source) -> int:
     """Take one copy of each of `records` out of `held`. Returns how many were there."""
-    size = record_bytes(source.metrics)
+    size = source.record_bytes
     if held.startswith(records):
         del held[: len(records)]
         return len(records) // size
     found, last = set[int](), 0
-    for record in each_record(records, source.metrics):
+    for record in each_record(records, source):
         for start in last, 0:  # they are nearly always in order
             at = held.find(record, start)
             while at >= 0 and (at % size or at in found):
@@ -181,7 +181,7 @@ class Account:
 
     @property
     def pending(self) -> int:
-        return sum(len(held) // record_bytes(source.metrics) for source, held in self.unsettled.items())
+        return sum(len(held) // source.record_bytes for source, held in self.unsettled.items())
 
     @property
     def is_empty(self) -> bool:
@@ -214,10 +214,10 @@ class Account:
         if entry.is_by_ancestor and not found:  # it has been applied, or another ancestor came first
             return
         self.removals += 1
-        self.saved += len(entry.records) // record_bytes(source.metrics) - len(entry.refusals)
+        self.saved += len(entry.records) // source.record_bytes - len(entry.refusals)
         # A late report is no error, so only an ancestor with the same reporter has a use for it.
         if kept := [one for one in entry.refusals if one.code != "closed" or self.opened.is_shared]:
-            records = pick(entry.records, source.metrics, (one.index for one in kept))
+            records = pick(entry.records, source, (one.index for one in kept))
             refusals = [Refusal(at, one.code, one.detail) for at, one in enumerate(kept)]
             self.refused.append(Settled(entry.reporter, source, records, refusals))
 
@@ -230,7 +230,7 @@ class Account:
         yield from self.failures.values()
         for source, held in self.unsettled.items():
             yield Taken(number, source, "", bytes(held))
-            for (key,) in set(struct.iter_unpack(f"<Q{record_bytes(source.metrics) - 8}x", held)):
+            for (key,) in set(struct.iter_unpack(f"<Q{source.record_bytes - 8}x", held)):
                 if job := job_id_of(key):
                     yield Taken(number, source, job, b"")
 

@@ -11,16 +11,24 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from clippool.client.blocks import AsyncClosesOnExit
+from clippool.client.draws import Lost, Seconds, provenance_of
 from clippool.client.errors import Unsaved
 from clippool.client.names import job_key, plain
 from clippool.client.outbox import Outbox
-from clippool.client.records import Metrics, Source, readdressed, record_bytes, records_of_rows
+from clippool.client.records import (
+    Metrics,
+    Source,
+    readdressed,
+    record_bytes,
+    records_of_rows,
+    with_provenance,
+)
 from clippool.client.sender import Sender, log
 from clippool.model import limits
 from clippool.model.errors import ClippoolError, Invalid
 from clippool.model.job import Failure
 from clippool.model.report import PACKED, packed, why_invalid
-from clippool.model.scores import NO_SCORE, Score, summarize_rollouts
+from clippool.model.scores import NO_SCORE, Score, read_rollouts, summary_of
 
 if TYPE_CHECKING:
     from numpy.typing import ArrayLike
@@ -160,10 +168,14 @@ class Reporting:
         unscored: int = 0,
         generation: int = 0,
         metrics: Mapping[str, Values | None] | None = None,
+        lost: Lost | None = None,
+        seconds: Seconds | None = None,
+        others: Iterable[str] | None = None,
     ) -> None:
         """Queue one shard's report. `precision` is 1 / the variance of `estimate`; None or inf if no spread.
 
         With named metrics, `metrics` has each one's (estimate, precision, n) in place of those three.
+        `lost`, `seconds` and `others` are as in `report_scores`, but `seconds` is of the whole shard.
         Raises `Invalid` at once for what no job could accept. Other refusals come from `flush`.
         """
         key, ids = job_key(job), _ids(shard, attempt, generation, unscored)
@@ -179,27 +191,50 @@ class Reporting:
                 raise Invalid(
                     "metrics must be a dict by name, and takes the place of estimate, precision and n"
                 )
+            source = Source(self.worker, names) if names else None
+            if lost is not None or seconds is not None or others is not None:
+                provenance = provenance_of(self.worker, lost, seconds, others)
+                record, source = with_provenance(record, Source(self.worker, names), provenance)
         except Invalid as error:
             raise Invalid(f"{job} shard {shard}: {error}") from None
-        self._queue(job, record, Source(self.worker, names) if names else None)
+        self._queue(job, record, source)
 
     def report_scores(
-        self, job: str, shard: int, scores: Iterable[Score], attempt: int = 0, *, generation: int = 0
+        self,
+        job: str,
+        shard: int,
+        scores: Iterable[Score],
+        attempt: int = 0,
+        *,
+        generation: int = 0,
+        lost: Lost | None = None,
+        seconds: Seconds | None = None,
+        others: Iterable[str] | None = None,
     ) -> None:
         """Queue the report that summarizes the rollouts: each a score, a dict of scores by metric, or None.
 
         None, or a dict with no score for the job's first metric, is `unscored`. With no score at all, the
         shard has failed.
+
+        A report with an `attempt` above 0, or for a shard that has failed, stands in for scores that nobody
+        saw, and the interval allows for them. `lost` replaces that assumption: it lists each run of a rollout
+        that gave no score, as a `LostDraw`, and is empty if the earlier attempts never started. `seconds` is
+        how long each scored run took, or the whole shard. If every report gives it, preempted runs are
+        corrected for their age. `others` names any other workers that ran some of the rollouts.
         """
         key = job_key(job)
-        summary = summarize_rollouts(scores)
+        summary = summary_of(rollouts := read_rollouts(scores))
         if summary is None:
             self.fail(job, shard, "no rollout gave a score", attempt)
             return
         names = _checked_names(summary.metrics)
         ids = _ids(shard, attempt, generation, summary.unscored)
         record = packed(len(names) or 1).pack(key, *ids, 0, *summary.values)
-        self._queue(job, record, Source(self.worker, names, plain(summary.unscored_of)) if names else None)
+        source = Source(self.worker, names, plain(summary.unscored_of)) if names else None
+        if lost is not None or seconds is not None or others is not None:
+            provenance = provenance_of(self.worker, lost, seconds, others, rollouts, names)
+            record, source = with_provenance(record, source or Source(self.worker, ()), provenance)
+        self._queue(job, record, source)
 
     def report_many(
         self,
@@ -236,11 +271,15 @@ class Reporting:
         metrics: Sequence[str] = (),
         *,
         unscored_of: str = "",
+        lost: Lost | None = None,
+        seconds: Seconds | None = None,
+        others: Iterable[str] | None = None,
     ) -> None:
         """As `report_rows`, for `model.rows.report_dtype`, which has every field of a report.
 
         `metrics` is the sorted names of the columns of `values`, or empty for the one unnamed metric.
         `unscored_of` is the one whose rollouts `unscored` counts, if that may not be the job's first.
+        `lost`, `seconds` and `others` are as in `report`, and hold for each of the records.
         """
         names = _checked_names(metrics) if metrics is not None and len(metrics) else ()
         if unscored_of and unscored_of not in names:
@@ -256,7 +295,11 @@ class Reporting:
                 records = bytes_of_records(records, len(names) or 1)
         if len(records) % (size := record_bytes(names)):
             raise Invalid(f"records must be a whole number of {size}-byte reports, not {len(records)} bytes")
-        self._queue("", records, Source(self.worker, names, plain(unscored_of)) if names else None)
+        source = Source(self.worker, names, plain(unscored_of)) if names else None
+        if lost is not None or seconds is not None or others is not None:
+            provenance = provenance_of(self.worker, lost, seconds, others)
+            records, source = with_provenance(records, source or Source(self.worker, ()), provenance)
+        self._queue("", records, source)
 
     def resend(self, job: str | None = None, *, to: str | None = None, generation: int | None = None) -> int:
         """Queue the refused reports that the spool kept, or only one job's, and return how many.
@@ -306,9 +349,9 @@ class Reporting:
                 name, records = to or entry.job, entry.records
                 key = job_key(name) if name else None  # which also lets an error name the job
                 if to or generation is not None:
-                    records = readdressed(records, entry.metrics, key, generation)
+                    records = readdressed(records, entry.source, key, generation)
                 is_copied &= outbox.arrive(name, records, entry.source._replace(are_moved=are_moved))
-                count += len(records) // record_bytes(entry.metrics)
+                count += len(records) // entry.source.record_bytes
         except BaseException:
             segment.unlock()
             raise

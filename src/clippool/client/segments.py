@@ -2,7 +2,7 @@
 
 A file is `MAGIC`, then entries: the length and CRC-32 of a payload, as two little-endian 32-bit numbers, then
 the payload, a msgpack `Entry`. Version 1 had no `metrics`, and held reports as `model.report.PACKED`.
-Version 2 had no `unscored_of`.
+Version 2 had no `unscored_of`, and version 3 no `provenance_bytes`.
 """
 
 import struct
@@ -15,11 +15,11 @@ import msgspec
 
 from clippool.client.records import Metrics, Source, records_of_rows
 
-MAGIC = b"clippool spool 3\n"
-OLDER_MAGICS = b"clippool spool 1\n", b"clippool spool 2\n"
+MAGIC = b"clippool spool 4\n"
+OLDER_MAGICS = b"clippool spool 1\n", b"clippool spool 2\n", b"clippool spool 3\n"
 
 _HEAD = struct.Struct("<II")
-_STARTS = (b"\x93", b"\x94", b"\x95")  # of each version's payload: in msgpack, an array of 3, 4 or 5
+_STARTS = (b"\x93", b"\x94", b"\x95", b"\x96")  # of each version's payload: in msgpack, an array of 3 to 6
 
 
 class Entry(msgspec.Struct, array_like=True, gc=False):
@@ -30,14 +30,17 @@ class Entry(msgspec.Struct, array_like=True, gc=False):
     records: bytes
     metrics: Metrics = ()
     unscored_of: str = ""
+    provenance_bytes: int = 0
 
     @property
     def source(self) -> Source:
-        return Source(self.worker, self.metrics, self.unscored_of)
+        return Source(self.worker, self.metrics, self.unscored_of, provenance_bytes=self.provenance_bytes)
 
 
 def pack_entry(source: Source, job: str, records: bytes) -> bytes:
-    payload = msgspec.msgpack.encode(Entry(source.worker, job, records, source.metrics, source.unscored_of))
+    payload = msgspec.msgpack.encode(
+        Entry(source.worker, job, records, source.metrics, source.unscored_of, source.provenance_bytes)
+    )
     return _HEAD.pack(len(payload), zlib.crc32(payload)) + payload
 
 

@@ -23,7 +23,7 @@ from clippool.client.errors import Undelivered, Unsaved, error_of, name_some
 from clippool.client.failures import Failures
 from clippool.client.outbox import Batch, Outbox
 from clippool.client.plain import SLOWEST_BYTES_PER_S
-from clippool.client.records import Metrics, Source, by_job, pick, record_bytes
+from clippool.client.records import Metrics, Source, by_job, pick, provenances_in, without_provenance
 from clippool.client.unsent import Unsent, refused_in, unsaved_at
 from clippool.model.errors import ClippoolError, Invalid, Unauthorized, Unavailable
 from clippool.model.report import Refusal
@@ -48,15 +48,16 @@ log = logging.getLogger("clippool.reporter")
 def request_for(batch: Batch) -> Request:
     # A batch is never given up. The deadline only brings it back to its sender, to be logged.
     deadline = time.monotonic() + LOG_GAP_S + len(batch.records) / SLOWEST_BYTES_PER_S
-    worker, metrics, unscored_of, are_moved = batch.source
-    return Request(Records(0, worker, batch.records, metrics, unscored_of, are_moved), deadline)
+    source, rows = batch.source, without_provenance(batch.records, batch.source)
+    worker = provenances_in(batch.records, source) if source.provenance_bytes else source.worker
+    return Request(Records(0, worker, rows, source.metrics, source.unscored_of, source.are_moved), deadline)
 
 
 def without(batch: Batch, refusals: list[Refusal], indexes: Container[int]) -> tuple[bytes, list[Refusal]]:
     """The batch's other records, and the refusals that index them."""
     places = {index: at for at, index in enumerate(i for i in range(len(batch)) if i not in indexes)}
     kept = [Refusal(places[one.index], one.code, one.detail) for one in refusals if one.index in places]
-    return pick(batch.records, batch.source.metrics, places), kept
+    return pick(batch.records, batch.source, places), kept
 
 
 class Sender:
@@ -180,7 +181,7 @@ class Sender:
         try:
             if self._on_records and records:
                 with as_the_program():
-                    self._on_records(records, source.metrics, refused)
+                    self._on_records(without_provenance(records, source), source.metrics, refused)
         except Exception:
             log.exception("on_receipt raised")
 
@@ -202,11 +203,12 @@ class Sender:
         self, batch: Batch, request: Request, refusals: list[Refusal]
     ) -> tuple[bytes, list[Refusal]]:
         """The records that are done with, and the refusals that index them."""
-        metrics = batch.source.metrics
         again = {one.index: one for one in refusals if self._is_worth_repeating(batch, one)}
         final = [one for one in refusals if one.index not in again]
         self._note_refusals(batch, final)
-        self.saved += self.outbox.settle(batch, to_retry=pick(batch.records, metrics, again)) - len(final)
+        self.saved += self.outbox.settle(batch, to_retry=pick(batch.records, batch.source, again)) - len(
+            final
+        )
         if not again:
             return batch.records, final
         first = next(iter(again.values()))
@@ -220,7 +222,7 @@ class Sender:
         """Workers often start before `submit` has returned, so an unknown job gets some time to appear."""
         if refusal.code != "unknown_job":
             return refusal.code == "unavailable"
-        record, now = pick(batch.records, batch.source.metrics, [refusal.index]), time.monotonic()
+        record, now = pick(batch.records, batch.source, [refusal.index]), time.monotonic()
         return self.wait_for_job_s > 0 and (
             now - self._unknown_since.setdefault(record, now) < self.wait_for_job_s
         )
@@ -246,10 +248,10 @@ class Sender:
             log.warning("%s shard %d already had another report, and only one counts", first.job, first.shard)
         self.conflicting += len(indexes)
         if (key := self.keeps_rivals_of) is not None and self.outbox.spool:
-            metrics = batch.source.metrics
-            if rivals := by_job(pick(batch.records, metrics, sorted(indexes)), metrics).get(key):
+            conflicting = pick(batch.records, batch.source, sorted(indexes))
+            if rivals := by_job(conflicting, batch.source).get(key):
                 self.outbox.spool.keep_refused(batch.source, key, "closed", bytes(rivals))
-                self.saved -= len(rivals) // record_bytes(metrics)  # they count once they are sent on
+                self.saved -= len(rivals) // batch.source.record_bytes  # they count once they are sent on
 
     def _note_refusals(self, batch: Batch, refusals: list[Refusal]) -> None:
         unsaved = refused_in(batch, refusals)
@@ -265,10 +267,9 @@ class Sender:
         """Put refused reports where the team can send them again, and say where that is."""
         if not (self.outbox.spool and refusals):
             return ""
-        metrics = batch.source.metrics
         for code in dict.fromkeys(one.code for one in refusals):
-            refused = pick(batch.records, metrics, [one.index for one in refusals if one.code == code])
-            for key, records in by_job(refused, metrics).items():
+            refused = pick(batch.records, batch.source, [one.index for one in refusals if one.code == code])
+            for key, records in by_job(refused, batch.source).items():
                 self.outbox.spool.keep_refused(batch.source, key, code, bytes(records))
         return f". To send them again: clippool resend {self.outbox.spool.folder}"
 

@@ -8,14 +8,13 @@ from typing import Any
 from clippool.client.errors import Unsaved
 from clippool.client.names import job_name
 from clippool.client.outbox import Batch
-from clippool.client.records import record_bytes
 from clippool.model.report import Refusal, packed
 
 
 def unsaved_at(batch: Batch, index: int, code: str, detail: str) -> Unsaved:
     metrics = batch.source.metrics
     key, shard, attempt, generation, unscored, _, *values = packed(len(metrics) or 1).unpack_from(
-        batch.records, index * record_bytes(metrics)
+        batch.records, index * batch.source.record_bytes
     )
     by_name = {name: tuple(values[3 * at : 3 * at + 3]) for at, name in enumerate(metrics)} or None
     estimate, precision, n = values[:3]

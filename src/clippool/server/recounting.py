@@ -1,62 +1,108 @@
-"""Reports that need their job's spec, which reporters lack: to recount `unscored`, or to be moved."""
+"""Saves the reports that need their job's spec, which reporters lack.
+
+Those are the reports whose `unscored` is of another metric, that are moved from an earlier job, or that come
+with a provenance.
+"""
 
 import asyncio
+from itertools import groupby
 
 import numpy as np
+from msgspec.structs import replace
 
 from clippool.model import limits
-from clippool.model.errors import ClippoolError
-from clippool.model.provenance import source_key, stamped
+from clippool.model.errors import ClippoolError, Invalid
+from clippool.model.provenance import Provenance, Source, check_provenance, fitted, source_key, stamped
 from clippool.model.report import Refusal, RefusalCode
 from clippool.model.rows import report_dtype
 from clippool.model.spec import Spec
 from clippool.model.takeover import are_taken_over
 from clippool.model.tokens import Caller
 from clippool.protocol.judging import NO_SUCH_JOB
+from clippool.reducer.ingest import NEEDS_UPGRADE
 from clippool.reducer.process import Reducer
 from clippool.wire.stream import Records, Saved
 
 LEFT_OUT = "the job was submitted without this worker or shard, so it leaves them out"
+SOURCES_AT_ONCE = 500  # each takes some Python, and other requests wait meanwhile
 
 
-async def save_recounted(reducer: Reducer, records: Records, caller: Caller) -> Saved:
-    """Save the reports, each with the `unscored` of its job's first metric, and none that it left out."""
+async def save_recounted(reducer: Reducer, records: Records, caller: Caller, assigned: bool = False) -> Saved:
+    """Save the reports as their jobs count them, and none that their job left out."""
     rows = np.frombuffer(records.rows, report_dtype(len(records.metrics) or 1)).copy()
-    keys = np.unique(rows["job"]).tolist() if records.unscored_of or records.are_moved else []
+    sources: list[Source] = (
+        [records.worker] * len(rows) if isinstance(records.worker, str) else [*records.worker]
+    )
+    keys = np.unique(rows["job"]).tolist() if records.needs_specs else []
     specs = await asyncio.gather(*(_spec_or_refusal(reducer, key) for key in keys))
     n = dict(zip(records.metrics, rows["values"][:, :, 2].T, strict=False))
-    refused, is_passed_on = list[Refusal](), np.ones(len(rows), bool)
+    refused = dict[int, tuple[RefusalCode, str]]()
     for key, spec in zip(keys, specs, strict=True):
         own = (rows["job"] == np.uint64(key)).nonzero()[0]
-        if not isinstance(
-            spec, Spec
-        ):  # if they went on, the job might be found in time to save a wrong count
-            refused += (Refusal(index, *spec) for index in own.tolist())
-            is_passed_on[own] = False
+        if not isinstance(spec, Spec):  # if they went on, the job might be found in time to save them wrongly
+            refused |= dict.fromkeys(own.tolist(), spec)
             continue
+        for index in () if isinstance(records.worker, str) else own.tolist():
+            if index % SOURCES_AT_ONCE == SOURCES_AT_ONCE - 1:
+                await asyncio.sleep(0)
+            try:
+                sources[index] = _for_job(sources[index], records.metrics, spec)
+                if isinstance(sources[index], Provenance) and not reducer.ingest.takes_provenance:
+                    refused[index] = "unavailable", NEEDS_UPGRADE
+            except Invalid as error:
+                refused[index] = "invalid", str(error)
         if records.are_moved and spec.from_job:
-            worker = np.full(len(own), source_key(records.worker), np.uint64)
-            out = own[~are_taken_over(spec, rows["shard"][own], worker)]
-            refused += (Refusal(index, "void", LEFT_OUT) for index in out.tolist())
-            is_passed_on[out] = False
+            moved = [sources[index] for index in own.tolist()]
+            workers = list(map(source_key, moved))
+            by_key = dict(zip(workers, moved, strict=True))
+            out = own[~are_taken_over(spec, rows["shard"][own], np.array(workers, np.uint64), by_key)]
+            refused |= dict.fromkeys(out.tolist(), ("void", LEFT_OUT))
         if records.unscored_of and (first := next(iter(spec.metrics or ()), None)) != records.unscored_of:
             with np.errstate(all="ignore"):  # replicas refuse a bad n
                 lacking = (
                     rows["unscored"][own] + n[records.unscored_of][own] - (n[first][own] if first in n else 0)
                 )
             rows["unscored"][own] = np.nan_to_num(lacking).clip(0, limits.MAX_UNSCORED)
-    if not (indexes := is_passed_on.nonzero()[0].tolist()):
-        return Saved(records.id, sorted(refused, key=lambda one: one.index))
-    receipt = await reducer.ingest.save(
-        stamped(records.worker, caller.stamp),
-        rows[is_passed_on].tobytes(),
-        records.metrics,
-        team=caller.team_key,
-    )
-    refused += (Refusal(indexes[one.index], one.code, one.detail) for one in receipt.refused)
-    return Saved(
-        records.id, sorted(refused, key=lambda one: one.index), [indexes[at] for at in receipt.conflicting]
-    )
+
+    saved = Saved(records.id, [Refusal(index, *why) for index, why in refused.items()], [])
+    passed_on = (index for index in range(len(rows)) if index not in refused)
+    runs = [(source, list(indexes)) for source, indexes in groupby(passed_on, sources.__getitem__)]
+
+    async def save(source: Source, indexes: list[int]) -> None:
+        receipt = await reducer.ingest.save(
+            stamped(source, caller.stamp),
+            rows.take(indexes).tobytes(),
+            records.metrics,
+            assigned,
+            caller.team_key,
+            has_room=True,
+        )
+        saved.refused += (Refusal(indexes[one.index], one.code, one.detail) for one in receipt.refused)
+        saved.conflicting += map(indexes.__getitem__, receipt.conflicting)
+
+    if runs:
+        reducer.ingest.check_room()
+    for start in range(0, len(runs), SOURCES_AT_ONCE):
+        await asyncio.gather(*(save(*run) for run in runs[start : start + SOURCES_AT_ONCE]))
+    saved.refused.sort(key=lambda one: one.index)
+    return saved
+
+
+def _for_job(source: Source, metrics: tuple[str, ...], spec: Spec) -> Source:
+    """A sender's provenance as its job keeps it: with a column of scores for each of the job's metrics."""
+    if not isinstance(source, Provenance):
+        return source
+    check_provenance(source, len(metrics) or 1)
+    if spec.seeded and not spec.task:  # any draw gives the same score, so none was lost
+        source = Provenance(source.worker, source.others, lost=() if source.lost == () else None)
+    if source == Provenance(source.worker):
+        return source.worker
+    if source.scores and metrics and set(metrics) < set(names := spec.metric_names):
+        given = np.frombuffer(source.scores, "<f8").reshape(-1, len(metrics))
+        scores = np.full((len(given), len(names)), np.nan, "<f8")
+        scores[:, list(map(names.index, metrics))] = given
+        source = replace(source, scores=scores.tobytes())
+    return fitted(source, spec.shards)
 
 
 async def _spec_or_refusal(reducer: Reducer, key: int) -> Spec | tuple[RefusalCode, str]:

@@ -10,11 +10,12 @@ from typing import Annotated, Any, Generic, TypeVar
 
 import msgspec
 from msgspec import UNSET, Meta, UnsetType
+from msgspec.structs import astuple
 
 from clippool.model import limits
 from clippool.model.codec import to_json
 from clippool.model.errors import ClippoolError, Invalid, Malformed, TooLarge
-from clippool.model.provenance import stamped
+from clippool.model.provenance import LostDraw, Numbers, Provenance, pack_scores, pack_seconds, stamped
 from clippool.model.report import Receipt, Refusal, packed
 from clippool.model.spec import Name, key_of
 from clippool.model.tokens import Caller
@@ -24,7 +25,7 @@ from clippool.scheduler.tickets import is_genuine
 from clippool.server.offload import work_on
 from clippool.server.recounting import save_recounted
 from clippool.server.routing import Problem, Request, Response, Route
-from clippool.wire.stream import Records, encode
+from clippool.wire.stream import Records, Saved, encode
 
 R = TypeVar("R")
 # Packed reports, by the names of their metrics and whether they have a good ticket; then by index.
@@ -37,8 +38,16 @@ class Values(msgspec.Struct, gc=False):
     n: float
 
 
+class LostDrawRequest(LostDraw, frozen=True, forbid_unknown_fields=True):
+    """`rollout` counts from 0, or is -1 for all of the report's. `age_s` is how long the draw had run."""
+
+
 class Report(msgspec.Struct, gc=False, kw_only=True):
-    """Has `estimate`, `precision` and `n`, or those of each of its `metrics`."""
+    """Has `estimate`, `precision` and `n`, or those of each of its `metrics`.
+
+    `lost` lists the draws that gave no score, and is empty if earlier attempts never started. `seconds` is
+    how long the shard ran, or a list for its rollouts, beside their `scores`. `others` ran some of them.
+    """
 
     job: Annotated[str, Meta(max_length=128)]
     shard: Annotated[int, Meta(ge=0, lt=limits.MAX_SHARDS)]
@@ -51,6 +60,10 @@ class Report(msgspec.Struct, gc=False, kw_only=True):
     metrics: Annotated[dict[Name, Values], Meta(min_length=1, max_length=limits.MAX_METRICS)] | None = None
     sample: Annotated[int, Meta(ge=0)] | Annotated[str, Meta(max_length=1000)] = 0
     ticket: str | None = None
+    lost: tuple[LostDrawRequest, ...] | None = None
+    seconds: float | Numbers | None = None
+    scores: Numbers | dict[Name, Numbers] | None = None
+    others: tuple[str, ...] | None = None
 
 
 class Unsaved(Problem):
@@ -74,12 +87,15 @@ def check_count(reports: int) -> None:
         raise TooLarge(f"reports: a batch may have {limits.MAX_BATCH_REPORTS}, and this one has {reports}")
 
 
-def check_packed(worker: str, rows: bytes, row_bytes: int) -> None:
+def check_packed(worker: str | list[Provenance], rows: bytes, row_bytes: int) -> None:
     count, spare_bytes = divmod(len(rows), row_bytes)
     check_count(count)
     if spare_bytes:
         raise Invalid(f"rows must be a whole number of {row_bytes}-byte reports")
-    if len(worker) > limits.MAX_WORKER_CHARS:
+    if not isinstance(worker, str):
+        if len(worker) != count:
+            raise Invalid("worker must be a name, or a provenance for each report")
+    elif len(worker) > limits.MAX_WORKER_CHARS:
         raise Invalid(f"worker may have {limits.MAX_WORKER_CHARS} characters")
 
 
@@ -114,7 +130,7 @@ def _decode(body: bytes) -> Batch[Any]:
 def _convert(item: Any) -> Report | str:
     try:
         report = msgspec.convert(item, Report)
-        "".join([report.job, str(report.sample), *(report.metrics or ())]).encode()
+        "".join([report.job, str(report.sample), *(report.metrics or ()), *(report.others or ())]).encode()
     except (msgspec.ValidationError, UnicodeError) as error:
         return str(error)
     return report
@@ -138,8 +154,21 @@ def _columns(report: Report) -> tuple[tuple[str, ...], tuple[float, ...]]:
     return names, tuple(values)
 
 
+def _provenance(report: Report, worker: str, names: tuple[str, ...]) -> Provenance | None:
+    """Scores alone say nothing of a report's draws. Raises `Invalid`."""
+    if report.lost is None and report.seconds is None and report.others is None:
+        return None
+    scores = report.scores or []
+    columns = scores if isinstance(scores, dict) else {}
+    if scores and (tuple(sorted(columns)) != names or len(set(map(len, columns.values()))) > 1):
+        raise Invalid("scores must be a list, or with metrics a list of the same length for each of them")
+    seconds = [report.seconds] if isinstance(report.seconds, float) else report.seconds
+    lost = None if report.lost is None else tuple(LostDraw(*astuple(one)) for one in report.lost)
+    return Provenance(worker, report.others or (), "", lost, pack_seconds(seconds or ()), pack_scores(scores))
+
+
 def _pack_plain(reports: list[Any]) -> bytes | None:
-    """A fast path for the usual batch: one unnamed metric, no ticket, and nothing invalid."""
+    """A fast path for the usual batch: one unnamed metric, no ticket or provenance, and nothing invalid."""
     pack, inf = packed(1).pack, math.inf
     try:
         rows = [
@@ -148,14 +177,16 @@ def _pack_plain(reports: list[Any]) -> bytes | None:
                 one.estimate, inf if one.precision is None else one.precision, one.n,
             )
             for one in reports
-            if one.metrics is None and not one.ticket
+            if one.metrics is None and not one.ticket and one.lost is one.seconds is one.others is None
         ]  # fmt: skip
     except (AttributeError, struct.error):
         return None
     return b"".join(rows) if len(rows) == len(reports) else None
 
 
-def _sorted_out(batch: Batch[Any], secret: str) -> tuple[list[Refusal], Alike]:
+def _sorted_out(batch: Batch[Any], secret: str) -> tuple[list[Refusal], Alike, dict[int, Provenance]]:
+    """The invalid reports, the others, and by index the provenance of those that have one."""
+    provenances: dict[int, Provenance] = {}
     refused: list[Refusal] = []
     alike: Alike = defaultdict(dict)
     for index, report in enumerate(batch.reports):
@@ -163,6 +194,8 @@ def _sorted_out(batch: Batch[Any], secret: str) -> tuple[list[Refusal], Alike]:
             if isinstance(report, str):
                 raise Invalid(report)
             names, values = _columns(report)
+            if provenance := _provenance(report, batch.worker, names):
+                provenances[index] = provenance
         except Invalid as error:
             refused.append(Refusal(index, "invalid", str(error)))
             continue
@@ -175,7 +208,7 @@ def _sorted_out(batch: Batch[Any], secret: str) -> tuple[list[Refusal], Alike]:
         alike[names, assigned][index] = packed(len(names) or 1).pack(
             key, shard, attempt, report.generation, report.unscored, sample, *values
         )
-    return refused, alike
+    return refused, alike, provenances
 
 
 def _answer(receipt: Receipt) -> Response:
@@ -215,10 +248,18 @@ def routes(reducer: Reducer, secret: str) -> list[Route]:
         if plain := await work_on(request.body, partial(_pack_plain, batch.reports)):
             await lobby.confirm(request.presence, [((), plain)])
             return _answer(await ingest.save(source, plain, (), team=team))
-        refused, alike = await work_on(request.body, partial(_sorted_out, batch, secret))
+        refused, alike, provenances = await work_on(request.body, partial(_sorted_out, batch, secret))
         kinds = {kind: b"".join(rows.values()) for kind, rows in alike.items()}
         await lobby.confirm(request.presence, ((metrics, rows) for (metrics, _), rows in kinds.items()))
-        outcomes = await ingest.save_kinds(source, kinds, team, request.presence)
+        outcomes: list[Receipt | Saved] = []
+        if not provenances:
+            outcomes += await ingest.save_kinds(source, kinds, team, request.presence)
+        for (metrics, assigned), rows in kinds.items() if provenances else ():
+            request.presence.check()
+            told = [provenances.get(index) or Provenance(batch.worker) for index in alike[metrics, assigned]]
+            outcomes.append(
+                await save_recounted(reducer, Records(0, told, rows, metrics), request.caller, assigned)
+            )
         conflicting: list[int] = []
         for indexes, receipt in zip(map(list, alike.values()), outcomes, strict=True):
             refused += (Refusal(indexes[one.index], one.code, one.detail) for one in receipt.refused)

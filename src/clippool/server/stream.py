@@ -178,7 +178,7 @@ class Stream(Framed):
                     return
                 team = (caller := self._router.auth.require(self._credential, "report")).team_key
                 check_records(request)
-                if request.unscored_of or request.are_moved:
+                if not isinstance(request.worker, str) or request.needs_specs:
                     self._start_call("POST", self._save_recounted, request, caller, len(frame))
                     return
                 source, done = stamped(request.worker, caller.stamp), partial(self._saved, request.id)

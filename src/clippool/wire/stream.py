@@ -7,6 +7,7 @@ and each answer repeats the `id` of its request.
 
 import msgspec
 
+from clippool.model.provenance import Provenance
 from clippool.model.report import Refusal
 
 FORMAT_HEADER = "Clippool-Format", "2"  # the latest spec format that the client can read
@@ -30,14 +31,21 @@ class Records(msgspec.Struct, array_like=True, tag=6, gc=False):
 
     `are_moved` says that the reports were made for an earlier job. The node then refuses as void those that
     their new job was submitted without. Nodes before 0.6.0 ignore it.
+
+    `worker` is the name of all the rows' worker, or each row's provenance, which nodes before 0.10 refuse.
     """
 
     id: int
-    worker: str
+    worker: str | list[Provenance]
     rows: bytes
     metrics: tuple[str, ...] = ()
     unscored_of: str = ""
     are_moved: bool = False
+
+    @property
+    def needs_specs(self) -> bool:
+        """Whether a node must look up the rows' jobs before it can save them."""
+        return bool(self.unscored_of) or self.are_moved or not isinstance(self.worker, str)
 
 
 NONCE_HEADER = "Clippool-Nonce"  # carries `Call.nonce` over plain HTTP
