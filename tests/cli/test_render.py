@@ -1,6 +1,8 @@
+import numpy as np
 import pytest
 
 import clippool
+from benchmarks.lost_draws import Job, World
 from clippool.cli import render
 from clippool.model.job import Failure, Result
 from clippool.model.result import Doubt, GroupResult, MetricResult
@@ -70,3 +72,16 @@ def test_a_job_with_a_task_is_not_advised_to_declare_its_assignment(capsys, caus
     result = Result(counted=ShardSet([[0, 99]]), missing=ShardSet(), doubts=[Doubt(cause, 0, 0.1)], **FIGURES)
     render.print_result(result, has_task=has_task)
     assert ("--assignment" in capsys.readouterr().out) != has_task
+
+
+@pytest.mark.parametrize(
+    ("score", "sentence"),
+    [("slow failures", "may have scored anything from 0 to 1"), ("cost", "have no bound")],
+)
+def test_a_result_counts_its_stand_ins_and_says_what_it_allows_for_them(capsys, score, sentence):
+    result = Job.run(World(score, shards=100, crashes=0.1), np.random.default_rng(0)).pool()
+    render.print_result(result)
+    printed = capsys.readouterr().out
+    assert "{crashed} crashed, {preempted} preempted".format(**result.redrawn) in printed
+    assert f"{result.age_correction:+.2g}  (in the estimate" in printed
+    assert f"{result.unknown_draws} lost draws" in printed and sentence in printed

@@ -290,6 +290,18 @@ def test_a_doubtful_result_shows_both_readings(page, cluster, client, name):
     expect(region(page, "Funnel plot")).to_contain_text(f"{len(result.flags['undecided'])} undecided")
 
 
+def test_a_result_shows_its_stand_ins_and_that_no_range_bounds_them(page, cluster, client, name):
+    job = client.submit(name, shards=50, deadline_s=600)
+    with client.reporter("w") as reporter:
+        for shard in range(50):
+            reporter.report_scores(name, shard, [200 + shard, 201 + shard], attempt=int(shard < 10))
+    job.result(60)
+    sign_in(page, cluster, f"jobs/{name}")
+    expect(region(page, "Stand-ins")).to_contain_text("20For lost draws: 20 retried")
+    expect(region(page, "Why the interval is wide")).to_contain_text("Reruns stand in for lost draws")
+    expect(region(page, "Why the interval is wide")).to_contain_text("they have no bound")
+
+
 def test_every_cause_of_doubt_has_its_sentence(cluster, fetch):
     script = fetch(f"{cluster.urls[0]}/assets/figures.js")[2].decode()
     assert [cause for cause in get_args(DoubtCause) if f"\n  {cause}:" not in script] == []

@@ -122,6 +122,8 @@ def _print_comparison(comparison: "Comparison") -> None:
             "\nThe interval is wide because the number of rollouts varies with the score: "
             'if tasks should count alike, submit the jobs with weighting="shards".'
         )
+    if "redrawn" in wide:
+        print("\nThe interval is wide because reruns stand in for lost draws: each job's result says why.")
     if "missing" in wide:
         print("\nThe interval is wide because a job lacks some shards or rollouts: run them again.")
 

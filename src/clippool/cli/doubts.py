@@ -66,7 +66,7 @@ def explain_doubts(
     of_job: bool,
     has_task: bool,
 ) -> Iterator[str]:
-    """One sentence on the largest doubt about the reports, and one on what is missing."""
+    """One sentence on the largest doubt about the reports, and then on lost draws and what is missing."""
     doubts = [doubt for doubt in result.doubts if is_noticeable(doubt, result.stderr)]
     if largest := next((doubt for doubt in doubts if doubt.cause in _CAUSES), None):
         cause, remedy = _CAUSES[largest.cause]
@@ -78,6 +78,7 @@ def explain_doubts(
             "" if result.other_reading is None else f" (the other reading is {shown(result.other_reading)})"
         )
         yield f"{subject} is wide because {cause}{other}: {remedy}{', in a new job' if of_job else ''}."
+    yield from _explain_lost(subject, result, any(doubt.cause == "redrawn" for doubt in doubts))
     if not result.missing_range or not any(doubt.cause == "missing" for doubt in result.doubts):
         return
     within = " to ".join(f"{end:.4g}" for end in result.missing_range)
@@ -88,3 +89,20 @@ def explain_doubts(
         )
     elif any(doubt.cause == "missing" for doubt in doubts):
         yield f"{subject} is wide because the missing scores may be anything from {within}: run them again."
+
+
+def _explain_lost(subject: str, result: Result | MetricResult, is_wide: bool) -> Iterator[str]:
+    draws = f"{result.unknown_draws:,} lost draw{'s' * (result.unknown_draws != 1)}"
+    within = " to ".join(f"{end:.4g}" for end in result.missing_range or ())
+    if result.unknown_draws and result.unbounded:
+        yield (
+            f"{subject} assumes that {draws} would have scored within the range seen, {within}. "
+            "Unknown draws have no bound unless you declare a value range."
+        )
+    elif result.unknown_draws and is_wide:
+        yield (
+            f"{subject} is wide because {draws} may have scored anything from {within}: remove the cause, "
+            "give errors and time-outs a score, or declare the job seeded if its rollouts repeat exactly."
+        )
+    elif is_wide:
+        yield f"{subject} is wide because preemption hit shards unlike the rest: declare groups."

@@ -136,6 +136,13 @@ def _estimate_fields(result: Result) -> Fields:
     if result.rollouts is not None:
         ran = f" of {result.rollouts + result.unscored:,} have a score" if result.unscored else ""
         fields.append(("rollouts", f"{result.rollouts:,}{ran}"))
+    if result.redrawn:
+        causes = ", ".join(f"{own:,} {cause.replace('_', ' ')}" for cause, own in result.redrawn.items())
+        fields.append(("stand-ins", f"{sum(result.redrawn.values()):,}  (for lost draws: {causes})"))
+    if moved := result.age_correction:
+        fields.append(
+            ("age correction", f"{moved:+.2g}  (in the estimate, since preemption hits long draws)")
+        )
     if result.rollouts_run is not None:
         fields.append(("rollouts run", f"{result.rollouts_run:,}  (with backups, retries and redone shards)"))
     return fields

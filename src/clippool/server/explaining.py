@@ -168,6 +168,8 @@ def explain_closed(
         if shard in result.short:
             text += " Some of its rollouts lack a score."
         text += _provenance_text(report)
+        if "redrawn" in flags:
+            text += " Reruns stand in for lost draws, and the job's interval allows for that."
         if report and report.worker in result.suspect_workers:
             text += f" Its worker's reports are unlike the other workers', so {report.worker} is a suspect."
         return _explanation(job.id, job.spec, shard, text, state="counted", report=report, flags=flags)

@@ -19,6 +19,8 @@ const DOUBTS = {
   n_clipped: "A few reports claim far more rollouts than the rest, perhaps truly. Declare rollouts_per_shard.",
   sizes: "n varies with the score. If each shard should count alike, set weighting to shards.",
   precision: "The mean by precision differs from the mean by n.",
+  redrawn:
+    "Reruns stand in for lost draws, which may have scored otherwise. Remove the cause, or give errors and time-outs a score.",
   missing: "Some shards or rollouts gave no score. Run them again.",
   stopped: "The job stopped early, so the interval allows for the repeated tests and for the shards that never ran.",
 };
@@ -52,6 +54,14 @@ function coverageTile({ spec, result, progress, metricNames }) {
   return tile("Coverage", percent(least), least < coverage - 1e-9 ? shards + why : shards);
 }
 
+function redrawnTile({ redrawn = {}, age_correction }) {
+  const causes = Object.entries(redrawn);
+  if (!causes.length) return null;
+  const why = causes.map(([cause, own]) => `${whole(own)} ${cause.replace("_", " ")}`).join(", ");
+  const moved = age_correction ? `. The estimate includes ${short(age_correction, 2)} for their age` : "";
+  return tile("Stand-ins", whole(causes.reduce((sum, [, own]) => sum + own, 0)), `For lost draws: ${why}${moved}`);
+}
+
 export function tiles(job, peek) {
   const { status, spec, result } = job;
   if (status !== "final") {
@@ -72,6 +82,7 @@ export function tiles(job, peek) {
       tile("These tasks", span(narrower, stderr), "The 95% interval, were just these tasks run again"),
     typeof other_reading === "number" &&
       tile("Other reading", figure(other_reading, stderr), "If the undecided shards were judged the other way"),
+    redrawnTile(result),
     tile("Plain mean", isHuge ? short(plain_mean) : figure(plain_mean, stderr), "With no report clipped"),
     tile("Clip bound", clip_bound === null ? "None" : short(clip_bound, 2), "The most that one report can move it"),
     coverageTile(job),
@@ -79,12 +90,15 @@ export function tiles(job, peek) {
 }
 
 // Only doubts that add more than a standard error to the interval are worth a reader's time.
-export function doubtCard({ doubts = [], stderr, other_reading, estimate, flags, by_group = {} }) {
+export function doubtCard({ doubts = [], stderr, other_reading, estimate, flags, by_group = {}, unbounded }) {
   const sentences = Object.keys(by_group).length ? { ...DOUBTS, ...DOUBTS_WITH_GROUPS } : DOUBTS;
   const large = doubts.filter(
     ({ below, above }, at) => Math.max(below, above) > stderr || (!at && other_reading !== null),
   );
-  if (!large.length) return null;
+  const unlimited =
+    unbounded &&
+    html("p", {}, "Missing and unknown scores are taken to lie among those seen. With no value range, they have no bound.");
+  if (!large.length) return unlimited ? notice("What the interval assumes", unlimited) : null;
   const readings =
     other_reading !== null &&
     `The likelier reading is ${figure(estimate, stderr)}, and the other is ${figure(other_reading, stderr)}: ` +
@@ -93,6 +107,7 @@ export function doubtCard({ doubts = [], stderr, other_reading, estimate, flags,
     "Why the interval is wide",
     readings && html("p", {}, readings),
     large.map(({ cause }) => html("p", {}, sentences[cause] ?? cause)),
+    unlimited,
   );
 }
 
