@@ -8,7 +8,6 @@ every rollout that they begin. Each result is also recomputed with `verify`.
 """
 
 import argparse
-import asyncio
 import math
 import re
 import tempfile
@@ -22,13 +21,10 @@ import numpy as np
 from benchmarks.stopping import LIARS, SHARDS, WORKERS, cases, fields_of, is_missed, times_of
 from clippool.client import Client
 from clippool.client.audit import verify
-from clippool.model.report import summarize
 from clippool.node.local import LocalCluster
 from clippool.simulate.processes import allow_many_connections
 from clippool.simulate.stragglers import running
-from clippool.simulate.stragglers_fleet import Part, SleepingSlot, Troupe
-from clippool.wire.work import Record
-from clippool.worker.slots import Outcome
+from clippool.simulate.stragglers_fleet import Part, Troupe
 
 PASS_S = 0.4  # the median time of a shard whose rollouts all pass
 DRAIN_S = 3  # after the last result, so that the work in flight is counted
@@ -42,31 +38,13 @@ def drawn(case, seed):
     return tasks, PASS_S * times_of(rng, tasks, fleet)
 
 
-def record_of(score, rollouts):
-    passes = round(score * rollouts)
-    estimate, precision, n = summarize([1] * passes + [0] * (rollouts - passes))
-    return Record(estimate, precision if precision < math.inf else None, n)
-
-
-class Slot(SleepingSlot):
-    def __init__(self, case, troupe, part, spent):
-        super().__init__(troupe, part, spent)
-        self._case, self._is_liar = case, part.name.startswith("liar")
-        drawn(case, 0)  # reads any files before the work starts
-
-    async def run(self, task, assignment):
-        tasks, seconds = drawn(self._case, assignment.seed)
-        score, length_s, fleet = tasks.scores[assignment.shard], seconds[assignment.shard], self._case[-1]
-        if self._is_liar:
-            score, length_s = fleet.lie, length_s * fleet.pace
-        start = time.monotonic()
-        self._ends = [start + length_s * (at + 1) / tasks.n for at in range(tasks.n)]
-        try:
-            await asyncio.sleep(length_s)
-            self._ends = [0] * tasks.n
-        finally:
-            self._spent.rollouts += min(self.steps + 1, tasks.n)
-        return Outcome(record_of(score, tasks.n))
+def draw(case, part, given, index):
+    """One rollout. A shard's passes come first, and its rollouts share its time equally."""
+    tasks, seconds = drawn(case, given.seed)
+    score, length_s, fleet = tasks.scores[given.shard], seconds[given.shard], case[-1]
+    if part.name.startswith("liar"):
+        score, length_s = fleet.lie, length_s * fleet.pace
+    return float(index < round(score * tasks.n)), float(length_s / tasks.n)
 
 
 def goal_of(client, tasks, seed):
@@ -88,7 +66,7 @@ def run_wave(cluster, client, case, seeds):
         {"task": task, "seed": seed, "stop": goal_of(client, tasks, seed), **fields_of(tasks)}
         for seed, tasks in of_seed.items()
     ]
-    troupe = Troupe(cluster.urls, cluster.token, task, parts, 0, 0, True, partial(Slot, case))
+    troupe = Troupe(cluster.urls, cluster.token, task, parts, 0, draw=partial(draw, case))
     with running(troupe, WORKERS // 2) as spent:
         jobs = [client.submit(f"job-{spec['seed']}", deadline_s=3600, **spec) for spec in specs]
         results = [job.result() for job in jobs]

@@ -25,7 +25,7 @@ if TYPE_CHECKING:
     )
     from clippool.model.job import Result
     from clippool.model.provenance import EVERY_ROLLOUT, LostDraw
-    from clippool.model.shard import Shard
+    from clippool.model.shard import Rollout, Shard, rollout
     from clippool.model.shardset import ShardSet
     from clippool.pooling import pool
 
@@ -47,6 +47,7 @@ __all__ = [
     "Reporter",
     "Result",
     "RetryLater",
+    "Rollout",
     "Shard",
     "ShardSet",
     "StillRunning",
@@ -54,6 +55,7 @@ __all__ = [
     "Unavailable",
     "Undelivered",
     "pool",
+    "rollout",
 ]
 
 _HOMES = {
@@ -63,7 +65,7 @@ _HOMES = {
     **dict.fromkeys(["Cancelled", "Incomplete"], "client.errors"),
     **dict.fromkeys(["EVERY_ROLLOUT", "LostDraw"], "model.provenance"),
     "Result": "model.job",
-    "Shard": "model.shard",
+    **dict.fromkeys(["Rollout", "Shard", "rollout"], "model.shard"),
     "ShardSet": "model.shardset",
     "pool": "pooling",
 }

@@ -41,7 +41,9 @@ def tries(crew):
 
 
 def test_a_rate_limit_on_the_whole_fleet_costs_no_shard(crew, tmp_path):
-    write_task(crew, "if not os.path.exists(params['ok']): raise RuntimeError('429')", "return [1, 0]")
+    write_task(
+        crew, "if not os.path.exists(params['ok']): raise RuntimeError('429')", "return [1, 0, 1, 0, 1]"
+    )
     crew.hire("a", "b", options=["--slots", "2"])
     job = crew.submit(288, {"ok": str(tmp_path / "ok")})
     wait_for(crew.attempts)
@@ -54,7 +56,7 @@ def test_a_rate_limit_on_the_whole_fleet_costs_no_shard(crew, tmp_path):
 
 @pytest.mark.parametrize("max_attempts", [1, 4])
 def test_a_bad_shard_gets_max_attempts(crew, max_attempts):
-    write_task(crew, "return [1 / (shard.index - 3)]")
+    write_task(crew, "return [1 / (shard.index - 3)] * 5")
     crew.hire("a")
     result = crew.submit(10, min_coverage=0.9, max_attempts=max_attempts).result(TIMEOUT_S)
     assert (list(result.missing), tries(crew)[3]) == ([3], max_attempts)
@@ -62,7 +64,7 @@ def test_a_bad_shard_gets_max_attempts(crew, max_attempts):
 
 def test_retry_later_costs_no_attempt(crew):
     write_task(
-        crew, "if shard.index == 2 and shard.attempt < 5: raise clippool.RetryLater(0.3)", "return [1]"
+        crew, "if shard.index == 2 and shard.attempt < 5: raise clippool.RetryLater(0.3)", "return [1] * 5"
     )
     crew.hire("a")
     assert crew.submit(4, max_attempts=1).result(TIMEOUT_S).coverage == 1
@@ -109,7 +111,9 @@ def test_only_workers_of_a_jobs_task_version_run_it(crew):
 
 
 def test_the_seed_shuffles_the_shards(crew, tmp_path):
-    write_task(crew, "with open(params['order'], 'a') as order: print(shard.index, file=order)", "return [1]")
+    write_task(
+        crew, "with open(params['order'], 'a') as order: print(shard.index, file=order)", "return [1] * 5"
+    )
     crew.hire("a")
     orders = []
     for turn, seed in enumerate((1, 1, 2)):
@@ -122,7 +126,7 @@ def test_the_seed_shuffles_the_shards(crew, tmp_path):
 
 
 def test_one_worker_serves_several_tasks_within_its_slots(crew, tmp_path):
-    write_task(crew, "os.mkdir(params['lock']); time.sleep(0.01); os.rmdir(params['lock'])", "return [1]")
+    write_task(crew, "os.mkdir(params['lock']); time.sleep(0.01); os.rmdir(params['lock'])", "return [1] * 5")
     with open(crew.folder / f"{crew.module}.py", "a") as source:
         source.write("def other(shard):\n    return [0 for _ in run(shard)]\n")
     other, params = f"{crew.module}:other", {"trail": str(crew.trail), "lock": str(tmp_path / "lock")}
@@ -140,7 +144,7 @@ def test_a_worker_keeps_its_default_name_through_a_restart(crew, tmp_path):
         env = os.environ | crew.cluster.env() | {"WHO": "w", "TMPDIR": str(tmp_path)}
         return subprocess.Popen(command, cwd=crew.folder, env=env)
 
-    write_task(crew, "return [1]")
+    write_task(crew, "return [1] * 5")
     names = []
     for _ in range(2):
         crew.workers["w"] = start()

@@ -1,56 +1,20 @@
 """How a worker keeps its parity group up to date, in virtual time."""
 
-import asyncio
 from itertools import pairwise
-from types import SimpleNamespace
 
-import msgspec
-
-from clippool.wire.work import Assignment, Mailbox, encode
-from clippool.worker import agent, uplink
-from clippool.worker.slots import Outcome
-from tests.seeded.loop import Loop, Scheduler
+from clippool.worker import uplink
+from tests.worker.test_machine import Scene, assignment
 
 RUN_S = 30
 
 
-class IdleSlot:
-    steps = 0
-
-    async def prepare(self):
-        return {}
-
-    close = prepare
-
-    async def run(self, task, assignment):
-        await asyncio.sleep(RUN_S / 2)
-        return Outcome(error="nothing to do")
-
-
 def times_asked(parities, mates_at):
     """One slot gets a shard for each of `parities`, which runs for half of the time."""
-    scheduler, asked = Scheduler(), []
-    shards = [Assignment("j", 0, 0, "", 0, 1, msgspec.Raw(b"{}"), 1, parity) for parity in parities]
-
-    async def call(_method, target, _body, timeout):
-        await asyncio.sleep(0.001)
-        answer = []
-        if target.endswith("take"):
-            answer = shards.pop(0) if shards else await asyncio.sleep(timeout)
-        elif target.endswith("mates"):
-            asked.append(scheduler.now)
-            answer = [Mailbox("127.0.0.1", 1, "c")] * mates_at(scheduler.now)
-        return SimpleNamespace(status=200, body=encode(answer))
-
-    async def work():
-        mates = SimpleNamespace(mailbox=None, close=lambda: None, recall=lambda *_: None)
-        worker = agent.Worker(
-            SimpleNamespace(call=call), "w", ["t"], "", [IdleSlot() for _ in parities], mates
-        )
-        await asyncio.wait([asyncio.create_task(worker.run())], timeout=RUN_S)
-
-    scheduler.run(Loop(scheduler, "worker").spawn(work()), max_steps=100_000)
-    return asked
+    shards = [assignment(shard, 1, parity=parity) for shard, parity in enumerate(parities)]
+    scene = Scene(*shards, slots=len(shards), seconds=lambda: RUN_S / 2)
+    scene.peers, scene.is_saved = mates_at, True
+    scene.until(RUN_S)
+    return scene.asked_for_peers
 
 
 def gaps_s(times):

@@ -144,7 +144,7 @@ def test_failing_shards_cost_three_attempts_and_their_errors_reach_the_team(crew
 def test_a_shard_that_fails_or_hangs_once_is_retried(crew):
     crew.hire("a")
     ways = {"1": "raise", "2": "crash", "3": "hang", "bad_attempts": 1}
-    job = crew.submit(6, ways, redundancy="none")
+    job = crew.submit(6, ways, redundancy="none", cleanup_s=2)
     assert [report.attempt for report in crew.exact_reports(job)] == [0, 1, 1, 1, 0, 0]
     assert job.result().failures == []
 

@@ -1,9 +1,13 @@
 """Shard functions that share state between rollouts or shards. The slots import them from this file."""
 
 import asyncio
+import json
 import os
+import pickle
 import subprocess
 import sys
+import time
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -12,7 +16,8 @@ from clippool.model.errors import Invalid, RetryLater
 from clippool.model.spec import Spec
 from clippool.model.submission import Submission
 from clippool.model.takeover import check_rollouts, spec_taking_over
-from tests.worker.test_slots import in_the_repository, stop_after_a_step, with_slot  # noqa: F401
+from clippool.worker.commands import Trim
+from tests.worker.test_slots import in_the_repository, with_slot  # noqa: F401
 
 LIMIT = asyncio.Semaphore(1)
 
@@ -45,6 +50,84 @@ async def shares_a_limit(shard):
         each.result()
 
 
+WAYS_TO_READ = {
+    "one by one": lambda seeds: (1 for _ in enumerate(seeds)),
+    "by index": lambda seeds: (seeds[at] % 2 for at in range(len(seeds))),
+    "ends early": lambda seeds: (1 for _ in zip(range(2), seeds, strict=False)),
+    "none": lambda seeds: (1 for _ in range(len(seeds))),
+    "backwards": lambda seeds: (1 for _ in reversed(seeds)),
+    "array": lambda seeds: (1 for _ in np.array(seeds)),
+    "pickle": lambda seeds: (1 for _ in pickle.loads(pickle.dumps(seeds))),
+    "json": lambda seeds: (1 for _ in zip(json.loads(json.dumps(seeds)), seeds, strict=True)),
+    "list": lambda seeds: [1 for _ in seeds],
+    "two each": lambda seeds: (score for _ in seeds for score in (0, 1)),
+}
+
+
+def reads(shard):
+    return WAYS_TO_READ[shard.params](shard.rollout_seeds)
+
+
+def waits_in_its_second_rollout(shard):
+    try:
+        for index, _ in enumerate(shard.rollout_seeds):
+            Path(shard.params, f"began-{index}").touch()
+            while index == 1 and not Path(shard.params, "go").exists():
+                time.sleep(0.01)
+            yield index
+    finally:
+        Path(shard.params, "tidied").touch()
+
+
+def test_draws_are_told_apart_only_if_seeds_are_read_one_by_one():
+    async def scenario(slot, run):
+        for way in WAYS_TO_READ:
+            outcome = await slot.outcome(id := await slot.start(way, rollouts=4))
+            assert outcome.record.n == {"ends early": 2, "two each": 8}.get(way, 4), way
+            assert outcome.is_one_draw == (way not in ("one by one", "by index", "ends early")), way
+            assert outcome.is_one_draw or len(slot.draws(id)) == outcome.record.n
+
+    with_slot(f"{__name__}:reads", scenario)
+
+
+def test_a_generator_gives_up_its_tail_in_the_middle_of_a_rollout(tmp_path):
+    async def scenario(slot, run):
+        id = await slot.start(str(tmp_path), rollouts=5)
+        await slot.until((tmp_path / "began-1").exists)
+        slot.runner.obey(Trim(id, 0))
+        await slot.until(lambda: slot.heard[id] and slot.heard[id][-1].end == 2)
+        (tmp_path / "go").touch()
+        assert not (await slot.outcome(id)).error and len(slot.draws(id)) == 2
+        assert (tmp_path / "tidied").exists() and not (tmp_path / "began-2").exists()
+
+    with_slot(f"{__name__}:waits_in_its_second_rollout", scenario)
+
+
+def test_an_attempt_cleans_up_when_its_worker_goes(tmp_path):
+    async def scenario(slot, run):
+        await slot.start(str(tmp_path))
+        await slot.until((tmp_path / "began-1").exists)
+
+    with_slot(f"{__name__}:waits_in_its_second_rollout", scenario)
+    assert (tmp_path / "tidied").exists()
+
+
+def test_a_task_that_fails_to_load_again_is_tried_until_it_loads(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "flaky.py").write_text(
+        "import os\n"
+        "with open('loads', 'a') as loads: loads.write('x')\n"
+        "assert os.path.getsize('loads') != 2\n"
+        "def run(shard): return os._exit(3) if shard.params else [1]\n"
+    )
+
+    async def scenario(slot, run):
+        assert (await run(True)).cause == "crashed"
+        assert (await run(False)).record and (tmp_path / "loads").read_text() == "xxx"
+
+    with_slot("flaky:run", scenario)
+
+
 @pytest.mark.parametrize("as_dict", [False, True])
 def test_a_score_is_read_when_it_is_given(as_dict):
     async def scenario(slot, run):
@@ -66,7 +149,7 @@ def test_errors_are_found_inside_a_task_group():
 def test_a_stopped_async_shard_does_not_break_the_next(leaves_them):
     async def scenario(slot, run):
         first = await run({"s": 0.001})
-        await stop_after_a_step(slot, run({"s": 3600, "leaves_them": leaves_them}))
+        await slot.stop_after_a_step({"s": 3600, "leaves_them": leaves_them})
         assert first.record and (await run({"s": 0.001})).record
 
     with_slot(f"{__name__}:shares_a_limit", scenario)

@@ -1,12 +1,15 @@
 import asyncio
+import itertools
+from collections import defaultdict
 
 import pytest
 from msgspec import Raw
 
 from clippool.model.errors import Invalid
 from clippool.wire.work import Assignment, Record, encode
+from clippool.worker.commands import Freed, Progress, Start, Stop
 from clippool.worker.seeds import rollout_seeds
-from clippool.worker.slots import ProcessSlot
+from clippool.worker.slots import ProcessRunner
 
 
 @pytest.fixture(autouse=True)
@@ -14,31 +17,64 @@ def in_the_repository(monkeypatch, pytestconfig):
     monkeypatch.chdir(pytestconfig.rootpath)
 
 
-def with_slot(task, scenario):
+class Slot:
+    """Stands in for the state machine, in front of one real process."""
+
+    def __init__(self, task, concurrency):
+        self.runner, self.free, self.heard = ProcessRunner([task], 1, concurrency), 0, defaultdict(list)
+        self._task, self._ids = task, itertools.count()
+        self.running = asyncio.create_task(self.runner.run(self._hear))
+
+    def _hear(self, event):
+        if isinstance(event, Freed):
+            self.free += event.slots
+        elif isinstance(event, Progress):
+            self.heard[event.id].append(event)
+
+    async def until(self, condition):
+        async with asyncio.timeout(50):  # less than the default time to clean up
+            while not (value := condition()):
+                if (await asyncio.wait([self.running], timeout=0.005))[0]:
+                    self.running.result()
+        return value
+
+    async def start(self, params, metrics=(), rollouts=2, **more):
+        await self.until(lambda: self.free)
+        given = Assignment("j", 0, 0, "ticket", 1, rollouts, Raw(encode(params)), 1, None, metrics, **more)
+        self.free -= 1
+        self.runner.obey(Start(id := next(self._ids), self._task, given))
+        return id
+
+    async def outcome(self, id):
+        return await self.until(lambda: self.heard[id] and self.heard[id][-1].outcome)
+
+    async def stop(self, id):
+        self.runner.obey(Stop(id))
+        await self.outcome(id)
+
+    async def stop_after_a_step(self, params, **more):
+        id = await self.start(params, **more)
+        await self.until(lambda: any(progress.steps for progress in self.heard[id]))
+        await self.stop(id)
+
+    def draws(self, id):
+        return [progress.draw for progress in self.heard[id] if progress.draw]
+
+
+def with_slot(task, scenario, concurrency=1):
     async def main():
-        slot = ProcessSlot([task])
+        slot = Slot(task, concurrency)
 
         async def run(params, metrics=()):
-            await slot.prepare()
-            return await slot.run(
-                task, Assignment("j", 0, 0, "ticket", 1, 2, Raw(encode(params)), 1, None, metrics)
-            )
+            return await slot.outcome(await slot.start(params, metrics))
 
         try:
             await scenario(slot, run)
         finally:
-            await slot.close()
+            slot.running.cancel()
+            await asyncio.wait([slot.running])
 
     asyncio.run(main())
-
-
-async def stop_after_a_step(slot, running):
-    await slot.prepare()
-    task = asyncio.create_task(running)
-    while not slot.steps:
-        await asyncio.sleep(0.01)
-    task.cancel()
-    await asyncio.wait([task])
 
 
 def test_a_function_may_give_its_scores_in_any_usual_form():
@@ -90,7 +126,7 @@ def test_a_long_error_keeps_its_start_and_its_end():
 
 def test_a_stopped_shard_tidies_up_and_the_slot_goes_on(tmp_path):
     async def scenario(slot, run):
-        await stop_after_a_step(slot, run(["tidies up", str(tmp_path / "tidied")]))
+        await slot.stop_after_a_step(["tidies up", str(tmp_path / "tidied")])
         assert (await run(["list"])).record
         assert (tmp_path / "tidied").exists()
 
@@ -99,7 +135,7 @@ def test_a_stopped_shard_tidies_up_and_the_slot_goes_on(tmp_path):
 
 def test_a_shard_that_will_not_stop_is_killed():
     async def scenario(slot, run):
-        await stop_after_a_step(slot, run({"0": "hang"}))
+        await slot.stop_after_a_step({"0": "hang"}, cleanup_s=0.2)
         assert (await run({})).record.n == 2
 
     with_slot("tests.worker.tasks:run", scenario)

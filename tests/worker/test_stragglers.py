@@ -10,11 +10,19 @@ from clippool.simulate.stragglers_fleet import Part
 @pytest.mark.parametrize(("fault", "redundancy"), [("slow", "hedge"), ("rack", "parity:2+1")])
 def test_a_faulty_run_gives_the_fault_free_answer(cluster, fault, redundancy):
     asked = Scenario(
-        jobs=2, shards=30, workers=10, shard_s=0.2, fault=fault, share=0.2, redundancy=redundancy
+        jobs=2,
+        shards=30,
+        workers=10,
+        shard_s=0.2,
+        fault=fault,
+        share=0.2,
+        redundancy=redundancy,
+        follow_seeds=True,
     )
     pair = [run_once(cluster.urls, cluster.token, scenario) for scenario in (fault_free(asked), asked)]
     figures = figures_of([pair])
-    assert (figures.final_jobs, figures.least_coverage, figures.changed_jobs) == (2, 1, 0)
+    assert (figures.final_jobs, figures.least_coverage) == (2, 1)
+    assert len({tuple(job.result.plain_mean for job in run.jobs) for run in pair}) == 1
     assert pair[0].spent.rollouts == 2 * 30 * 20
     assert figures.extra_rollouts > 0
     timed = figures_of([(replace(pair[0], took_s=[5, 15]), replace(pair[1], took_s=[12, 10]))])

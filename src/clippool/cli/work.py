@@ -26,13 +26,17 @@ def worker(
     task: Annotated[
         list[str],
         typer.Option(
-            metavar="MODULE:FUNCTION", help="The shard function; repeat it for several. No other code is run."
+            metavar="MODULE:FUNCTION",
+            help="The function to run; repeat it for several. No other code is run.",
         ),
     ],
     task_version: Annotated[
         str | None, typer.Option(help="A job with a `task_version` runs only on workers that have the same.")
     ] = None,
-    slots: Annotated[int, typer.Option(min=1, help="Shards at once, each in its own process.")] = 1,
+    slots: Annotated[int, typer.Option(min=1, help="Processes that run the task.")] = 1,
+    concurrency: Annotated[
+        int, typer.Option(min=1, help="Rollouts at once in each process, for a `@clippool.rollout` function.")
+    ] = 1,
     name: Annotated[str | None, typer.Option(help="Unique to this worker. [default: HOST-N]")] = None,
     zone: Annotated[
         str | None, typer.Option(help="What fails together with this worker, such as a rack. [default: HOST]")
@@ -43,7 +47,7 @@ def worker(
 ) -> None:
     """Run the shards of every job whose spec names one of these tasks.
 
-    Ctrl-C or SIGTERM finishes the running shards and exits. A second one hands them back unfinished.
+    Ctrl-C or SIGTERM finishes what is running and exits. A second one hands it back unfinished.
     """
     import asyncio
     import importlib.util
@@ -54,7 +58,7 @@ def worker(
     from clippool.worker.process import serve
 
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
-    asyncio.run(serve(task, task_version, slots, name, zone, mates_port))
+    asyncio.run(serve(task, task_version, slots, name, zone, mates_port, concurrency))
 
 
 def workers(context: typer.Context, as_json: AsJson = False) -> None:

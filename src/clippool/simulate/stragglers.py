@@ -1,6 +1,6 @@
 """The `stragglers` workload: our workers run the shards while some of them are slow, cut off or dead.
 
-Each round is run twice with the same seeds: with no fault and no redundancy, and then as asked.
+Each round is run twice: with no fault and no redundancy, and then as asked.
 """
 
 import asyncio
@@ -24,6 +24,7 @@ from clippool.model.job import Job
 from clippool.model.spec import Redundancy
 from clippool.node.local import LocalCluster
 from clippool.simulate.processes import Child, allow_many_connections
+from clippool.simulate.sleeping import Function
 from clippool.simulate.stragglers_fleet import METRIC, Part, Spent, Troupe, perform
 
 Fault = Literal["none", "slow", "link", "crash", "rack"]
@@ -34,6 +35,7 @@ ZONES = 20
 WORKERS_PER_PROCESS = 100
 SETTLE_S = 1.5  # a scheduler first listens to a new fleet
 MAX_STRETCH, MAX_EXTRA_ROLLOUTS, MAX_BIAS_SE = 1.1, 0.05, 0.5
+MAX_LOAD_CPU = 0.9
 
 
 @dataclass(frozen=True)
@@ -46,30 +48,39 @@ class Scenario:
     fault: Fault = "slow"
     share: float = 0.01
     shard_s: float = 2.0
-    follow_seeds: bool = True
+    function: Function = "generator"
+    slots: int = 1
+    follow_seeds: bool = False  # and the jobs say that they are `seeded`
+    warm: bool = False  # the fleet first runs a job that is not timed
     seed: int = 0
 
     def __post_init__(self) -> None:
         Redundancy.parse(self.redundancy)
         if self.fault not in get_args(Fault):
             raise Invalid(f"fault must be one of {', '.join(get_args(Fault))}, not {self.fault!r}")
+        if self.function not in get_args(Function):
+            raise Invalid(f"function must be one of {', '.join(get_args(Function))}, not {self.function!r}")
+        if self.warm and self.fault not in ("none", "slow"):
+            raise Invalid(f"fault {self.fault!r} would strike in the job that warms the fleet")
         if not (
-            min(self.jobs, self.shards, self.rollouts, self.workers) >= 1 and 0 < self.shard_s < math.inf
+            min(self.jobs, self.shards, self.rollouts, self.workers, self.slots) >= 1
+            and 0 < self.shard_s < math.inf
         ):
-            raise Invalid("jobs, shards, rollouts, workers and shard_s must be positive")
+            raise Invalid("jobs, shards, rollouts, workers, slots and shard_s must be positive")
         if not 0 <= self.share <= 0.5:
             raise Invalid(f"the share of faulty workers must be from 0 to 0.5, not {self.share}")
 
     @property
     def ideal_s(self) -> float:
-        return max(self.jobs * self.shards / self.workers, 1) * self.shard_s
+        least = 1 / self.rollouts if self.function == "rollout" else 1
+        return max(self.jobs * self.shards / (self.workers * self.slots), least) * self.shard_s
 
     def parts(self) -> list[Part]:
         """A fault other than slow compute strikes at a random moment of the map phase."""
         draw = random.Random(self.seed)
         faulty = round(self.share * self.workers)
         zones = max(self.workers // max(faulty, 1), 2) if self.fault == "rack" else ZONES
-        parts = [Part(f"w{index}", f"rack{index % zones}") for index in range(self.workers)]
+        parts = [Part(f"w{index}", f"rack{index % zones}", slots=self.slots) for index in range(self.workers)]
         moments = [draw.uniform(0.1, 0.95) * self.ideal_s for _ in range(faulty)]
         if self.fault == "rack" and faulty:
             return [replace(part, dies_at=moments[0]) if part.zone == "rack0" else part for part in parts]
@@ -94,7 +105,7 @@ class Run:
 class Figures(msgspec.Struct, frozen=True, kw_only=True):
     """Stretch is each job's time over that of the fault-free job that finished in the same place.
 
-    Bias is the mean shift of the estimate.
+    Bias is the mean shift of the estimate from the mean of the first draws, had they all run to their ends.
     """
 
     scenario: Scenario
@@ -110,12 +121,13 @@ class Figures(msgspec.Struct, frozen=True, kw_only=True):
     extra_rollouts: float
     bytes_per_shard: float
     bias_se: float | None
-    changed_jobs: int  # whose plain mean differs from the fault-free run's
+    load_cpu: float
 
     @property
     def checks(self) -> dict[str, bool]:
         return {
             "full coverage": self.least_coverage == 1,
+            "the workers had CPU to spare": self.load_cpu <= MAX_LOAD_CPU,
             f"stretch at most {MAX_STRETCH}": self.worst_stretch <= MAX_STRETCH,
             f"extra rollouts at most {MAX_EXTRA_ROLLOUTS:.0%}": self.extra_rollouts <= MAX_EXTRA_ROLLOUTS,
             f"bias under {MAX_BIAS_SE} SE": self.bias_se is not None and abs(self.bias_se) < MAX_BIAS_SE,
@@ -126,8 +138,9 @@ class Figures(msgspec.Struct, frozen=True, kw_only=True):
         bias = "none final" if self.bias_se is None else f"{self.bias_se:+.3f} standard errors"
         return [
             f"{asked.jobs} x {asked.shards} shards of {asked.shard_s:g} s, {self.rounds} round(s), "
-            f"redundancy {asked.redundancy}, seed {asked.seed}",
-            f"{asked.workers} workers, up to {self.workers_per_process} to a process; "
+            f"{asked.function} function, redundancy {asked.redundancy}, seed {asked.seed}",
+            f"{asked.workers} workers of {asked.slots} slot(s), "
+            f"up to {self.workers_per_process} to a process; "
             f"fault '{asked.fault}' on {asked.share:.0%}; a failed rollout takes 3x as long",
             f"final           {self.final_jobs} of {asked.jobs * self.rounds}, "
             f"least coverage {self.least_coverage:.4f}",
@@ -135,7 +148,7 @@ class Figures(msgspec.Struct, frozen=True, kw_only=True):
             f"stretch         {self.median_stretch:.3f} median, {self.worst_stretch:.3f} worst",
             f"extra rollouts  {self.extra_rollouts:.2%}",
             f"bytes a shard   {self.bytes_per_shard:.0f}",
-            f"bias            {bias}; the plain mean changed in {self.changed_jobs} job(s)",
+            f"bias            {bias}",
             *(f"{'met   ' if met else 'MISSED'}  {check}" for check, met in self.checks.items()),
         ]
 
@@ -163,10 +176,7 @@ def running(troupe: Troupe, workers_per_process: int = WORKERS_PER_PROCESS) -> I
         for child in children:
             child.pipe.send("stop")
         for child in children:
-            spent: Spent = child.receive()
-            total.rollouts += spent.rollouts
-            total.bytes += spent.bytes
-            total.starts += spent.starts
+            total.add(child.receive())
 
 
 def run_once(urls: list[str], token: str, scenario: Scenario) -> Run:
@@ -174,7 +184,8 @@ def run_once(urls: list[str], token: str, scenario: Scenario) -> Run:
     task = f"stragglers:{secrets.token_hex(4)}"
     parts = [replace(part, name=f"{part.name}-{task[-8:]}") for part in scenario.parts()]
     rollout_s, delay_s = scenario.shard_s / scenario.rollouts, LINK_DELAY_SHARDS * scenario.shard_s
-    with running(Troupe(urls, token, task, parts, rollout_s, delay_s, scenario.follow_seeds)) as spent:
+    troupe = Troupe(urls, token, task, parts, rollout_s, delay_s, scenario.follow_seeds, scenario.function)
+    with running(troupe) as spent:
         jobs, took_s = zip(*asyncio.run(_evaluate(urls, token, task, scenario)), strict=True)
     return Run(scenario, list(jobs), list(took_s), spent)
 
@@ -194,18 +205,22 @@ async def _evaluate(urls: list[str], token: str, task: str, scenario: Scenario) 
             value_range=METRIC.value_range,
             task=task,
             redundancy=scenario.redundancy,
+            seeded=scenario.follow_seeds,
             seed=random.Random(f"{scenario.seed}/{index}").getrandbits(62),
         )
         return await job.status(wait=2 * deadline_s), time.monotonic() - start
 
     async with AsyncClient(urls, token) as client:
+        if scenario.warm:
+            await one(scenario.jobs)
         return await asyncio.gather(*map(one, range(scenario.jobs)))
 
 
 def figures_of(pairs: Sequence[tuple[Run, Run]]) -> Figures:
     """Each pair is a fault-free run and a faulty one with its seed."""
     scenario = pairs[0][1].scenario
-    stretches, shifts, coverages, changed = [], [], [], 0
+    stderr = METRIC.spread / math.sqrt(scenario.shards * scenario.rollouts)
+    stretches, shifts, coverages = [], [], []
     for base, run in pairs:
         # Jobs finish in the order of their acceptance, which differs from run to run.
         times = (
@@ -215,19 +230,14 @@ def figures_of(pairs: Sequence[tuple[Run, Run]]) -> Figures:
         stretches += [
             took_s / base_s for took_s, base_s in zip(sorted(times), sorted(base.took_s), strict=True)
         ]
-        for base_job, job in zip(base.jobs, run.jobs, strict=True):
-            ours, theirs = job.result, base_job.result
-            changed += not (ours and theirs and ours.plain_mean == theirs.plain_mean)
-            coverages.append(ours.coverage if ours else 0)
-            if (
-                ours
-                and theirs
-                and ours.estimate is not None
-                and theirs.estimate is not None
-                and theirs.stderr
-            ):
-                shifts.append((ours.estimate - theirs.estimate) / theirs.stderr)
-    shards = len(pairs) * scenario.jobs * scenario.shards
+        first_scores: dict[str, list[float]] = {}
+        for (id, _, _), (_, score) in run.spent.first_draws.items():
+            first_scores.setdefault(id, []).append(score or 0)
+        for job in run.jobs:
+            coverages.append(job.result.coverage if job.result else 0)
+            if job.result and job.result.estimate is not None:
+                shifts.append((job.result.estimate - statistics.fmean(first_scores[job.id])) / stderr)
+    shards = len(pairs) * (scenario.jobs + scenario.warm) * scenario.shards
     return Figures(
         scenario=scenario,
         rounds=len(pairs),
@@ -241,9 +251,18 @@ def figures_of(pairs: Sequence[tuple[Run, Run]]) -> Figures:
         worst_stretch=max(stretches),
         extra_rollouts=sum(run.spent.rollouts for _, run in pairs) / (shards * scenario.rollouts) - 1,
         bytes_per_shard=sum(run.spent.bytes for _, run in pairs) / shards,
-        changed_jobs=changed,
+        load_cpu=max(run.spent.busiest_cpu for pair in pairs for run in pair),
         bias_se=statistics.fmean(shifts) if shifts else None,
     )
+
+
+@contextlib.contextmanager
+def scratch_cluster(reducers: int | None) -> Iterator[LocalCluster]:
+    """Three nodes that leave most of this machine's cores to the workers."""
+    allow_many_connections()
+    reducers = reducers or max(min(len(os.sched_getaffinity(0)) // 6, 4), 1)
+    with tempfile.TemporaryDirectory() as folder, LocalCluster(folder, reducers=reducers) as cluster:
+        yield cluster
 
 
 def run_stragglers(
@@ -253,9 +272,7 @@ def run_stragglers(
     say: Callable[[str], None] = lambda _: None,
 ) -> Figures:
     """Starts a three-node cluster, runs the rounds on it, and cleans up."""
-    allow_many_connections()
-    reducers = reducers or max(min(len(os.sched_getaffinity(0)) // 6, 4), 1)
-    with tempfile.TemporaryDirectory() as folder, LocalCluster(folder, reducers=reducers) as cluster:
+    with scratch_cluster(reducers) as cluster:
         pairs = []
         for index in range(rounds):
             asked = replace(scenario, seed=scenario.seed + index)

@@ -1,6 +1,6 @@
 """Many logical workers in one process. Each is the real worker, with its own connection and mailbox.
 
-Only the shard function is a stand-in: it scores synthetic rollouts, and sleeps for as long as they take.
+Only the task is a stand-in: it scores synthetic rollouts, and sleeps for as long as they take.
 """
 
 import asyncio
@@ -8,26 +8,31 @@ import logging
 import math
 import random
 import time
-from bisect import bisect_right
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from itertools import accumulate
 from multiprocessing.connection import Connection
+from typing import NamedTuple
 
 from clippool.client import AsyncClient
-from clippool.model.report import summarize
 from clippool.simulate.processes import receive, wait_for_start
 from clippool.simulate.rollouts import Metric
+from clippool.simulate.sleeping import Function, SleepingRunner
 from clippool.wire.stream import Answer
-from clippool.wire.work import Assignment, Record
+from clippool.wire.work import Assignment
 from clippool.worker.agent import Worker
 from clippool.worker.parity_peers import ParityPeers
 from clippool.worker.seeds import rollout_seeds
-from clippool.worker.slots import Outcome
 
 METRIC = Metric("pass_fail", 0.5)
 FAILURE_COST = 3  # a failed rollout takes this many times as long as a passed one
 TIMING_NOISE = 0.1
+
+
+class Loss(NamedTuple):
+    """A worker's machine goes, and a new one takes its place. With `notice_s`, it first gets a SIGTERM."""
+
+    at: float
+    notice_s: float | None = None
 
 
 @dataclass(frozen=True)
@@ -37,10 +42,11 @@ class Part:
     name: str
     zone: str
     slowness: float = 1
-    dies_at: float = math.inf  # or in its next shard, if it has none then
+    dies_at: float = math.inf  # for good; or in its next rollout, if it has none then
     link_slows_at: float = math.inf
     slots: int = 1
     lost_passes: float = 0  # the share that it quietly scores as failures
+    losses: tuple[Loss, ...] = ()
 
 
 @dataclass(frozen=True)
@@ -50,60 +56,41 @@ class Troupe:
     task: str
     parts: list[Part]
     rollout_s: float  # the mean
-    link_delay_s: float
-    follow_seeds: bool
-    slot: "type[SleepingSlot] | None" = None  # to run another shard function
+    link_delay_s: float = 0
+    follow_seeds: bool = False
+    function: Function = "generator"
+    # In place of `pass_or_fail`: the score, or None for a crash, and a sound worker's seconds.
+    draw: Callable[[Part, Assignment, int], tuple[float | None, float]] | None = None
+
+    def pass_or_fail(self, part: Part, given: Assignment, index: int) -> tuple[float, float]:
+        if self.follow_seeds:
+            passes = METRIC.score(rollout_seeds(given.seed, given.shard, given.rollouts, [index])[0]) > 0
+        else:
+            passes = random.random() < METRIC.truth
+        passes = passes and random.random() >= part.lost_passes
+        cost = (1 if passes else FAILURE_COST) / (METRIC.truth + (1 - METRIC.truth) * FAILURE_COST)
+        return float(passes), self.rollout_s * cost * random.uniform(1 - TIMING_NOISE, 1 + TIMING_NOISE)
 
 
 @dataclass
 class Spent:
     rollouts: int = 0  # begun, so an abandoned one counts
+    interrupted: int = 0  # of those, by a crash or the loss of their machine
     bytes: int = 0  # of message bodies, both ways, and of datagrams
     starts: list[tuple[float, str, int]] = field(default_factory=list)  # each attempt's time, job and shard
+    # By job, shard and rollout: when its first draw began, and the score that it would have given.
+    first_draws: dict[tuple[str, int, int], tuple[float, float | None]] = field(default_factory=dict)
+    busiest_cpu: float = 0  # the share of a core that the busiest process of workers used
 
-
-class SleepingSlot:
-    def __init__(self, troupe: Troupe, part: Part, spent: Spent) -> None:
-        mean_cost = METRIC.truth + (1 - METRIC.truth) * FAILURE_COST
-        self._pass_s = troupe.rollout_s / mean_cost * part.slowness
-        self._follow_seeds, self._spent = troupe.follow_seeds, spent
-        self._lost_passes = part.lost_passes
-        self._ends: list[float] = []
-        self.dies_at = math.inf
-        self.kill: Callable[[], object] = lambda: None  # its worker
-
-    @property
-    def steps(self) -> int:
-        return bisect_right(self._ends, time.monotonic())
-
-    async def prepare(self) -> dict[str, str]:
-        self._ends = []
-        return {}
-
-    async def run(self, task: str, assignment: Assignment) -> Outcome:
-        seed = assignment.seed + (0 if self._follow_seeds else assignment.attempt)
-        scores = METRIC.scores(rollout_seeds(seed, assignment.shard, assignment.rollouts)).tolist()
-        if self._lost_passes:
-            scores = [score * (random.random() >= self._lost_passes) for score in scores]
-        self._spent.starts.append((time.monotonic(), assignment.job, assignment.shard))
-        pass_s = self._pass_s * random.uniform(1 - TIMING_NOISE, 1 + TIMING_NOISE)
-        times = (pass_s * (1 if score else FAILURE_COST) for score in scores)
-        self._ends = list(accumulate(times, initial=time.monotonic()))[1:]
-        try:
-            await asyncio.sleep(min(self._ends[-1], self.dies_at) - time.monotonic())
-            if (
-                self.dies_at < self._ends[-1]
-            ):  # a timer of its own could fire between shards, and cost nothing
-                self.kill()
-                await asyncio.Event().wait()
-            self._ends = [0] * len(scores)  # a timer may fire a moment early
-        finally:
-            self._spent.rollouts += min(self.steps + 1, len(scores))
-        estimate, precision, n = summarize(scores)
-        return Outcome(Record(estimate, precision if precision < math.inf else None, n))
-
-    async def close(self) -> None:
-        pass
+    def add(self, other: "Spent") -> None:
+        self.rollouts += other.rollouts
+        self.interrupted += other.interrupted
+        self.bytes += other.bytes
+        self.starts += other.starts
+        self.busiest_cpu = max(self.busiest_cpu, other.busiest_cpu)
+        for key, draw in other.first_draws.items():
+            if key not in self.first_draws or draw[0] < self.first_draws[key][0]:
+                self.first_draws[key] = draw
 
 
 class CountingLink:
@@ -124,28 +111,73 @@ class CountingLink:
         return answer
 
 
+class _Player:
+    """Plays one part: a worker, and those that replace it."""
+
+    def __init__(self, troupe: Troupe, part: Part, spent: Spent) -> None:
+        self._troupe, self._part, self._spent = troupe, part, spent
+        self._loop = asyncio.get_running_loop()
+        self._dies_at = math.inf
+
+    async def hire(self, name: str) -> None:
+        troupe, part = self._troupe, self._part
+        self._link, self._peers = CountingLink(troupe, self._spent), await ParityPeers.listen("127.0.0.1")
+        await self._link.client.connect()
+        self._runner = SleepingRunner(troupe.task, part.slots, troupe.function, self._draw, self._loop)
+        self._worker = Worker(self._link, name, [troupe.task], part.zone, self._runner, self._peers)
+        self._working = asyncio.create_task(self._worker.run())
+
+    async def play(self, start: float) -> None:
+        self._link.slows_at, self._dies_at = start + self._part.link_slows_at, start + self._part.dies_at
+        for number, loss in enumerate(self._part.losses, 1):
+            await asyncio.sleep(start + loss.at - time.monotonic())
+            if loss.notice_s is not None:
+                self._worker.drain()
+                await asyncio.sleep(loss.notice_s)
+            self._kill()
+            await self.leave()
+            await self._link.client.close()
+            await self.hire(f"{self._part.name}.{number}")
+
+    async def leave(self) -> None:
+        self._working.cancel()
+        await asyncio.wait([self._working])
+        self._spent.bytes, self._peers.sent_bytes = self._spent.bytes + self._peers.sent_bytes, 0
+        if not self._working.cancelled():
+            self._working.result()
+
+    def _kill(self) -> None:
+        self._spent.interrupted += len(self._runner.running)
+        self._runner.running.clear()
+        self._working.cancel()
+
+    def _draw(self, given: Assignment, index: int) -> tuple[float | None, float]:
+        score, seconds = (self._troupe.draw or self._troupe.pass_or_fail)(self._part, given, index)
+        spent, now, seconds = self._spent, time.monotonic(), seconds * self._part.slowness
+        spent.rollouts += 1
+        spent.interrupted += score is None
+        if index == given.first:
+            spent.starts.append((now, given.job, given.shard))
+        spent.first_draws.setdefault((given.job, given.shard, index), (now, score))
+        if self._dies_at < now + seconds:  # a timer of its own could fire between shards, and cost nothing
+            self._loop.call_later(max(self._dies_at - now, 0), self._kill)
+        return score, seconds
+
+
 async def perform(parent: Connection, troupe: Troupe) -> Spent:
     """Work until the parent speaks again."""
     logging.disable(logging.WARNING)
     spent = Spent()
-    players = []
-    for part in troupe.parts:
-        link, peers = CountingLink(troupe, spent), await ParityPeers.listen("127.0.0.1")
-        await link.client.connect()
-        slots = [(troupe.slot or SleepingSlot)(troupe, part, spent) for _ in range(part.slots)]
-        worker = Worker(link, part.name, [troupe.task], part.zone, slots, peers)
-        players.append((part, link, slots, peers, asyncio.create_task(worker.run())))
+    players = [_Player(troupe, part, spent) for part in troupe.parts]
+    for player, part in zip(players, troupe.parts, strict=True):
+        await player.hire(part.name)
     start = await wait_for_start(parent)
-    spent.bytes = 0
-    for part, link, slots, _, running in players:
-        link.slows_at = start + part.link_slows_at
-        for slot in slots:
-            slot.dies_at, slot.kill = start + part.dies_at, running.cancel
+    spent.bytes, cpu_s = 0, time.process_time()
+    playing = [asyncio.create_task(player.play(start)) for player in players]
     await receive(parent)
-    for *_, running in players:
-        if running.done() and not running.cancelled():
-            running.result()
-        running.cancel()
-    await asyncio.wait([running for *_, running in players])
-    spent.bytes += sum(peers.sent_bytes for *_, peers, _ in players)
+    spent.busiest_cpu = (time.process_time() - cpu_s) / (time.monotonic() - start)
+    for each in playing:
+        if not each.cancel():
+            each.result()
+    await asyncio.gather(*(player.leave() for player in players))
     return spent

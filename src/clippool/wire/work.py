@@ -138,13 +138,13 @@ class News(Struct, omit_defaults=True, gc=False):
 
 
 class Fragment(Struct, frozen=True, gc=False):
-    """A piece of another worker's record, as `coding.records.split` made it."""
+    """A piece of another worker's `News`, as `coding.messages.split` made it."""
 
     job: Name
     shard: Count
     attempt: Count
     worker: Name
-    piece: Annotated[bytes, Meta(max_length=512)]
+    piece: Annotated[bytes, Meta(max_length=32_768)]
 
 
 class Tell(Struct, omit_defaults=True, gc=False):

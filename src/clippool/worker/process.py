@@ -12,12 +12,13 @@ import msgspec
 from clippool.client import AsyncClient
 from clippool.client.address import Access
 from clippool.model.errors import Invalid, Unavailable
-from clippool.wire.work import WorkerInfo
+from clippool.wire.work import MAX_SLOTS, WorkerInfo
 from clippool.worker.agent import Worker
 from clippool.worker.names import claim_name
 from clippool.worker.parity_peers import ParityPeers, address_towards
-from clippool.worker.slots import ProcessSlot
+from clippool.worker.slots import ProcessRunner
 
+MAX_PROCESSES = 512
 FILES_PER_SLOT, OTHER_FILES = 8, 256
 
 log = logging.getLogger(__name__)
@@ -26,12 +27,18 @@ log = logging.getLogger(__name__)
 async def serve(
     tasks: Sequence[str],
     version: str | None,
-    slots: int,
+    processes: int,
     name: str | None,
     zone: str | None,
     parity_port: int,
+    concurrency: int = 1,
 ) -> None:
-    """The first SIGTERM or Ctrl-C drains, the second hands running shards back, and the third exits."""
+    """The first SIGTERM or Ctrl-C drains, the second interrupts what is running, and the third exits."""
+    slots = processes * concurrency
+    if processes > MAX_PROCESSES or slots > MAX_SLOTS:
+        raise Invalid(
+            f"--slots is at most {MAX_PROCESSES}, and --slots times --concurrency at most {MAX_SLOTS:,}"
+        )
     host, tasks = socket.gethostname(), list(dict.fromkeys(tasks))
     name, zone = name or claim_name(host, tasks), zone or host
     for task in tasks:
@@ -46,12 +53,18 @@ async def serve(
     _allow_files(slots)
     peers = await ParityPeers.listen(_own_address(), parity_port)
     async with AsyncClient() as client:
-        worker = Worker(client, name, tasks, zone, [ProcessSlot(tasks) for _ in range(slots)], peers, version)
+        runner = ProcessRunner(tasks, processes, concurrency)
+        worker = Worker(client, name, tasks, zone, runner, peers, version)
         running = asyncio.create_task(worker.run())
+
+        def exit_now() -> None:
+            runner.kill()
+            running.cancel()
+
         steps: list[tuple[Callable[[], object], str]] = [
-            (worker.drain, "finishing the running shards; signal again to hand them back"),
-            (worker.abandon, "handing back the running shards; signal again to drop unsaved reports"),
-            (running.cancel, "exiting"),
+            (worker.drain, "finishing what is running; signal again to hand it back"),
+            (worker.abandon, "handing back what is running; signal again to drop unsaved scores"),
+            (exit_now, "exiting"),
         ]
 
         def on_signal() -> None:

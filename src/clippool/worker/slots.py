@@ -1,139 +1,256 @@
-"""A slot runs one shard at a time."""
+"""A real worker's runner: child processes, which are replaced if they crash or will not stop."""
 
 import asyncio
 import contextlib
-import mmap
+import logging
 import os
 import signal
 import socket
 import subprocess
 import sys
-import tempfile
-from collections.abc import Mapping, Sequence
-from typing import Protocol
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
 
 import msgspec
 
 from clippool.model.errors import Invalid
-from clippool.wire.work import Assignment, Record, encode
+from clippool.wire.work import encode
 from clippool.worker import slot_main
+from clippool.worker.commands import Command, Event, Freed, Loaded, Outcome, Progress, Start, Stop
+from clippool.worker.cursor import Cursor
+from clippool.worker.running import SPENT, STOPPED
 
-STOP_GRACE_S = 2.0
+FIRST_RELOAD_S, MAX_RELOAD_S = 1.0, 30.0
+EXIT_S = 2.0  # for a process that has closed its socket to exit with a code of its own
 
+log = logging.getLogger(__name__)
 
-class Outcome(msgspec.Struct, frozen=True):
-    record: Record | None = None
-    error: str = ""
-    retry_s: float | None = None
-    code: dict[str, str] = {}  # only on loading
-    is_spent: bool = False  # the process must run no other shard
-
-
-class Slot(Protocol):
-    @property
-    def steps(self) -> int:
-        """How many rollouts the current shard has run."""
-
-    async def prepare(self) -> Mapping[str, str]:
-        """Get ready for a shard, and return the fingerprint of each task's code.
-
-        This also cleans up after a `run` that was cancelled.
-        """
-
-    async def run(self, task: str, assignment: Assignment) -> Outcome: ...
-
-    async def close(self) -> None: ...
+_event = msgspec.json.Decoder(Loaded | Progress).decode
 
 
-class ProcessSlot:
-    """Runs the tasks in a child, which is replaced if it crashes or will not stop."""
+@dataclass(slots=True)
+class _Running:
+    job: str
+    shard: int
+    cleanup_s: float
+    last: Progress
+    stopping: asyncio.TimerHandle | None = None
 
-    def __init__(self, tasks: Sequence[str]) -> None:
-        self._tasks = tasks
-        self._code: Mapping[str, str] = {}
-        self._child: asyncio.subprocess.Process | None = None
-        self._busy = False
-        with tempfile.TemporaryFile() as page:
-            page.truncate(slot_main.STEPS.size)
-            self._page_fd = os.dup(page.fileno())
-        self._page = mmap.mmap(self._page_fd, slot_main.STEPS.size)
 
-    @property
-    def steps(self) -> int:
-        return int(slot_main.STEPS.unpack_from(self._page)[0])
+class _Child:
+    """One process. `stuck` has the attempts that it would not stop, which count as ended."""
 
-    async def prepare(self) -> Mapping[str, str]:
-        await self._stop_shard()
-        if self._child is None or self._child.returncode is not None:
-            await self._kill()
-            await self._spawn()
-        slot_main.STEPS.pack_into(self._page, 0, 0)
-        return self._code
+    def __init__(self, hear: Callable[[Progress], None], on_change: Callable[[], None]) -> None:
+        self.running: dict[int, _Running] = {}
+        self.stuck: set[int] = set()
+        self.is_open = False  # to new attempts
+        self._hear, self._on_change = hear, on_change
+        self._process: asyncio.subprocess.Process | None = None
 
-    async def run(self, task: str, assignment: Assignment) -> Outcome:
-        self._busy = True
-        self._writer.write(encode((task, assignment)) + b"\n")
-        return await self._read()
-
-    async def close(self) -> None:
-        await self._stop_shard()
-        await self._kill()
-        self._page.close()
-        os.close(self._page_fd)
-
-    async def _spawn(self) -> None:
+    async def load(self, tasks: Sequence[str], concurrency: int) -> Loaded:
         ours, theirs = socket.socketpair()
-        self._reader, self._writer = await asyncio.open_unix_connection(sock=ours)
         with theirs:
-            fds = [theirs.fileno(), self._page_fd]
-            self._child = await asyncio.create_subprocess_exec(
-                *(sys.executable, "-P", "-u", "-m", slot_main.__name__, *map(str, fds), *self._tasks),
+            self._reader, self._writer = await asyncio.open_unix_connection(sock=ours)
+            arguments = str(theirs.fileno()), str(concurrency), *tasks
+            self._process = await asyncio.create_subprocess_exec(
+                *(sys.executable, "-P", "-u", "-m", slot_main.__name__, *arguments),
                 stdin=subprocess.DEVNULL,
-                pass_fds=fds,
+                pass_fds=[theirs.fileno()],
                 # So that Ctrl-C does not reach it, and its children can be killed with it.
                 start_new_session=True,
             )
-        loaded = await self._read()
-        if loaded.error:
-            raise Invalid(f"cannot load {' and '.join(self._tasks)}: {loaded.error}")
-        self._code = loaded.code
+        try:
+            loaded = await self._read()
+        except asyncio.CancelledError:
+            await self._reap(0)
+            raise
+        if not isinstance(loaded, Loaded) or loaded.error:
+            death = await self._reap(EXIT_S)
+            error = loaded.error if isinstance(loaded, Loaded) else death.error
+            raise Invalid(f"cannot load {' and '.join(tasks)}: {error}")
+        self._loaded, self.is_open = loaded, True
+        return loaded
 
-    async def _read(self) -> Outcome:
+    async def follow(self) -> None:
+        """Pass on the process's events until it dies. If cancelled, let its attempts clean up first."""
+        wait_s = EXIT_S
+        try:
+            while isinstance(progress := await self._read(), Progress):
+                self._note(progress)
+        except asyncio.CancelledError:
+            wait_s = max((each.cleanup_s for each in self.running.values()), default=0)
+            self._writer.close()
+            raise
+        finally:
+            self.is_open = False
+            self._on_change()
+            death = await self._reap(wait_s)
+        for id in list(self.running):
+            self._end(id, death)
+
+    def obey(self, command: Command) -> None:
+        if isinstance(command, Start):
+            given, cursor = command.assignment, Cursor(command, self._loaded.tasks[command.task][0], 0)
+            self.running[command.id] = _Running(given.job, given.shard, command.cleanup_s, cursor.progress())
+        elif isinstance(command, Stop) and not (running := self.running[command.id]).stopping:
+            log.info("job %s, shard %d: stopping its attempt", running.job, running.shard)
+            later = asyncio.get_running_loop().call_later
+            running.stopping = later(running.cleanup_s, self._give_up, command.id)
+        if not self._writer.is_closing():
+            self._writer.write(encode(command) + b"\n")
+
+    def kill(self) -> None:
+        self.is_open = False
+        if self._process:
+            with contextlib.suppress(ProcessLookupError, PermissionError):
+                os.killpg(self._process.pid, signal.SIGKILL)
+
+    def _note(self, progress: Progress) -> None:
+        outcome = progress.outcome
+        if outcome == SPENT:
+            self.kill()
+        if running := self.running.get(progress.id):
+            running.last = progress
+            if outcome:
+                del self.running[progress.id]
+                if running.stopping:
+                    running.stopping.cancel()
+                elif outcome.error:
+                    log.warning("job %s, shard %d failed: %r", running.job, running.shard, outcome.error)
+            self._hear(progress)
+        elif outcome:
+            self.stuck.discard(progress.id)
+        if outcome:
+            if self.stuck and not self.running:
+                self.kill()
+            self._on_change()
+
+    def _give_up(self, id: int) -> None:
+        running = self.running[id]
+        log.warning("job %s, shard %d did not stop in %g s", running.job, running.shard, running.cleanup_s)
+        self.stuck.add(id)
+        self._end(id, STOPPED)
+
+    def _end(self, id: int, outcome: Outcome) -> None:
+        self._note(msgspec.structs.replace(self.running[id].last, draw=None, outcome=outcome))
+
+    async def _read(self) -> Loaded | Progress | None:
         try:
             line = await self._reader.readline()
         except ConnectionError:
-            line = b""
-        self._busy = False
-        if line.endswith(b"\n"):
-            return msgspec.json.decode(line, type=Outcome)
-        if self._child:
-            with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(self._child.wait(), STOP_GRACE_S)
-        code = await self._kill()
-        how = (
-            f"was killed by signal {-code} ({signal.strsignal(-code)})"
-            if code < 0
-            else f"exited with code {code}"
-        )
-        return Outcome(error=f"the shard function's process {how}")
+            return None
+        return _event(line) if line.endswith(b"\n") else None
 
-    async def _stop_shard(self) -> None:
-        if not (self._busy and self._child):
-            return
-        with contextlib.suppress(ProcessLookupError):
-            self._child.send_signal(slot_main.STOP_SIGNAL)
+    async def _reap(self, wait_s: float) -> Outcome:
+        """Wait that long for the process to exit, kill its group, and say how it died."""
+        code = 0
+        if self._process:
+            try:
+                with contextlib.suppress(TimeoutError):
+                    await asyncio.wait_for(self._process.wait(), wait_s)
+            finally:
+                self.kill()
+                self._writer.close()
+            code, self._process = await self._process.wait(), None
+        how = f"exited with code {code}"
+        if code < 0:
+            how = f"was killed by signal {-code} ({signal.strsignal(-code)})"
+        error = f"the task's process {how}"
+        # Slurm and systemd send their notice to every process of a worker.
+        return Outcome(error=error, cause="preempted" if code == -signal.SIGTERM else "crashed")
+
+
+class _Seat:
+    """Keeps one process going, with its `concurrency` slots.
+
+    Only killing its process ends a stuck rollout, and that must not cost the others their draws. So a new
+    process takes over the slots as they come free, and the old one is killed after its last rollout.
+    """
+
+    def __init__(self, tasks: Sequence[str], concurrency: int, hear: Callable[[Event], None]) -> None:
+        self._tasks, self._concurrency, self._hear = tasks, concurrency, hear
+        self.children: list[_Child] = []  # the last gets new attempts, and at most one is on its way out
+        self.free = 0
+        self._changed = asyncio.Event()
+
+    async def run(self) -> None:
+        child = await self._load()
+        async with asyncio.TaskGroup() as group:
+            while True:
+                self.children.append(child)
+                group.create_task(self._follow(child))
+                self._count()
+                while len(self.children) > 1 or (child.is_open and not child.stuck):
+                    self._changed.clear()
+                    await self._changed.wait()
+                child = await self._reload()
+
+    async def _follow(self, child: _Child) -> None:
+        await child.follow()
+        self.children.remove(child)
+        self._count()
+
+    async def _load(self) -> _Child:
+        child = _Child(self._hear, self._count)
+        self._hear(await child.load(self._tasks, self._concurrency))
+        return child
+
+    async def _reload(self) -> _Child:
+        """A task that loaded once and fails to load again costs only these slots, until it loads."""
+        wait_s = FIRST_RELOAD_S
+        while True:
+            try:
+                return await self._load()
+            except Invalid as error:
+                log.warning("%s; trying again in %.0f s", error, wait_s)
+                await asyncio.sleep(wait_s)
+                wait_s = min(2 * wait_s, MAX_RELOAD_S)
+
+    def _count(self) -> None:
+        for old in self.children[:-1]:
+            if not old.running:
+                old.kill()
+        free = 0
+        if self.children and (newest := self.children[-1]).is_open:
+            taken = len(newest.stuck) + sum(len(child.running) for child in self.children)
+            free = max(self._concurrency - taken, 0)
+        change, self.free = free - self.free, free
+        self._hear(Freed(change))
+        self._changed.set()
+
+
+class ProcessRunner:
+    """`processes` children, each of which runs up to `concurrency` attempts."""
+
+    def __init__(self, tasks: Sequence[str], processes: int = 1, concurrency: int = 1) -> None:
+        self.slots = processes * concurrency
+        self._seats = [_Seat(tasks, concurrency, self._pass_on) for _ in range(processes)]
+        self._child_of: dict[int, _Child] = {}
+
+    async def run(self, hear: Callable[[Event], None]) -> None:
+        self._hear = hear
         try:
-            is_spent = (await asyncio.wait_for(self._read(), STOP_GRACE_S)).is_spent
-        except TimeoutError:
-            is_spent = True
-        if is_spent:
-            await self._kill()
+            async with asyncio.TaskGroup() as group:
+                for seat in self._seats:
+                    group.create_task(seat.run())
+        except ExceptionGroup as errors:
+            raise errors.exceptions[0] from None
 
-    async def _kill(self) -> int:
-        child, self._child, self._busy = self._child, None, False
-        if child is None:
-            return 0
-        with contextlib.suppress(ProcessLookupError):
-            os.killpg(child.pid, signal.SIGKILL)
-        self._writer.close()
-        return await child.wait()
+    def obey(self, command: Command) -> None:
+        if isinstance(command, Start):
+            seat = max(self._seats, key=lambda each: each.free)
+            seat.free -= 1
+            self._child_of[command.id] = seat.children[-1]
+        if child := self._child_of.get(command.id):
+            child.obey(command)
+
+    def kill(self) -> None:
+        """End every process at once, with no time to clean up."""
+        for seat in self._seats:
+            for child in seat.children:
+                child.kill()
+
+    def _pass_on(self, event: Event) -> None:
+        if isinstance(event, Progress) and event.outcome:
+            del self._child_of[event.id]
+        self._hear(event)

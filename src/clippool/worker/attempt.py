@@ -1,0 +1,100 @@
+"""An attempt as its worker knows it, from its assignment until the scheduler needs it no more."""
+
+import math
+from typing import Literal
+
+import msgspec
+
+from clippool.wire.work import Assignment, Draw, News
+from clippool.worker.commands import Form, Outcome, Progress, end_of
+
+# "stopping" is cleaning up, and its outcome is told afterwards. Of "dropped", nothing more is told.
+State = Literal["running", "stopping", "ended", "dropped"]
+TRANSITIONS: dict[State, tuple[State, ...]] = {
+    "running": ("stopping", "ended", "dropped"),
+    "stopping": ("ended", "dropped"),
+    "ended": ("dropped",),
+    "dropped": (),
+}
+
+UNSTARTED = Outcome(error="no slot was free")
+PREEMPTED = Outcome(error="the worker was told to stop", cause="preempted")
+
+_NO_PARAMS = msgspec.Raw(b"null")
+
+
+class Attempt:
+    def __init__(self, id: int, task: str, given: Assignment, form: Form, now: float) -> None:
+        self.id, self.task = id, task
+        self.given = msgspec.structs.replace(given, params=_NO_PARAMS)
+        self.key = given.job, given.shard, given.attempt
+        self.state: State = "running"
+        self.outcome = Outcome()
+        self.steps = given.first if form == "rollout" else 0
+        self.started = given.first + 1 if form == "rollout" else None
+        self.end = self.wanted_end = end_of(given)
+        self.draws: list[Draw] = []  # from `given.first` on
+        self.have = given.first  # the scheduler has the draws before this rollout
+        self.is_heard = False  # the scheduler has its outcome and all of its draws, though maybe not on disk
+        self.beat_s = given.beat_s
+        self.began_at = self.stepped_at = self.told_at = now
+        self.stopped_at = self.due_at = math.inf
+        self.share_at, self.shared = now, given.first  # when parity peers next get news, and from which draw
+
+    def move(self, state: State, now: float) -> None:
+        if state not in TRANSITIONS[self.state]:
+            raise RuntimeError(f"attempt {self.key} cannot go from {self.state} to {state}")
+        self.state, self.stopped_at = state, min(self.stopped_at, now)
+
+    def advance(self, progress: Progress, now: float) -> None:
+        if progress.steps != self.steps:
+            self.stepped_at = now
+        self.steps, self.started, self.end = progress.steps, progress.started, progress.end
+        if progress.draw:
+            self.draws.append(progress.draw)
+        if progress.outcome and progress.outcome.is_one_draw:
+            self.draws.clear()
+
+    @property
+    def drawn(self) -> int:
+        """The rollout after the last draw."""
+        return self.given.first + len(self.draws)
+
+    @property
+    def times_out_at(self) -> float:
+        """Rollouts that started together may really run one after another, so their limits add up."""
+        if self.given.timeout_s is None or self.state != "running":
+            return math.inf
+        started = self.given.rollouts if self.started is None else self.started
+        return self.stepped_at + self.given.timeout_s * max(started - self.steps, 1)
+
+    def news(self, now: float, have: int, most_draws: int) -> News:
+        """The attempt's status, with its draws from rollout `have` on."""
+        given, outcome, until = self.given, self.outcome, min(now, self.stopped_at)
+        news = News(
+            *self.key,
+            given.ticket,
+            "running",
+            self.steps,
+            round(until - self.began_at, 6),
+            draws=self.draws[have - given.first : have - given.first + most_draws],
+            started=self.started,
+            age_s=round(until - self.stepped_at, 6),
+            first=given.first,
+            end=None if self.end == given.rollouts else self.end,
+        )
+        if self.state != "ended":
+            return news
+        if not outcome.error:
+            news.state = "finished"
+            if news.started is not None:
+                news.started = news.steps
+            if outcome.is_one_draw or not have:  # a scheduler of 0.9 takes no draws
+                news.record = outcome.record
+            return news
+        news.steps, news.cause = min(self.steps, self.drawn), outcome.cause
+        if outcome is UNSTARTED or outcome.cause == "preempted":
+            news.state = "released"
+        else:
+            news.state, news.error, news.retry_s = "failed", outcome.error, outcome.retry_s
+        return news

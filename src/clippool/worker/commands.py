@@ -1,0 +1,87 @@
+"""What passes between a worker's state machine and its runner, the part that runs the team's code.
+
+The machine sends commands, and the runner answers with events. An attempt's `id` is unique within its worker.
+"""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from clippool.wire.work import Assignment, Draw, Record
+
+Form = Literal["shard", "rollout"]
+Cause = Literal["error", "crashed", "timeout", "preempted"]
+
+# Docker gives each container 10 s to stop, and Kubernetes gives a pod 30 s. Only an attempt that is still
+# cleaning up uses the time.
+DEFAULT_CLEANUP_S = 60.0
+
+
+class Start(Struct, tag=True, gc=False):
+    """Run an attempt on a free slot."""
+
+    id: int
+    task: str
+    assignment: Assignment
+
+    @property
+    def cleanup_s(self) -> float:
+        declared_s = self.assignment.cleanup_s
+        return DEFAULT_CLEANUP_S if declared_s is None else declared_s
+
+
+class Trim(Struct, tag=True, gc=False):
+    """Give up the rollouts from `end` on, except those that have started. A `Progress` says what is left."""
+
+    id: int
+    end: int
+
+
+class Stop(Struct, tag=True, gc=False):
+    """Interrupt an attempt. Its last `Progress` comes once it has cleaned up, or has run out of time to."""
+
+    id: int
+
+
+Command = Start | Trim | Stop
+
+
+class Loaded(Struct, tag=True, gc=False):
+    """Each task's form and the fingerprint of its source, or else why the tasks cannot be loaded."""
+
+    tasks: dict[str, tuple[Form, str | None]] = {}
+    error: str = ""
+
+
+class Freed(Struct, tag=True, gc=False):
+    """This many more slots are free. It is negative when a process with free slots has died."""
+
+    slots: int
+
+
+class Outcome(Struct, frozen=True, omit_defaults=True, gc=False):
+    """How an attempt ended: it finished, unless there is an `error`."""
+
+    record: Record | None = None  # of the whole shard, if the attempt ran all of it
+    is_one_draw: bool = False  # the scores cannot be told apart by rollout, so only the record counts
+    error: str = ""
+    cause: Cause | None = None
+    retry_s: float | None = None
+
+
+class Progress(Struct, tag=True, omit_defaults=True, gc=False):
+    """Where an attempt stands, in the terms of `News`. The last one has an `outcome`."""
+
+    id: int
+    steps: int
+    started: int | None
+    end: int
+    draw: Draw | None = None
+    outcome: Outcome | None = None
+
+
+Event = Loaded | Freed | Progress
+
+
+def end_of(assignment: Assignment) -> int:
+    return assignment.rollouts if assignment.end is None else assignment.end

@@ -1,0 +1,90 @@
+"""Which of an attempt's rollouts have started, decided where the team's code runs. It does no I/O.
+
+One object both starts the next rollout and gives up the tail, so the two cannot race.
+"""
+
+from clippool.model.errors import Invalid
+from clippool.wire.work import Draw
+from clippool.worker.commands import Form, Outcome, Progress, Start, end_of
+from clippool.worker.scoring import Scores, record_of
+from clippool.worker.seeds import MAX_ROLLOUTS
+
+
+class Cursor:
+    """A rollout function starts at the attempt's first rollout. A shard function starts at the shard's.
+
+    A generator is *in step* while it reads one seed, and yields its score before it reads the next. The
+    rollouts of any other shard function all count as started.
+    """
+
+    def __init__(self, start: Start, form: Form, now: float) -> None:
+        self._id, self._given, self._form = start.id, start.assignment, form
+        self.position = self._given.first if form == "rollout" else 0  # of the next score
+        self._end = end_of(self._given)
+        self._is_lazy = self._tells_draws = form == "rollout"
+        self._is_in_step = True
+        self._seeds_read = 0
+        self._since = now
+        self._scores: list[Scores] = []
+        # The last draw waits for the function's end. Else the shard would be saved, and the attempt stopped,
+        # while the code after the last `yield` runs.
+        self._last: Draw | None = None
+
+    @property
+    def is_done(self) -> bool:
+        """Whether to ask the function for no more. One that has the shard's last rollout ends by itself."""
+        return self.position >= self._end and (self._form == "rollout" or self._end < self._given.rollouts)
+
+    @property
+    def _started(self) -> int | None:
+        if self._form == "rollout" or (self._is_lazy and self._is_in_step and self._seeds_read):
+            return min(self.position + 1, self._end)
+        return None
+
+    def progress(self, draw: Draw | None = None, outcome: Outcome | None = None) -> Progress:
+        steps = self.position - (self._last is not None) if self._is_lazy else min(self.position, 1)
+        return Progress(self._id, steps, self._started, self._end, draw, outcome)
+
+    def note_generator(self) -> None:
+        """The shard function gives its scores one at a time."""
+        self._is_lazy = True
+
+    def note_read(self, seeds: int) -> Progress | None:
+        """The shard function has read as far as this many seeds."""
+        before = self._started
+        self._seeds_read = max(self._seeds_read, seeds)
+        self._is_in_step &= self._seeds_read <= self.position + 1
+        return None if self._started == before else self.progress()
+
+    def add(self, scores: Scores, now: float) -> Progress | None:
+        """Take the next rollout's scores. Unless `is_done`, that starts the one after it."""
+        if self.position >= MAX_ROLLOUTS:
+            raise Invalid(f"a shard may have at most {MAX_ROLLOUTS:,} scores")
+        draw = Draw(self.position, round(now - self._since, 6), scores)
+        self._scores.append(scores)
+        self.position, self._since = self.position + 1, now
+        self._is_in_step &= self._seeds_read == self.position
+        if self._form == "shard" and self.position == 1:
+            is_whole = self._given.first == 0 and self._end == self._given.rollouts
+            self._tells_draws = self._is_lazy and (self._is_in_step or not is_whole)
+        if self.position > self._given.rollouts:
+            self._tells_draws, self._last = False, None
+        counts = self._tells_draws and draw.rollout >= self._given.first
+        if counts and self.position == self._end:
+            self._last = draw
+            return None
+        return self.progress(draw if counts else None) if self._is_lazy else None
+
+    def trim(self, end: int) -> Progress:
+        if (started := self._started) is not None:
+            self._end = min(self._end, max(end, started, self._given.first))
+        return self.progress()
+
+    def finish(self) -> Progress:
+        """The function has ended, or `is_done`. Raises `Invalid` if it gave nothing to report."""
+        is_whole = self._given.first == 0 and self._end == self._given.rollouts
+        record = record_of(self._scores, self._given.metrics) if is_whole or not self._tells_draws else None
+        if not (record or self._tells_draws):
+            raise Invalid(f"none of the shard's {len(self._scores)} rollouts gave a score")
+        last, self._last = self._last, None
+        return self.progress(last, Outcome(record, is_one_draw=not self._tells_draws))

@@ -1,0 +1,308 @@
+"""A worker's logic, as a state machine that touches no socket, process or clock.
+
+Feed it what happens, with the time: the runner's events (`hear`), the scheduler's answers (`answered`,
+`unanswered`, `refused`) and signals (`drain`, `abandon`). After each, and at `wake_at`, carry out what `poll`
+returns. `agent.py` does so in real time.
+"""
+
+import heapq
+import itertools
+import math
+from collections.abc import Sequence
+from typing import Any, NamedTuple
+
+import msgspec
+
+from clippool.wire.work import MAX_BEAT_S, Assignment, Fragment, Mailbox, News, Order, Take, Tell, WorkerInfo
+from clippool.worker.attempt import PREEMPTED, UNSTARTED, Attempt
+from clippool.worker.commands import Command, Event, Form, Freed, Loaded, Outcome, Progress, Start, Stop, Trim
+from clippool.worker.uplink import GATHER_S, RESEND_S, Uplink
+
+MAX_WANTS = 512  # in one request
+DRAW_GAP_S = 0.2  # an attempt's draws that come faster than this are told together
+LINGER_S = 30.0  # how long a leaving worker holds draws that the scheduler has, but has not saved
+
+
+class Call(NamedTuple):
+    """Send this to the task's scheduler. A `WorkerInfo` asks for parity peers."""
+
+    task: str
+    message: Tell | Take | WorkerInfo
+
+
+class Share(NamedTuple):
+    """Spread this news over the peers, in the pieces of a K + M code."""
+
+    worker: WorkerInfo
+    news: News
+    parity: tuple[int, int]
+    peers: list[Mailbox]
+
+
+Instruction = Call | Share | Command
+
+
+class WorkerMachine:
+    """`infos` has one entry for each task. The tasks share the slots."""
+
+    def __init__(self, infos: Sequence[WorkerInfo]) -> None:
+        self._uplinks = {info.task: Uplink(info) for info in infos}
+        self._ids = itertools.count()
+        self._on_slots: dict[int, Attempt] = {}
+        self._free = 0
+        self._promised = 0  # free slots for which a `Tell` is asking work
+        self._timeouts: list[tuple[float, int]] = []  # a heap of (times_out_at, id), with stale entries
+        self._out: list[Instruction] = []
+        self._is_leaving = self._is_abandoning = False
+        self._unaware: set[str] = set()  # the tasks whose schedulers have yet to be told that it is leaving
+        self._lingers_until = math.inf
+
+    def poll(self, now: float) -> list[Instruction]:
+        self._time_out(now)
+        self._ask_for_work(now)
+        for task, uplink in self._uplinks.items():
+            if uplink.tell_at <= now:
+                self._out.append(Call(task, uplink.tell(now, 0, self._is_leaving)))
+            if self._take_at(uplink) <= now:
+                uplink.note_take(now)
+                self._out.append(Call(task, Take(uplink.info, next(uplink.numbers))))
+            if uplink.group.ask_at <= now:
+                uplink.group.note_asked()
+                self._out.append(Call(task, uplink.info))
+            if uplink.share_at <= now:
+                self._out += [
+                    Share(uplink.info, *each, uplink.group.peers) for each in uplink.group.news(now)
+                ]
+        out, self._out = self._out, []
+        return out
+
+    @property
+    def wake_at(self) -> float:
+        """When to `poll` again if nothing happens."""
+        at = self._timeouts[0][0] if self._timeouts else math.inf
+        for uplink in self._uplinks.values():
+            at = min(at, uplink.tell_at, self._take_at(uplink), uplink.group.ask_at, uplink.share_at)
+        return at
+
+    def is_done(self, now: float) -> bool:
+        """Whether a leaving worker may exit.
+
+        A shard is saved only when all of its rollouts are in, and other workers may need hours for theirs. So
+        the worker waits for that for `LINGER_S` at most, and for the rest for as long as it takes.
+        """
+        if not self._is_leaving or self._on_slots or self._promised or self._unaware:
+            return False
+        self._lingers_until = min(self._lingers_until, now + LINGER_S)
+        may_leave_draws = self._is_abandoning or now >= self._lingers_until
+        return all(
+            attempt.is_heard and not attempt.outcome.record and (may_leave_draws or not attempt.draws)
+            for uplink in self._uplinks.values()
+            for attempt in uplink.attempts.values()
+        )
+
+    def drain(self, now: float) -> None:
+        """Say that this worker is going, and start no more. A shard function runs on to its end."""
+        self._is_leaving, self._unaware = True, set(self._uplinks)
+        for uplink in self._uplinks.values():
+            uplink.beat_by(now)
+            for attempt in uplink.attempts.values():
+                uplink.tell_by(attempt, now)
+                if uplink.info.form == "rollout":
+                    self._trim(attempt, 0)
+
+    def abandon(self, now: float) -> None:
+        """Drain, and interrupt what is running."""
+        self._is_abandoning = True
+        for attempt in self._on_slots.values():
+            if attempt.state == "running":
+                self._interrupt(attempt, PREEMPTED, now)
+        self.drain(now)
+
+    def pass_on(self, task: str, fragment: Fragment, now: float) -> None:
+        if uplink := self._uplinks.get(task):
+            uplink.pass_on(fragment, now)
+
+    def hear(self, event: Event, now: float) -> None:
+        if isinstance(event, Freed):
+            self._free += event.slots
+        elif isinstance(event, Loaded):
+            for task, (form, code) in event.tasks.items():
+                uplink = self._uplinks[task]
+                uplink.info = msgspec.structs.replace(uplink.info, form=form, code=code)
+        else:
+            self._progress(self._on_slots[event.id], event, now)
+
+    def answered(self, call: Call, answer: Any, now: float) -> None:
+        """`answer` is a `Tell`'s orders, a `Take`'s assignment or None, or the peers' mailboxes."""
+        uplink, message = self._uplinks[call.task], call.message
+        if isinstance(message, WorkerInfo):
+            uplink.group.answered(answer, now)
+        elif isinstance(message, Take):
+            uplink.take_at = now
+            if answer:
+                uplink.has_work = True
+                self._begin(uplink, answer, now)
+        else:
+            starts = [order.start for order in answer if order.start]
+            self._settle(uplink, message, len(starts))
+            for attempt, news, order in uplink.answered([order for order in answer if not order.start]):
+                self._obey(uplink, attempt, news, order, now)
+            for assignment in starts:
+                self._begin(uplink, assignment, now)
+
+    def unanswered(self, call: Call, now: float) -> None:
+        """The call failed or timed out. It may have arrived."""
+        uplink, message = self._uplinks[call.task], call.message
+        if isinstance(message, WorkerInfo):
+            uplink.group.answered(uplink.group.peers, now)
+        elif isinstance(message, Take):
+            uplink.take_at = now + RESEND_S
+        else:
+            self._settle(uplink, message, 0)
+            for attempt, news in uplink.told or ():
+                # Only scores are worth waiting out an outage for.
+                attempt.is_heard |= message.leaving and news.state != "running" and not attempt.draws
+            uplink.unanswered(now)
+
+    def refused(self, call: Call, now: float) -> None:
+        """The cluster will never take this `Tell`, so its attempts are stopped."""
+        told = self._uplinks[call.task].told or ()
+        self.answered(call, [Order(*each.key, None, ticket=each.given.ticket) for each, _ in told], now)
+
+    def check(self) -> None:
+        """Raise if an invariant is broken. Tests call this after each `poll`."""
+        for task, uplink in self._uplinks.items():
+            in_flight = dict(uplink.told or ())
+            if uplink.busy_slots != sum(each.task == task for each in self._on_slots.values()):
+                raise RuntimeError(f"the busy slots of {task} are miscounted")
+            for each in uplink.attempts.values():
+                rules = {
+                    "is not dropped": each.state != "dropped",
+                    "has a slot until it ends": each.state == "ended" or each.id in self._on_slots,
+                    "will be told of": each.due_at < math.inf or each in in_flight,
+                    "has no draw past its end": each.drawn <= each.end,
+                    "has its draws in order": [draw.rollout for draw in each.draws]
+                    == list(range(each.given.first, each.drawn)),
+                }
+                if broken := [rule for rule, holds in rules.items() if not holds]:
+                    raise RuntimeError(f"attempt {each.key} breaks these rules: {broken}")
+
+    def _ask_for_work(self, now: float) -> None:
+        """Split the free slots among the tasks that may have work, the least busy first."""
+        if self._is_leaving or self._free <= self._promised:
+            return
+        ready = [uplink for uplink in self._uplinks.values() if uplink.has_work and uplink.told is None]
+        for place, uplink in enumerate(sorted(ready, key=lambda each: each.busy_slots)):
+            if wants := min(math.ceil((self._free - self._promised) / (len(ready) - place)), MAX_WANTS):
+                task = uplink.info.task
+                self._uplinks[task] = self._uplinks.pop(task)  # so that equals take turns
+                self._promised += wants
+                self._out.append(Call(task, uplink.tell(now, wants, False)))
+
+    def _take_at(self, uplink: Uplink) -> float:
+        return math.inf if uplink.has_work or self._is_leaving or self._free <= 0 else uplink.take_at
+
+    def _settle(self, uplink: Uplink, tell: Tell, dealt: int) -> None:
+        self._promised -= tell.wants or 0
+        if dealt < (tell.wants or 0):
+            uplink.has_work = False
+        if tell.leaving:
+            self._unaware.discard(uplink.info.task)
+
+    def _begin(self, uplink: Uplink, given: Assignment, now: float) -> None:
+        form: Form = "rollout" if uplink.info.form == "rollout" else "shard"
+        uplink.add(attempt := Attempt(next(self._ids), uplink.info.task, given, form, now))
+        if self._is_leaving or self._free <= 0:  # two tasks may answer for one free slot
+            attempt.steps = attempt.started = given.first
+            self._end(attempt, UNSTARTED, now)
+            return
+        self._free -= 1
+        uplink.busy_slots += 1
+        self._on_slots[attempt.id] = attempt
+        self._out.append(Start(attempt.id, attempt.task, given))
+        self._watch(attempt)
+        uplink.tell_by(attempt, now + attempt.beat_s)
+        uplink.beat_by(now + MAX_BEAT_S)
+
+    def _progress(self, attempt: Attempt, progress: Progress, now: float) -> None:
+        """Scores after an interruption are ignored: the function may have caught it, and made one up."""
+        uplink, outcome = self._uplinks[attempt.task], progress.outcome
+        if outcome:
+            del self._on_slots[attempt.id]
+            uplink.busy_slots -= 1
+            if attempt.state == "stopping":
+                self._end(attempt, attempt.outcome, now)
+        if attempt.state != "running":
+            return
+        is_trimmed, was_unknown = progress.end < attempt.end, attempt.started is None
+        attempt.advance(progress, now)
+        if outcome:
+            if outcome.cause == "preempted" and not self._is_leaving:  # the signal was for that process alone
+                outcome = msgspec.structs.replace(outcome, cause="crashed")
+            self._end(attempt, outcome, now)
+        elif attempt.end <= attempt.given.first:  # a replay that has nothing left to reach
+            self._out.append(Stop(attempt.id))
+            self._end(attempt, Outcome(), now)
+        else:
+            self._watch(attempt)
+            if was_unknown:
+                self._trim(attempt, attempt.wanted_end)
+            if is_trimmed or progress.draw or (attempt.started is None and not was_unknown):
+                gap_s = 0 if is_trimmed or self._is_leaving else DRAW_GAP_S
+                attempt.share_at = now
+                uplink.tell_by(attempt, max(now + GATHER_S, attempt.told_at + gap_s))
+
+    def _obey(
+        self, uplink: Uplink, attempt: Attempt, news: News | None, order: Order | None, now: float
+    ) -> None:
+        was_last = news is not None and news.state != "running"
+        if order.beat_s is None if order else was_last:
+            if attempt.state == "running":
+                self._out.append(Stop(attempt.id))
+            attempt.move("dropped", now)
+            uplink.remove(attempt)
+            return
+        if order and order.beat_s is not None:
+            had, attempt.have = attempt.have, max(order.have, attempt.given.first)
+            attempt.beat_s = order.beat_s
+            if had != attempt.have < attempt.drawn and (attempt.have < had or attempt.due_at == math.inf):
+                uplink.tell_by(attempt, now)  # a new scheduler lacks draws, or one message could not hold all
+            self._trim(attempt, attempt.end if order.end is None else order.end)
+        if news:
+            attempt.is_heard = was_last and attempt.have >= attempt.drawn
+        if self._is_leaving:
+            wait_s = min(attempt.beat_s, RESEND_S)
+        else:
+            wait_s = max(attempt.beat_s, MAX_BEAT_S if was_last else GATHER_S)
+        uplink.tell_by(attempt, max(attempt.told_at + wait_s, now + GATHER_S))
+
+    def _trim(self, attempt: Attempt, end: int) -> None:
+        attempt.wanted_end = end
+        started = attempt.end if attempt.started is None else attempt.started
+        if attempt.state == "running" and max(end, started) < attempt.end:
+            self._out.append(Trim(attempt.id, end))
+
+    def _interrupt(self, attempt: Attempt, outcome: Outcome, now: float) -> None:
+        """The outcome is told only once the attempt has stopped, since another worker may then start it."""
+        attempt.move("stopping", now)
+        attempt.outcome = outcome
+        self._out.append(Stop(attempt.id))
+
+    def _end(self, attempt: Attempt, outcome: Outcome, now: float) -> None:
+        attempt.move("ended", now)
+        attempt.outcome, attempt.share_at = outcome, now
+        self._uplinks[attempt.task].tell_by(attempt, now + GATHER_S)
+
+    def _watch(self, attempt: Attempt) -> None:
+        if attempt.given.timeout_s is None:
+            return
+        heapq.heappush(self._timeouts, (attempt.times_out_at, attempt.id))
+        if len(self._timeouts) > 2 * len(self._on_slots):
+            self._timeouts = sorted((each.times_out_at, id) for id, each in self._on_slots.items())
+
+    def _time_out(self, now: float) -> None:
+        while self._timeouts and self._timeouts[0][0] <= now:
+            attempt = self._on_slots.get(heapq.heappop(self._timeouts)[1])
+            if attempt and attempt.times_out_at <= now:
+                error = f"a rollout gave no score within its rollout_timeout_s of {attempt.given.timeout_s:g}"
+                self._interrupt(attempt, Outcome(error=error, cause="timeout"), now)

@@ -1,0 +1,279 @@
+"""The two ways in which a task's process runs attempts: one at a time, or many rollouts at once."""
+
+import asyncio
+import contextlib
+import ctypes
+import inspect
+import json
+import queue
+import signal
+import threading
+import time
+import traceback
+from collections.abc import AsyncIterable, Callable, Coroutine, Iterable, Iterator, Mapping
+from functools import lru_cache
+from typing import Any
+
+from clippool.model.errors import Invalid
+from clippool.model.scores import check_not_a_frame
+from clippool.model.shard import Rollout, Shard, is_rollout_function
+from clippool.worker.commands import Form, Outcome, Progress, Start
+from clippool.worker.cursor import Cursor
+from clippool.worker.scoring import failure_of, scores_of
+from clippool.worker.seeds import NotedSeeds, rollout_seeds
+
+STOP_SIGNAL = signal.SIGUSR1
+STOPPED = Outcome(error="stopped")
+SPENT = Outcome(error="stopped, and the process must run nothing else")
+
+_shared_params = lru_cache(maxsize=64)(json.loads)  # thousands of rollouts must not each hold a copy
+
+
+class _Stopped(KeyboardInterrupt):
+    """Passes through `except Exception` and asyncio's tasks, as Ctrl-C does."""
+
+
+def form_of(function: object) -> Form:
+    return "rollout" if is_rollout_function(function) else "shard"
+
+
+class Run:
+    """One attempt. Each change is sent to the parent under `lock`, before the team's code goes on."""
+
+    def __init__(
+        self, start: Start, function: Callable[[Any], Any], send: Callable[[Progress], None]
+    ) -> None:
+        self.function, self.form, self.cleanup_s = function, form_of(function), start.cleanup_s
+        self._given, self._send = start.assignment, send
+        self._params = (_shared_params if self.form == "rollout" else json.loads)(bytes(self._given.params))
+        self._given.params = type(self._given.params)()
+        self.cursor = Cursor(start, self.form, time.monotonic())
+        self.lock = threading.RLock()
+        self.is_stopped = self._has_ended = False
+        self.interrupt: Callable[[], object] | None = None  # set while the team's code runs
+
+    def rollouts(self) -> Iterator[Rollout]:
+        given = self._given
+        while not (self.cursor.is_done or self.is_stopped):
+            index = self.cursor.position
+            [seed] = rollout_seeds(given.seed, given.shard, given.rollouts, [index])
+            yield Rollout(given.job, given.shard, index, given.name, seed, self._params, given.attempt)
+
+    def shard(self) -> Shard:
+        given = self._given
+        seeds = NotedSeeds(rollout_seeds(given.seed, given.shard, given.rollouts))
+        seeds.note = lambda count: self._tell(self.cursor.note_read, count)
+        return Shard(given.job, given.shard, given.attempt, self._params, seeds)
+
+    def add(self, score: Any) -> None:
+        if not self.is_stopped:
+            self._tell(self.cursor.add, scores_of(score, self._given.metrics), time.monotonic())
+
+    def trim(self, end: int) -> None:
+        self._tell(self.cursor.trim, end)
+
+    def stop(self) -> None:
+        with self.lock:
+            was_stopped, self.is_stopped = self.is_stopped, True
+            if self.interrupt and not was_stopped:
+                self.interrupt()
+
+    def end(self, error: BaseException | None = None, stopped: Outcome = STOPPED) -> None:
+        with self.lock:
+            self.interrupt, self._has_ended = None, True
+            if self.is_stopped:
+                last = self.cursor.progress(outcome=stopped)
+            elif error:
+                last = self.cursor.progress(outcome=failure_of(error))
+            else:
+                try:
+                    last = self.cursor.finish()
+                except Invalid as invalid:
+                    last = self.cursor.progress(outcome=failure_of(invalid))
+            self._send(last)
+
+    def _tell(self, change: Callable[..., Progress | None], *arguments: object) -> None:
+        with self.lock:
+            if not (self.is_stopped or self._has_ended) and (progress := change(*arguments)):
+                self._send(progress)
+
+
+class OneAtATime:
+    """Runs each attempt on the main thread, where a signal interrupts even a call that is blocked."""
+
+    def __init__(self) -> None:
+        self._queue = queue.SimpleQueue[Run]()
+        self._stoppable: Run | None = None
+        self._async = asyncio.Runner()  # one loop for all shards, as a team's shared clients expect
+        self._main: asyncio.Task[Any] | None = None  # the running shard's
+        self._shared_tasks: set[asyncio.Task[Any]] = set()  # that were there before it
+        signal.signal(STOP_SIGNAL, self._on_stop)
+
+    def start(self, run: Run) -> None:
+        self._queue.put(run)
+
+    def serve(self) -> None:
+        thread = threading.get_ident()
+        while True:
+            run, self._main = self._queue.get(), None
+            try:
+                try:
+                    self._stoppable = run
+                    run.interrupt = lambda: signal.pthread_kill(thread, STOP_SIGNAL)
+                    self._on_stop()
+                    self._run(run)
+                finally:
+                    self._stoppable = None
+            except _Stopped:
+                run.end(stopped=STOPPED if self._unwind() else SPENT)
+            except (Exception, asyncio.CancelledError) as error:
+                run.end(error)
+            else:
+                run.end()
+
+    def _on_stop(self, *_: object) -> None:
+        if self._stoppable and self._stoppable.is_stopped:
+            self._stoppable = None
+            raise _Stopped
+
+    def _unwind(self) -> bool:
+        """End a stopped `async` shard. Returns whether the loop is as the shard found it.
+
+        Tasks that it left may be its rollouts, which must stop, or a shared client's, which must not. Only a
+        new process is right for both.
+        """
+        if not self._main:
+            return True
+        self._main.cancel()
+        with contextlib.suppress(_Stopped):
+            self._async.run(asyncio.wait([self._main]))
+            self._async.run(asyncio.sleep(0))
+            if asyncio.all_tasks(self._async.get_loop()) == self._shared_tasks:
+                return True
+        with contextlib.suppress(_Stopped):
+            self._async.close()
+        return False
+
+    def _result(self, output: Any) -> Any:
+        async def main(work: Coroutine[Any, Any, Any]) -> Any:
+            self._main = asyncio.current_task()
+            return await work
+
+        if not inspect.iscoroutine(output):
+            return output
+        self._shared_tasks = asyncio.all_tasks(self._async.get_loop())
+        return self._async.run(main(output))
+
+    def _run(self, run: Run) -> None:
+        if run.form == "rollout":
+            for rollout in run.rollouts():
+                run.add(self._result(run.function(rollout)))
+            return
+        output = self._result(run.function(run.shard()))
+        if isinstance(output, AsyncIterable):
+            self._result(_follow_async(run, output))
+        elif isinstance(output, Iterator):
+            _follow(run, output)
+        elif output is None or isinstance(output, str | bytes):
+            raise Invalid(f"a shard function must yield or return scores, not {type(output).__name__}")
+        elif (
+            isinstance(output, Mapping)
+            or not isinstance(output, Iterable)
+            or getattr(output, "shape", None) == ()
+        ):
+            run.add(output)
+        else:
+            check_not_a_frame(output)
+            for score in output:
+                run.add(score)
+
+
+@contextlib.contextmanager
+def _logging_errors() -> Iterator[None]:
+    """A generator that fails as we close it has still given its scores."""
+    try:
+        yield
+    except Exception:
+        traceback.print_exc()
+
+
+def _follow(run: Run, scores: Iterator[Any]) -> None:
+    run.cursor.note_generator()
+    try:
+        for score in scores:
+            run.add(score)
+            if run.cursor.is_done or run.is_stopped:
+                break
+    finally:
+        if inspect.isgenerator(scores):
+            with _logging_errors():
+                scores.close()
+
+
+async def _follow_async(run: Run, scores: AsyncIterable[Any]) -> None:
+    run.cursor.note_generator()
+    try:
+        async for score in scores:
+            run.add(score)
+            if run.cursor.is_done or run.is_stopped:
+                break
+    finally:
+        if inspect.isasyncgen(scores):
+            with _logging_errors():
+                await scores.aclose()
+
+
+class ManyAtOnce:
+    """Runs `async` rollout functions on the main thread's event loop, and plain ones in a thread each."""
+
+    def __init__(self) -> None:
+        self._loop = asyncio.new_event_loop()
+        self._tasks: set[asyncio.Task[None]] = set()  # the loop itself keeps only weak references
+
+    def start(self, run: Run) -> None:
+        if inspect.iscoroutinefunction(run.function):
+            self._loop.call_soon_threadsafe(self._start_task, run)
+            return
+        try:
+            threading.Thread(target=self._in_thread, args=[run], daemon=True).start()
+        except RuntimeError as error:  # the system allows no more threads
+            run.end(error)
+
+    def serve(self) -> None:
+        asyncio.set_event_loop(self._loop)
+        self._loop.run_forever()
+
+    def _start_task(self, run: Run) -> None:
+        async def attempt() -> None:
+            run.interrupt = lambda: self._loop.call_soon_threadsafe(task.cancel)
+            try:
+                for rollout in run.rollouts():
+                    run.add(await run.function(rollout))
+                    await asyncio.sleep(0)  # a function that never waits must not starve the others
+            except BaseException as error:
+                run.end(error)
+            else:
+                run.end()
+
+        self._tasks.add(task := self._loop.create_task(attempt()))
+        task.add_done_callback(self._tasks.remove)
+
+    def _in_thread(self, run: Run) -> None:
+        """Python can interrupt a thread only between its calls, so a blocked call first has to return."""
+        thread, stop = ctypes.c_ulong(threading.get_ident()), ctypes.py_object(_Stopped)
+        try:
+            try:
+                run.interrupt = lambda: ctypes.pythonapi.PyThreadState_SetAsyncExc(thread, stop)
+                for rollout in run.rollouts():
+                    score = run.function(rollout)
+                    if inspect.iscoroutine(score):  # a plain wrapper around an `async` function
+                        score = asyncio.run_coroutine_threadsafe(score, self._loop).result()
+                    run.add(score)
+            finally:
+                with run.lock:
+                    run.interrupt = None
+                time.sleep(0)  # an interruption that is still on its way lands here
+        except BaseException as error:
+            run.end(error)
+        else:
+            run.end()
