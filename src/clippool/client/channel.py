@@ -21,6 +21,7 @@ from clippool.client.link import PING_ID, Link, Transport
 from clippool.client.plain import SLOWEST_BYTES_PER_S, USUAL_BYTES_PER_S
 from clippool.client.ticker import Ticker, ticker_of
 from clippool.model.errors import ClippoolError, Invalid, NotFound, Overloaded, Unauthorized, Unavailable
+from clippool.model.provenance import extra_bytes
 from clippool.wire.stream import Answer, Call, Ping, Records, Saved
 
 OVERDUE_S = 0.06  # a request unanswered for this long gets its node pinged
@@ -78,10 +79,10 @@ class Request:
     @property
     def size(self) -> int:
         message = self.message
-        return (
-            0
-            if isinstance(message, Ping)
-            else len(message.body if isinstance(message, Call) else message.rows)
+        if not isinstance(message, Records):
+            return len(message.body) if isinstance(message, Call) else 0
+        return len(message.rows) + (
+            0 if isinstance(message.worker, str) else sum(map(extra_bytes, message.worker))
         )
 
     @property
