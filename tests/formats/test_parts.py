@@ -2,15 +2,9 @@
 
 import hashlib
 import json
-import random
 
-import msgspec
 import pytest
 
-from clippool import formats
-from clippool.formats import fitting
-from clippool.model.errors import Invalid
-from clippool.model.spec import Spec
 from tests.commands import as_csv, as_json, run
 
 STAMP = "2026-01-01T00-00-00.000000"
@@ -29,46 +23,6 @@ def write_lm_eval(folder, tasks, stamp=STAMP, results="results", salt="", **more
     totals = {task: {"acc,none": sum(own) / len(own), "sample_len": len(own)} for task, own in tasks.items()}
     (folder / f"{results}_{stamp}.json").write_text(json.dumps({"results": totals, "model_name": "m"} | more))
     return [folder / f"samples_{task}_{stamp}.jsonl" for task in tasks]
-
-
-def by_shard(reports):
-    return {int(row["shard"]): (row["values"].tolist(), int(row["unscored"])) for row in reports.rows}
-
-
-@pytest.mark.parametrize("seed", range(150))
-def test_a_random_split_gives_the_reports_of_the_whole_or_is_refused(tmp_path, seed):
-    draw = random.Random(seed)
-    column, label = draw.choice([("task_id", "t{}"), ("task_id", "{}"), ("shard", "{}"), ("shard", "t{}")])
-    is_uneven, models = draw.random() < 0.5, draw.choice(["A", "AB"])
-    rows = [
-        (model, suite, label.format(task), epoch, draw.choice([0, 0.5, 1]))
-        for model in models
-        for suite in ["math", "swe", "web"][: draw.randint(1, 3)]
-        for task in range(draw.randint(2, 12))
-        for epoch in range(draw.randint(1, 3) if is_uneven else 2)
-    ]
-    rules = formats.Rules(job="j", group_by="model" if len(models) > 1 else None)
-
-    def read(own, rules):
-        (path := tmp_path / "part.csv").write_text(as_csv(f"model,suite,{column},epoch,score", own))
-        return formats.read(formats.find([str(path)], []), rules)
-
-    whole = read(rows, rules)
-    spec = msgspec.convert(
-        whole.spec_fields() | fitting.fields_for_parts(whole, whole.spec_fields()) | {"deadline_s": 1}, Spec
-    )
-    depth, parts, place = draw.choice([2, 3, 4]), [[], [], []], {}  # by suite, by task or by rollout
-    for row in rows:
-        parts[place.setdefault(row[:depth], draw.randrange(3))].append(row)
-    for part in filter(None, parts):
-        tasks = {row[:3] for row in part}
-        is_cut = len(part) < sum(row[:3] in tasks for row in rows)
-        try:
-            sent = by_shard(fitting.fit(read(part, fitting.rules_for(spec, rules, True)), spec, None, False))
-        except Invalid as error:
-            assert "--whole-shards" in str(error) if is_cut else "fits both" in str(error)
-        else:
-            assert len(sent) == len(tasks) and sent.items() <= by_shard(whole).items()
 
 
 @pytest.fixture

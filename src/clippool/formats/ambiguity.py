@@ -50,6 +50,7 @@ _TASK = re.compile(
 _ID = re.compile(r"q?id|uu?id|idx|index|name|key|slug|hash|number|no")
 _SETTINGS = ("metadata", "meta", "config", "info")  # objects in which a row may name its model
 _MAX_ARMS = 100
+_MAX_USUAL_ROLLOUTS = 16
 _MIN_SPLIT_TASKS = 3
 _MIN_EVEN_TASKS = 8  # fewer may be split evenly by chance
 _MIN_PASS_TASKS = 5  # fewer may just have run at one time
@@ -78,6 +79,9 @@ def check_plan(rollouts: Rollouts, rules: Rules) -> None:
         if not rules.named.keys() & {"task", "shard"} and not rules.numbers:
             _check_no_task_repeats(rollouts)
     elif not plan.repeats:
+        is_guess = not (rules.named.keys() & {"task", "shard"} or rules.numbers or plan.of("rollout"))
+        if is_guess and plain(plan.naming[0]) in ("task", "taskname"):
+            _check_tasks_are_no_suites(rollouts)
         _check_ids_do_not_restart(rollouts)
         _check_no_column_parts_tasks(rollouts, rows, combined(shard, rollouts.task.code[rows]))
         if "run" not in rules.named and not plan.of("rollout"):
@@ -127,6 +131,29 @@ def _check_one_subject(rollouts: Rollouts) -> None:
                 )
 
 
+def _suggests(heading: str) -> tuple[bool, bool]:
+    """Whether a heading suggests a task's text or id, and whether it suggests an id of any kind."""
+    *before, last = words_in(heading.rpartition(".")[2]) or [""]
+    is_id, before = bool(_ID.fullmatch(last)), before or words_in(heading)[-2:-1]
+    is_text = _TASK.fullmatch(last) and words_in(heading.rpartition(".")[2]) == [last]
+    return bool(is_text or (is_id and any(map(_TASK.fullmatch, before)))), is_id
+
+
+def _check_tasks_are_no_suites(rollouts: Rollouts) -> None:
+    """A column such as `task` may name whole benchmarks, each with many questions."""
+    table, shards, own = rollouts.table, distinct(rollouts.shard), shown(rollouts.plan.naming[0])
+    are_large = len(table) / shards > max(shards, _MAX_USUAL_ROLLOUTS)
+    for headings in _unread(rollouts):
+        is_task, is_id = _suggests(headings[0])
+        if (is_task or (is_id and are_large)) and distinct(
+            rollouts.shard, table.labels(headings).code
+        ) > shards:
+            raise Invalid(
+                f"one {own} has several {shown(headings[0])}, and either may name the tasks. "
+                f"Choose with --shard-by, and pass --group-by {own} if that names suites"
+            )
+
+
 def _check_no_task_repeats(rollouts: Rollouts) -> None:
     """Each row is a shard. If a column shows that rows share a task, the interval would be too narrow."""
     table, plan = rollouts.table, rollouts.plan
@@ -134,14 +161,13 @@ def _check_no_task_repeats(rollouts: Rollouts) -> None:
         return
     within = combined(rollouts.run.code, rollouts.rollout.code)
     for headings in _unread(rollouts):
-        *before, last = words_in(headings[0]) or [""]
-        is_task = _TASK.fullmatch(last) or (_ID.fullmatch(last) and any(map(_TASK.fullmatch, before)))
-        if is_task or (not plan.naming and (_ID.fullmatch(last) or within.any())):
+        is_task, is_id = _suggests(headings[0])
+        if is_task or (not plan.naming and (is_id or within.any())):
             labels = table.labels(headings)
             sizes = np.bincount(labels.code)
             usual = int(np.bincount(sizes).argmax())
             is_even = (sizes == usual).mean() >= _MOST and (
-                _ID.fullmatch(last) or distinct(labels.code, within) == len(table)
+                is_id or distinct(labels.code, within) == len(table)
             )
             if (
                 usual > 1
@@ -361,6 +387,14 @@ def check_repeats(rollouts: Rollouts, losers: Ints, winners: Ints, differs: Mask
     elif plan.of("rollout"):
         is_explained = other(rollouts.worker.code) | other(rollouts.attempt)
         refuse(differs & ~is_explained, "{} is of the same rollout as {}, with another score")
+        for headings in () if table.is_log else _unread(rollouts):
+            if _suggests(headings[0])[0]:
+                is_filled = (labels := table.labels(headings)).where(bool)
+                is_other = other(labels.code) & is_filled[losers] & is_filled[winners]
+                refuse(
+                    is_other & ~is_explained & (rollouts.values[losers, 0, 2] > 0),
+                    "{} has the ids of {}, but another task",
+                )
     elif (
         rollouts.record is None
         or not _has_batches(rollouts)

@@ -123,8 +123,9 @@ def choose_rows(rollouts: Rollouts) -> Counted:
         is_empty = ~n.any(axis=1)
         if plan.format == PLAIN.format and plan.repeats != "last":
             is_retry[head[winner[lost & is_empty & (head < head[winner])]]] = True
-        has_less = unequal.any(axis=1) & (plan.format == PLAIN.format)
-        matters = lost & (has_less | (is_retry[head] != is_retry[head[winner]]))
+        who = combined(rollouts.worker.code[head], rollouts.attempt[head])
+        is_other = unequal.any(axis=1) | (who != who[winner])
+        matters = lost & is_other & (~is_empty | is_retry[head[winner]] | (plan.format == PLAIN.format))
         conflicting, replaced = head[differs], head[differs | matters]
         if same := int((lost & ~differs & ~is_empty)[take].sum()):
             what = "rollout" if plan.of("rollout") else "shard"

@@ -9,6 +9,8 @@ from clippool.formats.table import Table, listed, plain, shown
 from clippool.model import limits
 from clippool.model.errors import Invalid
 
+_VERDICTS = {"", "0", "1", "true", "false"}
+
 Columns = dict[str, Headings]  # of one metric: by "score", or by "estimate", "n" and a spread
 
 
@@ -91,14 +93,20 @@ def _by_default(table: Table, unnamed: Columns, offered: dict[str, Columns]) -> 
                 return {name: own} | reports
     if unnamed or offered:
         return {"": unnamed} if unnamed else offered
-    if len(outcomes := [found for word in OUTCOMES if (found := table.find(word))]) == 1:
-        return {outcomes[0][0]: {"score": outcomes[0]}}
+    outcomes = [found for word in OUTCOMES if (found := table.find(word)) and _is_pass_fail(table, found)]
+    if only := table.find("reward") or (outcomes[0] if len(outcomes) == 1 else ()):
+        return {only[0]: {"score": only}}
     if not table.columns:
         raise NoScores("there are no reports or scores in it")
     raise NoScores(
         f"no column is named estimate or score; found {_choices(table)}. Reports need estimate, n and "
         "precision (or stderr or variance). To read another column as scores, pass --metric NAME"
     )
+
+
+def _is_pass_fail(table: Table, headings: Headings) -> bool:
+    """A column such as `passed` may also count tests."""
+    return {text.lower().removesuffix(".0") for text in table.labels(headings).texts} <= _VERDICTS
 
 
 def _estimates(table: Table, columns: Columns) -> list[Any]:

@@ -16,7 +16,7 @@ from clippool.model.errors import Invalid
 _SEPARATORS = ",;\t|"
 _MAX_TITLE_LINES = 100
 _MAX_CELL_CHARS = 2**31 - 1  # a column that is not read may hold whole transcripts
-_HALF_A_VALUE = re.compile(r"-|-?\d+\.|-?[\d.]+e[+-]?|t(ru?)?|f(a(ls?)?)?", re.IGNORECASE)
+_HALF_A_VALUE = re.compile(r"-?|-?\d+\.|-?[\d.]+e[+-]?|t(ru?)?|f(a(ls?)?)?", re.IGNORECASE)
 _DECIMALS = re.compile(r"-?\d+(?:\.(\d+))?")
 _MIN_ROWS_OF_A_WIDTH = 10
 
@@ -99,9 +99,12 @@ def _read_rows(text: str, header: _Header, key: int, notes: list[str]) -> tuple[
     heading = header.cells[key]
     cells: list[str] = []
     lines: list[int] = []
-    line = header.line + 1
+    first = line = header.line + 1
+    short = []  # the lines of rows that lack cells
     try:
         for row in reader:
+            if len(row) < width and any(row):
+                short.append(line)
             if (len(row) == width and row[key] and row[key] != heading) or _fit(row, header, line):
                 cells += row
                 lines.append(line)
@@ -118,8 +121,8 @@ def _read_rows(text: str, header: _Header, key: int, notes: list[str]) -> tuple[
         if isinstance(error, _ShortRow):
             raise
         raise Invalid(f"line {line}: a quote is misplaced or never closed") from None
-    is_open = lines and lines[-1] == line - 1 and not text.endswith(("\n", "\r", '"'))
-    if is_open and len(lines) > 1 and _ends_in_half_a_value(cells, header, text):
+    is_open = lines and lines[-1] == first and not text.endswith(("\n", "\r", '"'))
+    if is_open and len(lines) > 1 and (short == [first] or _ends_in_half_a_value(cells, header)):
         notes.append(
             f"left out the last row, on line {lines.pop()}, which is cut short. If it is not, end its line"
         )
@@ -131,20 +134,16 @@ class _ShortRow(Invalid):
     """A row lacks cells that are read."""
 
 
-def _ends_in_half_a_value(cells: list[str], header: _Header, text: str) -> bool:
+def _ends_in_half_a_value(cells: list[str], header: _Header) -> bool:
     """Many files lack their last line end, so the cell itself must show that it was cut: "0.", say."""
-    width = len(header.cells)
-    at = max((at for at, cell in enumerate(cells[-width:]) if cell), default=0)
-    if text.endswith(header.separator) or not header.roles[at]:
-        return False
-    *others, last = cells[at::width]
+    *others, last = cells[len(header.cells) - 1 :: len(header.cells)]
     if last in others:
         return False
-    if header.roles[at] in ("group", "worker", "run"):
+    if header.roles[-1] in ("group", "worker", "run"):
         return len(others) >= _MIN_ROWS_OF_A_WIDTH * len(set(others)) and any(
             one.startswith(last) for one in others
         )
-    if header.roles[at] not in (*VALUES, "outcome"):
+    if header.roles[-1] not in (*VALUES, "outcome"):
         return False
     if not (own := _DECIMALS.fullmatch(last)):
         return bool(_HALF_A_VALUE.fullmatch(last))

@@ -1,6 +1,8 @@
 """Several tables as one. A run's folder may also hold its config, its summaries, and copies of its files."""
 
 import re
+from collections import Counter, defaultdict
+from collections.abc import Iterator
 from itertools import chain
 from pathlib import PurePath
 from typing import Any
@@ -78,7 +80,7 @@ def joined(tables: dict[str, Table], rules: Rules, notes: list[str]) -> Table:
             *_, (other, second), (one, first) = layouts.items()
             raise Invalid(f"{first} has {one}, but {second} has {other}")
         if rules.repeats != "apart" and FILE not in rules.named.values() and not rules.stored.files:
-            tables = without_copies(tables, rules, notes)
+            tables = _without_copies(tables, rules, notes)
     return join(tables)
 
 
@@ -95,30 +97,43 @@ def _layout(table: Table, rules: Rules) -> str | None:
     return f"{rows}{f' of {shown(name)}' if name else ''} with {ids}"
 
 
-def without_copies(tables: dict[str, Table], rules: Rules, notes: list[str]) -> dict[str, Table]:
-    """Without each file that has just the rows of an earlier one, in whatever format."""
-    kept, alike = {}, dict[Any, list[str]]()
-    for name, table in tables.items():
-        earlier = alike.setdefault((len(table), *_content(table, _MIN_COPY_ROWS)), [])
-        same = (one for one in earlier if _content(tables[one], len(table)) == _content(table, len(table)))
-        if (original := next(same, None)) and _is_copy(name, original, table, rules, len(tables) == 2):
-            notes.append(f"left out {name}, which is a copy of {original}")
-        else:
-            kept[name] = table
-            earlier += [] if original else [name]
+def _without_copies(tables: dict[str, Table], rules: Rules, notes: list[str]) -> dict[str, Table]:
+    """Without each file whose rows are all in another, in whatever format or order."""
+    rows = {name: Counter(_row_hashes(table)) for name, table in tables.items()}
+    largest, *smaller = sorted(tables, key=lambda name: -len(tables[name]))
+    is_merged = rows[largest] == Counter(chain.from_iterable(rows[name].elements() for name in smaller))
+    firsts = {next(iter(own), None) for own in rows.values()}
+    kept, having = dict(tables), defaultdict[int | None, list[str]](list)
+    for name in (largest, *smaller):
+        original = next(
+            (
+                one
+                for one in having[next(iter(rows[name]), None)]
+                if all(rows[one][row] >= count for row, count in rows[name].items())
+            ),
+            None,
+        )
+        if not original:
+            for row in firsts.intersection(rows[name]):
+                having[row].append(name)
+        elif _is_copy(name, original, tables[name], rules, is_merged):
+            del kept[name]
+    if copies := [PurePath(name).parts[-2:] for name in tables if name not in kept]:
+        notes.append(f"left out the files that copy another's rows: {listed(map('/'.join, copies))}")
     return kept
 
 
-def _content(table: Table, rows: int) -> list[tuple[str, ...]]:
-    def text(cell: Any) -> str:
-        return "" if cell is None else str(cell).lower().removesuffix(".0")
+def _row_hashes(table: Table) -> Iterator[int]:
+    def hashes(heading: str, cells: list[Any]) -> Iterator[int]:
+        texts = cells if set(map(type, cells)) == {str} else list(map(str, cells))
+        known = {text: hash(f"{heading}={text.lower().removesuffix('.0')}") for text in set(texts)}
+        return map((known | {"": 0, "None": 0}).__getitem__, texts)
 
-    return sorted(
-        (plain(name), *map(text, cells[:rows])) for name, cells in table.columns.items() if plain(name)
-    )
+    columns = (hashes(plain(name), cells) for name, cells in table.columns.items() if plain(name))
+    return map(sum, zip(*columns, strict=True))
 
 
-def _is_copy(name: str, original: str, table: Table, rules: Rules, is_harmless: bool) -> bool:
+def _is_copy(name: str, original: str, table: Table, rules: Rules, is_merged: bool) -> bool:
     """Whether a file with the same rows as another is its copy, and not a run that scored the same."""
     roles = {likely_role(heading, rules) for heading in table.columns}
     if roles.isdisjoint({"task", "shard"}) and len(table) == 1:
@@ -128,11 +143,13 @@ def _is_copy(name: str, original: str, table: Table, rules: Rules, is_harmless: 
     )
     if any(map(_OF_ONE_RUN.fullmatch, words)):
         return True
-    if rules.repeats or len(table) <= 1 or ("rollout" in roles and not roles.isdisjoint({"task", "shard"})):
+    if rules.repeats or is_merged:  # if one file has just the rows of all the others, the mean is the same
+        return not rules.repeats
+    if len(table) <= 1 or ("rollout" in roles and not roles.isdisjoint({"task", "shard"})):
         return False  # its rows are judged one by one
-    if len(table) < _MIN_COPY_ROWS and not is_harmless:
+    if len(table) < _MIN_COPY_ROWS:
         raise Invalid(
-            f"{name} has the same rows as {original}. Remove it if it is a copy. "
+            f"the rows of {name} are also in {original}. Remove it if it is a copy. "
             "Pass --repeats rollouts if it is another run, or --repeats apart if it has other tasks"
         )
     return True

@@ -40,8 +40,8 @@ def _is_instances(report: Record) -> bool:
 
 
 def _is_verdicts(report: Record) -> bool:
-    """An instance's id has a number in it, unlike the name of a setting."""
-    return bool(report) and all(type(one) is bool and any(map(str.isdigit, id)) for id, one in report.items())
+    """An instance's id is like "owner__repo-12", unlike the name of a setting."""
+    return set(map(type, report.values())) == {bool} and all("__" in id for id in report)
 
 
 def read(files: dict[str, Documents], rules: Rules) -> Table:
