@@ -52,7 +52,6 @@ _SETTINGS = ("metadata", "meta", "config", "info")  # objects in which a row may
 _MAX_ARMS = 100
 _MAX_USUAL_ROLLOUTS = 16
 _MIN_SPLIT_TASKS = 3
-_MIN_EVEN_TASKS = 8  # fewer may be split evenly by chance
 _MIN_PASS_TASKS = 5  # fewer may just have run at one time
 _MOST = 0.9  # of tasks. The others may have lost or gained a row
 _CLEAR_DEVIATIONS = 3.0  # chance passes it in under 0.3% of files
@@ -222,6 +221,8 @@ def _check_no_column_parts_tasks(rollouts: Rollouts, rows: Ints, task: Ints) -> 
         if len(texts) == len(rollouts.rollout.texts) == distinct(code, rollouts.rollout.code):
             continue  # it is another name for the epoch
         named = Labels(code, texts).where(bool)[rows]
+        if not is_suite and named.mean() < _MOST:
+            continue  # it is a remark on some rollouts, such as an error
         if count := _parted_tasks(task[named], code[rows][named], is_suite, is_place):
             found = list(filter(None, texts))
             raise Invalid(
@@ -234,17 +235,15 @@ def _parted_tasks(task: Ints, value: Ints, is_suite: bool, is_place: bool) -> in
     """How many tasks have several values, or 0 if those vary as freely as a rollout's outcome does."""
     pair = combined(task, value)
     owner, sizes = task[first_rows(pair)], np.bincount(pair)
-    values = np.bincount(owner)
-    is_split, usual = values > 1, np.bincount(sizes).argmax()
-    is_even = is_split & (np.bincount(owner, sizes != usual) == 0)
-    split, even, kinds = int(is_split.sum()), int(is_even.sum()), distinct(value)
-    is_crossed = (is_even & (values == kinds)).sum() >= max(_MIN_SPLIT_TASKS, _MOST * len(values))
-    is_in_blocks = np.count_nonzero(np.diff(value)) < min(kinds * int(usual), len(value) / _MIN_SPLIT_TASKS)
-    is_common = len(sizes) >= _MIN_SPLIT_TASKS * kinds  # unlike an answer's text
-    is_regular = is_common and (
-        even == split >= _MIN_EVEN_TASKS or (is_in_blocks and even >= max(_MIN_SPLIT_TASKS, _MOST * split))
-    )
-    is_likely = is_suite and (is_in_blocks or even >= _MOST * split)
+    values, kinds, usual = np.bincount(owner), distinct(value), int(np.bincount(sizes, minlength=1).argmax())
+    is_even = (values > 0) & (np.bincount(owner, sizes != usual) == 0)
+    split, most = int((values > 1).sum()), max(_MIN_SPLIT_TASKS, _MOST * len(values))
+    is_crossed = (is_even & (values == kinds)).sum() >= most
+    is_in_blocks = np.count_nonzero(np.diff(value)) < min(kinds * usual, len(value) / _MIN_SPLIT_TASKS)
+    # If suites each count from 0, the largest has every id.
+    is_nested = np.bincount(value[first_rows(pair)]).max(initial=0) >= most and len(sizes) >= 2 * kinds
+    is_regular = is_even.sum() >= most and split >= _MIN_SPLIT_TASKS and (is_in_blocks or is_nested)
+    is_likely = is_suite and (is_in_blocks or is_even[values > 1].sum() >= _MOST * split)
     return split if is_crossed or is_likely or (is_regular and not is_place) else 0
 
 

@@ -71,7 +71,10 @@ def load(sources: Sequence[Source], rules: Rules) -> Table:
         raise Invalid(f"the files differ in kind: {'; '.join(kinds)}")
     [(kind, contents)] = found.items()
     with naming(sources):
-        table = _read(kind, contents, rules, notes)
+        try:
+            table = _read(kind, contents, rules, notes)
+        except (KeyError, TypeError, AttributeError) as error:
+            raise Invalid(f"it is not laid out as {kind} should be ({error!r})") from None
     return replace(table, notes=notes + table.notes, files=short_names(table.files, rules.stored.files))
 
 
@@ -80,11 +83,9 @@ def _read(kind: str, contents: dict[Source, Any], rules: Rules, notes: list[str]
     if kind not in (inspect_log.FORMAT, lm_eval.FORMAT):
         if rules.filter_name is not None:
             raise Invalid("--filter and --reducer apply only to lm-eval samples and Inspect AI logs")
-        table: Table = (
-            _HARNESSES[kind].read(by_name, rules)
-            if kind in _HARNESSES
-            else folders.joined(by_name, rules, notes)
-        )
+        if kind == PLAIN.format:
+            return folders.joined(by_name, rules, notes)
+        table: Table = _HARNESSES[kind].read(by_name, rules)
         return table
     if rules.where or rules.columns:
         raise Invalid(f"{'--where' if rules.where else 'this --column'} does not apply to {kind}")

@@ -56,13 +56,6 @@ class _Sample:
 
 def read(logs: dict[str, Log], rules: Rules) -> Table:
     """The keys name the files."""
-    try:
-        return _read(logs, rules)
-    except (KeyError, TypeError, AttributeError) as error:
-        raise Invalid(f"it is not laid out as an Inspect AI log is ({error!r})") from None
-
-
-def _read(logs: dict[str, Log], rules: Rules) -> Table:
     check_one_model("logs", list(map(inspect_tasks.model_of, logs.values())), rules)
     notes: list[str] = []
     samples: list[_Sample] = []
