@@ -11,7 +11,7 @@ from itertools import pairwise
 
 import numpy as np
 
-from clippool.formats.headings import LOOSE_IDS, STANDARD, SUBJECT, TASK_WORDS, words_in
+from clippool.formats.headings import LOOSE_IDS, SUBJECT, TASK_WORDS, has_batches, words_in
 from clippool.formats.plan import Headings
 from clippool.formats.rollouts import Rollouts
 from clippool.formats.rules import Rules
@@ -84,7 +84,7 @@ def check_plan(rollouts: Rollouts, rules: Rules) -> None:
         _check_ids_do_not_restart(rollouts)
         _check_no_column_parts_tasks(rollouts, rows, combined(shard, rollouts.task.code[rows]))
         if "run" not in rules.named and not plan.of("rollout"):
-            attempts = [rollouts.attempt[rows], rollouts.worker.code[rows] * plan.numbered]
+            attempts = [rollouts.attempt[rows], rollouts.worker.code[rows] * has_batches(plan)]
             _check_further_rollouts(rollouts, rows, combined(shard, *attempts))
         elif "run" not in rules.named and rollouts.run.code.any():  # a later run may be a rerun
             key = combined(shard, rollouts.task.code[rows], rollouts.rollout.code[rows])
@@ -110,11 +110,11 @@ def _unread(rollouts: Rollouts) -> Iterator[Headings]:
     return map(tuple, alike.values())
 
 
-def _how_to_part(heading: str, values: list[str]) -> str:
-    return (
-        f"Choose one with --where {shown(f'{heading}={values[0]}')}, "
-        f"or get a figure for each with --group-by {shown(heading)}"
-    )
+def _how_to_part(rollouts: Rollouts, heading: str, values: list[str]) -> str:
+    apart = f"get a figure for each with --group-by {shown(heading)}"
+    if rollouts.plan.of("group"):
+        apart += f", or keep the groups with --column {shown(f'suite={heading}')}"
+    return f"{listed(values)}. Choose one with --where {shown(f'{heading}={values[0]}')}, or {apart}"
 
 
 def _check_one_subject(rollouts: Rollouts) -> None:
@@ -125,9 +125,7 @@ def _check_one_subject(rollouts: Rollouts) -> None:
         ) and outer not in rollouts.plan.of("group"):
             found = list(filter(None, names_in(rollouts.table, headings).texts))
             if len(found) > 1:
-                raise Invalid(
-                    f"column {shown(headings[0])} has {listed(found)}. {_how_to_part(headings[0], found)}"
-                )
+                raise Invalid(f"column {shown(headings[0])} has {_how_to_part(rollouts, headings[0], found)}")
 
 
 def _suggests(heading: str) -> tuple[bool, bool]:
@@ -227,7 +225,7 @@ def _check_no_column_parts_tasks(rollouts: Rollouts, rows: Ints, task: Ints) -> 
             found = list(filter(None, texts))
             raise Invalid(
                 f"{count:,} of the {task.max() + 1:,} tasks have rows for several {shown(headings[0])}: "
-                f"{listed(found)}. {_how_to_part(headings[0], found)}; --repeats rollouts pools them as one"
+                f"{_how_to_part(rollouts, headings[0], found)}; --repeats rollouts pools them as one"
             )
 
 
@@ -259,7 +257,7 @@ def _check_further_rollouts(rollouts: Rollouts, rows: Ints, key: Ints) -> None:
     same = (scores[order] == scores[first]) | np.isnan(scores[order]) & np.isnan(scores[first])
     extra = np.flatnonzero(is_extra & ~same.all(axis=1))
     # A `shard` column numbers batches of rollouts, so there a few larger ones are no sign of reruns.
-    is_mostly_single = not _has_batches(rollouts) and 2 * (sizes == 1).sum() > len(sizes)
+    is_mostly_single = not has_batches(rollouts.plan) and 2 * (sizes == 1).sum() > len(sizes)
     is_scattered = (np.diff(order) > 1)[np.diff(shard) == 0].any()
     is_appended = len(extra) and is_scattered and order[is_extra].min() > order[~is_extra].max()
     if len(extra) and (is_mostly_single or is_appended):
@@ -269,10 +267,6 @@ def _check_further_rollouts(rollouts: Rollouts, rows: Ints, key: Ints) -> None:
             f"{_telling(rollouts, order[extra[0]], first[extra[0]])}{OPTIONS}"
         )
     _check_passes_agree(table, order, shard, scores[:, 0])
-
-
-def _has_batches(rollouts: Rollouts) -> bool:
-    return any(STANDARD.get(plain(heading)) == "shard" for heading in rollouts.plan.of("shard"))
 
 
 def _check_passes_agree(table: Table, order: Ints, shard: Ints, scores: Floats) -> None:
@@ -396,7 +390,7 @@ def check_repeats(rollouts: Rollouts, losers: Ints, winners: Ints, differs: Mask
                 )
     elif (
         rollouts.record is None
-        or not _has_batches(rollouts)
+        or not has_batches(rollouts.plan)
         or distinct(rollouts.shard, rollouts.task.code) > distinct(rollouts.shard)
     ):
         # Else each is a whole shard's list, as `report_scores` takes them.

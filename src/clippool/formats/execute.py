@@ -6,6 +6,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from clippool.formats import ambiguity
+from clippool.formats.headings import has_batches
 from clippool.formats.numbering import groups_of
 from clippool.formats.reports import FileReports
 from clippool.formats.rollouts import Rollouts
@@ -88,8 +89,8 @@ def _slots_and_takes(rollouts: Rollouts, rows: Ints) -> tuple[Ints, Ints]:
         slot += [] if record is None else [each - first_rows(record)[record]]
     elif record is not None:
         take = [record]
-    else:  # a task's rollouts are often dealt to several workers, but a numbered shard goes to one
-        take = [rollouts.attempt, *([rollouts.worker.code] if plan.numbered else [])]
+    else:  # a task's rollouts are often dealt to several workers, but a batch goes to one
+        take = [rollouts.attempt, *([rollouts.worker.code] if has_batches(plan) else [])]
         if plan.repeats == "last":
             take = [*take, rollouts.run.code] if plan.marks_reruns else [each]
     slots = combined(*(code[rows] for code in slot))

@@ -3,6 +3,7 @@
 import re
 from functools import lru_cache
 
+from clippool.formats.plan import Plan
 from clippool.formats.rules import Rules
 from clippool.formats.table import plain
 
@@ -43,6 +44,11 @@ SUBJECT = re.compile(
     r"(model|agent|llm|provider|checkpoint|policy|scaffold)(name|id|version|alias|nameorpath)?|promptidx"
 )
 _WORD = re.compile(r"[A-Z]?[a-z]+|[A-Z]+(?![a-z])")
+
+
+def has_batches(plan: Plan) -> bool:
+    """Whether shards come from a `shard` column, and so are batches that one worker runs whole."""
+    return any(STANDARD.get(plain(heading)) == "shard" for heading in plan.of("shard"))
 
 
 def words_in(heading: str) -> list[str]:

@@ -7,9 +7,9 @@ format, a standard heading, and a likely heading that the rows bear out.
 import numpy as np
 from msgspec.structs import replace
 
-from clippool.formats.headings import FALLBACKS, LOOSE_IDS, STANDARD, TASK_IDS
+from clippool.formats.headings import FALLBACKS, LOOSE_IDS, STANDARD, TASK_IDS, has_batches
 from clippool.formats.metrics import check_agree, check_metrics, find_metrics
-from clippool.formats.numbering import NO_GROUP, filled_groups, look_up, scope_of
+from clippool.formats.numbering import NO_GROUP, filled_groups, look_up, scope_of, short_name
 from clippool.formats.numbers import read_column
 from clippool.formats.plan import ROLES, Headings, Plan
 from clippool.formats.rules import Rules
@@ -119,7 +119,9 @@ def _inferred(table: Table, plan: Plan, named: dict[str, Headings], rules: Rules
         choices = [plan.of("task"), *_likely(table, FALLBACKS["task"], plan)]
         fitting = (one for one in choices if set(table.labels(one).texts) <= rules.numbers.keys())
         plan = plan.with_columns(task=next(fitting, choices[0]))
-    plan = _with_scope(table, replace(plan, columns=dict.fromkeys(_IDENTITY, ()) | plan.columns), own_groups)
+    plan = _with_scope(
+        table, replace(plan, columns=dict.fromkeys(_IDENTITY, ()) | plan.columns), own_groups, rules
+    )
     if "shard" not in named and plan.of("shard"):
         shard = table.labels(plan.of("shard")).code
         is_unique = distinct(shard) == distinct(shard, scope_of(table, plan).code)
@@ -128,7 +130,7 @@ def _inferred(table: Table, plan: Plan, named: dict[str, Headings], rules: Rules
         plan = plan.with_columns(rollout=plan.of("run")) if _has_copied_runs(table, plan) else plan
     attempts = read_column("attempt", table.labels(plan.of("attempt")).texts, ".").values
     task = [scope_of(table, plan).code, *_codes(table, plan, "shard", "task")]
-    marks = _codes(table, plan, "attempt", "run", *["worker"] * plan.numbered)
+    marks = _codes(table, plan, "attempt", "run", *["worker"] * has_batches(plan))
     uses_files = "file" in plan.scope or (FILE,) in plan.columns.values()
     return replace(
         plan,
@@ -229,13 +231,13 @@ def _tasks_within_shards(table: Table, plan: Plan) -> Headings:
     return ()
 
 
-def _with_scope(table: Table, plan: Plan, own_groups: Headings) -> Plan:
+def _with_scope(table: Table, plan: Plan, own_groups: Headings, rules: Rules) -> Plan:
     """Suites often count their tasks from 1, so one id in two of them is two tasks, even under --group-by."""
-    ids, groups = table.labels(plan.naming).code, table.labels(plan.of("group"))
-    suites = table.labels(own_groups)
+    names, groups, suites = map(table.labels, (plan.naming, plan.of("group"), own_groups))
     named = suites.where(bool)
-    keys = [ids[named], groups.code[named]]
-    if not plan.of("suite") and distinct(*keys, suites.code[named]) > distinct(*keys):
+    keys = [names.code[named], groups.code[named]]
+    is_so_in_job = short_name("/".join(one.texts[0] for one in (groups, suites, names))) in rules.numbers
+    if not plan.of("suite") and (is_so_in_job or distinct(*keys, suites.code[named]) > distinct(*keys)):
         plan = plan.with_columns(suite=own_groups)
     scope = ["file"] * (plan.repeats == "apart") + [role for role in ("group", "suite") if plan.of(role)]
     plan = replace(plan, scope=tuple(scope))

@@ -24,7 +24,17 @@ def read(files: dict[str, Documents], rules: Rules) -> Table:
         is_void = record.get("_ng_failure_class") or record.get("mask_sample") is True
         return ids | {"reward": None} | ({} if is_void else record)
 
-    rows = {name: list(map(row, documents.items())) for name, documents in files.items()}
+    def key(record: dict[str, Any]) -> str:
+        return f"{record.get(_TASK)} {record.get(_ROLLOUT)}"
+
+    def has_ended(record: dict[str, Any]) -> bool:
+        return not record.keys().isdisjoint({"reward", "response", "_ng_failure_class"})
+
+    ended = {key(one) for documents in files.values() for one in filter(has_ended, documents.items())}
+    rows = {
+        name: [row(one) for one in documents.items() if has_ended(one) or key(one) not in ended]
+        for name, documents in files.items()
+    }
     agents = {dig(one, "agent_ref.name") for own in rows.values() for one in own} - {None}
     group = ("agent_ref.name",) if len(agents) > 1 else ()  # an agent stands for an environment
     columns = {"task": (_TASK,), "rollout": (_ROLLOUT,), "attempt": (_ATTEMPT,), "group": group}
