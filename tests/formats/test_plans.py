@@ -102,12 +102,31 @@ def test_small_files_that_are_alike_are_copies_only_if_their_rows_show_it(read):
     )
 
 
+@pytest.mark.parametrize(
+    "files",
+    [
+        [[{"score": at % 2} for at in range(100)], [{"score": int(at < 20)} for at in range(30)]],
+        [one_run(0) + one_run(10), one_run(5)],
+        [[{"task_id": at // 3, "score": at % 3 // 2, "time_limit": 600}] for at in range(12)],
+    ],
+    ids=["no ids", "a further run", "a file for each trial"],
+)
+def test_a_file_is_no_copy_just_because_another_has_such_rows(read, files):
+    assert figures(read(list(map(json.dumps, files))))[2] == sum(map(len, files))
+
+
+def test_a_row_that_is_there_twice_with_its_own_id_counts_once(read):
+    rows = [{"id": f"u{at}", "task_id": at // 2, "score": at % 2} for at in range(12)]
+    assert figures(read(json.dumps(rows + rows[1::2]))) == (0.5, 6, 12, 0)
+
+
 def test_a_run_folders_summaries_add_nothing_and_a_crashed_task_is_missing(tmp_path):
-    rows = [row | {"started_at": at} for at, row in enumerate(one_run(5, 10))]
+    rows = [row | {"started_at": 1234.5 + at} for at, row in enumerate(one_run(5, 10))]
     for row in [*rows, {"task_id": "crashed", "error": "out of memory"}]:
         write(tmp_path / row["task_id"] / "result.json", row)
     write(tmp_path / "results.json", {"accuracy": 0.5, "results": rows})
-    write(tmp_path / "final.json", {"score": 0.5})
+    write(tmp_path / "final.json", {"task": "quiz", "score": 0.5})
+    (tmp_path / "by_suite.csv").write_text("suite,score\na,0.9\nb,0.3\n")
     write(tmp_path / "config.json", {"fp16": True})
     write(tmp_path / "ids.json", ["t0", "t1"])
     (tmp_path / "summary.csv").write_text("task_id,score\nt0,0\nt1,0\n")

@@ -19,6 +19,7 @@ from clippool.formats.table import (
     Ints,
     Table,
     combined,
+    composed,
     distinct,
     first_rows,
     listed,
@@ -111,8 +112,8 @@ def _inferred(table: Table, plan: Plan, named: dict[str, Headings], rules: Rules
                     plan = plan.with_columns(**{role: found})
         own_groups = next(iter(_likely(table, FALLBACKS["group"], plan)), ()) if "group" in named else ()
         if "task" not in named:
-            find = _tasks_within_shards if plan.of("shard") else _tasks
-            plan = plan.with_columns(task=find(table, plan))
+            tasks = _tasks_within_shards(table, plan) if plan.of("shard") else _tasks(table, plan, rules)
+            plan = plan.with_columns(task=tasks)
         if "shard" in named and not plan.of("task"):
             plan = plan.with_columns(task=plan.of("shard"), shard=())
     elif rules.numbers and not named.keys() & {"shard", "task"}:  # a job may know its tasks by another id
@@ -126,8 +127,9 @@ def _inferred(table: Table, plan: Plan, named: dict[str, Headings], rules: Rules
         shard = table.labels(plan.of("shard")).code
         is_unique = distinct(shard) == distinct(shard, scope_of(table, plan).code)
         plan = replace(plan, numbered=is_unique and _mostly_numbers(table, plan.of("shard")))
-    if "run" not in named and plan.of("run") and not (plan.of("rollout") or plan.repeats):
-        plan = plan.with_columns(rollout=plan.of("run")) if _has_copied_runs(table, plan) else plan
+    if plan.naming and not (plan.of("rollout") or plan.repeats or "rollout" in named):
+        ids = filter(None, [*_likely(table, ("id", "uuid", "trialname"), plan), plan.of("run")])
+        plan = plan.with_columns(rollout=next((one for one in ids if _shows_copies(table, plan, one)), ()))
     attempts = read_column("attempt", table.labels(plan.of("attempt")).texts, ".").values
     task = [scope_of(table, plan).code, *_codes(table, plan, "shard", "task")]
     marks = _codes(table, plan, "attempt", "run", *["worker"] * has_batches(plan))
@@ -144,7 +146,7 @@ def _codes(table: Table, plan: Plan, *roles: str) -> list[Ints]:
     return [table.labels((one,)).code for role in roles for one in plan.of(role)]
 
 
-def _tasks(table: Table, plan: Plan) -> Headings:
+def _tasks(table: Table, plan: Plan, rules: Rules) -> Headings:
     """The column that names the tasks, where each task is a shard."""
     standard = _standard(table, "task")
     choices = [standard] if standard and standard not in plan.columns.values() else []
@@ -155,7 +157,7 @@ def _tasks(table: Table, plan: Plan) -> Headings:
     rows, within = len(table), _codes(table, plan, "group", "run", "rollout", "attempt")
     code = {one: table.labels(one).code for one in choices}
     (chosen, *_), others = choices, [one for one in choices[1:] if code[one].any()]
-    if not code[chosen].any() and distinct(code[chosen], *within) < rows:
+    if not (code[chosen].any() or rules.numbers) and distinct(code[chosen], *within) < rows:
         if others and plain(others[0][0]) in TASK_IDS:
             chosen, *others = others
         elif others or plain(chosen[0]) in ("promptid", "taskname", "id", "task", "prompt"):
@@ -236,7 +238,8 @@ def _with_scope(table: Table, plan: Plan, own_groups: Headings, rules: Rules) ->
     names, groups, suites = map(table.labels, (plan.naming, plan.of("group"), own_groups))
     named = suites.where(bool)
     keys = [names.code[named], groups.code[named]]
-    is_so_in_job = short_name("/".join(one.texts[0] for one in (groups, suites, names))) in rules.numbers
+    scoped = composed([groups, suites, names]).texts if own_groups and rules.numbers else []
+    is_so_in_job = any(short_name(name) in rules.numbers for name in scoped)
     if not plan.of("suite") and (is_so_in_job or distinct(*keys, suites.code[named]) > distinct(*keys)):
         plan = plan.with_columns(suite=own_groups)
     scope = ["file"] * (plan.repeats == "apart") + [role for role in ("group", "suite") if plan.of(role)]
@@ -277,11 +280,11 @@ def _mostly_numbers(table: Table, headings: Headings) -> bool:
     return 2 * len(read_column("shard", probe, ".").unreadable) <= len(probe)
 
 
-def _has_copied_runs(table: Table, plan: Plan) -> bool:
-    """Whether a run has one row for each task, but for rows that are there twice, cell for cell."""
-    key = combined(*_codes(table, plan, "shard", "task", "group", "suite", "run"))
+def _shows_copies(table: Table, plan: Plan, ids: Headings) -> bool:
+    """Whether a task has one row for each of these ids, but for rows that are there twice, cell for cell."""
+    key = combined(*_codes(table, plan, "shard", "task", "group", "suite"), table.labels(ids).code)
     sizes = np.bincount(key)
-    if not plan.naming or sizes.min() > 1 or sizes.max() == 1:
+    if sizes.min() > 1 or sizes.max() == 1:
         return False
     firsts = first_rows(key)[key].tolist()
     return all([cells[row] for row in firsts] == cells for cells in table.columns.values())

@@ -80,7 +80,9 @@ def _named(table: Table, name: str, offered: dict[str, Columns]) -> Columns:
         return {"score": headings}
     ends = tuple(one for one in table.headings if one.endswith(f".{name}"))
     if len(ends) > 1:
-        raise Invalid(f"{shown(name)} may be any of {listed(ends)}; give --metric the whole path")
+        raise Invalid(
+            f"{shown(name)} may be any of {listed(ends)}; give --metric the whole path{_hint(table)}"
+        )
     return {"score": ends} if ends else {}
 
 
@@ -101,7 +103,12 @@ def _by_default(table: Table, unnamed: Columns, offered: dict[str, Columns]) -> 
     raise NoScores(
         f"no column is named estimate or score; found {_choices(table)}. Reports need estimate, n and "
         "precision (or stderr or variance). To read another column as scores, pass --metric NAME"
+        + _hint(table)
     )
+
+
+def _hint(table: Table) -> str:
+    return ". If its records are nested or keyed by id, pass --column records=PATH" * (len(table) == 1)
 
 
 def _is_pass_fail(table: Table, headings: Headings) -> bool:

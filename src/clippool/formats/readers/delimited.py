@@ -44,7 +44,9 @@ def read(text: str, rules: Rules) -> Table:
     header, notes = _find_header(text, rules), list[str]()
     if any(line.strip() for line in islice(io.StringIO(text, newline=""), header.line - 1)):
         notes.append(f"the header is on line {header.line}, so the lines above it are left out")
-    cells, lines = _read_rows(text, header, header.key, notes) if header.key is not None else ([], [])
+    # With no scores it may be no table at all, unless it names tasks.
+    key = header.roles.index("task") if header.key is None and "task" in header.roles else header.key
+    cells, lines = ([], []) if key is None else _read_rows(text, header, key, notes)
     columns: dict[str, list[str]] = {}
     for at, heading in enumerate(header.cells):
         while heading in columns:

@@ -15,26 +15,35 @@ from clippool.formats.table import FILE, Table, join, listed, plain, shown
 from clippool.model.errors import Invalid
 
 _SUMMARY = re.compile(r"summar(y|ies)|aggregated?|metrics|stat(istic)?s|totals?|leaderboard|overview|overall")
-# Two runs of one task would not agree in a column with such a word.
-_OF_ONE_RUN = re.compile(r"run|uuid|time(stamp)?|duration|latency|elapsed|seconds|started|finished|created")
+_TIME = re.compile(r"time(stamp)?|duration|latency|elapsed|seconds|started|finished|ended")
+_MIN_TIME_DIGITS = 4  # other than 0. A time limit has fewer
 _MIN_COPY_ROWS = 20  # smaller files may be alike by chance
 
 
+def _headings(table: Table, rules: Rules, *roles: str) -> list[str]:
+    return [heading for heading in table.columns if likely_role(heading, rules) in roles]
+
+
 def _task_ids(table: Table, rules: Rules) -> set[str]:
-    headings = (one for one in table.columns if likely_role(one, rules) in ("task", "shard"))
-    return {text for one in headings for text in table.labels((one,)).texts if text}
+    return {
+        text
+        for one in _headings(table, rules, "task", "shard")
+        for text in table.labels((one,)).texts
+        if text
+    }
 
 
 def with_rollouts(
     tables: dict[Source, Table], rules: Rules, notes: list[str], has_harness: bool
 ) -> dict[Source, Table]:
     """Without the files that were found in a folder and hold no rollouts of their own."""
+    if not has_harness and len(tables) == 1:
+        return tables
     scored, errors = {}, []
     for source, table in tables.items():
         try:
             with naming([source]):
-                if len(tables) > 1 or has_harness:
-                    find_metrics(table, rules)
+                find_metrics(table, rules)
             scored[source] = table
         except NoScores as error:
             errors.append((len(table), error))
@@ -42,30 +51,29 @@ def with_rollouts(
                 raise
     if not (scored or has_harness):
         raise max(errors, key=lambda one: one[0])[1]
-    if not any(source.in_folder for source in tables):
-        return tables
-    ids = {source: _task_ids(table, rules) for source, table in tables.items()}
-    summaries = {one for one in tables if any(map(_SUMMARY.fullmatch, words_in(PurePath(one.name).stem)))}
-    main = [one for one in scored if one not in summaries] or ([] if has_harness else list(scored))
-    known, names = (
-        set(chain.from_iterable(map(ids.__getitem__, main))),
-        {PurePath(one.name).name for one in main},
-    )
-    headings = {heading for one in main for heading in tables[one].columns}
+    summaries = {one for one in scored if any(map(_SUMMARY.fullmatch, words_in(PurePath(one.name).stem)))}
+    main = {one: scored[one] for one in scored if one not in summaries} or ({} if has_harness else scored)
+    names, headings = {PurePath(one.name).name for one in main}, Counter[str]()
+    for table in main.values():
+        headings.update(dict.fromkeys(map(plain, _headings(table, rules, "task", "shard")), len(table)))
+    rows, largest = sum(map(len, main.values())), max(map(len, main.values()), default=0)
+    known = set[str]().union(*(_task_ids(one, rules) for one in main.values() if len(main) < len(tables)))
 
-    def is_kept(source: Source) -> bool:
+    def is_kept(source: Source, table: Table) -> bool:
+        own = _headings(table, rules, "task", "shard")
+        has_usual_ids = any(2 * headings[plain(heading)] > rows for heading in own)
         if source not in scored:  # a rollout that crashed may have a record like the others, with no score
-            is_alike = 2 * len(headings & tables[source].columns.keys()) >= len(tables[source].columns)
-            return (
-                bool(ids[source])
-                and is_alike
-                and (PurePath(source.name).name in names or known.isdisjoint(ids[source]))
-            )
-        if source in summaries and source not in main:
-            return not has_harness and not ids[source] <= known
-        return bool(ids[source]) or not (has_harness or (known and len(tables[source]) == 1))
+            is_new = known.isdisjoint(_task_ids(table, rules)) and (len(table) > 1 or largest == 1)
+            return has_usual_ids and (is_new or PurePath(source.name).name in names)
+        if source not in main:
+            return has_usual_ids and not _task_ids(table, rules) <= known
+        if len(table) == 1:
+            return not has_harness and (has_usual_ids or (largest == 1 and bool(own or not headings)))
+        return bool(own) or not (has_harness or (headings and _headings(table, rules, "group")))
 
-    kept = {source: table for source, table in tables.items() if not source.in_folder or is_kept(source)}
+    kept = {
+        source: table for source, table in tables.items() if not source.in_folder or is_kept(source, table)
+    }
     if others := dict.fromkeys(PurePath(one.name).name for one in tables if one not in kept):
         notes.append(f"left out the files that are summaries or have no scores: {listed(others)}")
     return kept
@@ -73,9 +81,7 @@ def with_rollouts(
 
 def joined(tables: dict[str, Table], rules: Rules, notes: list[str]) -> Table:
     if len(tables) > 1:
-        layouts = {
-            layout: name for name, table in reversed(tables.items()) if (layout := _layout(table, rules))
-        }
+        layouts = {layout: name for name in reversed(tables) if (layout := _layout(tables[name], rules))}
         if len(layouts) > 1:
             *_, (other, second), (one, first) = layouts.items()
             raise Invalid(f"{first} has {one}, but {second} has {other}")
@@ -92,64 +98,66 @@ def _layout(table: Table, rules: Rules) -> str | None:
         return None
     has_lists = "score" in columns and list in set(map(type, table.merged(columns["score"])))
     rows = "lists of scores" if has_lists else "scores" if "score" in columns else "reports"
-    roles = {likely_role(heading, rules) for heading in table.columns}
-    ids = next((f"a {role} column" for role in ("shard", "task") if role in roles), "no shard column")
-    return f"{rows}{f' of {shown(name)}' if name else ''} with {ids}"
+    ids = next((f"a {role}" for role in ("shard", "task") if _headings(table, rules, role)), "no shard")
+    return f"{rows}{f' of {shown(name)}' if name else ''} with {ids} column"
 
 
 def _without_copies(tables: dict[str, Table], rules: Rules, notes: list[str]) -> dict[str, Table]:
     """Without each file whose rows are all in another, in whatever format or order."""
-    rows = {name: Counter(_row_hashes(table)) for name, table in tables.items()}
+    if not rules.repeats and all(
+        _headings(one, rules, "rollout") and _headings(one, rules, "task", "shard") for one in tables.values()
+    ):
+        return tables  # a repeated rollout counts once in any case
+    rows = {name: Counter(_hashes(table, list(table.columns))) for name, table in tables.items()}
     largest, *smaller = sorted(tables, key=lambda name: -len(tables[name]))
     is_merged = rows[largest] == Counter(chain.from_iterable(rows[name].elements() for name in smaller))
-    firsts = {next(iter(own), None) for own in rows.values()}
-    kept, having = dict(tables), defaultdict[int | None, list[str]](list)
+    firsts = {name: next(iter(own), None) for name, own in rows.items()}
+    kept, having, wanted = dict(tables), defaultdict[int | None, list[str]](list), set(firsts.values())
     for name in (largest, *smaller):
-        original = next(
-            (
-                one
-                for one in having[next(iter(rows[name]), None)]
-                if all(rows[one][row] >= count for row, count in rows[name].items())
-            ),
-            None,
-        )
-        if not original:
-            for row in firsts.intersection(rows[name]):
+        for original in having[firsts[name]]:
+            is_within = all(rows[original][row] >= count for row, count in rows[name].items())
+            if is_within and _is_copy(tables, name, original, rules, is_merged):
+                del kept[name]
+                break
+            if is_within and len(tables[original]) == 1:
+                break  # and so it is for all the others like this one
+        else:
+            for row in wanted.intersection(rows[name]):
                 having[row].append(name)
-        elif _is_copy(name, original, tables[name], rules, is_merged):
-            del kept[name]
-    if copies := [PurePath(name).parts[-2:] for name in tables if name not in kept]:
-        notes.append(f"left out the files that copy another's rows: {listed(map('/'.join, copies))}")
+    if copies := ["/".join(PurePath(name).parts[-2:]) for name in tables if name not in kept]:
+        notes.append(f"left out the files that copy another's rows: {listed(copies)}")
     return kept
 
 
-def _row_hashes(table: Table) -> Iterator[int]:
+def _hashes(table: Table, headings: list[str]) -> list[int]:
+    """One for each row's cells in these columns, however its format writes them."""
+
     def hashes(heading: str, cells: list[Any]) -> Iterator[int]:
         texts = cells if set(map(type, cells)) == {str} else list(map(str, cells))
         known = {text: hash(f"{heading}={text.lower().removesuffix('.0')}") for text in set(texts)}
         return map((known | {"": 0, "None": 0}).__getitem__, texts)
 
-    columns = (hashes(plain(name), cells) for name, cells in table.columns.items() if plain(name))
-    return map(sum, zip(*columns, strict=True))
+    columns = (hashes(plain(name), table.columns[name]) for name in headings if plain(name))
+    return list(map(sum, zip(*columns, strict=True)))
 
 
-def _is_copy(name: str, original: str, table: Table, rules: Rules, is_merged: bool) -> bool:
-    """Whether a file with the same rows as another is its copy, and not a run that scored the same."""
-    roles = {likely_role(heading, rules) for heading in table.columns}
-    if roles.isdisjoint({"task", "shard"}) and len(table) == 1:
-        return False  # only its path says which task it is of
-    words = {word for heading in table.headings for word in words_in(heading)} - (
-        {"run"} if len(table) == 1 else set()
-    )
-    if any(map(_OF_ONE_RUN.fullmatch, words)):
+def _is_copy(tables: dict[str, Table], name: str, original: str, rules: Rules, is_merged: bool) -> bool:
+    """Whether a file whose rows are all in another is a copy, and not a run that scored the same."""
+    table, pair = tables[name], (tables[name], tables[original])
+    times = (table.cells(one)[0] for one in table.headings if any(map(_TIME.fullmatch, words_in(one))))
+    if any(len(re.findall("[1-9]", str(time))) >= _MIN_TIME_DIGITS for time in times):
         return True
-    if rules.repeats or is_merged:  # if one file has just the rows of all the others, the mean is the same
+    own, others = (_hashes(one, list(one.columns)) for one in pair)
+    own_ids, other_ids = (_hashes(one, _headings(one, rules, "task", "shard", "run")) for one in pair)
+    has_whole_tasks = sum(map(set(own_ids).__contains__, other_ids)) == len(table)
+    is_alike = len(table) > 1 and (has_whole_tasks or (own == others[: len(own)] and len(set(own)) > 1))
+    if is_alike and _headings(table, rules, "run"):
+        return True
+    if rules.repeats or (is_merged and own_ids):  # if one file just joins the others, the mean is the same
         return not rules.repeats
-    if len(table) <= 1 or ("rollout" in roles and not roles.isdisjoint({"task", "shard"})):
-        return False  # its rows are judged one by one
-    if len(table) < _MIN_COPY_ROWS:
+    if is_alike and len(table) < _MIN_COPY_ROWS:
         raise Invalid(
-            f"the rows of {name} are also in {original}. Remove it if it is a copy. "
-            "Pass --repeats rollouts if it is another run, or --repeats apart if it has other tasks"
+            f"the rows of {name} are also in {original}. Remove it if it is a copy. Pass --repeats rollouts "
+            "if it is another run, or --repeats apart if it has other tasks"
         )
-    return True
+    return is_alike

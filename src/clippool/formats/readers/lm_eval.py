@@ -52,7 +52,7 @@ def is_sample(record: dict[str, Any]) -> bool:
 
 def is_totals(record: dict[str, Any]) -> bool:
     tasks = record.get("results")
-    return type(tasks) is dict and all(type(figures) is dict for figures in tasks.values())
+    return type(tasks) is dict and all(type(one) is dict and "score" not in one for one in tasks.values())
 
 
 def load(records: Documents, source: Source) -> Task:

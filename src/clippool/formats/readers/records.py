@@ -34,9 +34,8 @@ def flatten(documents: Documents, rules: Rules, is_only_file: bool) -> Documents
         if type(value) is list:
             records += [row for one in value for row in _nested(one, rules, False, is_only_file) or [one]]
         else:
-            records += (
-                _from_columns(value, rules, alone) or _nested(value, rules, alone, is_only_file) or [value]
-            )
+            columns = [] if documents.is_cut else _from_columns(value, rules, alone)
+            records += columns or _nested(value, rules, alone, is_only_file) or [value]
 
     def place(index: int) -> str:
         at = bisect_right(firsts, index) - 1
