@@ -127,7 +127,9 @@ async def _send(
         for source, rows in batches:
             reporter = client.reporter(source.worker or worker or NOBODY, wait_for_job_s=0, spool=False)
             rows["generation"] = generation
-            reporter.report_records(rows, part.metrics, unscored_of=unscored_of)
+            lost = None if part.job and part.job.spec.seeded else source.lost  # there a retry scores the same
+            others = source.others or None
+            reporter.report_records(rows, part.metrics, unscored_of=unscored_of, lost=lost, others=others)
             try:
                 await reporter.close()
             except Undelivered as error:

@@ -240,9 +240,10 @@ def _parted_tasks(task: Ints, value: Ints, is_suite: bool, is_place: bool) -> in
     is_in_blocks = np.count_nonzero(np.diff(value)) < min(kinds * usual, len(value) / _MIN_SPLIT_TASKS)
     # If suites each count from 0, the largest has every id.
     is_nested = np.bincount(value[first_rows(pair)]).max(initial=0) >= most and len(sizes) >= 2 * kinds
+    splits_evenly = is_even[values > 1].sum() >= _MOST * split
     is_regular = is_even.sum() >= most and split >= _MIN_SPLIT_TASKS and (is_in_blocks or is_nested)
-    is_likely = is_suite and (is_in_blocks or is_even[values > 1].sum() >= _MOST * split)
-    return split if is_crossed or is_likely or (is_regular and not is_place) else 0
+    is_likely = is_suite and (is_in_blocks or splits_evenly)
+    return split if is_crossed or is_likely or (is_regular and splits_evenly and not is_place) else 0
 
 
 def _check_further_rollouts(rollouts: Rollouts, rows: Ints, key: Ints) -> None:
