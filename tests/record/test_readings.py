@@ -63,7 +63,8 @@ def test_compare_repeats_the_verdict_of_a_goal_that_had_doubts(runs):
     baseline = closed(runs[0], "a", DOUBTED[:2])
     job, reports = closed(runs[1], "b", DOUBTED, goal_against(*baseline, DOUBTED[2:5]))
     assert job.spec.stop.baseline_doubted == tuple(DOUBTED[:5])
-    assert compare_jobs(*baseline, job, reports).interval == job.result.stop.interval
+    found = compare_jobs(*baseline, job, reports)
+    assert found.interval == job.result.stop.interval and found.doubted_workers == DOUBTED
 
 
 @pytest.mark.parametrize(

@@ -98,6 +98,8 @@ def _print_comparison(comparison: "Comparison") -> None:
     fields += [("stop", sentence) for sentence in comparison.stopped]
     if comparison.other_reading is not None:
         fields.append(("other reading", figure(comparison.other_reading)))
+    if comparison.doubted_workers:
+        fields.append(("doubted workers", f"{render.some(comparison.doubted_workers)}  (allowed for)"))
     if comparison.left_out:
         fields.append(("left out", f"{render.shard_list(comparison.left_out)}  (a job distrusted them)"))
     render.print_fields(f"{b} minus {a}: {comparison.finding(b)}", fields)

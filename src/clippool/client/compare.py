@@ -78,6 +78,7 @@ class Comparison(Difference, frozen=True, kw_only=True):
     only_in_a: int = 0  # tasks that the other job did not plan, which the difference leaves out
     only_in_b: int = 0
     stopped: list[str] = []  # a sentence for each job that has a goal, on where it ended and why
+    doubted_workers: list[str] = []  # the interval also holds the difference without them
 
     @property
     def method(self) -> str:
@@ -108,6 +109,7 @@ class _Counted(NamedTuple):
     tasks: Tasks
     side_at: Callable[[int], Side | None]
     scores: Scores
+    doubted_workers: list[str]
 
     @classmethod
     def of(cls, job: Job, reports: Reports, other: Job) -> "_Counted":
@@ -116,8 +118,10 @@ class _Counted(NamedTuple):
         shards = np.array([one.shard for one in reports], np.int64)
         samples = np.array([one.sample for one in reports], np.uint64).view(np.int64)
         scores, name_of = scores_and_names(job.spec, reports)
-        sides = pool_sides(*scores, name_of, arguments_of(job.spec) | {"doubted": _doubted(job, other)})[1]
-        return cls(job, Tasks(job.spec, shards, samples, past), sides, scores)
+        pooled, sides = pool_sides(
+            *scores, name_of, arguments_of(job.spec) | {"doubted": _doubted(job, other)}
+        )
+        return cls(job, Tasks(job.spec, shards, samples, past), sides, scores, pooled.doubted_workers)
 
     def side(self, metric: str | None) -> Side | None:
         return self.side_at(list(self.job.spec.metrics or ()).index(metric) if metric else 0)
@@ -168,6 +172,7 @@ def compare_jobs(a: Job, a_reports: Reports | None, b: Job, b_reports: Reports |
         **asdict(headline),
         **({"paired_by": "shard"} | pairing if headline.paired else {"why_unpaired": why}),
         stopped=[sentence for job in (a, b) if (sentence := _how_it_stopped(job))],
+        doubted_workers=sorted({name for one in counted or (first, second) for name in one.doubted_workers}),
         a=a.id,
         b=b.id,
         metrics={name: difference for name, difference in found.items() if name and difference},

@@ -8,7 +8,7 @@ import logging
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterator
 from contextlib import suppress
-from functools import partial
+from functools import lru_cache, partial
 
 import msgspec
 import numpy as np
@@ -23,18 +23,21 @@ from clippool.protocol.job import headline_column
 from clippool.protocol.timing import SLOW_TICK_S
 from clippool.protocol.values import Closed, Decision, Reports
 from clippool.record.doubts import UNOWNED, Findings
+from clippool.record.fleet import MAX_WORKERS
 from clippool.record.tally import added, tally_of
 from clippool.reducer.process import Reducer
 
 RECORD_FORMAT = 8  # an earlier release keeps no record, and its looks would know of no doubt
 MIN_GATHER_S, GATHER_S_PER_REDUCER = 0.2, 0.05  # a burst of closes ends first, and keepers get few messages
-TURN_S, REST_S = 0.001, 0.02
-MAX_QUEUED_BYTES = 32 * 2**20
+TURN_S, MAX_REST_S = 0.001, 0.5
+TALLY_SHARE = 0.015  # of the reducer's time, at most. Jobs that then find the queue full are left out
+MAX_QUEUED_BYTES = 24 * 2**20
 MAX_INLINE_BYTES = 2**18  # a larger job is tallied in a thread
 MAX_REPORTS = 30_000  # a larger job is sampled
 REREAD_S = 20.0  # in case a keeper's word did not arrive
 
 logger = logging.getLogger(__name__)
+_key_of = lru_cache(MAX_WORKERS)(source_key)
 
 
 class Record:
@@ -106,17 +109,13 @@ class Record:
         now = self._reducer.ports.clock.now
         while self._closed:
             await asyncio.sleep(max(MIN_GATHER_S, GATHER_S_PER_REDUCER * len(self._peers.everyone)))
-            tallies, names, turn_ends_at = (
-                defaultdict[str, list[Rows]](list),
-                dict[int, str](),
-                now() + TURN_S,
-            )
+            tallies, names, began_at = defaultdict[str, list[Rows]](list), dict[int, str](), now()
             for _ in range(len(self._closed)):
+                if (took_s := now() - began_at) > TURN_S:
+                    await asyncio.sleep(min(took_s / TALLY_SHARE, MAX_REST_S))
+                    began_at = now()
                 for fleet, tally in await self._tally_next(names):
                     tallies[fleet].append(tally)
-                if now() > turn_ends_at:
-                    await asyncio.sleep(REST_S)
-                    turn_ends_at = now() + TURN_S
             for fleet, own in tallies.items():
                 self._send(fleet, added(own), names)
                 await asyncio.sleep(0)
@@ -147,7 +146,7 @@ class Record:
         stored, source_at = np.unique(rows["worker"][at], return_inverse=True)
         sources = list(map(reports.names.__getitem__, stored.tolist()))
         workers = list(map(worker_of, sources))
-        keys = stored if workers == sources else np.array(list(map(source_key, workers)), np.uint64)
+        keys = stored if workers == sources else np.array(list(map(_key_of, workers)), np.uint64)
         names.update(zip(keys.tolist(), workers, strict=True))
         parts: dict[str, slice | NDArray[np.bool_]] = {owner or UNOWNED: slice(None)}
         if not owner and keys is not stored:
@@ -157,7 +156,7 @@ class Record:
                 parts = {team: (token_by_source == team)[source_at] for team in teams}
                 parts[UNOWNED] = ~np.isin(token_by_source, teams)[source_at]
         for fleet, part in parts.items():
-            doubted = np.array(list(map(source_key, self._doubts.in_job(fleet))), np.uint64)
+            doubted = np.array(list(map(_key_of, self._doubts.in_job(fleet))), np.uint64)
             if len(tally := tally_of(keys[source_at[part]], score[part], group[part], doubted)):
                 yield fleet, tally
 
