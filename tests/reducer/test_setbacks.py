@@ -25,7 +25,7 @@ def break_pooling(monkeypatch, shards=2):
     monkeypatch.setattr(
         outcome,
         "pool_reports",
-        lambda spec, reports: (fail if spec.shards == shards else real)(spec, reports),
+        lambda spec, *rest: (fail if spec.shards == shards else real)(spec, *rest),
     )
 
 

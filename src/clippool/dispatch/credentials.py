@@ -23,7 +23,6 @@ class Credentials:
         self._unsaved: set[str] = set()
         self._read_at = b""  # the rulings' digest when the ledger was last read
         self._was_read = asyncio.Event()
-        self._tasks.every(SLOW_TICK_S, self._keep_up)
 
     def is_shared(self, token: str) -> bool:
         return not token or self._users.get(token) == SEVERAL
@@ -34,7 +33,7 @@ class Credentials:
             return
         if self._is_stale:
             self._was_read.clear()
-            await self._keep_up()
+            self._tasks.once("credentials", self._keep_up)
             with suppress(TimeoutError):
                 await asyncio.wait_for(self._was_read.wait(), LEDGER_WAIT_S)
         known = self._users.get(token)
@@ -49,7 +48,7 @@ class Credentials:
         if known or not self._verdict_on(worker, team):
             self._users[token] = merged(known, worker)
             self._unsaved.add(token)
-            await self._keep_up()
+            self._tasks.once("credentials", self._keep_up)
 
     @property
     def _is_stale(self) -> bool:
@@ -60,8 +59,11 @@ class Credentials:
         return next((one for one in verdicts if one.worker == worker and one.team in (None, team)), None)
 
     async def _keep_up(self) -> None:
-        if self._unsaved or self._is_stale:
-            self._tasks.once("credentials", self._exchange)
+        while self._unsaved or self._is_stale:
+            try:
+                await self._exchange()
+            except Unavailable:
+                await asyncio.sleep(SLOW_TICK_S)
 
     async def _exchange(self) -> None:
         while self._unsaved:
