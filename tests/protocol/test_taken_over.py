@@ -3,6 +3,7 @@ import pytest
 
 from clippool.model.spec import Spec, key_of
 from clippool.protocol import values
+from clippool.protocol.packing import unpack_slice
 from clippool.protocol.taking_over import taken_over
 from clippool.protocol.values import Reports, row_dtype
 
@@ -28,7 +29,8 @@ def test_slices_take_what_a_walk_over_the_shards_would(monkeypatch, counted_shar
     for row in [*counted.array, *late.array]:
         if NAMES[row["worker"]] == "good" and not 10 <= row["shard"] <= 29 and row["values"][0, 0] <= 1:
             first.setdefault(int(row["shard"]), float(row["values"][0, 0]))
-    rows = taken_over(spec, counted, late).reports.array
+    taken = taken_over(spec, counted, late)
+    rows = np.concatenate([one.array for one in (taken.reports, *map(unpack_slice, taken.packed))])
     found = list(zip(rows["shard"].tolist(), rows["values"][:, 0, 0].tolist(), strict=True))
     assert found == sorted(first.items())
     assert not rows["generation"].any()

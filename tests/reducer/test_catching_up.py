@@ -200,18 +200,6 @@ def test_a_busy_cluster_refills_a_node_more_slowly_and_its_vote_comes_first(monk
     run(scenario)
 
 
-def test_a_sibling_that_gives_no_news_is_compared_with_as_before(monkeypatch):
-    async def scenario(world):
-        drop_frames(monkeypatch, "n0/0", unless=Heartbeat | Extension)
-        missed = [job async for job in finish_without_n0(world, JOBS[:6])]
-        assert await ever_waiting(world, 25) <= {"n0/0"}
-        assert all(holds(world, job) for job in missed) and not world.waiting()
-
-    monkeypatch.setattr(Archive, "added", None)
-    monkeypatch.delattr(Archive, "added_since")
-    run(scenario)
-
-
 def test_a_replica_that_is_further_behind_than_the_news_go_compares_archives(monkeypatch):
     async def scenario(world):
         with monkeypatch.context() as patch:

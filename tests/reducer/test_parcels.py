@@ -9,7 +9,7 @@ import pytest
 
 from clippool.model.report import packed
 from clippool.model.spec import key_of
-from clippool.protocol import proposer, values
+from clippool.protocol import values
 from clippool.protocol.messages import GetPiece, Piece, decode_record
 from clippool.protocol.proposer import Proposer
 from clippool.protocol.replica import Replica
@@ -151,7 +151,6 @@ def test_a_from_job_whose_proposer_dies_opens_soon_and_is_not_sent_again(monkeyp
         first, *others = world.map.placement_of(key_of("new")).reducers
         for process in world.processes.values():
             process.reducer.driver.listen()
-        monkeypatch.setattr(proposer, "TRANSFER_S_PER_BYTE", 40 / (900 * ROW_BYTES))  # as for the largest
         world.spawn(take_over(world, first))
         await until(lambda: set(others) <= set(acceptors_of(world, "new")))
         frames, died_at = spy_on(monkeypatch, fakes.Network, "send"), world.now

@@ -6,7 +6,6 @@ import pytest
 
 from clippool.model.errors import NotFound, Overloaded, Unavailable
 from clippool.model.spec import key_of
-from clippool.protocol.proposer import INSIST_AFTER_S
 from tests.reducer.staging import links_of, restart, run, submit, until
 from tests.reducer.test_refusals import ids_on, is_anywhere, refuse_all
 
@@ -37,7 +36,7 @@ def test_the_stranded_submit_is_withdrawn_for_good_and_its_id_is_free(restarts):
         if restarts:
             restart(world, "n0")
         world.cuts.clear()
-        await asyncio.sleep(2 * INSIST_AFTER_S)
+        await asyncio.sleep(20)
         assert isinstance(await find(world, job_id), NotFound) and not is_anywhere(world, job_id)
         for node in ("n1", "n2", "n0") if restarts else ():
             restart(world, node)
@@ -59,7 +58,7 @@ def test_the_fence_outlasts_a_restart_of_a_replica_that_confirmed_the_refusal():
         world.boot(world.machines["n2"])
         await asyncio.sleep(5)
         world.cuts.clear()
-        await asyncio.sleep(2 * INSIST_AFTER_S)
+        await asyncio.sleep(20)
         assert isinstance(await find(world, job_id), NotFound)
 
     run(scenario)
@@ -91,7 +90,7 @@ def test_a_refused_job_does_not_appear_after_a_second_fault(second_fault, skew_s
         second_fault(world)
         await asyncio.sleep(5)
         world.cuts.clear()
-        await asyncio.sleep(2 * INSIST_AFTER_S)
+        await asyncio.sleep(20)
         assert isinstance(await find(world, job_id), NotFound) and not is_anywhere(world, job_id)
         admit_all(world)
         assert (await submit(world, job_id, shards=7))[1].spec.shards == 7
