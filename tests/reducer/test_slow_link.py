@@ -9,12 +9,14 @@ from tests.seeded.fakes import Network
 
 def test_an_empty_disk_is_filled_over_a_link_on_which_a_page_takes_longer_than_any_time_out(monkeypatch):
     def send(network, reducer, frame):
-        """Frames to n0 queue, as on one connection. Small ones take no time."""
+        """Frames to n0 queue, as on one connection. The first large page is slow, and so is any repeat."""
         if reducer != "n0/0":
             return real_send(network, reducer, frame)
         world, sender = network._world, network._process.name
         start = max(world.now, busy.get(sender, 0))
-        busy[sender] = end = start + (25 if len(frame) > 20_000 else 1e-6)
+        if len(frame) > 20_000 and not slow_sizes:
+            slow_sizes.append(len(frame))
+        busy[sender] = end = start + (25 if len(frame) in slow_sizes else 1e-6)
         if end - start > 1:
             pages.append((sender, start, end))
         world.scheduler.after(end - world.now, real_send, network, reducer, frame)
@@ -32,5 +34,5 @@ def test_an_empty_disk_is_filled_over_a_link_on_which_a_page_takes_longer_than_a
         await asyncio.sleep(70)
         assert not world.waiting() and not lacking(world) and 1 <= len(pages) <= 2
 
-    real_send, busy, pages = Network.send, {}, []
+    real_send, busy, pages, slow_sizes = Network.send, {}, [], []
     run(scenario)

@@ -70,7 +70,9 @@ class Process:
         scheduled = ScheduledJobs(self.reducer)
         scheduling = Scheduling(scheduled, "secret", ports.random)
         self.reducer.reading = JobReader(self.reducer, scheduled.fleet)  # in place of the routes
-        world.routes[self.reducer] = {route.pattern: route.handler for route in worker_routes(scheduling)}
+        world.routes[self.reducer] = {
+            route.pattern: route.handler for route in worker_routes(scheduling, self.reducer)
+        }
         if self.machine.has_rot:
             self.loop.spawn(self._scrub(ports.archive))
         await self.reducer.run()
