@@ -8,7 +8,8 @@ import pytest
 
 from clippool.ledger.store import Txn
 from clippool.model.errors import ClippoolError, Unavailable
-from clippool.model.fleet import Verdict
+from clippool.model.fleet import Ruling, Verdict
+from clippool.model.provenance import Provenance
 from clippool.model.report import packed
 from clippool.model.spec import Spec, key_of
 from clippool.model.submission import Submission
@@ -52,6 +53,20 @@ async def close(world, job_id="j"):
         closed = await world.call(lambda reducer: reducer.jobs.wait(job_id, 0.5), "n1/0")
         if closed and not isinstance(closed, ClippoolError):
             return list(closed.job.result.counted), closed.job.result.convicted_workers
+
+
+def test_a_teams_conviction_voids_no_report_of_a_namesake():
+    async def scenario(world):
+        await submit(world, close="hold")
+        for name in "w", "v":
+            verdict = Verdict(worker=name, kind="convicted", reason="", task="t:f", team="red")
+            for process in world.processes.values():
+                process.reducer.replica.rulings.merge([Ruling(name, (0, 1), 0, verdict, "red")])
+        namesakes = [Provenance("w", teams=("blue",)), Provenance("a", ("w",), teams=("red", ""))]
+        await report(world, [*namesakes, Provenance("a", ("v",), teams=("blue", "red")), "a"])
+        assert await close(world) == ([0, 1, 3], ["v"])
+
+    run(scenario)
 
 
 @pytest.mark.parametrize("is_ban_first", [False, True])

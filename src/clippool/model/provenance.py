@@ -58,6 +58,8 @@ class Provenance(msgspec.Struct, frozen=True, omit_defaults=True, gc=False, cach
     lost: tuple[LostDraw, ...] | None = None
     seconds: bytes = b""  # a little-endian float32 for each rollout: how long its scored draw ran, or NaN
     scores: bytes = b""  # a little-endian float64 for each rollout and metric, by sorted name, or NaN
+    # The team of `worker` and of each of `others`, or "" for a shared worker. Only a scheduler may say.
+    teams: tuple[str, ...] = ()
 
 
 # What a stored report's `worker` key stands for. A plain name is a worker's, and "" is an anonymous one.
@@ -106,7 +108,7 @@ def stamped(source: Source, token: str) -> Source:
     """
     if isinstance(source, str):
         return _with_token(source, token) if token else source
-    return source if source.token == token else replace(source, token=token)
+    return replace(source, token=token, teams=()) if source.teams or source.token != token else source
 
 
 @lru_cache(maxsize=16_384)

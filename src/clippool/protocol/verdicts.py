@@ -11,7 +11,7 @@ import msgspec
 
 from clippool.model.fleet import Ruling, Subject, Verdict
 from clippool.model.note import Note, RedoRequest
-from clippool.model.provenance import workers_of
+from clippool.model.provenance import Source, workers_of
 from clippool.model.tokens import may_report
 from clippool.protocol.job import JobReplica
 from clippool.protocol.values import RedoDecision
@@ -20,18 +20,26 @@ OWN_REDO = "scheduler "  # begins the request of a redo that no team asked for
 _FOR_VERDICT, _FOR_TEAM = f"{OWN_REDO}verdict ", f"{OWN_REDO}kept out "
 
 
-class _Names:
-    def __init__(self, names: Iterable[str]) -> None:
-        self._names = sorted(set(names))
+class _Barred:
+    """Workers by name and team. A team of None stands for that name in every team."""
+
+    def __init__(self, subjects: Iterable[Subject]) -> None:
+        self._subjects = set(subjects)
+        self._names = {name for name, _ in self._subjects}
 
     def __contains__(self, name: str) -> bool:
         return name in self._names
 
     def with_reports_in(self, job: JobReplica) -> list[str]:
-        if not self._names:
-            return []
-        found = {name for source in job.table.sources_with(self._names) for name in workers_of(source)}
-        return [name for name in self._names if name in found]
+        sources = job.table.sources_with(self._names) if self._names else ()
+        return sorted({name for source in sources for name in self._among(source)})
+
+    def _among(self, source: Source) -> Iterable[str]:
+        """A report that does not give its workers' teams may be any team's."""
+        if isinstance(source, str) or len(source.teams) != len(workers_of(source)):
+            return self._names.intersection(workers_of(source))
+        ran = zip(workers_of(source), source.teams, strict=True)
+        return [name for name, team in ran if self._subjects & {(name, None), (name, team)}]
 
 
 class Rulings:
@@ -41,7 +49,7 @@ class Rulings:
         self.latest: dict[Subject, Ruling] = {}
         self.verdicts: list[Verdict] = []  # those in force
         self.digest = b""
-        self._barred: dict[str | None, _Names] = {}  # by owner
+        self._barred: dict[str | None, _Barred] = {}  # by owner
 
     def merge(self, rulings: Iterable[Ruling]) -> None:
         has_changed = False
@@ -58,9 +66,11 @@ class Rulings:
         """An operator rules on a name, whatever its team."""
         return ruling.order[0] >= self.turn_of(ruling.worker)
 
-    def barred_from(self, owner: str | None) -> _Names:
+    def barred_from(self, owner: str | None) -> _Barred:
         if owner not in self._barred:
-            self._barred[owner] = _Names(one.worker for one in self.verdicts if may_report(one.team, owner))
+            self._barred[owner] = _Barred(
+                (one.worker, one.team) for one in self.verdicts if may_report(one.team, owner)
+            )
         return self._barred[owner]
 
     def in_force(self, request: RedoRequest, owner: str | None) -> RedoRequest:
@@ -118,7 +128,7 @@ def voiding_note(job: JobReplica, rulings: Rulings) -> Note | None:
         return None
     for names, is_verdict in (
         (rulings.barred_from(job.entry.owner), True),
-        (_Names(kept_out(job.redos)), False),
+        (_Barred((name, None) for name in kept_out(job.redos)), False),
     ):
         if found := names.with_reports_in(job):
             request = RedoRequest(redo_request(job.table.generation, is_verdict=is_verdict), [], found)
