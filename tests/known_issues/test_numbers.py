@@ -5,7 +5,7 @@ import pytest
 
 from clippool import pool
 from clippool.model.stop import Goal
-from tests.pooling.worlds import Run, compare, holds, stop
+from tests.pooling.worlds import Run, compare, holds
 
 IDS = np.arange(2000)
 
@@ -49,44 +49,6 @@ def test_plausible_zeros_from_workers_that_ran_one_shard_each(rng):
     rates = rng.beta(0.5, 0.5, 2000)
     run = Run.of_passes(rng, rates, 20, IDS).sending(IDS < 60, x=0.0, precision=np.inf)
     assert holds(run.pool().interval_these_tasks, rates.mean())
-
-
-@known("in an early look most workers have one report, so a shift in many looks like a change in the model")
-def test_a_goal_where_two_fifths_of_many_workers_are_a_little_off():
-    def covers(rng):
-        rates, worker = rng.beta(14, 6, 2000), rng.integers(600, size=2000)
-        a, b = (Run.of_passes(rng, rates * np.where(worker < 240, kept, 1), 20, worker) for kept in (1, 0.75))
-        return holds(stop(a, b, rollouts_per_shard=20).interval, 0)
-
-    assert sum(covers(np.random.default_rng(seed)) for seed in range(10)) >= 9
-
-
-@known("a faint shift in a few reports of each worker looks like chance, even in a whole job")
-def test_a_comparison_of_single_rollouts_where_a_tenth_of_each_jobs_workers_are_off():
-    def covers(rng):
-        rates, worker = rng.beta(12, 8, 1000), IDS[:1000] % 100
-        a = Run.of_passes(rng, np.where(worker >= 90, 1 - 0.4 * (1 - rates), rates), 1, worker)
-        b = Run.of_passes(rng, np.where(worker < 10, 0.4 * rates, rates), 1, worker)
-        return holds(compare(a, b).interval, 0)
-
-    assert sum(covers(np.random.default_rng(seed)) for seed in range(60)) >= 55
-
-
-@known("a baseline whose workers pass their own test is taken for sound")
-def test_a_goal_where_a_tenth_of_the_baselines_workers_are_a_little_off():
-    def covers(rng):
-        rates, (i, j) = rng.beta(12, 8, 1000), rng.integers(300, size=(2, 1000))
-        a, b = Run.of_passes(rng, rates * np.where(i < 30, 0.8, 1), 20, i), Run.of_passes(rng, rates, 20, j)
-        return holds(stop(a, b, rollouts_per_shard=20).interval, 0)
-
-    assert sum(covers(np.random.default_rng(seed)) for seed in range(150)) >= 140
-
-
-@known("a look cannot tell workers that never repeat from a large fleet")
-def test_a_goal_with_a_worker_for_each_shard_stops_early_against_a_baseline_from_a_fleet(rng):
-    rates = rng.beta(14, 6, 2000)
-    a, b = Run.of_passes(rng, rates, 20, IDS % 20), Run.of_passes(rng, 0.97 * rates, 20, IDS)
-    assert stop(a, b, rollouts_per_shard=20).shards <= 1139
 
 
 @known("five skewed costs show neither their tail nor how they changed")

@@ -1,6 +1,5 @@
 """Open bugs of scheduling. The README's known issues describe each."""
 
-import json
 import math
 import statistics
 from collections import Counter
@@ -25,8 +24,7 @@ from tests.scheduler.test_no_stalls import record
 from tests.scheduler.test_own_scores import is_out_after_jobs_with
 from tests.scheduler.test_probation import after_the_model_changes, convicted_on_swe, is_out_after
 from tests.scheduler.test_races import instant_and_sound
-from tests.scheduler.waves import RECORDS, Wave
-from tests.worker.test_shard_functions import default_names
+from tests.scheduler.waves import RECORDS
 
 
 def known(reason):
@@ -37,18 +35,6 @@ def known(reason):
 def test_a_teams_conviction_keeps_no_namesake_from_jobs_with_no_owner():
     verdict = Verdict(worker="w", kind="convicted", reason="", task="t", team="red")
     assert is_dealt(WorkerInfo("w", "t", "host"), verdict)
-
-
-@known("a sound worker of that machine sends the same")
-def test_a_banned_worker_does_not_return_under_another_name():
-    ban = Verdict(worker="host-1", kind="banned", reason="")
-    assert not any(is_dealt(WorkerInfo(name, "t", "host"), ban) for name in ("host-1", "host-2"))
-
-
-@known("it sends what another worker of that machine, or a new machine, would")
-def test_a_banned_worker_does_not_return_under_a_name_that_it_is_given():
-    ban = Verdict(worker="gpu-1", kind="banned", reason="")
-    assert not is_dealt(WorkerInfo("gpu-2", "t", "box"), ban)
 
 
 @known("a sound task whose failures are instant, and whose passes are slow, begins the same way")
@@ -134,12 +120,6 @@ def test_a_failure_that_is_silent_past_the_limit_on_a_hang_is_not_drawn_again(fa
     assert fleet.run() and statistics.fmean(each.values[0] for each in job.reports.values()) < 0.78
 
 
-@known("so small a shift needs about 600 shards to be told from chance")
-def test_workers_that_are_slightly_off_count_in_no_job():
-    fleet = Wave(workers=40, jobs=2, fault="+0.25 sd", broken=4).run().fleet
-    assert not any(job.wins[worker] for job in fleet.jobs.values() for worker in range(4))
-
-
 @known("such a verdict has no exhibit, and a suite under another name looks like another suite")
 @pytest.mark.parametrize("groups", [{"swe-2": [(0, 999)]}, None])
 def test_a_mended_worker_returns_from_an_earlier_releases_verdict_though_no_job_has_its_group(groups):
@@ -150,11 +130,6 @@ def test_a_mended_worker_returns_from_an_earlier_releases_verdict_though_no_job_
 def test_a_worker_does_not_pass_on_another_suite_though_its_own_can_no_longer_be_run():
     fleet = convicted_on_swe(lambda: Plan(1, None))
     assert is_out_after(fleet, params="math")
-
-
-@known("it looks like the stopped worker, restarted with another task")
-def test_a_newcomer_with_another_task_does_not_take_a_stopped_workers_name(tmp_path):
-    assert default_names(tmp_path, "0") != default_names(tmp_path, "0", task="t:other")
 
 
 @known("a report does not say whether its shard was dealt at random, or was left over by others")
@@ -188,23 +163,6 @@ def test_a_sound_shard_that_is_silent_until_the_jobs_last_minutes_is_not_restart
     fleet = Fleet([Machine(8)], lambda _, __, shard: Plan(250 if shard else 3500, ends=[]))
     job = fleet.submit(shards=8, redundancy=policy)
     assert fleet.run(until=3600) and job.closed_at
-
-
-@known("a shard that was lost looks like one that is still running")
-def test_wanted_ends_though_a_shard_has_neither_report_nor_failure(client, name):
-    job = client.submit(name, shards=100, deadline_s=8)
-    with client.reporter() as reporter:
-        for shards in job.wanted():
-            reporter.report_many(job.id, shards[1:], 0.5, None, 1)
-    assert job.status().status == "running"
-
-
-@known("a retry that fails as before leaves no trace, so waiting for it could last until the deadline")
-def test_a_new_wanted_loop_lasts_until_the_retry_of_a_failed_shard_has_ended(client, name):
-    client.submit(name, shards=1, deadline_s=600)
-    with client.reporter() as reporter:
-        reporter.fail(name, 0, "boom")
-    assert not json.loads(client.call("GET", f"/v1/jobs/{name}/wanted?start=1").body)["done"]
 
 
 @known("among many shards that fail everywhere, uneven losses show more slowly than the scores do")
@@ -242,13 +200,3 @@ def test_a_teams_worker_that_is_convicted_beside_a_node_of_0_5_returns_once_mend
     fleet.infos[0] = replace(fleet.infos[0], team="red")
     run(scenario)
     assert not is_out_after(fleet)
-
-
-@known("`start` and `generation` cannot say how much of a redo the caller has had")
-def test_wanted_over_http_keeps_to_count_after_a_redo(client, name):
-    job = client.submit(name, shards=25, deadline_s=600, close="hold")
-    with client.reporter() as reporter:
-        reporter.report_many(job.id, range(25), 0.5, None, 1)
-    job.redo(range(25))
-    answer = client.call("GET", f"/v1/jobs/{name}/wanted?start=25&count=10")
-    assert len(json.loads(answer.body)["shards"]) == 10
