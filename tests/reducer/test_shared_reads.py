@@ -49,7 +49,7 @@ def test_a_status_looks_through_a_large_table_a_part_at_a_time(monkeypatch):
         await submit(world, "job", shards=SHARDS)
         await report(world, range(0, 900, 100), unscored=1)
         await report(world, range(900, 950))
-        monkeypatch.setattr(tables, "are_short", lambda n, lost: scanned.append(len(n)) or real(n, lost))
+        monkeypatch.setattr(tables, "are_short", lambda n, *rest: scanned.append(len(n)) or real(n, *rest))
         progress = (await world.call(lambda reducer: reducer.reading.read("job"), "n1/0")).progress
         assert list(progress.short) == list(range(0, 900, 100)) and len(progress.counted) == 59
         assert max(scanned) < SHARDS / 4
