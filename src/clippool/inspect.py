@@ -540,7 +540,7 @@ def run(
     held: list[Rows] = []
     ended: set[int] = set()
     is_aborted = False
-    with client.reporter() as reporter:
+    with client.reporter(spool=False) as reporter:  # the logs keep every score
         for batch in handle.wanted(plan.batch_shards(options)):
             live = _Live(plan, job, batch, reporter)
             live.finish(log := _evaluate(task, plan, batch, options, live.add))

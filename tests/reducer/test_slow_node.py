@@ -4,8 +4,11 @@ import asyncio
 
 import pytest
 
+from clippool.model.spec import Spec
+from clippool.model.submission import Submission
 from clippool.protocol.slowness import FORGOTTEN_S
 from tests.reducer.staging import finish, report, run, submit, until
+from tests.reducer.test_cut_links import TASKS, ask
 
 
 def slow_down(world, name, turn_s):
@@ -58,5 +61,21 @@ def test_nobody_is_slow_in_a_cluster_that_lags_everywhere():
         for _ in range(100):
             assert not any(one.reducer.peers.is_slow(name) for name, one in world.processes.items())
             await asyncio.sleep(0.1)
+
+    run(scenario)
+
+
+def test_a_reducer_that_stays_slow_gives_up_its_schedulers():
+    async def scenario(world):
+        slow_down(world, "n2/0", 0.5)
+        await until(lambda: world.processes["n1/0"].reducer.peers.heartbeats["n2/0"].stays_slow)
+        for task in TASKS:
+            spec = Submission.of(Spec(1, 600, task=task))
+            await world.call(lambda reducer, t=task, s=spec: reducer.jobs.submit(t[2:], s), "n1/0")
+        await asyncio.sleep(1)
+        for task in 5 * TASKS:
+            began = world.now
+            assert await ask(world, "n1", task) is not None and world.now - began < 0.1
+            await asyncio.sleep(0.07)
 
     run(scenario)

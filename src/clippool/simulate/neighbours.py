@@ -75,7 +75,7 @@ class _Neighbours:
             np.random.default_rng(load.seed),
         )
         self._ids = (f"huge-{load.seed}-{number}" for number in itertools.count())
-        self._reporters = [client.reporter(f"huge-{number}") for number in range(WORKERS)]
+        self._reporters = [client.reporter(f"huge-{number}", spool=False) for number in range(WORKERS)]
         self._peeked = itertools.cycle(range(2))
         self._closed = ""
         self.open: list[str] = []

@@ -96,7 +96,8 @@ class SdkSender(Sender):
                 self._settle(records, refused)
 
         client = AsyncClient()
-        return client, client.reporter(self._worker, on_records=answered)
+        # One process stands for many machines, and the end of a run abandons reports on purpose.
+        return client, client.reporter(self._worker, spool=False, on_records=answered)
 
     async def connect(self) -> None:
         await self._client.connect()

@@ -92,7 +92,7 @@ async def crowd(
 
 
 async def _by_reporter(team: Team, batches: list[list[Json]], specs: dict[str, Json]) -> None:
-    async with team.sdk.reporter(worker="sdk") as reporter:
+    async with team.sdk.reporter(worker="sdk", spool=False) as reporter:
         for batch in batches:
             await asyncio.sleep(random.random() * FLOW_S * 2 / len(batches))
             await team.flush(

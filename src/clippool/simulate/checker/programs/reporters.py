@@ -36,7 +36,7 @@ async def main() -> None:
 
     async def answer(worker: str, reports: list[dict[str, Any]]) -> None:
         if worker not in reporters:
-            reporters[worker] = clippool.AsyncClient().reporter(worker)
+            reporters[worker] = clippool.AsyncClient().reporter(worker, spool=False)
         print(json.dumps([worker, await deliver(reporters[worker], reports)]), flush=True)
 
     async with asyncio.TaskGroup() as group:
