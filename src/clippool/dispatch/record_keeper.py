@@ -5,6 +5,7 @@ it moves, the next one carries on from there.
 """
 
 import asyncio
+import logging
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -28,6 +29,8 @@ MAX_KEPT_BYTES = 64 * 2**20
 MIN_SAVE_GAP_S = 1.0
 SAVED_BYTES_A_SECOND = 300_000  # by all reducers together
 MAX_LEDGER_SHARE = 0.5  # of its quota. The rest is for what cannot be rebuilt
+
+logger = logging.getLogger(__name__)
 
 
 class Evidence(msgspec.Struct, dict=True):
@@ -111,7 +114,11 @@ class Keeper:
                 await asyncio.sleep(GATHER_S)
                 continue
             began_at = clock.now()
-            self._review(fleet, record)
+            try:
+                self._review(fleet, record)
+            except Exception:  # one record's error must not stop the reducer
+                logger.exception("the record of %s starts afresh", fleet or "jobs with no owner")
+                self._records[fleet] = self._unsaved[fleet] = FleetRecord()
             await asyncio.sleep(min((clock.now() - began_at) / REVIEW_SHARE, 1))
 
     def _review(self, fleet: str, record: FleetRecord) -> None:
