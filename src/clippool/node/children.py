@@ -7,6 +7,7 @@ import signal
 import subprocess
 import time
 from collections.abc import AsyncIterator
+from pathlib import Path
 
 from clippool.node.parent_death import ending_with_parent
 
@@ -23,10 +24,16 @@ async def running(
     stop_timeout_s: float,
     stderr: int | None = None,
     stdin: int = subprocess.DEVNULL,
+    cwd: Path | None = None,
 ) -> AsyncIterator[asyncio.subprocess.Process]:
     """The child shares the lock on the data folder, so no supervisor can start while it lives."""
     child = await asyncio.create_subprocess_exec(
-        *ending_with_parent(command, signal.SIGKILL), stdin=stdin, stderr=stderr, env=env, pass_fds=[lock_fd]
+        *ending_with_parent(command, signal.SIGKILL),
+        stdin=stdin,
+        stderr=stderr,
+        env=env,
+        pass_fds=[lock_fd],
+        cwd=cwd,
     )
     try:
         yield child

@@ -80,9 +80,10 @@ class Config:
         return f"{'https' if self.settings.tls else 'http'}://{node.address(node.port)}"
 
     def tls(self, name: str | None = None) -> Tls:
-        """That node's certificate; with no name, any that this folder holds."""
-        folder = self.ca.parent
-        for key in sorted(folder.glob(f"node-{name or '*'}.key")):
+        """That node's certificate; with no name, that of the oldest node whose key this folder holds."""
+        folder, places = self.ca.parent, {f"node-{node.name}": at for at, node in enumerate(self.nodes)}
+        keys = folder.glob(f"node-{name or '*'}.key")
+        for key in sorted(keys, key=lambda key: (places.get(key.stem, len(places)), key)):
             return Tls(str(self.ca), str(key.with_suffix(".pem")), str(key))
         raise NotFound(
             f"{folder} has no key for {name or 'any node'}: copy it from where the config was written"

@@ -11,12 +11,13 @@ from typing import NamedTuple
 
 from clippool.ledger.admin import peer_url
 from clippool.ledger.etcd import MAX_REQUEST_BYTES, MAX_TXN_OPS
-from clippool.model.cluster import Node, host_and_port
+from clippool.model.cluster import Node
 from clippool.model.errors import ClippoolError
 from clippool.model.files import pieces_of
 from clippool.node import etcd_install, etcd_versions
 from clippool.node.config import Config
 from clippool.node.etcd_versions import Version
+from clippool.node.ledger_gate import CLIENT_SOCKET, PEER_SOCKET
 
 log = logging.getLogger(__name__)
 
@@ -76,7 +77,7 @@ def _examine(path: str | Path | None) -> Etcd | None:
     if why := etcd_versions.why_refused(version) if version else "it does not run, or is not etcd":
         log.warning("not using %s %s: %s", path, etcd_versions.text(version), why)
         return None
-    return Etcd(str(path), version)
+    return Etcd(os.path.abspath(path), version)
 
 
 def has_unreadable_page(folder: Path) -> bool:
@@ -122,14 +123,12 @@ def command(
 ) -> list[str]:
     """`members` and `state` ("new" or "existing") matter only while `folder` holds no log."""
     tls, tuning = config.tls(node.name), config.settings.tuning
-    # Peers are identified by certificate, not by source address, which a NAT may change.
-    any_source = ("experimental-" if etcd.version < (3, 6) else "") + "peer-skip-client-san-verification"
     flags: dict[str, object] = {
         "name": node.name,
         "data-dir": folder,
-        "listen-client-urls": f"https://{host_and_port(node.listen_host, node.ledger_client_port)}",
+        "listen-client-urls": f"unix://{CLIENT_SOCKET}",
         "advertise-client-urls": f"https://{node.address(node.ledger_client_port)}",
-        "listen-peer-urls": f"https://{host_and_port(node.listen_host, node.ledger_peer_port)}",
+        "listen-peer-urls": f"unix://{PEER_SOCKET}",
         "initial-advertise-peer-urls": peer_url(node),
         "initial-cluster": ",".join(f"{member.name}={peer_url(member)}" for member in members),
         "initial-cluster-state": state,
@@ -147,9 +146,10 @@ def command(
         "logger": "zap",
         "log-outputs": "stderr",
         "log-level": "error",
-        any_source: "true",
+        "enable-grpc-gateway": "false",
+        # For its calls to other members. `ledger_gate` takes the calls to this one.
+        "peer-cert-file": tls.cert,
+        "peer-key-file": tls.key,
+        "peer-trusted-ca-file": tls.ca,
     }
-    for side in ("", "peer-"):
-        flags |= {f"{side}cert-file": tls.cert, f"{side}key-file": tls.key, f"{side}trusted-ca-file": tls.ca}
-        flags[f"{side}client-cert-auth"] = "true"
     return [etcd.path, *(f"--{name}={value}" for name, value in flags.items())]

@@ -52,7 +52,7 @@ class DataFolder:
     """Building one takes the folder's lock, for as long as this process or a child of it lives."""
 
     def __init__(self, config: Config, name: str) -> None:
-        self.path = config.data_dir(name)
+        self.path, self._configured = config.data_dir(name), config.nodes
         self.ledger = self.path / "ledger"
         self.lock_fd = _lock(self.path)
         self._written: str | None = ""
@@ -65,6 +65,10 @@ class DataFolder:
         if saved.cluster_id != config.settings.id:
             raise Conflict(f"{self.path} holds the data of another cluster: move it away")
         self.known = saved
+
+    def possible_nodes(self) -> list[Node]:
+        """The nodes of the config and those last heard of, since either list may be out of date."""
+        return [*self._configured, *self.known.nodes, *self.known.roster.voters]
 
     def reducer(self, index: int) -> Path:
         return self.path / f"reducer-{index}"

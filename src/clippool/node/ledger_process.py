@@ -25,7 +25,9 @@ from clippool.node.etcd_program import Etcd
 from clippool.node.etcd_versions import Version
 from clippool.node.folder import DataFolder
 from clippool.node.guard import MemberReport, Roster, Start, Wait
+from clippool.node.ledger_gate import LedgerGate
 from clippool.node.link import Link
+from clippool.wire.peer_names import PeerNames
 
 log = logging.getLogger(__name__)
 
@@ -54,7 +56,7 @@ class LedgerProcess:
         self._config, self._node, self._folder, self._programs = config, node, folder, programs
         self._etcd = programs[0]
         self._tls = config.tls(node.name)
-        self._link = Link(self._tls)
+        self._link, self._names = Link(self._tls), PeerNames(self._tls, folder.possible_nodes)
         self._claimed = self._is_waiting = False
         self._serving: Member | None = None
         self._committed_index = 0
@@ -257,17 +259,22 @@ class LedgerProcess:
         command = etcd_program.command(self._etcd, self._config, self._node, self._folder.ledger, *launch)
         member, started_at = Member(self._node, self._tls), time.monotonic()
         env, lock_fd = etcd_program.environment(), self._folder.lock_fd
-        async with running(command, env, lock_fd, STOP_TIMEOUT_S, asyncio.subprocess.PIPE) as child:
+        gate = LedgerGate(self._node, self._tls, self._names, self._folder.path)
+        async with running(
+            command, env, lock_fd, STOP_TIMEOUT_S, asyncio.subprocess.PIPE, cwd=gate.folder
+        ) as child:
             self._child = child
             stoppers = self._scrub, self._give_way, self._end_stuck_start
             work = partial(self._watch, member), *(partial(one, child) for one in stoppers)
             tasks = [asyncio.create_task(_restart_on_error(task)) for task in work]
+            tasks.append(asyncio.create_task(gate.serve()))
             try:
                 await relay(child.stderr, logging.getLogger("etcd"), harmless=b"transport is closing")
                 code = await child.wait()
             finally:
                 for task in tasks:
                     task.cancel()
+                gate.close()
                 self._child = self._serving = self.applied_index = None
                 await member.close()
         if self._was_hung:

@@ -18,6 +18,7 @@ from clippool.node.guard import MemberReport
 from clippool.server import supervised
 from clippool.wire import hosts
 from clippool.wire.frames import LENGTH, with_length
+from clippool.wire.peer_names import PeerNames
 from clippool.wire.sockets import tls_context
 
 log = logging.getLogger(__name__)
@@ -43,9 +44,13 @@ class ForceStart(msgspec.Struct, tag="waive"):
 Request = Ask | ForceStart | supervised.Request
 
 
-async def serve(node: Node, tls: Tls, handle: Callable[[Request], Awaitable[object]]) -> asyncio.Server:
+async def serve(
+    node: Node, tls: Tls, names: PeerNames, handle: Callable[[Request], Awaitable[object]]
+) -> asyncio.Server:
     async def answer(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         try:
+            if not names.admits(writer.transport):
+                return
             async with asyncio.timeout(TRANSFER_TIMEOUT_S):
                 request = msgspec.msgpack.decode(await _receive(reader), type=Request)
                 try:

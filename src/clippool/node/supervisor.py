@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import os
+import resource
 import signal
 import socket
 from functools import partial
@@ -20,6 +21,7 @@ from clippool.node.folder import DataFolder
 from clippool.node.ledger_process import LedgerProcess
 from clippool.node.reducer_process import ReducerProcess
 from clippool.server import supervised
+from clippool.wire.peer_names import PeerNames
 
 log = logging.getLogger(__name__)
 
@@ -32,6 +34,8 @@ def run(config: Config, name: str) -> None:
     node = config.node(name)
     folder = DataFolder(config, name)
     check_ports(node)
+    most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]  # each caller of the ledger takes two
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     asyncio.run(_supervise(config, node, folder, etcd_program.find()))
 
 
@@ -55,7 +59,8 @@ async def _supervise(config: Config, node: Node, folder: DataFolder, etcds: list
     member = LedgerProcess(config, node, folder, etcds)
     reducers = [ReducerProcess(config, node, folder, index) for index in range(node.reducers)]
 
-    server = await link.serve(node, config.tls(node.name), partial(_answer, reducers, member))
+    names = PeerNames(tls := config.tls(node.name), folder.possible_nodes)
+    server = await link.serve(node, tls, names, partial(_answer, reducers, member))
 
     async def until_succeeded() -> None:
         successor = await _follow(config, node, folder, member)
