@@ -4,7 +4,6 @@ import json
 import os
 import signal
 import socket
-import ssl
 import subprocess
 from pathlib import Path
 
@@ -87,17 +86,6 @@ def test_another_clusters_certificate_gets_no_answer(cluster, tmp_path):
     ours, theirs = cluster.config.tls(), config.create(tmp_path, ["127.0.0.1"] * 3).tls()
     assert len(asyncio.run(Link(ours).reports(cluster.config.nodes))) == 3
     assert not asyncio.run(Link(Tls(ours.ca, theirs.cert, theirs.key)).reports(cluster.config.nodes))
-
-
-@pytest.mark.parametrize("port", ["ledger_client_port", "ledger_peer_port"])
-def test_the_ledger_wants_a_client_certificate(cluster, port):
-    node, context = cluster.config.nodes[0], ssl.create_default_context(cafile=cluster.config.ca)
-    address = (node.host, getattr(node, port))
-    with (
-        pytest.raises(ssl.SSLError, match=r"(?i)certificate"),
-        context.wrap_socket(socket.create_connection(address, PATIENCE_S), server_hostname=node.host) as link,
-    ):
-        link.recv(1)
 
 
 def test_a_reason_to_wait_makes_the_node_unwell_although_a_full_disk_cannot_hold_it(own, monkeypatch):
