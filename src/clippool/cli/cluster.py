@@ -3,13 +3,13 @@
 import shlex
 from collections.abc import Awaitable, Callable
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, TypeVar
+from typing import TYPE_CHECKING, Annotated, Any, TypeVar
 
 import typer
 
 from clippool.cli.options import AsJson
 from clippool.cli.render import count, print_json, print_table, say, some
-from clippool.model.errors import ClippoolError
+from clippool.model.errors import ClippoolError, Invalid
 
 if TYPE_CHECKING:
     from clippool.model.cluster import ClusterView, Node
@@ -171,14 +171,23 @@ def backup(folder: Folder, file: Backup, as_json: AsJson = False) -> None:
 
 
 @verbs.command()
-def restore(folder: Folder, file: Backup, as_json: AsJson = False) -> None:
+def restore(
+    folder: Folder,
+    file: Backup,
+    current: Annotated[
+        bool, typer.Option("--current", help="No token was revoked since the backup, so turn its tokens on.")
+    ] = False,
+    as_json: AsJson = False,
+) -> None:
     """Load a backup into a running cluster. It replaces no job, and is safe to repeat."""
     from clippool.node import backup
 
-    _print_summary("Restored", _run(folder, lambda operator: backup.restore(operator, file)), as_json)
+    _print_summary(
+        "Restored", _run(folder, lambda operator: backup.restore(operator, file, current)), as_json
+    )
 
 
-token_verbs = typer.Typer(rich_markup_mode=None, help="Make, list and revoke named tokens.")
+token_verbs = typer.Typer(rich_markup_mode=None, help="Make, list, rotate and revoke named tokens.")
 verbs.add_typer(token_verbs, name="token")
 TokenName = Annotated[str, typer.Argument(metavar="NAME", help="The token's name, which owns its jobs.")]
 
@@ -187,35 +196,79 @@ TokenName = Annotated[str, typer.Argument(metavar="NAME", help="The token's name
 def add_token(
     folder: Folder,
     name: TokenName,
-    roles: Annotated[str, typer.Option(help="Of submit, report, read and admin.")] = "submit,report,read",
+    roles: Annotated[
+        str | None,
+        typer.Option(
+            help="Of submit, report, read, read_all and admin.",
+            show_default="submit,report,read; with --teams, report",
+        ),
+    ] = None,
+    teams: Annotated[str | None, typer.Option(help="Limit it to these teams' jobs, comma-separated.")] = None,
 ) -> None:
     """Print a new token. It is stored nowhere, so it cannot be shown again."""
     from clippool.node import tokens
 
-    print(_run(folder, lambda operator: tokens.add(operator.ledger, name, _split(roles))))
+    if teams is not None and not _split(teams):
+        raise Invalid("--teams names no team")
+    given = _split(("report" if teams else "submit,report,read") if roles is None else roles)
+    print(_run(folder, lambda operator: tokens.add(operator.ledger, name, given, _split(teams or ""))))
+
+
+@token_verbs.command("rotate")
+def rotate_token(folder: Folder, name: TokenName) -> None:
+    """Print a second token for a name. The first works too, until `revoke --old`."""
+    from clippool.node import tokens
+
+    print(_run(folder, lambda operator: tokens.rotate(operator.ledger, name)))
 
 
 @token_verbs.command("revoke")
-def revoke_token(folder: Folder, name: TokenName) -> None:
+def revoke_token(
+    folder: Folder,
+    name: TokenName,
+    old: Annotated[bool, typer.Option("--old", help="Only the token that `rotate` replaced.")] = False,
+) -> None:
     """End a token, on open connections too. Its jobs go on, and a new token of that name owns them."""
     from clippool.node import tokens
 
-    _run(folder, lambda operator: tokens.revoke(operator.ledger, name))
-    print(f"The token {name} is revoked.")
+    _run(folder, lambda operator: tokens.revoke(operator.ledger, name, only_old=old))
+    print(f"Only the newest token of {name} works." if old else f"The token {name} is revoked.")
+
+
+@token_verbs.command("confirm")
+def confirm_tokens(
+    folder: Folder,
+    names: Annotated[list[str] | None, typer.Argument(metavar="NAME...")] = None,
+    every: Annotated[bool, typer.Option("--all", help="Every token that is off.")] = False,
+) -> None:
+    """Turn on tokens that a restore left off. Leave out any that was revoked after the backup."""
+    from clippool.node import tokens
+
+    if bool(names) == every:
+        raise Invalid("give either the tokens' names or --all")
+    confirmed = _run(folder, lambda operator: tokens.confirm(operator.ledger, names or None))
+    print(f"These tokens are on: {', '.join(confirmed)}." if confirmed else "No token was off.")
 
 
 @token_verbs.command("list")
 def list_tokens(folder: Folder, as_json: AsJson = False) -> None:
-    """Show each named token's roles."""
+    """Show each named token's roles, and whether it is on, off after a restore, or being rotated."""
     from clippool.node import tokens
 
-    found = sorted(_run(folder, lambda operator: tokens.listed(operator.ledger)).items())
+    async def read(operator: "Operator") -> list[dict[str, Any]]:
+        on, off = await tokens.listed(operator.ledger), await tokens.unconfirmed(operator.ledger)
+        return [
+            {"name": name, "roles": one.roles, "teams": one.teams, "made_at": one.made_at}
+            | {"state": "off" if name in off else "rotating" if one.previous else "on"}
+            for name, one in sorted((on | off).items())
+        ]
+
+    found = _run(folder, read)
     if as_json:
-        print_json([{"name": name, "roles": one.roles, "made_at": one.made_at} for name, one in found])
+        print_json(found)
     else:
-        print_table(
-            ["name", "roles", "made"], ([name, ",".join(one.roles), one.made_at] for name, one in found)
-        )
+        rows = ([cell if isinstance(cell, str) else ",".join(cell) for cell in one.values()] for one in found)
+        print_table(["name", "roles", "teams", "made", "state"], rows)
 
 
 def _split(names: str) -> list[str]:
@@ -267,6 +320,11 @@ def _print_summary(verb: str, summary: "Summary", as_json: bool) -> None:
         print(f"{verb} {count(summary.jobs, 'closed job')}.")
         if summary.open:
             print(f"Left out {count(len(summary.open), 'open job')}: {some(summary.open)}")
+        if summary.tokens_off:
+            print(
+                f"These tokens are off, as any may have been revoked since: {some(summary.tokens_off)}. "
+                "Turn the good ones on with `clippool cluster token confirm`."
+            )
     if summary.damaged:
         raise ClippoolError(f"{count(summary.damaged, 'job')} failed a checksum, in whole or in part")
     if summary.conflicting:

@@ -11,13 +11,14 @@ from clippool.model.errors import Unavailable
 from clippool.model.tokens import NamedToken
 
 TOKENS_KEY = b"tokens"
+UNCONFIRMED_KEY = b"tokens/unconfirmed"  # restored from a backup, and off until an operator confirms them
 REVOKED = b"revoked/"  # followed by a token's hash, and holds its name, so that no backup brings either back
 
 Tokens = dict[str, NamedToken]
 
 
-def revocation_key(token: NamedToken) -> bytes:
-    return REVOKED + token.sha256.hex().encode()
+def revocation_key(sha256: bytes) -> bytes:
+    return REVOKED + sha256.hex().encode()
 
 
 def _unpack(stored: Stored | None) -> Tokens:
@@ -45,15 +46,15 @@ async def glimpse_tokens(store: Store) -> tuple[Tokens, int] | None:
     return None
 
 
-async def change_tokens(store: Store, change: Callable[[Tokens], Tokens | Awaitable[Tokens]]) -> Tokens:
+async def change_tokens(
+    store: Store, change: Callable[[Tokens], Tokens | Awaitable[Tokens]], key: bytes = TOKENS_KEY
+) -> Tokens:
     """`change` may be applied more than once, and to its own result. What it gives is stored only if the
     tokens have not changed since it began."""
-    (stored,) = await store.read([TOKENS_KEY])
+    (stored,) = await store.read([key])
     while True:
         changed = change(current := _unpack(stored))
         if (changed := changed if isinstance(changed, dict) else await changed) == current:
             return current
         value = zlib.compress(msgspec.msgpack.encode(changed))
-        (stored,) = await store.commit(
-            Txn({TOKENS_KEY: stored.revision if stored else 0}, {TOKENS_KEY: value})
-        )
+        (stored,) = await store.commit(Txn({key: stored.revision if stored else 0}, {key: value}))

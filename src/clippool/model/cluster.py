@@ -5,7 +5,9 @@ from typing import Annotated, Literal
 
 import msgspec
 
-Role = Literal["submit", "report", "read", "admin"]
+Role = Literal["submit", "report", "read", "admin", "read_all", "job_token"]
+UNNAMED_ROLES: tuple[Role, ...] = "submit", "report", "read", "admin"  # a new cluster has a token for each
+NAMED_ROLES: tuple[Role, ...] = (*UNNAMED_ROLES, "read_all")
 
 PORTS_PER_NODE = 16
 MAX_REDUCERS_PER_NODE = PORTS_PER_NODE - 4

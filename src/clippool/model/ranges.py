@@ -37,10 +37,8 @@ def ranges_of(shards: Iterable[int]) -> Ranges:
     return ranges
 
 
-def ids_in(ranges: Ranges, shards: int, field: str) -> "NDArray[np.int64]":
-    """In the order given, with any repeats. Raises `Invalid`, naming `field`, for ids outside the job."""
-    import numpy as np  # kept out of the client's start-up
-
+def checked_triples(ranges: Ranges, shards: int, field: str) -> list[tuple[int, ...]]:
+    """Each range as (first, last, step). Raises `Invalid`, naming `field`, for ids outside the job."""
     if len(ranges) > limits.MAX_RANGES:
         raise Invalid(f"{field} may have {limits.MAX_RANGES:,} ranges, and has {len(ranges):,}")
     triples = [(one, one, 1) if isinstance(one, int) else (*one, 1)[:3] for one in ranges]
@@ -50,7 +48,14 @@ def ids_in(ranges: Ranges, shards: int, field: str) -> "NDArray[np.int64]":
                 f"{field}: {given} must be an id, [first, last] or [first, last, step], "
                 f"within the job's shards 0 to {shards - 1}"
             )
-    firsts, lasts, steps = np.array(triples, np.int64).reshape(-1, 3).T
+    return triples
+
+
+def ids_in(ranges: Ranges, shards: int, field: str) -> "NDArray[np.int64]":
+    """In the order given, with any repeats. Raises `Invalid`, naming `field`, for ids outside the job."""
+    import numpy as np  # kept out of the client's start-up
+
+    firsts, lasts, steps = np.array(checked_triples(ranges, shards, field), np.int64).reshape(-1, 3).T
     counts = (lasts - firsts) // steps + 1
     if counts.sum() > 2 * limits.MAX_SHARDS:
         raise Invalid(f"{field} names the same shards many times over")

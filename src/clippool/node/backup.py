@@ -51,6 +51,7 @@ class Summary(msgspec.Struct):
     conflicting: list[str] = []  # in a restore: left alone, as the cluster has another job by that id
     without_late: list[str] = []  # too few replicas could give the backup their late reports
     too_new: list[str] = []  # in a restore: left out, as some node runs a release that cannot read them
+    tokens_off: list[str] = []  # in a restore: named tokens that wait for an operator to confirm them
     damaged: int = 0  # jobs of which no good copy was found
 
 
@@ -268,11 +269,13 @@ class _Backup:
             await asyncio.sleep(RESTART_POLL_S)
 
 
-async def restore(operator: Operator, path: Path) -> Summary:
+async def restore(operator: Operator, path: Path, is_current: bool = False) -> Summary:
     """Safe to repeat. It replaces no job, and repairs lost reports of those that the cluster already has."""
     summary, silent = Summary(), set[str]()
     settled = array("Q")  # the jobs that come with their late reports, or with word of their loss
-    await backup_ledger.restore(operator.ledger, backup_file.read_ledger(path))
+    summary.tokens_off = await backup_ledger.restore(
+        operator.ledger, backup_file.read_ledger(path), is_current
+    )
     homes, partition_map = await _cluster(operator)
     for page in _pages(backup_file.read(path), summary):
         settled.extend(key_of(one.closed.summary.id) for one in page if one.packed.late or one.lacks_late)

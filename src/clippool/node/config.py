@@ -7,11 +7,19 @@ import secrets
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Literal, TypeVar, get_args
+from typing import Literal, TypeVar
 
 import msgspec
 
-from clippool.model.cluster import MAX_REDUCERS_PER_NODE, PORTS_PER_NODE, Node, Role, Tls, Tuning
+from clippool.model.cluster import (
+    MAX_REDUCERS_PER_NODE,
+    PORTS_PER_NODE,
+    UNNAMED_ROLES,
+    Node,
+    Role,
+    Tls,
+    Tuning,
+)
 from clippool.model.errors import Conflict, Invalid, NotFound
 from clippool.model.files import make_folder, write_whole
 
@@ -152,7 +160,7 @@ def create(
         check_node(node, nodes, tls)
         nodes.append(node)
     settings = Settings(id=secrets.token_hex(8), tls=tls, nodes=nodes, tuning=tuning or Tuning())
-    tokens = {role: f"{role}-{secrets.token_urlsafe(24)}" for role in get_args(Role)}
+    tokens = {role: f"{role}-{secrets.token_urlsafe(24)}" for role in UNNAMED_ROLES}
     config = Config(folder, settings, Secrets(secret=secrets.token_urlsafe(32), tokens=tokens))
     try:
         make_folder(folder / "tls")

@@ -99,7 +99,7 @@ class Judge:
         named = job if isinstance(job, Outline) else job.entry
         assert named
         if self._teams and (team := self._teams[place]) and team_key(named.owner) not in (0, team):
-            return Verdict(Vote.NOT_ASSIGNED, why_not_theirs(named.id, named.owner))
+            return Verdict(Vote.NOT_ASSIGNED, why_not_theirs(named.id))
         spec, shard, generation = job.spec, row[_SHARD], row[_GENERATION]
         if spec.task and not frame.assigned:
             detail = f"ticket: job {named.id} has a task, so it takes only the reports of assigned shards"

@@ -1,0 +1,110 @@
+"""Who may read a job: its owner, the teams that it is shared with, and tokens that read all.
+
+Only a read of another team's job asks the ledger, so a team's own work goes on without that.
+"""
+
+from functools import partial
+
+from msgspec.structs import replace
+
+from clippool.ledger.shares import JobPlace, Share, change_share, read_changed, read_share
+from clippool.model.codec import from_json, to_json
+from clippool.model.errors import Forbidden, Invalid, Unavailable
+from clippool.model.job import JobPage
+from clippool.model.sharing import EVERY_TEAM, MAX_SHARED_WITH, Shared, may_read
+from clippool.model.spec import Spec, key_of
+from clippool.model.tokens import Caller
+from clippool.protocol.values import Closed, Entry, Reader, Search
+from clippool.reducer.jobs import id_of, owner_of
+from clippool.reducer.process import Reducer
+from clippool.reducer.sharing import SharedReads
+from clippool.server.routing import Request, Response, Route
+
+
+def _place(job: Entry | Closed) -> JobPlace:
+    return job.accepted_ms, key_of(id_of(job))
+
+
+class Access:
+    def __init__(self, reducer: Reducer) -> None:
+        self._jobs, self._listing, self._store = reducer.jobs, reducer.listing, reducer.ports.store
+        self._shares, self._changes = SharedReads[Share | None](), SharedReads[dict[JobPlace, bool]]()
+
+    async def _shared_with(self, job: Entry | Closed) -> list[str]:
+        try:
+            share = await self._shares.get(place := _place(job), partial(read_share, self._store, place))
+        except Unavailable as error:
+            raise Unavailable(
+                f"only the ledger can say whom job {id_of(job)} is shared with: {error}"
+            ) from None
+        return share.teams if share else sorted(set(job.spec.shared_with or ()))
+
+    async def _check_reads(self, caller: Caller, job: Entry | Closed, field: str = "") -> None:
+        if may_read(caller.reads_as, owner := owner_of(job)):
+            return
+        if not may_read(caller.reads_as, owner, await self._shared_with(job)):
+            raise Forbidden(
+                f"{field}job {id_of(job)} belongs to a team that has not shared it with this token"
+            )
+
+    async def check_sources(self, caller: Caller, job_id: str, spec: Spec) -> None:
+        """A new job may copy only from jobs that its submitter can read. A repeated submit copies nothing."""
+        sources = {"from_job": spec.from_job, "stop.baseline": spec.stop.baseline if spec.stop else None}
+        for field, source_id in sources.items():
+            if not source_id or caller.reads_all or await self._jobs.with_key(key_of(job_id)):
+                continue
+            if not (source := await self._jobs.with_key(key_of(source_id))):
+                raise Invalid(f"{field}: job {source_id} does not exist")
+            await self._check_reads(caller, source, f"{field}: ")
+
+    async def page(self, caller: Caller, search: Search) -> JobPage:
+        """Without the ledger, the page is `partial`, and has no other team's job."""
+        if caller.reads_all or search.owner in (teams := caller.reads_as):
+            return await self._listing.page(search)
+        try:
+            changed = await self._changes.get(teams, partial(read_changed, self._store, [*teams, EVERY_TEAM]))
+        except Unavailable:
+            return replace(await self._listing.page(replace(search, reader=Reader(teams))), partial=True)
+        return await self._listing.page(replace(search, reader=Reader(teams, changed)))
+
+    def guard(self, route: Route) -> Route:
+        """Every read under a job's path is for that job's readers alone."""
+        if route.method != "GET" or not route.pattern.startswith("/v1/jobs/{id}"):
+            return route
+
+        async def handle(request: Request) -> Response:
+            if not request.caller.reads_all:
+                await self._check_reads(request.caller, await self._jobs.find(request.params["id"]))
+            return await route.handler(request)
+
+        return route._replace(handler=handle)
+
+    def routes(self) -> list[Route]:
+        return [
+            Route("GET", "/v1/jobs/{id}/share", ("read", "submit"), self._read),
+            Route("POST", "/v1/jobs/{id}/share", "submit", partial(self._change, True)),
+            Route("POST", "/v1/jobs/{id}/unshare", "submit", partial(self._change, False)),
+        ]
+
+    async def _read(self, request: Request) -> Response:
+        return Response(to_json(Shared(await self._shared_with(await self._jobs.find(request.params["id"])))))
+
+    async def _change(self, is_shared: bool, request: Request) -> Response:
+        job = await self._jobs.find(job_id := request.params["id"])
+        request.caller.check_owns(job_id, owner := owner_of(job))
+        named = set(from_json(request.body, Shared).teams)
+        if not owner:
+            raise Invalid(f"job {job_id} has no owner, so every team may read it")
+
+        def change(teams: set[str]) -> set[str]:
+            teams = teams | named if is_shared else teams - named
+            if len(teams) > MAX_SHARED_WITH:
+                raise Invalid(f'a job may be shared with {MAX_SHARED_WITH} teams, or with "*" for all')
+            if named and not is_shared and EVERY_TEAM in teams:
+                raise Invalid(f'job {job_id} is shared with every team, so unshare "*" too')
+            return teams
+
+        share = await change_share(
+            self._store, _place(job), job.spec.shared_with or (), change, request.presence
+        )
+        return Response(to_json(Shared(share.teams)))

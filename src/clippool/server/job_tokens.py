@@ -1,0 +1,44 @@
+"""Making job tokens. It reads the job's spec, and writes nothing."""
+
+import asyncio
+import secrets
+import time
+
+from clippool.model import grants
+from clippool.model.codec import from_json, to_json
+from clippool.model.errors import Invalid, Unavailable
+from clippool.model.grants import Grant, JobTokens, TokenRequests
+from clippool.model.ranges import checked_triples
+from clippool.reducer.jobs import owner_of
+from clippool.reducer.process import Reducer
+from clippool.server.routing import Request, Response, Route
+
+JOB_TOKENS_FORMAT = 8  # an earlier release would answer 401, which ends a reporter
+MAX_TURN_S = 0.002
+
+
+def routes(reducer: Reducer, secret: str) -> list[Route]:
+    async def make(request: Request) -> Response:
+        job_id, caller = request.params["id"], request.caller
+        caller.check_owns(job_id, owner_of(job := await reducer.jobs.find(job_id)))
+        if job.spec.task:
+            raise Invalid(f"job {job_id} has a task, so only workers that are dealt its shards can report")
+        if reducer.maps.current.known_format < JOB_TOKENS_FORMAT:
+            raise Unavailable("job tokens need every node to be upgraded", 10)
+        key, maker = grants.signing_key(secret, caller.sha256), grants.fingerprint(caller.sha256)
+        made, turn_ends_at = [], time.monotonic() + MAX_TURN_S
+        for one in from_json(request.body, TokenRequests).tokens:
+            checked_triples(one.shards, job.spec.shards, "shards")
+            token_id, expires_ms = secrets.token_hex(grants.ID_BYTES), int((time.time() + one.ttl_s) * 1000)
+            made.append(grants.sign(key, Grant(token_id, maker, job_id, one.shards, one.worker, expires_ms)))
+            if len(made[-1]) > grants.MAX_TOKEN_CHARS:
+                raise Invalid(
+                    f"shards: {len(one.shards):,} ranges do not fit in a token of {grants.MAX_TOKEN_CHARS:,} "
+                    "characters. Make several tokens, or give each worker a range"
+                )
+            if time.monotonic() > turn_ends_at:
+                await asyncio.sleep(0)
+                turn_ends_at = time.monotonic() + MAX_TURN_S
+        return Response(to_json(JobTokens(made)), headers={"Cache-Control": "no-store"})
+
+    return [Route("POST", "/v1/jobs/{id}/tokens", "submit", make)]
