@@ -50,9 +50,11 @@ from clippool.model.cluster import ClusterView
 from clippool.model.codec import from_json, to_json
 from clippool.model.errors import ClippoolError, Expired, Invalid, TooLarge, Unavailable
 from clippool.model.fleet import WorkerList
+from clippool.model.grants import MAX_TOKENS_PER_CALL, JobTokens
 from clippool.model.job import Job, JobPage, Status
 from clippool.model.report import CountedReports, Refusal
 from clippool.model.result import Redone, Result
+from clippool.model.sharing import Shared
 from clippool.model.views import Close, DoubtedWorkers, Explanation, Peek, Redo, Wanted
 from clippool.wire.stream import Answer, Call, Ping
 
@@ -444,6 +446,34 @@ class AsyncJobHandle:
         """Why that shard counted, was clipped, or is missing."""
         target = f"{self._path}/shards/{as_id('shard', shard)}"
         return from_json(body_of(await self._client.call("GET", target)), Explanation)
+
+    async def share(self, *teams: str) -> list[str]:
+        """Let these teams read the job, open or closed. "*" is every team. Returns all that now may."""
+        return await self._share("POST", "share", to_json({"teams": teams}))
+
+    async def unshare(self, *teams: str) -> list[str]:
+        """Stop sharing the job with these teams, even if its spec names them. Returns those that are left."""
+        return await self._share("POST", "unshare", to_json({"teams": teams}))
+
+    async def shared_with(self) -> list[str]:
+        """The other teams that may now read the job."""
+        return await self._share("GET", "share", b"")
+
+    async def _share(self, method: str, verb: str, body: bytes) -> list[str]:
+        return from_json(body_of(await self._client.call(method, f"{self._path}/{verb}", body)), Shared).teams
+
+    async def token(self, *, shards: Shards, worker: str, ttl_s: float) -> str:
+        """A token for a sandbox. It can only report these shards of this job, as `worker`, for `ttl_s`."""
+        return (await self.tokens({worker: shards}, ttl_s=ttl_s))[worker]
+
+    async def tokens(self, shards: Mapping[str, Shards], *, ttl_s: float) -> dict[str, str]:
+        """A `token` for each worker that `shards` names. This is much faster than making each alone."""
+        asked = [{"shards": as_ranges("shards", some), "worker": worker, "ttl_s": ttl_s} for worker, some in shards.items()]
+        made: list[str] = []
+        for start in range(0, len(asked), MAX_TOKENS_PER_CALL):
+            body = to_json({"tokens": asked[start : start + MAX_TOKENS_PER_CALL]})
+            made += from_json(body_of(await self._client.call("POST", f"{self._path}/tokens", body)), JobTokens).tokens
+        return dict(zip(shards, made, strict=True))
 
     async def cancel(self) -> Job:
         """The job as it then stands, which is final if it got there first."""

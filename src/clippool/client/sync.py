@@ -186,6 +186,21 @@ class JobHandle:
     def explain(self, shard: int) -> Explanation:
         return self._run(self._handle().explain(shard))
 
+    def share(self, *teams: str) -> list[str]:
+        return self._client._run(self._handle().share(*teams))
+
+    def unshare(self, *teams: str) -> list[str]:
+        return self._client._run(self._handle().unshare(*teams))
+
+    def shared_with(self) -> list[str]:
+        return self._client._run(self._handle().shared_with())
+
+    def token(self, *, shards: Shards, worker: str, ttl_s: float) -> str:
+        return self._client._run(self._handle().token(shards=shards, worker=worker, ttl_s=ttl_s))
+
+    def tokens(self, shards: Mapping[str, Shards], *, ttl_s: float) -> dict[str, str]:
+        return self._client._run(self._handle().tokens(shards, ttl_s=ttl_s))
+
     def cancel(self) -> Job:
         return self._run(self._handle().cancel())
 

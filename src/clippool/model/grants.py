@@ -7,6 +7,8 @@ the cluster's secret and the hash of the token that made it, so it ends when tha
 import base64
 import hashlib
 import hmac
+from functools import cached_property
+from textwrap import shorten
 from typing import Annotated
 
 import msgspec
@@ -14,6 +16,7 @@ from msgspec import Meta
 
 from clippool.model import limits
 from clippool.model.ranges import Ranges
+from clippool.model.spec import key_of
 
 PREFIX = "job~"  # no other token has a tilde
 MAX_TOKEN_CHARS = 4096  # which proxies and HTTP servers take in a header
@@ -37,7 +40,7 @@ class JobTokens(msgspec.Struct, frozen=True):
     tokens: list[str]
 
 
-class Grant(msgspec.Struct, frozen=True, array_like=True):
+class Grant(msgspec.Struct, frozen=True, array_like=True, dict=True):
     """What a job token allows."""
 
     id: str  # random, and not secret
@@ -47,14 +50,16 @@ class Grant(msgspec.Struct, frozen=True, array_like=True):
     worker: str
     expires_ms: int
 
-    def has_shard(self, shard: int) -> bool:
-        return any(shard in one for one in as_python_ranges(self.shards))
+    @cached_property
+    def ranges(self) -> list[range]:
+        return [range(one, one + 1) if isinstance(one, int) else range(one[0], one[1] + 1, *one[2:]) for one in self.shards]
 
+    def covers(self, job_key: int, shard: int) -> bool:
+        return job_key == key_of(self.job) and any(shard in one for one in self.ranges)
 
-def as_python_ranges(shards: Ranges) -> list[range]:
-    return [
-        range(one, one + 1) if isinstance(one, int) else range(one[0], one[1] + 1, *one[2:]) for one in shards
-    ]
+    @cached_property
+    def why_not(self) -> str:
+        return f"this token can report only shards {shorten(str(self.shards), 80)} of job {self.job}"
 
 
 def fingerprint(token_hash: bytes) -> bytes:

@@ -63,6 +63,7 @@ class JobSummary(msgspec.Struct, frozen=True, kw_only=True):
     metric: str | None = None  # the one that `estimate` is of; "" if the job names none
     rollout_coverage: float | None = None  # the least of any metric, once the job has closed
     stopped_at: int | None = None  # shards, for a job that met its goal early
+    shared_with: list[str] | msgspec.UnsetType = msgspec.UNSET  # as in its spec, whatever was changed later
 
 
 class JobPage(msgspec.Struct, frozen=True):

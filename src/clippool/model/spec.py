@@ -12,6 +12,7 @@ from msgspec import Meta
 from clippool.model import limits
 from clippool.model.errors import Invalid
 from clippool.model.ranges import Ranges, ids_in
+from clippool.model.sharing import Teams
 from clippool.model.stop import Goal
 
 if TYPE_CHECKING:
@@ -117,7 +118,7 @@ class _Fields(msgspec.Struct, frozen=True, omit_defaults=True):
     score_on_timeout: float | dict[Name, float] | None = None  # for the first metric, or by metric
     score_on_error: float | dict[Name, float] | None = None
     cleanup_s: Seconds | None = None  # between asking an attempt to stop and killing it
-    shared_with: list[Name] | None = None  # the other teams that may read the job
+    shared_with: Teams | None = None  # the other teams that may read the job
 
 
 _NAMES = _Fields.__struct_fields__

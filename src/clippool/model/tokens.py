@@ -10,6 +10,7 @@ import msgspec
 from clippool.model.cluster import Role
 from clippool.model.errors import Forbidden, Invalid
 from clippool.model.grants import Grant
+from clippool.model.provenance import Source, stamped
 from clippool.model.spec import key_of
 
 MAX_TOKENS = 1_000
@@ -73,6 +74,12 @@ class Caller:
     def stamp(self) -> str:
         """The `token` in the provenance of its reports."""
         return f"{self.name or ''}/{self.grant.id}" if self.grant else self.name or ""
+
+    def source(self, claimed: Source) -> Source:
+        """The source of its reports as they are stored. A job token's are its own worker's, whatever it says."""
+        if grant := self.grant:
+            claimed = grant.worker if isinstance(claimed, str) else msgspec.structs.replace(claimed, worker=grant.worker, others=())
+        return stamped(claimed, self.stamp)
 
     def check_owns(self, job_id: str, owner: str | None) -> None:
         if not self.owns(owner):

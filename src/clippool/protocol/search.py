@@ -3,7 +3,8 @@
 import msgspec
 import numpy as np
 
-from clippool.protocol.values import Closed, Entry, Search
+from clippool.model.sharing import may_read
+from clippool.protocol.values import Closed, Entry, Reader, Search
 
 
 class Searchable(msgspec.Struct, frozen=True, gc=False):
@@ -13,9 +14,17 @@ class Searchable(msgspec.Struct, frozen=True, gc=False):
     status: str
     labels: dict[str, str] | None = None
     owner: str | None = None
+    shared_with: list[str] | None = None
 
 
 searchable = msgspec.json.Decoder(Searchable).decode
+
+
+def is_readable(reader: Reader | None, key: int, accepted_ms: int, job: Searchable) -> bool:
+    if not reader or may_read(reader.teams, job.owner):
+        return True
+    by_spec = may_read(reader.teams, job.owner, job.shared_with or ())
+    return reader.changed is not None and reader.changed.get((accepted_ms, key), by_spec)
 
 
 def _matches(search: Search, key: int, accepted_ms: int, job: Searchable, workers: bytes) -> bool:
@@ -26,13 +35,14 @@ def _matches(search: Search, key: int, accepted_ms: int, job: Searchable, worker
         and (search.text is None or search.text.lower() in job.id.lower())
         and search.status in (None, job.status)
         and search.owner in (None, job.owner)
+        and is_readable(search.reader, key, accepted_ms, job)
         and search.labels.items() <= (job.labels or {}).items()
         and (search.worker is None or np.uint64(search.worker) in np.frombuffer(workers, np.uint64))
     )
 
 
 def matches_open(search: Search, key: int, entry: Entry) -> bool:
-    job = Searchable(entry.id, "running", entry.spec.labels, entry.owner)
+    job = Searchable(entry.id, "running", entry.spec.labels, entry.owner, entry.spec.shared_with)
     return _matches(search, key, entry.accepted_ms, job, b"")
 
 

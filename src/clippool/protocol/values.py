@@ -164,6 +164,14 @@ class Closed(msgspec.Struct, frozen=True, tag=3, dict=True):
 Decision = Entry | RedoDecision | Closed
 
 
+class Reader(msgspec.Struct, frozen=True):
+    """A token that may not read every job."""
+
+    teams: tuple[str, ...]
+    # By (accepted_ms, key): whether a job is shared with it, whatever its spec says. None if that is unknown.
+    changed: dict[tuple[int, int], bool] | None = None
+
+
 class Search(msgspec.Struct, frozen=True):
     """Jobs that match every field that is set, newest first by (accepted_ms, key)."""
 
@@ -176,6 +184,7 @@ class Search(msgspec.Struct, frozen=True):
     text: str | None = None  # part of the id, in either case
     owner: str | None = None
     worker: int | None = None  # the key of a worker whose reports the job counted
+    reader: Reader | None = None
 
 
 class Listed(msgspec.Struct, frozen=True, array_like=True):

@@ -127,9 +127,10 @@ class Jobs:
         return found
 
     async def with_key(self, key: int) -> Entry | Closed | None:
-        return self._known(key) or await self._look_up(key)
+        return self.known(key) or await self._look_up(key)
 
-    def _known(self, key: int) -> Entry | Closed | None:
+    def known(self, key: int) -> Entry | Closed | None:
+        """The job, if this reducer has it at hand."""
         if job := self._state.jobs.get(key):
             return job.entry
         with suppress(Unreadable):
@@ -205,7 +206,7 @@ class Jobs:
     ) -> tuple[bool, Entry | Closed]:
         """Whether this call or one with the same nonce created the job, and the job as `find` gives it."""
         key, nonce = key_of(check_job_id(job_id)), nonce or self._random.getrandbits(63)
-        if not (found := self._known(key)):
+        if not (found := self.known(key)):
             if (job := self._state.jobs.get(key)) and job.carried_bytes > SLICE_BYTES:
                 raise Unavailable(
                     f"job {job_id} is still taking over its reports", 1

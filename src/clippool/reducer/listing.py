@@ -12,6 +12,7 @@ from clippool.model.errors import NotFound, Unavailable
 from clippool.model.job import JobPage, JobSummary
 from clippool.protocol.messages import Find, Found
 from clippool.protocol.outcome import running, summary_of
+from clippool.protocol.search import is_readable, searchable
 from clippool.protocol.timing import FAILURE_TIMEOUT_S
 from clippool.protocol.values import Closed, Listed, Search
 from clippool.reducer.jobs import Jobs
@@ -61,10 +62,12 @@ class JobLister:
         newest = [found[place] for place in heapq.nlargest(search.limit + 1, found)]
         shown = newest[: search.limit]
         summaries, pauses = list[JobSummary](), Pauses()
-        for listed in shown:
+        # A replica of release 0.9 lists every team's jobs.
+        readable = [one for one in shown if not search.reader or is_readable(search.reader, one.key, one.accepted_ms, searchable(one.summary_json))]
+        for listed in readable:
             summaries.append(_summary(listed))
             await pauses.after(len(listed.summary_json))
-        current = await asyncio.gather(*map(self._current, shown, summaries))
+        current = await asyncio.gather(*map(self._current, readable, summaries))
         jobs = [job for job, _ in current if job and search.status in (None, job.status)]
         cursor = f"{shown[-1].accepted_ms:012x}{shown[-1].key:016x}" if len(newest) > len(shown) else None
         return JobPage(jobs, cursor, partial=not is_whole() or not all(is_sure for _, is_sure in current))

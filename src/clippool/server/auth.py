@@ -1,9 +1,12 @@
-"""Tokens: those of `secrets.json`, and the named ones, which `following` keeps current."""
+"""Tokens: those of `secrets.json`, the named ones, which `following` keeps current, and job tokens."""
 
+import hmac
 import math
 import time
 from collections.abc import Callable, Iterable, Mapping
+from functools import lru_cache
 
+from clippool.model import grants
 from clippool.model.cluster import Role
 from clippool.model.errors import Forbidden, Unauthorized, Unavailable
 from clippool.model.tokens import Caller, NamedToken, digest
@@ -11,6 +14,8 @@ from clippool.model.tokens import Caller, NamedToken, digest
 # How long after the named tokens were last confirmed one of them is let in, and an unknown one gets 401.
 TRUSTED_FOR_S, COMPLETE_FOR_S = 9, 2
 NOBODY = Caller(frozenset())
+REPORTERS: tuple[Role, ...] = "report", "job_token"
+MAX_CACHED_JOB_TOKENS = 4096
 
 Needed = Role | tuple[Role, ...] | None
 
@@ -20,22 +25,43 @@ def any_of(needed: Role | tuple[Role, ...]) -> tuple[Role, ...]:
 
 
 def credential_in(authorization: str) -> bytes:
-    """The hash of the header's token. It is checked at each call, so revoking affects open streams."""
+    """The header's job token, or any other's hash. Each call checks it, so revoking affects open streams."""
     scheme, _, token = authorization.strip().partition(" ")
-    return digest(token.strip()) if scheme.lower() == "bearer" and token.strip() else b""
+    if scheme.lower() != "bearer" or not (token := token.strip()):
+        return b""
+    is_job_token = token.startswith(grants.PREFIX) and len(token) <= grants.MAX_TOKEN_CHARS
+    return token.encode(errors="replace") if is_job_token else digest(token)
+
+
+def _with_implied(roles: Iterable[Role]) -> frozenset[Role]:
+    given = frozenset(roles)
+    return frozenset[Role]([*given, "read"]) if "read_all" in given else given
 
 
 class Auth:
     def __init__(
-        self, tokens: Mapping[str, Iterable[Role]], now: Callable[[], float] = time.monotonic
+        self, tokens: Mapping[str, Iterable[Role]], now: Callable[[], float] = time.monotonic, secret: str = ""
     ) -> None:
-        self._own = {digest(token): Caller(frozenset(roles)) for token, roles in tokens.items()}
-        self._callers, self._now, self._confirmed_at = self._own, now, -math.inf
+        self._own = {digest(token): Caller(_with_implied(roles), sha256=digest(token)) for token, roles in tokens.items()}
+        self._secret, self._now, self._confirmed_at = secret, now, -math.inf
+        self.set_named({})
 
     def set_named(self, tokens: Mapping[str, NamedToken]) -> None:
         self._callers = {
-            one.sha256: Caller(frozenset(one.roles), name) for name, one in tokens.items()
+            sha256: Caller(_with_implied(one.roles), name, one.teams, sha256=sha256) for name, one in tokens.items() for sha256 in one.hashes
         } | self._own
+        self._makers = {grants.fingerprint(sha256): sha256 for sha256 in self._callers}
+        self._holder_of = lru_cache(MAX_CACHED_JOB_TOKENS)(self._verify)
+
+    def _verify(self, token: bytes) -> Caller | None:
+        """The holder of a job token, if its signature is right and the token that made it still works."""
+        if not (grant := grants.claimed_by(token)) or not (sha256 := self._makers.get(grant.maker)):
+            return None
+        genuine = grants.sign(grants.signing_key(self._secret, sha256), grant).encode()
+        if not self._secret or not hmac.compare_digest(token, genuine):
+            return None
+        maker = self._callers[sha256]
+        return Caller(frozenset(["job_token"]), maker.name, (maker.team,) if maker.team else (), grant)
 
     def is_team(self, name: str) -> bool:
         """Whether that token is a team's. One that is not known may have been."""
@@ -52,17 +78,17 @@ class Auth:
     def require(self, credential: bytes, needed: Needed) -> Caller:
         if needed is None:
             return NOBODY
-        caller = self._callers.get(credential)
+        caller = self._callers.get(credential) or self._holder_of(credential)
         if caller is None:
             if credential:
                 self._check_confirmed(COMPLETE_FOR_S)
             raise Unauthorized("send a valid token, as `Authorization: Bearer TOKEN`")
+        if caller.grant and time.time() * 1000 >= caller.grant.expires_ms:
+            raise Unauthorized(f"this token for job {caller.grant.job} has expired")
         if caller.name:
             self._check_confirmed(TRUSTED_FOR_S)
-        if (
-            needed not in caller.roles
-            and "admin" not in caller.roles
-            and caller.roles.isdisjoint(any_of(needed))
-        ):
+        if caller.roles.isdisjoint(any_of(needed)) and "admin" not in caller.roles:
+            if caller.grant:
+                raise Forbidden(f"this token can only report shards of job {caller.grant.job}")
             raise Forbidden(f"this call needs a token with the role {' or '.join(any_of(needed))}")
         return caller

@@ -14,7 +14,7 @@ from clippool.model import labels_filter, limits
 from clippool.model.codec import from_json, to_json
 from clippool.model.errors import Conflict, Forbidden, Invalid, Overloaded, Unavailable
 from clippool.model.job import Failure, Job, Status
-from clippool.model.spec import Spec
+from clippool.model.spec import Spec, key_of
 from clippool.model.submission import Submission
 from clippool.model.tokens import may_report, why_not_theirs
 from clippool.model.views import Close, FailedAttempt, Noted, Redo
@@ -27,6 +27,8 @@ from clippool.reducer.listing import page_json
 from clippool.reducer.process import Reducer
 from clippool.reducer.sharing import SharedReads
 from clippool.server import rendering
+from clippool.server.access import Access
+from clippool.server.auth import REPORTERS
 from clippool.server.bodies import Body, LargeBody, Turns
 from clippool.server.offload import work_on
 from clippool.server.reading import JobReader, with_progress
@@ -92,7 +94,7 @@ def _search(request: Request) -> Search:
     )
 
 
-def routes(reducer: Reducer, reading: JobReader) -> list[Route]:
+def routes(reducer: Reducer, reading: JobReader, access: Access) -> list[Route]:
     jobs, turns, status_turns, statuses = reducer.jobs, Turns(), Turns(), SharedReads[Body]()
 
     async def status_of(job_id: str, job: Entry | Closed, has_waited: bool = False) -> Body:
@@ -127,9 +129,16 @@ def routes(reducer: Reducer, reading: JobReader) -> list[Route]:
             )
         asked = await work_on(request.body, partial(Submission.parse, request.body))
         began_ms = reducer.peers.clock.ms()
-        created, job = await jobs.submit(job_id, asked, caller.name, _nonce(request), request.presence)
+        taken = f"job {job_id} exists, and belongs to another token; choose another id"
+        await access.check_sources(caller, job_id, asked.spec)
+        try:
+            created, job = await jobs.submit(job_id, asked, caller.name, _nonce(request), request.presence)
+        except (Conflict, Invalid):  # which would tell another team how its guess at the spec is wrong
+            if (found := await jobs.with_key(key_of(job_id))) and not caller.owns(owner_of(found)):
+                raise Conflict(taken) from None
+            raise
         if not caller.owns(owner_of(job)):  # two teams would otherwise pool their reports unawares
-            raise Conflict(f"job {job_id} exists, and belongs to another token; choose another id")
+            raise Conflict(taken)
         # An earlier try with the same nonce may have made the job long ago.
         if created and isinstance(job, Entry) and not job.spec.from_job and job.stamp_ms >= began_ms:
             return Response(await _body(with_progress(job, [])), 201)
@@ -161,8 +170,12 @@ def routes(reducer: Reducer, reading: JobReader) -> list[Route]:
 
     async def fail(request: Request) -> Response:
         job_id, one, team = request.params["id"], from_json(request.body, FailedAttempt), request.caller.team
-        if team and not may_report(team, owner := owner_of(await jobs.find(job_id))):
-            raise Forbidden(why_not_theirs(job_id, owner))
+        if grant := request.caller.grant:
+            if not grant.covers(key_of(job_id), one.shard):
+                raise Forbidden(grant.why_not)
+            one = replace(one, worker=grant.worker)
+        if team and not may_report(team, owner_of(await jobs.find(job_id))):
+            raise Forbidden(why_not_theirs(job_id))
         failure = Failure(one.shard, one.error, one.worker, one.attempt)
         if reducer.maps.current.known_format >= LOOP_FORMAT:
             failure = replace(failure, at_ms=reducer.peers.clock.ms())
@@ -207,15 +220,15 @@ def routes(reducer: Reducer, reading: JobReader) -> list[Route]:
             return Response(to_json(await reading.explain(request.params["id"], int(shard))))
 
     async def page(request: Request) -> Response:
-        return Response(await page_json(await reducer.listing.page(_search(request))))
+        return Response(await page_json(await access.page(request.caller, _search(request))))
 
-    return [
+    unguarded = [
         Route("GET", "/v1/jobs/{id}", ("read", "submit"), read, query=("wait",)),
         Route("PUT", "/v1/jobs/{id}", "submit", submit),
         Route("POST", "/v1/jobs/{id}/close", "submit", close),
         Route("POST", "/v1/jobs/{id}/cancel", "submit", cancel),
         Route("POST", "/v1/jobs/{id}/redo", "submit", redo),
-        Route("POST", "/v1/jobs/{id}/failures", "report", fail),
+        Route("POST", "/v1/jobs/{id}/failures", REPORTERS, fail),
         Route("GET", "/v1/jobs/{id}/reports", "read", counted, bulky=True),
         Route("GET", "/v1/jobs/{id}/peek", ("read", "submit"), peek, bulky=True),
         Route(
@@ -228,4 +241,6 @@ def routes(reducer: Reducer, reading: JobReader) -> list[Route]:
         Route("GET", "/v1/jobs/{id}/doubted", ("read", "submit"), doubted),
         Route("GET", "/v1/jobs/{id}/shards/{shard}", ("read", "submit"), explain, bulky=True),
         Route("GET", "/v1/jobs", "read", page, bulky=True, query=_FILTERS),
+        *access.routes(),
     ]
+    return list(map(access.guard, unguarded))

@@ -13,10 +13,12 @@ from clippool.model import limits
 from clippool.model.cluster import ClusterView
 from clippool.model.codec import to_json
 from clippool.model.fleet import WorkerChoice, WorkerList
+from clippool.model.grants import JobTokens, TokenRequests
 from clippool.model.job import Job, JobPage, Status
 from clippool.model.report import CountedReports, Receipt
 from clippool.model.result import Redone
 from clippool.model.shardset import ShardSet
+from clippool.model.sharing import Shared
 from clippool.model.spec import JOB_ID
 from clippool.model.submission import SpecRequest
 from clippool.model.views import Close, DoubtedWorkers, Explanation, FailedAttempt, Noted, Peek, Redo, Wanted
@@ -81,7 +83,11 @@ OPERATIONS = {
         {200: CountedReports},
         errors=_NO_JOB | {409: "The job is still running", 410: "The reports have expired"},
     ),
-    "GET /v1/jobs": Operation("listJobs", "List jobs, newest first", {200: JobPage}),
+    "GET /v1/jobs/{id}/share": Operation("getShare", "List the other teams that may read a job", {200: Shared}, errors=_NO_JOB),
+    "POST /v1/jobs/{id}/share": Operation("shareJob", "Let these teams read a job, open or closed", {200: Shared}, Shared, _NO_JOB),
+    "POST /v1/jobs/{id}/unshare": Operation("unshareJob", "Stop sharing a job with these teams", {200: Shared}, Shared, _NO_JOB),
+    "POST /v1/jobs/{id}/tokens": Operation("makeJobTokens", "Make tokens that can only report some shards, as one worker, until they expire", {200: JobTokens}, TokenRequests, _NO_JOB),
+    "GET /v1/jobs": Operation("listJobs", "List the jobs that the token may read, newest first", {200: JobPage}),
     "POST /v1/reports": Operation(
         "saveReports",
         "Save reports of any jobs; a bad one is refused alone",
@@ -147,7 +153,7 @@ _PARAMETERS: dict[str, Json] = {
     "owner": {"type": "string", "description": "The name of the token that submitted the job."},
 }
 _TOKEN_ERRORS = {
-    401: "The token is missing or unknown",
+    401: "The token is missing, unknown or expired",
     403: "The token lacks the role, or the job is another's",
 }
 _BODY_ERRORS = {400: "The body is not JSON", 413: "The body is past a limit"}

@@ -12,7 +12,7 @@ from typing import cast
 
 from clippool.model.errors import ClippoolError, Forbidden, Unavailable
 from clippool.reducer.process import Reducer
-from clippool.server.auth import credential_in
+from clippool.server.auth import REPORTERS, credential_in
 from clippool.server.descriptors import CLIENT_SHARE, HEALTH_SHARE, Room, is_past, limit
 from clippool.server.handshakes import Handshakes
 from clippool.server.polling import Poller, receiver_of
@@ -148,7 +148,7 @@ class _Opening(asyncio.Protocol):
             # 403, since that SDK retries any other error.
             if FORMAT_HEADER[0].lower().encode() not in head.lower():
                 raise Forbidden("this cluster no longer serves the SDK of release 0.3: upgrade clippool")
-            port.router.auth.require(credential, ("read", "submit", "report"))
+            port.router.auth.require(credential, ("read", "submit", *REPORTERS))
         except ClippoolError as error:
             transport.write(_as_last(problem(error)))
             transport.close()

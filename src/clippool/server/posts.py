@@ -16,7 +16,7 @@ from typing import NamedTuple, cast
 
 from clippool.model.errors import ClippoolError
 from clippool.reducer.ingest import Ingest
-from clippool.server.auth import credential_in
+from clippool.server.auth import REPORTERS, credential_in
 from clippool.server.bodies import SLICE_BYTES
 from clippool.server.http import KEEP_ALIVE_S
 from clippool.server.polling import Poller
@@ -142,7 +142,7 @@ class Posts(asyncio.Protocol):
             self._hand_over()
             return
         try:
-            caller = self._router.auth.require(head.credential, "report")
+            caller = self._router.auth.require(head.credential, REPORTERS)
         except ClippoolError:
             self._hand_over()
             return
@@ -153,7 +153,7 @@ class Posts(asyncio.Protocol):
         elif len(body) == head.length:
             self._data, self._is_serving, self._quiet_s = b"", True, 0
             presence = AwaitingHttp(self._transport, self._answered_at)
-            is_quick = head.path == "/v1/reports" and presence.is_recent()
+            is_quick = head.path == "/v1/reports" and not caller.is_screened and presence.is_recent()
             if not is_quick or not submit_plain(self._ingest, body, caller, self._respond):
                 self._task = asyncio.create_task(self._serve(head, body, presence))
 

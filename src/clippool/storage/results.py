@@ -163,7 +163,7 @@ class Results:
                 return self._caught_up(number, self._building[1], table)
         if stored := verified(self.store.folder.read(file_name(number, "terms"))):
             saved = msgspec.msgpack.decode(stored, type=Terms)
-            if saved.jobs == len(table):  # a table that was rebuilt after damage has fewer rows
+            if saved.has_readers and saved.jobs == len(table):  # a table rebuilt after damage has fewer rows
                 return saved
         is_full = number < self.store.active
         terms = self._caught_up(number, TermsBuilder(), self.store.table(number))
@@ -199,8 +199,11 @@ class Results:
         keys, times = table["key"], table["tag"]
         wanted = (times >= since) & ((times < before[0]) | ((times == before[0]) & (keys < before[1])))
         filtered = search.labels or search.status or search.owner or search.text or search.worker is not None
-        if filtered and wanted.any():
-            wanted &= self.terms(number, table).candidates(search)[: len(table)]
+        if (filtered or search.reader) and wanted.any():
+            wanted &= (terms := self.terms(number, table)).candidates(search)[: len(table)]
+            if reader := search.reader:
+                shared = np.array([key for _, key in reader.changed or ()], np.uint64)
+                wanted &= terms.readable(reader.teams)[: len(table)] | np.isin(keys, shared)
         rows, count = np.flatnonzero(wanted), 0
         for row in _newest_first(rows, times, keys, 2 * search.limit):
             key, place = int(keys[row]), number << 32 | int(table["offset"][row])

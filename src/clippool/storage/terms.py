@@ -2,11 +2,13 @@
 
 import zlib
 from array import array
+from collections.abc import Iterable
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from clippool.model.sharing import EVERY_TEAM
 from clippool.protocol.search import searchable
 from clippool.protocol.values import Closed, Search
 
@@ -23,6 +25,10 @@ def _terms(status: str | None, owner: str | None, labels: dict[str, str] | None)
     return list(map(zlib.crc32, map(str.encode, texts)))
 
 
+def _reader_terms(teams: Iterable[str]) -> list[int]:
+    return [zlib.crc32(f"reader {team}".encode()) for team in teams]
+
+
 def _column(data: bytes) -> NDArray[np.uint32]:
     return np.frombuffer(data, np.uint32)
 
@@ -36,6 +42,14 @@ class Terms(msgspec.Struct, frozen=True):
     term_jobs: bytes  # uint32: the job of each term
     workers: bytes  # the low 32 bits of their keys
     worker_groups: bytes
+    has_readers: bool = False  # releases before 0.10 stored no terms for `readable`
+
+    def readable(self, teams: Iterable[str]) -> NDArray[np.bool_]:
+        """The jobs that these teams may read, going by their owners and specs."""
+        found = np.zeros(self.jobs, bool)
+        terms = [UNKNOWN, *_reader_terms([EVERY_TEAM, *teams])]
+        found[_column(self.term_jobs)[np.isin(_column(self.terms), terms)]] = True
+        return found
 
     def candidates(self, search: Search) -> NDArray[np.bool_]:
         found = np.ones(self.jobs, bool)
@@ -68,6 +82,7 @@ class TermsBuilder:
         if closed:
             job = searchable(closed.summary_json)
             terms = _terms(job.status, job.owner, job.labels)
+            terms += _reader_terms([job.owner or EVERY_TEAM, *(job.shared_with or ())])
             self._ids += job.id.lower().encode().replace(b"\n", b" ")
             self._group.add(closed.workers)
         self._ids += b"\n"
@@ -95,4 +110,5 @@ class TermsBuilder:
             self._workers + workers,
             self._worker_groups + groups,
         )
-        return Terms(self.jobs, *(bytes(column) for column in columns))
+        ids, terms, term_jobs, workers, groups = map(bytes, columns)
+        return Terms(self.jobs, ids, terms, term_jobs, workers, groups, has_readers=True)
