@@ -36,7 +36,7 @@ def names_after(steps):
         actions = {
             "add": lambda: tokens.add(new, "safety", ["read"]),
             "revoke": lambda: tokens.revoke(new, "safety"),
-            "restore": lambda: backup_ledger.restore(new, saved),
+            "restore": lambda: backup_ledger.restore(new, saved, is_current=True),
         }
         for step in steps.split():
             await actions[step]()
@@ -78,7 +78,7 @@ def test_a_revocation_in_the_middle_of_a_restore_stands():
         for store, name in (old, "safety"), (old, "other"), (new, "safety"):
             await tokens.add(store, name, ["read"])
         new.is_armed = True
-        await backup_ledger.restore(new, await backup_ledger.read(old))
+        await backup_ledger.restore(new, await backup_ledger.read(old), is_current=True)
         return sorted(await tokens.listed(new))
 
     assert asyncio.run(run()) == ["other"]

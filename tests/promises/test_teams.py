@@ -30,8 +30,8 @@ def test_only_a_jobs_owner_or_an_admin_changes_it(cluster, api):
     for other in (theirs, cluster.tokens["submit"]):
         assert_problem(api("PUT", path, SPEC, token=other), 409, "conflict", "another token")
         for verb, body in [("close", None), ("cancel", None), ("redo", {"shards": [1]})]:
-            assert_problem(api("POST", f"{path}/{verb}", body, token=other), 403, "forbidden", red)
-    read = api("GET", path, token=theirs).json
+            assert_problem(api("POST", f"{path}/{verb}", body, token=other), 403, "forbidden", "another")
+    read = api("GET", path, token=ours).json
     assert (read["status"], read["progress"]["map_ended"], read["progress"]["generation"]) == (
         "running",
         False,

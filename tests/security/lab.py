@@ -5,6 +5,7 @@ import json
 import ssl
 import urllib.error
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
 
 from cryptography import x509
@@ -71,6 +72,11 @@ class Lab(LocalCluster):
         token = self.tokens_verb("add", name, *options).stdout.strip()
         eventually(lambda: 401 not in self.statuses(token))
         return token
+
+    def add_tokens(self, **options):
+        with ThreadPoolExecutor() as threads:
+            made = threads.map(lambda name: self.add_token(name, *options[name].split()), options)
+            return dict(zip(options, made, strict=True))
 
     def statuses(self, token):
         return {self.call(token, "GET", "/v1/cluster").status for _ in self.urls}

@@ -11,17 +11,16 @@ import pytest
 from clippool.server.network import TcpNetwork
 from clippool.wire.frames import with_length
 from tests.node.harness import PATIENCE_S, cli
-from tests.security.lab import Lab, issue
+from tests.security.lab import issue
 
 PORTS = "ledger_client_port", "ledger_peer_port", "supervisor_port", "reducer"
 
 
 @pytest.fixture(scope="module")
-def lab(tmp_path_factory):
-    with Lab(tmp_path_factory.mktemp("lab")) as running:
-        issue(running.dir / "tls", "wiki", "wiki.example")
-        issue(running.dir / "tls", "neighbour", "127.0.0.9")
-        yield running
+def lab(lab):
+    issue(lab.dir / "tls", "wiki", "wiki.example")
+    issue(lab.dir / "tls", "neighbour", "127.0.0.9")
+    return lab
 
 
 def greeting(lab, port):

@@ -128,6 +128,9 @@ def submit(
     params: Annotated[str | None, _option("Given to the task as shard.params.", "JSON")] = None,
     redundancy: Annotated[str | None, _option("none, hedge, replicate:R or parity:K+M.", "POLICY")] = None,
     seed: Annotated[int | None, _option("Fixes the rollout seeds.", "N")] = None,
+    shared_with: Annotated[
+        list[str] | None, _option("Another team that may read it. Repeat it for more.", "TEAM")
+    ] = None,
     label: Annotated[
         list[str] | None, _option("A label of your own. Repeat it for more.", "KEY=VALUE")
     ] = None,
@@ -172,6 +175,7 @@ def submit(
         "params": None if params is None else _json_of("--params", os.fsencode(params), Any),
         "redundancy": redundancy,
         "seed": seed,
+        "shared_with": shared_with or None,
         "labels": labels_in(label) if label else None,
         "from_job": from_job,
         "groups": named_shards_in(group, "--group") if group else None,

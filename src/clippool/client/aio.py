@@ -468,11 +468,16 @@ class AsyncJobHandle:
 
     async def tokens(self, shards: Mapping[str, Shards], *, ttl_s: float) -> dict[str, str]:
         """A `token` for each worker that `shards` names. This is much faster than making each alone."""
-        asked = [{"shards": as_ranges("shards", some), "worker": worker, "ttl_s": ttl_s} for worker, some in shards.items()]
+        asked = [
+            {"shards": as_ranges("shards", some), "worker": worker, "ttl_s": ttl_s}
+            for worker, some in shards.items()
+        ]
         made: list[str] = []
         for start in range(0, len(asked), MAX_TOKENS_PER_CALL):
             body = to_json({"tokens": asked[start : start + MAX_TOKENS_PER_CALL]})
-            made += from_json(body_of(await self._client.call("POST", f"{self._path}/tokens", body)), JobTokens).tokens
+            made += from_json(
+                body_of(await self._client.call("POST", f"{self._path}/tokens", body)), JobTokens
+            ).tokens
         return dict(zip(shards, made, strict=True))
 
     async def cancel(self) -> Job:

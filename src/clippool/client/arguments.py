@@ -99,7 +99,11 @@ def inherited_from(old: Job, given: Mapping[str, Any]) -> dict[str, Any]:
     sizes = "rollouts_per_shard", "max_rollouts_per_shard"
     if any(name in given for name in sizes):  # either replaces both
         fields = {name: value for name, value in fields.items() if name not in sizes}
-    return {name: value for name, value in fields.items() if not name.startswith("without_") and name != "shared_with"}
+    return {
+        name: value
+        for name, value in fields.items()
+        if not name.startswith("without_") and name != "shared_with"
+    }
 
 
 def as_time(field: str, moment: Moment) -> str:

@@ -38,7 +38,8 @@ MAX_LONE_LINKS = 10  # to a lone URL. One more is opened while all are silent
 LONE_GAP_S = 0.06  # the silence before that, for each that was added
 MIN_BACKOFF_S = 0.025
 MAX_BACKOFF_S = 1
-UNFENCED = "/ban", "/clear", "/redo", "/cancel"  # how the paths end of the calls that name no generation
+# How the paths end of the calls that name no generation.
+UNFENCED = "/ban", "/clear", "/redo", "/cancel", "/share", "/unshare"
 LAST_TRY_S = 0.25  # a refused submit is tried again only if this much of its time would be left
 
 Outcome = Saved | Answer | ClippoolError

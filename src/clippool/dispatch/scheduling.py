@@ -44,6 +44,7 @@ class _Message(Struct, tag=True, array_like=True):
 class _Tells(_Message):
     bodies: list[bytes]
     teams: list[str | None] = []  # of each one's token. Release 0.4.0 sends none
+    tokens: list[str] = []  # the names of those tokens. Release 0.9 sends none
 
 
 class _Take(_Message):
@@ -89,7 +90,7 @@ class _Envelope(Struct):
     wants: int | None = None
 
 
-_QueuedTell = tuple[bytes, str | None, asyncio.Future[_Answer]]  # with its team
+_QueuedTell = tuple[bytes, tuple[str | None, str], asyncio.Future[_Answer]]  # with its team and token
 
 _pack = msgspec.msgpack.Encoder().encode
 _message = msgspec.msgpack.Decoder(_Tells | _Take | _ParityPeers | _Fleet | _Statuses).decode
@@ -132,17 +133,17 @@ class Scheduling:
 
     async def _hear_all(self, tells: _Tells) -> list[_Answer]:
         answers, turn_ends_at = [], self._port.now() + MAX_TURN_S
-        for body, team in zip_longest(tells.bodies, tells.teams):
-            answers.append(self._hear(body, team))
+        for body, team, token in zip_longest(tells.bodies, tells.teams, tells.tokens):
+            answers.append(self._hear(body, team, token or ""))
             if self._port.now() > turn_ends_at:  # or this reducer's heartbeats would be late
                 await asyncio.sleep(0)
                 turn_ends_at = self._port.now() + MAX_TURN_S
         return answers
 
-    def _hear(self, body: bytes, team: str | None) -> _Answer:
+    def _hear(self, body: bytes, team: str | None, token: str) -> _Answer:
         try:
             tell = from_json(body, Tell)
-            tell.worker = replace(tell.worker, team=team)
+            tell.worker = replace(tell.worker, team=team, token=token)
             return _Answer(encode(self._schedulers.tell(tell)))
         except ClippoolError as error:
             return _Answer(b"", error.code, str(error))
@@ -182,27 +183,30 @@ class Scheduling:
             await asyncio.sleep(RETRY_S)
         raise Unavailable("this reducer cannot reach the others")
 
-    async def take(self, body: bytes, team: str | None = None) -> bytes:
+    async def take(self, body: bytes, team: str | None = None, token: str = "") -> bytes:
         asked = from_json(body, Take)
-        take, timeout_s = _Take(replace(asked.worker, team=team), asked.number), MAX_POLL_S + ASK_TIMEOUT_S
+        take, timeout_s = (
+            _Take(replace(asked.worker, team=team, token=token), asked.number),
+            MAX_POLL_S + ASK_TIMEOUT_S,
+        )
         return await self._to_scheduler(take.worker.task, lambda to: self._ask(to, take, timeout_s))
 
-    async def parity_peers(self, body: bytes, team: str | None = None) -> bytes:
-        message = _ParityPeers(replace(from_json(body, WorkerInfo), team=team))
+    async def parity_peers(self, body: bytes, team: str | None = None, token: str = "") -> bytes:
+        message = _ParityPeers(replace(from_json(body, WorkerInfo), team=team, token=token))
         return await self._to_scheduler(message.worker.task, lambda to: self._ask(to, message))
 
-    async def tell(self, body: bytes, team: str | None = None) -> bytes:
+    async def tell(self, body: bytes, team: str | None = None, token: str = "") -> bytes:
         envelope = from_json(body, _Envelope)
         task, give_up_at = envelope.worker.task, self._port.now() + SAVE_TIMEOUT_S
-        answer = await self._to_scheduler(task, lambda to: self._pass_on(to, body, team))
+        answer = await self._to_scheduler(task, lambda to: self._pass_on(to, body, team, token))
         while envelope.wants is None and _has_unsaved(body, answer):
             if self._port.now() > give_up_at:
                 raise Unavailable("a record is not saved yet")
             await asyncio.sleep(RETRY_S)
-            answer = await self._to_scheduler(task, lambda to: self._pass_on(to, body, team))
+            answer = await self._to_scheduler(task, lambda to: self._pass_on(to, body, team, token))
         return answer
 
-    async def _pass_on(self, reducer: str, body: bytes, team: str | None) -> bytes:
+    async def _pass_on(self, reducer: str, body: bytes, team: str | None, token: str) -> bytes:
         """Queue a worker's message for its scheduler, even if that is in this process.
 
         If local messages skipped the queue, under load they would crowd out the other reducers' workers,
@@ -214,7 +218,7 @@ class Scheduling:
             self._queues[reducer] = []
             self._port.spawn(self._send(reducer))
         answer: asyncio.Future[_Answer] = asyncio.get_running_loop().create_future()
-        self._queues[reducer].append((body, team, answer))
+        self._queues[reducer].append((body, (team, token), answer))
         self._queued_bytes += len(body)
         return (await answer).unwrap()
 
@@ -223,7 +227,11 @@ class Scheduling:
         queue = self._queues[reducer]
         while batch := queue[:MAX_BATCH_TELLS]:
             del queue[:MAX_BATCH_TELLS]
-            tells = _Tells([body for body, _, _ in batch], [team for _, team, _ in batch])
+            tells = _Tells(
+                [body for body, _, _ in batch],
+                [team for _, (team, _), _ in batch],
+                [token for _, (_, token), _ in batch],
+            )
             try:
                 if reducer == self._port.name:
                     answers = await self._hear_all(tells)
@@ -257,12 +265,12 @@ class Scheduling:
             {},
             None in answers or not (answers and is_fresh),
         )
-        shown = {worker.name for worker in workers if worker.reason}
-        for name in verdicts.keys() - shown:
-            verdict = verdicts[name]
-            workers.append(
-                WorkerStatus(name=name, task=verdict.task, standing=verdict.kind, reason=verdict.reason)
-            )
+        shown = {(one.name, team) for one in workers if one.reason for team in (one.team, None)}
+        workers += [
+            WorkerStatus(name=one.worker, task=one.task, standing=one.kind, reason=one.reason, team=one.team)
+            for one in self._verdicts.all
+            if (one.worker, one.team) not in shown
+        ]
         if verdicts:
             since_ms = min(verdict.at_ms for verdict in verdicts.values()) - LOOK_BACK_MS
             try:

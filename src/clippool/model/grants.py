@@ -52,7 +52,10 @@ class Grant(msgspec.Struct, frozen=True, array_like=True, dict=True):
 
     @cached_property
     def ranges(self) -> list[range]:
-        return [range(one, one + 1) if isinstance(one, int) else range(one[0], one[1] + 1, *one[2:]) for one in self.shards]
+        return [
+            range(one, one + 1) if isinstance(one, int) else range(one[0], one[1] + 1, *one[2:])
+            for one in self.shards
+        ]
 
     def covers(self, job_key: int, shard: int) -> bool:
         return job_key == key_of(self.job) and any(shard in one for one in self.ranges)

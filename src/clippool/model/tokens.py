@@ -76,9 +76,13 @@ class Caller:
         return f"{self.name or ''}/{self.grant.id}" if self.grant else self.name or ""
 
     def source(self, claimed: Source) -> Source:
-        """The source of its reports as they are stored. A job token's are its own worker's, whatever it says."""
+        """The stored source of its reports. A job token's are its own worker's, whatever it says."""
         if grant := self.grant:
-            claimed = grant.worker if isinstance(claimed, str) else msgspec.structs.replace(claimed, worker=grant.worker, others=())
+            claimed = (
+                grant.worker
+                if isinstance(claimed, str)
+                else msgspec.structs.replace(claimed, worker=grant.worker, others=())
+            )
         return stamped(claimed, self.stamp)
 
     def check_owns(self, job_id: str, owner: str | None) -> None:

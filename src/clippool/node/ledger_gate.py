@@ -9,7 +9,6 @@ import contextlib
 import logging
 import os
 import shutil
-import socket
 import ssl
 import tempfile
 from functools import partial
@@ -18,7 +17,7 @@ from pathlib import Path
 from clippool.model.cluster import Node, Tls
 from clippool.node.link import HANDSHAKE_TIMEOUT_S
 from clippool.wire.peer_names import PeerNames
-from clippool.wire.sockets import tls_context
+from clippool.wire.sockets import probe_when_idle, tls_context
 
 CLIENT_SOCKET, PEER_SOCKET = "client:0", "peer:0"  # in etcd's working folder. It insists on a port
 POLL_S = 0.01
@@ -77,6 +76,8 @@ class LedgerGate:
                     start_serving=False,
                 )
                 self._servers.append(server)
+                for listener in server.sockets:
+                    probe_when_idle(listener)
                 await server.start_serving()
                 return
             except OSError as error:
@@ -87,7 +88,6 @@ class LedgerGate:
         writers = [writer]
         try:
             if name in self._handles and not writer.is_closing() and self._names.admits(writer.transport):
-                writer.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
                 from_etcd, to_etcd = await asyncio.open_unix_connection(
                     f"/proc/self/fd/{self._handles[name]}"
                 )

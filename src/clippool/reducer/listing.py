@@ -63,7 +63,12 @@ class JobLister:
         shown = newest[: search.limit]
         summaries, pauses = list[JobSummary](), Pauses()
         # A replica of release 0.9 lists every team's jobs.
-        readable = [one for one in shown if not search.reader or is_readable(search.reader, one.key, one.accepted_ms, searchable(one.summary_json))]
+        readable = [
+            one
+            for one in shown
+            if not search.reader
+            or is_readable(search.reader, one.key, one.accepted_ms, searchable(one.summary_json))
+        ]
         for listed in readable:
             summaries.append(_summary(listed))
             await pauses.after(len(listed.summary_json))

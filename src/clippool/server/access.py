@@ -3,6 +3,7 @@
 Only a read of another team's job asks the ledger, so a team's own work goes on without that.
 """
 
+from contextlib import suppress
 from functools import partial
 
 from msgspec.structs import replace
@@ -10,10 +11,12 @@ from msgspec.structs import replace
 from clippool.ledger.shares import JobPlace, Share, change_share, read_changed, read_share
 from clippool.model.codec import from_json, to_json
 from clippool.model.errors import Forbidden, Invalid, Unavailable
+from clippool.model.fleet import WorkerList
 from clippool.model.job import JobPage
+from clippool.model.limits import MAX_PAGE_JOBS
 from clippool.model.sharing import EVERY_TEAM, MAX_SHARED_WITH, Shared, may_read
 from clippool.model.spec import Spec, key_of
-from clippool.model.tokens import Caller
+from clippool.model.tokens import Caller, may_report
 from clippool.protocol.values import Closed, Entry, Reader, Search
 from clippool.reducer.jobs import id_of, owner_of
 from clippool.reducer.process import Reducer
@@ -66,6 +69,31 @@ class Access:
         except Unavailable:
             return replace(await self._listing.page(replace(search, reader=Reader(teams))), partial=True)
         return await self._listing.page(replace(search, reader=Reader(teams, changed)))
+
+    async def workers(self, caller: Caller, fleet: WorkerList) -> WorkerList:
+        """The workers that may run the caller's jobs, with nothing that they have from other teams' jobs."""
+        if caller.reads_all:
+            return fleet
+        shown, is_partial = [], fleet.partial
+        for worker in fleet.workers:
+            if worker.team and not any(may_report(worker.team, team) for team in caller.reads_as):
+                continue
+            reason, closed_jobs = worker.reason, worker.closed_jobs
+            if worker.team not in caller.reads_as and worker.standing in ("convicted", "probation"):
+                reason = "its scores were unlike other workers'"  # the verdict names a metric of some job
+            if closed_jobs:
+                page = JobPage([], None, partial=True)
+                with suppress(Unavailable):
+                    page = await self.page(
+                        caller, Search(MAX_PAGE_JOBS, status="final", worker=key_of(worker.name))
+                    )
+                readable = {job.id for job in page.jobs}
+                closed_jobs, is_partial = (
+                    [one for one in closed_jobs if one in readable],
+                    is_partial or page.partial,
+                )
+            shown.append(replace(worker, reason=reason, closed_jobs=closed_jobs))
+        return WorkerList(shown, is_partial)
 
     def guard(self, route: Route) -> Route:
         """Every read under a job's path is for that job's readers alone."""

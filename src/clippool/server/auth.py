@@ -40,15 +40,23 @@ def _with_implied(roles: Iterable[Role]) -> frozenset[Role]:
 
 class Auth:
     def __init__(
-        self, tokens: Mapping[str, Iterable[Role]], now: Callable[[], float] = time.monotonic, secret: str = ""
+        self,
+        tokens: Mapping[str, Iterable[Role]],
+        now: Callable[[], float] = time.monotonic,
+        secret: str = "",
     ) -> None:
-        self._own = {digest(token): Caller(_with_implied(roles), sha256=digest(token)) for token, roles in tokens.items()}
+        self._own = {
+            digest(token): Caller(_with_implied(roles), sha256=digest(token))
+            for token, roles in tokens.items()
+        }
         self._secret, self._now, self._confirmed_at = secret, now, -math.inf
         self.set_named({})
 
     def set_named(self, tokens: Mapping[str, NamedToken]) -> None:
         self._callers = {
-            sha256: Caller(_with_implied(one.roles), name, one.teams, sha256=sha256) for name, one in tokens.items() for sha256 in one.hashes
+            sha256: Caller(_with_implied(one.roles), name, one.teams, sha256=sha256)
+            for name, one in tokens.items()
+            for sha256 in one.hashes
         } | self._own
         self._makers = {grants.fingerprint(sha256): sha256 for sha256 in self._callers}
         self._holder_of = lru_cache(MAX_CACHED_JOB_TOKENS)(self._verify)
@@ -65,7 +73,7 @@ class Auth:
 
     def is_team(self, name: str) -> bool:
         """Whether that token is a team's. One that is not known may have been."""
-        return all(one.team for one in self._callers.values() if one.name == name)
+        return all(one.team == name for one in self._callers.values() if one.name == name)
 
     def confirm(self, at: float) -> None:
         """The named tokens were current at that time."""

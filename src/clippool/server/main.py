@@ -29,7 +29,18 @@ from clippool.model.cluster import EXIT_LOG_UNTRUSTED, Node, ReducerSettings
 from clippool.protocol.timing import SLOW_TICK_S
 from clippool.reducer.ports import Ports
 from clippool.reducer.process import Reducer
-from clippool.server import dashboard, health, jobs, metrics, openapi, reports, supervised, workers
+from clippool.server import (
+    dashboard,
+    health,
+    job_tokens,
+    jobs,
+    metrics,
+    openapi,
+    reports,
+    supervised,
+    workers,
+)
+from clippool.server.access import Access
 from clippool.server.affinity import SPARE_CORES, Affinity
 from clippool.server.auth import Auth
 from clippool.server.bodies import LargeBody
@@ -84,11 +95,13 @@ def _on_loop_error(_loop: asyncio.AbstractEventLoop, context: dict[str, Any]) ->
 
 
 def _router(reducer: Reducer, settings: ReducerSettings) -> Router:
-    router, scheduled = Router(Auth(settings.tokens)), ScheduledJobs(reducer)
+    router, scheduled = Router(Auth(settings.tokens, secret=settings.secret)), ScheduledJobs(reducer)
+    access = Access(reducer)
     router.add(reports.routes(reducer, settings.secret))
-    router.add(jobs.routes(reducer, JobReader(reducer, scheduled.fleet)))
+    router.add(jobs.routes(reducer, JobReader(reducer, scheduled.fleet), access))
+    router.add(job_tokens.routes(reducer, settings.secret))
     router.add(health.routes(reducer, Path(settings.data_dir).parent, router))
-    router.add(workers.routes(Scheduling(scheduled, settings.secret), reducer))
+    router.add(workers.routes(Scheduling(scheduled, settings.secret), reducer, access))
     Record(reducer, scheduled.scheduler_of, router.auth.is_team)
     router.add(
         [

@@ -15,6 +15,7 @@ from clippool.protocol.layout import reducers_of
 from clippool.server.descriptors import PEER_SHARE, is_past
 from clippool.wire import hosts
 from clippool.wire.frames import LENGTH, Framed
+from clippool.wire.peer_names import PeerNames
 from clippool.wire.sockets import end_if_unacknowledged, is_network_error, probe_when_idle, tls_context
 
 MAX_FRAME_BYTES = 512 * 2**20
@@ -33,6 +34,8 @@ class TcpNetwork:
         self.name, self._secret = name, secret.encode()
         self._accept_tls = tls_context(tls, ssl.PROTOCOL_TLS_SERVER) if tls else None
         self._dial_tls = tls_context(tls, ssl.PROTOCOL_TLS_CLIENT) if tls else None
+        self._nodes: Sequence[Node] = ()
+        self.names = PeerNames(tls, lambda: self._nodes) if tls else None
         self._dialers: dict[tuple[str, str, int], asyncio.Task[None]] = {}
         self._links: dict[str, asyncio.Transport] = {}
         self._framed: dict[str, Framed] = {}  # of the same links
@@ -52,6 +55,7 @@ class TcpNetwork:
         return hmac.digest(self._secret, f"peer {PEER_PROTOCOL}\0{sender}\0{receiver}".encode(), "sha256")
 
     def set_nodes(self, nodes: Sequence[Node]) -> None:
+        self._nodes = nodes
         wanted = {
             (name, node.host, node.reducer_port(index))
             for name, (node, index) in reducers_of(nodes).items()
@@ -126,7 +130,9 @@ class _Link(Framed):
         self._timer = asyncio.get_running_loop().call_later(HELLO_TIMEOUT_S, self.transport.abort)
         if self._dialled:
             self._say_hello(self._dialled)
-        elif is_past(PEER_SHARE, transport):
+        elif is_past(PEER_SHARE, transport) or (
+            (names := self._network.names) and not names.admits(transport)
+        ):
             self.transport.abort()
 
     def connection_lost(self, exc: Exception | None) -> None:
@@ -145,6 +151,8 @@ class _Link(Framed):
                 if is_network_error(error):
                     raise
                 raise RuntimeError(f"a frame from {self._peer} could not be handled") from error
+            return
+        if self.transport.is_closing():
             return
         network, peer = self._network, str(frame[_PROOF_BYTES:], errors="replace")
         is_expected = peer == self._dialled if self._dialled else peer < network.name

@@ -83,11 +83,25 @@ OPERATIONS = {
         {200: CountedReports},
         errors=_NO_JOB | {409: "The job is still running", 410: "The reports have expired"},
     ),
-    "GET /v1/jobs/{id}/share": Operation("getShare", "List the other teams that may read a job", {200: Shared}, errors=_NO_JOB),
-    "POST /v1/jobs/{id}/share": Operation("shareJob", "Let these teams read a job, open or closed", {200: Shared}, Shared, _NO_JOB),
-    "POST /v1/jobs/{id}/unshare": Operation("unshareJob", "Stop sharing a job with these teams", {200: Shared}, Shared, _NO_JOB),
-    "POST /v1/jobs/{id}/tokens": Operation("makeJobTokens", "Make tokens that can only report some shards, as one worker, until they expire", {200: JobTokens}, TokenRequests, _NO_JOB),
-    "GET /v1/jobs": Operation("listJobs", "List the jobs that the token may read, newest first", {200: JobPage}),
+    "GET /v1/jobs/{id}/share": Operation(
+        "getShare", "List the other teams that may read a job", {200: Shared}, errors=_NO_JOB
+    ),
+    "POST /v1/jobs/{id}/share": Operation(
+        "shareJob", "Let these teams read a job, open or closed", {200: Shared}, Shared, _NO_JOB
+    ),
+    "POST /v1/jobs/{id}/unshare": Operation(
+        "unshareJob", "Stop sharing a job with these teams", {200: Shared}, Shared, _NO_JOB
+    ),
+    "POST /v1/jobs/{id}/tokens": Operation(
+        "makeJobTokens",
+        "Make tokens that can only report some shards, as one worker, until they expire",
+        {200: JobTokens},
+        TokenRequests,
+        _NO_JOB,
+    ),
+    "GET /v1/jobs": Operation(
+        "listJobs", "List the jobs that the token may read, newest first", {200: JobPage}
+    ),
     "POST /v1/reports": Operation(
         "saveReports",
         "Save reports of any jobs; a bad one is refused alone",

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from clippool.model import limits
 from clippool.model.errors import ClippoolError, Invalid
-from clippool.model.provenance import Provenance, Source, check_provenance, fitted, source_key, stamped
+from clippool.model.provenance import Provenance, Source, check_provenance, fitted, source_key
 from clippool.model.report import Refusal, RefusalCode
 from clippool.model.rows import report_dtype
 from clippool.model.spec import Spec
@@ -21,6 +21,7 @@ from clippool.model.tokens import Caller
 from clippool.protocol.judging import NO_SUCH_JOB
 from clippool.reducer.ingest import NEEDS_UPGRADE
 from clippool.reducer.process import Reducer
+from clippool.server import screening
 from clippool.wire.stream import Records, Saved
 
 LEFT_OUT = "the job was submitted without this worker or shard, so it leaves them out"
@@ -33,10 +34,11 @@ async def save_recounted(reducer: Reducer, records: Records, caller: Caller, ass
     sources: list[Source] = (
         [records.worker] * len(rows) if isinstance(records.worker, str) else [*records.worker]
     )
-    keys = np.unique(rows["job"]).tolist() if records.needs_specs else []
+    barred = await screening.refusals(reducer.jobs, caller, rows)
+    keys = np.unique(np.delete(rows["job"], list(barred))).tolist() if records.needs_specs else []
     specs = await asyncio.gather(*(_spec_or_refusal(reducer, key) for key in keys))
     n = dict(zip(records.metrics, rows["values"][:, :, 2].T, strict=False))
-    refused = dict[int, tuple[RefusalCode, str]]()
+    refused = dict(barred)
     for key, spec in zip(keys, specs, strict=True):
         own = (rows["job"] == np.uint64(key)).nonzero()[0]
         if not isinstance(spec, Spec):  # if they went on, the job might be found in time to save them wrongly
@@ -70,7 +72,7 @@ async def save_recounted(reducer: Reducer, records: Records, caller: Caller, ass
 
     async def save(source: Source, indexes: list[int]) -> None:
         receipt = await reducer.ingest.save(
-            stamped(source, caller.stamp),
+            caller.source(source),
             rows.take(indexes).tobytes(),
             records.metrics,
             assigned,

@@ -15,13 +15,15 @@ from msgspec.structs import astuple
 from clippool.model import limits
 from clippool.model.codec import to_json
 from clippool.model.errors import ClippoolError, Invalid, Malformed, TooLarge
-from clippool.model.provenance import LostDraw, Numbers, Provenance, pack_scores, pack_seconds, stamped
+from clippool.model.provenance import LostDraw, Numbers, Provenance, pack_scores, pack_seconds
 from clippool.model.report import Receipt, Refusal, packed
 from clippool.model.spec import Name, key_of
 from clippool.model.tokens import Caller
 from clippool.reducer.ingest import Ingest
 from clippool.reducer.process import Reducer
 from clippool.scheduler.tickets import is_genuine
+from clippool.server import screening
+from clippool.server.auth import REPORTERS
 from clippool.server.offload import work_on
 from clippool.server.recounting import save_recounted
 from clippool.server.routing import Problem, Request, Response, Route
@@ -232,7 +234,7 @@ def submit_plain(ingest: Ingest, body: bytes, caller: Caller, respond: Callable[
         batch = _decode_flawless(body)
         check_count(len(batch.reports))
         if rows := _pack_plain(batch.reports):
-            ingest.submit(stamped(batch.worker, caller.stamp), rows, (), done, False, caller.team_key)
+            ingest.submit(caller.source(batch.worker), rows, (), done, False, caller.team_key)
     except (ValueError, msgspec.DecodeError, RecursionError, ClippoolError):
         return False
     return bool(rows)
@@ -244,21 +246,27 @@ def routes(reducer: Reducer, secret: str) -> list[Route]:
     async def save(request: Request) -> Response:
         batch, team = await work_on(request.body, partial(_decode, request.body)), request.caller.team_key
         check_count(len(batch.reports))
-        source = stamped(batch.worker, request.caller.stamp)
-        if plain := await work_on(request.body, partial(_pack_plain, batch.reports)):
+        source = request.caller.source(batch.worker)
+        plain = await work_on(request.body, partial(_pack_plain, batch.reports))
+        if plain and screening.passes(reducer.jobs, request.caller, plain):
             await lobby.confirm(request.presence, [((), plain)])
             return _answer(await ingest.save(source, plain, (), team=team))
         refused, alike, provenances = await work_on(request.body, partial(_sorted_out, batch, secret))
         kinds = {kind: b"".join(rows.values()) for kind, rows in alike.items()}
         await lobby.confirm(request.presence, ((metrics, rows) for (metrics, _), rows in kinds.items()))
         outcomes: list[Receipt | Saved] = []
-        if not provenances:
+        if not (needs_checks := bool(provenances) or request.caller.is_screened):
             outcomes += await ingest.save_kinds(source, kinds, team, request.presence)
-        for (metrics, assigned), rows in kinds.items() if provenances else ():
+        for (metrics, assigned), rows in kinds.items() if needs_checks else ():
             request.presence.check()
             told = [provenances.get(index) or Provenance(batch.worker) for index in alike[metrics, assigned]]
             outcomes.append(
-                await save_recounted(reducer, Records(0, told, rows, metrics), request.caller, assigned)
+                await save_recounted(
+                    reducer,
+                    Records(0, told if provenances else batch.worker, rows, metrics),
+                    request.caller,
+                    assigned,
+                )
             )
         conflicting: list[int] = []
         for indexes, receipt in zip(map(list, alike.values()), outcomes, strict=True):
@@ -278,6 +286,6 @@ def routes(reducer: Reducer, secret: str) -> list[Route]:
         return Response(encode(saved), content_type="application/msgpack")
 
     return [
-        Route("POST", "/v1/reports", "report", save),
-        Route("POST", "/v1/records", "report", save_records),
+        Route("POST", "/v1/reports", REPORTERS, save),
+        Route("POST", "/v1/records", REPORTERS, save_records),
     ]

@@ -40,7 +40,9 @@ async def refusals(jobs: Jobs, caller: Caller, rows: Rows) -> dict[int, Why]:
         return dict.fromkeys(await _outside(caller.grant, rows), ("not_assigned", caller.grant.why_not))
     keys, whys = np.unique(rows["job"]).tolist(), list[Why | None]()
     for start in range(0, len(keys), JOBS_AT_ONCE):
-        whys += await asyncio.gather(*(_why_not(jobs, caller, key) for key in keys[start : start + JOBS_AT_ONCE]))
+        whys += await asyncio.gather(
+            *(_why_not(jobs, caller, key) for key in keys[start : start + JOBS_AT_ONCE])
+        )
     by_key = dict(zip(keys, whys, strict=True))
     return {index: why for index, key in enumerate(rows["job"].tolist()) if (why := by_key[key])}
 

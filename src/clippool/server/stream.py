@@ -12,10 +12,11 @@ import msgspec
 
 from clippool.model import limits
 from clippool.model.errors import ClippoolError, Unavailable
-from clippool.model.provenance import stamped
 from clippool.model.report import Refusal
 from clippool.model.tokens import Caller
 from clippool.reducer.process import Reducer
+from clippool.server import screening
+from clippool.server.auth import REPORTERS
 from clippool.server.bodies import SLICE_BYTES, Body, slices
 from clippool.server.calls import no_room
 from clippool.server.descriptors import Room
@@ -176,12 +177,19 @@ class Stream(Framed):
             if isinstance(request, Records):
                 if self._poller.has_hung_up(self._socket):
                     return
-                team = (caller := self._router.auth.require(self._credential, "report")).team_key
+                team = (caller := self._router.auth.require(self._credential, REPORTERS)).team_key
                 check_records(request)
-                if not isinstance(request.worker, str) or request.needs_specs:
+                if (
+                    not isinstance(request.worker, str)
+                    or request.needs_specs
+                    or (
+                        caller.is_screened
+                        and not screening.passes(self._reducer.jobs, caller, request.rows, request.metrics)
+                    )
+                ):
                     self._start_call("POST", self._save_recounted, request, caller, len(frame))
                     return
-                source, done = stamped(request.worker, caller.stamp), partial(self._saved, request.id)
+                source, done = caller.source(request.worker), partial(self._saved, request.id)
                 self._reducer.ingest.submit(source, request.rows, request.metrics, done, False, team)
                 if not self._is_polled and len(frame) < READ_BYTES and self._writable.is_set():
                     self._set_polled(True)

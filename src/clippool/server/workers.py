@@ -10,9 +10,9 @@ from clippool.dispatch.scheduling import Scheduling
 from clippool.model.codec import from_json, to_json
 from clippool.model.fleet import WorkerList
 from clippool.model.presence import Presence
-from clippool.model.tokens import may_report
 from clippool.record.listing import with_doubts
 from clippool.reducer.process import Reducer
+from clippool.server.access import Access
 from clippool.server.routing import Request, Response, Route
 from clippool.wire.work import Name
 
@@ -26,13 +26,13 @@ class _FromWorker(msgspec.Struct):
     name: Name | None = None  # in a call for mates
 
 
-def routes(scheduling: Scheduling, reducer: Reducer) -> list[Route]:
+def routes(scheduling: Scheduling, reducer: Reducer, access: Access) -> list[Route]:
     for_worker = partial(_for_worker, Credentials(reducer))
 
     async def workers(request: Request) -> Response:
-        fleet, team = msgspec.json.decode(await scheduling.workers(), type=WorkerList), request.caller.team
-        findings = [one for one in reducer.state.doubts.findings.values() if may_report(team, one.fleet)]
-        return Response(to_json(WorkerList(with_doubts(fleet.workers, findings), fleet.partial)))
+        fleet = msgspec.json.decode(await scheduling.workers(), type=WorkerList)
+        fleet = WorkerList(with_doubts(fleet.workers, reducer.state.doubts.findings.values()), fleet.partial)
+        return Response(to_json(await access.workers(request.caller, fleet)))
 
     return [
         Route("POST", "/v1/work/take", "report", for_worker(scheduling.take)),
@@ -46,14 +46,14 @@ def routes(scheduling: Scheduling, reducer: Reducer) -> list[Route]:
 
 def _for_worker(
     credentials: Credentials,
-    call: Callable[[bytes, str | None], Awaitable[bytes]],
+    call: Callable[[bytes, str | None, str], Awaitable[bytes]],
 ) -> Callable[[Request], Awaitable[Response]]:
     async def handle(request: Request) -> Response:
         if not credentials.is_shared((caller := request.caller).stamp):
             sender = from_json(request.body, _FromWorker)
             if name := (sender.worker or sender).name:
                 await credentials.admit(caller.stamp, caller.team, name)
-        return Response(await call(request.body, caller.team))
+        return Response(await call(request.body, caller.team, caller.stamp))
 
     return handle
 
