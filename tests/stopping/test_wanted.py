@@ -54,7 +54,13 @@ def test_wanted_on_asyncio_goes_past_failed_shards_and_ends(cluster, name):
                             reporter.report(name, shard, NEW[shard], None, 20)
                         else:
                             reporter.fail(name, shard, "no image")
-            return ran, [shard async for shards in job.wanted(patience_s=0.1) for shard in shards]
+                await reporter.flush()
+                again = []
+                async for shards in job.wanted():
+                    again += shards
+                    for shard in shards:
+                        reporter.fail(name, shard, "no image")
+            return ran, again
 
     ran, again = asyncio.run(asyncio.wait_for(main(), TIMEOUT_S))
     assert (sorted(ran), sorted(again)) == ([*range(300)], [*range(0, 300, 5)])
