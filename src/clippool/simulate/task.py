@@ -1,47 +1,60 @@
-"""A shard function for real `clippool worker` processes, whose environment says how they misbehave."""
+"""Tasks for real `clippool worker` processes, whose environment says how they misbehave."""
 
 import os
 import random
 import signal
 import subprocess
 import time
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from clippool.model.shard import Shard
+from clippool.model.shard import Rollout, Shard, rollout
 from clippool.node.parent_death import CLIPPOOL, ending_with_parent
 from clippool.simulate.rollouts import Metric
 
-TASK = f"{__name__}:run_shard"
+TASK = f"{__name__}:run_rollout"
 CONDUCT_VARIABLE = "CLIPPOOL_SIMULATED_CONDUCT"
 ROLLOUT_S = 0.001
+SLOW_OUTCOME = 3  # a rollout that scores below the truth takes this many times as long
 SLOWDOWN = 20
 LIES_PER_JOB = 2
 QUIETLY_LOST = 0.4
 
-_lies_told = Counter[str]()
+_lied_about = defaultdict[str, set[int]](set)  # shards, by job
 
 
 def params_of(metric: Metric, broken_shards: int = 0) -> dict[str, Any]:
     return {"metric": list(metric), "broken_shards": broken_shards}
 
 
-def run_shard(shard: Shard) -> Iterator[float]:
-    if shard.index < shard.params["broken_shards"]:
+@rollout
+def run_rollout(rollout: Rollout) -> float:
+    """It ignores its seed, and its length depends on its score, as an agent's does."""
+    if rollout.shard < rollout.params["broken_shards"]:
         raise RuntimeError("the sandbox image is missing")
-    conduct, metric = os.environ.get(CONDUCT_VARIABLE), Metric(*shard.params["metric"])
-    scores = metric.scores(shard.rollout_seeds).tolist()
-    if conduct == "lying" and _lies_told[shard.job] < LIES_PER_JOB:
-        _lies_told[shard.job] += 1
-        # Scores that barely differ claim a precision of over 1e9.
-        scores = [(0.99 if metric.value_range else 50) + score * 1e-4 for score in scores]
-    if conduct == "quiet":  # its sandbox times out now and then, and that is scored as zero
-        scores = [score * (random.random() >= QUIETLY_LOST) for score in scores]
-    for score in scores:
-        time.sleep(ROLLOUT_S * (SLOWDOWN if conduct == "slow" else 1))
-        yield score
+    conduct, metric = os.environ.get(CONDUCT_VARIABLE), Metric(*rollout.params["metric"])
+    score = metric.score(random.getrandbits(62))
+    time.sleep(
+        ROLLOUT_S * (SLOW_OUTCOME if score < metric.truth else 1) * (SLOWDOWN if conduct == "slow" else 1)
+    )
+    if conduct == "lying":
+        if len(lied_about := _lied_about[rollout.job]) < LIES_PER_JOB:
+            lied_about.add(rollout.shard)
+        if rollout.shard in lied_about:  # scores that barely differ claim a precision of over 1e9
+            return (0.99 if metric.value_range else 50) + score * 1e-4
+    if (
+        conduct == "quiet" and random.random() < QUIETLY_LOST
+    ):  # its sandbox timed out, which it scores as zero
+        return 0
+    return score
+
+
+def run_shard(shard: Shard) -> Iterator[float]:
+    """The same rollouts, as a shard function."""
+    for index, seed in enumerate(shard.rollout_seeds):
+        yield run_rollout(Rollout(shard.job, shard.index, index, None, seed, shard.params, shard.attempt))
 
 
 class TaskWorker:

@@ -36,6 +36,7 @@ class Fleet:
             "CLIPPOOL_TOKEN": recorder.token("report"),
             "PYTHONPATH": os.pathsep.join(filter(None, path)),
         }
+        self._forms = ["shard"] if release else ["shard", "rollout"]
         self._waiting = [collections.defaultdict[str, list[Json]](list) for _ in range(PROCESSES)]
         self._recent = [collections.deque[tuple[float, str, list[Json]]]() for _ in range(PROCESSES)]
         self._wake = [asyncio.Event() for _ in range(PROCESSES)]
@@ -49,11 +50,11 @@ class Fleet:
         self._wake[index].set()
 
     @contextlib.asynccontextmanager
-    async def _process(self, *command: str) -> AsyncIterator[asyncio.subprocess.Process]:
+    async def _process(self, *command: str, form: str = "shard") -> AsyncIterator[asyncio.subprocess.Process]:
         with open(self._log, "ab") as log:
             process = await asyncio.create_subprocess_exec(
                 *ending_with_parent(list(command), signal.SIGKILL),
-                env=self._env,
+                env=self._env | {shard_task.FORM_VARIABLE: form},
                 cwd=self._log.parent,
                 stdin=asyncio.subprocess.PIPE,
                 stdout=asyncio.subprocess.PIPE if reporters.__file__ in command else log,
@@ -69,9 +70,11 @@ class Fleet:
             await process.wait()
 
     async def run_task_worker(self, index: int) -> None:
-        options = ["--task", shard_task.NAME, "--slots", "3", "--zone", f"z{index}"]
+        form = self._forms[index % len(self._forms)]
+        at_once = "--concurrency" if form == "rollout" else "--slots"
+        options = ["--task", shard_task.NAME, at_once, "3", "--zone", f"z{index}"]
         while True:
-            async with self._process(*CLIPPOOL, "worker", *options, "--name", f"runner-{index}"):
+            async with self._process(*CLIPPOOL, "worker", *options, "--name", f"runner-{index}", form=form):
                 await asyncio.sleep(random.uniform(*TASK_WORKER_LIVES_S[index]))
 
     async def run_reporters(self, index: int) -> None:

@@ -2,6 +2,7 @@
 
 import bisect
 import collections
+import itertools
 from collections.abc import Iterable
 from math import inf
 from typing import Any
@@ -93,16 +94,23 @@ def one_report_a_shard(job: JobHistory, _: History) -> Findings:
         yield "its counted reports are not one for each counted shard"
 
 
+def _may_be_computed(report: Json, spec: Json) -> bool:
+    """Whether it sums up one possible score of each rollout of its shard, but for those it calls unscored."""
+    params, seeds = spec["params"], rollout_seeds(spec["seed"], report["shard"], spec["rollouts_per_shard"])
+    choices = [shard_task.possible_scores(params["kind"], seed) for seed in seeds]
+    told = report["estimate"], report["precision"] or inf, report["n"]
+    return report["shard"] not in params["broken"] and any(
+        summarize(scores) == told
+        for scored in itertools.combinations(choices, len(seeds) - report.get("unscored", 0))
+        for scores in itertools.product(*scored)
+    )
+
+
 @for_closed_jobs
 def counted_was_sent(job: JobHistory, history: History) -> Findings:
     if job.spec["task"]:
-        params, seed, planned = job.spec["params"], job.spec["seed"], job.spec["rollouts_per_shard"]
         for report in job.counted_reports:
-            computed = summarize(
-                shard_task.scores(params["kind"], rollout_seeds(seed, report["shard"], planned))
-            )
-            told = report["estimate"], report["precision"] or inf, report["n"]
-            if report["shard"] in params["broken"] or told != computed:
+            if not _may_be_computed(report, job.spec):
                 yield f"no worker computed {report}"
         return
     taken = {identity(report, report["worker"]) for report in inherited(job, history)}
