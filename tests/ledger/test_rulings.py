@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from clippool.ledger.credentials import SEVERAL, add_user, read_users
 from clippool.ledger.store import Stored
 from clippool.ledger.verdicts import change_ruling, read_rulings
 from clippool.model.fleet import Verdict
@@ -64,3 +65,14 @@ def test_a_restore_keeps_the_ruling_that_should_hold(before, after, is_rebuilt, 
         return [one.kind for one in (await ledger.known()).verdicts]
 
     assert asyncio.run(main()) == holds
+
+
+def test_a_restore_says_again_which_tokens_are_one_workers_own():
+    async def main():
+        old, rebuilt = Ledger(), Ledger()
+        for ledger, token, worker in (old, "own", "w"), (old, "fleet", "a"), (rebuilt, "fleet", "b"):
+            await add_user(ledger, token, worker)
+        await backup_ledger.restore(rebuilt, await backup_ledger.read(old))
+        return await read_users(rebuilt)
+
+    assert asyncio.run(main()) == {"own": "w", "fleet": SEVERAL}

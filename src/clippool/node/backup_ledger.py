@@ -8,6 +8,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from clippool.ledger.credentials import USERS, add_user
 from clippool.ledger.shares import SHARES, restore_share
 from clippool.ledger.store import PAST_ALL, Store
 from clippool.ledger.tokens import REVOKED, TOKENS_KEY
@@ -18,7 +19,7 @@ from clippool.node import tokens
 
 async def read(ledger: Store) -> dict[bytes, bytes]:
     await ledger.read([])  # no scan is older than this
-    prefixes = VERDICTS, CLEARED, TOKENS_KEY, REVOKED, SHARES
+    prefixes = VERDICTS, CLEARED, USERS, TOKENS_KEY, REVOKED, SHARES
     return {one.key: one.value for prefix in prefixes for one in await ledger.scan(prefix, prefix + PAST_ALL)}
 
 
@@ -29,6 +30,8 @@ async def restore(ledger: Store, saved: dict[bytes, bytes], is_current: bool = F
     for key, value in saved.items():
         if key.startswith(SHARES):
             await restore_share(ledger, key, value)
+        elif key.startswith(USERS):
+            await add_user(ledger, key[len(USERS) :].decode(), value.decode())
     await tokens.restore(ledger, saved, is_current)
     return sorted(await tokens.unconfirmed(ledger))
 

@@ -72,8 +72,11 @@ class Auth:
         return Caller(frozenset(["job_token"]), maker.name, (maker.team,) if maker.team else (), grant)
 
     def is_team(self, name: str) -> bool:
-        """Whether that token is a team's. One that is not known may have been."""
-        return all(one.team == name for one in self._callers.values() if one.name == name)
+        """Whether the token with that stamp serves only some teams. One that is not known may have.
+
+        A job token speaks for its job's owner, and so for no team of its own.
+        """
+        return "/" not in name and all(one.team for one in self._callers.values() if one.name == name)
 
     def confirm(self, at: float) -> None:
         """The named tokens were current at that time."""
