@@ -53,7 +53,7 @@ STALLED_S = 0.25  # a living child is helped once it has been seen to settle not
 RETRY_S = 0.5
 BRIEF_WAIT_S = 2  # before a call on a job, so that children's reports arrive first
 KEEP_S = 5  # a finished log stays this long for a nearer ancestor, which may have yet to read it
-MAX_IN_FLIGHT = 16
+MAX_IN_FLIGHT = 256  # batches. A pool may have opened a reporter for each of its tasks
 
 log = logging.getLogger("clippool.reporter")
 
