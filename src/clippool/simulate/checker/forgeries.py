@@ -62,6 +62,14 @@ def _again(**fields: Any) -> Forge:
     return _also(lambda job: _later(job.closed, **fields))
 
 
+def _misused(wrong: str, code: str) -> Forge:
+    return _also(lambda job: replace(_answered(job, code), wrong=wrong))
+
+
+def _sandboxed(job: JobHistory) -> bool:
+    return bool(job.of("token", 200) and job.counted_reports)
+
+
 def _seen_closed(at: Callable[[JobHistory], float], forge: Forge) -> Forge:
     """Also forges when the result was first read, which in a real record depends on the machine's load."""
 
@@ -307,6 +315,13 @@ FORGERIES: list[tuple[str, Callable[[JobHistory], Any], Forge]] = [
     ("receipts_add_up", _final, _also(lambda job: _answered(job, "unavailable"))),
     ("wrong_calls_are_refused", _final, _again(wrong="none")),
     ("wrong_calls_are_refused", _final, _again(wrong="spec")),
+    ("wrong_calls_are_refused", _final, _again(wrong="job_token")),
+    ("job_tokens_keep_to_their_scope", _final, _misused("scope", "")),
+    ("job_tokens_keep_to_their_scope", _final, _misused("scope", "closed")),
+    ("job_tokens_keep_to_their_scope", _final, _misused("time", "")),
+    ("reports_name_their_job_token", _sandboxed, _counted(token="")),
+    ("reports_name_their_job_token", _sandboxed, _counted(worker="another")),
+    ("reports_name_their_job_token", _sandboxed, _counted(shard=4)),
     ("listing_is_whole", _final, _walk(lambda _: [])),
     ("listing_is_whole", _final, _walk(lambda row: [row, row])),
     ("listing_is_whole", _final, _walk(lambda row: [row, ["another", "9999"]])),

@@ -36,7 +36,7 @@ class Call:
     text: str
     sent: Any = None
     retry_after: str | None = None
-    wrong: str | None = None  # why it must be refused: "spec", or the role of its token
+    wrong: str | None = None  # why it must be refused: "spec", its token's role, "scope" or "time"
 
     @cached_property
     def json(self) -> Any:

@@ -16,7 +16,7 @@ from typing import Any
 from clippool import __version__
 from clippool.client.address import Access
 from clippool.model.errors import Invalid
-from clippool.simulate.checker import crowd, draws, mending, reruns, scenarios, spools, stops
+from clippool.simulate.checker import crowd, draws, mending, reruns, sandboxes, scenarios, spools, stops
 from clippool.simulate.checker.fleet import PROCESSES, TASK_WORKERS, Fleet
 from clippool.simulate.checker.history import NO_ANSWER, Call
 from clippool.simulate.checker.recorder import REPEAT_CALL_S, Recorder
@@ -60,6 +60,7 @@ MIX: dict[Scenario, tuple[float, str]] = {
     mending.with_late_rivals: (2, "without_workers"),
     draws.silently_short: (2, "max_rollouts_per_shard"),
     draws.with_lost_draws: (3, "max_rollouts_per_shard"),
+    sandboxes.sandboxed: (2, "ttl_s"),
     stops.stopped_then_carried_on: (2, "half_width"),
     stops.stopped_at_a_width: (2, "half_width"),
     stops.stopped_on_a_verdict: (2, "half_width"),

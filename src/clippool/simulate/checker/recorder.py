@@ -28,6 +28,7 @@ ROUTES = {
     "close": ("POST", "/v1/jobs/{}/close", "submit"),
     "cancel": ("POST", "/v1/jobs/{}/cancel", "submit"),
     "redo": ("POST", "/v1/jobs/{}/redo", "submit"),
+    "token": ("POST", "/v1/jobs/{}/tokens", "submit"),
     "fail": ("POST", "/v1/jobs/{}/failures", "report"),
     "counted": ("GET", "/v1/jobs/{}/reports", "read"),
     "peek": ("GET", "/v1/jobs/{}/peek", "read"),
@@ -94,6 +95,7 @@ class Recorder(Record):
         *,
         query: str = "",
         wrong: str | None = None,
+        token: str = "",
         sdk: AsyncClient | None = None,
     ) -> Call:
         """Over plain HTTP, or through an SDK client, whose own retries then lie within the call's times."""
@@ -105,7 +107,7 @@ class Recorder(Record):
                 answer = await sdk.call(method, target, body)
                 call.status, call.text = answer.status, answer.body.decode()
             else:
-                token = self.token(role if wrong in (None, "spec") else wrong)
+                token = token or self.token(role if wrong in (None, "spec") else wrong)
                 await self._request(call, method, target, body, token)
         except Overloaded as error:
             call.status, call.retry_after = error.status, str(error.retry_after_s or "")

@@ -13,6 +13,7 @@ from clippool.simulate.checker.rules import (
     keeping,
     mending,
     reruns,
+    sandboxes,
     stopping,
     stored,
 )
@@ -29,6 +30,7 @@ __all__ = [
     "keeping",
     "mending",
     "reruns",
+    "sandboxes",
     "stopping",
     "stored",
     "violations",

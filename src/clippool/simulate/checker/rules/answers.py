@@ -15,7 +15,8 @@ EXPECTED = {
     "explain": (200, 404),
     "report": (200, 429),
 }
-REFUSED_AS = {"none": (401,), "spec": (409, 422, 429)}
+# `job_tokens_keep_to_their_scope` judges each 200 that a misused job token gets.
+REFUSED_AS = {"none": (401,), "spec": (409, 422, 429), "scope": (200, 429), "time": (200, 401)}
 
 
 @for_history
