@@ -14,7 +14,7 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import replace
-from functools import cache
+from functools import cache, partial
 from inspect import getclosurevars, isfunction
 from pathlib import Path
 from typing import Any
@@ -41,17 +41,19 @@ from clippool.model import limits
 from clippool.model.coverage import are_short, metric_coverages
 from clippool.model.errors import Conflict, Invalid, NotFound
 from clippool.model.job import Job
+from clippool.model.provenance import RETRIED, LostDraw
 from clippool.model.rows import Rows
 from clippool.model.scores import Score
 from clippool.model.shard import Shard
+from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec
+
+Losses = dict[int, tuple[LostDraw, ...]]  # by shard, where the service could not tell from failures alone
 
 DEFAULT_DEADLINE_S = 7 * 86_400
 # Inspect runs every sample's first epoch before any second one, and a shard needs all of its epochs. So a run
 # is split into evaluations, each long enough to keep Inspect's connections busy most of the time.
 MIN_BATCH_ROLLOUTS, BATCH_WAVES = 200, 10
-# The scheduler runs a failed shard again, but not one that lacks a single epoch.
-SHARD_RETRIES = 2
 MEDIA_BYTES = 2**16  # of each file, with its size, tell it from the others
 
 _SIGNED_QUERY = re.compile(r"\?.*(sig|signature|token|expires)=.*", re.IGNORECASE)
@@ -147,8 +149,14 @@ class _Plan:
     def _samples_of(self, shards: int) -> dict[str, Sample]:
         return {id: self.samples[id] for ids in self.members[:shards] for id in ids}
 
-    def report(self, reporter: Reporter, rows: Rows) -> None:
-        reporter.report_records(rows, sorted(self.rules.metrics), unscored_of=self.rules.metrics[0])
+    def report(self, reporter: Reporter, rows: Rows, lost: Losses) -> None:
+        send = partial(
+            reporter.report_records, metrics=sorted(self.rules.metrics), unscored_of=self.rules.metrics[0]
+        )
+        is_listed = np.array([shard in lost for shard in rows["shard"].tolist()], bool)
+        send(rows[~is_listed])
+        for at in is_listed.nonzero()[0].tolist():
+            send(rows[at : at + 1], lost=lost[int(rows["shard"][at])])
 
     def rollouts(self, shard: int) -> int:
         return len(self.members[shard]) * self.epochs
@@ -321,7 +329,8 @@ class _Hooks(Hooks):
 
 
 def _entry(sample: inspect_ai.log.EvalSample) -> Entry:
-    return sample.model_dump(include=_SAMPLE_FIELDS) | {"error": sample.error and sample.error.message}
+    faults = {"error": sample.error and sample.error.message, "retries": len(sample.error_retries or ())}
+    return sample.model_dump(include=_SAMPLE_FIELDS) | faults
 
 
 def _evaluate(
@@ -366,11 +375,14 @@ class _Live:
     one that lacks a score through a fault is `held`, and the next run takes it if the job cannot do without.
     """
 
-    def __init__(self, plan: _Plan, job: str, batch: Batch, reporter: Reporter) -> None:
+    def __init__(
+        self, plan: _Plan, job: str, batch: Batch, reporter: Reporter, failed_before: ShardSet
+    ) -> None:
         self._plan, self._job, self._batch, self._reporter = plan, job, batch, reporter
         self._scored: dict[int, dict[tuple[str, int], Entry]] = {}
         self.sent: set[int] = set()
         self.held: list[Rows] = []
+        self._failed_before, self.lost = failed_before, Losses()
 
     def add(self, entry: Entry) -> None:
         plan = self._plan
@@ -418,15 +430,18 @@ class _Live:
         reports = build(table, plan.rules)
         faulty = [plan.shard_of[str(one["id"])] for one in log["samples"] if _is_faulty(one)]
         columns = list(map(reports.metrics.index, sorted(plan.rules.metrics)))
-        for _, rows in reports.by_source(job_key(self._job), 0, columns):
+        for source, rows in reports.by_source(job_key(self._job), 0, columns):
             rows["shard"] = [plan.number_of[(reports.names or [])[own]] for own in rows["shard"].tolist()]
             rows["generation"] = self._batch.generation
             unsent = rows[[shard not in self.sent for shard in rows["shard"].tolist()]]
             waits = np.isin(unsent["shard"], faulty) & are_short(
                 unsent["values"][:, :, 2], unsent["unscored"]
             )
+            # A fault in this run is recorded as a failure, but its shard's report is no rerun.
+            for shard in unsent["shard"][np.isin(unsent["shard"], faulty) | bool(source.lost)].tolist():
+                self.lost[shard] = (RETRIED,) if shard in self._failed_before else source.lost or ()
             self.held += [unsent[waits]] if waits.any() else []
-            plan.report(self._reporter, unsent[~waits])
+            plan.report(self._reporter, unsent[~waits], self.lost)
             self.sent.update(unsent["shard"][~waits].tolist())
 
 
@@ -444,7 +459,9 @@ def _is_faulty(entry: Entry) -> bool:
     return has_fault(entry) or not scores_of(entry["scores"] or {})
 
 
-def _send_if_enough(plan: _Plan, handle: JobHandle, reporter: Reporter, held: list[Rows]) -> None:
+def _send_if_enough(
+    plan: _Plan, handle: JobHandle, reporter: Reporter, held: list[Rows], lost: Losses
+) -> None:
     """Empties `held` if the job has `min_coverage` with them, among the shards that have run."""
     state = handle.status()
     if not (progress := state.progress):
@@ -461,7 +478,7 @@ def _send_if_enough(plan: _Plan, handle: JobHandle, reporter: Reporter, held: li
     uncounted = {one.shard for one in progress.failures}.union(rows["shard"].tolist())
     share = (len(progress.counted) + len(uncounted)) / shards
     if _is_enough(least, state.spec, share):
-        plan.report(reporter, rows)
+        plan.report(reporter, rows, lost)
         held.clear()
 
 
@@ -539,17 +556,19 @@ def run(
     errors: list[Undelivered] = []
     held: list[Rows] = []
     ended: set[int] = set()
-    is_aborted = False
+    is_aborted, lost = False, Losses()
+    failed_before = state.progress.ever_failed if state.progress else ShardSet()
     with client.reporter(spool=False) as reporter:  # the logs keep every score
         for batch in handle.wanted(plan.batch_shards(options)):
-            live = _Live(plan, job, batch, reporter)
+            live = _Live(plan, job, batch, reporter, failed_before)
             live.finish(log := _evaluate(task, plan, batch, options, live.add))
             held += live.held
+            lost |= live.lost
             ended |= live.ended_in(log)
             if state.spec.stop or held:
                 errors += _fail_refused(reporter)
             if held:
-                _send_if_enough(plan, handle, reporter, held)
+                _send_if_enough(plan, handle, reporter, held, lost)
             if log["status"] != "success":
                 is_aborted = True
                 break
@@ -575,10 +594,10 @@ class ShardFunction:
         **options: Any,
     ) -> None:
         self._make_task, self._rules = cache(task), Rules(metrics=tuple(metrics), group_by=group_by)
+        # With `retry_on_error`, the scheduler would take a rerun for the first draw.
         self._options: dict[str, Any] = {
             "display": "none",
             "fail_on_error": False,
-            "retry_on_error": SHARD_RETRIES,
         } | options
         self._plans: dict[str, _Plan] = {}
 

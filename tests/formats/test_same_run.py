@@ -141,11 +141,11 @@ def test_scores_of_samples_that_all_crashed_are_sent(options, client, name):
     assert job.result(timeout=60).estimate == 0
 
 
-def test_a_worker_retries_a_failed_epoch_and_refuses_other_samples(options):
+def test_a_worker_hides_no_failed_epoch_and_refuses_other_samples(options):
     failing.add(2)
     function = clippool.inspect.ShardFunction(lambda: task(epochs=2), log_dir=options["log_dir"])
     shard = Shard(**SHARD | {"params": function.spec(MODEL)["params"]})
-    assert list(function(shard)) == [1, 1]
+    assert list(function(shard)) == [1, None]
     with pytest.raises(RuntimeError, match="other samples"):
         clippool.inspect.ShardFunction(lambda: task(range(7, -1, -1), epochs=2))(shard)
 

@@ -161,7 +161,12 @@ class Schedule:
             if inferred and spec.task:
                 owed = {shard for shard in range(spec.shards) if story.mishaps[shard] < spec.max_attempts}
             metrics = len(spec.metric_names)
-            short = {one.shard for one in story.candidates() if one.unscored or len(one.scores) < metrics}
+            short = {
+                one.shard
+                for one in story.candidates()
+                if len(one.scores) < metrics
+                or any(n < (spec.rollouts_per_shard or 0) for *_, n in one.values)
+            }
             is_covered = len(owed - short) >= spec.min_shards
             infers = inferred and (
                 spec.task or (spec.close == "auto" and not (spec.from_job or story.redone))

@@ -51,7 +51,8 @@ Columns = Annotated[
         "--column",
         metavar="ROLE=NAME",
         help="The column or dotted path of the task, rollout, attempt, run, group, worker, score, shard, "
-        "suite or uri, or of a JSON file's records. Repeat it for more. An empty NAME means none.",
+        "suite, uri, seconds or lost, or of a JSON file's records. Repeat it for more. An empty NAME "
+        "means none.",
     ),
 ]
 ErrorsMissing = Annotated[

@@ -2,8 +2,11 @@
 
 import asyncio
 import math
+from collections.abc import Awaitable
 from contextlib import suppress
-from typing import NamedTuple
+from typing import Any, NamedTuple
+
+import numpy as np
 
 from clippool import formats
 from clippool.cli import render
@@ -14,8 +17,11 @@ from clippool.client.reporter import NOBODY
 from clippool.formats import FileReports, Rules, Source, fitting
 from clippool.model.errors import ClippoolError, Forbidden, Invalid, NotFound
 from clippool.model.job import Job
+from clippool.model.provenance import Provenance, unpack_seconds
+from clippool.model.rows import Rows
 from clippool.model.spec import check_job_id
 
+MAX_PENDING_TIMED = 2_000  # reports with their draws' lengths, which would soon fill a reporter
 MAX_OPEN_REPORTERS = 64
 
 
@@ -113,6 +119,20 @@ async def _counted_otherwise(part: Part, first_shard: int) -> list[Unsaved]:
     return [one for shard, one in others.items() if shard not in alike]
 
 
+def _draws(part: Part, source: Provenance) -> dict[str, Any]:
+    """The keywords with which a reporter sends this provenance."""
+    told: dict[str, Any] = {"others": source.others or None}
+    if part.job and part.job.spec.seeded:  # there a retry scores the same
+        return told
+    if source.seconds:
+        names = list(part.reports.plan.metrics)
+        scores = np.frombuffer(source.scores, "<f8").reshape(-1, len(names))
+        rollouts = scores[:, [sorted(names).index(names[at]) for at in part.columns]].tolist()
+        told["scores"] = [dict(zip(part.metrics, one, strict=False)) or one[0] for one in rollouts]
+        told["seconds"] = unpack_seconds(source.seconds)
+    return told | {"lost": source.lost}
+
+
 async def _send(
     part: Part, worker: str | None, first_shard: int | None, generation: int
 ) -> tuple[int, list[Unsaved]]:
@@ -120,22 +140,29 @@ async def _send(
     saved, conflicting, unsaved = 0, 0, list[Unsaved]()
     # The file's `unscored` is of its own first metric, which need not be its job's.
     unscored_of = part.metrics[part.columns.index(0)] if len(part.metrics) > 1 else ""
-    batches = part.reports.by_source(job_key(part.reports.job), first_shard or 0, part.columns)
+    by_worker: dict[str, list[tuple[Provenance, Rows]]] = {}
+    for batch in part.reports.by_source(job_key(part.reports.job), first_shard or 0, part.columns):
+        by_worker.setdefault(batch[0].worker, []).append(batch)
+    workers = iter(by_worker.items())
+
+    async def settle(sending: Awaitable[None]) -> None:
+        try:
+            await sending
+        except Undelivered as error:
+            if error.unsent:
+                raise
+            unsaved.extend(error.refused)
 
     async def drain(client: AsyncClient) -> None:
         nonlocal saved, conflicting
-        for source, rows in batches:
-            reporter = client.reporter(source.worker or worker or NOBODY, wait_for_job_s=0, spool=False)
-            rows["generation"] = generation
-            lost = None if part.job and part.job.spec.seeded else source.lost  # there a retry scores the same
-            others = source.others or None
-            reporter.report_records(rows, part.metrics, unscored_of=unscored_of, lost=lost, others=others)
-            try:
-                await reporter.close()
-            except Undelivered as error:
-                if error.unsent:
-                    raise
-                unsaved.extend(error.refused)
+        for name, batches in workers:
+            reporter = client.reporter(name or worker or NOBODY, wait_for_job_s=0, spool=False)
+            for source, rows in batches:
+                rows["generation"] = generation
+                reporter.report_records(rows, part.metrics, unscored_of=unscored_of, **_draws(part, source))
+                if source.seconds and reporter.pending >= MAX_PENDING_TIMED:
+                    await settle(reporter.flush())
+            await settle(reporter.close())
             saved += reporter.saved
             conflicting += reporter.conflicting
             unsaved.extend(reporter.late)

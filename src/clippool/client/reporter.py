@@ -273,13 +273,14 @@ class Reporting:
         unscored_of: str = "",
         lost: Lost | None = None,
         seconds: Seconds | None = None,
+        scores: Iterable[Score] | None = None,
         others: Iterable[str] | None = None,
     ) -> None:
         """As `report_rows`, for `model.rows.report_dtype`, which has every field of a report.
 
         `metrics` is the sorted names of the columns of `values`, or empty for the one unnamed metric.
         `unscored_of` is the one whose rollouts `unscored` counts, if that may not be the job's first.
-        `lost`, `seconds` and `others` are as in `report`, and hold for each of the records.
+        `lost`, `seconds`, `scores` and `others` are as in `report_scores`, and hold for each of the records.
         """
         names = _checked_names(metrics) if metrics is not None and len(metrics) else ()
         if unscored_of and unscored_of not in names:
@@ -297,7 +298,8 @@ class Reporting:
             raise Invalid(f"records must be a whole number of {size}-byte reports, not {len(records)} bytes")
         source = Source(self.worker, names, plain(unscored_of)) if names else None
         if lost is not None or seconds is not None or others is not None:
-            provenance = provenance_of(self.worker, lost, seconds, others)
+            rollouts = () if scores is None else read_rollouts(scores)
+            provenance = provenance_of(self.worker, lost, seconds, others, rollouts, names)
             records, source = with_provenance(records, source or Source(self.worker, ()), provenance)
         self._queue("", records, source)
 

@@ -6,8 +6,10 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from clippool.formats import ambiguity
+from clippool.formats.draws import Losses, losses_of, with_draws
 from clippool.formats.headings import has_batches
 from clippool.formats.numbering import groups_of
+from clippool.formats.plan import DRAW_ROLES
 from clippool.formats.reports import FileReports
 from clippool.formats.rollouts import Rollouts
 from clippool.formats.rules import Rules
@@ -26,6 +28,7 @@ class Counted(NamedTuple):
     is_retry: Mask  # by row: it stands in for an earlier draw that gave no score
     conflicting: Ints  # rows that lost to one with other scores
     replaced: Ints  # those, and the rows that lost to one with more scores
+    losses: Losses
 
 
 def execute(rollouts: Rollouts, rules: Rules) -> FileReports:
@@ -50,8 +53,8 @@ def execute(rollouts: Rollouts, rules: Rules) -> FileReports:
         rows["unscored"] = sizes - rows["values"][:, 0, 2]
     else:
         rows["values"], rows["unscored"] = rollouts.values[firsts], rollouts.unscored[firsts]
-    source, sources = _provenance(rollouts, counted, starts)
     kept, shards = rows["values"][:, :, 2].any(axis=1), rules.shards or int(shard.max()) + 1
+    source, sources = _provenance(rollouts, counted, starts, shards)
     reports = FileReports(
         job=rules.job or "",
         rollouts=rollouts,
@@ -104,6 +107,7 @@ def choose_rows(rollouts: Rollouts) -> Counted:
     slot, take = _slots_and_takes(rollouts, rows)
     is_retry = (rollouts.attempt > plan.first_attempt) & (plan.repeats in (None, "apart"))
     conflicting = replaced = rows[:0]
+    kept = rows
     if take.max() > slot.max():
         at = first_rows(take)
         head, values = rows[at], rollouts.values[rows]
@@ -133,8 +137,9 @@ def choose_rows(rollouts: Rollouts) -> Counted:
             table.notes.append(f"left out {same:,} of the rows, because a repeated {what} counts once")
         if len(conflicting):
             _note_conflicts(rollouts, int(differs[take].sum()), conflicting[0], head[winner[differs]][0])
-        rows = rows[~lost[take]]
-    return Counted(rows[np.argsort(rollouts.shard[rows], kind="stable")], is_retry, conflicting, replaced)
+        kept = rows[~lost[take]]
+    kept = kept[np.argsort(rollouts.shard[kept], kind="stable")]
+    return Counted(kept, is_retry, conflicting, replaced, losses_of(rollouts, rows, slot, kept))
 
 
 def _note_conflicts(rollouts: Rollouts, count: int, row: int, winner: int) -> None:
@@ -145,7 +150,9 @@ def _note_conflicts(rollouts: Rollouts, count: int, row: int, winner: int) -> No
     table.notes.append(f"left out {count:,} of the rows, which {why}")
 
 
-def _provenance(rollouts: Rollouts, counted: Counted, starts: Ints) -> tuple[Ints, list[Provenance]]:
+def _provenance(
+    rollouts: Rollouts, counted: Counted, starts: Ints, shards: int
+) -> tuple[Ints, list[Provenance]]:
     """Each report's index into a list of who ran its rollouts, and which of them were retries.
 
     A worker is judged by the reports in its name, so a shard has one's name only if it ran most of it.
@@ -157,7 +164,8 @@ def _provenance(rollouts: Rollouts, counted: Counted, starts: Ints) -> tuple[Int
     is_shared = np.minimum.reduceat(worker, starts) < np.maximum.reduceat(worker, starts)
     has_attempts = np.logical_or.reduceat(is_retry | (rollouts.attempt[rows] > 0), starts)
     ends = np.append(starts[1:], len(rows))
-    for at in np.flatnonzero(is_shared | has_attempts).tolist():
+    has_draws = any(map(rollouts.plan.of, DRAW_ROLES))
+    for at in np.flatnonzero(is_shared | has_attempts | has_draws).tolist():
         own = slice(starts[at], ends[at])
         ran = sorted(names[one] for one in worker[own][is_scored[own]].tolist() if names[one])
         most = ran[len(ran) // 2] if ran and 2 * ran.count(ran[len(ran) // 2]) > len(ran) else ""
@@ -166,7 +174,9 @@ def _provenance(rollouts: Rollouts, counted: Counted, starts: Ints) -> tuple[Int
             retried = np.flatnonzero(is_retry[own]).tolist()
             lost = (RETRIED,) if is_retry[own].all() else tuple(LostDraw(one, "retried") for one in retried)
         others = tuple(name for name in dict.fromkeys(ran) if name != most)
-        source[at] = known.setdefault(Provenance(most, others, lost=lost), len(known))
+        told = Provenance(most, others, lost=lost)
+        told = with_draws(told, rollouts, rows[own], counted.losses, shards) if has_draws else told
+        source[at] = known.setdefault(told, len(known))
     return source, list(known)
 
 

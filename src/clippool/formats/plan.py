@@ -8,9 +8,22 @@ from typing import Literal
 
 import msgspec
 
+DRAW_ROLES = ("seconds", "lost")  # see `draws`. No heading implies them, so the user names them
 # What a column can say about a row. Shards are the independent units, and are the tasks unless a column of
 # their own is given. A suite is a set of tasks with its own ids. A group gets its own figure.
-ROLES = ("task", "rollout", "attempt", "run", "group", "worker", "shard", "suite", "uri", "unscored")
+ROLES = (
+    "task",
+    "rollout",
+    "attempt",
+    "run",
+    "group",
+    "worker",
+    "shard",
+    "suite",
+    "uri",
+    "unscored",
+    *DRAW_ROLES,
+)
 
 Headings = tuple[str, ...]  # columns or dotted paths. Files may spell one column in several ways
 Repeats = Literal["last", "rollouts", "apart"]

@@ -10,7 +10,7 @@ from clippool.formats.checker import Checker
 from clippool.formats.headings import SPREADS
 from clippool.formats.metrics import Columns
 from clippool.formats.numbering import grouping, look_up, scope_of, scoped_names, sorted_code
-from clippool.formats.plan import Plan
+from clippool.formats.plan import DRAW_ROLES, Plan
 from clippool.formats.rules import Rules
 from clippool.formats.table import (
     Floats,
@@ -53,11 +53,13 @@ class Rollouts:
     rollout: Labels
     worker: Labels
     uri: Labels  # where the rollout's transcript is
+    lost: Labels  # why a draw gave no score
     attempt: Ints
     record: Ints | None  # for scores that came in lists, which list
     values: Floats  # (estimate, precision, n), by row and metric
     unscored: Ints
     valid: Mask
+    seconds: Floats  # how long a draw ran, or NaN
 
     @property
     def scores(self) -> Floats:
@@ -80,6 +82,7 @@ def rollouts_of(table: Table, plan: Plan, rules: Rules) -> Rollouts:
         attempt = check.whole("attempt", plan.of("attempt"), limits.MAX_ATTEMPT, default=0).clip(0)
     if plan.of("unscored") and not plan.has_scores:
         unscored = check.whole("unscored", plan.of("unscored"), limits.MAX_UNSCORED, default=0)
+    seconds = _seconds(check, plan, is_by_draw=plan.has_scores and record is None)
     values = np.empty((len(table), len(plan.metrics), 3))
     for at, (name, ends) in enumerate(zip(plan.metrics, rules.ranges(list(plan.metrics)), strict=True)):
         values[:, at] = _values(
@@ -94,10 +97,23 @@ def rollouts_of(table: Table, plan: Plan, rules: Rules) -> Rollouts:
         table.notes.append(f"left out {complaint}")
     if not values[:, :, 2].any():
         raise Invalid(f"no row has a valid estimate or score{f': {complaint}' if complaint else ''}")
-    task, run, uri = (table.labels(plan.of(role)) for role in ("task", "run", "uri"))
+    task, run, uri, lost = (table.labels(plan.of(role)) for role in ("task", "run", "uri", "lost"))
     rollout = composed([table.labels((one,)) for one in plan.of("rollout")] or [table.labels(())])
-    labels = scope, grouping(table, plan, "group"), task, run, rollout, worker, uri
-    return Rollouts(table, plan, shard, names, *labels, attempt, record, values, unscored, check.valid)
+    labels = scope, grouping(table, plan, "group"), task, run, rollout, worker, uri, lost
+    return Rollouts(
+        table, plan, shard, names, *labels, attempt, record, values, unscored, check.valid, seconds
+    )
+
+
+def _seconds(check: Checker, plan: Plan, *, is_by_draw: bool) -> Floats:
+    if not is_by_draw and any(map(plan.of, DRAW_ROLES)):
+        raise Invalid("columns for seconds and lost need a file with one row, and one score, for each draw")
+    if not plan.of("seconds"):
+        return np.full(len(check.table), math.nan)
+    seconds = check.numbers("seconds", plan.of("seconds")).values
+    is_bad = (seconds < 0) | (seconds > limits.MAX_DEADLINE_S)
+    check.refuse(is_bad, lambda row: f"seconds must say how long the draw ran, not {seconds[row]}")
+    return np.where(is_bad, math.nan, seconds)
 
 
 def _spread_lists(table: Table, plan: Plan) -> tuple[Table, Ints | None]:

@@ -52,6 +52,8 @@ class _Sample:
     metadata: dict[str, Any] | None = None  # None if it never ran
     runs: dict[Any, Scores] = field(default_factory=dict)  # by epoch; empty scores for one that gave none
     invalid: set[Any] = field(default_factory=set)  # epochs that no earlier log may fill
+    failed: set[Any] = field(default_factory=set)  # epochs that ended in an error
+    retried: set[Any] = field(default_factory=set)  # epochs that were run again after one
 
 
 def read(logs: dict[str, Log], rules: Rules) -> Table:
@@ -87,6 +89,7 @@ def read(logs: dict[str, Log], rules: Rules) -> Table:
     by_sample = rules.stored.by_sample or (has_clusters and len({len(sample.runs) for sample in samples}) > 1)
     for sample in samples if by_sample else ():
         sample.runs = {"mean": _mean_of(list(sample.runs.values()))}
+        sample.retried = {"mean"} if sample.retried else set()
     runs = [(sample, epoch) for sample in samples for epoch in sample.runs]
 
     def place(row: int) -> str:
@@ -96,10 +99,11 @@ def read(logs: dict[str, Log], rules: Rules) -> Table:
     columns = {
         f"scores.{asked}": [one.runs[epoch].get(metric) for one, epoch in runs] for asked, metric in metrics
     }
+    columns["retried"] = [int(epoch in one.retried) for one, epoch in runs]
     table = Table(columns, place, notes=notes, is_whole=True, is_log=True)
     table.has_reruns = len(samples) < count or len(kept) < len(logs)
     equal_groups = _add_ids(table, runs, rules, tasks, metrics[0][1])
-    roles = {"shard": "sample", "rollout": "epoch", "suite": "task", "group": "group"}
+    roles = {"shard": "sample", "rollout": "epoch", "attempt": "retried", "suite": "task", "group": "group"}
     table.declared = Plan(
         format=FORMAT,
         columns={role: (name,) for role, name in roles.items() if name in columns},
@@ -154,6 +158,11 @@ def _latest(samples: list[_Sample], notes: list[str]) -> list[_Sample]:
         if earlier := latest.get((sample.task, sample.run, sample.id)):
             kept = {} if sample.is_rerun else earlier.runs
             kept = {epoch: scores for epoch, scores in kept.items() if epoch not in sample.invalid}
+            if not sample.is_rerun:
+                sample.retried |= earlier.retried | {
+                    epoch for epoch in earlier.failed if sample.runs.get(epoch)
+                }
+                sample.failed |= earlier.failed
             sample.runs = {epoch: scores or kept.get(epoch, {}) for epoch, scores in sample.runs.items()}
             sample.metadata = earlier.metadata if sample.metadata is None else sample.metadata
             if any(scores and scores is not sample.runs.get(epoch) for epoch, scores in earlier.runs.items()):
@@ -193,6 +202,10 @@ def _samples(
     for (id, epoch), entry in latest.items():
         samples[id].metadata = entry.get("metadata") or {}
         samples[id].runs[epoch] = {} if (id, epoch) in invalid else scores_of(entry.get("scores") or {})
+        if entry.get("error"):
+            samples[id].failed |= {epoch, reducer}
+        if entry.get("error_retries") or entry.get("retries"):  # a summary has only their count
+            samples[id].retried |= {epoch, reducer}
     for id, epoch in invalid:
         samples[id].invalid |= {epoch, reducer}
     # A maximum, a pass@k or a mean with its own conversion is no mean of the epochs' scores.
