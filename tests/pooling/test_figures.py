@@ -76,9 +76,9 @@ def test_two_rollouts_that_agree_near_an_end_accuse_nobody():
     assert not pool(x, precision, n, workers=np.arange(200)).suspect_workers
 
 
-def test_a_table_of_whole_suites_keeps_their_claimed_errors():
+def test_a_table_of_whole_suites_keeps_their_claimed_errors_for_these_tasks():
     result = pool([0.2, 0.4, 0.5, 0.7, 0.9], 2500, 500, groups=list("abcde"))
-    assert result.stderr == pytest.approx(0.02 / 5**0.5) and np.ptp(result.interval) < 0.04
+    assert np.ptp(result.interval_these_tasks) < 0.05 < 0.5 < np.ptp(result.interval)
 
 
 @pytest.mark.parametrize(("suite", "is_grouped"), [("swe", True), ("math", True), ("math", False)])

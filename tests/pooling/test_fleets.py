@@ -13,7 +13,7 @@ from clippool.model.stop import Goal
 from clippool.stopping import with_baseline
 from tests.pooling.hostile import Case, largest_move
 from tests.pooling.test_readings import SHARDS, passes
-from tests.pooling.worlds import Run, compare, goal_against, holds
+from tests.pooling.worlds import Run, compare, goal_against, holds, no_unseen_task
 
 pytestmark = pytest.mark.filterwarnings("error")
 
@@ -47,10 +47,11 @@ def ten_suites(rng, fleet, rollouts, if_broken):
 
 
 @pytest.mark.parametrize(("fleet", "rollouts", "rate"), [(5, 1, 0.0), (12, 1, 0.0), (6, 20, 0.6)])
+@no_unseen_task()
 def test_a_worker_that_is_broken_on_one_suite_is_a_doubt_there(fleet, rollouts, rate):
     suites = [ten_suites(rng, fleet, rollouts, rate).by_group for rng in rngs(40)]
     assert sum(holds(own["0"].interval, 0.8) for own in suites) >= 37
-    assert np.median([np.ptp(own["5"].interval) for own in suites]) < 0.15 / np.sqrt(rollouts)
+    assert np.median([np.ptp(own["5"].interval) for own in suites]) < 0.18 / np.sqrt(rollouts)
 
 
 def test_a_worker_that_halves_its_passes_in_one_suite():

@@ -9,7 +9,7 @@ from clippool.pooling.pairs import Pairs
 from clippool.stopping import Rule
 from clippool.stopping.shifted import margins_for_shifts
 from tests.pooling.test_fleets import rngs
-from tests.pooling.worlds import Run, compare, goal_against, holds, no_room_for_shifts, stop
+from tests.pooling.worlds import Run, compare, goal_against, holds, no_room_for_shifts, no_unseen_task, stop
 
 pytestmark = pytest.mark.filterwarnings("error")
 BY_A_FACTOR = {"without": lambda *_: [np.nan] * 2, "with": Pairs._if_changed_by_a_factor}
@@ -233,6 +233,7 @@ def test_rare_passes_that_rise_fivefold_cost_their_groups_little_width(monkeypat
     assert np.mean(widths["with"]) < 1.4 * np.mean(widths["without"])
 
 
+@no_unseen_task()
 def test_an_easy_suite_beside_a_small_hard_one_costs_the_job_no_width():
     is_hard = np.arange(530) >= 500
     for rng in rngs(5):

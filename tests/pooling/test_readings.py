@@ -9,6 +9,7 @@ import pytest
 from benchmarks.calibration.setups import FAULTS, HIDDEN, SETUPS, SHOWN
 from benchmarks.calibration.trials import Cell, scheduled
 from clippool import Invalid, pool
+from tests.pooling.worlds import no_unseen_task
 
 pytestmark = pytest.mark.filterwarnings("error")
 
@@ -48,6 +49,7 @@ def test_the_interval_holds_the_truth_where_the_estimate_cannot(name):
 
 
 @pytest.mark.parametrize("name", [name for name in SETUPS if "queue" in name or "ranges" in name])
+@no_unseen_task()
 def test_groups_remove_the_doubt(name):
     row = row_of(name, "groups")
     assert abs(row["bias"]) < 0.3 + 2.5 / math.sqrt(TRIALS)
@@ -56,6 +58,7 @@ def test_groups_remove_the_doubt(name):
     assert 1.25 < row["width"] < 15 if has_sole_source else row["width"] < 1.25
 
 
+@no_unseen_task()
 def test_cut_workers_widen_the_interval_unless_the_deal_was_fair():
     (x, p), workers = passes(0.7), np.random.default_rng(0).integers(600, size=2000)
     broken = workers < 30
@@ -216,6 +219,7 @@ def test_the_interval_allows_for_a_liar_that_ran_several_groups_alone():
     assert holds(pool(honest + 7 * (workers == 4), 1, 20, workers=workers, groups=workers), honest.mean())
 
 
+@no_unseen_task()
 def test_groups_are_combined_by_their_planned_shares():
     groups = {"easy": range(10), "hard": [[10, 39]], "lost": [[40, 48, 2], 41, 43, 45, 47, 49]}
     shards = [*range(10), *range(10, 20)]

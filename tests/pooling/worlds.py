@@ -103,6 +103,11 @@ class Run:
         return self.closed(**fields)[0].result
 
 
+def no_unseen_task():
+    """Chance then has Student's margin, so the rest of an interval's width is for doubts."""
+    return patch("clippool.pooling.chance._bounds", lambda _: None)
+
+
 def no_room_for_shifts():
     return patch("clippool.stopping.look.margins_for_shifts", return_value=(0.0, 0.0))
 

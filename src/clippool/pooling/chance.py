@@ -8,11 +8,11 @@ import numpy as np
 from clippool.pooling.estimator import Fit
 from clippool.pooling.mean import Mean, mean_of
 from clippool.pooling.precision import precision_cap
-from clippool.pooling.reports import TINY, WITNESSES, Floats, count, most, total
+from clippool.pooling.reports import TINY, WITNESSES, Z_975, Floats, Range, count, most, total
 from clippool.pooling.survey import HERE
+from clippool.pooling.unseen import room
 
-Z_975 = 1.959963984540054
-SUITE_ROLLOUTS = 100  # a group planned as one shard of so many is a whole suite, whose claim covers its tasks
+LOOSE = 10.0  # a declared range that is this times as wide as the scores says nothing of their tails
 UNSEEN_ROLLOUTS = 2.0  # where shards tie: 0 passes in 600 is not certainty
 
 
@@ -40,11 +40,13 @@ def error_of_shares(
 
 
 class Reading(NamedTuple):
-    """The figures under one set of weights. The first four are for every group, and then the job."""
+    """The figures under one set of weights. The first six are for every group, and then the job."""
 
     mean: Floats
     stderr: Floats
-    margin: Floats  # half of the 95% interval
+    margin: Floats  # half of a 95% interval from Student's t
+    below: Floats  # the interval's own two sides, which differ from that if scores are bounded
+    above: Floats
     unknown: Floats  # the share of the rollouts that are in groups with no report believed
     planned: Floats  # each group's share of the job
     parts: Floats  # each report's share of its group's weight
@@ -64,6 +66,9 @@ class Chance:
         self.rollout_freedom = reports.groups.sum(survey.believed_n) - reports.groups.counts
         self.is_fixed = survey.settings.weighting == "precision" and precision_cap(fit.judge, HERE) > 0
         self.may_tie = survey.typical[HERE] <= survey.noise[HERE] or reports.groups.several
+        # A look makes its own room for tasks not yet met, and a job of one shard is no sample of shards.
+        self.is_sample = not survey.settings.is_look and reports.groups.total(reports.groups.planned) > 1
+        self.ends = _bounds(fit) if self.is_sample and not self.is_fixed else None
         self.unit: Floats = 0.0
         self.together: Floats = 1.0
         if self.may_tie:
@@ -91,10 +96,10 @@ class Chance:
     def _together(self, is_tied: Floats, odd: float, unit: Floats) -> Floats:
         """The job's design effect: 1 if rollouts differ as freely within a task as between, and n if never.
 
-        Where nothing differs, they may all go together. A look makes its own room for tasks not yet met.
+        Where nothing differs, they may all go together.
         """
         survey, groups = self.fit.judge.survey, self.fit.judge.reports.groups
-        if survey.settings.is_look or not most(1.0 * is_tied):
+        if not self.is_sample or not most(1.0 * is_tied):
             return 1.0
         size, weights, ops = survey.size, survey.size * self.fit.kept, groups.ops
         apart = np.abs(survey.offset - groups.each(self.fit.means - survey.centre))
@@ -109,11 +114,7 @@ class Chance:
         correlation = min(shared / room, 1.0) if room > 0 else 1.0
         limit = usual * most(np.abs(survey.offset) * (weights > 0)) / unit
         effect = ops.maximum(effect, ops.minimum(1 + (usual - 1) * correlation, limit))
-        return ops.where(self._is_suite(), 1.0, ops.maximum(effect, 1.0))
-
-    def _is_suite(self) -> Floats:
-        reports = self.fit.judge.reports
-        return (reports.groups.planned == 1) & (reports.groups.max(reports.n) >= SUITE_ROLLOUTS)
+        return ops.maximum(effect, 1.0)
 
     def _step(self) -> Floats:
         """How far from each group's mean the job's other rollouts lie: exact, if scores take two values."""
@@ -158,8 +159,6 @@ class Chance:
         planned, means, unknown = mean.planned / groups.total(mean.planned), mean.of_group, 1 - mean.known
         if groups.several:
             own_freedom, is_single = freedom, (shards < 1.01) & (mean.known > 0)
-            if count(is_single) and not survey.settings.is_look:
-                is_single &= ~self._is_suite() | (claimed == 0)
             if count(is_single) and not self.is_fixed:
                 seen, own_freedom = _with_borrowed_spread(mean, is_single, shards, seen, claimed)
             square = np.square(planned * mean.known / max(groups.total(planned * mean.known), TINY))
@@ -191,16 +190,62 @@ class Chance:
             t_975(freedom) * sqrt(seen + tails),
             t_975(maximum(rollout_freedom, freedom)) * sqrt(maximum(variance + tails, unmet)),
         )
+        below = above = margin = Z_975 * stderr if self.is_fixed else margin
+        if self.ends:
+            below, above = self._sides(
+                self.ends, means, variance, groups.sum(squares * terms), shards, planned * mean.known
+            )
         return Reading(
             means,
             stderr,
-            Z_975 * stderr if self.is_fixed else margin,
+            margin,
+            below,
+            above,
             unknown,
             planned,
             parts,
             terms,
             groups.of_groups(seen),
         )
+
+    def _sides(
+        self, ends: Range, means: Floats, variance: Floats, third: Floats, shards: Floats, shares: Floats
+    ) -> tuple[Floats, Floats]:
+        """Below and above the means of bounded scores. Only the first two have a value for the job too."""
+        groups = self.fit.judge.reports.groups
+        if not groups.several:
+            return (
+                room(groups.ops, shards, variance, -third, max(means - ends[0], 0.0)),
+                room(groups.ops, shards, variance, third, max(ends[1] - means, 0.0)),
+            )
+        # The job's unseen task is of the usual weight, or else in the group where it would matter most.
+        distance, shares = np.maximum([means - ends[0], ends[1] - means], 0.0), shares / total(shares)
+        weight = shares / shards
+        worst = (weight * distance[:, :-1]).argmax(axis=1)
+        table = np.empty((4, 2, len(means) + 1))
+        table[0, :, :-2], table[0, :, -2], table[0, :, -1] = (
+            shards,
+            1 / total(shares * weight),
+            1 / (weight[worst] + 1e-12),
+        )
+        table[1, :, :-1], table[1, :, -1] = variance, variance[-1]
+        table[2, 1, :-2], table[2, 1, -2:] = third, total(shares * shares * shares * third)
+        table[2, 0], table[3, :, :-1], table[3, :, -1] = -table[2, 1], distance, distance[(0, 1), worst]
+        rooms = room(np, np.maximum(table[0], 1.0), *table[1:])
+        in_worst = np.minimum(rooms[:, -1], total(rooms[:, :-2] * shares, axis=1))
+        rooms[:, -2] = np.maximum(rooms[:, -2], in_worst)
+        return rooms[0, :-1], rooms[1, :-1]
+
+
+def _bounds(fit: Fit) -> Range | None:
+    """The range that the scores fill: that of pass rates, or the declared one unless it is loose."""
+    reports, is_kept = fit.judge.reports, fit.kept > 0
+    ends, x = reports.value_range, reports.x[is_kept]
+    highest = most(x)
+    if ends and not fit.judge.survey.noise[HERE] < highest + most(-x) < (ends[1] - ends[0]) / LOOSE:
+        return ends
+    passes = reports.range_of_passes(is_kept)
+    return passes and (ends or passes)
 
 
 def _with_borrowed_spread(

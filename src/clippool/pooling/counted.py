@@ -269,7 +269,8 @@ def _figures(interval: Interval, plan: Plan) -> dict[str, Any]:
     fit, survey, reports = interval.fit, interval.fit.judge.survey, interval.fit.judge.reports
     absent_shards = plan.total_shards - int(reports.groups.total(reports.groups.planned))
     absent_groups, fixed = len(plan.group_shards) - len(reports.groups.present), for_these_tasks(interval)
-    interval.allow_for_skew()
+    if not interval.is_bounded:
+        interval.allow_for_skew()
     interval.allow_for_lost()
     fixed.allow_for_lost()
     if is_missing := interval.allow_for_missing(absent_shards, absent_groups):

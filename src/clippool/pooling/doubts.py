@@ -7,9 +7,9 @@ import numpy as np
 from clippool.pooling.ages import correction_in_blocks
 from clippool.pooling.chance import Reading
 from clippool.pooling.estimator import Fit
-from clippool.pooling.interval import Interval
+from clippool.pooling.interval import ALONE, Interval
 from clippool.pooling.proof import EXPLAINED_ERRORS
-from clippool.pooling.reports import TINY, WITNESSES, Floats, Ints, Mask, count, most, total
+from clippool.pooling.reports import TINY, WITNESSES, Z_975, Floats, Ints, Mask, count, most, total
 from clippool.pooling.shifts import LYING_SHARE, Shifts
 from clippool.pooling.suites import ENOUGH_WITNESSES
 from clippool.pooling.survey import ABSURD_N, HERE, Survey, ordered
@@ -48,6 +48,7 @@ def interval_of(fit: Fit) -> Interval:
         if reports.groups.several and reports.most_sent > 1:
             _if_workers_are_stuck(interval, reports.cell)
             _if_workers_differ_in_a_group(interval)
+            _if_any_worker_is_broken_in_a_group(interval)
         if fit.judge.survey.workers_vote:
             _if_spared_workers_are_broken(interval)
         _if_a_pile_lies(interval)
@@ -217,7 +218,8 @@ def _if_workers_differ(interval: Interval) -> None:
             margin = _margin_by_worker(fit.judge.survey, rest)
     if margin is not None:
         interval.differing = kept >= 1
-        interval.hold("workers_differ", rest.mean - margin, rest.mean + margin)
+        below, above = (margin + np.maximum(own - rest.margin, 0.0) for own in (rest.below, rest.above))
+        interval.hold("workers_differ", rest.mean - below, rest.mean + above)
 
 
 def _margin_by_worker(survey: Survey, reading: Reading) -> Floats | None:
@@ -270,6 +272,22 @@ def _if_workers_differ_in_a_group(interval: Interval) -> None:
         own_limit = np.maximum(own_limit, IN_GROUP_MEDIANS * IN_GROUP_MEDIANS * float(np.median(by_cell)))
     for side in pull > 0, pull < 0:
         interval.consider_in_groups(is_farthest & (squares > own_limit) & side)
+
+
+def _if_any_worker_is_broken_in_a_group(interval: Interval) -> None:
+    """Allow each group for a bias b as large as any one worker's effect on its mean.
+
+    A worker that fails some of one suite's tasks can pass every test, and yet move that group by a few
+    standard errors. A margin m becomes hypot(m, 1.96 b), or m + b if that is less.
+    """
+    chance, groups, cell = interval.chance, interval.groups, interval.fit.judge.reports.cell
+    sent, share, pull = (np.bincount(cell, own) for own in (interval.fit.kept, chance.parts, chance.terms))
+    if count(is_open := (sent >= WITNESSES) & (share <= ALONE)):
+        moved = (is_open * pull / np.maximum(1 - share, 1 - ALONE))[cell]
+        bias = [np.append(np.maximum(groups.max(own), 0.0), 0.0) for own in (moved, -moved)]
+        margin = np.array([chance.below, chance.above])
+        below, above = np.minimum(np.sqrt(margin * margin + Z_975 * Z_975 * np.square(bias)), margin + bias)
+        interval.hold("workers_counted", chance.mean - below, chance.mean + above)
 
 
 def _if_far_reports_gather(interval: Interval) -> None:

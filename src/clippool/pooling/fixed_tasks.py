@@ -7,7 +7,7 @@ import numpy as np
 
 from clippool.pooling.chance import t_975
 from clippool.pooling.interval import Interval
-from clippool.pooling.reports import count, most, total
+from clippool.pooling.reports import Floats, count, most, total
 
 UNSEEN_ROLLOUTS = 3.0  # no odd rollout in n leaves room for 3 in n
 SINGLE = 0.995  # of its group's weight
@@ -38,13 +38,17 @@ def for_these_tasks(interval: Interval) -> Interval:
     square = t_975(claims) * t_975(claims) * variance + unseen * unseen
     # A report that was cut leaves its task's score unknown.
     square += margin * margin * (1 - total(fit.kept) / reports.count)
-    removed = margin * margin - square
     narrowed = copy(interval)
-    narrowed.doubts = {}
-    if removed > 0 and math.isfinite(removed):
-        below, above, ops = chance.mean - interval.low, interval.high - chance.mean, groups.ops
-        narrowed.low = chance.mean - ops.sqrt(ops.maximum(below * below - removed, 0.0))
-        narrowed.high = chance.mean + ops.sqrt(ops.maximum(above * above - removed, 0.0))
-    else:  # all of the scatter may be the rollouts'
+    narrowed.doubts, is_narrower = {}, square < margin * margin < math.inf
+    own = square if is_narrower else margin * margin
+
+    def side(whole: Floats, by_chance: Floats) -> Floats:
+        """What the doubts add stays, beside a margin that has no room for unseen tasks."""
+        doubted = groups.ops.maximum(whole - by_chance, 0.0)
+        return groups.ops.sqrt(doubted * (doubted + 2 * margin) + own)
+
+    narrowed.low = chance.mean - side(chance.mean - interval.low, chance.below)
+    narrowed.high = chance.mean + side(interval.high - chance.mean, chance.above)
+    if not is_narrower:  # all of the scatter may be the rollouts'
         narrowed.allow_for_skew()
     return narrowed

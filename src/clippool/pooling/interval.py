@@ -16,6 +16,8 @@ from clippool.pooling.reports import WITNESSES, Floats, Ints, Mask, Range, count
 from clippool.pooling.skew import skewed_ends
 from clippool.pooling.stand_ins import Unknown
 
+ALONE = 0.75  # of a group's weight: with more, the group is one worker's word
+
 
 class Sized(NamedTuple):
     """A reading, with the share of its weight that each report keeps in it, and each report's rollouts."""
@@ -37,9 +39,10 @@ class Interval:
     """It starts as chance alone makes it, and only ever widens."""
 
     def __init__(self, fit: Fit) -> None:
-        self.fit, self.groups, self.read = fit, fit.judge.reports.groups, Chance(fit).read
+        self.fit, self.groups, shared = fit, fit.judge.reports.groups, Chance(fit)
+        self.read, self.is_bounded = shared.read, bool(shared.ends)
         self.chance = chance = self.read(fit.kept, fit.full)
-        self.low, self.high = chance.mean - chance.margin, chance.mean + chance.margin
+        self.low, self.high = chance.mean - chance.below, chance.mean + chance.above
         self._by_chance = self.groups.of_job(self.low), self.groups.of_job(self.high)
         self.doubts: dict[DoubtCause, Doubt] = {}
         self.other_reading: float | None = None
@@ -69,7 +72,7 @@ class Interval:
             self.doubts[cause] = Doubt(cause, max(below, known.below), max(above, known.above))
 
     def hold_reading(self, cause: DoubtCause, reading: Reading) -> None:
-        low, high, unknown = reading.mean - reading.margin, reading.mean + reading.margin, reading.unknown
+        low, high, unknown = reading.mean - reading.below, reading.mean + reading.above, reading.unknown
         if most(unknown):  # a group with no report believed may have any score
             least, highest = self.possible[0]
             low = np.where(unknown < 1, low + unknown * np.minimum(least - low, 0), least)
@@ -105,7 +108,9 @@ class Interval:
         if count(suspects) and most(kept := self.fit.kept * ~suspects):
             other = self.read(kept, self.fit.full)
             is_held = np.append(self.groups.max(1.0 * suspects) > 0, False) & (other.unknown == 0)
-            ends = (np.where(is_held, other.mean + way * other.margin, self.chance.mean) for way in (-1, 1))
+            ends = (
+                np.where(is_held, other.mean + side, self.chance.mean) for side in (-other.below, other.above)
+            )
             self.low, self.high = self._hull(*ends)
 
     def consider_sizes(self, large: Mask, full: Floats) -> None:
@@ -127,7 +132,7 @@ class Interval:
     @cached_property
     def alone(self) -> Mask:
         """The reports of a worker that has over three quarters of its group's weight."""
-        return np.bincount(cell := self.fit.judge.reports.cell, self.chance.parts)[cell] > 0.75
+        return np.bincount(cell := self.fit.judge.reports.cell, self.chance.parts)[cell] > ALONE
 
     @cached_property
     def possible(self) -> tuple[Range, RangeBasis]:
@@ -184,8 +189,8 @@ class Interval:
         low, high = self.low, self.high
         ways = [(Sized(self.chance, fit.kept, fit.judge.survey.size), low, high)]
         if other := self.unclipped:  # if those sizes are true, a missing shard may be as large
-            mean, margin = other.reading.mean, other.reading.margin
-            ways.append((other, ops.maximum(mean - margin, low), ops.minimum(mean + margin, high)))
+            mean, below, above = other.reading.mean, other.reading.below, other.reading.above
+            ways.append((other, ops.maximum(mean - below, low), ops.minimum(mean + above, high)))
         for way, *ends in ways:
             least, highest = self._filled_in(way, ends, absent_shards, absent_groups)
             low, high = ops.minimum(low, least), ops.maximum(high, highest)

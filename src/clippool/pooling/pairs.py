@@ -13,20 +13,23 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from clippool.model.result import Result
-from clippool.pooling.chance import Z_975, error_of_shares, t_975
+from clippool.pooling import unseen
+from clippool.pooling.chance import error_of_shares, t_975
 from clippool.pooling.counted import pool_counted
 from clippool.pooling.doubts import CLEAR_DEVIATIONS
 from clippool.pooling.gaps import Gaps, highest, limits_of
 from clippool.pooling.interval import Interval
-from clippool.pooling.reports import TINY, Floats, Ints, Mask, Workers, total
+from clippool.pooling.reports import TINY, Z_975, Floats, Ints, Mask, Workers, total
 from clippool.pooling.shifts import SHOWN_DEVIATIONS, Shifts, bias_of, shared_shifts
 from clippool.pooling.sides import Side
 from clippool.pooling.skew import skewed_ends
+from clippool.pooling.survey import fade
 
 MIN_PAIRS = 3
 TIE_ROLLOUTS = 1.5  # no disagreement in 600 rollouts is not +/- 0
 ROUNDING = 1e-6
 SMALL_CHANGE = 0.25  # of a score: the differences show the skew of a larger one themselves
+COSTLIEST, FEW_PAIRS = 50.0, 10  # an unseen task's cost over its group's mean, in a group of so few
 IN_PAIRS, IN_OTHER_JOB = 0.5, 0.85  # of a job's shifts: with less, or with more, they are its tasks' own
 LEAST_STEP = 1e-30  # of the largest score, so that no difference is too many steps to square
 
@@ -281,6 +284,8 @@ class Pairs:
         ends += self._room_for_skew(kept, self.differences[kept])
         if len(self._count) > 1:
             ends = _hull(ends, self._if_changed_by_a_factor(kept))
+            if not (a.is_bounded or b.is_bounded) and min(a.extremes[0], b.extremes[0]) >= 0:
+                ends = _hull(ends, self._with_a_costly_task())
         least, most = b.extremes[0] - a.extremes[1], b.extremes[1] - a.extremes[0]
         return np.clip(ends, np.minimum(least, mean), np.maximum(most, mean))
 
@@ -292,6 +297,20 @@ class Pairs:
         room = np.sort(np.append(self._slopes(apart), 0.0) * self._room_for_skew(kept, level[kept]), axis=0)
         margin = np.sqrt(room * room + likelier.margin * likelier.margin)
         return likelier.difference + np.sign(room) * margin
+
+    def _with_a_costly_task(self) -> Floats:
+        """The groups' ends if each has an unseen task as costly as any, which changed as that group did."""
+        (a, b), (i, j), likelier = self.sides, self.at, self._likelier
+        cost = self.trusted * (a.estimate[i] + b.estimate[j])
+        level, mean = self._sum(likelier.parts * cost), likelier.difference[:-1]
+        # A costly suite says nothing of a cheap one's tail, unless costs also differ that much within one.
+        within = (self._max(cost)[self.group] / (cost + TINY))[cost > 0].max(initial=1.0)
+        factor = np.minimum(cost.max() / (level + TINY), min(within, COSTLIEST))
+        third = np.sign(mean) * self._sum(likelier.terms * likelier.terms * likelier.terms)
+        tasks, distance = np.maximum(likelier.pairs[:-1], 1), np.abs(mean) * np.maximum(factor - 1, 0.0)
+        farther = unseen.room(np, tasks, np.square(likelier.stderr[:-1]), third, distance)
+        farther *= fade(tasks, FEW_PAIRS, 2.0)
+        return np.array([likelier.difference + np.append(np.sign(mean) * farther, 0.0)] * 2)
 
     def _slopes(self, apart: Floats) -> Floats:
         """Of each group's differences on `apart`: the median group's, as far as its own pairs allow that."""

@@ -21,6 +21,7 @@ ESTIMATOR_VERSION = 9
 
 WITNESSES = 3  # something unusual is believed once this many workers show it
 MAX_N = 2.0**40
+Z_975 = 1.959963984540054
 PASS_SCORES = 1.0, 100.0  # what a pass may be worth, where no range says
 TINY, HUGE = 1e-150, 1e70  # HUGE is past every valid score, and unlike infinity safe to multiply by 0
 

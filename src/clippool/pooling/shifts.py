@@ -5,8 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from clippool.pooling.chance import Z_975
-from clippool.pooling.reports import TINY, Floats, Ints, total
+from clippool.pooling.reports import TINY, Z_975, Floats, Ints, total
 
 LYING_SHARE = 0.1  # of the workers
 SHOWN_DEVIATIONS = 2.0  # enough where something else points to the workers too

@@ -34,6 +34,7 @@ class Side(NamedTuple):
     limit: float  # on the size of a shard with no report; infinite if none was declared
     by_shard: bool = False  # these two are its job's way to weigh, which serves both sides
     equal_groups: bool = False
+    is_bounded: bool = True
 
     def readings(self) -> list[tuple[Mask, Floats]]:
         """The shards that each believes, and their sizes. The likelier comes first."""
@@ -125,4 +126,5 @@ def _side(interval: Interval, n: Floats, ran: Floats, worker: NDArray[np.uint64]
         survey.settings.rollouts_per_shard or math.inf,
         survey.settings.weighting == "shards",
         survey.settings.equal_groups,
+        interval.is_bounded,
     )

@@ -7,9 +7,9 @@ import math
 
 import numpy as np
 
-from clippool.pooling.chance import Z_975, Reading, t_975
+from clippool.pooling.chance import Reading, t_975
 from clippool.pooling.estimator import Fit
-from clippool.pooling.reports import HUGE, TINY, Floats, most, total
+from clippool.pooling.reports import HUGE, TINY, Z_975, Floats, most, total
 from clippool.pooling.survey import HERE, fade
 
 GROWTH, MAX_GROWTH = 12.0, 1.25  # of the margin: for each unit of the mean's squared skewness, and in all
