@@ -94,8 +94,7 @@ def check_plan(rollouts: Rollouts, rules: Rules) -> None:
 
 def _unread(rollouts: Rollouts) -> Iterator[Headings]:
     """The columns that have no role, with those that files head in different ways as one."""
-    table, plan = rollouts.table, rollouts.plan
-    read = {one for roles in (plan.columns, *plan.metrics.values()) for own in roles.values() for one in own}
+    table, read = rollouts.table, rollouts.plan.headings
     alike: dict[str, list[str]] = {}
     for heading in table.headings:
         subject = SUBJECT.fullmatch(word := plain(heading))

@@ -74,8 +74,7 @@ def _standard(table: Table, role: str) -> Headings:
 
 def _likely(table: Table, words: tuple[str, ...], plan: Plan) -> list[Headings]:
     """The columns with these headings that have no role yet."""
-    taken = {one for roles in (plan.columns, *plan.metrics.values()) for own in roles.values() for one in own}
-    return [found for word in words if (found := table.find(word)) and taken.isdisjoint(found)]
+    return [found for word in words if (found := table.find(word)) and plan.headings.isdisjoint(found)]
 
 
 def _followed(table: Table, plan: Plan, named: dict[str, Headings]) -> Plan:

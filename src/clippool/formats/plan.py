@@ -65,6 +65,13 @@ class Plan(msgspec.Struct, frozen=True, omit_defaults=True, kw_only=True):
         return self.of("shard") or self.of("task")
 
     @property
+    def headings(self) -> set[str]:
+        """All that it reads."""
+        return {
+            one for roles in (self.columns, *self.metrics.values()) for own in roles.values() for one in own
+        }
+
+    @property
     def has_scores(self) -> bool:
         """True if the rows are rollouts, and False if they are whole shards' reports."""
         return "score" in next(iter(self.metrics.values()))
