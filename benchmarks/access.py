@@ -22,8 +22,8 @@ from clippool.model.report import packed
 from clippool.model.spec import key_of
 from clippool.node.local import LocalCluster
 
-ROUNDS, REPORTERS, TOKENS, READS = 3, 50, 40_000, 200
-LOADS = {1: 20_000, 100: 1_000_000}  # by the reports in a batch: how many in all
+ROUNDS, REPORTERS, TOKENS, READS = 3, 200, 40_000, 100
+LOADS = {1: 10_000, 100: 400_000}  # by the reports in a batch: how many in all
 KINDS = {"team": "", "other": "", "fleet": "--roles report", "limited fleet": "--teams team,other"}
 
 figures: dict[str, list[str]] = defaultdict(list)
@@ -75,8 +75,8 @@ async def run(cluster: LocalCluster, tokens: dict[str, str], number: int) -> Non
         job = await team.submit(f"{number}", shards=TOKENS, deadline_s=600, shared_with=["other"])
         with timed(cluster, "a job token, by job.tokens", TOKENS):
             await job.tokens({f"w{shard}": [shard] for shard in range(TOKENS)}, ttl_s=600)
-        with timed(cluster, "a job token, by job.token", TOKENS // 10):
-            for shard in range(TOKENS // 10):
+        with timed(cluster, "a job token, by job.token", TOKENS // 20):
+            for shard in range(TOKENS // 20):
                 await job.token(shards=[shard], worker=f"w{shard}", ttl_s=600)
         await job.cancel()
         async with client_of(cluster.token) as admin:

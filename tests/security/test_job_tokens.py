@@ -175,7 +175,7 @@ def test_a_limited_fleet_is_dealt_only_its_teams_shards(lab, tokens):
     dealt = []
 
     def take():
-        worker = {"name": f"w{len(dealt)}", "task": "limited:run", "slots": 1, "team": "blue"}
+        worker = {"name": f"w{len(dealt)}", "task": "limited:run", "zone": "z", "team": "blue"}
         if assignment := lab.call(tokens["both"], "POST", "/v1/work/take", {"worker": worker}).json:
             dealt.append(assignment["params"]["team"])
         return len(dealt) >= 12

@@ -1,6 +1,7 @@
 """A team's jobs are its own, until it shares them."""
 
 import os
+import signal
 
 import pytest
 
@@ -141,7 +142,7 @@ def test_a_team_sees_its_own_workers_and_shared_ones(lab, tokens):
                 own,
                 "POST",
                 "/v1/work/tell",
-                {"worker": {"name": name, "task": "a:b", "slots": 1}, "news": []},
+                {"worker": {"name": name, "task": "a:b", "zone": "z"}, "news": []},
             )
         return {one["name"] for one in lab.call(token, "GET", "/v1/workers").json["workers"]}
 
@@ -156,6 +157,23 @@ def test_the_metrics_and_the_nodes_name_no_job_or_team(lab, tokens, red):
         reply = lab.call(tokens["blue"], "GET", path)
         assert reply.status == 200
         assert not any(word in reply.body.decode() for word in (job.id, "crimson", "unreleased"))
+
+
+def test_without_the_ledger_a_team_has_its_own_jobs_and_no_withdrawn_one(lab, tokens, red):
+    job = final(lab, red, shared_with=["blue"])
+    job.unshare("blue")
+    members = list(map(lab.ledger_pid, lab.names))
+    try:
+        for pid in members:
+            os.kill(pid, signal.SIGSTOP)
+        assert_problem(lab.call(tokens["blue"], "GET", f"/v1/jobs/{job.id}"), 503, "unavailable")
+        assert job.status().status == "final"
+        with lab.client(tokens["blue"]) as blue:
+            pages = [client.jobs(search=job.id) for client in (red, blue)]
+        assert [(len(page.jobs), page.partial) for page in pages] == [(1, True), (0, True)]
+    finally:
+        for pid in members:
+            os.kill(pid, signal.SIGCONT)
 
 
 def test_shares_hold_for_archived_jobs_after_a_restart(lab, tokens, red, tmp_path):
