@@ -100,12 +100,16 @@ def pool(text):
 
 
 def against_textbook(result, scores):
-    """The estimate's distance from the mean, in standard errors, and the ratio of the two errors."""
+    """The estimate's distance from the mean, in standard errors, and the ratios of the errors and widths."""
     stderr = np.std(scores, ddof=1) / len(scores) ** 0.5
     distance = abs(result["estimate"] - np.mean(scores))
     differing = len(scores) - max(Counter(scores).values())
     ratio = result["stderr"] / stderr if differing >= MIN_DIFFERING_TASKS else 1
-    return distance / stderr if stderr else distance * 1e9, ratio
+    return (
+        distance / stderr if stderr else distance * 1e9,
+        ratio,
+        np.ptp(result["interval"]) / (3.92 * stderr or np.nan),
+    )
 
 
 def main(folder, show_misses):
@@ -115,21 +119,21 @@ def main(folder, show_misses):
             one for path in sorted(folder.glob(pattern)) for one in reader(path)
         ):
             for form, write in FORMS.items():
-                shift, ratio = against_textbook(pool(write(scores, n)), scores)
+                shift, ratio, width = against_textbook(pool(write(scores, n)), scores)
                 missed = shift > MAX_SHIFT_STDERRS, max(ratio, 1 / ratio) > MAX_STDERR_RATIO
-                cells[benchmark, form].append((shift, ratio, *missed))
+                cells[benchmark, form].append((shift, ratio, width, *missed))
                 if show_misses and any(missed):
                     print(f"{benchmark}, {form}, {model}: {shift:.2f} standard errors off, ratio {ratio:.2f}")
     print(
-        "| Results | As | Runs | Estimate missed | Worst shift | `stderr` missed | Ratios |\n"
-        + "|---" * 7
+        "| Results | As | Runs | Estimate missed | Worst shift | `stderr` missed | Ratios | Median width |\n"
+        + "|---" * 8
         + "|"
     )
     for (benchmark, form), runs in cells.items():
-        shifts, ratios, far, wide = np.array(runs).T
+        shifts, ratios, widths, far, wide = np.array(runs).T
         spread = f"{ratios.min():.2f} to {ratios.max():.2f}"
         figures = f"{far.sum():.0f} | {shifts.max():.2f} | {wide.sum():.0f} | {spread}"
-        print(f"| {benchmark} | {form} | {len(runs)} | {figures} |")
+        print(f"| {benchmark} | {form} | {len(runs)} | {figures} | {np.nanmedian(widths):.2f} |")
 
 
 if __name__ == "__main__":

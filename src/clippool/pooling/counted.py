@@ -184,7 +184,7 @@ def pool_planned(
         doubted_workers=workers.among(settings.doubted)[1]
         if settings.doubted and not settings.own_scores
         else [],
-        redrawn=dict(sorted(draws.redrawn.items())) if draws else {},
+        redrawn=draws.redrawn if draws else {},
         unscored=total_unscored(values[:, :, 2], unscored),
         metrics=dict(zip(plan.metrics, figures, strict=True)) if plan.metrics else {},
     )

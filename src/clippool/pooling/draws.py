@@ -5,23 +5,24 @@ and a score for each of several rollouts is *timed by rollout*. A *slot* is one 
 its scores. Nothing here is trusted: what does not fit its report is read as not given.
 """
 
-from collections import Counter
 from collections.abc import Sequence
 from functools import cached_property
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, get_args
 
 import numpy as np
 from numpy.typing import NDArray
 
 from clippool.model.limits import MAX_ESTIMATE
-from clippool.model.provenance import CENSORING_CAUSES, EVERY_ROLLOUT, LostDraw, Provenance
+from clippool.model.provenance import CENSORING_CAUSES, EVERY_ROLLOUT, LossCause, LostDraw, Provenance
 from clippool.pooling.reports import MAX_N, Floats, Ints, Mask, Range
 
 Provenances = NDArray[np.object_]  # a `Provenance` or None for each report
 
 ROUNDING = 1e-5  # of the scores' mean size: how far their mean may be from the report's
 MAX_S = 1e30
-_NOT_GIVEN = Provenance("")
+_NOT_GIVEN, _NO_PLACES = Provenance(""), np.zeros(0, np.int64)
+_CAUSES = {cause: at for at, cause in enumerate(sorted(get_args(LossCause)))}
+_IS_CENSORING = np.array([cause in CENSORING_CAUSES for cause in _CAUSES])
 
 
 def column_of(provenance: Sequence[Provenance | None]) -> Provenances | None:
@@ -29,11 +30,6 @@ def column_of(provenance: Sequence[Provenance | None]) -> Provenances | None:
     if not any(one and (one.lost or one.seconds) for one in provenance):
         return None
     return np.fromiter(provenance, object, len(provenance))
-
-
-def is_censored(draw: LostDraw) -> bool:
-    """Whether all that its loss says of its score is that it would have run for longer than its age."""
-    return draw.cause in CENSORING_CAUSES and draw.age_s > 0
 
 
 class Lost(NamedTuple):
@@ -58,53 +54,50 @@ class Draws:
         self.is_timed_whole = time_bytes == 4
         self.is_timed_by_rollout = (time_bytes == 4 * self.slots) & (self.slots > 1)
 
-        self.redrawn: Counter[str] = (
-            Counter()
-        )  # the rollouts that have a stand-in, by their first draw's cause
+        self.redrawn: dict[str, int] = {}  # the rollouts that have a stand-in, by their first draw's cause
         self.stand_ins = np.zeros(len(n))
         self.unlisted = np.zeros(len(n))  # the stand-ins that are in no known slot
         self.lost_at_s = np.full(len(n), np.nan)  # the first draw's age, where every rollout has a stand-in
         self.was_censored = np.zeros(len(n), bool)  # and whether all of their first draws were censored
-        lost: list[tuple[int, float, bool, int]] = []
-        if lossy := [at for at, one in enumerate(self._given) if one.lost]:
-            has_score = (~np.isnan(self._slot_scores).all(axis=1)).tobytes()
-            columns = self.slots.cumsum() - self.slots, self.slots, np.minimum(n, MAX_N), unscored
-            for at, first, size, scored, short in zip(
-                lossy, *(own[lossy].tolist() for own in columns), strict=True
-            ):
-                self._count_stand_ins(at, has_score[first : first + size], int(scored), short > 0)
-                lost += [
-                    (first + draw.rollout, draw.age_s, is_censored(draw), turn)
-                    for turn, draw in enumerate(self._given[at].lost or ())
-                    if 0 <= draw.rollout < size
-                ]
-        slot, age_s, censored, turn = np.array(lost, float).reshape(-1, 4).T
-        self.lost = Lost(
-            slot.astype(np.int64), np.fmax(age_s, 0.0).clip(max=MAX_S), censored > 0, turn.astype(np.int64)
+        self.lost = Lost(_NO_PLACES, np.zeros(0), np.zeros(0, bool), _NO_PLACES)
+        if listed := [draw for one in self._given if one.lost for draw in one.lost]:
+            self._read_losses(listed, np.minimum(n, MAX_N), unscored)
+
+    def _read_losses(self, listed: list[LostDraw], n: Floats, unscored: Floats) -> None:
+        report = np.arange(len(n)).repeat([len(one.lost or ()) for one in self._given])
+        rollout = np.array([one.rollout for one in listed], float).clip(EVERY_ROLLOUT, 2**31).astype(np.int64)
+        age_s = np.fmax([one.age_s for one in listed], 0.0).clip(max=MAX_S)
+        cause = np.array([_CAUSES[one.cause] for one in listed])
+        is_censored = _IS_CENSORING[cause] & (age_s > 0)  # an age of 0 was not given
+        is_every, slot = rollout == EVERY_ROLLOUT, (self.slots.cumsum() - self.slots)[report] + rollout
+        in_slot, start = ~is_every & (rollout < self.slots[report]), report.searchsorted(report)
+        self.lost = Lost._make(
+            own[in_slot] for own in (slot, age_s, is_censored, np.arange(len(slot)) - start)
         )
 
-    def _count_stand_ins(self, at: int, has_score: bytes, n: int, is_short: bool) -> None:
-        firsts: dict[int, LostDraw] = {}
-        for draw in self._given[at].lost or ():
-            firsts.setdefault(max(draw.rollout, EVERY_ROLLOUT), draw)
-            if draw.rollout < 0:
-                break
-        every = firsts.pop(EVERY_ROLLOUT, None)
-        rerun = [
-            draw
-            for rollout, draw in firsts.items()
-            if (has_score[rollout] if rollout < len(has_score) else not is_short or draw.cause != "overdue")
-        ][:n]
-        for draw in rerun:
-            self.redrawn[draw.cause] += 1
-        if every and len(rerun) < n:
-            self.redrawn[every.cause] += n - len(rerun)
-        self.stand_ins[at] = n if every else len(rerun)
-        self.unlisted[at] = n if every else sum(draw.rollout >= len(has_score) for draw in rerun)
-        if every or len(rerun) == n:
-            rerun += [every] if every else []
-            self.lost_at_s[at] = min(rerun[0].age_s, MAX_S) if rerun[0].age_s > 0 else 0.0
-            self.was_censored[at] = all(map(is_censored, rerun))
+        def earlier(among: Mask) -> Ints:
+            """For each lost draw, how many of these its report lists before it."""
+            before: Ints = among.cumsum() - among
+            return before - before[start]
+
+        def by_report(among: Mask) -> Floats:
+            return np.bincount(report, among, len(n))
+
+        is_first, is_reached = np.zeros(len(slot), bool), earlier(is_every) == 0
+        is_first[np.unique(report * 2**32 + rollout, return_index=True)[1]] = True
+        has_score = (unscored[report] == 0) | (cause != _CAUSES["overdue"])
+        has_score[in_slot] = ~np.isnan(self._slot_scores[slot[in_slot]]).all(axis=1)
+        for_one, for_rest = is_first & is_reached & ~is_every & has_score, is_reached & is_every
+        for_one &= earlier(for_one) < n[report]
+        rollouts = for_one + for_rest * (n - by_report(for_one))[report]
+        by_cause = np.bincount(cause, rollouts).tolist()
+        self.redrawn = {name: int(own) for name, own in zip(_CAUSES, by_cause, strict=False) if own}
+        self.stand_ins = by_report(rollouts)
+        self.unlisted = np.maximum(n * by_report(for_rest), by_report(for_one & ~in_slot))
+        of_whole = (for_one | for_rest) & (self.stand_ins == n)[report]
+        leads = of_whole & (earlier(of_whole) == 0)
+        self.lost_at_s[report[leads]] = age_s[leads]
+        self.was_censored = (by_report(leads) > 0) & (by_report(of_whole & ~is_censored) == 0)
 
     @cached_property
     def slot_report(self) -> Ints:

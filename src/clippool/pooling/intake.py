@@ -12,7 +12,7 @@ from numpy.typing import ArrayLike, NDArray
 from clippool.model.arrays import floats
 from clippool.model.coverage import with_plan
 from clippool.model.errors import Invalid
-from clippool.model.provenance import Provenance
+from clippool.model.provenance import LossCause, Provenance
 from clippool.model.ranges import Ranges, ids_in
 from clippool.model.report import why_invalid
 from clippool.model.result import Result
@@ -311,6 +311,11 @@ def _provenance(given: Any, count: int) -> Provenances | None:
     listed = list(given) if isinstance(given, Iterable) else [None] * (count + 1)
     if len(listed) != count or not all(one is None or isinstance(one, Provenance) for one in listed):
         raise Invalid(f"provenance must be a list with a Provenance or None for each of the {count} reports")
+    causes = {draw.cause for one in listed if one and one.lost for draw in one.lost}
+    if unknown := sorted(map(repr, causes - set(get_args(LossCause)))):
+        raise Invalid(
+            f"a lost draw's cause must be one of {', '.join(get_args(LossCause))}, not {unknown[0]}"
+        )
     return column_of(listed)
 
 

@@ -8,6 +8,7 @@ from clippool.model.spec import Spec
 
 # Measured costs of `conclude`, to within a factor of three.
 METRIC_S, VALUE_S, GROUP_S = 1e-3, 5e-7, 5e-5
+DRAW_S, MAX_DRAWS = 1.5e-7, 20_000_000
 LOOKS = 10  # a job with a goal pools each look up to its stop, and its differences from the baseline
 MAX_LIGHT_S, MIN_HEAVY_S = 0.01, 0.2
 
@@ -20,6 +21,8 @@ class Heavy(partial[T]):
 
 def pooling_s(spec: Spec, reports: int) -> float:
     once_s = METRIC_S + reports * VALUE_S + len(spec.groups or ()) * GROUP_S
+    if spec.task:  # its reports list their draws
+        once_s += min(reports * (spec.most_rollouts or 1), MAX_DRAWS) * DRAW_S
     return (len(spec.metrics or ()) or 1) * once_s * (LOOKS if spec.stop else 1)
 
 
