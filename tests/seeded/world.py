@@ -21,6 +21,7 @@ from clippool.protocol.messages import decode_envelope
 from clippool.reducer.ports import Ports
 from clippool.reducer.process import Reducer
 from clippool.reducer.tasks import resolve, within
+from clippool.server.access import Access
 from clippool.server.reading import JobReader
 from clippool.server.workers import routes as worker_routes
 from tests.seeded import fakes
@@ -71,7 +72,8 @@ class Process:
         scheduling = Scheduling(scheduled, "secret", ports.random)
         self.reducer.reading = JobReader(self.reducer, scheduled.fleet)  # in place of the routes
         world.routes[self.reducer] = {
-            route.pattern: route.handler for route in worker_routes(scheduling, self.reducer)
+            route.pattern: route.handler
+            for route in worker_routes(scheduling, self.reducer, Access(self.reducer))
         }
         if self.machine.has_rot:
             self.loop.spawn(self._scrub(ports.archive))
