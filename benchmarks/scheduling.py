@@ -17,9 +17,9 @@ import numpy as np
 
 import clippool
 from clippool.scheduler import order
-from clippool.scheduler.blocks import USUAL_SHARDS, BlockEntry
-from clippool.scheduler.fleet import Worker
-from clippool.scheduler.reputation import SHARDS_A_DAY, Reputation
+from clippool.scheduler.homes.reputation import SHARDS_A_DAY, Reputation
+from clippool.scheduler.jobs.blocks import USUAL_SHARDS
+from clippool.scheduler.messages import Scored
 from tests.scheduler.random_fleets import check_fleet
 from tests.scheduler.waves import FAMILIES, ROLLOUTS, Wave
 
@@ -94,7 +94,7 @@ def print_waves(waves, rounds, pool):
 def false_convictions(seed):
     """A day of 600 honest workers, straight into the test. Returns its convictions."""
     rng, reputation, convicted = np.random.default_rng(seed), Reputation(), 0
-    workers, families = [Worker(str(number)) for number in range(600)], list(FAMILIES.values())
+    workers, families = [str(number) for number in range(600)], list(FAMILIES.values())
     for _ in range(600 * SHARDS_A_DAY // USUAL_SHARDS):
         if (kind := rng.integers(len(families) + 1)) < len(families):
             scores = rng.binomial(ROLLOUTS, families[kind](rng, USUAL_SHARDS)) / ROLLOUTS
@@ -102,10 +102,10 @@ def false_convictions(seed):
             scores = rng.lognormal(0, 2, USUAL_SHARDS)
         whose = [workers[number] for number in rng.integers(600, size=USUAL_SHARDS).tolist()]
         block = [
-            BlockEntry(0, worker, worker, (score, 1, 1))
+            Scored(0, worker, worker, (score, 1, 1))
             for worker, score in zip(whose, scores.tolist(), strict=True)
         ]
-        for conviction in list(reputation.score(block, {"": 0})):
+        for conviction in list(reputation.score(block, {"": 0}, lambda _: False)):
             reputation.forget(conviction.worker)
             convicted += 1
     return convicted

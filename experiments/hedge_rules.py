@@ -1,6 +1,6 @@
 """Rules for when to back a shard up, on the real scheduler with scripted workers in virtual time.
 
-Run from the repository's root: python -m experiments.hedge_rules [ROUNDS]
+It needs the scheduler of release 0.9.0. Run from its root: python -m experiments.hedge_rules [ROUNDS]
 
 600 workers and 2,000 shards of 20 rollouts. Each cell is the mean stretch and the extra rollouts.
 """

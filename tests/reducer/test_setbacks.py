@@ -11,7 +11,7 @@ from clippool.model.spec import Spec, key_of
 from clippool.model.stop import Goal
 from clippool.model.submission import Submission
 from clippool.protocol import costs, outcome, rounds
-from clippool.scheduler.adviser import Adviser
+from clippool.scheduler.jobs.adviser import Adviser
 from clippool.stopping import Rule
 from tests.reducer.staging import finish, report, restart, run, submit, until
 

@@ -12,12 +12,13 @@ from typing import NamedTuple
 import numpy as np
 
 from clippool.model.note import Note
+from clippool.model.provenance import workers_of
 from clippool.model.report import Refusal
 from clippool.model.spec import Spec, key_of
-from clippool.scheduler.outbox import Read, RedoWorkers, Save
-from clippool.scheduler.probation import FIRST_ATTEMPT
+from clippool.scheduler.jobs.outbox import Read, RedoWorkers, Save
+from clippool.scheduler.messages import FIRST_TRIAL
 from clippool.scheduler.task import LISTEN_S, TaskScheduler
-from clippool.wire.work import MAX_BEAT_S, News, Record, Tell, WorkerInfo
+from clippool.wire.work import MAX_BEAT_S, Draw, News, Record, Tell, WorkerInfo
 
 ROUND_TRIP_S = 0.002
 SAVE_S = 0.01
@@ -64,20 +65,29 @@ class Replicas:
     rollouts_run: int = 0
     closed_at: float | None = None
     down_until: float = -math.inf
-    taken_over: int = 0
     outage_s: float = 0  # of every node, which does not count toward the deadline
 
     @property
     def wins(self):
-        return Counter(int(report.worker) for report in self.reports.values())
+        return Counter(int(report.source.worker) for report in self.reports.values())
 
     def rows(self):
         rows = np.zeros(
             len(self.reports),
-            [("shard", "u4"), ("values", "f8", (1, 3)), ("worker", "u8"), ("unscored", "u4")],
+            [
+                ("shard", "u4"),
+                ("values", "f8", (len(self.spec.metric_names) or 1, 3)),
+                ("worker", "u8"),
+                ("unscored", "u4"),
+            ],
         )
         for at, report in enumerate(self.reports.values()):
-            rows[at] = report.shard, report.values, key_of(report.worker), report.unscored
+            rows[at] = (
+                report.shard,
+                np.reshape(report.values, (-1, 3)),
+                key_of(report.source.worker),
+                report.unscored,
+            )
         return rows
 
     def save(self, reports):
@@ -86,7 +96,7 @@ class Replicas:
             if report.generation < self.void_before.get(report.shard, 0):
                 refused.append(Refusal(index, "void", ""))
             else:
-                self.reports.setdefault(report.shard, report)
+                self.reports.setdefault(report.shard, report._replace(draws=None))
         return refused
 
     def redo(self, shards):
@@ -99,10 +109,15 @@ class Replicas:
 class Fleet:
     """`plan(worker, job, shard)` scripts each attempt. A worker's name is its number."""
 
+    FORM = "record"
+    CHECK_COST = 10
+
     def __init__(self, machines, plan, seed=0):
         self.machines, self.plan, self.random = machines, plan, Random(seed)
         self.infos = [
-            WorkerInfo(str(number), "t", each.zone or str(number), each.slots, None, each.version)
+            WorkerInfo(
+                str(number), "t", each.zone or str(number), each.slots, None, each.version, form=self.FORM
+            )
             for number, each in enumerate(machines)
         ]
         self.now = START_S
@@ -110,7 +125,7 @@ class Fleet:
         self.convictions = []  # (worker, time, shards that it had finished)
         self.given = []  # (job, shard, worker), with no trials
         self.finished = Counter()  # by worker
-        self.rollouts = self.trials = self.busy_s = self._open_jobs = 0
+        self.rollouts = self.trials = self.busy_s = self._open_jobs = self._check_credit = 0
         self._ties, self._events, self._parked = count(), [], set()
         self.scheduler = TaskScheduler("t", "secret", self.random, self.now)
         self.spawn(self._tick())
@@ -140,15 +155,17 @@ class Fleet:
 
     def announce(self, job):
         accepted_ms = round(job.accepted_at * 1000)
-        self.scheduler.open(
-            job.id, job.spec, accepted_ms, job.owner, job.generation, self.now, job.taken_over
-        )
+        self.scheduler.open(job.id, job.spec, accepted_ms, job.owner, job.generation, self.now)
         self._act()
 
     def move_scheduler(self):
         """All is lost but the stored verdicts and records."""
         records, parked, self._parked = self.scheduler.standings.records(), self._parked, set()
-        self.scheduler = TaskScheduler("t", "secret", self.random, self.now)
+        roll, self.scheduler = (
+            self.scheduler.roll.encode(),
+            TaskScheduler("t", "secret", self.random, self.now),
+        )
+        self.scheduler.roll.restore(roll)
         self.scheduler.standings.restore(records)
         self.scheduler.set_verdicts(self.verdicts.values(), self.now)
         for job in self.jobs.values():
@@ -171,7 +188,15 @@ class Fleet:
                     self._parked.add(actor)
             else:
                 self.spawn(actor, wait)
+            self._validate()
         return self
+
+    def _validate(self):
+        """After every event while the jobs are small, and less often when they are large."""
+        self._check_credit += 1
+        if self._check_credit >= 0:
+            self.scheduler.validate()
+            self._check_credit = -self.CHECK_COST * (sum(job.spec.shards for job in self.jobs.values()) // 21)
 
     @property
     def extra_rollouts(self):
@@ -216,14 +241,20 @@ class Fleet:
                 replicas.rollouts_run = max([replicas.rollouts_run, *step.note.rollouts_run.values()])
             scheduler.saved(job, step, replicas.save(step.reports), now)
         elif isinstance(step, Read):
-            workers = [report.worker for report in replicas.reports.values()]
-            rows = replicas.rows() if replicas.spec.stop else None
+            sources = [report.source for report in replicas.reports.values()]
+            rows = replicas.rows()
             age_s = now - replicas.accepted_at - replicas.outage_s
-            scheduler.read(job, replicas.generation, list(replicas.reports), workers, age_s, now, rows)
+            scheduler.read(job, replicas.generation, list(replicas.reports), sources, age_s, now, rows)
         else:
             if isinstance(step, RedoWorkers):
                 names = set(step.workers)
-                replicas.redo([shard for shard, report in replicas.reports.items() if report.worker in names])
+                replicas.redo(
+                    [
+                        shard
+                        for shard, report in replicas.reports.items()
+                        if names.intersection(workers_of(report.source))
+                    ]
+                )
             elif isinstance(step, Note):
                 replicas.failures |= {failure.shard: failure for failure in step.failures}
                 replicas.rollouts_run = max([replicas.rollouts_run, *step.rollouts_run.values()])
@@ -262,7 +293,7 @@ class Fleet:
     def _attempt(self, worker, given):
         """Returns the slot's next assignment, if the last word brought one."""
         info, job, beat_s = self.infos[worker], self.jobs[given.job], given.beat_s
-        if given.attempt < FIRST_ATTEMPT:
+        if given.attempt < FIRST_TRIAL:
             self.given.append((job.id, given.shard, worker))
         else:
             self.trials += 1
@@ -277,6 +308,10 @@ class Fleet:
                 steps = int(rollouts * elapsed_s / plan.length_s) if elapsed_s < plan.length_s else 0
             else:
                 steps = bisect_right(plan.ends, elapsed_s)
+            if self.FORM == "shard":
+                ends = [0, *plan.ends]
+                more["draws"] = [Draw(at, ends[at + 1] - ends[at], (0.5,)) for at in range(steps)]
+                more |= {"started": min(steps + 1, rollouts), "age_s": elapsed_s - ends[steps]}
             return News(job.id, given.shard, given.attempt, given.ticket, state, steps, elapsed_s, **more)
 
         while beat_s and self.now + beat_s < started_at + plan.length_s:
@@ -316,6 +351,8 @@ class Fleet:
 class OneJob(Fleet):
     """`rollout_s(worker, shard, step)` gives each rollout's length: inf hangs, and None raises."""
 
+    FORM = "shard"
+
     def __init__(self, workers, rollout_s=None, *, zones=None, dies_at=(), joins_at=(), pause=None, **spec):
         """A worker that joins at inf is live, but busy with another task."""
         self.rollout_s = rollout_s or (lambda worker, shard, step: 0.1)
@@ -339,7 +376,7 @@ class OneJob(Fleet):
 
     @property
     def won(self):
-        return {shard: int(report.worker) for shard, report in self.job.reports.items()}
+        return {shard: int(report.source.worker) for shard, report in self.job.reports.items()}
 
     @property
     def wins(self):

@@ -1,7 +1,7 @@
 """Tickets, and who holds a worker's parity pieces."""
 
 from clippool.scheduler import tickets
-from clippool.scheduler.fleet import Fleet
+from clippool.scheduler.homes.fleet import Fleet
 from clippool.wire.work import Mailbox, WorkerInfo
 
 
@@ -28,5 +28,5 @@ def test_parity_peers_come_from_other_zones_first_and_never_include_one_that_lef
         fleet.greet(fleet.named(name), info, 0)
     asker = fleet.named("a1").info
     assert [peer.cookie for peer in fleet.parity_peers(asker)] == ["b1", "c1", "a2", "b2"]
-    fleet.leave(fleet.named("b1"))
+    fleet.leave(fleet.named("b1"), 0)
     assert [peer.cookie for peer in fleet.parity_peers(asker)] == ["b2", "c1", "a2"]

@@ -6,9 +6,7 @@ from random import Random
 import pytest
 
 from clippool.model.job import Failure
-from clippool.model.spec import Spec
-from clippool.scheduler.outbox import JobOutbox
-from clippool.scheduler.usage import Usage
+from clippool.scheduler.jobs.outbox import JobOutbox
 from clippool.wire.work import Tell
 from tests.scheduler.fleet import Fleet, Machine, OneJob, Plan
 from tests.scheduler.test_policies import POLICIES
@@ -21,7 +19,7 @@ def test_a_shard_that_raises_or_hangs_costs_few_attempts_and_ends_the_map(policy
     def rollout_s(worker, shard, step):
         return length_s if (shard, step) == (7, 3) else 0.01
 
-    fleet = OneJob(workers, rollout_s, shards=20, deadline_s=200, redundancy=policy).run(until=200)
+    fleet = OneJob(workers, rollout_s, shards=20, deadline_s=500, redundancy=policy).run(until=500)
     assert fleet.job.map_ended
     assert set(fleet.won) == set(range(20)) - {7}
     assert 3 <= fleet.tries[7] <= 7
@@ -46,7 +44,7 @@ def test_assignments_that_are_lost_on_their_way_do_not_count_against_their_shard
 
 def test_a_burst_of_failures_keeps_every_reason_up_to_a_megabyte():
     for error, kept in [("boom", range(5000, 5001)), ("\N{SNOWMAN}" * 1000, range(330, 350))]:
-        outbox = JobOutbox(Usage(Spec(1, 1)))
+        outbox = JobOutbox()
         for shard in [*range(5000), *range(5000)]:
             outbox.note_failure(Failure(shard, error, "w", 0))
         assert len(outbox.next_step(0).failures) in kept

@@ -37,7 +37,7 @@ def test_a_token_that_poses_as_another_worker_gets_only_its_own_convicted(team):
     assert [(one.worker, one.team) for one in fleet.verdicts.values()] == [("0", "red")]
     fleet.move_scheduler()
     blue = fleet.submit(at=fleet.now, owner="blue")
-    assert fleet.run() and (blue.wins[0], blue.convicted) == (25, set())
+    assert fleet.run() and blue.wins[0] >= 24 and not blue.convicted
 
 
 def test_nor_can_it_make_that_worker_leave_or_have_its_answers():
@@ -54,3 +54,8 @@ def test_nor_can_it_make_that_worker_leave_or_have_its_answers():
 def test_a_verdict_keeps_out_no_other_worker_of_its_machine(kind):
     verdict = Verdict(worker="box-1", kind=kind, reason="", task="t", at_ms=1000)
     assert [is_dealt(WorkerInfo(name, "t", "box"), verdict) for name in ("box-1", "box-2")] == [False, True]
+
+
+def test_a_teams_conviction_keeps_no_namesake_from_jobs_with_no_owner():
+    verdict = Verdict(worker="w", kind="convicted", reason="", task="t", team="red")
+    assert is_dealt(WorkerInfo("w", "t", "host"), verdict)

@@ -6,7 +6,7 @@ from random import Random
 import pytest
 
 from clippool.model.stop import Goal
-from clippool.scheduler.fleet import LEASE_S
+from clippool.scheduler.messages import LEASE_S
 from clippool.wire.work import News, Tell, WorkerInfo
 from tests.scheduler.fleet import Fleet, Machine, OneJob, Plan
 from tests.scheduler.waves import RECORDS
@@ -87,7 +87,7 @@ def test_every_job_that_can_finish_does(seeds):
 
 
 def test_a_run_of_bad_shards_does_not_starve_the_rest():
-    fleet = Fleet([Machine()], lambda *_: Plan(0.01, None) if is_bad(fleet.given[-1][1]) else Plan(0.1))
+    fleet = Fleet([Machine()], lambda _, __, shard: Plan(0.01, None) if is_bad(shard) else Plan(0.1))
     job = fleet.submit(min_coverage=0.9)
 
     def is_bad(shard):

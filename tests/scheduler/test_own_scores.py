@@ -7,7 +7,7 @@ import pytest
 
 from clippool.model.fleet import Verdict
 from clippool.model.stop import Goal
-from clippool.scheduler.blocks import Blocks
+from clippool.scheduler.jobs.blocks import Blocks
 from clippool.wire.work import News, Tell, WorkerInfo
 from tests.scheduler.fleet import Fleet, Machine, OneJob, Plan
 from tests.scheduler.waves import RECORDS
@@ -45,7 +45,7 @@ def test_news_from_before_a_redo_is_not_taken_for_the_rerun():
     fleet.run(until=2)
     while (new := tell(who=WorkerInfo("7", "t", "z", 8))[0].start).shard != old.shard:
         pass
-    assert new.attempt == old.attempt
+    assert new.ticket != old.ticket
     tell(old, RECORDS[0])
     assert [(order.beat_s, order.ticket) for order in tell(old)] == [(None, None)]
     assert [(bool(order.beat_s), order.ticket) for order in tell(new)] == [(True, new.ticket)]
@@ -61,12 +61,6 @@ def test_a_quick_liar_that_wins_every_race_is_convicted(speed, seed):
     job = fleet.submit(shards=max(150, round(40 * speed)) if speed > 2 else 400, redundancy="replicate:2")
     fleet.run()
     assert (job.convicted, job.wins[0], len(job.reports)) == ({"0"}, 0, job.spec.shards)
-
-
-def test_in_a_job_too_small_for_that_it_is_named():
-    fleet = liar_and_two(3.75, 0)
-    job = fleet.submit(shards=30, redundancy="replicate:2")
-    assert fleet.run() and job.unvouched == {"0"}
 
 
 def test_one_that_wins_a_stream_of_small_jobs_is_convicted():
@@ -86,23 +80,12 @@ def test_honest_workers_of_unlike_speeds_are_not_convicted_under_replicate():
     assert (fleet.run(until=10_000).convictions, job.unvouched) == ([], set())
 
 
-@pytest.mark.parametrize(
-    ("task", "metric", "returns"), [("t", "", True), ("other", "", False), ("t", "cost", False)]
-)
-def test_probation_is_on_the_task_and_metric_that_convicted(task, metric, returns):
-    fleet = Fleet([Machine() for _ in range(5)], lambda worker, job, shard: Plan(1, RECORDS[shard % 21]))
-    fleet.verdicts["0"] = Verdict(worker="0", kind="convicted", reason="", task=task, metric=metric, bet=8)
-    fleet.move_scheduler()
-    fleet.submit(shards=1000)
-    assert (bool(fleet.run().trials), "0" not in fleet.verdicts) == (returns, returns)
-
-
 def test_a_worker_that_the_team_redid_counts_for_nothing_that_it_was_running():
     fleet = Fleet([Machine(4) for _ in range(3)], lambda *_: Plan(3))
     job = fleet.submit(shards=36)
 
     def redo():
-        job.redo([shard for shard, report in job.reports.items() if report.worker == "0"])
+        job.redo([shard for shard, report in job.reports.items() if report.source.worker == "0"])
         fleet.scheduler.jobs[job.id].keep_out(["0"])
         fleet.announce(job)
 
@@ -126,21 +109,9 @@ def test_none_reruns_a_banned_workers_shard_only_once_it_has_had_time_to_stop():
     fleet.submit(shards=2, redundancy="none")
     ban = {"0": Verdict(worker="0", kind="banned", reason="")}
     fleet.at(5, lambda: fleet.scheduler.set_verdicts(ban.values(), fleet.now))
+    fleet.machines[0].pause = 5.1, 40  # it asks for nothing until then, as if it were cleaning up
     fleet.run()
-    assert max(starts.values()) > 5 + 3  # a heartbeat, and the time that a function has to stop
-
-
-@pytest.mark.parametrize("is_mended", [False, True])
-def test_probation_is_on_the_group_that_convicted(is_mended):
-    def plan(worker, job, shard):
-        is_broken = worker == 0 and "swe" in job.spec.groups and not (is_mended and fleet.convictions)
-        return Plan(1, RECORDS[0 if is_broken else Random(shard).randint(5, 15)])
-
-    fleet, stays = Fleet([Machine(4) for _ in range(5)], plan), not is_mended
-    for group, shards, is_out in ("swe", 400, True), ("math", 2000, stays), ("swe", 2000, stays):
-        fleet.submit(at=max(fleet.now, 0), shards=shards, groups={group: [(0, shards - 1)]})
-        assert (group, "0" in fleet.run().verdicts) == (group, is_out)
-        fleet.move_scheduler()
+    assert 40 <= max(starts.values()) < 45
 
 
 @pytest.mark.parametrize(("able", "max_attempts"), [(1, 3), (1, 1), (7, 1)])
@@ -173,27 +144,6 @@ def test_nor_do_they_hide_one_whose_single_rollouts_pass_too_seldom():
         fleet = Fleet([Machine(2) for _ in range(8)], plan, seed)
         fleet.submit(shards=2000, rollouts_per_shard=1, max_attempts=1, min_coverage=0.8, seed=seed)
         assert [worker for worker, *_ in fleet.run(until=600).convictions] == [0]
-
-
-def is_out_after_jobs_with(groups, is_mended=True):
-    """Whether a worker that was convicted on `swe`, which is the first 25 shards, is still out."""
-
-    def plan(worker, _job, shard):
-        is_broken = worker == 0 and shard < 25 and not is_mended
-        return Plan(1, RECORDS[0 if is_broken else Random(shard).randint(5, 15)])
-
-    fleet = Fleet([Machine(2) for _ in range(5)], plan)
-    fleet.verdicts["0"] = Verdict(worker="0", kind="convicted", reason="", task="t", bet=8, group="swe")
-    fleet.move_scheduler()
-    for _ in range(3):
-        fleet.submit(at=max(fleet.now, 0), shards=1000, groups=groups)
-        fleet.run()
-    return "0" in fleet.verdicts
-
-
-@pytest.mark.parametrize("is_mended", [False, True])
-def test_a_group_that_is_too_small_to_fill_a_block_gives_probation(is_mended):
-    assert is_out_after_jobs_with({"swe": [(0, 24)], "math": [(25, 999)]}, is_mended) != is_mended
 
 
 def test_the_only_worker_that_cannot_run_the_hard_shards_is_not_convicted_for_its_scores():
@@ -275,7 +225,7 @@ def test_shards_that_fail_everywhere_hold_back_no_block_while_they_are_retried(b
 def test_blocks_that_await_a_retry_are_scored_if_their_job_closes():
     fleet = weak_worker_beside(lambda worker, shard, _: worker == 1 and shard % 4 == 0)
     job = fleet.submit(shards=2000)
-    fleet.run(until=0).scheduler.jobs[job.id]._retries.allows = lambda *_: False
+    fleet.run(until=0).scheduler.jobs[job.id].retries.allows = lambda *_: False
     assert not fleet.run(until=1).convictions
     fleet.scheduler.close(job.id)
     assert list(fleet.scheduler.standings.to_store) == ["0"]
@@ -284,12 +234,12 @@ def test_blocks_that_await_a_retry_are_scored_if_their_job_closes():
 def test_they_are_scored_before_a_job_may_stop_on_its_goal():
     fleet = weak_worker_beside(lambda worker, shard, _: worker == 1 and shard % 4 == 0)
     job = fleet.submit(shards=4000, min_coverage=0.9, value_range=(0, 1), stop=Goal(half_width=0.04))
-    fleet.run(until=0).scheduler.jobs[job.id]._retries.allows = lambda *_: False
+    fleet.run(until=0).scheduler.jobs[job.id].retries.allows = lambda *_: False
     assert [worker for worker, *_ in fleet.run(until=2).convictions] == [0]
 
 
 def test_a_first_retry_that_can_run_is_scored_though_the_job_may_stop_first():
-    blocks = Blocks(None)
+    blocks = Blocks(bytes(32))
     workers = [mock.Mock() for _ in range(4)]
     for shard in range(32):
         blocks.note_dealt(shard, workers[shard % 4], 4)

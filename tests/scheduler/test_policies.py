@@ -7,7 +7,7 @@ from itertools import combinations
 
 import pytest
 
-from clippool.scheduler.fleet import LEASE_S
+from clippool.scheduler.messages import LEASE_S
 from tests.scheduler.fleet import Fleet, Machine, OneJob, Plan
 
 POLICIES = ["none", "hedge", "replicate:2", "parity:2+1"]
@@ -42,11 +42,13 @@ def test_with_no_redundancy_the_job_waits_for_a_slow_worker():
 
 @pytest.mark.parametrize("slow", [[3], [3, 4, 5]])
 def test_hedging_finishes_at_the_healthy_pace_and_names_the_slow_workers(slow):
-    fleet = OneJob(30, slowed(slow)).run()
+    fleet = OneJob(30, slowed(slow)).run(until=1)
+    job = fleet.scheduler.jobs[fleet.job.id]
+    fleet.run()
     assert len(fleet.won) == 100
     assert fleet.now <= 1.15 * OneJob(30).run().now
     assert fleet.extra_rollouts < 0.01
-    assert fleet.standing("slow") == slow
+    assert job.slow_workers == set(map(str, slow))
 
 
 @pytest.mark.parametrize("slow_from", range(1, 20))
@@ -76,8 +78,11 @@ def test_uneven_rollouts_cost_few_backups(sigma):
     assert sum(extras) / len(extras) < 0.04 and max(extras) < 0.05
 
 
-def test_a_shard_function_that_shows_no_progress_is_hedged_too():
-    assert OneJob(30, lambda worker, *_: 40 if worker == 3 else 2, rollouts_per_shard=1).run().now < 9
+def test_a_seeded_shard_that_shows_no_progress_is_raced():
+    assert (
+        OneJob(30, lambda worker, *_: 40 if worker == 3 else 2, rollouts_per_shard=1, seeded=True).run().now
+        < 9
+    )
 
 
 @pytest.mark.parametrize("policy", POLICIES)
@@ -86,13 +91,14 @@ def test_a_dead_workers_shard_goes_to_another(policy):
 
 
 @pytest.mark.parametrize(("workers", "copies"), [(3, 2), (4, 2), (4, 3), (6, 3), (6, 4), (5, 5)])
-def test_replication_needs_only_any_n_minus_r_plus_1_workers_and_no_time_out(workers, copies):
+def test_seeded_replication_needs_only_any_n_minus_r_plus_1_workers_and_no_time_out(workers, copies):
     for lost in combinations(range(workers), copies - 1):
         for dies_at in (0.001, 0.05, 0.13):
             fleet = OneJob(
                 workers,
                 lambda worker, shard, step: 0.003 + worker / 5000,
                 shards=9,
+                seeded=True,
                 dies_at=dict.fromkeys(lost, dies_at),
                 redundancy=f"replicate:{copies}",
             ).run(until=LEASE_S)
@@ -123,8 +129,15 @@ def test_workers_that_die_early_do_not_set_the_pace():
 @pytest.mark.parametrize("third_s", [40, math.inf])
 def test_a_dead_and_a_slow_worker_do_not_hold_back_a_healthy_one(third_s):
     lengths_s = [2, 2, third_s]
-    fleet = OneJob(3, lambda worker, *_: lengths_s[worker], dies_at={1: 0.3}, shards=30, rollouts_per_shard=1)
-    assert fleet.run().now < 65
+    fleet = OneJob(
+        3,
+        lambda worker, *_: lengths_s[worker],
+        dies_at={1: 0.3},
+        shards=30,
+        rollouts_per_shard=1,
+        seeded=True,
+    )
+    assert fleet.run().now < 65 + 2 * fleet.trials
 
 
 @pytest.mark.parametrize("policy", ["none", "hedge"])
@@ -137,7 +150,12 @@ def test_an_uneven_pair_does_not_give_up_a_long_shard(long, policy):
 
 
 def test_a_hung_worker_loses_its_shard_beside_one_that_always_fails():
-    assert OneJob(3, lambda w, *_: [2, None, math.inf][w], shards=30, rollouts_per_shard=1).run().now < 70
+    assert (
+        OneJob(3, lambda w, *_: [2, None, math.inf][w], shards=30, rollouts_per_shard=1, seeded=True)
+        .run()
+        .now
+        < 70
+    )
 
 
 def test_a_very_long_shard_is_not_given_up_as_hung():

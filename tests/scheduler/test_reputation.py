@@ -7,9 +7,8 @@ import pytest
 
 from clippool.model.fleet import Verdict
 from clippool.model.spec import Metric
-from clippool.scheduler.blocks import BlockEntry
-from clippool.scheduler.fleet import Worker
-from clippool.scheduler.reputation import BETS, Reputation, is_alarming, log_payoffs
+from clippool.scheduler.homes.reputation import BETS, Reputation, is_alarming, log_payoffs
+from clippool.scheduler.messages import Scored
 from clippool.wire.work import Record
 from tests.scheduler.fleet import Fleet, Machine, Plan
 from tests.scheduler.random_fleets import check_fleet
@@ -54,16 +53,16 @@ def test_honest_workers_are_not_convicted_though_some_are_slow(family):
 @pytest.mark.parametrize(("rollouts", "rate"), [(20, 0.5), (1, 0.5), (20, 0.0005), (20, 0)])
 def test_an_honest_fleet_with_a_long_record_is_seldom_in_doubt(rollouts, rate):
     rng, reputation, alarms = np.random.default_rng(0), Reputation(), []
-    workers = [Worker(str(number)) for number in range(64)]
+    workers = [str(number) for number in range(64)]
     for _ in range(1000):
         scores = rng.binomial(rollouts, rate, (2, 64)).tolist()
         block = [
-            BlockEntry(0, each, each, (score, 1, 1))
+            Scored(0, each, each, (score, 1, 1))
             for row in scores
             for each, score in zip(workers, row, strict=True)
         ]
-        assert list(reputation.score(block, {"": 0})) == []
-        alarms.append(is_alarming(reputation.doubts([worker.name for worker in workers])))
+        assert list(reputation.score(block, {"": 0}, lambda _: False)) == []
+        alarms.append(is_alarming(reputation.doubts(workers)))
     assert statistics.fmean(alarms) < 0.15
 
 

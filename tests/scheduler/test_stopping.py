@@ -8,10 +8,9 @@ from msgspec.structs import replace
 
 from clippool.model.fleet import Verdict
 from clippool.model.note import Note
-from clippool.model.spec import Spec
+from clippool.model.provenance import Provenance
 from clippool.model.stop import Goal
-from clippool.scheduler.outbox import JobOutbox, Save, ShardReport
-from clippool.scheduler.usage import Usage
+from clippool.scheduler.jobs.outbox import JobOutbox, Save, ShardReport
 from clippool.stopping import order_of
 from clippool.wire.work import Record
 from tests.scheduler.fleet import Fleet, Machine, OneJob, Plan
@@ -70,10 +69,9 @@ def test_the_count_of_rollouts_is_what_the_workers_ran(redundancy):
 
 
 def test_the_count_goes_with_a_save_that_may_close_the_job_and_again_if_that_fails():
-    usage = Usage(Spec(1, 60), run_id=7)
-    outbox = JobOutbox(usage)
-    usage.note_dealt(0, (0, 0, "w"))
-    outbox.unsaved[0], outbox.may_close, outbox.must_read = ShardReport(0, 0, 0, 0, (), "w"), True, False
+    outbox = JobOutbox(run_id=7)
+    outbox.unsaved[0] = ShardReport(0, 0, 0, 0, (), Provenance("w"), None)
+    outbox.rollouts, outbox.may_close, outbox.must_read = 1, True, False
     for now in 0, 1:
         step = outbox.next_step(now)
         assert step == Save([outbox.unsaved[0]], Note(rollouts_run={7: 1}))

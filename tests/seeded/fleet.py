@@ -6,7 +6,7 @@ from random import Random
 
 import msgspec
 
-from clippool.coding.records import split
+from clippool.coding.messages import split
 from clippool.model.errors import ClippoolError
 from clippool.model.spec import key_of
 from clippool.server.routing import Request
@@ -113,7 +113,8 @@ class Fleet:
 
     async def _share(self, info, given, record):
         """Stands for the mates that pass on a record's fragments. Some are lost, and some are garbled."""
-        for piece in split(given.ticket, (0, *record.values(given.metrics)), *given.parity):
+        news = News(given.job, given.shard, given.attempt, given.ticket, "finished", record=record)
+        for piece in split(given.ticket, 0, msgspec.msgpack.encode(news), *given.parity):
             piece = self._random.choice((piece, piece, piece, piece[::-1]))
             fragment = Fragment(given.job, given.shard, given.attempt, info.name, piece)
             await self._call("/v1/work/tell", Tell(info, fragments=[fragment]), list[Order])

@@ -26,7 +26,7 @@ from clippool.reducer import driver, process, rejoin
 from clippool.reducer.listing import JobLister
 from clippool.reducer.quorum import Quorum
 from clippool.reducer.rejoin import Rejoin
-from clippool.scheduler import job as dealing
+from clippool.scheduler.jobs import timing as dealing
 from clippool.storage.repair import Repair
 from tests.seeded.fakes import Log
 

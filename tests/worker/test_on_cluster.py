@@ -6,13 +6,14 @@ import time
 from collections import Counter
 from contextlib import closing
 
+import msgspec
 import psutil
 import pytest
 
 import clippool
-from clippool.coding.records import split
+from clippool.coding.messages import split
 from clippool.node.local import LocalCluster
-from clippool.wire.work import Fragment, Tell, WorkerInfo, encode
+from clippool.wire.work import Fragment, News, Record, Tell, WorkerInfo, encode
 from tests.worker.crew import TIMEOUT_S, Crew, Wire, wait_for
 
 
@@ -97,9 +98,15 @@ def test_lying_fragments_never_count_and_a_decoded_lie_is_clipped(crew):
     owner, mate = WorkerInfo("owner", crew.task, "z", slots=12), WorkerInfo("mate", crew.task, "z")
     given = [wait_for(lambda: call(crew, "take", {"worker": owner})[1]) for _ in range(12)]
     records = {one["shard"]: (0.5 + one["shard"] / 100, 50.0, 5.0) for one in given} | {3: (900.0, 1e9, 5.0)}
+
+    def told(one, *values):
+        return msgspec.msgpack.encode(
+            News(job.id, one["shard"], 0, one["ticket"], "finished", record=Record(*values))
+        )
+
     for one in given:
-        pieces = split(one["ticket"], (0, *records[one["shard"]]), 2, 2)
-        forged = split("0" * 24, (0, 0.0, 1.0, 5.0), 2, 2)
+        pieces = split(one["ticket"], 0, told(one, *records[one["shard"]]), 2, 2)
+        forged = split("0" * 24, 0, told(one, 0.0, 1.0, 5.0), 2, 2)
         corrupt = pieces[0][:3] + bytes([pieces[0][3] ^ 1]) + pieces[0][4:]
         fragments = [
             Fragment(job.id, one["shard"], 0, "owner", p) for p in (*forged, corrupt, *pieces[2:] * 2)

@@ -10,14 +10,14 @@ import pytest
 
 import clippool
 from clippool.node.local import LocalCluster
-from clippool.scheduler.probation import FIRST_ATTEMPT
+from clippool.scheduler.messages import FIRST_TRIAL
 from tests.worker.crew import TIMEOUT_S, Crew, wait_for
 from tests.worker.test_faulty_tasks import write_task
 
 # Rollouts ignore their seeds. While the file `broken` exists, the bad worker uses few tokens.
 TASK = (
     "is_broken = os.environ['WHO'].startswith('bad') and os.path.exists(params['broken'])",
-    f"if shard.attempt >= {FIRST_ATTEMPT}: open(params['broken'] + '.tried', 'w').close()",
+    f"if shard.attempt >= {FIRST_TRIAL}: open(params['broken'] + '.tried', 'w').close()",
     "time.sleep(0.02)",
     "for _ in range(20):",
     "    tokens = random.lognormvariate(7, 1) / (50 if is_broken else 1)",

@@ -9,9 +9,7 @@ import pytest
 from clippool.client.address import Access
 from clippool.client.plain import PlainHttp
 from clippool.model.note import Note
-from clippool.model.spec import Spec
-from clippool.scheduler.outbox import JobOutbox
-from clippool.scheduler.usage import Usage
+from clippool.scheduler.jobs.outbox import JobOutbox
 from clippool.wire.stream import Call
 from tests.worker.crew import REPOSITORY, Crew, wait_for
 
@@ -53,7 +51,7 @@ def test_a_proxys_own_404_is_an_outage(kind, status):
 
 
 def test_every_workers_code_is_noted_since_the_next_scheduler_may_see_another():
-    outbox = JobOutbox(Usage(Spec(2, 60)))
+    outbox = JobOutbox()
     for worker in "aba":
         outbox.note_code("old", worker)
     assert outbox.next_step(0) == Note(task_code={"old": ["a", "b"]})

@@ -25,10 +25,10 @@ from clippool.model.report import packed
 from clippool.model.spec import key_of
 from clippool.protocol.verdicts import redo_request
 from clippool.scheduler import tickets
-from clippool.scheduler.fleet import Eligibility
 from clippool.scheduler.identities import subject_of
-from clippool.scheduler.job import TaskJob
-from clippool.scheduler.outbox import EndMap, Read, RedoWorkers, Save, Step
+from clippool.scheduler.jobs.job import TaskJob
+from clippool.scheduler.jobs.outbox import EndMap, Read, RedoWorkers, Save, Step
+from clippool.scheduler.messages import Eligibility
 from clippool.scheduler.task import LISTEN_S, TICK_S, TaskScheduler
 from clippool.wire.work import Assignment, Mailbox, Order, Tell, WorkerInfo
 
@@ -36,6 +36,7 @@ UPKEEP_S = 0.1
 RETIRE_AFTER_S = 60.0
 MAX_AWAY_S = 3.0  # a task often comes straight back to a busy reducer, and rebuilding would add to its load
 RECORDS_EVERY_S, RECORDS_A_SECOND = 1.0, 50
+ROLL_BYTES_A_SECOND = 10_000
 MAX_WAITERS = 100_000
 MAX_STEPS_AT_ONCE = 256
 MAX_LISTED_SLOW_WORKERS = 1_000
@@ -51,6 +52,8 @@ class _Task:
     records_at: float = math.inf  # until the stored ones have been read
     away_since: float | None = None
     stored_shards: int = 0
+    roll_at: float = math.inf
+    stored_roll: bytes = b""
 
 
 class Schedulers:
@@ -90,9 +93,7 @@ class Schedulers:
                 task.scheduler.close(job)
 
     def _open(self, task: _Task, job: OpenJob) -> None:
-        task.scheduler.open(
-            job.id, job.spec, job.accepted_ms, job.owner, job.generation, self._port.now(), job.taken_over
-        )
+        task.scheduler.open(job.id, job.spec, job.accepted_ms, job.owner, job.generation, self._port.now())
         self._act_soon(task)
 
     def _task(self, name: str) -> _Task:
@@ -106,7 +107,7 @@ class Schedulers:
                 name, self._secret, self._random, began_at, self._random.getrandbits(63)
             )
             task = self._tasks[name] = _Task(name, scheduler, now)
-            scheduler.set_verdicts(self._verdicts.all, now, self._verdicts.of_unknown_team)
+            scheduler.set_verdicts(self._verdicts.all, now)
             for job in self._jobs.get(name, {}).values():
                 self._open(task, job)
             self._port.spawn(self._restore(task))
@@ -147,8 +148,7 @@ class Schedulers:
         if not (task := self._tasks.get(name)):
             return FleetView(0)
         fleet, job = task.scheduler.fleet, task.scheduler.jobs.get(job_id)
-        members = (member.worker for member in (job.paces.members.values() if job else ()))
-        slow = sorted(worker.name for worker in members if worker and worker.is_shown_slow)
+        slow = sorted(job.slow_workers) if job else []
         eligibility = job.eligibility if job else Eligibility(version)
         return FleetView(fleet.census(eligibility, self._port.now()).workers, slow[:MAX_LISTED_SLOW_WORKERS])
 
@@ -157,7 +157,7 @@ class Schedulers:
 
     def _on_verdicts(self) -> None:
         for task in self._tasks.values():
-            task.scheduler.set_verdicts(self._verdicts.all, self._port.now(), self._verdicts.of_unknown_team)
+            task.scheduler.set_verdicts(self._verdicts.all, self._port.now())
             self._act_soon(task)
 
     def _act_soon(self, task: _Task) -> None:
@@ -203,7 +203,7 @@ class Schedulers:
         try:
             async with self._steps_at_once:
                 if isinstance(step, Save):
-                    saving = port.save(job.id, [each.worker for each in step.reports], _rows(job, step))
+                    saving = port.save(job.id, [each.source for each in step.reports], _rows(job, step))
                     if step.note:
                         _, refused = await asyncio.gather(port.note(job.id, step.note), saving)
                     else:
@@ -215,7 +215,7 @@ class Schedulers:
                     seen = await port.so_far(job.id)
                     job.keep_out(seen.without)
                     scheduler.read(
-                        job, seen.generation, seen.shards, seen.workers, seen.age_s, port.now(), seen.rows
+                        job, seen.generation, seen.shards, seen.sources, seen.age_s, port.now(), seen.rows
                     )
                 elif isinstance(step, RedoWorkers):
                     await port.redo(
@@ -256,9 +256,13 @@ class Schedulers:
     async def _restore(self, task: _Task) -> None:
         while self._tasks.get(task.name) is task:
             with suppress(Unavailable):
-                for records in (await self._port.stored(_records_key(task))).values():
+                stored = await self._port.stored(_records_key(task))
+                for roll in (await self._port.stored(_roll_key(task))).values():
+                    task.scheduler.roll.restore(roll)
+                    task.stored_roll = roll
+                for records in stored.values():
                     task.scheduler.standings.restore(records)
-                task.records_at = self._port.now() + RECORDS_EVERY_S
+                task.records_at = task.roll_at = self._port.now() + RECORDS_EVERY_S
                 return
             await asyncio.sleep(RECORDS_EVERY_S)
 
@@ -269,6 +273,13 @@ class Schedulers:
         if shards != task.stored_shards:
             self._port.spawn(self._port.store(_records_key(task), task.scheduler.standings.records()))
 
+    async def _store_roll(self, task: _Task) -> None:
+        if (roll := task.scheduler.roll.encode()) != task.stored_roll:
+            with suppress(Unavailable):
+                await self._port.store(_roll_key(task), roll)
+                task.stored_roll = roll
+        task.roll_at = self._port.now() + max(RECORDS_EVERY_S, len(roll) / ROLL_BYTES_A_SECOND)
+
     async def _keep_up(self) -> None:
         while True:
             now = self._port.now()
@@ -276,6 +287,9 @@ class Schedulers:
             for task in list(self._tasks.values()):
                 if now >= task.records_at and task.away_since is None:
                     self._store_records(task, now)
+                if now >= task.roll_at and task.away_since is None:
+                    task.roll_at = math.inf
+                    self._port.spawn(self._store_roll(task))
                 if now - task.busy_at > RETIRE_AFTER_S and not task.scheduler.jobs:
                     self._retire(task)
             for name, since in list(self._away_since.items()):
@@ -322,6 +336,10 @@ def _answer(answer: object, given: Assignment | None) -> None:
 
 def _records_key(task: _Task) -> str:
     return f"records/{key_of(task.name):016x}"
+
+
+def _roll_key(task: _Task) -> str:
+    return f"roll/{key_of(task.name):016x}"
 
 
 def _rows(job: TaskJob, save: Save) -> bytes:

@@ -54,12 +54,6 @@ class Verdicts:
     def all(self) -> list[Verdict]:
         return self._rulings.verdicts
 
-    @property
-    def of_unknown_team(self) -> frozenset[str]:
-        """Names that an operator ruled on, or a release that knew no teams. Later schedulers count from 1."""
-        rulings = self._rulings.latest.values()
-        return frozenset(one.worker for one in rulings if one.verdict and not (one.team or one.order[1]))
-
     def _wall_ms(self) -> int:
         return self._reducer.ports.clock.wall_ns() // 10**6
 

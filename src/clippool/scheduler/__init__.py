@@ -1,11 +1,9 @@
-"""Who runs which shard. There is one `TaskScheduler` for each task. It does no I/O, and time is an argument.
+"""Decides which worker runs which rollouts. It does no I/O, and time is an argument.
 
-It asks four questions, each with its own evidence:
+A *draw* is one run of one rollout. Each rollout's first draw to start is the one that counts, since it was
+chosen before its outcome existed. If it gives no score it is *lost*: a later draw stands in, and the report
+says so. A wrong guess about a worker or a hang can therefore cost time or width, but cannot hide a bias.
 
-- Is this attempt slow? `hedging` compares its progress with other workers', and backs it up.
-- Is it hung or lost? `job` goes by silence, and deals the shard again.
-- Is the shard failing, the worker, or everything? `retries` looks at where failures cluster.
-- Is the worker lying? `reputation` tests its residuals across jobs, and `share` limits it by its speed.
-
-Only verdicts on workers are stored. A new scheduler rebuilds the rest from saved reports and workers' news.
+`jobs` tracks each job's draws, and `homes` tracks the workers. The two share no mutable object, and exchange
+only the values in `messages`. `task.TaskScheduler` carries those between them.
 """

@@ -15,8 +15,8 @@ from collections.abc import Iterator
 from itertools import islice
 
 from clippool.model.tokens import may_report
-from clippool.scheduler.job import TaskJob
-from clippool.scheduler.shared import MAX_SCAN
+from clippool.scheduler.jobs.job import TaskJob
+from clippool.scheduler.messages import MAX_SCAN
 
 SMALLER = 4  # times fewer shards than the job whose turn it is
 ROUND_ROBIN_EVERY = 10

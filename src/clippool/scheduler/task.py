@@ -2,31 +2,40 @@
 
 import math
 from collections import OrderedDict
-from collections.abc import Hashable, Iterable, Iterator, Sequence
+from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence
 from functools import cache
 from random import Random
 
-from msgspec import UNSET, UnsetType
-
 from clippool.model import limits
-from clippool.model.fleet import Verdict
+from clippool.model.fleet import Exhibit, Verdict
+from clippool.model.provenance import Source
 from clippool.model.report import Refusal
 from clippool.model.rows import Rows
 from clippool.model.spec import Spec
 from clippool.model.tokens import may_report
-from clippool.scheduler import tickets
-from clippool.scheduler.blocks import BlockEntry, comparable
-from clippool.scheduler.fleet import Fleet, Worker
+from clippool.scheduler.homes.fleet import Fleet, Worker
+from clippool.scheduler.homes.roll import Roll
+from clippool.scheduler.homes.standing import RECORD_SHARDS, Standings
 from clippool.scheduler.identities import id_of
-from clippool.scheduler.job import TaskJob
-from clippool.scheduler.news import RESEND_S, hear, why_unfit
+from clippool.scheduler.jobs.dealing import Dealt
+from clippool.scheduler.jobs.hearing import RESEND_S, Reply, hear
+from clippool.scheduler.jobs.job import TaskJob
+from clippool.scheduler.jobs.outbox import Save, Step
+from clippool.scheduler.jobs.parity import Assemblies
+from clippool.scheduler.jobs.state import why_unfit
+from clippool.scheduler.messages import (
+    FIRST_REPLAY,
+    FIRST_TRIAL,
+    LEASE_S,
+    Busy,
+    Eligibility,
+    Profile,
+    ScoredBlock,
+    Silent,
+    Stopping,
+)
 from clippool.scheduler.order import JobQueue
-from clippool.scheduler.outbox import Save, Step
-from clippool.scheduler.parity import Assemblies
-from clippool.scheduler.probation import FIRST_ATTEMPT
-from clippool.scheduler.shared import Shared
-from clippool.scheduler.standing import Standings
-from clippool.scheduler.witnesses import Witnesses
+from clippool.scheduler.tickets import generation_of
 from clippool.wire.work import MAX_BEAT_S, MAX_POLL_S, Assignment, Fragment, News, Order, Tell, WorkerInfo
 
 TICK_S = 0.025
@@ -38,10 +47,9 @@ MATCH_S = 0.1
 FIRST_RECHECK_S, MAX_RECHECK_S = 2.0, 60.0
 MAX_HOLD_SHARDS = 300  # for each worker of the fleet
 MAX_HOLD = 0.5  # of the deadline
+ROLL_S = 30.0  # by then every open job has been announced
 BACKLOG_JOBS = 3
 MAX_CLOSED_JOBS = 10_000
-MAX_REFERENCES = 16
-MIN_REFERENCE_SHARDS = 12  # in a block that is still filling
 
 
 class TaskScheduler:
@@ -49,11 +57,13 @@ class TaskScheduler:
         self.jobs: dict[str, TaskJob] = {}
         self.fleet = Fleet()
         self.standings = Standings(task, self.fleet, random)
+        self.roll = Roll(self.fleet)
         self.unknown_jobs: dict[str, float] = {}  # that workers speak of, with when one last did
         self._secret = secret
         self._order = JobQueue()
-        self._shared = Shared(self.fleet, random, self._order.running, run_id)
-        self._witnesses = Witnesses()
+        self._random, self._run_id = random, run_id
+        self._avoided: Mapping[str | None, frozenset[str]] = {}
+        self._may_avoid: dict[Eligibility, bool] = {}
         self._assemblies = Assemblies(secret)
         self._closed: OrderedDict[str, None] = OrderedDict()
         self._unread: dict[str, TaskJob] = {}  # no worker could run them yet, so they cost nothing
@@ -62,12 +72,10 @@ class TaskScheduler:
         self._urgent: dict[str, TaskJob] = {}  # of those, the ones that should not wait for the next flush
         self._held: dict[str, tuple[TaskJob, int]] = {}  # with the number of deals when the hold began
         self._recheck: dict[str, tuple[float, float]] = {}  # by settled job: since, and when next
-        # A scored block for trials, by job, and by group if a probation needs that one.
-        self._references: dict[tuple[str, str | UnsetType], list[BlockEntry]] = {}
         self._exhibited: dict[str, TaskJob | None] = {}  # to deal replays of. None: no such job is stored
         self._parked: dict[Hashable, tuple[WorkerInfo, int, float]] = {}  # with its number, and its end
         self._opens_at, self._ticked_at, self._review_at, self._match_at = now + LISTEN_S, now, now, now
-        self._flush_at, self._deals = now, 0
+        self._began_at, self._flush_at, self._deals = now, now, 0
 
     @property
     def is_idle(self) -> bool:
@@ -86,7 +94,7 @@ class TaskScheduler:
     # Jobs
 
     def recall(self, id: str, spec: Spec | None, owner: str | None, now: float) -> None:
-        self._exhibited[id] = TaskJob(id, spec, 0, owner, self._shared, now) if spec else None
+        self._exhibited[id] = TaskJob(id, spec, 0, owner, self._random, self._run_id, now) if spec else None
 
     def open(
         self,
@@ -96,7 +104,6 @@ class TaskScheduler:
         owner: str | None,
         generation: int,
         now: float,
-        taken_over: int = 0,
     ) -> None:
         if id in self._closed:
             return
@@ -104,9 +111,9 @@ class TaskScheduler:
             if generation > job.generation:
                 self._read_again(job, now)
             return
-        job = self.jobs[id] = TaskJob(id, spec, accepted_ms, owner, self._shared, now)
+        job = self.jobs[id] = TaskJob(id, spec, accepted_ms, owner, self._random, self._run_id, now)
         job.opens_at = self.unknown_jobs.pop(id, -math.inf) + LISTEN_S
-        job.taken_over = taken_over
+        job.unaccounted, job.roll_ends_at = self.roll.changes.pop(id, 0), self._began_at + LEASE_S
         job.bar(self.standings.barred_from(owner))
         self._unread[id] = job
         self.standings.reputation.judge_on(job.judged)
@@ -116,35 +123,57 @@ class TaskScheduler:
     def close(self, id: str) -> None:
         self.unknown_jobs.pop(id, None)
         if job := self.jobs.pop(id, None):
-            job.shards.close()
-            if job.shards.deck:
-                job.blocks.await_no_retries()
-                self._score(job, self._ticked_at)
-            if not job.shards.is_settled:
-                self._witnesses.stop(id)
+            job.close(self._ticked_at)
+            self._deliver(job, self._ticked_at)
             self._order.file(job, is_ready=False)
         for by_job in (self._unread, self._active, self._owing, self._held, self._recheck):
             by_job.pop(id, None)
-        self._references = {key: block for key, block in self._references.items() if key[0] != id}
         self._closed[id] = None
         if len(self._closed) > MAX_CLOSED_JOBS:
             self._closed.popitem(last=False)
 
-    def set_verdicts(
-        self, verdicts: Iterable[Verdict], now: float, of_unknown_team: Iterable[str] = ()
-    ) -> None:
-        self.standings.of_unknown_team = frozenset(of_unknown_team)
+    def set_verdicts(self, verdicts: Iterable[Verdict], now: float) -> None:
         self.standings.set_verdicts(verdicts, now)
         self._follow_up(now)
+
+    def set_avoided(self, by_owner: Mapping[str | None, frozenset[str]]) -> None:
+        """Deal these workers none of that owner's jobs, unless they are half of those that may run one.
+
+        A worker with a short record is still dealt to, so that a gross fault gets it convicted.
+        """
+        self._avoided, self._may_avoid = by_owner, {}
+
+    def _avoids(self, job: TaskJob, worker: Worker) -> bool:
+        avoided = self._avoided.get(job.owner, ())
+        if worker.name not in avoided or worker.shards < RECORD_SHARDS:
+            return False
+        if job.eligibility not in self._may_avoid:
+            able = self.fleet.able(job.eligibility)
+            self._may_avoid[job.eligibility] = 2 * sum(each.name in avoided for each, _ in able) < len(able)
+        return self._may_avoid[job.eligibility]
+
+    def _deliver(self, job: TaskJob, now: float) -> None:
+        """Carry a job's messages to the homes, and their answers back."""
+        for message in job.mail:  # an answer may add to it
+            if isinstance(message, Silent):
+                job.lose(self.fleet.fate(message, now), now)
+            elif isinstance(message, Stopping):
+                self.fleet.by_id(message.worker).stopping.append(job.id)
+            elif isinstance(message, ScoredBlock):
+                self.standings.score(job.id, message, now)
+                if job.id in self.wanted_specs:
+                    self.recall(job.id, job.spec, job.owner, now)
+            else:
+                if isinstance(message, Busy):
+                    self._order.running[job.owner] += message.change
+                self.fleet.hear(job.id, message)
+        job.mail.clear()
 
     def _changed(self, job: TaskJob, now: float) -> None:
         self._unread.pop(job.id, None)
         self._active[job.id] = self._owing[job.id] = job
-        self._witnesses.adopt(job, now)
-        if job.spec.stop and job.shards.is_last_wave:
-            job.blocks.await_no_retries(lambda shard, workers: job.can_retry(shard, workers, now))
-        self._score(job, now)
-        job.review(now)
+        job.review(self.fleet.census(job.eligibility, now), now)
+        self._deliver(job, now)
         if job.shards.is_settled or job.outbox.must_read or job.policy.kind == "parity":
             self._urgent[job.id] = job
         if job.shards.is_settled:
@@ -161,11 +190,10 @@ class TaskScheduler:
 
     def _follow_up(self, now: float) -> None:
         """Spread to other jobs what one has learned of a worker."""
-        while self._shared.excused:
-            strike = self._shared.excused.pop()
-            if job := self.jobs.get(strike.job):
-                job.shards.review(strike.shard, now)
-                self._changed(job, now)
+        for id in [id for id in self.roll.changes if id in self.jobs or id in self._closed]:
+            change = self.roll.changes.pop(id)
+            if job := self.jobs.get(id):
+                job.unaccounted += change
         while self.standings.has_changed:
             self.standings.has_changed, self.fleet.has_grown = False, True
             barred_from = cache(self.standings.barred_from)
@@ -188,6 +216,7 @@ class TaskScheduler:
         self.fleet.greet(worker, info, now)
         if is_news:
             self.standings.apply_to(worker)
+            self.roll.note_present(worker.id, info.run_id)
         return worker
 
     def tell(self, tell: Tell, now: float) -> list[Order]:
@@ -197,17 +226,32 @@ class TaskScheduler:
         worker = self._worker(info) if tell.leaving else self._greet(info, now)
         if tell.leaving:
             self.standings.apply_to(worker)
-            self.fleet.leave(worker)
+            self.fleet.leave(worker, now)
+            self.roll.note_present(worker.id, info.run_id)
             self._parked = {
                 key: (who, number, until * (self._worker(who) is not worker))
                 for key, (who, number, until) in self._parked.items()
             }
-        orders = [order for news in tell.news if (order := self._hear(worker, info, news, now))]
+        profile, heard = worker.profile(info), {news.job: None for news in tell.news}
+        if tell.wants:
+            self._note_free_slots(worker, info, tell.wants, now)
+        orders = [order for news in tell.news if (order := self._hear(worker, profile, news, now))]
+        for job in filter(None, map(self.jobs.get, heard)):
+            if job.mail or job.shards.wanting or job.id not in self._active:
+                self._changed(job, now)
         for fragment in tell.fragments:
             self._assemble(fragment, now)
         self._follow_up(now)
         dealt = self._answer(info, tell.number, 0 if tell.leaving else tell.wants or 0, now, is_last=True)
         return orders + [Order(one.job, one.shard, one.attempt, one.beat_s, one) for one in dealt or ()]
+
+    def _note_free_slots(self, worker: Worker, info: WorkerInfo, free: int, now: float) -> None:
+        """If every other slot has a live attempt, none is still cleaning up after one that was stopped."""
+        if worker.stopping and free + worker.running.total() >= info.slots:
+            stopping, worker.stopping = worker.stopping, []
+            for job in filter(None, map(self.jobs.get, stopping)):
+                job.note_stopped(worker.id, now)
+                self._changed(job, now)
 
     def _answer(
         self, info: WorkerInfo, number: int, wants: int, now: float, *, is_last: bool
@@ -227,7 +271,7 @@ class TaskScheduler:
     def park(self, key: Hashable, info: WorkerInfo, now: float, number: int = 0) -> Assignment | None:
         """A `Take`. If there is no shard for it now, `match` answers it later."""
         self._notice_stall(now)
-        self._greet(info, now)
+        self._note_free_slots(self._greet(info, now), info, 1, now)
         if dealt := self._answer(info, number, 1, now, is_last=False):
             return dealt[0]
         self._parked[key] = info, number, now + MAX_POLL_S
@@ -248,22 +292,27 @@ class TaskScheduler:
         self._match_at = now + MATCH_S
 
     def _deal(self, worker: Worker, info: WorkerInfo, now: float) -> Assignment | None:
-        if now < self._opens_at or now < worker.rest_until:
+        if now < self._opens_at:
             return None
+        probation, profile = self.standings.probation, worker.profile(info)
         if worker.verdict:
-            return self._deal_trial(worker, info, now)
-        if control := self._deal_control(worker, info, now):
+            return self._deal_replay(probation.due(worker.id, now), info, now) if self.jobs else None
+        is_trusted = worker.is_sound and not (worker.is_hasty or worker.is_suspect)
+        if is_trusted and (control := self._deal_replay(probation.due_controls(now), info, now)):
             return control
         for job, may_finish in self._offers(info):
-            if dealt := job.deal(worker, info, now, keep_last=not may_finish and self._keeps_last(job, now)):
+            if self._avoids(job, worker):
+                continue
+            keep_last = not may_finish and self._keeps_last(job, now)
+            if dealt := job.deal(profile, self.fleet.census(job.eligibility, now), now, keep_last):
                 break
         else:
             return None
         self._deals += 1
         self._order.note_deal(job)
-        self.standings.probation.note_deal()
+        probation.note_deal()
         self._changed(job, now)
-        return self._assignment(job, dealt[0], dealt[1].number, worker.name, dealt[1].beat_s)
+        return job.assignment(dealt, worker.name, self._secret)
 
     def _offers(self, info: WorkerInfo) -> Iterator[tuple[TaskJob, bool]]:
         """Each job, and whether it may be dealt its last shard. None is kept back from an idle worker."""
@@ -275,153 +324,59 @@ class TaskScheduler:
         if not self._worker(info).is_hasty:
             yield from ((job, True) for job in kept)
 
-    def _deal_trial(self, worker: Worker, info: WorkerInfo, now: float) -> Assignment | None:
-        probation, convict = self.standings.probation, self.standings.tried_as(worker)
-        if not (worker.verdict and probation.is_due(convict, now)):
-            return None
-        if not probation.needs_only_replay(convict):
-            for id, block in self._blocks_for_trials(worker.verdict.group):
-                job = self.jobs[id]
-                is_fit = worker.verdict.metric in job.judged and job.invited.admits(info)
-                if is_fit and job.shards.undealt > 1 and (sound := comparable(block)):
-                    trial = probation.deal(convict, job, sound, now)
-                    return self._assignment(job, trial.shard, trial.attempt, worker.name, MAX_BEAT_S)
-            if not (self._order and probation.may_replay_alone(convict, now)):
-                return None
-        return self._deal_replay(worker, worker.verdict, info, now)
-
-    def _deal_replay(
-        self, worker: Worker, verdict: Verdict, info: WorkerInfo, now: float
-    ) -> Assignment | None:
-        """If the exhibit's job is lost, or has no sound worker any more, the trials of open jobs decide."""
-        probation, convict = self.standings.probation, self.standings.tried_as(worker)
-        if not (exhibit := verdict.exhibit) or exhibit.job not in self._exhibited:
-            return None
-        job = self._exhibited[exhibit.job]
-        is_same = job and job.params_digest == exhibit.params and verdict.metric in job.judged
-        if job and is_same and job.invited.admits(info) and self.fleet.census(job.invited, now).workers:
-            if probation.awaits_control(convict):
-                return None
-            trial = probation.deal_replay(convict, job, exhibit, now)
-            return self._assignment(job, trial.shard, trial.attempt, worker.name, MAX_BEAT_S)
-        if probation.needs_only_replay(convict):
-            self.standings.acquit(worker, now)
+    def _deal_replay(self, due: list[tuple[str, Exhibit]], info: WorkerInfo, now: float) -> Assignment | None:
+        for convict, exhibit in due:
+            job = self._exhibited.get(exhibit.job)
+            if job and job.params_digest == exhibit.params and job.invited.admits(info):
+                replay = self.standings.probation.deal(convict, now)
+                return job.assignment(Dealt(replay.shard, replay.attempt), info.name, self._secret)
         return None
 
-    def _deal_control(self, worker: Worker, info: WorkerInfo, now: float) -> Assignment | None:
-        if worker.is_hasty or worker.is_suspect or worker.is_slow or worker.streak.is_wide:
-            return None
-        for verdict in (probation := self.standings.probation).wanting_controls(now):
-            exhibit = verdict.exhibit
-            if exhibit and (job := self._exhibited.get(exhibit.job)) and job.invited.admits(info):
-                trial = probation.deal_replay(id_of(verdict.worker, verdict.team), job, exhibit, now)
-                return self._assignment(job, trial.shard, trial.attempt, worker.name, MAX_BEAT_S)
-        return None
-
-    def _blocks_for_trials(self, group: str | UnsetType) -> Iterator[tuple[str, list[BlockEntry]]]:
-        """Each with its job. They are of the group that convicted, since a worker may run others well."""
-        for (id, of_group), block in reversed(self._references.items()):
-            if group in (UNSET, of_group):
-                yield id, block
-        for id, _ in reversed(self._references):
-            if group in (job := self.jobs[id]).group_names:
-                block = job.blocks.filling(job.group_names.index(group))
-                if len(comparable(block)) >= MIN_REFERENCE_SHARDS:
-                    yield id, block
-
-    def _assignment(self, job: TaskJob, shard: int, attempt: int, worker: str, beat_s: float) -> Assignment:
-        spec, policy = job.spec, job.policy
-        return Assignment(
-            job=job.id,
-            shard=shard,
-            attempt=attempt,
-            ticket=tickets.sign(self._secret, job.key, shard, attempt, worker, job.generation),
-            seed=spec.seed or 0,
-            rollouts=spec.rollouts_per_shard or 1,
-            params=job.params,
-            beat_s=beat_s,
-            parity=(policy.data, policy.parity) if policy.kind == "parity" else None,
-            metrics=job.metrics,
-        )
-
-    def _hear(self, worker: Worker, info: WorkerInfo, news: News, now: float) -> Order | None:
-        job, is_running = self.jobs.get(news.job), news.state == "running"
-        beat_s: float | None = None
-        if news.attempt >= FIRST_ATTEMPT:
-            beat_s = self._hear_trial(worker, job, news, now)
-        elif worker.verdict or (job and worker.name in job.eligibility.without):
-            pass
-        elif self._hear_witness(worker, news, now):
-            beat_s = MAX_BEAT_S
-        elif news.job in self._closed:
+    def _hear(self, worker: Worker, profile: Profile, news: News, now: float) -> Order | None:
+        job, is_running, reply = self.jobs.get(news.job), news.state == "running", Reply()
+        if news.attempt >= FIRST_REPLAY:
+            reply = self._hear_replay(worker, news, now)
+        elif worker.verdict or news.job in self._closed:
             pass
         elif not job:
             self.unknown_jobs[news.job] = now
-            beat_s = RESEND_S if is_running or news.record else None
-        elif news.shard < job.spec.shards and may_report(info.team, job.owner):
-            beat_s = hear(job, worker, info.zone, news, now)
-            if not (is_running and beat_s) or job.shards.wanting or job.id not in self._active:
-                self._changed(job, now)
-        if not (is_running or beat_s):
+            reply = Reply(RESEND_S)
+        elif job.eligibility.excludes(worker.name, worker.team):
+            pass
+        elif news.shard < job.spec.shards and may_report(worker.team, job.owner):
+            reply = hear(job, profile, news, now)
+        if not (is_running or reply.beat_s):
             return None
-        ticket = news.ticket if tickets.generation_of(news.ticket) else None
-        return Order(news.job, news.shard, news.attempt, beat_s, ticket=ticket)
+        ticket = news.ticket if generation_of(news.ticket) else None
+        return Order(news.job, news.shard, news.attempt, reply.beat_s, None, ticket, reply.have, reply.end)
 
-    def _hear_witness(self, worker: Worker, news: News, now: float) -> bool:
-        """Returns whether this is a witness that runs on. Its last news is also that of any loser."""
-        if not (witness := self._witnesses.hear(worker.name, news, now)):
-            return False
-        job = witness.job
-        job.usage.note_news(news, worker.name)
-        if news.state == "running":
-            return True
-        if news.record and not why_unfit(job.spec, values := news.record.values(job.metrics)):
-            job.hear_witness(witness.lost_to, worker, values)
-        job.blocks.note_outcome(news.shard)
-        self._score(job, now)
-        return False
-
-    def _hear_trial(self, worker: Worker, job: TaskJob | None, news: News, now: float) -> float | None:
-        if not (found := self.standings.probation.trial(self.standings.tried_as(worker), news.attempt)):
-            return None
-        convict, trial = found
-        if not (job := self._exhibited.get(trial.job) if trial.is_replay else job):
-            return None
-        if news.state == "running" and now < trial.until:
-            trial.heard_at = now
-            return MAX_BEAT_S
-        values = news.record.values(job.metrics) if news.record else None
-        is_unfit = values and why_unfit(job.spec, values)
-        self.standings.end_trial(convict, trial, None if is_unfit else values, now)
-        return None
+    def _hear_replay(self, worker: Worker, news: News, now: float) -> Reply:
+        replay = self.standings.probation.find(worker.id, news.attempt)
+        if not replay or not (job := self._exhibited.get(replay.job)):
+            return Reply()
+        if news.state == "running" and news.elapsed_s < job.spec.deadline_s:
+            replay.heard_at = now
+            return Reply(MAX_BEAT_S, news.steps)
+        values, score = news.record.values(job.metrics) if news.record else (), None
+        if values and not why_unfit(job.spec, values) and replay.metric in job.judged:
+            estimate, _, n = values[3 * job.judged[replay.metric] :][:3]
+            score = estimate if n else None
+        self.standings.end_replay(replay.convict, score, now)
+        return Reply()
 
     def _assemble(self, fragment: Fragment, now: float) -> None:
-        job = self.jobs.get(fragment.job) if fragment.attempt < FIRST_ATTEMPT else None
-        if not job or not (report := self._assemblies.add(job, fragment)):
+        job = self.jobs.get(fragment.job) if fragment.attempt < FIRST_TRIAL else None
+        if not job or not (news := self._assemblies.add(job, fragment)):
             return
-        attempt = job.shards.attempt(report.shard, (report.attempt, report.generation, report.worker))
-        team = job.owner if id_of(report.worker, job.owner) in self.fleet.known else None
-        worker = attempt.worker if attempt else self.fleet.named(report.worker, team)
-        self.standings.apply_to(worker)
-        if not (
-            worker.verdict or worker.name in job.eligibility.without or why_unfit(job.spec, report.values)
-        ):
-            job.accept(worker, attempt, report, now)
-            self._changed(job, now)
-
-    def _score(self, job: TaskJob, now: float) -> None:
-        for block in job.blocks.to_score(now):
-            group = job.group_names[block.group]
-            self.standings.score(block.entries, group, job, now)
-            if job.id in self.wanted_specs:
-                self.recall(job.id, job.spec, job.owner, now)
-            if self.jobs.get(job.id) is not job:
-                continue
-            key = job.id, group if self.standings.probation.needs(group) else UNSET
-            self._references.pop(key, None)
-            self._references[key] = block.entries
-            if len(self._references) > MAX_REFERENCES:
-                del self._references[next(iter(self._references))]
+        shard, id = job.shards.get(news.shard), (news.attempt, generation_of(news.ticket), fragment.worker)
+        if shard and id in shard.attempts:
+            info = shard.attempts[id].worker.info
+        else:
+            team = job.owner if id_of(fragment.worker, job.owner) in self.fleet.known else None
+            info = WorkerInfo(fragment.worker, job.spec.task or "", fragment.worker, team=team)
+        self.standings.apply_to(worker := self._worker(info))
+        self._hear(worker, worker.profile(info), news, now)
+        self._changed(job, now)
 
     # Time, and the replicas
 
@@ -436,9 +391,8 @@ class TaskScheduler:
         for worker in self.fleet.live.values():
             worker.heard_at += late_s
         for job in self._active.values():
-            for attempt in job.shards.attempts:
+            for attempt in job.shards.live:
                 attempt.heard_at += late_s
-                attempt.stepped_at += late_s
         if late_s > LISTEN_S:
             self._opens_at = now + LISTEN_S
             for job in [job for job in self.jobs.values() if job.id not in self._unread]:
@@ -451,25 +405,24 @@ class TaskScheduler:
     def tick(self, now: float) -> None:
         """Call it every `TICK_S`, unless the scheduler is idle."""
         self._notice_stall(now)
-        self._shared.has_backlog = len(self._order) > BACKLOG_JOBS
         if now >= self._review_at:
             self._review(now)
         for job in list(self._active.values()):
             if now >= job.tick_at:
                 wanting = len(job.shards.wanting)
-                job.tick(now)
+                job.tick(self.fleet.census(job.eligibility, now), len(self._order) > BACKLOG_JOBS, now)
                 self._changed(job, now)
                 if len(job.shards.wanting) > wanting:
                     self._match_at = now
-                if not (job.has_timers or now < job.opens_at):
+                if not (job.has_timers or now < job.deals_at):
                     del self._active[job.id]
         self._follow_up(now)
 
     def _review(self, now: float) -> None:
         self._review_at = now + REVIEW_S
-        for witness in self._witnesses.expire(now):
-            witness.job.blocks.note_outcome(witness.lost_to.shard)
-            self._score(witness.job, now)
+        self._may_avoid = {}
+        if now > self._opens_at + ROLL_S:
+            self.roll.keep_only(set(self.jobs))
         for id in self._exhibited.keys() - self.standings.probation.exhibited_jobs():
             del self._exhibited[id]
         was_in_doubt = self.standings.is_in_doubt
@@ -531,16 +484,23 @@ class TaskScheduler:
         job: TaskJob,
         generation: int,
         shards: Sequence[int],
-        workers: Sequence[str],
+        sources: Sequence[Source],
         age_s: float,
         now: float,
         rows: Rows | None = None,
     ) -> None:
         """`age_s` is the replicas', which close the job. It leaves out the time that they were down."""
         if self.jobs.get(job.id) is job:
-            job.hangs.deadline_at = now - age_s + job.spec.deadline_s
+            job.deadline_at = now - age_s + job.spec.deadline_s
             if not job.shards.deck:
                 job.hold_until = now - age_s + MAX_HOLD * job.spec.deadline_s
-            job.reconcile(generation, shards, workers, rows, now)
+            job.reconcile(generation, shards, sources, rows, now)
             job.drop_kept_out(now)
         self.done(job, now)
+
+    def validate(self) -> None:
+        """Raises if an invariant is broken. Tests call it after every event."""
+        for job in self.jobs.values():
+            job.shards.validate()
+            if len(job.shards.live) != sum(each.running.get(job.id, 0) for each in self.fleet.known.values()):
+                raise AssertionError(f"the homes and job {job.id} disagree on how many attempts are running")

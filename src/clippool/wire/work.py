@@ -11,6 +11,7 @@ MAX_SLOTS = 4096
 MAX_ITEMS = 16_384
 MAX_POLL_S = 2.0
 MAX_BEAT_S = 1.0
+DEFAULT_CLEANUP_S = 60.0
 MAX_RETRY_S = 86_400
 
 Name = Annotated[str, Meta(min_length=1, max_length=limits.MAX_WORKER_CHARS)]

@@ -7,14 +7,13 @@ from typing import Literal
 
 from msgspec import Struct
 
-from clippool.wire.work import Assignment, Draw, Record
+from clippool.wire.work import DEFAULT_CLEANUP_S, Assignment, Draw, Record
 
 Form = Literal["shard", "rollout"]
 Cause = Literal["error", "crashed", "timeout", "preempted"]
 
 # Docker gives each container 10 s to stop, and Kubernetes gives a pod 30 s. Only an attempt that is still
 # cleaning up uses the time.
-DEFAULT_CLEANUP_S = 60.0
 
 
 class Start(Struct, tag=True, gc=False):

@@ -1,0 +1,177 @@
+"""Each worker's standing with one task: its evidence, its verdict and its probation."""
+
+import statistics
+from collections.abc import Iterable
+from random import Random
+
+import msgspec
+
+from clippool.model.fleet import Exhibit, Standing, Subject, Verdict, WorkerStatus
+from clippool.model.tokens import may_report
+from clippool.scheduler.homes.fleet import Fleet, Worker
+from clippool.scheduler.homes.probation import Probation
+from clippool.scheduler.homes.reputation import FINDINGS, SUSPECT, Reputation, is_alarming
+from clippool.scheduler.identities import id_of, subject_of
+from clippool.scheduler.messages import MIN_WORKERS, ScoredBlock
+
+# Enough shards to raise the alarm if a tenth of the workers score half a standard deviation off.
+RECORD_SHARDS = 50
+MAX_STORED_WORKERS = 2_000
+MAX_EXHIBIT_SHARDS = 128
+
+# By worker: shards, failures, a number that is no longer used, and evidence by metric.
+_Records = dict[str, tuple[int, int, float, dict[str, bytes]]]
+
+
+class Standings:
+    def __init__(self, task: str, fleet: Fleet, random: Random) -> None:
+        self.is_in_doubt = True
+        self.probation = Probation(random)
+        self.to_store: dict[str, Verdict | None] = {}  # None: it has passed its probation
+        self.has_changed = False  # its verdicts, since the jobs were last told
+        self._task, self._fleet = task, fleet
+        self.reputation = Reputation()
+        self._verdicts: dict[str, Verdict] = {}  # by the worker's id, as is `to_store`
+        self._elsewhere: list[Verdict] = []
+
+    def barred_from(self, owner: str | None) -> frozenset[Subject]:
+        """The workers whose reports a job of this owner may not count."""
+        verdicts = *self._verdicts.values(), *self._elsewhere
+        return frozenset((one.worker, one.team) for one in verdicts if may_report(one.team, owner))
+
+    def set_verdicts(self, holding: Iterable[Verdict], now: float) -> None:
+        """Every verdict that holds. Another task's team may only happen to use the name of a worker here."""
+        self.has_changed, holding = True, list(holding)
+        self._elsewhere = [one for one in holding if one.team and one.task != self._task]
+        verdicts = {
+            id_of(one.worker, one.team): one for one in holding if not one.team or one.task == self._task
+        }
+        for id in sorted(self._verdicts.keys() | verdicts.keys()):
+            if verdicts.get(id) != self._verdicts.get(id) and id not in self.to_store:
+                self._set(id, verdicts.get(id), now)
+        self._apply_to_all()
+
+    def _set(self, id: str, verdict: Verdict | None, now: float) -> None:
+        self.has_changed = True
+        self.probation.end(id)
+        if verdict is None:
+            del self._verdicts[id]
+            return
+        self._verdicts[id] = verdict
+        if verdict.kind == "convicted" and verdict.task == self._task:  # no other task shows the fault
+            self.probation.begin(verdict, now)
+
+    def _find(self, id: str, verdict: Verdict | None, now: float) -> None:
+        self._set(id, verdict, now)
+        self.to_store[id] = verdict
+        self._apply_to_all()
+
+    def _apply_to_all(self) -> None:
+        for worker in self._fleet.known.values():
+            self.apply_to(worker)
+
+    def apply_to(self, worker: Worker) -> None:
+        """A verdict with no team holds for the name in every team, since reports have only names."""
+        verdict = self._verdicts.get(id_of(worker.name, None)) or self._verdicts.get(worker.id)
+        if verdict != worker.verdict:
+            worker.verdict, worker.is_suspect = verdict, False
+            self.reputation.forget(worker.id)
+            self._fleet.recount()
+            self._fleet.has_grown |= not verdict
+
+    def score(self, job: str, block: ScoredBlock, now: float) -> None:
+        """The test tells only who differs, so it never quarantines half of a job's workers."""
+        fleet = self._fleet
+        convictions = self.reputation.score(
+            block.entries, block.judged, lambda id: bool(fleet.by_id(id).verdict)
+        )
+        for id, metric, bet in convictions:
+            live = sum(bool(one.info and block.invited.admits(one.info)) for one in fleet.live.values())
+            if 2 * (len(fleet.able(block.invited)) - 1) > live:
+                shown = [each for each in block.entries if each.reporter][:MAX_EXHIBIT_SHARDS]
+                scores = tuple(each.values[3 * block.judged.get(metric, 0)] for each in shown)
+                reason = f"its {metric or 'score'} was {FINDINGS[bet]} other workers'"
+                name, team = subject_of(id)
+                verdict = Verdict(
+                    worker=name,
+                    kind="convicted",
+                    reason=reason,
+                    task=self._task,
+                    metric=metric,
+                    bet=bet,
+                    team=team,
+                    group=block.group,
+                    exhibit=Exhibit(job, block.params, tuple(each.shard for each in shown), scores),
+                )
+                self._find(id, verdict, now)
+
+    def end_replay(self, convict: str, score: float | None, now: float) -> None:
+        if self.probation.judge(convict, score, now):
+            self._find(convict, None, now)
+
+    def review(self, now: float) -> None:
+        """The fleet is in doubt until it has a record, and again whenever that record is alarming."""
+        for name in self._fleet.expire(now):
+            self.reputation.forget(name)
+        workers = [worker for worker, _ in self._fleet.able()]
+        doubts = self.reputation.doubts([worker.id for worker in workers])
+        for worker, is_suspect in zip(workers, (doubts > SUSPECT).tolist(), strict=True):
+            worker.is_suspect = is_suspect
+        self.is_in_doubt = len(workers) >= MIN_WORKERS and (
+            statistics.median_high([worker.shards for worker in workers]) < RECORD_SHARDS
+            or is_alarming(doubts)
+        )
+
+    def records(self) -> bytes:
+        """What a later scheduler needs, to carry on with each worker's record."""
+        latest = sorted(self._fleet.known.values(), key=lambda worker: -worker.heard_at)[:MAX_STORED_WORKERS]
+        return msgspec.msgpack.encode(
+            {
+                each.id: (each.shards, each.failures, 0.0, self.reputation.record_of(each.id))
+                for each in latest
+            }
+        )
+
+    def restore(self, records: bytes) -> None:
+        try:
+            decoded = msgspec.msgpack.decode(records, type=_Records)
+        except msgspec.DecodeError:  # safe to drop: the evidence builds up again
+            return
+        for id, (shards, failures, _, evidence) in decoded.items():
+            self.apply_to(worker := self._fleet.named(*subject_of(id)))
+            worker.shards += shards
+            worker.failures += failures
+            self.reputation.restore(id, evidence)
+
+    def statuses(self) -> list[WorkerStatus]:
+        """Of the live workers, and of those that have a record and a verdict."""
+        return [
+            WorkerStatus(
+                name=worker.name,
+                team=worker.team,
+                task=self._task,
+                standing=self._standing(worker),
+                live=worker.id in self._fleet.live,
+                slots=worker.info.slots if worker.info else 0,
+                zone=worker.info.zone if worker.info else None,
+                task_version=worker.info.task_version if worker.info else None,
+                shards=worker.shards,
+                failures=worker.failures,
+                speed=round(worker.speed, 3) if worker.speed else None,
+                reason=worker.verdict.reason if worker.verdict else None,
+            )
+            for worker in self._fleet.known.values()
+            if worker.id in self._fleet.live or (worker.verdict and worker.shards)
+        ]
+
+    def _standing(self, worker: Worker) -> Standing:
+        if worker.verdict:
+            return "probation" if self.probation.is_under_way(worker.id) else worker.verdict.kind
+        signs: dict[Standing, bool] = {
+            "suspect": worker.is_suspect,
+            "failing": worker.is_failing,
+            "hasty": bool(worker.is_hasty),
+            "slow": worker.slowness > 1,
+            "new": worker.shards < RECORD_SHARDS,
+        }
+        return next((standing for standing, holds in signs.items() if holds), "good")

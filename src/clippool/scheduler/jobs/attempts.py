@@ -1,0 +1,121 @@
+"""An attempt: a range of one shard's rollouts, which one slot runs in order."""
+
+from dataclasses import dataclass, field
+from typing import Literal
+
+from clippool.model.provenance import LostDraw
+from clippool.scheduler.messages import Profile
+from clippool.wire.work import Draw, News, Record
+
+AttemptId = tuple[int, int, str]  # number, generation, worker's name. After a redo the numbers repeat
+OPEN_END = 2**31 - 1  # as the end of a range: wherever the shard ends
+_BEFORE_THIS_SCHEDULER = -1e12
+
+State = Literal["dealt", "running", "finished", "failed", "silent", "stopped", "void"]
+Event = Literal["hear", "finish", "fail", "fall_silent", "stop", "void"]
+
+TRANSITIONS: dict[State, dict[Event, State]] = {
+    "dealt": {"hear": "running", "fall_silent": "silent", "stop": "stopped"},
+    "running": {
+        "hear": "running",
+        "finish": "finished",
+        "fail": "failed",
+        "fall_silent": "silent",
+        "stop": "stopped",
+    },
+    "silent": {"hear": "running", "void": "void"},  # its draws were the first, so they count if it returns
+    "finished": {"void": "void"},
+    "failed": {"void": "void"},
+    "stopped": {"void": "void"},
+    "void": {"void": "void"},
+}
+LIVE: frozenset[State] = frozenset({"dealt", "running"})
+
+
+@dataclass(slots=True, eq=False)
+class Attempt:
+    """The rollouts from `first` up to `steps` have ended, and those from there to `started` are running."""
+
+    shard: int
+    number: int
+    generation: int
+    worker: Profile
+    first: int
+    end: int
+    dealt_at: float
+    heard_at: float
+    started: int
+    state: State = "dealt"
+    draws: list[Draw] = field(default_factory=list)
+    starts: list[float] = field(default_factory=list)  # of each of `draws`
+    lost: list[tuple[float, LostDraw]] = field(default_factory=list)  # each with its start
+    record: Record | None = None  # the whole shard as one draw, in place of `draws`
+    drawn_s: float = 0  # the total length of `draws`
+    elapsed_s: float = 0
+    age_s: float = 0  # of the running draw
+    asked_end: int | None = None  # its worker is asked to give up the rollouts from here on
+    inherited: int = 0  # the rollouts before this one started under an earlier scheduler
+    is_batch: bool = False  # its rollouts all start together
+    begun: int = 1  # its rollouts that the job has counted as run
+    is_noted: bool = False  # the team has been told that it may be hung
+
+    @property
+    def id(self) -> AttemptId:
+        return self.number, self.generation, self.worker.info.name
+
+    @property
+    def steps(self) -> int:
+        return self.first + len(self.draws)
+
+    def apply(self, event: Event) -> None:
+        self.state = TRANSITIONS[self.state][event]
+
+    def start_of(self, rollout: int) -> float:
+        """When an unfinished rollout started, or the earliest that it still can.
+
+        A start is worked out from the lengths of the earlier draws. The time at which news of it arrives
+        would not do, since a quick outcome is told sooner.
+        """
+        if rollout < self.inherited:
+            return _BEFORE_THIS_SCHEDULER + self.number
+        dealt_at = self.dealt_at + 1e-6 * self.number  # copies may be dealt at one instant
+        if self.is_batch:
+            return dealt_at
+        return dealt_at + (self.drawn_s if rollout <= self.steps else self.drawn_s + self.age_s)
+
+    def add(self, draw: Draw) -> None:
+        self.starts.append(self.start_of(draw.rollout))
+        self.draws.append(draw)
+        self.drawn_s += draw.seconds
+
+    def hear(self, news: News, size: int, metrics: int, now: float, is_batch_likely: bool) -> None:
+        """Take in its progress. News may be repeated, or arrive out of order."""
+        self.heard_at = now
+        if news.end is not None:
+            self.end = max(min(self.end, news.end), self.steps)
+        started = news.steps if news.state == "finished" and not news.record else news.started
+        if self.draws or news.draws:
+            self.is_batch = False
+        elif started is None or started > self.first + 1:
+            self.is_batch = True
+        else:  # a function that has read only its first seed may be of either kind
+            self.is_batch &= is_batch_likely
+        for draw in news.draws:
+            if draw.rollout == self.steps < self.end and len(draw.scores) == metrics:
+                self.add(draw)
+        if news.elapsed_s >= self.elapsed_s or news.state != "running":
+            last = min(self.end, size)
+            if started is None or (self.is_batch and started > self.steps):
+                started = self.steps + 1 if last == OPEN_END else last
+            self.started = min(started, last)
+            self.elapsed_s = news.elapsed_s
+            self.age_s = news.elapsed_s if self.is_batch and not self.draws else news.age_s
+        self.started = max(self.started, self.steps)
+
+    def age_at(self, time: float, size: int) -> float:
+        """How long the running draw is known to have run, if its worker was still there at this time.
+
+        The end of an attempt's last draw would have been told at once. Any other may have ended unheard.
+        """
+        is_last = self.started >= min(self.end, size) or size == OPEN_END
+        return self.age_s + is_last * max(time - self.heard_at, 0)

@@ -1,0 +1,194 @@
+"""What one job gives a free slot: open rollouts first, then a copy, then a new shard, or else a trial."""
+
+from itertools import islice
+from typing import Literal, NamedTuple
+
+from clippool.scheduler.jobs.attempts import OPEN_END, Attempt
+from clippool.scheduler.jobs.draws import OpenShard, Range
+from clippool.scheduler.jobs.members import Member
+from clippool.scheduler.jobs.retries import SUSPECT_DEATHS
+from clippool.scheduler.jobs.state import JobState
+from clippool.scheduler.jobs.trials import Outcomes, Trial
+from clippool.scheduler.messages import FIRST_TRIAL, MAX_SCAN, Census, Profile
+
+UNSERVED_S = 10.0  # a job that no fit worker has served for so long takes any worker
+TRIAL_BUDGET, MIN_TRIALS = 0.005, 3  # the share of a job's rollouts that may go on trials of slow workers
+
+
+class Dealt(NamedTuple):
+    shard: int
+    attempt: int
+    first: int = 0
+    end: int = OPEN_END
+
+
+class Dealer:
+    def __init__(self, job: JobState) -> None:
+        self._job = job
+        self._refused_since: float | None = None  # while no fit worker has held or taken any of the job
+        self._stopgaps: set[str] = set()  # the unfit workers that have been dealt to since
+        self._trial_budget = max(TRIAL_BUDGET * job.spec.shards * job.shards.rollouts, MIN_TRIALS)
+
+    def deal(self, worker: Profile, fleet: Census, now: float, keep_last: bool) -> Dealt | None:
+        job, member = self._job, self._job.members[worker.id]
+        member.slowness, member.was_vouched_for = worker.slowness, worker.is_hasty is False
+        if now < member.rest_until:
+            return None
+        if member.is_failing:
+            return self._trial(worker, "failing", self._sound_shard(), now)
+        if job.seeding.to_check and worker.slowness == 1 and worker.id not in job.trials:
+            index, expected = job.seeding.to_check.pop()
+            return self._trial(worker, "seeded", index, now, expected)
+        if dealt := self._deal(worker, member, fleet, now, keep_last, is_choosy=True):
+            self._refused_since = None
+            self._stopgaps.clear()
+        elif self._is_unserved(worker, now):
+            if dealt := self._deal(worker, member, fleet, now, keep_last, is_choosy=False):
+                self._stopgaps.add(worker.id)
+        elif worker.slowness > 1 and self._trial_budget > 0 and job.shards.done:
+            return self._trial(worker, "slow", self._sound_shard(), now)
+        return dealt
+
+    def _is_unserved(self, worker: Profile, now: float) -> bool:
+        running = (attempt.worker.id for attempt in islice(self._job.shards.live, MAX_SCAN))
+        if self._refused_since is None or any(id != worker.id and id not in self._stopgaps for id in running):
+            self._refused_since = now
+        return now - self._refused_since >= min(UNSERVED_S, self._job.retries.longest_wait_s)
+
+    def _deal(
+        self, worker: Profile, member: Member, fleet: Census, now: float, keep_last: bool, *, is_choosy: bool
+    ) -> Dealt | None:
+        job, shards = self._job, self._job.shards
+        if (
+            is_choosy
+            and worker.slowness > 1
+            and fleet.sound
+            and shards.undealt < worker.slowness * fleet.slots
+        ):
+            return None  # its shard would outlast the job's queue
+        if is_choosy and 2 * member.overtaken > worker.info.slots and shards.is_last_wave:
+            return None
+        is_past_share = job.shares.is_past(worker, member, fleet)
+        may_wait = (
+            is_choosy
+            or job.shares.is_instant(member)
+            or (member.draws and 2 * fleet.idle_slots < fleet.slots)
+        )
+        is_held = may_wait and is_past_share and not job.shares.may_pass(member, fleet, now)
+        if is_held and (member.draws or worker.is_hasty):
+            return None
+        for shard in islice(shards.wanting.values(), MAX_SCAN):
+            if rollouts := self._offer(shard, worker, member, fleet, now, is_choosy):
+                break
+        else:
+            if is_held or not shards.deck or shards.undealt <= keep_last:
+                return None
+            shard = shards.opened(
+                shards.deck.draw(4 * max(fleet.slots - worker.info.slots, 0) + 1, job.random)
+            )
+            shards.file(shard)
+            rollouts = 0, shard.size
+            member.taken, member.copies = member.taken + 1, 0
+            member.is_past_share = is_past_share
+            job.blocks.note_dealt(shard.index, worker.id, fleet.workers)
+            if shards.undealt <= keep_last:
+                job.blocks.note_all_dealt()
+            self._list_if_unvouched(worker, member, fleet, now)
+        return self._start(shard, rollouts, worker, fleet, now)
+
+    def _offer(
+        self, shard: OpenShard, worker: Profile, member: Member, fleet: Census, now: float, is_choosy: bool
+    ) -> Range | None:
+        """The rollouts of an open shard that this worker may run.
+
+        They escape the test of its scores, so a suspect gets only those of its own shards.
+        """
+        is_own = any(attempt.worker.id == worker.id for attempt in shard.live)
+        if is_choosy and worker.is_suspect and not is_own:
+            return None
+        has_failed = shard.strikes or shard.died_on
+        if is_choosy and has_failed and not self._job.retries.allows(shard, worker.id, member, fleet, now):
+            return None
+        if shard.gaps:
+            return shard.gaps[0]
+        first, end = shard.wanted_copies[-1]
+        holders = (each for each in shard.valid() if each.state in ("dealt", "running", "finished"))
+        rivals = [each.worker for each in holders if each.first < end and first < each.end]
+        zones = {rival.info.zone for rival in rivals}
+        if self._job.policy.copies > 1 and worker.info.zone in zones and len(zones) < fleet.zones:
+            return None
+        if worker.is_hasty or any(rival.id == worker.id for rival in rivals):
+            return None
+        shards, copies = self._job.shards, self._job.policy.copies
+        if copies > 1 and shards.undealt > 1 and member.copies >= copies * (copies - 1) * shards.rollouts:
+            return None  # only shards from the deck test a worker, and the others against it
+        member.copies += min(end, shards.rollouts) - first
+        return shard.wanted_copies.pop()
+
+    def _start(self, shard: OpenShard, rollouts: Range, worker: Profile, fleet: Census, now: float) -> Dealt:
+        """A range is cut short if other slots would be idle. A shard function always runs from the start."""
+        job, member, (first, end) = self._job, self._job.members[worker.id], rollouts
+        if worker.info.form != "rollout":
+            first, end = 0, shard.size
+        elif shard.gaps:
+            waiting = job.shards.waiting_rollouts * job.policy.copies
+            end = min(end, first + max(waiting // max(fleet.idle_slots, 1), 1))
+        if shard.gaps and fleet.workers > 1:
+            shard.wanted_copies += [(first, end)] * (min(job.policy.copies, fleet.workers) - 1)
+        end = OPEN_END if end >= job.shards.rollouts or worker.info.form != "rollout" else end
+        attempt = Attempt(
+            shard.index, shard.next_attempt, job.generation, worker, first, end, now, now, first + 1
+        )
+        if worker.info.form == "record" or (worker.info.form == "shard" and job.starts_in_batches):
+            attempt.is_batch, attempt.started = True, job.shards.rollouts
+        job.outbox.rollouts += 1
+        if member.first_dealt_at is None:
+            member.first_dealt_at = now
+        if len(shard.died_on) >= SUSPECT_DEATHS:
+            member.suspect_shard = shard.index
+        job.shares.note_change(member, now)
+        job.shards.start(shard, attempt)
+        return Dealt(shard.index, attempt.number, first, end)
+
+    def _list_if_unvouched(self, worker: Profile, member: Member, fleet: Census, now: float) -> None:
+        shares = self._job.shares
+        is_unwatched = worker.is_hasty and fleet.hasty == fleet.workers and shares.is_instant(member)
+        is_doubted = (
+            member.is_past_share
+            and member.draws > 0
+            and (not shares.is_vouched_for(member, fleet, now) or shares.is_disputed(member, now))
+        )
+        if (is_unwatched or is_doubted) and not member.is_listed:
+            member.is_listed = True
+            self._job.outbox.note.unvouched_workers.append(worker.info.name)
+
+    def _sound_shard(self) -> int:
+        """A shard for a trial: one that has a report if there is any, or else one that is not running."""
+        job = self._job
+        if job.shards.done:
+            return job.random.choice(list(islice(job.shards.done, MAX_SCAN)))
+        picks = [job.random.randrange(job.spec.shards) for _ in range(8)]
+        return min(
+            picks, key=lambda index: (bool(shard := job.shards.get(index)), bool(shard and shard.live))
+        )
+
+    def _trial(
+        self,
+        worker: Profile,
+        purpose: Literal["slow", "failing", "seeded"],
+        shard: int,
+        now: float,
+        expected: Outcomes = (),
+    ) -> Dealt | None:
+        """A worker runs one trial at a time. A shard function may fail anywhere, so it runs whole."""
+        job, form = self._job, worker.info.form
+        if worker.id in job.trials:
+            return None
+        is_whole = form == "record" or (form == "shard" and (purpose == "failing" or job.starts_in_batches))
+        rollouts = job.shards.rollouts if is_whole else max(len(expected), 1)
+        job.trials[worker.id] = trial = Trial(
+            purpose, shard, FIRST_TRIAL + job.random.getrandbits(29), now, expected
+        )
+        job.outbox.rollouts += 1 if purpose == "failing" else rollouts
+        self._trial_budget -= rollouts * (purpose == "slow")
+        return Dealt(shard, trial.number, 0, rollouts if rollouts < job.shards.rollouts else OPEN_END)

@@ -1,0 +1,26 @@
+"""The time limit on a draw. Nothing tells a hang from a long draw, so a learnt limit is generous."""
+
+from clippool.model.spec import Spec
+from clippool.scheduler.jobs.lengths import Usual
+from clippool.scheduler.messages import PATIENCE
+
+MIN_LIMIT_S = 60.0
+TIMES_P99, TIMES_P99_WITH_NO_RANGE = 30, 100  # with no range, an unknown draw has no bound
+FEW_DRAWS, FEW_SHARE = 2, 0.1
+
+
+def declared_limit_s(spec: Spec, group: object) -> float | None:
+    limit = spec.rollout_timeout_s
+    return limit.get(str(group)) if isinstance(limit, dict) else limit
+
+
+def learnt_limit_s(spec: Spec, usual: Usual, rollouts: int, failures: int) -> float:
+    """For a draw of so many `rollouts` at once. It doubles with each failure, and the last try is patient."""
+    times = TIMES_P99 if spec.first_range else TIMES_P99_WITH_NO_RANGE
+    limit_s = max(times * usual.p99_s * rollouts, MIN_LIMIT_S) * 2.0 ** min(failures, 30)
+    return max(limit_s, PATIENCE * spec.deadline_s) if failures >= spec.max_attempts - 1 else limit_s
+
+
+def are_few(past_limit: int, usual: Usual) -> bool:
+    """If many draws pass the limit, they are likely a slow kind of outcome that has not yet been seen."""
+    return past_limit <= max(FEW_DRAWS, FEW_SHARE * usual.draws)

@@ -1,0 +1,250 @@
+"""What a worker's news of an attempt means for its job."""
+
+from typing import NamedTuple
+
+from clippool.model.provenance import LossCause
+from clippool.model.spec import Spec
+from clippool.scheduler import tickets
+from clippool.scheduler.jobs import hangs, retries
+from clippool.scheduler.jobs.attempts import OPEN_END, TRANSITIONS, Attempt
+from clippool.scheduler.jobs.draws import OpenShard
+from clippool.scheduler.jobs.lengths import MIN_SLOW_S, SLOW
+from clippool.scheduler.jobs.state import JobState, why_unfit
+from clippool.scheduler.jobs.trials import Trial
+from clippool.scheduler.messages import FIRST_TRIAL, PATIENCE, Ended, Profile, Recovered
+from clippool.wire.work import MAX_BEAT_S, Draw, News
+
+MIN_BEAT_S = 0.05
+RESEND_S = 0.25  # scores whose report is being saved
+QUICK_TRIALS = 3  # in a row, for a slow worker to return
+_PASS_FAIL = frozenset({0, 1, None})
+
+
+class Reply(NamedTuple):
+    """The fields of an `Order`. With no `beat_s`, the worker stops the attempt and forgets it."""
+
+    beat_s: float | None = None
+    have: int = 0
+    end: int | None = None
+
+
+def hear(job: JobState, worker: Profile, news: News, now: float) -> Reply:
+    job.members[worker.id].slowness = worker.slowness
+    if news.attempt >= FIRST_TRIAL:
+        return _hear_trial(job, worker, news, now)
+    generation = tickets.generation_of(news.ticket)
+    if (counted := job.shards.stopped.pop((news.shard, news.attempt), None)) is not None:
+        job.outbox.rollouts += max(_begun(job, news) - counted, 0)
+    if news.shard in job.shards.done or generation < job.shards.void_before.get(news.shard, 0):
+        return _reply_once_done(job, news)
+    shard = job.shards.opened(news.shard)
+    attempt = shard.attempts.get((news.attempt, generation, worker.info.name))
+    attempt = attempt or _inherit(job, shard, worker, news, generation, now)
+    if "hear" in TRANSITIONS[attempt.state]:
+        _hear_progress(job, shard, attempt, news, now)
+        if news.state != "running" and not _has_more_draws(attempt, news):
+            _hear_end(job, shard, attempt, news, now)
+        job.settle(now)
+    if shard.index in job.shards.done:
+        return _reply_once_done(job, news)
+    if attempt.state == "running":
+        is_urgent = attempt.asked_end is not None or news.state != "running"
+        return Reply(MIN_BEAT_S if is_urgent else job.beat_s, attempt.steps, attempt.asked_end)
+    # Until the report is saved, only the worker could tell a new scheduler of these scores and losses.
+    is_needed = attempt.draws or attempt.record or (attempt.lost and attempt.number + 1 == shard.next_attempt)
+    is_kept = (
+        is_needed and news.state != "running" and attempt.state != "void" and shard.index in job.shards.open
+    )
+    return Reply(MAX_BEAT_S, attempt.steps) if is_kept else Reply()
+
+
+def _has_more_draws(attempt: Attempt, news: News) -> bool:
+    """Its worker has yet to send some. A draw that was sent and did not fit the job is not waited for."""
+    if not news.draws and (news.record or (news.started is None and news.state != "finished")):
+        return False
+    return attempt.steps < news.steps and all(draw.rollout != attempt.steps for draw in news.draws)
+
+
+def _reply_once_done(job: JobState, news: News) -> Reply:
+    if news.state == "running" or news.shard not in job.outbox.unsaved:
+        return Reply()
+    if job.outbox.is_failing:
+        return Reply(MAX_BEAT_S, news.steps)
+    # Parity peers pass scores on unless they soon hear that those are saved.
+    return Reply(MIN_BEAT_S if job.policy.kind == "parity" else RESEND_S, news.steps)
+
+
+def _inherit(
+    job: JobState, shard: OpenShard, worker: Profile, news: News, generation: int, now: float
+) -> Attempt:
+    """Take up an attempt that an earlier scheduler dealt."""
+    first, dealt_at = news.first, now - news.elapsed_s
+    attempt = Attempt(shard.index, news.attempt, generation, worker, first, OPEN_END, dealt_at, now, first)
+    attempt.inherited = OPEN_END if news.started is None else max(news.started, news.steps, first + 1)
+    attempt.begun = _begun(job, news)
+    member = job.members[worker.id]
+    member.taken += not shard.attempts
+    if member.first_dealt_at is None:
+        member.first_dealt_at = dealt_at
+    job.shares.note_change(member, now)
+    job.shards.start(shard, attempt)
+    return attempt
+
+
+def _begun(job: JobState, news: News) -> int:
+    if news.record:
+        begun = max(news.steps, int(min(max(news.record.n, 0) + news.record.unscored, OPEN_END)))
+    else:
+        begun = news.steps + (news.state != "finished") if news.started is None else news.started
+    return min(begun, job.spec.most_rollouts or begun) - news.first
+
+
+def _hear_progress(job: JobState, shard: OpenShard, attempt: Attempt, news: News, now: float) -> None:
+    worker, had, end = attempt.worker.id, len(attempt.draws), attempt.end
+    if attempt.state == "silent":
+        attempt.lost = []
+        if worker in shard.died_on:
+            shard.died_on.remove(worker)
+    job.shards.move(shard, attempt, "hear")
+    attempt.hear(news, shard.most, len(job.metrics) or 1, now, job.starts_in_batches)
+    if (begun := _begun(job, news)) > attempt.begun:
+        job.outbox.rollouts += begun - attempt.begun
+        attempt.begun = begun
+    if new := attempt.draws[had:]:
+        for draw in new:
+            if not _PASS_FAIL.issuperset(draw.scores):
+                job.closing.is_pass_fail = False
+            if rival := shard.earliest.get(draw.rollout):
+                job.compare_copies(shard.index, rival.draw.scores, draw.scores)
+        _note_speed(job, shard, worker, [draw.seconds for draw in new], 1, now)
+        shard.take(attempt, had)
+    if attempt.asked_end is not None and (attempt.end < end or not shard.unstarted(attempt)):
+        attempt.asked_end = None
+    if attempt.end < end or shard.has_all_scores:
+        job.shards.touch(shard)
+
+
+def _note_speed(
+    job: JobState, shard: OpenShard, worker: str, seconds: list[float], width: int, now: float
+) -> None:
+    """Learn from draws of `width` rollouts each, unless they are instant and all score alike."""
+    member = job.members[worker]
+    member.note_draws(width * len(seconds), sum(seconds), job.shards.rollouts)
+    job.shares.note_change(member, now)
+    if member.has_varied or not job.shares.is_instant(member):
+        for each in seconds:
+            job.lengths.add(each / width, shard.group, shard.index, worker)
+
+
+def _hear_end(job: JobState, shard: OpenShard, attempt: Attempt, news: News, now: float) -> None:
+    if news.state == "finished" and (news.record or news.steps <= attempt.steps):
+        _finish(job, shard, attempt, news, now)
+        return
+    job.shards.move(shard, attempt, "fail")
+    if news.retry_s is not None:  # the team's word that nothing was drawn
+        job.shards.delay(shard, retries.affected(attempt), now + news.retry_s)
+        job.members[attempt.worker.id].rest(now, job.retries.longest_wait_s)
+        job.note_failure(attempt, news.error)
+    elif news.state == "released" or news.cause == "preempted":
+        if news.started is not None or news.elapsed_s > MIN_BEAT_S:  # or else it found no free slot
+            shard.lose(attempt, "preempted", attempt.age_s / job.members[attempt.worker.id].slowness)
+    else:
+        fail(job, shard, attempt, news.cause or "error", news.error or "its scores did not arrive", now)
+
+
+def _finish(job: JobState, shard: OpenShard, attempt: Attempt, news: News, now: float) -> None:
+    worker = attempt.worker.id
+    if (record := news.record) and not 0 < news.steps <= attempt.steps:
+        attempt.record, attempt.is_batch = record, True
+        job.closing.is_pass_fail &= record.n == 1 and _PASS_FAIL.issuperset(record.values(job.metrics)[::3])
+        _note_speed(job, shard, worker, [news.elapsed_s], job.shards.rollouts, now)
+        if shard.whole and shard.whole.record:
+            job.compare_copies(
+                shard.index, shard.whole.record.values(job.metrics), record.values(job.metrics)
+            )
+    if attempt.worker.info.form == "shard":
+        job.starts_in_batches = bool(attempt.record)
+    job.longest_attempt_s = max(job.longest_attempt_s, attempt.elapsed_s)
+    if _has_valid_score(job, news, attempt.draws):
+        job.retries.note_success(job.members[worker], now)
+    job.shards.move(shard, attempt, "finish")
+    shard.take(attempt, len(attempt.draws))
+
+
+def _has_valid_score(job: JobState, news: News, draws: list[Draw]) -> bool:
+    if news.record:
+        return not why_unfit(job.spec, news.record.values(job.metrics))
+    low, high = job.spec.first_range or (float("-inf"), float("inf"))
+    scored = [draw.scores for draw in draws if any(score is not None for score in draw.scores)]
+    return bool(scored) and all(each[0] is None or low <= each[0] <= high for each in scored)
+
+
+def declared_scores(spec: Spec, cause: LossCause) -> tuple[float | None, ...] | None:
+    """The scores that the team gives to a draw that ends so, in the declared order of the metrics."""
+    given = {"timeout": spec.score_on_timeout, "error": spec.score_on_error}.get(cause)
+    if isinstance(given, dict):
+        return tuple(map(given.get, spec.metrics or ()))
+    return None if given is None else (given, *[None] * (len(spec.metrics or ()) - 1))
+
+
+def fail(job: JobState, shard: OpenShard, attempt: Attempt, cause: LossCause, error: str, now: float) -> None:
+    """The running draw of an attempt that has just ended gets its declared score, or else is lost.
+
+    If several rollouts were running, it is not known which of them failed, so all are lost.
+    """
+    scores, rollout = declared_scores(job.spec, cause), attempt.steps
+    is_replay, runs_alone = rollout in shard.earliest, attempt.worker.info.form == "rollout"
+    if scores and attempt.started == rollout + 1:
+        attempt.add(Draw(rollout, attempt.age_s, scores))
+        shard.take(attempt, len(attempt.draws) - 1)
+        if shard.most == OPEN_END and runs_alone:
+            shard.size = 1
+    else:
+        shard.lose(attempt, cause, attempt.age_s)
+    if rollout not in shard.earliest or (is_replay and not runs_alone):
+        job.retries.strike(shard, attempt, now)
+    job.blame(attempt, error, now)
+
+
+def _hear_trial(job: JobState, worker: Profile, news: News, now: float) -> Reply:
+    trial, member = job.trials.get(worker.id), job.members[worker.id]
+    if not trial or trial.number != news.attempt:
+        return Reply()
+    usual = job.lengths.usual.get(job.shards.group_of[trial.shard])
+    if news.state == "running":
+        rollouts = news.end or job.shards.rollouts
+        limit_s = (
+            hangs.learnt_limit_s(job.spec, usual, rollouts, 0) if usual else PATIENCE * job.spec.deadline_s
+        )
+        if news.elapsed_s < limit_s:
+            trial.heard_at = now
+            return Reply(MAX_BEAT_S)
+    del job.trials[worker.id]
+    has_scored = news.state == "finished" and _has_valid_score(job, news, news.draws)
+    if trial.purpose == "seeded":
+        _check_seeding(job, trial, news)
+    elif trial.purpose == "slow":
+        draw_s = news.elapsed_s / (job.shards.rollouts if news.record else max(news.steps, 1))
+        is_quick = (
+            has_scored and usual and draw_s < max(min(SLOW * usual.mean_s, 2 * usual.p99_s), MIN_SLOW_S)
+        )
+        member.quick_trials = member.quick_trials + 1 if is_quick else 0
+        if member.quick_trials >= QUICK_TRIALS:
+            job.lengths.forget(worker.id)
+            job.mail.append(Recovered(worker.id))
+    elif has_scored:
+        job.retries.note_success(member, now)
+        job.mail.append(Ended(worker.id))
+    else:
+        job.retries.excuse(worker.id, member)
+        member.rest(now, job.retries.longest_wait_s)
+        job.mail.append(Ended(worker.id, failures=1, is_failing=True))
+        job.settle(now)
+    return Reply()
+
+
+def _check_seeding(job: JobState, trial: Trial, news: News) -> None:
+    if news.record and not news.draws:
+        job.compare_copies(trial.shard, trial.expected[0], news.record.values(job.metrics), _begun(job, news))
+    for expected, draw in zip(trial.expected, news.draws, strict=False):
+        job.compare_copies(trial.shard, expected, draw.scores)

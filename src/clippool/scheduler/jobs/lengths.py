@@ -1,0 +1,159 @@
+"""How long a job's draws take in each group, and which workers take longer than the rest.
+
+Workers are compared by a log-rank test, which uses running draws as well as finished ones. With H the group's
+cumulative hazard (Nelson-Aalen), a worker whose draws have run for times t should have finished E = sum H(t)
+of them. If it has finished O, the log likelihood ratio for a hazard of `RATE` times the fleet's is
+(1 - RATE) E + O log(RATE). Times are first divided by a margin, so that only a large difference counts.
+"""
+
+import math
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from clippool.scheduler.messages import SLOW_EVIDENCE, Pace
+
+Floats = NDArray[np.float64]
+Timing = tuple[float, int, int, int, bool]  # seconds, group, shard, the worker's number, whether it finished
+
+SLOW, LAGGING = 3.0, 1.25  # margins
+RATE = 0.25
+MAX_HAZARD = 5.0  # of one draw, so that it takes several to show a worker slow
+MIN_DRAW_S = 0.002  # below this, timings are noise
+MIN_SLOW_S = 0.25  # a busy machine can hold up all of its draws for this long
+MIN_KEPT, KEPT_WAVES = 1024, 4
+MIN_SHARDS = 20  # to measure how alike one shard's draws are
+_SLOWNESSES = 2 ** np.arange(0, 10, 0.25)
+_MEDIAN_CHI_SQUARE = 0.455
+
+
+class Usual(NamedTuple):
+    """A group's recent finished draws."""
+
+    draws: int
+    mean_s: float
+    p99_s: float
+
+
+class _Hazards:
+    """Every group's cumulative hazard. One sorted array holds them all, keyed by group and log time."""
+
+    def __init__(self, seconds: Floats, group: NDArray[np.int64], is_finished: NDArray[np.bool_]) -> None:
+        order = np.argsort(keys := self._keys(seconds, group), kind="stable")
+        at_risk = np.bincount(group).cumsum()[group[order]] - np.arange(len(order))
+        self._sorted = keys[order]
+        self._sums = np.append(0, np.cumsum(is_finished[order] / at_risk))
+        self._before = self._sums[np.append(0, np.bincount(group).cumsum())]
+
+    @staticmethod
+    def _keys(seconds: Floats, group: NDArray[np.int64]) -> Floats:
+        keys: Floats = np.log(seconds) + 100.0 * group
+        return keys
+
+    def at(self, seconds: Floats, group: NDArray[np.int64]) -> Floats:
+        sums = self._sums[self._sorted.searchsorted(self._keys(seconds, group))]
+        hazards: Floats = np.minimum(sums - self._before[group], MAX_HAZARD)
+        return hazards
+
+
+class Lengths:
+    def __init__(self) -> None:
+        self.usual: dict[int, Usual] = {}  # by group
+        self.mean_s = 0.0  # over all groups
+        self.lagging: set[str] = set()  # workers that may soon be shown slow
+        self._ended = np.zeros((0, 5))
+        self._new: list[Timing] = []
+        self._kept, self._fed_at, self._reviewed_at = MIN_KEPT, -math.inf, 0.0
+        self._numbers: dict[str, int] = {}
+        self._workers: list[str | None] = []
+
+    def __len__(self) -> int:
+        return len(self._ended) + len(self._new)
+
+    def timing(
+        self, seconds: float, group: int, shard: int, worker: str, is_finished: bool = False
+    ) -> Timing:
+        if (number := self._numbers.get(worker)) is None:
+            number = self._numbers[worker] = len(self._workers)
+            self._workers.append(worker)
+        return seconds, group, shard, number, is_finished
+
+    def add(self, seconds: float, group: int, shard: int, worker: str, is_finished: bool = True) -> None:
+        """A draw has finished, or has been stopped at this age."""
+        self._new.append(self.timing(seconds, group, shard, worker, is_finished))
+
+    def forget(self, worker: str) -> None:
+        """Its draws so far are no longer held against it."""
+        if (number := self._numbers.pop(worker, None)) is not None:
+            self._workers[number] = None
+
+    def is_due(self, now: float) -> bool:
+        """While no draw ends, a review shows something new only once the running ones are a tenth older."""
+        if self._new:
+            self._fed_at = now
+        elif now < self._reviewed_at + (self._reviewed_at - self._fed_at) / 10:
+            return False
+        self._reviewed_at = now
+        return True
+
+    def review(self, running: Sequence[Timing]) -> dict[str, Pace]:
+        """Bring the figures up to date, and return each worker's pace."""
+        self._kept = max(self._kept, KEPT_WAVES * len(running))
+        if self._new:
+            self._ended, self._new = np.vstack([self._ended, self._new]), []
+            self._summarize()
+            self._ended = self._ended[-self._kept :]
+        if not self._ended[:, 4].any() or len(self._numbers) < 2:
+            return {}
+        return self._compare(np.vstack([self._ended, running]) if running else self._ended)
+
+    def _summarize(self) -> None:
+        if not len(finished := self._ended[self._ended[:, 4] > 0]):
+            return
+        seconds, group = np.maximum(finished[:, 0], MIN_DRAW_S), finished[:, 1].astype(int)
+        order = np.lexsort((seconds, group))
+        groups, firsts, counts = np.unique(group[order], return_index=True, return_counts=True)
+        means = np.add.reduceat(seconds[order], firsts) / counts
+        p99s = seconds[order][firsts + (0.99 * counts).astype(int)]
+        usual = map(Usual, counts.tolist(), means.tolist(), p99s.tolist())
+        self.usual.update(zip(groups.tolist(), usual, strict=True))
+        self.mean_s = float(seconds.mean())
+
+    def _compare(self, timings: Floats) -> dict[str, Pace]:
+        seconds, group = np.maximum(timings[:, 0], MIN_DRAW_S), timings[:, 1].astype(np.int64)
+        numbers, worker = np.unique(timings[:, 3].astype(np.int64), return_inverse=True)
+        is_finished = timings[:, 4] > 0
+        hazards, finished = _Hazards(seconds, group, is_finished), np.bincount(worker, is_finished)
+        dispersion = _dispersion(timings[:, 2], is_finished, hazards.at(seconds, group))
+
+        def evidence(margin: float) -> Floats:
+            expected = np.bincount(worker, hazards.at(seconds / margin, group) * (seconds > MIN_SLOW_S))
+            logs = ((1 - RATE) * expected + math.log(RATE) * finished) / dispersion
+            return (
+                logs if 2 * (logs > 1).sum() < len(logs) else np.minimum(logs, 0)
+            )  # or the rest are too fast
+
+        slow = evidence(SLOW)
+        slowness = np.bincount(worker, seconds) / np.maximum(finished, 1) * finished.sum() / seconds.sum()
+        if (is_slow := slow > 0).any():  # the least factor that explains how few draws each has finished
+            own = is_slow[worker]
+            scaled = (hazards.at(seconds[own] / factor, group[own]) for factor in _SLOWNESSES[:-1])
+            too_small = sum(np.bincount(worker[own], each, len(slow)) > finished + 0.5 for each in scaled)
+            slowness = np.where(is_slow, _SLOWNESSES[too_small], slowness)
+        ids = [self._workers[number] for number in numbers.tolist()]
+        lagging = zip(ids, (evidence(LAGGING) > SLOW_EVIDENCE).tolist(), strict=True)
+        self.lagging = {id for id, lags in lagging if id and lags}
+        paces = zip(ids, map(Pace, slow.tolist(), slowness.tolist()), strict=True)
+        return {id: pace for id, pace in paces if id}
+
+
+def _dispersion(shards: Floats, is_finished: NDArray[np.bool_], hazards: Floats) -> float:
+    """How many draws are worth one independent draw. A long task makes all of its shard's draws long."""
+    _, shard, counts = np.unique(shards, return_inverse=True, return_counts=True)
+    expected, most = np.bincount(shard, hazards), float(counts.mean())
+    if (is_telling := expected >= 1).sum() < MIN_SHARDS:
+        return most
+    squares = (np.bincount(shard, is_finished) - expected)[is_telling] ** 2 / expected[is_telling]
+    return min(max(float(np.median(squares)) / _MEDIAN_CHI_SQUARE, 1), most)

@@ -1,0 +1,108 @@
+"""When and where a rollout is tried again after a failure, and when it is given up.
+
+A failure counts against its rollout. But a bad shard fails alone, so a streak of failed shards points to
+something wider: on one worker to that worker, and across the job to an outage. The workers in a streak get
+only trials, of shards that others could run. One that fails its trial too has its failures excused.
+"""
+
+from clippool.model.provenance import EVERY_ROLLOUT
+from clippool.model.spec import Spec
+from clippool.scheduler.jobs.attempts import Attempt
+from clippool.scheduler.jobs.draws import OpenShard, Strike
+from clippool.scheduler.jobs.members import Member
+from clippool.scheduler.jobs.shards import Shards
+from clippool.scheduler.messages import Census
+
+STREAK = 3  # shards in a row
+FIRST_RETRY_S, MAX_RETRY_S = 2.0, 8.0  # three tries outlast a fault of 5 s, even in a job of one shard
+RETRIES_PER_DEADLINE = 30
+OTHERS_FIRST_S = 1.0  # a worker leaves the retry of its own failure to others for this long
+SUSPECT_DEATHS = 2  # one is most often the worker's own
+DEATHS_PER_FAILURE = 2
+
+
+def failures_of(shard: OpenShard, attempt: Attempt) -> list[Strike]:
+    """The failures of the rollout that this attempt is working toward."""
+    return [strike for strike in shard.strikes if strike.rollout == _target(shard, attempt)]
+
+
+def _target(shard: OpenShard, attempt: Attempt) -> int:
+    """A shard function that fails while it replays has failed to reach the first rollout with no score."""
+    return attempt.steps if attempt.worker.info.form == "rollout" else len(shard.earliest)
+
+
+def affected(attempt: Attempt) -> int:
+    """What must wait, or be given up, when it fails. A shard function cannot skip a rollout."""
+    return attempt.steps if attempt.worker.info.form == "rollout" else EVERY_ROLLOUT
+
+
+class Retries:
+    def __init__(self, spec: Spec, shards: Shards) -> None:
+        self.longest_wait_s = spec.deadline_s / RETRIES_PER_DEADLINE
+        self._spec, self._shards = spec, shards
+        self._streak: list[
+            int
+        ] = []  # shards that have failed for the first time since the job's last success
+        self._recovered_at = float("-inf")
+
+    def note_success(self, member: Member, now: float) -> None:
+        member.note_success()
+        if len(self._streak) >= STREAK:
+            self._recovered_at = now
+        self._streak = []
+
+    def note_failure(self, member: Member, shard: int) -> None:
+        member.failed_shards.add(shard)
+        member.is_failing |= max(len(member.failed_shards), len(self._streak)) >= STREAK
+
+    def _wait_s(self, failures: int) -> float:
+        return min(FIRST_RETRY_S * 2.0 ** min(failures - 1, 16), MAX_RETRY_S, self.longest_wait_s)
+
+    def strike(self, shard: OpenShard, attempt: Attempt, now: float, *, is_whole: bool = False) -> None:
+        target = EVERY_ROLLOUT if is_whole else _target(shard, attempt)
+        earlier = [strike for strike in shard.strikes if strike.rollout == target]
+        if earlier and attempt.dealt_at <= earlier[-1].at:
+            return  # copies that ran together are one try
+        shard.wanted_copies.clear()
+        shard.strikes.append(Strike(target, attempt.worker.id, now))
+        rollout = EVERY_ROLLOUT if is_whole else affected(attempt)
+        if len(earlier) + 1 >= self._spec.max_attempts:
+            shard.given_up.add(rollout)
+        else:
+            self._shards.delay(shard, rollout, now + self._wait_s(len(earlier) + 1))
+        if not shard.has_failed:
+            shard.has_failed = True
+            self._streak.append(shard.index)
+        if len(self._streak) >= STREAK or attempt.dealt_at < self._recovered_at:
+            for index in (*self._streak[:STREAK], shard.index):
+                self._excuse(index)
+
+    def excuse(self, worker: str, member: Member) -> None:
+        for index in member.failed_shards:
+            self._excuse(index, worker)
+
+    def _excuse(self, index: int, worker: str | None = None) -> None:
+        shard = self._shards.get(index)
+        if shard and (excused := [strike for strike in shard.strikes if worker in (None, strike.worker)]):
+            shard.given_up -= {EVERY_ROLLOUT, *(strike.rollout for strike in excused)}
+            shard.strikes = [strike for strike in shard.strikes if strike not in excused]
+            self._shards.touch(shard)
+
+    def note_death(self, shard: OpenShard, worker: str) -> None:
+        shard.died_on.append(worker)
+        if len(shard.died_on) >= DEATHS_PER_FAILURE * max(self._spec.max_attempts, 3):
+            shard.given_up.add(EVERY_ROLLOUT)
+
+    def allows(self, shard: OpenShard, worker: str, member: Member, fleet: Census, now: float) -> bool:
+        """A worker that may be broken must not use up a shard's tries while another could have them."""
+        if len(shard.died_on) >= SUSPECT_DEATHS:  # one at a time, so that it takes no other such shard along
+            other = self._shards.open.get(member.suspect_shard)
+            if other and any(attempt.worker.id == worker for attempt in other.live):
+                return False
+        tried = {*shard.died_on, *(strike.worker for strike in shard.strikes)}
+        if worker not in tried or len(tried) >= fleet.sound:
+            return True
+        if not member.draws or shard.died_on.count(worker) >= SUSPECT_DEATHS:
+            return False
+        waited_s = now - shard.strikes[-1].at if shard.strikes else float("inf")
+        return waited_s >= self._wait_s(len(shard.strikes)) + OTHERS_FIRST_S

@@ -1,0 +1,215 @@
+"""Where each of a job's shards stands: in the deck, open, spent (given up), or done.
+
+Every change of an attempt's state goes through `Shards.move`.
+"""
+
+import heapq
+from collections import OrderedDict
+from collections.abc import Sequence
+from functools import cached_property
+
+import numpy as np
+
+from clippool.model.provenance import EVERY_ROLLOUT, LossCause
+from clippool.model.spec import Spec
+from clippool.scheduler.jobs.attempts import LIVE, OPEN_END, Attempt, Event
+from clippool.scheduler.jobs.deck import Deck
+from clippool.scheduler.jobs.draws import OpenShard
+from clippool.scheduler.messages import LEASE_S, Busy, Stopping, ToHome
+from clippool.wire.work import DEFAULT_CLEANUP_S
+
+
+class Shards:
+    """Attempts may be taken up before `reconcile` has first said what is saved. None are dealt until then."""
+
+    def __init__(self, spec: Spec, mail: list[ToHome]) -> None:
+        self.deck: Deck | None = None
+        self.open: dict[int, OpenShard] = {}
+        self.spent: dict[int, OpenShard] = {}
+        self.done: set[int] = set()
+        self.wanting: dict[int, OpenShard] = {}  # the open shards that want another attempt, oldest first
+        self.touched: dict[int, OpenShard] = {}  # those that may have become decided
+        self.void_before: dict[int, int] = {}  # by shard: a generation
+        self.live: OrderedDict[Attempt, OpenShard] = OrderedDict()  # the longest silent first
+        self.stopped: dict[tuple[int, int], int] = {}  # `begun`, by shard and attempt, until its last news
+        self.rollouts = spec.most_rollouts or 1  # of one shard
+        self._gap_rollouts = 0
+        self._stopping: dict[str, list[OpenShard]] = {}  # by worker
+        self._spec, self._mail, self._runs_once = spec, mail, spec.policy.kind == "none"
+        self._retries: list[tuple[float, int, int]] = []  # when, shard, rollout
+
+    @cached_property
+    def group_of(self) -> Sequence[int]:
+        return self._spec.group_index().tolist() if self._spec.groups else bytes(self._spec.shards)
+
+    @property
+    def undealt(self) -> int:
+        return self.deck.size if self.deck else 0
+
+    @property
+    def waiting_rollouts(self) -> int:
+        return self.undealt * self.rollouts + self._gap_rollouts
+
+    @property
+    def deal_to(self) -> int:
+        return self.deck.deal_to if self.deck else self._spec.shards
+
+    @property
+    def is_last_wave(self) -> bool:
+        """Until then a laggard holds nothing up, and may finish at no extra cost."""
+        return self.undealt <= len(self.live)
+
+    @property
+    def is_settled(self) -> bool:
+        return bool(self.deck) and not (self.open or self.undealt)
+
+    def get(self, index: int) -> OpenShard | None:
+        return self.open.get(index) or self.spent.get(index)
+
+    def opened(self, index: int) -> OpenShard:
+        if not (shard := self.get(index)):
+            most = self._spec.most_rollouts or OPEN_END
+            shard = OpenShard(index, self.group_of[index], most, most, self.void_before.get(index, 0))
+            self.open[index] = shard
+            if self.deck:
+                self.deck.remove(index)
+        return shard
+
+    def start(self, shard: OpenShard, attempt: Attempt) -> None:
+        shard.attempts[attempt.id] = attempt
+        shard.next_attempt = max(shard.next_attempt, attempt.number + 1)
+        self._set_live(shard, attempt, True)
+
+    def move(self, shard: OpenShard, attempt: Attempt, event: Event) -> None:
+        was_live = attempt.state in LIVE
+        attempt.apply(event)
+        if event == "stop":
+            self.stopped[shard.index, attempt.number] = attempt.begun
+        if was_live != (attempt.state in LIVE):
+            self._set_live(shard, attempt, not was_live)
+        elif was_live:
+            self.live.move_to_end(attempt)
+
+    def _set_live(self, shard: OpenShard, attempt: Attempt, is_live: bool) -> None:
+        if is_live:
+            shard.live.append(attempt)
+            self.live[attempt] = shard
+        else:
+            shard.live.remove(attempt)
+            del self.live[attempt]
+        self._mail.append(Busy(attempt.worker.id, 1 if is_live else -1))
+        self.touch(shard)
+
+    def stop(self, attempt: Attempt, cause: LossCause | None, now: float, slowness: float = 1) -> None:
+        """Stop a live attempt. Under `none`, its rollouts wait until its worker has heard and cleaned up."""
+        shard = self.live[attempt]
+        if cause:
+            shard.lose(attempt, cause, attempt.age_at(now, shard.size) / slowness)
+        self.move(shard, attempt, "stop")
+        if self._runs_once:
+            self.delay(shard, EVERY_ROLLOUT, now + LEASE_S + (self._spec.cleanup_s or DEFAULT_CLEANUP_S))
+            self._stopping.setdefault(attempt.worker.id, []).append(shard)
+            self._mail.append(Stopping(attempt.worker.id))
+
+    def note_stopped(self, worker: str) -> None:
+        for shard in self._stopping.pop(worker, ()):
+            if self.get(shard.index) is shard and EVERY_ROLLOUT in shard.retry_at:
+                del shard.retry_at[EVERY_ROLLOUT]
+                self.touch(shard)
+
+    def delay(self, shard: OpenShard, rollout: int, until: float) -> None:
+        shard.retry_at[rollout] = until = max(until, shard.retry_at.get(rollout, until))
+        heapq.heappush(self._retries, (until, shard.index, rollout))
+
+    def release_retries(self, now: float) -> None:
+        while self._retries and self._retries[0][0] <= now:
+            at, index, rollout = heapq.heappop(self._retries)
+            if (shard := self.get(index)) and shard.retry_at.get(rollout) == at:
+                del shard.retry_at[rollout]
+                self.touch(shard)
+
+    def touch(self, shard: OpenShard) -> None:
+        self.touched[shard.index] = shard
+
+    def file(self, shard: OpenShard) -> None:
+        """Work out what an undecided shard needs, after any change to it."""
+        index, is_given_up = shard.index, EVERY_ROLLOUT in shard.given_up
+        self._set_gaps(shard, shard.find_gaps())
+        if is_given_up or not shard.live:
+            shard.wanted_copies.clear()
+        if shard.gaps or shard.wanted_copies:
+            self.wanting[index] = shard
+        else:
+            self.wanting.pop(index, None)
+        here, other = (self.spent, self.open) if is_given_up and not shard.live else (self.open, self.spent)
+        here[index] = shard
+        other.pop(index, None)
+
+    def _set_gaps(self, shard: OpenShard, gaps: list[tuple[int, int]]) -> None:
+        for sign, ranges in (-1, shard.gaps), (1, gaps):
+            for first, end in ranges:
+                self._gap_rollouts += sign * min(end - first, self.rollouts)
+        shard.gaps = gaps
+
+    def finish(self, index: int) -> None:
+        self.done.add(index)
+        if shard := self.get(index):
+            for attempt in list(shard.live):
+                self.move(shard, attempt, "stop")
+            self._set_gaps(shard, [])
+            for shards in self.open, self.spent, self.wanting, self.touched:
+                shards.pop(index, None)
+        elif self.deck:
+            self.deck.remove(index)
+
+    def undo(self, indexes: Sequence[int]) -> None:
+        self.done.difference_update(indexes)
+        if self.deck:
+            self.deck.put_back(indexes)
+
+    def reopen(self, shard: OpenShard) -> None:
+        """Take back a shard whose report was never saved."""
+        self.done.discard(shard.index)
+        self.open[shard.index] = shard
+        self.touch(shard)
+
+    def reconcile(self, done: set[int], generation: int) -> None:
+        """Exactly these shards have a report. Any other that had one has been voided."""
+        for index in done - self.done:
+            self.finish(index)
+        voided = sorted(self.done - done)
+        self.void_before.update(dict.fromkeys(voided, generation))
+        self.undo(voided)
+        if not self.deck:
+            undealt = np.ones(self._spec.shards, bool)
+            undealt[[*done, *self.open, *self.spent]] = False
+            self.deck = Deck(self._spec, undealt, is_taken_over=not undealt.all())
+
+    def retry_spent(self) -> None:
+        """They get new tries, and keep their scores and their lost draws."""
+        for shard in self.spent.values():
+            shard.strikes, shard.died_on, shard.given_up, shard.retry_at = [], [], set(), {}
+            self.touch(shard)
+
+    def validate(self) -> None:
+        """Raises if an invariant is broken. Tests call it after every event."""
+        shards = [*self.open.values(), *self.spent.values()]
+        attempts = [(attempt, shard) for shard in shards for attempt in shard.attempts.values()]
+        live = {attempt: shard for attempt, shard in attempts if attempt.state in LIVE}
+        placed = [*self.open, *self.spent, *self.done]
+        invariants = {
+            "each shard is in one place": len(placed) == len(set(placed))
+            and (not self.deck or len(placed) + self.deck.total == self._spec.shards),
+            "the lists of live attempts agree with their states": live == dict(self.live)
+            and live == {attempt: shard for shard in self.open.values() for attempt in shard.live},
+            "an attempt keeps to its range": all(a.first <= a.steps <= a.end for a, _ in attempts),
+            "a live attempt has lost nothing": not any(attempt.lost for attempt in live),
+            "no decided shard stays open": not any(shard.is_decided for shard in self.open.values()),
+            "every rollout that nobody holds is on offer": all(
+                shard.gaps == shard.find_gaps() and (not shard.gaps or shard.index in self.wanting)
+                for shard in shards
+            ),
+            "every open shard can go on": all(s.live or s.gaps or s.retry_at for s in self.open.values()),
+        }
+        if broken := [name for name, holds in invariants.items() if not holds]:
+            raise AssertionError(f"broken invariants: {broken}")

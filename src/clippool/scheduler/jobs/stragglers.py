@@ -1,0 +1,175 @@
+"""Keeps a job's last attempts from holding it up.
+
+Nothing here chooses between draws. It moves rollouts that have not started, asks for copies that may start
+some rollouts first or stand in later, and gives up draws openly, as lost.
+"""
+
+import math
+import statistics
+from collections import Counter
+from collections.abc import Callable, Mapping
+
+from clippool.model.provenance import EVERY_ROLLOUT
+from clippool.model.spec import Spec
+from clippool.scheduler.jobs.attempts import OPEN_END, Attempt
+from clippool.scheduler.jobs.closing import MIN_OVERDUE_S, OVERDUE, Closing
+from clippool.scheduler.jobs.draws import OpenShard
+from clippool.scheduler.jobs.lengths import MIN_DRAW_S, MIN_SLOW_S, SLOW, Lengths
+from clippool.scheduler.jobs.members import Member
+from clippool.scheduler.jobs.shards import Shards
+from clippool.scheduler.messages import Census
+
+COPY_BUDGET, MIN_COPIED_SHARDS = 0.03, 4  # the share of a job's rollouts that its backups may repeat
+MAX_BACKUPS = 2  # of one shard function
+LAG = 2  # times the usual time
+TELLING_DRAWS = 3
+CHANCE = 0.06  # that a sound worker's draws of a shard are all longer than the others'
+
+
+class Stragglers:
+    def __init__(
+        self,
+        spec: Spec,
+        shards: Shards,
+        lengths: Lengths,
+        members: Mapping[str, Member],
+        width: Callable[[Attempt], int],
+    ) -> None:
+        """`width` gives the number of rollouts in one of an attempt's draws."""
+        self._shards, self._lengths, self._members, self._width = shards, lengths, members, width
+        self._policy = spec.policy.kind
+        self._budget = max(COPY_BUDGET * spec.shards, MIN_COPIED_SHARDS) * shards.rollouts
+        self._copied: set[Attempt] = set()
+
+    def review(self, fleet: Census, is_seeded: bool, now: float) -> None:
+        shards = self._shards
+        if not shards.is_last_wave or fleet.slots < 2:
+            return
+        if self._policy != "none" and fleet.sound:
+            for attempt, shard in list(shards.live.items()):
+                if (slowness := self._slowness(shard, attempt)) > 1:
+                    age_s = attempt.age_s / self._width(attempt)
+                    self._lengths.add(age_s, shard.group, shard.index, attempt.worker.id, is_finished=False)
+                    shards.stop(attempt, "slow_worker", now, slowness)
+                    self._members[attempt.worker.id].overtaken += 1
+        laggards = [attempt for attempt in shards.live if self._lags(attempt, is_seeded)]
+        for attempt in sorted(laggards, key=self._remaining_s, reverse=True):
+            self._relieve(shards.live[attempt], attempt, is_seeded)
+        if self._policy != "replicate":
+            for shard in [shard for shard in shards.open.values() if shard.backups and len(shard.live) == 2]:
+                self._end_duplication(shard, now)
+            self._share_out(fleet.idle_slots - shards.waiting_rollouts)
+
+    def _slowness(self, shard: OpenShard, attempt: Attempt) -> float:
+        """Above 1 if its worker is shown to be slow: by its home, or by this shard's finished draws."""
+        worker = attempt.worker.id
+        if (known := self._members[worker].slowness) > 1 or len(shard.attempts) == 1 or not attempt.draws:
+            return known
+        if attempt.is_batch or (shortest_s := min(draw.seconds for draw in attempt.draws)) < MIN_SLOW_S:
+            return 1
+        rivals = (each for each in shard.valid() if each.worker.id != worker)
+        others = sorted(max(draw.seconds, MIN_DRAW_S) for each in rivals for draw in each.draws)
+        count, longer = len(attempt.draws), sum(seconds >= shortest_s for seconds in others)
+        if math.comb(count + longer, count) / math.comb(count + len(others), count) > CHANCE:
+            return 1
+        own_s = statistics.geometric_mean(draw.seconds for draw in attempt.draws)
+        ratio = own_s / statistics.geometric_mean(others)
+        is_slow_for_job = own_s > SLOW * self._lengths.mean_s  # or the others may be too fast
+        return ratio if ratio > LAG * SLOW and is_slow_for_job else 1
+
+    def _lags(self, attempt: Attempt, is_seeded: bool) -> bool:
+        if attempt.worker.id in self._lengths.lagging:
+            return True
+        if not (usual := self._lengths.usual.get(self._shards.group_of[attempt.shard])):
+            return False
+        expected_s = len(attempt.draws) * usual.mean_s + (usual.mean_s if is_seeded else usual.p99_s)
+        return attempt.elapsed_s > max(LAG * expected_s * self._width(attempt), MIN_SLOW_S)
+
+    def _remaining_s(self, attempt: Attempt) -> float:
+        left = min(attempt.end, self._shards.rollouts) - attempt.steps
+        recent = sorted([attempt.age_s, *(draw.seconds for draw in attempt.draws[-2:])])
+        return left * max(attempt.elapsed_s / (len(attempt.draws) + 0.5), recent[(len(recent) - 1) // 2])
+
+    def _relieve(self, shard: OpenShard, attempt: Attempt, is_seeded: bool) -> None:
+        """Move a laggard's unstarted rollouts, or have a backup try to reach them first.
+
+        A running draw is copied only if the copy may come to count: in a race, or as a stand-in.
+        """
+        may_be_replaced = is_seeded or attempt.worker.id in self._lengths.lagging
+        if attempt.worker.info.form == "rollout":
+            if shard.unstarted(attempt):
+                attempt.asked_end = attempt.started
+            if may_be_replaced and attempt.steps < attempt.started and self._policy != "replicate":
+                self._copy(shard, attempt, (attempt.steps, attempt.started), 1)
+        elif shard.backups < MAX_BACKUPS and attempt is shard.live[-1] and not shard.has_all_scores:
+            fresh_s = self._shards.rollouts * self._lengths.mean_s
+            if may_be_replaced or (
+                shard.unstarted(attempt) and min(map(self._remaining_s, shard.live)) > LAG * fresh_s
+            ):
+                cost = min(attempt.started + TELLING_DRAWS, self._shards.rollouts)
+                shard.backups += self._copy(shard, attempt, (0, shard.size), cost)
+
+    def prepare_stand_in(self, shard: OpenShard, attempt: Attempt) -> None:
+        """For a draw that may be hung, though it is within its limit."""
+        if not shard.has_all_scores:
+            self._copied.discard(attempt)
+            self._copy(shard, attempt, (attempt.steps, min(attempt.end, shard.size)), 0)
+
+    def _copy(self, shard: OpenShard, attempt: Attempt, rollouts: tuple[int, int], cost: int) -> bool:
+        if self._policy == "none" or attempt in self._copied or cost > self._budget:
+            return False
+        self._budget -= cost
+        self._copied.add(attempt)
+        shard.wanted_copies.append(rollouts)
+        self._shards.touch(shard)
+        return True
+
+    def _end_duplication(self, shard: OpenShard, now: float) -> None:
+        """Once a backup is ahead, the first attempt starts no more. One that cannot catch up is stopped."""
+        first, backup = shard.live
+        if first.is_batch or first.end != OPEN_END or first.asked_end is not None:
+            return
+        if backup.started > first.started:
+            first.asked_end = first.started
+            self._members[first.worker.id].overtaken += first.elapsed_s > SLOW * backup.elapsed_s
+        elif TELLING_DRAWS <= backup.steps < first.steps and self._remaining_s(backup) > self._remaining_s(
+            first
+        ):
+            self._shards.stop(backup, None, now)
+
+    def _share_out(self, idle_slots: int) -> None:
+        """Ask for the tails of the longest ranges, for the slots that would otherwise be idle."""
+        if idle_slots <= 0:
+            return
+        tails = []
+        for attempt, shard in self._shards.live.items():
+            if attempt.worker.info.form == "rollout" and (unstarted := shard.unstarted(attempt)):
+                if attempt.asked_end is None:
+                    tails.append((unstarted, attempt))
+                else:
+                    idle_slots -= 1
+        tails.sort(key=lambda tail: -tail[0])
+        for unstarted, attempt in tails[: max(idle_slots, 0)]:
+            attempt.asked_end = attempt.started + unstarted // (1 + max(idle_slots // len(tails), 1))
+
+    def give_up_overdue(self, closing: Closing, now: float) -> list[Attempt]:
+        """Stop the job's last draws, if all are overdue and it can spare them. Returns their attempts."""
+        shards, unknown = self._shards, set[tuple[int, int]]()
+        for attempt, shard in shards.live.items():
+            usual = self._lengths.usual.get(shard.group)
+            limit_s = max(OVERDUE * usual.p99_s * self._width(attempt), MIN_OVERDUE_S) if usual else math.inf
+            for rollout in shard.awaited(attempt):
+                if attempt.age_s <= limit_s or rollout >= attempt.started:
+                    return []
+                unknown.add((shard.index, rollout))
+        if not unknown or not shards.done or any(each.gaps or each.retry_at for each in shards.open.values()):
+            return []
+        coverage = sum(1 if each.whole else len(each.earliest) / each.size for each in shards.open.values())
+        if not closing.can_spare(shards.done, Counter(shards.group_of[at] for at, _ in unknown), coverage):
+            return []
+        for attempt in (stopped := list(shards.live)):
+            shards.stop(attempt, "overdue", now)
+        for index, rollout in unknown:
+            shard = shards.open[index]
+            shard.given_up.add(rollout if shard.earliest else EVERY_ROLLOUT)
+        return stopped

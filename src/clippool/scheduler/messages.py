@@ -1,0 +1,134 @@
+"""The immutable values that a job and the workers' homes send each other."""
+
+from collections.abc import Mapping, Sequence
+from typing import Literal, NamedTuple
+
+from msgspec import UnsetType
+
+from clippool.model.tokens import may_report
+from clippool.wire.work import WorkerInfo
+
+LEASE_S = 5.0  # a worker or an attempt that is silent for longer is taken for lost
+PATIENCE = 0.25  # of a job's deadline: the longest that it waits for better evidence
+FIRST_TRIAL = 2**30  # attempts from this number up are trials, whose scores never count
+FIRST_REPLAY = FIRST_TRIAL + 2**29  # and from this one up, the trials of a probation
+MAX_SCAN = 64  # jobs or shards that one deal looks at
+MIN_WORKERS = 3  # to tell which is the odd one. Of two that differ, either may be
+SLOW_EVIDENCE = 12.0  # the log likelihood ratio at which a worker is taken to be slow
+
+
+class Eligibility(NamedTuple):
+    """Which workers may run a job. A job that names no version, or has no owner, takes those of any."""
+
+    version: str | None = None
+    owner: str | None = None
+    without: frozenset[tuple[str, str | None]] = frozenset()  # a name, and its team or None for every team
+
+    def excludes(self, name: str, team: str | None) -> bool:
+        return bool(self.without) and ((name, None) in self.without or (name, team) in self.without)
+
+    def admits(self, info: WorkerInfo) -> bool:
+        return (
+            self.version in (None, info.task_version)
+            and may_report(info.team, self.owner)
+            and not self.excludes(info.name, info.team)
+        )
+
+
+# From a home to a job
+
+
+class Profile(NamedTuple):
+    """A worker, as its home describes it with each request and each piece of news."""
+
+    id: str
+    info: WorkerInfo
+    slowness: float = 1  # above 1 only once it is shown to be slow
+    is_hasty: bool | None = None  # None until a job has compared it with others
+    is_suspect: bool = False
+
+
+class Census(NamedTuple):
+    """The live workers that may run a job."""
+
+    workers: int
+    slots: int
+    zones: int
+    sound: int  # workers that are neither slow nor failing
+    idle_slots: int  # of the sound workers
+    hasty: int
+
+
+class Fate(NamedTuple):
+    """The answer to `Silent`."""
+
+    worker: str
+    kind: Literal["alive", "preempted", "died"]
+    heard_at: float
+
+
+# From a job to a home
+
+
+class Busy(NamedTuple):
+    worker: str
+    change: int  # in its number of running attempts
+
+
+class Ended(NamedTuple):
+    worker: str
+    shards: int = 0
+    failures: int = 0
+    is_failing: bool = False
+
+
+class Silent(NamedTuple):
+    """Asks what became of a worker whose attempts were last heard of at this time."""
+
+    worker: str
+    run_id: str | None
+    heard_at: float
+
+
+class Stopping(NamedTuple):
+    """Asks to be told once the attempts that a worker was ordered to stop have ended."""
+
+    worker: str
+
+
+class Pace(NamedTuple):
+    evidence: float  # the log likelihood ratio for its being slow
+    slowness: float  # its time for a draw, over the fleet's
+
+
+class Paces(NamedTuple):
+    by_worker: Mapping[str, Pace]
+
+
+class Recovered(NamedTuple):
+    """A slow worker's trials ran at the usual speed."""
+
+    worker: str
+
+
+class Haste(NamedTuple):
+    worker: str
+    is_hasty: bool
+
+
+class Scored(NamedTuple):
+    shard: int
+    charged: str  # the worker that it was dealt to at random
+    reporter: str | None  # None if the shard was given up
+    values: Sequence[float]  # estimate, precision and n of each metric in turn
+
+
+class ScoredBlock(NamedTuple):
+    group: str | UnsetType
+    entries: Sequence[Scored]
+    judged: Mapping[str, int]  # the column of each metric that workers are tested on
+    invited: Eligibility  # whatever their verdicts
+    params: str  # a digest of the job's
+
+
+ToHome = Busy | Ended | Silent | Stopping | Paces | Recovered | Haste | ScoredBlock
