@@ -25,6 +25,8 @@ class Ledger(dict):
         return [one for key, one in sorted(self.items()) if start <= key < end]
 
     async def commit(self, txn):
+        if any((key in self) != bool(revision) for key, revision in txn.guards.items()):
+            return await self.read(txn.guards)
         self.update({key: Stored(key, value, 1) for key, value in txn.puts.items()})
         for key in txn.deletes:
             self.pop(key, None)
