@@ -124,7 +124,14 @@ def submit(
     ] = None,
     task_version: Annotated[str | None, _option("Only workers of this version get shards.", "TEXT")] = None,
     priority: Annotated[int | None, _option("Workers serve a higher one first.", "N")] = None,
-    max_attempts: Annotated[int | None, _option("Failures before a shard is given up.", "N")] = None,
+    max_attempts: Annotated[int | None, _option("Failures before a rollout is given up.", "N")] = None,
+    seeded: Annotated[
+        bool, typer.Option("--seeded", help="A rollout gives the same score whenever it runs.")
+    ] = False,
+    rollout_timeout_s: Annotated[float | None, _option("Stop a rollout that runs longer.", "SECONDS")] = None,
+    score_on_timeout: Annotated[float | None, _option("For a rollout that is stopped so.", "SCORE")] = None,
+    score_on_error: Annotated[float | None, _option("For a rollout that raises.", "SCORE")] = None,
+    cleanup_s: Annotated[float | None, _option("For a stopped rollout to clean up.", "SECONDS")] = None,
     params: Annotated[str | None, _option("Given to the task as shard.params.", "JSON")] = None,
     redundancy: Annotated[str | None, _option("none, hedge, replicate:R or parity:K+M.", "POLICY")] = None,
     seed: Annotated[int | None, _option("Fixes the rollout seeds.", "N")] = None,
@@ -186,6 +193,11 @@ def submit(
         "task_version": task_version,
         "priority": priority,
         "max_attempts": max_attempts,
+        "seeded": seeded or None,
+        "rollout_timeout_s": rollout_timeout_s,
+        "score_on_timeout": score_on_timeout,
+        "score_on_error": score_on_error,
+        "cleanup_s": cleanup_s,
         "without_workers": without_worker or None,
         "without_shards": shards_in(",".join(without_shards), "--without-shards") if without_shards else None,
     }

@@ -10,11 +10,14 @@ from clippool.model import limits
 from clippool.model.codec import from_json, to_json
 from clippool.model.errors import Conflict, Invalid, TooLarge
 from clippool.model.ranges import shard_set
+from clippool.model.report import why_invalid
 from clippool.model.spec import FORMAT, PLAN_FORMAT, Metric, Name, Spec, check_job_id, check_value_range
 from clippool.model.stop import Goal
 
 # These fields define what a report measures, so a job must share them with its `from_job`.
 SHARED_WITH_FROM_JOB = ("task", "task_version", "params", "seed", "metrics")
+DECLARED_SCORES = ("score_on_timeout", "score_on_error")
+_WORKER_FIELDS = (*DECLARED_SCORES, "rollout_timeout_s", "cleanup_s")
 _ROLLOUT_FIELDS = ("rollouts_per_shard", "max_rollouts_per_shard")
 
 
@@ -72,6 +75,7 @@ class Submission(NamedTuple):
                 msgspec.structs.replace(self.spec, seed=source.seed) if self.spec.seed is None else self.spec
             )
         supplied = {name: msgspec.to_builtins(getattr(source, name)) for name in SHARED_WITH_FROM_JOB}
+        supplied |= {name: getattr(source, name) for name in (*_WORKER_FIELDS, "seeded")}
         kept = {"seed": source.seed if self.spec.seed is None else self.spec.seed}
         return _convert(supplied | self.given | kept | self._rollouts_from(source), Spec)
 
@@ -184,6 +188,32 @@ def _check(spec: Spec) -> None:
         raise Invalid("without_workers and without_shards need from_job; an open job has redo")
     if spec.without_shards:
         shard_set(spec.without_shards, spec.shards, "without_shards")
+
+
+def check_rollout_rules(spec: Spec) -> None:
+    """Refuses time-outs and scores that workers could not apply. `from_job` must have supplied its fields."""
+    for name in _WORKER_FIELDS:
+        if getattr(spec, name) is not None and not spec.task:
+            raise Invalid(f"{name} needs a task: it applies to jobs that `clippool worker` runs")
+    for group in spec.rollout_timeout_s if isinstance(spec.rollout_timeout_s, dict) else ():
+        if group not in (spec.groups or ()):
+            raise Invalid(f"rollout_timeout_s: {group!r} is not one of the job's groups")
+    for name in DECLARED_SCORES:
+        given, ranges = getattr(spec, name), spec.metric_ranges or {}
+        if not isinstance(given, dict):
+            _check_score(name, given, spec.first_range)
+            continue
+        if not given:
+            raise Invalid(f"{name} names no metric")
+        for metric, score in given.items():
+            if metric not in ranges:
+                raise Invalid(f"{name}: {metric!r} is not one of the job's metrics")
+            _check_score(f"{name}.{metric}", score, ranges[metric])
+
+
+def _check_score(name: str, score: float | None, value_range: tuple[float, float] | None) -> None:
+    if score is not None and (reason := why_invalid(score, 1, 1, value_range)):
+        raise Invalid(reason.replace("estimate", name, 1))
 
 
 def check_goal(spec: Spec) -> None:

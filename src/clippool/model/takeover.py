@@ -10,7 +10,7 @@ from clippool.model.provenance import Source, source_key, workers_of
 from clippool.model.ranges import ids_in
 from clippool.model.rows import Rows
 from clippool.model.spec import Spec
-from clippool.model.submission import SHARED_WITH_FROM_JOB, Submission, differences
+from clippool.model.submission import DECLARED_SCORES, SHARED_WITH_FROM_JOB, Submission, differences
 
 
 def spec_taking_over(submission: Submission, old: Spec, old_workers: Collection[str]) -> Spec:
@@ -21,7 +21,8 @@ def spec_taking_over(submission: Submission, old: Spec, old_workers: Collection[
             f"from_job: job {old_id} has {old.shards} shards, not {submission.spec.shards}; it cannot shrink"
         )
     spec = submission.completed_from(old)
-    if differing := differences(spec, old, SHARED_WITH_FROM_JOB):
+    declared = tuple(name for name in DECLARED_SCORES if getattr(old, name) is not None)
+    if differing := differences(spec, old, SHARED_WITH_FROM_JOB + declared):
         raise Invalid(
             f"from_job: job {old_id} has another {' and '.join(differing)}, so its reports measure "
             "something else. Submit without from_job to run every shard again"

@@ -22,7 +22,7 @@ from clippool.model.provenance import PROVENANCE_FORMAT
 from clippool.model.ranges import Ranges, shard_set
 from clippool.model.result import Redone
 from clippool.model.spec import FORMAT, Spec, StoredSpec, check_job_id, key_of
-from clippool.model.submission import Submission, check_goal
+from clippool.model.submission import Submission, check_goal, check_rollout_rules
 from clippool.model.takeover import check_rollouts, spec_taking_over
 from clippool.protocol import values
 from clippool.protocol.closing import check_expected
@@ -239,6 +239,7 @@ class Jobs:
         if spec.seed is None:
             spec = replace(spec, seed=self._random.getrandbits(53))
         check_goal(spec)
+        check_rollout_rules(spec)
         failed = FailedShards()
         if spec.from_job:
             old = await self.decoded(closed := await self._closed(spec.from_job, "from_job"))
