@@ -1,4 +1,4 @@
-"""The dashboard over https, and behind a reverse proxy."""
+"""The dashboard over https, for one team, and behind a reverse proxy."""
 
 from types import SimpleNamespace
 
@@ -8,6 +8,7 @@ from playwright.sync_api import expect
 import clippool
 from tests.client.test_proxies import needs_nginx, nginx, tls_cluster  # noqa: F401
 from tests.monitoring.browsing import finish, needs_chromium, region, sign_in, strict_page
+from tests.promises.test_teams import make_token
 
 pytestmark = needs_chromium
 
@@ -30,6 +31,18 @@ def read_a_job(browser, cluster, url, job_id, **options):
 def test_over_https(browser, tls_cluster):  # noqa: F811
     assert tls_cluster.urls[0].startswith("https://")
     read_a_job(browser, tls_cluster, tls_cluster.urls[0], "board-tls", ignore_https_errors=True)
+
+
+def test_another_teams_job_is_refused_and_the_reader_stays_signed_in(page, cluster):
+    red, blue = make_token(cluster, "board-red"), make_token(cluster, "board-blue")
+    for token, job_id in (red, "board-theirs"), (blue, "board-ours"):
+        with clippool.Client(cluster.urls, token) as client:
+            client.submit(job_id, shards=1, deadline_s=600).cancel()
+    sign_in(page, cluster, "jobs/board-theirs", blue)
+    expect(page.locator("#problem")).to_contain_text("has not shared it")
+    page.goto(f"{cluster.urls[0]}/#/")
+    expect(region(page, "Jobs")).to_contain_text("board-ours")
+    expect(region(page, "Jobs")).not_to_contain_text("board-theirs")
 
 
 @needs_nginx

@@ -8,6 +8,7 @@ import pytest
 
 from clippool.server import openapi
 from clippool.server.routing import Route
+from tests.promises.test_teams import make_token
 
 
 @pytest.fixture(scope="module")
@@ -92,6 +93,13 @@ def test_real_answers_of_every_route_fit_it(cluster, fetch, document):
     call("GET /v1/jobs/{id}", 200)
     call("GET /v1/jobs/{id}/reports", 409)
     call("GET /v1/jobs/{id}/peek", 200)
+    call("POST /v1/jobs/{id}/tokens", 200, {"tokens": [{"shards": [0], "worker": "w", "ttl_s": 60}]})
+    call.token = make_token(cluster, "api-doc")
+    call("PUT /v1/jobs/{id}", 201, spec | {"shared_with": ["a"]}, job="api-doc-owned")
+    call("POST /v1/jobs/{id}/share", 200, {"teams": ["b"]}, job="api-doc-owned")
+    call("POST /v1/jobs/{id}/unshare", 200, {"teams": ["a"]}, job="api-doc-owned")
+    call("GET /v1/jobs/{id}/share", 200, job="api-doc-owned")
+    call.token = cluster.token
     call("GET /v1/jobs/{id}/wanted", 200)
     call("GET /v1/jobs/{id}/doubted", 200)
     call("GET /v1/jobs/{id}/shards/{shard}", 200)

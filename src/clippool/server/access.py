@@ -34,6 +34,8 @@ class Access:
         self._shares, self._changes = SharedReads[Share | None](), SharedReads[dict[JobPlace, bool]]()
 
     async def _shared_with(self, job: Entry | Closed) -> list[str]:
+        if not owner_of(job):
+            return [EVERY_TEAM]
         try:
             share = await self._shares.get(place := _place(job), partial(read_share, self._store, place))
         except Unavailable as error:
@@ -121,6 +123,8 @@ class Access:
         job = await self._jobs.find(job_id := request.params["id"])
         request.caller.check_owns(job_id, owner := owner_of(job))
         named = set(from_json(request.body, Shared).teams)
+        if not owner and is_shared:
+            return Response(to_json(Shared([EVERY_TEAM])))
         if not owner:
             raise Invalid(f"job {job_id} has no owner, so every team may read it")
 

@@ -48,9 +48,10 @@ function pageOf(hash) {
   return overviewPage(query);
 }
 
-function explain(error, view) {
+// A 403 for a page means another team's job. Only one for the cluster means that the token cannot read.
+function explain(error, view, isOfCluster = true) {
   if (!(error instanceof Problem)) throw error;
-  if (error.status === 401 || error.status === 403) {
+  if (error.status === 401 || (error.status === 403 && isOfCluster)) {
     forgetToken();
     open();
     say(`That token was refused: ${error.message}`);
@@ -104,7 +105,7 @@ function open() {
       }
       if (left) return;
       const error = errors.get(loadCluster) ?? errors.get(loadPage);
-      if (error) explain(error, view);
+      if (error) explain(error, view, errors.has(loadCluster));
       else say("");
       await new Promise((resolve) => setTimeout(resolve, REFRESH_MS));
     }
