@@ -15,6 +15,7 @@ from clippool.model.provenance import Source
 from clippool.model.report import Refusal
 from clippool.model.rows import Rows
 from clippool.model.spec import Spec
+from clippool.record.doubts import Doubts
 
 
 class OpenJob(msgspec.Struct, frozen=True):
@@ -69,6 +70,7 @@ class SchedulingPort(Protocol):
 
     name: str
     verdicts: Verdicts
+    doubts: Doubts
 
     def listen(self, listener: Listener) -> None: ...
 

@@ -46,7 +46,6 @@ class Record:
     def __init__(
         self, reducer: Reducer, keeper_of: Callable[[str], str | None], is_team: Callable[[str], bool]
     ) -> None:
-        self.on_change: Callable[[], None] = lambda: None
         self._reducer, self._peers, self._doubts = reducer, reducer.peers, reducer.state.doubts
         self._keeper_of, self._is_team = keeper_of, is_team
         self._keeper = Keeper(reducer, keeper_of, self._publish)
@@ -67,18 +66,14 @@ class Record:
 
     async def _reread(self) -> None:
         for findings in await read_findings(self._reducer.ports.store):
-            self._learn(findings)
-
-    def _learn(self, findings: Findings) -> None:
-        if self._doubts.learn(findings):
-            self.on_change()
+            self._doubts.learn(findings)
 
     async def _on_findings(self, body: bytes) -> bytes:
-        self._learn(msgspec.msgpack.decode(body, type=Findings))
+        self._doubts.learn(msgspec.msgpack.decode(body, type=Findings))
         return b""
 
     def _publish(self, findings: Findings) -> None:
-        self._learn(findings)
+        self._doubts.learn(findings)
         body = msgspec.msgpack.encode(findings)
         for name in self._peers.everyone:
             self._reducer.tasks.spawn(self._peers.call_extension(name, "findings", body))

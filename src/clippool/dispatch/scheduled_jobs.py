@@ -57,7 +57,7 @@ class _Audience:
 class ScheduledJobs:
     def __init__(self, reducer: Reducer) -> None:
         self.name, self._reducer, self._peers, self._jobs = reducer.name, reducer, reducer.peers, reducer.jobs
-        self.verdicts = Verdicts(reducer)
+        self.verdicts, self.doubts = Verdicts(reducer), reducer.state.doubts
         self._task_of: dict[int, tuple[str, str]] = {}  # of the open jobs here: key -> (task, id)
         self._audiences: dict[str, _Audience] = defaultdict(_Audience)
         self._heard: list[str] = []

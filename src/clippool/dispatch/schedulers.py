@@ -107,6 +107,7 @@ class Schedulers:
                 name, self._secret, self._random, began_at, self._random.getrandbits(63)
             )
             task = self._tasks[name] = _Task(name, scheduler, now)
+            scheduler.doubts = self._port.doubts
             scheduler.set_verdicts(self._verdicts.all, now)
             for job in self._jobs.get(name, {}).values():
                 self._open(task, job)

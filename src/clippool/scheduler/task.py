@@ -2,7 +2,7 @@
 
 import math
 from collections import OrderedDict
-from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Hashable, Iterable, Iterator, Sequence
 from functools import cache
 from random import Random
 
@@ -13,6 +13,7 @@ from clippool.model.report import Refusal
 from clippool.model.rows import Rows
 from clippool.model.spec import Spec
 from clippool.model.tokens import may_report
+from clippool.record.doubts import Doubts
 from clippool.scheduler.homes.fleet import Fleet, Worker
 from clippool.scheduler.homes.roll import Roll
 from clippool.scheduler.homes.standing import RECORD_SHARDS, Standings
@@ -28,6 +29,7 @@ from clippool.scheduler.messages import (
     FIRST_TRIAL,
     LEASE_S,
     Busy,
+    Census,
     Eligibility,
     Profile,
     ScoredBlock,
@@ -58,12 +60,12 @@ class TaskScheduler:
         self.fleet = Fleet()
         self.standings = Standings(task, self.fleet, random)
         self.roll = Roll(self.fleet)
+        self.doubts = Doubts()  # the reducer's, which it keeps current
         self.unknown_jobs: dict[str, float] = {}  # that workers speak of, with when one last did
         self._secret = secret
         self._order = JobQueue()
         self._random, self._run_id = random, run_id
-        self._avoided: Mapping[str | None, frozenset[str]] = {}
-        self._may_avoid: dict[Eligibility, bool] = {}
+        self._crews: dict[tuple[int, Eligibility], Eligibility] = {}  # until the next review
         self._assemblies = Assemblies(secret)
         self._closed: OrderedDict[str, None] = OrderedDict()
         self._unread: dict[str, TaskJob] = {}  # no worker could run them yet, so they cost nothing
@@ -136,21 +138,27 @@ class TaskScheduler:
         self.standings.set_verdicts(verdicts, now)
         self._follow_up(now)
 
-    def set_avoided(self, by_owner: Mapping[str | None, frozenset[str]]) -> None:
-        """Deal these workers none of that owner's jobs, unless they are half of those that may run one.
+    def _crew(self, job: TaskJob) -> Eligibility:
+        """The job's eligible workers, less those that the record avoids, unless those are half of them.
 
-        A worker with a short record is still dealt to, so that a gross fault gets it convicted.
+        One that is suspect after only a few shards stays in. A few more convict it, which voids its reports.
         """
-        self._avoided, self._may_avoid = by_owner, {}
-
-    def _avoids(self, job: TaskJob, worker: Worker) -> bool:
-        avoided = self._avoided.get(job.owner, ())
-        if worker.name not in avoided or worker.shards < RECORD_SHARDS:
-            return False
-        if job.eligibility not in self._may_avoid:
+        if not self.doubts.edition:
+            return job.eligibility
+        if (key := (self.doubts.edition, job.eligibility)) not in self._crews:
             able = self.fleet.able(job.eligibility)
-            self._may_avoid[job.eligibility] = 2 * sum(each.name in avoided for each, _ in able) < len(able)
-        return self._may_avoid[job.eligibility]
+            out = [
+                (worker.name, worker.team)
+                for worker, _ in able
+                if worker.name in self.doubts.avoided(job.owner, worker.team)
+                and not (worker.is_suspect and worker.shards < RECORD_SHARDS)
+            ]
+            without = job.eligibility.without.union(out if 2 * len(out) < len(able) else ())
+            self._crews[key] = job.eligibility._replace(without=without)
+        return self._crews[key]
+
+    def _census(self, job: TaskJob, now: float) -> Census:
+        return self.fleet.census(self._crew(job), now)
 
     def _deliver(self, job: TaskJob, now: float) -> None:
         """Carry a job's messages to the homes, and their answers back."""
@@ -172,7 +180,7 @@ class TaskScheduler:
     def _changed(self, job: TaskJob, now: float) -> None:
         self._unread.pop(job.id, None)
         self._active[job.id] = self._owing[job.id] = job
-        job.review(self.fleet.census(job.eligibility, now), now)
+        job.review(self._census(job, now), now)
         self._deliver(job, now)
         if job.shards.is_settled or job.outbox.must_read or job.policy.kind == "parity":
             self._urgent[job.id] = job
@@ -301,10 +309,10 @@ class TaskScheduler:
         if is_trusted and (control := self._deal_replay(probation.due_controls(now), info, now)):
             return control
         for job, may_finish in self._offers(info):
-            if self._avoids(job, worker):
+            if self._crew(job).excludes(worker.name, worker.team):
                 continue
             keep_last = not may_finish and self._keeps_last(job, now)
-            if dealt := job.deal(profile, self.fleet.census(job.eligibility, now), now, keep_last):
+            if dealt := job.deal(profile, self._census(job, now), now, keep_last):
                 break
         else:
             return None
@@ -410,7 +418,7 @@ class TaskScheduler:
         for job in list(self._active.values()):
             if now >= job.tick_at:
                 wanting = len(job.shards.wanting)
-                job.tick(self.fleet.census(job.eligibility, now), len(self._order) > BACKLOG_JOBS, now)
+                job.tick(self._census(job, now), len(self._order) > BACKLOG_JOBS, now)
                 self._changed(job, now)
                 if len(job.shards.wanting) > wanting:
                     self._match_at = now
@@ -420,7 +428,7 @@ class TaskScheduler:
 
     def _review(self, now: float) -> None:
         self._review_at = now + REVIEW_S
-        self._may_avoid = {}
+        self._crews = {}
         if now > self._opens_at + ROLL_S:
             self.roll.keep_only(set(self.jobs))
         for id in self._exhibited.keys() - self.standings.probation.exhibited_jobs():
