@@ -108,7 +108,8 @@ def test_runs_of_one_task_are_one_shard_whatever_its_column_is_called(column):
 
 def test_pass_fail_scores_show_their_range_and_others_do_not():
     result, _ = pool("pass,calls", [(1, 1), (0, 0), (1, 2), (0, 0)], "--metric", "pass", "--metric", "calls")
-    assert (result["interval"], result["clip_bound"]) == ([0, 1], pytest.approx(0.5))
+    assert result["interval"] == pytest.approx([0.036, 0.964], abs=0.001)
+    assert result["clip_bound"] == pytest.approx(0.5)
     assert result["metrics"]["calls"]["interval"][1] > 2
 
 
