@@ -16,7 +16,7 @@ from clippool.node.local import LocalCluster
 from tests.migration.releases import prefix_of, python_of
 from tests.migration.sdk_load import KINDS, TASK
 from tests.node.harness import cli, eventually
-from tests.plain_http import Api
+from tests.plain_http import Api, report
 
 OLD = "0.9.0"
 SDK_LOAD = Path(__file__).with_name("sdk_load.py")
@@ -121,6 +121,28 @@ def test_the_upgrade_rolls_under_load_and_can_be_undone_until_the_last_node(old_
     for name in cluster.names:
         assert "a reducer ended" not in cluster.log_path(name).read_text()
     check(cluster, jobs)
+
+
+def test_a_job_from_before_keeps_its_meaning_and_a_lost_draw_waits_for_the_last_node(old_cluster):
+    cluster, spec = old_cluster, {"shards": 4, "deadline_s": 3600, "rollouts_per_shard": 20}
+    api = Api(cluster)
+    assert api("PUT", "/v1/jobs/job", spec).status == 201
+    api.post([report("job", 0, n=5, attempt=1), report("job", 1, n=9)])
+    restart(cluster, "n1", old=False, end=cluster.stop)
+    cluster.wait_healthy()
+    with clippool.Client(cluster.urls[0], cluster.token) as client, client.reporter("w") as reporter:
+        reporter.report_scores("job", 2, [1, 0], lost=[clippool.LostDraw(1, "error")])
+        with pytest.raises(clippool.Undelivered, match="every node to be upgraded"):
+            reporter.flush(timeout=3)
+        for name in "n2", "n3":
+            restart(cluster, name, old=False, end=cluster.stop)
+            cluster.wait_healthy()
+        reporter.report_scores("job", 3, [1, 0], attempt=1)
+        reporter.flush(timeout=60)
+        result = client.job("job").result(timeout=60)
+        assert (result.rollout_coverage, result.redrawn) == (1, {"error": 1})
+        assert api("PUT", "/v1/jobs/job", spec).status == 200
+        assert client.submit("heir", from_job="job", **spec).result(timeout=60).rollout_coverage == 1
 
 
 def test_the_old_release_gets_no_vote_once_every_node_is_upgraded(old_cluster):

@@ -9,7 +9,10 @@ import pytest
 import clippool
 from clippool import EVERY_ROLLOUT, LostDraw
 from clippool.client.audit import verify
+from clippool.node.local import LocalCluster
+from tests.node.harness import cli
 from tests.plain_http import new_id, report
+from tests.promises.test_teams import make_token
 
 SCORES = [1, 0, 0, 1]
 
@@ -153,6 +156,27 @@ def test_a_spool_keeps_provenance_and_a_moved_report_is_left_out_by_any_of_its_w
     new.cancel()
     [kept] = new.reports()
     assert (kept.worker, kept.lost, kept.seconds, kept.scores) == ("w", (LostDraw(3, "error"),), [7], SCORES)
+
+
+def test_a_backup_keeps_provenance_the_token_and_which_shards_had_failed(own, tmp_path):
+    with clippool.Client(own.urls, make_token(own, "red")) as client, client.reporter("w") as reporter:
+        job = submit(client, shards=3)
+        reporter.report_scores(
+            job.id, 0, SCORES, lost=[(1, "timeout", 9)], seconds=[1, 2, 3, 4], others=["x"]
+        )
+        reporter.fail(job.id, 2, "out of memory")
+        reporter.flush()
+        job.cancel()
+        reporter.report_scores(job.id, 1, SCORES, lost=[(0, "crashed")])
+        [counted] = job.reports()
+    cli("cluster", "backup", own.dir, tmp_path / "backup.db")
+    with LocalCluster(tmp_path / "new", reducers=1) as new, clippool.Client(new.urls, new.token) as client:
+        cli("cluster", "restore", new.dir, tmp_path / "backup.db")
+        assert client.job(job.id).reports() == [counted] and counted.token == "red"
+        heir = client.submit("heir", from_job=job.id)
+        with client.reporter("w") as reporter:
+            reporter.report_scores("heir", 2, SCORES)
+        assert checked_result(heir).redrawn == {"timeout": 1, "crashed": 1, "retried": 4}
 
 
 BAD = [

@@ -131,7 +131,7 @@ async def save(world, rows):
 
 
 def test_a_job_that_an_outdated_reading_sealed_is_opened_again_and_goes_on(monkeypatch):
-    spec = replace(GOAL, groups=None, stop=Goal(0.02), close="manual")
+    spec = replace(GOAL, groups=None, stop=Goal(0.02), close="manual", seeded=True)
     order = Rule(spec).order.tolist()
 
     async def scenario(world):
@@ -171,8 +171,8 @@ def test_a_costly_look_copies_its_table_a_slice_at_a_time(monkeypatch):
 
     monkeypatch.setattr(values, "SLICE_BYTES", 100 * row_dtype(1).itemsize)
     most, parts = (
-        most_calls_at_one_instant(monkeypatch, Table, "column"),
-        spy_on(monkeypatch, Table, "column"),
+        most_calls_at_one_instant(monkeypatch, Table, "copy"),
+        spy_on(monkeypatch, Table, "copy"),
     )
     run(scenario)
 

@@ -7,6 +7,8 @@ import pytest
 
 from clippool.model import limits
 from clippool.model.errors import Invalid
+from clippool.model.job import Failure
+from clippool.model.note import Note
 from clippool.model.provenance import (
     RETRIED,
     LostDraw,
@@ -19,7 +21,7 @@ from clippool.model.provenance import (
 from clippool.model.report import packed
 from clippool.model.spec import Spec, key_of
 from clippool.model.submission import Submission
-from clippool.protocol import names, values
+from clippool.protocol import costs, names, values
 from clippool.protocol.messages import encode
 from clippool.protocol.values import Reports
 from clippool.reducer import ingest
@@ -173,6 +175,37 @@ def test_the_provenance_of_closed_jobs_is_forgotten(monkeypatch):
 
     monkeypatch.setattr(names, "MIN_BYTES_TO_PRUNE", 1)
     run(scenario)
+
+
+def test_a_task_job_takes_only_the_shards_that_its_from_job_left_failed_for_reruns():
+    async def scenario(world):
+        async def call(work):
+            return await world.call(work, "n1/0")
+
+        async def save(job, shard):
+            row = packed().pack(key_of(job), shard, 2, 0, 0, 0, 0.5, math.inf, 4)
+            await call(lambda reducer: reducer.ingest.save(Provenance("w", lost=()), row, (), assigned=True))
+
+        spec = {"shards": 3, "deadline_s": 600, "task": "a:b", "rollouts_per_shard": 4}
+        await call(lambda reducer: reducer.jobs.submit("job", Submission.of(Spec(**spec))))
+        failures = Note(failures=[Failure(shard, "raised", "w") for shard in (0, 1)])
+        await call(lambda reducer: reducer.jobs.note(key_of("job"), failures))
+        await save("job", 0)  # the scheduler saw this one through, and listed what it lost
+        await call(lambda reducer: reducer.jobs.cancel("job"))
+        await call(lambda reducer: reducer.jobs.submit("new", Submission.of(Spec(from_job="job", **spec))))
+        for shard in 1, 2:
+            await save("new", shard)
+        result = (await call(lambda reducer: reducer.jobs.wait("new", 3))).job.result
+        assert (result.redrawn, list(result.flags["redrawn"])) == ({"retried": 4}, [1])
+
+    run(scenario)
+
+
+def test_a_teams_job_with_many_timed_draws_is_not_pooled_on_the_event_loop():
+    spec, rows = Spec(shards=10_000, deadline_s=9), bytes(10_000 * packed().size)
+    timed = Reports(rows, {key: drawn("w", key) for key in range(10_000)})
+    assert costs.is_light(spec, costs.weight(spec, 10_000, Reports(rows, {1: "w"}).size_bytes))
+    assert not costs.is_light(spec, costs.weight(spec, 10_000, timed.size_bytes))
 
 
 def test_plain_names_keep_their_bytes():

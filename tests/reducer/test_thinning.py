@@ -4,8 +4,9 @@ import asyncio
 
 import pytest
 
+from clippool.model.provenance import Provenance
 from clippool.model.spec import key_of
-from clippool.protocol import beaten
+from clippool.protocol import beaten, values
 from clippool.protocol.beaten import Beaten
 from clippool.protocol.messages import Copy, ReadJob
 from clippool.protocol.replay import replay
@@ -43,6 +44,18 @@ def test_many_rivals_are_dropped_and_a_restart_does_not_bring_them_back(little_r
         await asyncio.sleep(3)
         assert len(world.processes["n0/0"].reducer.state.jobs[key_of("job")].table.workers()) == 20
 
+    run(scenario)
+
+
+def test_rivals_are_dropped_though_one_read_brings_only_a_part_of_a_slice(little_room, monkeypatch):
+    async def scenario(world):
+        team = await Team(world).submit(close="hold")
+        for attempt in range(20):
+            await team.report(SHARDS, attempt, worker=Provenance(f"w{attempt}", seconds=bytes(1000)))
+        await asyncio.sleep(6)
+        assert held(team) == [20] * 3
+
+    monkeypatch.setattr(values, "SLICE_BYTES", 4000)
     run(scenario)
 
 

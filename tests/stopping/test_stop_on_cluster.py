@@ -136,8 +136,9 @@ def test_an_unfit_baseline_or_heir_is_refused(client, name):
         submit(client, f"{name}-2", shards=500, stop=baseline(client, name))
     with pytest.raises(clippool.Invalid, match="needs a value_range"):
         client.submit(f"{name}-2", from_job=name, value_range=None, stop={"half_width": 0.1})
+    client.submit(f"{name}-unsized", shards=2000, deadline_s=600, value_range=(0, 1)).cancel()
     with pytest.raises(clippool.Invalid, match="needs rollouts_per_shard"):
-        client.submit(f"{name}-2", from_job=name, rollouts_per_shard=None, stop={"half_width": 0.1})
+        client.submit(f"{name}-2", from_job=f"{name}-unsized", stop={"half_width": 0.1})
 
 
 def test_a_nodes_death_during_a_look_changes_no_verdict(tmp_path):

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import TypeVar
 
+from clippool.model.report import packed
 from clippool.model.spec import Spec
 
 # Measured costs of `conclude`, to within a factor of three.
@@ -19,7 +20,15 @@ class Heavy(partial[T]):
     """Work that is large enough to run in another process. It and its result can be pickled."""
 
 
+def weight(spec: Spec, reports: int, size_bytes: int) -> int:
+    """How many plain reports take as long to pool. With no task, only their size shows their draws."""
+    metrics = len(spec.metrics or ()) or 1
+    draws = 0 if spec.task else max(size_bytes - reports * packed(metrics).size, 0) / (4 + 8 * metrics)
+    return reports + int(draws * DRAW_S / VALUE_S)
+
+
 def pooling_s(spec: Spec, reports: int) -> float:
+    """`reports` is their `weight`, here and below."""
     once_s = METRIC_S + reports * VALUE_S + len(spec.groups or ()) * GROUP_S
     if spec.task:  # its reports list their draws
         once_s += min(reports * (spec.most_rollouts or 1), MAX_DRAWS) * DRAW_S

@@ -92,11 +92,12 @@ class Looks:
             if not (readable := self.rule.readable(places)):
                 return math.inf
             count = int((places < readable[-1]).sum())
-            is_costly = costs.pooling_s(self.rule.spec, count) > costs.LOOKS * costs.MAX_LIGHT_S
+            weight = costs.weight(self.rule.spec, count, count * self._table.row_bytes())
+            is_costly = costs.pooling_s(self.rule.spec, weight) > costs.LOOKS * costs.MAX_LIGHT_S
             if is_costly and self._is_met:
                 return -math.inf
             read_at = self._at + max(
-                LATER_S if count == self._count else SOON_S, _rest_s(self.rule.spec, count)
+                LATER_S if count == self._count else SOON_S, _rest_s(self.rule.spec, weight)
             )
             read_at = max(read_at, self._setbacks.until("look"))
             if read_at > now and (not is_sealed or self._setbacks.until("look") > now) and not self._is_met:

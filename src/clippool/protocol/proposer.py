@@ -305,7 +305,7 @@ class Proposer:
         own.prepare(turn.submitted, now, insists=not job.entry and job.is_sealed)
         if _is_light(job):
             own.pool_ahead()
-            self._sealing.add(job.key, costs.pooling_s(job.spec, job.table.count))
+            self._sealing.add(job.key, costs.pooling_s(job.spec, _weight(job)))
 
     def _keep_going(self, turn: Turn, own: Round, now: float) -> float:
         """Resend, send a heartbeat or give up, as is due. Returns when to look at the round again."""
@@ -400,13 +400,17 @@ class Proposer:
         return since + _doubled(_stall_s(job), failed) if ahead else now
 
 
+def _weight(job: JobReplica) -> int:
+    return costs.weight(job.spec, job.table.count, job.table.count * job.table.row_bytes())
+
+
 def _is_light(job: JobReplica) -> bool:
-    return bool(job.entry) and costs.is_light(job.spec, job.table.count)
+    return bool(job.entry) and costs.is_light(job.spec, _weight(job))
 
 
 def _stall_s(job: JobReplica) -> float:
     """How long a sound peer may be silent while it pools."""
-    return 0 if not job.entry or _is_light(job) else STALL_SHARE * costs.pooling_s(job.spec, job.table.count)
+    return 0 if not job.entry or _is_light(job) else STALL_SHARE * costs.pooling_s(job.spec, _weight(job))
 
 
 def _timeout_s(job: JobReplica, replica: Replica, queue_s: float) -> float:

@@ -16,6 +16,10 @@ MIN_TURN_S, MAX_TURN_S = 0.005, 0.015
 MIN_LONG_S = 0.5  # longer jobs queue apart, so that the others need not wait for them
 
 
+def _weight(sealed: Sealed) -> int:
+    return costs.weight(sealed.entry.spec, len(sealed.reports.array), sealed.reports.size_bytes)
+
+
 class Pooler:
     """Light jobs are pooled on the event loop. The others run off it, from a short queue and a long one."""
 
@@ -31,7 +35,7 @@ class Pooler:
         return self._now() - self._waiting[0][0] if self._waiting else 0
 
     def add(self, asker: Round, sealed: Sealed) -> None:
-        spec, reports = sealed.entry.spec, len(sealed.reports.array)
+        spec, reports = sealed.entry.spec, _weight(sealed)
         if costs.is_light(spec, reports):
             if not self._waiting:
                 self._loop.call_soon(self._take_turn)
@@ -61,7 +65,7 @@ class Pooler:
         async with thread:
             if asker.needs(sealed):
                 spec, now_ms = sealed.entry.spec, self._ports.clock.wall_ns() // 10**6
-                work = costs.pooling_work(spec, len(sealed.reports.array), conclude, sealed, now_ms)
+                work = costs.pooling_work(spec, _weight(sealed), conclude, sealed, now_ms)
                 try:
                     closed: Pooled = await self._ports.offload(work)
                 except Exception as error:

@@ -82,7 +82,16 @@ class JobReader:
             self._doubts.in_job(found.owner, sources_in(reports)),
         )
         return await self._offload(
-            costs.pooling_work(spec, len(reports.array), _peek, job_id, spec, reports, age_s, *facts)
+            costs.pooling_work(
+                spec,
+                costs.weight(spec, len(reports.array), reports.size_bytes),
+                _peek,
+                job_id,
+                spec,
+                reports,
+                age_s,
+                *facts,
+            )
         )
 
     async def wanted(self, job_id: str, loop: Loop, limit: int, team: str | None = None) -> Wanted:
@@ -100,7 +109,9 @@ class JobReader:
         doubted = self._doubts.in_job(found.owner, sources_in(reports))
         facts = delays, _failed_before(found, answer), doubted, self._maps.current.known_format
         listed = await self._offload(
-            costs.pooling_work(spec, count, wanted, spec, answer, loop, limit, *facts)
+            costs.pooling_work(
+                spec, costs.weight(spec, count, reports.size_bytes), wanted, spec, answer, loop, limit, *facts
+            )
         )
         if spec.stop:
             to = Loop.at(listed.next, listed.generation)
