@@ -19,12 +19,13 @@ import numpy as np
 
 from clippool import pool
 from clippool.model.report import summarize
+from clippool.worker.machine import WorkerMachine
 from tests.scheduler.agents import AgentFleet, World, result_of
 
 SCORES = "slow failures", "slow passes", "cost"
 MIXED = World(slots=(8, 4, 4, 2, 2, 2, 1, 1, 1, 1, 1, 2), rollouts=10, slow=1, preempted=0.1, crashes=0.002)
-BRIEF = World(shards=2000, slots=(1,) * 600, slow=6, draw_s=1)
-AT_ONCE = replace(BRIEF, slots=(67,) * 600, draw_s=2)
+BRIEF = World(shards=2000, slots=(1,) * 600, slow=6, draw_s=0.3)
+AT_ONCE = replace(BRIEF, slots=(67,) * 600, draw_s=1)
 SUITES = {
     "truth": {score: replace(MIXED, score=score) for score in SCORES},
     "functions": {kind: replace(MIXED, function=kind) for kind in ("generator", "list")},
@@ -44,7 +45,7 @@ SUITES = {
 
 
 def measure(world, has_stretch, seed):
-    AgentFleet.CHECK_COST = math.inf
+    AgentFleet.CHECK_COST, WorkerMachine.check = math.inf, lambda _: None
     fleet, job, firsts = world.run(seed)
     slots = [0.0] * sum(world.slots[: len(world.slots) - world.slow])
     for seconds in firsts[:, :, 1].ravel().tolist():

@@ -63,9 +63,9 @@ class Dealer:
             is_choosy
             and worker.slowness > 1
             and fleet.sound
-            and shards.undealt < worker.slowness * fleet.slots
+            and shards.undealt < 2 * worker.slowness * fleet.slots
         ):
-            return None  # its shard would outlast the job's queue
+            return None  # its shard might outlast the job's queue
         if is_choosy and 2 * member.overtaken > worker.info.slots and shards.is_last_wave:
             return None
         is_past_share = job.shares.is_past(worker, member, fleet)

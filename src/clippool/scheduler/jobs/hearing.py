@@ -116,24 +116,12 @@ def _hear_progress(job: JobState, shard: OpenShard, attempt: Attempt, news: News
                 job.closing.is_pass_fail = False
             if rival := shard.earliest.get(draw.rollout):
                 job.compare_copies(shard.index, rival.draw.scores, draw.scores)
-        _note_speed(job, shard, worker, [draw.seconds for draw in new], 1, now)
+        job.note_speed(shard.index, worker, [draw.seconds for draw in new], 1, now)
         shard.take(attempt, had)
     if attempt.asked_end is not None and (attempt.end < end or not shard.unstarted(attempt)):
         attempt.asked_end = None
     if attempt.end < end or shard.has_all_scores:
         job.shards.touch(shard)
-
-
-def _note_speed(
-    job: JobState, shard: OpenShard, worker: str, seconds: list[float], width: int, now: float
-) -> None:
-    """Learn from draws of `width` rollouts each, unless they are instant and all score alike."""
-    member = job.members[worker]
-    member.note_draws(width * len(seconds), sum(seconds), job.shards.rollouts)
-    job.shares.note_change(member, now)
-    if member.has_varied or not job.shares.is_instant(member):
-        for each in seconds:
-            job.lengths.add(each / width, shard.group, shard.index, worker)
 
 
 def _hear_end(job: JobState, shard: OpenShard, attempt: Attempt, news: News, now: float) -> None:
@@ -157,7 +145,7 @@ def _finish(job: JobState, shard: OpenShard, attempt: Attempt, news: News, now: 
     if (record := news.record) and not 0 < news.steps <= attempt.steps:
         attempt.record, attempt.is_batch = record, True
         job.closing.is_pass_fail &= record.n == 1 and _PASS_FAIL.issuperset(record.values(job.metrics)[::3])
-        _note_speed(job, shard, worker, [news.elapsed_s], job.shards.rollouts, now)
+        job.note_speed(shard.index, worker, [news.elapsed_s], job.shards.rollouts, now)
         if shard.whole and shard.whole.record:
             job.compare_copies(
                 shard.index, shard.whole.record.values(job.metrics), record.values(job.metrics)

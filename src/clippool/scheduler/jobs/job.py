@@ -1,7 +1,6 @@
 """One job, as the rest of the scheduler sees it. Each event may leave messages for the homes in `mail`."""
 
 import hashlib
-from collections import Counter
 from collections.abc import Sequence
 from functools import cached_property
 from itertools import zip_longest
@@ -11,7 +10,14 @@ from msgspec import Raw
 
 from clippool.model.codec import to_json
 from clippool.model.fleet import Subject
-from clippool.model.provenance import EVERY_ROLLOUT, LostDraw, Source, worker_of, workers_of
+from clippool.model.provenance import (
+    EVERY_ROLLOUT,
+    LostDraw,
+    Source,
+    unpack_scores,
+    unpack_seconds,
+    workers_of,
+)
 from clippool.model.rows import Rows
 from clippool.model.spec import Spec, key_of
 from clippool.scheduler import tickets
@@ -27,6 +33,7 @@ from clippool.stopping import Advice, waiting
 from clippool.wire.work import Assignment
 
 MAX_TICK_S = 0.25
+MAX_RECALLED_DRAWS = 4096
 _ANY_TEAM = " "  # of a worker whose report does not say. No token has this name
 
 
@@ -68,7 +75,6 @@ class TaskJob(JobState):
         self._has_ended = self._was_settled = False
         self._advice: Advice | None = None
         self._passed: set[int] = set()  # open shards that no look waits for
-        self._taken_earlier = Counter[str]()  # by name: the saved shards of workers that have not asked yet
 
     @property
     def has_timers(self) -> bool:
@@ -108,7 +114,6 @@ class TaskJob(JobState):
     def deal(self, worker: Profile, fleet: Census, now: float, keep_last: bool) -> Dealt | None:
         if not self.eligibility.admits(worker.info):
             return None
-        self.members[worker.id].taken += self._taken_earlier.pop(worker.info.name, 0)
         dealt = self._dealer.deal(worker, fleet, now, keep_last)
         self.settle(now)
         return dealt
@@ -244,6 +249,32 @@ class TaskJob(JobState):
         self.eligibility = self.invited._replace(without=self.invited.without | workers)
         return before != workers
 
+    def _learn_from_saved(
+        self, shards: Sequence[int], sources: Sequence[Source], rows: Rows | None, now: float
+    ) -> None:
+        """Recover from the saved reports what an earlier scheduler knew: shares, speeds and lengths."""
+        rollouts = self.shards.rollouts
+        step = max(len(shards) * rollouts // MAX_RECALLED_DRAWS, 1)
+        for at, (shard, source) in enumerate(zip(shards, sources, strict=True)):
+            name, team = _subjects(source)[0]
+            member = self.members[worker := id_of(name, None if team == _ANY_TEAM else team)]
+            member.taken += not self.spec.from_job
+            if at % step or isinstance(source, str):
+                continue
+            self.closing.is_pass_fail &= bool(source.scores) and {*unpack_scores(source.scores)} <= {
+                0,
+                1,
+                None,
+            }
+            if self.spec.from_job:  # they may be another fleet's
+                continue
+            if rows is not None:
+                member.note_estimate(float(rows["values"][at, 0, 0]))
+            width = 1 if source.scores else rollouts
+            if seconds := [each for each in unpack_seconds(source.seconds) if each is not None]:
+                member.first_dealt_at = member.first_dealt_at or now
+                self.note_speed(shard, worker, seconds, width, now)
+
     def reconcile(
         self, generation: int, shards: Sequence[int], sources: Sequence[Source], rows: Rows | None, now: float
     ) -> None:
@@ -253,10 +284,7 @@ class TaskJob(JobState):
             if self.adviser:
                 self.adviser.add_saved(rows, sources)
         if not self.shards.deck:
-            self._taken_earlier.update(map(worker_of, sources))
-            self.closing.is_pass_fail &= rows is None or bool(
-                (abs(rows["values"][..., 0] - 0.5) <= 0.5).all()
-            )
+            self._learn_from_saved(shards, sources, rows, now)
         if generation > self.generation:
             self.shards.retry_spent()
         self.generation = max(generation, self.generation)

@@ -21,6 +21,7 @@ Timing = tuple[float, int, int, int, bool]  # seconds, group, shard, the worker'
 SLOW, LAGGING = 3.0, 1.25  # margins
 RATE = 0.25
 MAX_HAZARD = 5.0  # of one draw, so that it takes several to show a worker slow
+MAX_SHARD_EVIDENCE = 0.35 * SLOW_EVIDENCE  # and several shards, since a few tasks may be far longer
 MIN_DRAW_S = 0.002  # below this, timings are noise
 MIN_SLOW_S = 0.25  # a busy machine can hold up all of its draws for this long
 MIN_KEPT, KEPT_WAVES = 1024, 4
@@ -128,9 +129,12 @@ class Lengths:
         hazards, finished = _Hazards(seconds, group, is_finished), np.bincount(worker, is_finished)
         dispersion = _dispersion(timings[:, 2], is_finished, hazards.at(seconds, group))
 
+        pairs, pair = np.unique(timings[:, 2].astype(np.int64) * len(numbers) + worker, return_inverse=True)
+
         def evidence(margin: float) -> Floats:
-            expected = np.bincount(worker, hazards.at(seconds / margin, group) * (seconds > MIN_SLOW_S))
-            logs = ((1 - RATE) * expected + math.log(RATE) * finished) / dispersion
+            expected = hazards.at(seconds / margin, group) * (seconds > MIN_SLOW_S)
+            by_shard = np.bincount(pair, (1 - RATE) * expected + math.log(RATE) * is_finished) / dispersion
+            logs = np.bincount(pairs % len(numbers), np.minimum(by_shard, MAX_SHARD_EVIDENCE)).astype(float)
             return (
                 logs if 2 * (logs > 1).sum() < len(logs) else np.minimum(logs, 0)
             )  # or the rest are too fast

@@ -86,6 +86,15 @@ class JobState:
         is_whole = attempt.is_batch and not attempt.draws
         return self.shards.rollouts if is_whole else 1
 
+    def note_speed(self, shard: int, worker: str, seconds: list[float], width: int, now: float) -> None:
+        """Learn from finished draws of `width` rollouts each, unless they are instant and all score alike."""
+        member = self.members[worker]
+        member.note_draws(width * len(seconds), sum(seconds), self.shards.rollouts)
+        self.shares.note_change(member, now)
+        if member.has_varied or not self.shares.is_instant(member):
+            for each in seconds:
+                self.lengths.add(each / width, self.shards.group_of[shard], shard, worker)
+
     def note_failure(self, attempt: Attempt, error: str) -> None:
         failure = Failure(attempt.shard, error, attempt.worker.info.name, attempt.number)
         self.outbox.note_failure(failure, self.generation)

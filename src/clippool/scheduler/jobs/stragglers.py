@@ -102,6 +102,8 @@ class Stragglers:
             if may_be_replaced and attempt.steps < attempt.started and self._policy != "replicate":
                 self._copy(shard, attempt, (attempt.steps, attempt.started), 1)
         elif shard.backups < MAX_BACKUPS and attempt is shard.live[-1] and not shard.has_all_scores:
+            if attempt.steps < shard.live[0].steps:  # a backup that lags as well shows that the shard is long
+                return
             fresh_s = self._shards.rollouts * self._lengths.mean_s
             if may_be_replaced or (
                 shard.unstarted(attempt) and min(map(self._remaining_s, shard.live)) > LAG * fresh_s
