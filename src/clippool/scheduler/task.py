@@ -241,8 +241,7 @@ class TaskScheduler:
                 for key, (who, number, until) in self._parked.items()
             }
         profile, heard = worker.profile(info), {news.job: None for news in tell.news}
-        if tell.wants:
-            self._note_free_slots(worker, info, tell.wants, now)
+        self._note_free_slots(worker, info, max(tell.free, tell.wants or 0), now)
         orders = [order for news in tell.news if (order := self._hear(worker, profile, news, now))]
         for job in filter(None, map(self.jobs.get, heard)):
             if job.mail or job.shards.wanting or job.id not in self._active:

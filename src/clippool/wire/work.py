@@ -164,6 +164,7 @@ class Tell(Struct, omit_defaults=True, gc=False):
     leaving: bool = False
     wants: Annotated[int, Meta(ge=0, le=MAX_SLOTS)] | None = None
     number: Serial = 0
+    free: Count = 0  # its idle slots. One that still cleans up after a stopped attempt is not idle
 
 
 class Order(Struct, omit_defaults=True, gc=False):
