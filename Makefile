@@ -7,13 +7,23 @@ BUILD_INPUTS := pyproject.toml $(wildcard setup.py src/clippool/*/*.[ch])
 TEST_PROCESSES ?= $(shell $(PYTHON) -c "import os; print(max(len(os.sched_getaffinity(0)) * 5 // 8, 2))")
 PYTEST_OPTIONS := -n $(TEST_PROCESSES) --dist loadgroup --no-loadscope-reorder -ra
 
-.PHONY: demo test test-floors lint
+# Tests start thousands of processes, and numpy would start a thread for each core in every one.
+quick test test-floors: export OPENBLAS_NUM_THREADS = 1
+
+.PHONY: demo quick test test-floors lint bytecode
 
 demo: $(VENV)/installed
 	$(BIN)/clippool demo
 
-test: $(VENV)/installed-dev
+quick: bytecode
+	$(BIN)/pytest $(PYTEST_OPTIONS) --quick
+
+test: bytecode
 	$(BIN)/pytest $(PYTEST_OPTIONS)
+
+# Where PYTHONDONTWRITEBYTECODE is set, each of those processes would otherwise compile the source again.
+bytecode: $(VENV)/installed-dev
+	@$(BIN)/python -m compileall -q src
 
 # Each dependency at the least version that pyproject.toml allows, in an environment of its own.
 FLOORS := build/floors
