@@ -22,7 +22,7 @@ def after_s(data, seconds):
 
     async def run():
         transport, general = Mock(**{"is_closing.return_value": False}), Mock()
-        protocol = posts.Posts(Mock(), Mock(), lambda: general, Mock(), transport)
+        protocol = posts.Posts(Mock(), Mock(is_closing=False), lambda: general, Mock(), transport)
         protocol.connection_made(transport)
         protocol.data_received(data)
         for _ in range(seconds // posts.CHECK_EVERY_S):
