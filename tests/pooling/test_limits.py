@@ -100,3 +100,20 @@ def test_one_report_with_a_false_n_and_no_score_costs_no_width(rng):
     x = rng.normal(0.6, 0.1, 2000)
     n = {"pass": np.where(IDS == 0, 30000, 20), "safe": np.where(IDS == 0, 0, 20)}
     assert np.ptp(pool({"pass": x, "safe": x}, 100.0, n).metrics["safe"].interval) < 0.2
+
+
+@limit("a group far from the rest has no yardstick but its own two workers")
+@pytest.mark.parametrize("lie", [3, -50])
+def test_the_liar_of_two_workers_is_cut_in_a_group_far_from_the_rest(lie):
+    workers, groups = IDS // 200, IDS // 400
+    honest = np.random.default_rng(0).standard_normal(2000) + np.sign(lie) * 20 * (groups == 2)
+    result = pool(honest + 21 * lie * (workers == 4), 1, 20, workers=workers, groups=groups)
+    assert result.suspect_workers == ["4"]
+    assert abs(result.estimate - honest.mean()) < 2 * result.stderr < 0.06
+
+
+@limit("a worker that got the shards that others left over looks like a broken one")
+def test_a_cut_worker_does_not_widen_the_interval_of_a_job_with_a_task(rng):
+    costs = rng.lognormal(0, 0.5, (72, 20)) * np.where(IDS[:72] % 12, 1, 1000)[:, None]
+    low, high = Run.of_rollouts(costs, IDS[:72] % 12).pool(value_range=None, task="t:f").interval
+    assert high < 2 * low
