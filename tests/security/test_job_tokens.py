@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import subprocess
 
 import pytest
 from msgspec.structs import replace
@@ -11,8 +12,9 @@ from clippool.ledger import admin
 from clippool.model import grants
 from clippool.model.report import packed
 from clippool.model.spec import key_of
+from clippool.simulate.checker.programs import shard_task
 from clippool.wire import stream
-from tests.node.harness import cli, eventually
+from tests.node.harness import cli, command, eventually
 from tests.plain_http import assert_problem, new_id, report
 
 SPEC = {"shards": 400, "deadline_s": 600}
@@ -155,10 +157,13 @@ def test_making_many_writes_nothing_to_the_ledger(lab, tokens, job):
     assert by_json(lab, made["box-39999"], [(job.id, 399), (job.id, 0)]) == [(1, "not_assigned")]
 
 
-def test_the_command_makes_one(lab, tokens, job):
+def test_the_commands_make_one_and_report_with_it(lab, tokens, job, tmp_path):
     env = os.environ | lab.env() | {"CLIPPOOL_TOKEN": tokens["red"]}
     token = cli("token", job.id, "--shards", "5-6", "--worker", "box", "--ttl", 60, env=env).stdout.strip()
     assert by_json(lab, token, [(job.id, 6), (job.id, 7)]) == [(1, "not_assigned")]
+    (tmp_path / "own.csv").write_text("shard,estimate,precision,n\n5,0.5,10,4\n")
+    cli("report", tmp_path / "own.csv", "--job", job.id, env=env | {"CLIPPOOL_TOKEN": token})
+    assert job.explain(5).report.worker == "box"
 
 
 @WAYS
@@ -182,3 +187,20 @@ def test_a_limited_fleet_is_dealt_only_its_teams_shards(lab, tokens):
 
     eventually(take)
     assert set(dealt) == {"red", "green"}
+
+
+def test_a_limited_fleets_worker_runs_jobs_whose_reports_name_its_token(lab, tokens):
+    env = os.environ | lab.env() | {"CLIPPOOL_TOKEN": tokens["both"]}
+    spec = {
+        "task": shard_task.NAME,
+        "rollouts_per_shard": 2,
+        "params": {"kind": "pass_fail", "broken": [], "flaky": False},
+    }
+    with subprocess.Popen(command("worker", "--task", shard_task.NAME, "--slots", 1), env=env) as worker:
+        try:
+            for team in "red", "green":
+                with lab.client(tokens[team]) as client:
+                    (job := client.submit(new_id(), shards=3, deadline_s=600, **spec)).result(90)
+                    assert [one.token for one in job.reports()] == ["both"] * 3
+        finally:
+            worker.kill()

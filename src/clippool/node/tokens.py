@@ -54,6 +54,12 @@ async def _check_upgraded(ledger: Store, feature: str) -> None:
         raise Conflict(f"{feature} needs every node to be upgraded")
 
 
+async def _check_all_can_read(ledger: Store, tokens: Tokens) -> None:
+    for name, one in tokens.items():
+        if one.teams or one.previous or "read_all" in one.roles:
+            await _check_upgraded(ledger, f"the token {name}")
+
+
 async def add(ledger: Store, name: str, roles: list[str], teams: Collection[str] = ()) -> str:
     """Returns the token, once the nodes have had time to read it. It replaces one that is unconfirmed."""
     for each in name, *teams:
@@ -135,6 +141,7 @@ async def confirm(ledger: Store, names: Collection[str] | None) -> list[str]:
     if unknown := [name for name in names or () if name not in waiting and name not in working]:
         raise NotFound(f"no token is named {unknown[0]!r}")
     chosen = {name: one for name, one in waiting.items() if names is None or name in names}
+    await _check_all_can_read(ledger, chosen)
     await change_tokens(ledger, lambda tokens: _without_revoked(ledger, chosen | tokens))
     await _settle(ledger, chosen)
     return sorted(names or chosen)
@@ -155,6 +162,7 @@ async def restore(ledger: Store, saved: dict[bytes, bytes], is_current: bool) ->
         return await _without_revoked(ledger, restored) | await _without_revoked(ledger, tokens)
 
     on, off = (unpack_tokens(saved.get(key)) for key in (TOKENS_KEY, UNCONFIRMED_KEY))
+    await _check_all_can_read(ledger, on if is_current else {})
     working = await change_tokens(ledger, partial(with_restored, on if is_current else {}))
     rest = {name: one for name, one in (off | on).items() if name not in working}
     await change_tokens(ledger, partial(with_restored, rest), UNCONFIRMED_KEY)

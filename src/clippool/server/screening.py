@@ -13,7 +13,7 @@ from clippool.model.tokens import Caller, may_report, why_not_theirs
 from clippool.protocol.judging import NO_SUCH_JOB
 from clippool.reducer.jobs import Jobs, id_of, owner_of
 
-MAX_QUICK_CHECKS = 200  # reports times ranges. For more, numpy is faster
+MAX_QUICK_CHECKS = 2000  # reports times ranges. For more, numpy is faster
 RANGES_AT_ONCE = 16  # other requests wait meanwhile
 JOBS_AT_ONCE = 500
 
@@ -24,11 +24,16 @@ def passes(jobs: Jobs, caller: Caller, rows: bytes, metrics: tuple[str, ...] = (
     """Whether a quick look shows that the caller may send all of these reports. If not, ask `refusals`."""
     if not caller.is_screened:
         return True
-    layout, grant = packed(len(metrics) or 1), caller.grant
-    if grant:
-        is_small = len(rows) // layout.size * len(grant.shards) <= MAX_QUICK_CHECKS
-        return is_small and all(grant.covers(row[0], row[1]) for row in layout.iter_unpack(rows))
-    known = map(jobs.known, set(memoryview(rows).cast("Q")[:: layout.size // 8]))
+    words = packed(len(metrics) or 1).size // 8
+    keys = set(memoryview(rows).cast("Q")[::words])
+    if grant := caller.grant:
+        shards = memoryview(rows).cast("I")[2 :: 2 * words].tolist()
+        if keys != {key_of(grant.job)} or len(shards) * len(grant.shards) > MAX_QUICK_CHECKS:
+            return False
+        for one in grant.ranges:
+            shards = [shard for shard in shards if shard not in one]
+        return not shards
+    known = map(jobs.known, keys)
     return all(job and may_report(caller.team, owner_of(job)) for job in known)
 
 
