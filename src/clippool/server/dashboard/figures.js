@@ -16,7 +16,7 @@ const DOUBTS = {
   workers_differ: "Workers disagree more than chance allows. Declare groups, or look for workers set up differently.",
   far_cut: "A few far reports were cut, but may be honest. Run those shards again, or declare a value range.",
   far_counted: "A set of far reports was counted, but may be lies. Declare groups, or run those shards again.",
-  n_clipped: "A few reports claim far more rollouts than the rest, perhaps truly. Declare rollouts_per_shard.",
+  n_clipped: "A few reports claim far more rollouts than the rest, perhaps truly. Declare max_rollouts_per_shard.",
   sizes: "n varies with the score. If each shard should count alike, set weighting to shards.",
   precision: "The mean by precision differs from the mean by n.",
   redrawn:
