@@ -22,7 +22,7 @@ from clippool.scheduler.messages import Census
 COPY_BUDGET, MIN_COPIED_SHARDS = 0.03, 4  # the share of a job's rollouts that its backups may repeat
 MAX_BACKUPS = 2  # of one shard function
 LAG = 2  # times the usual time
-TELLING_DRAWS = 3
+TELLING_DRAWS = 2
 CHANCE = 0.06  # that a sound worker's draws of a shard are all longer than the others'
 
 
