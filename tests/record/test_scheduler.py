@@ -2,6 +2,7 @@
 
 from contextlib import closing
 
+from clippool.model.stop import Goal
 from clippool.record.doubts import Doubted, Findings
 from tests.plain_http import new_id
 from tests.record.test_cluster import FAULTY, faulty_lab, finish, listed, team_of
@@ -38,6 +39,16 @@ def test_an_avoided_worker_runs_only_other_owners_jobs_until_it_is_watched():
 def test_doubts_never_idle_most_of_a_jobs_workers():
     doubt(fleet := seasoned_fleet(), "", [0, 1, 2])
     assert runners(fleet, None) == {0, 1, 2, 3, 4}
+
+
+def test_a_goal_is_dealt_on_past_a_look_that_only_its_doubted_workers_keep_unmet():
+    dealt = []
+    for doubted in [], [0, 1]:
+        fleet = Fleet([Machine(8) for _ in range(2)], lambda _, __, shard: Plan(1, record(shard)))
+        doubt(fleet, "", doubted, is_avoided=False)
+        job = fleet.submit(shards=300, value_range=(0, 1), stop=Goal(0.2))
+        dealt.append(len(fleet.run(until=45) and job.reports))
+    assert dealt == [100, 300]
 
 
 def test_a_worker_that_jobs_with_no_task_cast_doubt_on_is_dealt_nothing(cluster, tmp_path):

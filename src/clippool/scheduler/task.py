@@ -428,6 +428,11 @@ class TaskScheduler:
     def _review(self, now: float) -> None:
         self._review_at = now + REVIEW_S
         self._crews = {}
+        for job in self.jobs.values() if self.doubts.edition else ():
+            if job.id not in self._unread and (adviser := job.adviser):
+                adviser.doubt(self.doubts.in_job(job.owner, adviser.sources))
+                if adviser.is_stale:
+                    self._changed(job, now)
         if now > self._opens_at + ROLL_S:
             self.roll.keep_only(set(self.jobs))
         for id in self._exhibited.keys() - self.standings.probation.exhibited_jobs():

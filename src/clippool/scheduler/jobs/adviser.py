@@ -2,7 +2,7 @@
 
 import logging
 import math
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterable, Sequence
 
 import numpy as np
 
@@ -35,6 +35,15 @@ class Adviser:
     @property
     def has_timers(self) -> bool:
         return self.is_stale or self._closes_by < math.inf
+
+    @property
+    def sources(self) -> Iterable[Source]:
+        return filter(None, self._provenance.values())
+
+    def doubt(self, workers: frozenset[str]) -> None:
+        """Its looks must doubt the same workers as the replicas' do, or the job would wait at one."""
+        if workers is not self._rule.doubted and workers != self._rule.doubted:
+            self._rule.doubted, self.is_stale = workers, True
 
     def add(self, report: ShardReport) -> None:
         worker = key_of(report.source.worker)
