@@ -13,7 +13,8 @@ shows that. But many programs call `fail`, and then report the rerun with the de
 The set merges like the job's other notes, is stored with the result, and is the start of a `from_job`'s. It is a compressed bitmap, so it has no cap, unlike the
 failures' texts. The loss is worked out when reports are read, so a plain report keeps its bytes, and `verify` gets it with the counted reports.
 
-Our own scheduler lists what it loses, so in a job with a task only the shards that an earlier job left unreported are marked.
+Our own scheduler lists what it loses, so in a job with a task only the shards that an earlier job began and left unreported are marked. Failures alone were
+not enough there: a deadline cuts off just the slow draws, and records none. So the scheduler adds its open shards to the set, with the count of rollouts that it sends every 2 s.
 
 **A wrong guess.** The rule first applied to every job. That changed the bytes of old jobs' counted reports on an upgraded node. It now applies from format 8.
 

@@ -6,7 +6,10 @@ import math
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from itertools import chain
 from random import Random
+
+from msgspec.structs import replace
 
 from clippool.dispatch.port import FleetView, OpenJob, SchedulingPort
 from clippool.dispatch.verdicts import Verdicts
@@ -23,6 +26,7 @@ from clippool.model.fleet import WorkerStatus
 from clippool.model.note import Note
 from clippool.model.report import packed
 from clippool.model.spec import key_of
+from clippool.protocol.reruns import FailedShards
 from clippool.protocol.verdicts import redo_request
 from clippool.scheduler import tickets
 from clippool.scheduler.identities import subject_of
@@ -206,7 +210,9 @@ class Schedulers:
                 if isinstance(step, Save):
                     saving = port.save(job.id, [each.source for each in step.reports], _rows(job, step))
                     if step.note:
-                        _, refused = await asyncio.gather(port.note(job.id, step.note), saving)
+                        _, refused = await asyncio.gather(
+                            port.note(job.id, _with_begun(step.note, job)), saving
+                        )
                     else:
                         refused = await saving
                     if any(refusal.code in ("closed", "unknown_job") for refusal in refused):
@@ -225,7 +231,7 @@ class Schedulers:
                     scheduler.done(job, port.now())
                 else:
                     ended = Note(map_ended=True, generation=job.generation)
-                    await port.note(job.id, ended if isinstance(step, EndMap) else step)
+                    await port.note(job.id, ended if isinstance(step, EndMap) else _with_begun(step, job))
                     scheduler.done(job, port.now())
         except Unavailable:
             scheduler.failed(job, step, port.now())
@@ -341,6 +347,18 @@ def _records_key(task: _Task) -> str:
 
 def _roll_key(task: _Task) -> str:
     return f"roll/{key_of(task.name):016x}"
+
+
+def _with_begun(note: Note, job: TaskJob) -> Note:
+    """A count of rollouts goes with the shards that have begun and have no report yet.
+
+    If the job closes without one of them, its draws are lost, and a `from_job`'s rerun stands in for them.
+    """
+    if not note.rollouts_run:
+        return note
+    begun, shards = FailedShards(), chain(job.shards.open.values(), job.shards.spent.values())
+    begun.add(shard.index for shard in shards if shard.attempts or shard.earlier_losses)
+    return replace(note, failed=begun.packed)
 
 
 def _rows(job: TaskJob, save: Save) -> bytes:
