@@ -128,7 +128,8 @@ class Schedulers:
                 raise Forbidden(
                     f"ticket: shard {news.shard} of job {news.job} was not assigned to this worker"
                 )
-            if (news.state == "finished") != (news.record is not None):
+            tells_of_draws = tell.worker.form != "record" and not news.record
+            if (news.state == "finished") != (news.record is not None) and not tells_of_draws:
                 raise Invalid("record: it must be given exactly when state is 'finished'")
         return self._task(tell.worker.task).scheduler.tell(tell, self._port.now())
 
