@@ -510,7 +510,13 @@ class Jobs:
         self.check_kept(closed)
         placement = self._quorum.placement(key)
         holders = [*placement.reducers, *(slot.leaver for slot in placement.slots if slot.leaver)]
-        holders.sort(key=lambda name: (not self._peers.is_live(name), name != self._peers.name))
+        holders.sort(
+            key=lambda name: (
+                not self._peers.is_live(name),
+                name != self._peers.name,
+                self._peers.is_slow(name),
+            )
+        )
         # Try twice: a replica may have accepted the result and not yet seen it decided.
         for pause_s in 0, FAILURE_TIMEOUT_S:
             await asyncio.sleep(pause_s)
