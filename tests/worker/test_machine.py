@@ -6,7 +6,8 @@ import pytest
 from msgspec import Raw
 
 from clippool.wire.work import Assignment, Mailbox, Order, Take, WorkerInfo
-from clippool.worker.machine import LINGER_S
+from clippool.worker.commands import Stop
+from clippool.worker.machine import LINGER_S, PAUSE_S
 from tests.worker.virtual import LOST, Clock, VirtualWorker
 
 
@@ -127,6 +128,12 @@ def test_the_time_limit_is_for_each_rollout():
     news = scene.until(20)
     assert (news.state, news.cause, news.steps, news.started, news.age_s) == ("failed", "timeout", 3, 4, 3)
     assert Scene(assignment(timeout_s=3), function="list").until(20).state == "finished"
+
+
+def test_a_paused_worker_times_nothing_out_before_it_has_heard_its_runner():
+    scene = Scene(assignment(timeout_s=3))
+    scene.until(1)
+    assert Stop(0) not in scene.machine.poll(10) and Stop(0) in scene.machine.poll(10 + PAUSE_S)
 
 
 def test_a_worker_with_notice_says_so_at_once_and_starts_no_more():

@@ -20,6 +20,7 @@ from clippool.worker.uplink import GATHER_S, RESEND_S, Uplink
 
 MAX_WANTS = 512  # in one request
 DRAW_GAP_S = 0.2  # an attempt's draws that come faster than this are told together
+PAUSE_S = 0.25  # a timer that fires this late shows that the worker itself was paused
 LINGER_S = 30.0  # how long a leaving worker holds draws that the scheduler has, but has not saved
 
 
@@ -302,7 +303,11 @@ class WorkerMachine:
 
     def _time_out(self, now: float) -> None:
         while self._timeouts and self._timeouts[0][0] <= now:
-            attempt = self._on_slots.get(heapq.heappop(self._timeouts)[1])
-            if attempt and attempt.times_out_at <= now:
+            at, id = heapq.heappop(self._timeouts)
+            if not (attempt := self._on_slots.get(id)) or attempt.times_out_at > now:
+                continue
+            if now > at + PAUSE_S:  # a score that came in time may be waiting to be heard
+                heapq.heappush(self._timeouts, (now + PAUSE_S, id))
+            else:
                 error = f"a rollout gave no score within its rollout_timeout_s of {attempt.given.timeout_s:g}"
                 self._interrupt(attempt, Outcome(error=error, cause="timeout"), now)
