@@ -63,7 +63,7 @@ class WorkerMachine:
         self._ask_for_work(now)
         for task, uplink in self._uplinks.items():
             if uplink.tell_at <= now:
-                self._out.append(Call(task, uplink.tell(now, 0, self._is_leaving)))
+                self._out.append(Call(task, uplink.tell(now, 0, self._free, self._is_leaving)))
             if self._take_at(uplink) <= now:
                 uplink.note_take(now)
                 self._out.append(Call(task, Take(uplink.info, next(uplink.numbers))))
@@ -198,7 +198,7 @@ class WorkerMachine:
                 task = uplink.info.task
                 self._uplinks[task] = self._uplinks.pop(task)  # so that equals take turns
                 self._promised += wants
-                self._out.append(Call(task, uplink.tell(now, wants, False)))
+                self._out.append(Call(task, uplink.tell(now, wants, self._free, False)))
 
     def _take_at(self, uplink: Uplink) -> float:
         return math.inf if uplink.has_work or self._is_leaving or self._free <= 0 else uplink.take_at

@@ -82,7 +82,7 @@ class Uplink:
         if not (self.attempts or self._fragments):
             self._beat_at = now + 2 * MAX_BEAT_S + RESEND_S
 
-    def tell(self, now: float, wants: int, is_leaving: bool) -> Tell:
+    def tell(self, now: float, wants: int, free: int, is_leaving: bool) -> Tell:
         self.told, room = [], MAX_DRAWS
         while self._next_due() <= now + EARLY_S and len(self.told) < MAX_NEWS and room:
             attempt = self.attempts[heapq.heappop(self._due)[1]]
@@ -93,7 +93,9 @@ class Uplink:
         self._beat_at = now + MAX_BEAT_S * (1 if self.attempts or wants else 2)
         self.unanswered_since = min(self.unanswered_since, now)
         number = next(self.numbers) if wants else 0
-        return Tell(self.info, [news for _, news in self.told], fragments, is_leaving, wants, number)
+        return Tell(
+            self.info, [news for _, news in self.told], fragments, is_leaving, wants, number, free=free
+        )
 
     def unanswered(self, now: float) -> None:
         told, self.told, self._quiet_until = self.told or [], None, now + RESEND_S
