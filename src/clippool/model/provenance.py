@@ -69,6 +69,7 @@ RolloutScores = Numbers | dict[str, Numbers]  # of the one unnamed metric, or by
 S = TypeVar("S", Provenance, Source)
 
 _encode = msgspec.msgpack.Encoder().encode
+_decode = msgspec.msgpack.Decoder(Provenance).decode
 _FIXED_BYTES, _LOST_DRAW_BYTES = 64, 48  # at most, once encoded
 
 
@@ -93,7 +94,15 @@ def source_key(source: Source) -> int:
 
 
 def _hashed(provenance: Provenance) -> int:
-    """An encoded map is never valid UTF-8, so no name has the same input to the hash."""
+    """An encoded map is never valid UTF-8, so no name has the same input to the hash.
+
+    It is hashed as a replica decodes it, since an age of 0 and one of 0.0 are encoded differently.
+
+    >>> len({_hashed(Provenance("w", lost=(LostDraw(0, "error", age),))) for age in (0, 0.0)})
+    1
+    """
+    if provenance.lost:
+        provenance = _decode(_encode(provenance))
     return int.from_bytes(hashlib.blake2b(_encode(provenance), digest_size=8).digest(), "little") or 1
 
 
