@@ -1,0 +1,86 @@
+"""Rollouts that ignore their seeds, on real workers and nodes."""
+
+import time
+from collections import Counter
+from contextlib import closing
+
+import pytest
+
+from tests.worker.crew import TIMEOUT_S, Crew, Wire, wait_for
+
+SOURCE = """
+import asyncio, os, random, time
+from pathlib import Path
+import clippool
+
+@clippool.rollout
+async def run(rollout):
+    params, score = rollout.params, random.randrange(1024) / 1024
+    Path(params["trail"], f"{rollout.shard}.{rollout.index}.{os.environ['WHO']}").write_text(str(score))
+    if rollout.index == params.get("at") and rollout.attempt == 0:
+        time.sleep(params.get("blocks_s", 0))
+        try:
+            while "gate" in params and not os.path.exists(params["gate"]):
+                await asyncio.sleep(0.01)
+        except asyncio.CancelledError:
+            await asyncio.sleep(params.get("tidies_s", 0))
+            Path("tidied").touch()
+            raise
+    return score
+"""
+
+
+@pytest.fixture
+def crew(cluster, tmp_path):
+    with closing(Crew(cluster, tmp_path)) as crew:
+        (tmp_path / f"{crew.module}.py").write_text(SOURCE)
+        yield crew
+
+
+def scores_of(crew, workers):
+    """What each of shard 0's rollouts scored on the worker in its place."""
+    return [float((crew.trail / f"0.{index}.{who}").read_text()) for index, who in enumerate(workers)]
+
+
+def test_a_worker_killed_in_its_grace_time_loses_one_draw_as_preempted(crew, tmp_path):
+    crew.hire("a")
+    job = crew.submit(1, {"at": 2, "gate": str(tmp_path / "never")}, value_range=(0, 1))
+    wait_for(lambda: (0, 2, "a") in crew.attempts())
+    crew.workers["a"].terminate()
+    crew.hire("b")
+    wait_for(lambda: (0, 4, "b") in crew.attempts())
+    crew.workers["a"].kill()
+    result = job.result(TIMEOUT_S)
+    assert result.redrawn == {"preempted": 1}
+    assert job.reports()[0].estimate == pytest.approx(sum(scores_of(crew, "aabbb")) / 5)
+    assert Counter(index for _, index, _ in crew.attempts()) == {0: 1, 1: 1, 2: 2, 3: 1, 4: 1}
+    wait_for((tmp_path / "tidied").exists)
+
+
+def test_a_blocked_loop_does_not_make_the_worker_seem_dead(crew):
+    crew.hire("a", options=["--concurrency", "4"])
+    result = crew.submit(1, {"at": 0, "blocks_s": 8}).result(TIMEOUT_S)
+    assert not result.redrawn and result.rollouts_run == 5
+
+
+def test_a_rollout_past_its_limit_cleans_up_and_gets_the_declared_score(crew, tmp_path):
+    crew.hire("a")
+    params = {"at": 0, "gate": str(tmp_path / "never"), "tidies_s": 3}
+    job = crew.submit(1, params, rollout_timeout_s=2, score_on_timeout=0)
+    assert not job.result(TIMEOUT_S).redrawn and (tmp_path / "tidied").exists()
+    assert job.reports()[0].estimate == pytest.approx(sum(scores_of(crew, "aaaaa")[1:]) / 5)
+
+
+def test_parity_carries_the_scores_of_a_worker_that_is_cut_off_in_its_first_rollout(crew, cluster, tmp_path):
+    with closing(Wire(cluster.urls[0])) as wire:
+        crew.hire("b", "c", options=["--task-version", "only-peers"])
+        wait_for(lambda: sum(each.task == crew.task for each in crew.client.workers().workers) == 2)
+        crew.hire("a", options=["--task-version", "1"], CLIPPOOL_URL=wire.url)
+        params = {"at": 0, "gate": str(tmp_path / "go")}
+        job = crew.submit(1, params, redundancy="parity:2+1", task_version="1")
+        wait_for(crew.attempts)
+        time.sleep(1)  # for it to learn its peers
+        wire.is_cut = True
+        (tmp_path / "go").touch()
+        assert not job.result(TIMEOUT_S).redrawn
+    assert job.reports()[0].scores == scores_of(crew, "aaaaa")
