@@ -15,6 +15,9 @@ to keep messages small, and what to do while a node of 0.9 remains.
 Ranking rivals after a redo does look rows up, since it sees only contested shards. Two keys of one worker are no longer known to be alike, so such a rival
 is kept among the beaten reports. That only keeps more, so `rivals.pml` is unchanged: a redo of a worker acts as a redo of every source that names it.
 
+**A bug that the seeded simulation found.** A replica works a record's key out again from what it decoded. An age of `0` is encoded as an integer and decoded as `0.0`, so
+the keys differed, and the reducer crashed on a row with no source. The tests had all used fractional ages. The key is now the hash of the record as a reader gets it.
+
 ## Slicing by bytes
 
 A slice was 18,724 rows, or 1 MB. With records it would be 6 MB, or gigabytes for large shards. An exact size needs a Python step for each record, and the size

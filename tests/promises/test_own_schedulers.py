@@ -141,6 +141,12 @@ def test_provenance_comes_back_as_it_was_sent_by_the_sdk_or_over_http(api, clien
         assert {name: one[name] for name in told} == told and "token" not in one
 
 
+def test_a_lost_draw_over_http_needs_no_age(api, client):
+    job = submit(client, shards=1, rollouts_per_shard=20)
+    api.post([report(job.id, 0, lost=[{"rollout": 3, "cause": "error"}])])
+    assert checked_result(job).redrawn == {"error": 1}
+
+
 def test_a_spool_keeps_provenance_and_a_moved_report_is_left_out_by_any_of_its_workers(client, tmp_path):
     old = submit(client, shards=3)
     with client.reporter("bad") as reporter:

@@ -208,6 +208,17 @@ def test_a_teams_job_with_many_timed_draws_is_not_pooled_on_the_event_loop():
     assert not costs.is_light(spec, costs.weight(spec, 10_000, timed.size_bytes))
 
 
+@pytest.mark.parametrize("draw", [RETRIED, LostDraw(0, "error"), LostDraw(0, "preempted", 7)])
+def test_a_lost_draw_whose_age_is_a_whole_number_has_the_same_key_on_every_replica(draw):
+    async def scenario(world):
+        await submit(world, "job", shards=2)
+        assert await send(world, Provenance("w", lost=(draw,)), 0) == []
+        await replace_every_disk(world)
+        assert await sources_in(world, "job") == {0: Provenance("w", lost=(draw,))}
+
+    run(scenario)
+
+
 def test_plain_names_keep_their_bytes():
     stored = b"\x84\xa4rows\xc4\x00\xa5names\x81\x07\xa1w\xa7metrics\x01\xa6stamps\xc4\x00"
     assert encode(Reports(names={7: "w"})) == stored
