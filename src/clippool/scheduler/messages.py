@@ -64,7 +64,7 @@ class Fate(NamedTuple):
 
     worker: str
     kind: Literal["alive", "preempted", "died"]
-    heard_at: float
+    gone_at: float  # an estimate
 
 
 # From a job to a home

@@ -77,7 +77,7 @@ class TaskScheduler:
         self._exhibited: dict[str, TaskJob | None] = {}  # to deal replays of. None: no such job is stored
         self._parked: dict[Hashable, tuple[WorkerInfo, int, float]] = {}  # with its number, and its end
         self._opens_at, self._ticked_at, self._review_at, self._match_at = now + LISTEN_S, now, now, now
-        self._began_at, self._flush_at, self._deals = now, now, 0
+        self._began_at, self._flush_at, self._full_pass_at, self._deals = now, now, now, 0
 
     @property
     def is_idle(self) -> bool:
@@ -232,10 +232,12 @@ class TaskScheduler:
         self._notice_stall(now)
         info = tell.worker
         worker = self._worker(info) if tell.leaving else self._greet(info, now)
+        was_live = worker.id in self.fleet.live
         if tell.leaving:
             self.standings.apply_to(worker)
             self.fleet.leave(worker, now)
             self.roll.note_present(worker.id, info.run_id)
+        if tell.leaving and was_live:
             self._parked = {
                 key: (who, number, until * (self._worker(who) is not worker))
                 for key, (who, number, until) in self._parked.items()
@@ -291,11 +293,18 @@ class TaskScheduler:
         """Answers to parked takes, the longest waiting first."""
         if now < self._match_at:
             return
-        for key, (info, number, until) in list(self._parked.items()):
+        answers, is_full_pass = [], now >= self._full_pass_at
+        for key, (info, number, until) in self._parked.items():
+            if not (self._order or is_full_pass):
+                break
             wants = int(bool(self._order) and now < until)
             if (dealt := self._answer(info, number, wants, now, is_last=now >= until)) is not None:
-                del self._parked[key]
-                yield key, dealt[0] if dealt else None
+                answers.append((key, dealt[0] if dealt else None))
+        for key, given in answers:
+            del self._parked[key]
+            yield key, given
+        if is_full_pass:
+            self._full_pass_at = now + MATCH_S
         self._match_at = now + MATCH_S
 
     def _deal(self, worker: Worker, info: WorkerInfo, now: float) -> Assignment | None:

@@ -43,6 +43,8 @@ class Worker:
     team: str | None = None
     info: WorkerInfo | None = None  # None: known only from a stored record
     heard_at: float = -math.inf
+    gap_s: float = MAX_BEAT_S  # between its messages, around a random moment
+    last_run_heard_at: float = -math.inf  # before it restarted
     left_at: float = -math.inf  # when it last gave notice
     shards: int = 0
     failures: int = 0
@@ -65,6 +67,10 @@ class Worker:
         """Relative to the other workers of its latest jobs."""
         logs = [math.log(pace.slowness) for pace in self.paces.values()]
         return math.exp(-sum(logs) / len(logs)) if logs else None
+
+    def hear(self, now: float) -> None:
+        gap_s, self.heard_at = min(now - self.heard_at, MAX_BEAT_S), now
+        self.gap_s += (gap_s - self.gap_s) * gap_s / (2 * MAX_BEAT_S)
 
     def profile(self, info: WorkerInfo) -> Profile:
         return Profile(self.id, info, self.slowness, self.is_hasty, self.is_suspect)
@@ -108,15 +114,17 @@ class Fleet:
         if worker.id not in self.live or worker.info != info:
             if worker.id in self.live and worker.info and worker.info.run_id != info.run_id:
                 insort(self._deaths, worker.heard_at)
+                worker.last_run_heard_at = worker.heard_at
             self.live[worker.id], worker.info, self.has_grown = worker, info, True
             self._has_teams |= bool(info.team)
             self._began_at = min(self._began_at, now)
             self.recount()
         self.live.move_to_end(worker.id)
-        worker.heard_at = now
+        worker.hear(now)
 
     def leave(self, worker: Worker, now: float) -> None:
-        worker.heard_at = worker.left_at = now
+        worker.hear(now)
+        worker.left_at = now
         if self.live.pop(worker.id, None):
             self.recount()
 
@@ -167,11 +175,11 @@ class Fleet:
         has_restarted = worker.info and worker.info.run_id != silent.run_id
         if not has_restarted and now - worker.heard_at < SILENT_S:
             return Fate(worker.id, "alive", silent.heard_at)
-        heard_at = silent.heard_at if has_restarted else worker.heard_at
+        heard_at = max(silent.heard_at, worker.last_run_heard_at) if has_restarted else worker.heard_at
         is_preempted = worker.left_at >= silent.heard_at or self._is_wave(heard_at, now)
         if not is_preempted:
             self._lone_deaths[worker.id] = heard_at
-        return Fate(worker.id, "preempted" if is_preempted else "died", heard_at)
+        return Fate(worker.id, "preempted" if is_preempted else "died", heard_at + worker.gap_s / 2)
 
     def _is_wave(self, at: float, now: float) -> bool:
         """Whether far more workers fell silent around this time than the fleet's usual rate explains."""

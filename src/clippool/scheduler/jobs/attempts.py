@@ -112,10 +112,6 @@ class Attempt:
             self.age_s = news.elapsed_s if self.is_batch and not self.draws else news.age_s
         self.started = max(self.started, self.steps)
 
-    def age_at(self, time: float, size: int) -> float:
-        """How long the running draw is known to have run, if its worker was still there at this time.
-
-        The end of an attempt's last draw would have been told at once. Any other may have ended unheard.
-        """
-        is_last = self.started >= min(self.end, size) or size == OPEN_END
-        return self.age_s + is_last * max(time - self.heard_at, 0)
+    def age_at(self, time: float) -> float:
+        """How long the running draw had run, if its worker lived until then. It would have told of an end."""
+        return self.age_s + max(time - self.heard_at, 0)

@@ -130,6 +130,8 @@ class Dealer:
         job, member, (first, end) = self._job, self._job.members[worker.id], rollouts
         if worker.info.form != "rollout":
             first, end = 0, shard.size
+        elif shard.most == OPEN_END:
+            shard.most = shard.size = 1
         elif shard.gaps:
             waiting = job.shards.waiting_rollouts * job.policy.copies
             end = min(end, first + max(waiting // max(fleet.idle_slots, 1), 1))

@@ -104,7 +104,7 @@ class Shards:
         """Stop a live attempt. Under `none`, its rollouts wait until its worker has heard and cleaned up."""
         shard = self.live[attempt]
         if cause:
-            shard.lose(attempt, cause, attempt.age_at(now, shard.size) / slowness)
+            shard.lose(attempt, cause, attempt.age_at(now) / slowness)
         self.move(shard, attempt, "stop")
         if self._runs_once:
             self.delay(shard, EVERY_ROLLOUT, now + LEASE_S + (self._spec.cleanup_s or DEFAULT_CLEANUP_S))
