@@ -29,6 +29,8 @@ worker differs for good. That case decided most of the design.
 - **A fixed term for skew.** Fleets with rare passes had some doubt 41% of the time. Each tally now carries its job's skewness.
 - **The floor.** A large fault looks like repeated tasks to the measure behind it, so it blinded the test for good. Every simulated case passed with it, and the test on real nodes showed it.
   The allowance is now at most a multiple of the errors, which shrink with each job. The price is that 20 workers with fixed tasks have some doubt about a tenth of the time.
+- **Letting avoided workers count toward the alarm.** Their scores stand still, so the lenient test stayed on, and each sound worker that it named made it more lenient. With 10 of 100 off,
+  8.9 sound workers were avoided on average over 400 jobs. Counting only the doubted workers that have new scores leaves 1.0. Finding nine in ten of a faulty tenth then takes 43 jobs, and not 29.
 - **A `compare` that knows only the doubts in its two results.** If the baseline ran on faulty workers, and the team then avoids them, neither result names them. It covered 42% of 36 seeds. So it also asks for today's doubts.
 
 ## Not built

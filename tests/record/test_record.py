@@ -62,6 +62,11 @@ def test_a_worker_that_stays_broken_stays_doubted_and_gets_ever_less_work():
     assert 0 < sum(has_work) < 30
 
 
+def test_avoided_workers_do_not_draw_sound_ones_after_them():
+    lab = with_faults(10).run(100, avoids=True)
+    assert max(len(lab.run(20, avoids=True).avoided - names(range(10))) for _ in range(15)) <= 4
+
+
 def test_a_clear_is_carried_out_once():
     lab = with_faults(2, 0.5).run(30)
     lab.record.clear("w0", 5)

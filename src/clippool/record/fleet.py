@@ -121,7 +121,7 @@ class FleetRecord:
         places: NDArray[np.int64] = at + is_new.cumsum() - is_new
         return places
 
-    def _measure(self) -> tuple[Floats, Floats, Floats]:
+    def _measure(self, is_idle: NDArray[np.bool_]) -> tuple[Floats, Floats, Floats]:
         """By memory and worker: its distance in standard errors, and that again if it is an outlier.
 
         The third has each worker's shift in the longest memory, in deviations of a score.
@@ -138,14 +138,18 @@ class FleetRecord:
             tails = rows["skew"] / weights[-1] / (3 * weights)
             for memory in range(len(MEMORY_JOBS)):
                 own, centre = distances(means[memory], noise[memory], by_tasks, tails[memory])
-                distance[memory, tested], far[memory, tested] = own, own * outliers(own)
+                distance[memory, tested], far[memory, tested] = own, own * outliers(own * ~is_idle[tested])
             shift[tested] = means[-1] - centre
         return distance, far, shift
 
     def _review(self, tally: Rows, at: NDArray[np.int64], name_of: Callable[[int], str]) -> None:
-        """Only its own new scores begin or end a worker's doubt."""
-        distance, far, shift = (values[..., at] for values in self._measure())
-        is_known = np.isin(tally["worker"], np.fromiter(self.cases, np.uint64, len(self.cases)))
+        """Only its own new scores begin or end a worker's doubt.
+
+        An avoided worker's scores stand still. If they kept the alarm up, ever more sound ones would follow.
+        """
+        is_idle = np.isin(self.rows["worker"], np.fromiter(self.cases, np.uint64, len(self.cases)))
+        is_known, is_idle[at] = is_idle[at], False
+        distance, far, shift = (values[..., at] for values in self._measure(is_idle))
         chosen, mended = (is_known | far.any(0)).nonzero()[0], []
         columns = tally[chosen], distance.T[chosen], far.T[chosen], shift[chosen]
         for (key, _, total, weight, *_), own, outlying, size in zip(
