@@ -51,7 +51,9 @@ def one_spec(job: JobHistory, history: History) -> Findings:
         close = "auto" if "min_coverage" in spec or "expect" in history.lacking else "manual"
         wanted = DEFAULTS | {"close": close} | spec
         shown = job.spec | {name: spec[name] for name in ("groups", "metrics") if name in spec}  # filled in
-        shown["stop"] = {name: one for name, one in job.spec.get("stop", {}).items() if "scores" not in name}
+        shown["stop"] = {
+            name: one for name, one in job.spec.get("stop", {}).items() if "baseline_" not in name
+        }
         return all(shown[name] == value for name, value in wanted.items())
 
     def meant(spec: Json) -> Json:
