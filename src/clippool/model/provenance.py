@@ -68,7 +68,7 @@ Numbers = list[float | None]  # one for each rollout
 RolloutScores = Numbers | dict[str, Numbers]  # of the one unnamed metric, or by metric
 S = TypeVar("S", Provenance, Source)
 
-_encode, _decode = msgspec.msgpack.Encoder().encode, msgspec.msgpack.Decoder(Provenance).decode
+_encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(Provenance).decode
 _FIXED_BYTES, _LOST_DRAW_BYTES = 64, 48  # at most, once encoded
 
