@@ -157,6 +157,16 @@ class Fleet:
         return ends
 
 
+class Intervals(msgspec.Struct, frozen=True):
+    covered: float
+    fault_free_covered: float
+    median_width: float
+
+    def __str__(self) -> str:
+        fault_free = f"fault-free: {self.fault_free_covered:.1%}"
+        return f"{self.covered:.1%} covered ({fault_free}), median width {self.median_width:.2f}"
+
+
 class Figures(msgspec.Struct, frozen=True, kw_only=True):
     """Bias and width are relative to the fault-free runs, and times to the ideal schedule."""
 
@@ -166,9 +176,8 @@ class Figures(msgspec.Struct, frozen=True, kw_only=True):
     redrawn: dict[str, int]
     bias_se: float
     bias_error_se: float
-    covered: float
-    fault_free_covered: float
-    median_width: float
+    interval: Intervals
+    interval_these_tasks: Intervals  # the narrower, so the first to show a fault
     last_job_s: float
     last_job_time: float
     mean_job_time: float
@@ -178,15 +187,17 @@ class Figures(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def checks(self) -> dict[str, bool]:
         """Shard functions are held only to honest intervals, and so are crashes that go with the outcome."""
+        both = self.interval, self.interval_these_tasks
+        covered, width = min(each.covered for each in both), max(each.median_width for each in both)
         checks = {
             "every job is final": self.final_jobs == self.fleet.jobs,
-            f"intervals cover {MIN_COVERED:.0%} or more": self.covered >= MIN_COVERED,
+            f"intervals cover {MIN_COVERED:.0%} or more": covered >= MIN_COVERED,
             "the workers had CPU to spare": self.load_cpu <= MAX_LOAD_CPU,
         }
         if self.fleet.function == "rollout":
             if not self.fleet.failures_crash:
                 checks[f"bias under {MAX_BIAS_SE} SE"] = abs(self.bias_se) < MAX_BIAS_SE
-                checks[f"width at most {MAX_WIDTH}"] = self.median_width <= MAX_WIDTH
+                checks[f"width at most {MAX_WIDTH}"] = width <= MAX_WIDTH
             checks[f"time at most {MAX_TIME}"] = max(self.mean_job_time, self.last_job_time) <= MAX_TIME
             checks[f"extra rollouts at most {MAX_EXTRA_ROLLOUTS:.0%}"] = (
                 self.extra_rollouts <= MAX_EXTRA_ROLLOUTS
@@ -202,8 +213,9 @@ class Figures(msgspec.Struct, frozen=True, kw_only=True):
             f"fleet    {fleet.workers} workers of {fleet.slots} slots, {fleet.slow_workers} of them "
             f"{SLOWNESS}x slow; {self.interrupted:.1%} of rollouts were interrupted",
             f"results  {self.final_jobs} final; redrawn: {redrawn or 'none'}",
-            f"Truth    bias {self.bias_se:+.3f} ± {self.bias_error_se:.3f} SE; {self.covered:.1%} covered "
-            f"(fault-free: {self.fault_free_covered:.1%}); median width {self.median_width:.2f}",
+            f"Truth    bias {self.bias_se:+.3f} ± {self.bias_error_se:.3f} SE",
+            f"         interval: {self.interval}",
+            f"         interval_these_tasks: {self.interval_these_tasks}",
             f"Cost     time {self.mean_job_time:.2f} for the mean job, and {self.last_job_time:.2f} "
             f"for the last ({self.last_job_s:.1f} s); extra rollouts {self.extra_rollouts:.2%}",
             *(f"{'met   ' if met else 'MISSED'}   {check}" for check, met in self.checks.items()),
@@ -251,18 +263,28 @@ def _fault_free(fleet: Fleet, index: int, job: str, spent: Spent) -> Result:
     )
 
 
+def _intervals(fleet: Fleet, runs: list[tuple[Result, Result, float]], field: str) -> Intervals:
+    """Each run is a final result, the fault-free one, and the truth. Other jobs count as not covered."""
+    covered, fault_free_covered, widths = 0, 0, []
+    for result, fault_free, truth in runs:
+        if (ours := getattr(result, field)) and (base := getattr(fault_free, field)):
+            covered += ours[0] <= truth <= ours[1]
+            fault_free_covered += base[0] <= truth <= base[1]
+            widths.append((ours[1] - ours[0]) / (base[1] - base[0]))
+    return Intervals(
+        covered / fleet.jobs, fault_free_covered / max(len(runs), 1), statistics.median(widths or [math.nan])
+    )
+
+
 def _figures_of(fleet: Fleet, closed: list[tuple[Job, float]], spent: Spent) -> Figures:
-    shifts, widths, covered, fault_free_covered, redrawn = [], [], 0, 0, Counter[str]()
+    shifts, runs, redrawn = [], [], Counter[str]()
     for index, (job, _) in enumerate(closed):
-        ours, base = job.result, _fault_free(fleet, index, job.id, spent)
-        if not (base.interval and base.stderr and base.estimate is not None):
-            continue
-        fault_free_covered += base.interval[0] <= TRUTH <= base.interval[1]
-        if job.status == "final" and ours and ours.interval and ours.estimate is not None:
-            shifts.append((ours.estimate - base.estimate) / base.stderr)
-            widths.append((ours.interval[1] - ours.interval[0]) / (base.interval[1] - base.interval[0]))
-            covered += ours.interval[0] <= TRUTH <= ours.interval[1]
+        if job.status == "final" and (ours := job.result):
+            base = _fault_free(fleet, index, job.id, spent)
+            runs.append((ours, base, statistics.fmean(_task_means(fleet.job_seed(index), fleet.shards))))
             redrawn.update(ours.redrawn or {})
+            if ours.estimate is not None and base.estimate is not None and base.stderr:
+                shifts.append((ours.estimate - base.estimate) / base.stderr)
     took_s, ideals_s = [each for _, each in closed], [fleet.ideal_times_s() for _ in range(IDEAL_RUNS)]
     return Figures(
         fleet=fleet,
@@ -271,9 +293,8 @@ def _figures_of(fleet: Fleet, closed: list[tuple[Job, float]], spent: Spent) -> 
         redrawn=dict(redrawn),
         bias_se=statistics.fmean(shifts or [math.nan]),
         bias_error_se=statistics.stdev(shifts) / math.sqrt(len(shifts)) if len(shifts) > 1 else math.nan,
-        covered=covered / fleet.jobs,
-        fault_free_covered=fault_free_covered / fleet.jobs,
-        median_width=statistics.median(widths or [math.nan]),
+        interval=_intervals(fleet, [(ours, base, TRUTH) for ours, base, _ in runs], "interval"),
+        interval_these_tasks=_intervals(fleet, runs, "interval_these_tasks"),
         last_job_s=max(took_s),
         last_job_time=max(took_s) / statistics.fmean(map(max, ideals_s)),
         mean_job_time=sum(took_s) / statistics.fmean(map(sum, ideals_s)),
