@@ -6,7 +6,7 @@ import pytest
 
 from clippool.model.spec import Spec
 from clippool.model.submission import Submission
-from clippool.protocol.slowness import FORGOTTEN_S
+from clippool.protocol.slowness import FORGOTTEN_S, Slowness
 from tests.reducer.staging import finish, report, run, submit, until
 from tests.reducer.test_cut_links import TASKS, ask
 
@@ -63,6 +63,15 @@ def test_nobody_is_slow_in_a_cluster_that_lags_everywhere():
             await asyncio.sleep(0.1)
 
     run(scenario)
+
+
+def test_a_reducer_that_is_slow_whenever_it_has_its_schedulers_gives_them_up_only_once():
+    slowness, moves = Slowness(), 0
+    for now in range(3600):
+        had_shed = slowness.sheds_schedulers
+        slowness.review(0 if had_shed else 1, [0, 0], now)
+        moves += slowness.sheds_schedulers > had_shed
+    assert moves == 1 and slowness.stays_slow
 
 
 def test_a_reducer_that_stays_slow_gives_up_its_schedulers():

@@ -117,12 +117,12 @@ class ScheduledJobs:
         """Those that may schedule. Every reducer must pick the same, whichever of them it hears itself.
 
         So neither end of a broken link schedules, and a scheduler that others still hear is not replaced.
-        One that stays far slower than its peers schedules only if no other can.
+        One that stays far slower than its peers schedules only if no other can, unless that made it slow.
         """
         peers = self._peers
         kept = [name for name in self._candidates if name in peers.links.doubtful]
         beats = {name: peers.heartbeats[name] for name in heard}
-        faults = {name: (beat.broken_links, beat.stays_slow) for name, beat in beats.items()}
+        faults = {name: (beat.broken_links, beat.sheds_schedulers) for name, beat in beats.items()}
         least = min(faults.values(), default=None)
         return sorted({*kept, *(name for name in heard if faults[name] == least)})
 

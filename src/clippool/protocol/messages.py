@@ -413,6 +413,7 @@ class Heartbeat(Message, tag=26):
     format: int = 5  # the latest that its release knows. One before 0.8 does not say, and may know less
     is_slow: bool = False  # this and the next are as its `Slowness` has them
     stays_slow: bool = False
+    sheds_schedulers: bool = False
 
 
 class GetMap(Message, tag=27):

@@ -16,12 +16,16 @@ SLOW_LAG_S, SLOW_RATIO, RECOVERED_SHARE = FAILURE_TIMEOUT_S / 3, 10, 0.4
 HOLD_S = 1.5  # it stays slow this long after its lag has gone, since stalls come again
 # Moving a scheduler or a load balancer's clients is costly, so that waits for a lasting fault.
 LASTING_S, FORGOTTEN_S = 3, 15
+# A reducer that recovers without its schedulers, and is slow again within this time, is slow because of them.
+# Moving them again would only make the next reducer slow.
+RELAPSE_S = 600
 
 
 class Slowness:
     def __init__(self) -> None:
         self.is_slow = False
         self.stays_slow = False  # it has been slow for `LASTING_S` on end, within the last `FORGOTTEN_S`
+        self.sheds_schedulers = False  # it stays slow, and that is no relapse
         self._sound_at = self._lagged_at = self._lasting_at = -math.inf
 
     def review(self, lag_s: float, others_lag_s: Iterable[float], now: float) -> None:
@@ -35,5 +39,7 @@ class Slowness:
         if not (was_slow and self.is_slow):  # one long pause is no lasting fault
             self._sound_at = now
         elif lags and now - self._sound_at >= LASTING_S:
+            self.sheds_schedulers |= now - self._lasting_at > RELAPSE_S
             self._lasting_at = now
         self.stays_slow = now - self._lasting_at < FORGOTTEN_S
+        self.sheds_schedulers &= self.stays_slow

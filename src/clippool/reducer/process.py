@@ -347,5 +347,6 @@ class Reducer:
             format=FORMAT,
             is_slow=self._slowness.is_slow,
             stays_slow=self._slowness.stays_slow,
+            sheds_schedulers=self._slowness.sheds_schedulers,
         )
         self.peers.beat(self._heartbeat, lag_s, to_everyone=to_everyone)
