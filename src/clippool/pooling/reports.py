@@ -136,6 +136,7 @@ class Reports:
         self.n = np.minimum(values[2][rows], MAX_N)
         self.rollouts = np.minimum(self.n + self.unscored, MAX_N)
         self.count = len(self.x)
+        self.pass_rates: dict[float, Mask] = {}  # what `are_pass_rates` has found
         self.sent = np.bincount(self.worker, minlength=len(workers.keys))
         self.most_sent, self.senders, self.several = int(most(self.sent)), count(self.sent), self.sent > 1
 
@@ -171,9 +172,11 @@ class Reports:
 
     def are_pass_rates(self, top: float = 1.0) -> Mask:
         """Which reports could be a count of passes, each worth `top`, over n, as a file might round it."""
-        passes = self.x / top * self.n
-        is_whole = np.abs(passes - np.rint(passes)) <= 0.01 * np.minimum(passes, 1)
-        return (self.x >= 0) & (self.x <= top) & is_whole
+        if top not in self.pass_rates:
+            passes = self.x / top * self.n
+            is_whole = np.abs(passes - np.rint(passes)) <= 0.01 * np.minimum(passes, 1)
+            self.pass_rates[top] = (self.x >= 0) & (self.x <= top) & is_whole
+        return self.pass_rates[top]
 
     def range_of_passes(self, among: Mask) -> Range | None:
         """0 to 1, or 0 to 100, if all of these reports are pass rates on that scale."""
