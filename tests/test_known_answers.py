@@ -88,9 +88,10 @@ def test_missing_shards_may_have_scored_anything(pooled, precision):
     result = pooled([(0.8, precision, 20)] * 90, missing=10, value_range=(0, 1))
     low, high = result["interval_with_missing"]
     assert (result["estimate"], result["coverage"], result["missing"]) == (0.8, 0.9, [[90, 99]])
-    if precision is None:  # 90 tasks whose rollouts all agree do not rule out that 4 in 94 score otherwise
-        assert (low, high) == pytest.approx((0.9 * (0.8 - 4 / 94), 0.9 * (0.8 + 4 / 94) + 0.1), abs=0.001)
-        low, high = result["interval_these_tasks"]
+    unseen = 1 - 0.025 ** (1 / 90)  # 90 tasks that agree do not rule out that this share lies at either end
+    expected = 0.9 * 0.8 * (1 - unseen), 0.9 * (0.8 + 0.2 * unseen) + 0.1
+    assert (low, high) == pytest.approx(expected, abs=0.015 if precision else 0.001)
+    low, high = result["interval_these_tasks"]
     assert 0.69 < low < 0.72 and 0.82 < high < 0.85
 
 

@@ -50,7 +50,8 @@ def test_a_suite_on_workers_of_its_own_is_counted_and_declaring_it_narrows_the_i
         assert result["estimate"] == pytest.approx(job.reports.estimates.mean(), abs=result["stderr"] / 4)
         assert not result["suspect_workers"]
     assert holds(guessed, job.reports.truth) and guessed["other_reading"] is not None
-    assert np.ptp(declared["interval"]) < 4.1 * declared["stderr"] < np.ptp(guessed["interval"])
+    by_chance = 4.1 * declared["stderr"] + 3.7 / len(job.suites)  # unseen tasks add at most that
+    assert np.ptp(declared["interval"]) < by_chance < np.ptp(guessed["interval"])
 
 
 def test_the_interval_allows_for_the_slowest_shards_that_fail_and_are_missing(api):

@@ -14,18 +14,19 @@ SPEC = {"shards": 400, "deadline_s": 600, "value_range": (0, 1), "rollouts_per_s
 
 
 def reported(client, name, run, **spec):
-    job = client.submit(name, seed=1, **SPEC | spec)
+    job = client.submit(name, seed=1, own_scores=True, **SPEC | spec)
     with client.reporter() as reporter:
-        for shard, worker in enumerate(run.workers):
-            draws = {"lost": run.lost[shard], "seconds": run.seconds[shard].tolist()}
-            reporter.report_scores(name, shard, run.scores[shard], worker=worker, **draws)
+        for shard, lost in enumerate(run.lost):
+            reporter.report_scores(
+                name, shard, run.scores[shard], lost=lost, seconds=run.seconds[shard].tolist()
+            )
     return job
 
 
 def test_a_peek_a_result_a_comparison_and_a_goal_all_allow_for_lost_draws(cluster, client, name):
     rng = np.random.default_rng(0)
     hit, sound = Job.run(WORLD, rng), Job.run(replace(WORLD, lost=1e-9, crashes=0), rng)
-    job, expected = reported(client, name, hit, close="hold"), hit.pool()
+    job, expected = reported(client, name, hit, close="hold"), hit.pool(own_scores=True)
     assert job.peek().provisional_interval == pytest.approx(expected.interval)
     job.close()
     result = job.result(60)
