@@ -196,7 +196,9 @@ class Fleet:
         self._check_credit += 1
         if self._check_credit >= 0:
             self.scheduler.validate()
-            self._check_credit = -self.CHECK_COST * (sum(job.spec.shards for job in self.jobs.values()) // 21)
+            self._check_credit = (
+                -self.CHECK_COST * (sum(job.spec.shards for job in self.jobs.values()) // 21) ** 2
+            )
 
     @property
     def extra_rollouts(self):
@@ -307,7 +309,7 @@ class Fleet:
             elif plan.ends is None:
                 steps = int(rollouts * elapsed_s / plan.length_s) if elapsed_s < plan.length_s else 0
             else:
-                steps = bisect_right(plan.ends, elapsed_s)
+                steps = bisect_right(plan.ends, elapsed_s + 1e-9)
             if self.FORM == "shard":
                 ends = [0, *plan.ends]
                 more["draws"] = [Draw(at, ends[at + 1] - ends[at], (0.5,)) for at in range(steps)]

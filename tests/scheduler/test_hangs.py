@@ -69,3 +69,17 @@ def test_a_draw_that_raises_gets_the_declared_score_and_is_not_run_again():
         3, lambda _, shard, __: None if shard == 7 else 1, shards=10, rollouts_per_shard=1, score_on_error=0
     )
     assert (fleet.run().job.reports[7].values[0], fleet.tries[7], losses_of(fleet.job)) == (0, 1, {})
+
+
+def test_a_job_whose_draws_all_time_out_gets_the_declared_score():
+    fleet = AgentFleet([2] * 3, "rollout", lambda *_: (1.0, 99))
+    job = fleet.submit(shards=12, rollouts_per_shard=2, rollout_timeout_s=1, score_on_timeout=0)
+    assert fleet.run(until=20) and job.closed_at and mean_of(job) == 0 and not fleet.trials
+
+
+def test_at_the_deadline_shards_report_the_scores_that_they_have():
+    fleet = AgentFleet(
+        [8] * 3, "rollout", lambda _, given, at: (1.0, 999 if at == 9 and given.shard % 2 else 1)
+    )
+    job = fleet.submit(shards=10, rollouts_per_shard=10, deadline_s=50, min_coverage=0.9)
+    assert fleet.run(until=50) and job.closed_at and sum(each.unscored for each in job.reports.values()) == 5

@@ -56,7 +56,7 @@ def test_a_worker_that_turns_slow_on_its_last_shard_is_backed_up(slow_from):
     fleet = OneJob(
         10, lambda worker, _, step: 2 if worker == 3 and fleet.now > 17 and step >= slow_from else 0.1
     )
-    assert fleet.run().now < 24
+    assert fleet.run().now < 24 + 2  # its running draw is awaited
 
 
 def test_a_long_shard_is_not_a_slow_worker():

@@ -117,8 +117,15 @@ class Standings:
         doubts = self.reputation.doubts([worker.id for worker in workers])
         for worker, is_suspect in zip(workers, (doubts > SUSPECT).tolist(), strict=True):
             worker.is_suspect = is_suspect
+        # Workers that are soon preempted never get a record, so those that have just gone count too.
+        former = sum(
+            each.shards
+            for each in self._fleet.known.values()
+            if each.info and each.id not in self._fleet.live
+        )
         self.is_in_doubt = len(workers) >= MIN_WORKERS and (
-            statistics.median_high([worker.shards for worker in workers]) < RECORD_SHARDS
+            statistics.median_high([worker.shards for worker in workers]) + former / len(workers)
+            < RECORD_SHARDS
             or is_alarming(doubts)
         )
 

@@ -6,7 +6,7 @@ from typing import Literal, NamedTuple
 from clippool.scheduler.jobs.attempts import OPEN_END, Attempt
 from clippool.scheduler.jobs.draws import OpenShard, Range
 from clippool.scheduler.jobs.members import Member
-from clippool.scheduler.jobs.retries import SUSPECT_DEATHS
+from clippool.scheduler.jobs.retries import may_kill
 from clippool.scheduler.jobs.state import JobState
 from clippool.scheduler.jobs.trials import Outcomes, Trial
 from clippool.scheduler.messages import FIRST_TRIAL, MAX_SCAN, Census, Profile
@@ -79,6 +79,7 @@ class Dealer:
             return None
         for shard in islice(shards.wanting.values(), MAX_SCAN):
             if rollouts := self._offer(shard, worker, member, fleet, now, is_choosy):
+                member.taken += job.shares.is_instant(member)  # or it would win what the others leave
                 break
         else:
             if is_held or not shards.deck or shards.undealt <= keep_last:
@@ -89,11 +90,11 @@ class Dealer:
             shards.file(shard)
             rollouts = 0, shard.size
             member.taken, member.copies = member.taken + 1, 0
-            member.is_past_share = is_past_share
             job.blocks.note_dealt(shard.index, worker.id, fleet.workers)
             if shards.undealt <= keep_last:
                 job.blocks.note_all_dealt()
-            self._list_if_unvouched(worker, member, fleet, now)
+        member.is_past_share = is_past_share
+        self._list_if_unvouched(worker, member, fleet, now)
         return self._start(shard, rollouts, worker, fleet, now)
 
     def _offer(
@@ -106,7 +107,7 @@ class Dealer:
         is_own = any(attempt.worker.id == worker.id for attempt in shard.live)
         if is_choosy and worker.is_suspect and not is_own:
             return None
-        has_failed = shard.strikes or shard.died_on
+        has_failed = shard.has_failed or shard.died_on
         if is_choosy and has_failed and not self._job.retries.allows(shard, worker.id, member, fleet, now):
             return None
         if shard.gaps:
@@ -116,6 +117,8 @@ class Dealer:
         rivals = [each.worker for each in holders if each.first < end and first < each.end]
         zones = {rival.info.zone for rival in rivals}
         if self._job.policy.copies > 1 and worker.info.zone in zones and len(zones) < fleet.zones:
+            return None
+        if not member.draws and any(attempt.is_noted for attempt in shard.live):
             return None
         if worker.is_hasty or any(rival.id == worker.id for rival in rivals):
             return None
@@ -146,7 +149,7 @@ class Dealer:
         job.outbox.rollouts += 1
         if member.first_dealt_at is None:
             member.first_dealt_at = now
-        if len(shard.died_on) >= SUSPECT_DEATHS:
+        if may_kill(shard):
             member.suspect_shard = shard.index
         job.shares.note_change(member, now)
         job.shards.start(shard, attempt)
@@ -182,11 +185,11 @@ class Dealer:
         now: float,
         expected: Outcomes = (),
     ) -> Dealt | None:
-        """A worker runs one trial at a time. A shard function may fail anywhere, so it runs whole."""
+        """A worker runs one trial at a time."""
         job, form = self._job, worker.info.form
         if worker.id in job.trials:
             return None
-        is_whole = form == "record" or (form == "shard" and (purpose == "failing" or job.starts_in_batches))
+        is_whole = form == "record" or (form == "shard" and job.starts_in_batches)
         rollouts = job.shards.rollouts if is_whole else max(len(expected), 1)
         job.trials[worker.id] = trial = Trial(
             purpose, shard, FIRST_TRIAL + job.random.getrandbits(29), now, expected

@@ -47,6 +47,7 @@ class OpenShard:
     strikes: list[Strike] = field(default_factory=list)
     retry_at: dict[int, float] = field(default_factory=dict)  # by rollout, or `EVERY_ROLLOUT`
     given_up: set[int] = field(default_factory=set)  # likewise
+    crashed: list[int] = field(default_factory=list)  # the rollout of each crash of a process
     died_on: list[str] = field(default_factory=list)  # the workers that died while they ran it
 
     def take(self, attempt: Attempt, since: int = 0) -> None:
@@ -136,6 +137,8 @@ class OpenShard:
         found = [*self.earlier_losses, *self._unaccounted()]
         if self.whole:
             found += [loss for start, loss in dict(lost).items() if start < self.whole.start_of(0)]
+            if not found and any(each.attempt.number < self.whole.number for each in self.earliest.values()):
+                found.append(LostDraw(EVERY_ROLLOUT, "retried"))  # the record replaces earlier scores
             is_one_draw = not self.earliest  # or else the age of a single rollout is not the record's
             return [LostDraw(EVERY_ROLLOUT, loss.cause, loss.age_s * is_one_draw) for loss in found]
         for start, loss in lost:

@@ -181,15 +181,20 @@ def fail(job: JobState, shard: OpenShard, attempt: Attempt, cause: LossCause, er
     If several rollouts were running, it is not known which of them failed, so all are lost.
     """
     scores, rollout = declared_scores(job.spec, cause), attempt.steps
-    is_replay, runs_alone = rollout in shard.earliest, attempt.worker.info.form == "rollout"
-    if scores and attempt.started == rollout + 1:
+    worker, is_replay = attempt.worker.id, rollout in shard.earliest
+    if attempt.draws:  # so its worker can run the job
+        job.retries.note_success(job.members[worker], now)
+    if scores and attempt.started == rollout + 1 and (shard.most == 1 or not attempt.is_batch):
         attempt.add(Draw(rollout, attempt.age_s, scores))
         shard.take(attempt, len(attempt.draws) - 1)
-        if shard.most == OPEN_END and runs_alone:
-            shard.size = 1
-    else:
-        shard.lose(attempt, cause, attempt.age_s)
-    if rollout not in shard.earliest or (is_replay and not runs_alone):
+        job.note_speed(shard.index, worker, [attempt.age_s], 1, now)
+        if is_replay and attempt.worker.info.form != "rollout":  # it may never get past this rollout
+            job.retries.strike(shard, attempt, now)
+        job.note_failure(attempt, error)
+        return
+    shard.lose(attempt, cause, attempt.age_s)
+    shard.crashed += [rollout] * (cause == "crashed")
+    if not is_replay or attempt.worker.info.form != "rollout":
         job.retries.strike(shard, attempt, now)
     job.blame(attempt, error, now)
 
@@ -220,7 +225,7 @@ def _hear_trial(job: JobState, worker: Profile, news: News, now: float) -> Reply
         if member.quick_trials >= QUICK_TRIALS:
             job.lengths.forget(worker.id)
             job.mail.append(Recovered(worker.id))
-    elif has_scored:
+    elif has_scored or (news.cause and declared_scores(job.spec, news.cause)):
         job.retries.note_success(member, now)
         job.mail.append(Ended(worker.id))
     else:

@@ -22,13 +22,15 @@ DEATHS_PER_FAILURE = 2
 
 
 def failures_of(shard: OpenShard, attempt: Attempt) -> list[Strike]:
-    """The failures of the rollout that this attempt is working toward."""
-    return [strike for strike in shard.strikes if strike.rollout == _target(shard, attempt)]
+    """The earlier failures of the rollout that this attempt is running."""
+    return [
+        strike for strike in shard.strikes if strike.rollout == attempt.steps and strike.at < attempt.dealt_at
+    ]
 
 
-def _target(shard: OpenShard, attempt: Attempt) -> int:
-    """A shard function that fails while it replays has failed to reach the first rollout with no score."""
-    return attempt.steps if attempt.worker.info.form == "rollout" else len(shard.earliest)
+def may_kill(shard: OpenShard) -> bool:
+    """Whether it may be what takes down its workers or their processes, and its neighbours with them."""
+    return len(shard.died_on) >= SUSPECT_DEATHS or len(set(shard.crashed)) < len(shard.crashed)
 
 
 def affected(attempt: Attempt) -> int:
@@ -59,7 +61,7 @@ class Retries:
         return min(FIRST_RETRY_S * 2.0 ** min(failures - 1, 16), MAX_RETRY_S, self.longest_wait_s)
 
     def strike(self, shard: OpenShard, attempt: Attempt, now: float, *, is_whole: bool = False) -> None:
-        target = EVERY_ROLLOUT if is_whole else _target(shard, attempt)
+        target = EVERY_ROLLOUT if is_whole else attempt.steps
         earlier = [strike for strike in shard.strikes if strike.rollout == target]
         if earlier and attempt.dealt_at <= earlier[-1].at:
             return  # copies that ran together are one try
@@ -95,7 +97,7 @@ class Retries:
 
     def allows(self, shard: OpenShard, worker: str, member: Member, fleet: Census, now: float) -> bool:
         """A worker that may be broken must not use up a shard's tries while another could have them."""
-        if len(shard.died_on) >= SUSPECT_DEATHS:  # one at a time, so that it takes no other such shard along
+        if may_kill(shard):  # one at a time, so that it takes no other such shard along
             other = self._shards.open.get(member.suspect_shard)
             if other and any(attempt.worker.id == worker for attempt in other.live):
                 return False

@@ -51,7 +51,7 @@ class Shares:
         is_pair = len(times) < MIN_WORKERS and fleet.sound <= len(times) + 1
         if is_pair and own_s >= INSTANT_S:  # the slower of two may be the broken one
             return True
-        voters = max(fleet.sound, 2)
+        voters = max(fleet.workers if own_s < INSTANT_S else fleet.sound, 2)
         if member.was_vouched_for and own_s >= INSTANT_S:  # the rest may be busy with other jobs
             voters = min(voters, len(times))
         return voters // 2 < len(times) and times[voters // 2] <= HASTY * own_s

@@ -113,7 +113,8 @@ class Stragglers:
 
     def prepare_stand_in(self, shard: OpenShard, attempt: Attempt) -> None:
         """For a draw that may be hung, though it is within its limit."""
-        if not shard.has_all_scores:
+        is_alone = not shard.wanted_copies and all(each.dealt_at <= attempt.dealt_at for each in shard.live)
+        if is_alone and not (shard.has_all_scores or shard.given_up or shard.retry_at):
             self._copied.discard(attempt)
             self._copy(shard, attempt, (attempt.steps, min(attempt.end, shard.size)), 0)
 

@@ -44,8 +44,11 @@ class Timer:
         self._stop_hung(now)
         self._stragglers.review(fleet, job.seeding.holds, now)
         job.settle(now)
+        is_last_call = now > job.deadline_at - min(LAST_CALL_S, job.spec.deadline_s / 50)
+        if is_last_call:
+            self._report_short(now)
         if shards.deck and not shards.undealt:
-            if job.seeding.allows_races or now > job.deadline_at - min(LAST_CALL_S, job.spec.deadline_s / 50):
+            if job.seeding.allows_races or is_last_call:
                 self._take_stand_ins(now)
             if shards.deal_to == job.spec.shards and job.spec.close != "hold":
                 for attempt in self._stragglers.give_up_overdue(job.closing, now):
@@ -144,9 +147,9 @@ class Timer:
             is_long = attempt.age_s > max(2 * patience_s, 2 * job.longest_attempt_s, hangs.MIN_LIMIT_S)
             if is_long and attempt.state == "running" and not attempt.is_noted:
                 attempt.is_noted = True
-                if shard.group in job.lengths.usual:
-                    self._stragglers.prepare_stand_in(shard, attempt)
                 job.note_failure(attempt, f"may be hung: no score for {attempt.age_s:.0f} s")
+            if attempt.is_noted and attempt.state == "running" and shard.group in job.lengths.usual:
+                self._stragglers.prepare_stand_in(shard, attempt)
         outlasting = self._outlasting() if past_limit else Counter()
         for attempt, group in past_limit:
             is_odd = hangs.are_few(
@@ -180,4 +183,18 @@ class Timer:
         for attempt in [attempt for attempt, shard in self._job.shards.live.items() if shard.has_all_scores]:
             if attempt.steps < attempt.started:
                 self._job.shards.stop(attempt, "overdue", now)
+        self._job.settle(now)
+
+    def _report_short(self, now: float) -> None:
+        """At the deadline, report the open shards' scores so far, if only that reaches `min_coverage`."""
+        spec, shards = self._job.spec, self._job.shards
+        partial = [shard for shard in shards.open.values() if shard.earliest and spec.planned_rollouts]
+        coverage = len(shards.done) + sum(len(shard.earliest) / shard.size for shard in partial)
+        if not len(shards.done) < spec.min_coverage * spec.shards <= coverage:
+            return
+        for shard in partial:
+            for attempt in list(shard.live):
+                shards.stop(attempt, "overdue", now)
+            shard.given_up.update(range(shard.size))
+            shards.touch(shard)
         self._job.settle(now)
