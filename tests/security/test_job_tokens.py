@@ -196,7 +196,11 @@ def test_a_limited_fleets_worker_runs_jobs_whose_reports_name_its_token(lab, tok
         "rollouts_per_shard": 2,
         "params": {"kind": "pass_fail", "broken": [], "flaky": False},
     }
-    with subprocess.Popen(command("worker", "--task", shard_task.NAME, "--slots", 1), env=env) as worker:
+    with subprocess.Popen(
+        command("worker", "--task", shard_task.NAME, "--slots", 1),
+        env=env,
+        cwd=os.path.dirname(shard_task.__file__),
+    ) as worker:
         try:
             for team in "red", "green":
                 with lab.client(tokens[team]) as client:
