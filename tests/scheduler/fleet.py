@@ -162,7 +162,7 @@ class Fleet:
         """All is lost but the stored verdicts and records."""
         records, parked, self._parked = self.scheduler.standings.records(), self._parked, set()
         roll, self.scheduler = (
-            self.scheduler.roll.encode(),
+            self.scheduler.encoded_roll(),
             TaskScheduler("t", "secret", self.random, self.now),
         )
         self.scheduler.roll.restore(roll)

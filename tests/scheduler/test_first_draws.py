@@ -184,3 +184,13 @@ def test_a_seeded_job_races_unless_its_copies_differ(repeats):
     fleet = AgentFleet([4] * 8, "rollout", except_first([(7, 0)], (0.07, 50), usual))
     job = fleet.submit(shards=100, rollouts_per_shard=1, seeded=True)
     assert fleet.run() and (job.closed_at < 15) == repeats and not losses_of(job)
+
+
+def test_losses_that_await_a_rerun_outlast_their_scheduler():
+    fleet = AgentFleet([2] * 3, "rollout", lambda *_: (1.0, 10))
+    job = fleet.submit(shards=6, rollouts_per_shard=1)
+    fleet.at(2, lambda: [fleet.kill(worker, is_replaced=False) for worker in range(3)])
+    for at in 12, 14:
+        fleet.at(at, fleet.move_scheduler)
+    fleet.at(20, lambda: fleet.join(6))
+    assert fleet.run() and losses_of(job) == {"unaccounted": 6}

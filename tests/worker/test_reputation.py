@@ -123,7 +123,9 @@ def test_a_new_scheduler_replays_the_closed_job_that_convicted_before_it_frees_t
 
 def test_a_team_redoes_shards_of_a_running_job(crew, tmp_path):
     write_task(
-        crew, "while shard.index == 9 and not os.path.exists(params['go']): time.sleep(0.01)", "return [1]"
+        crew,
+        "while shard.index == 9 and not os.path.exists(params['go']): time.sleep(0.01)",
+        "return [1] * 5",
     )
     crew.hire("a", options=["--slots", "2"])
     job = crew.submit(10, {"go": str(tmp_path / "go")})
@@ -136,11 +138,11 @@ def test_a_team_redoes_shards_of_a_running_job(crew, tmp_path):
 
 
 def test_a_result_shows_when_workers_ran_differing_code(crew, tmp_path):
-    write_task(crew, "time.sleep(0.1)", "return [1]")
+    write_task(crew, "time.sleep(0.1)", "return [1] * 5")
     crew.hire("a", "b")
     wait_for(lambda: len(standings(crew)) == 2)
     assert crew.submit(6).result(TIMEOUT_S).task_code == {}
-    write_task(crew, "time.sleep(0.1)", "return [1, 1]")
+    write_task(crew, "time.sleep(0.1)", "return 5 * [1]")
     crew.hire("c")
     wait_for(lambda: len(standings(crew)) == 3)
     assert sorted(crew.submit(30).result(TIMEOUT_S).task_code.values()) == [["a", "b"], ["c"]]
@@ -151,7 +153,7 @@ def test_a_job_with_no_quorum_does_not_hold_up_a_workers_other_reports(tmp_path)
         LocalCluster(tmp_path / "cluster", nodes=5, reducers=1) as cluster,
         closing(Crew(cluster, tmp_path)) as crew,
     ):
-        write_task(crew, "while not os.path.exists(params['go']): time.sleep(0.01)", "return [1]")
+        write_task(crew, "while not os.path.exists(params['go']): time.sleep(0.01)", "return [1] * 5")
         jobs = [crew.submit(20, {"go": str(tmp_path / "go")}) for _ in range(30)]
         crew.hire("a")
         wait_for(crew.attempts)

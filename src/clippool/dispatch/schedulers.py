@@ -282,7 +282,7 @@ class Schedulers:
             self._port.spawn(self._port.store(_records_key(task), task.scheduler.standings.records()))
 
     async def _store_roll(self, task: _Task) -> None:
-        if (roll := task.scheduler.roll.encode()) != task.stored_roll:
+        if (roll := task.scheduler.encoded_roll()) != task.stored_roll:
             with suppress(Unavailable):
                 await self._port.store(_roll_key(task), roll)
                 task.stored_roll = roll

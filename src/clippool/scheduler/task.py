@@ -93,6 +93,9 @@ class TaskScheduler:
         """Jobs that may have closed. Answer each with `recall`."""
         return self.standings.probation.exhibited_jobs() - self._exhibited.keys()
 
+    def encoded_roll(self) -> bytes:
+        return self.roll.encode({id: count for id, job in self.jobs.items() if (count := job.unheld_losses)})
+
     # Jobs
 
     def recall(self, id: str, spec: Spec | None, owner: str | None, now: float) -> None:

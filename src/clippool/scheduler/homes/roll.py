@@ -2,12 +2,14 @@
 
 import zlib
 from collections import Counter
+from collections.abc import Mapping
 
 import msgspec
 
 from clippool.scheduler.homes.fleet import Fleet
 
 _Roll = dict[str, tuple[str | None, dict[str, int]]]  # by worker: its run, and its attempts by job
+_NO_WORKER = ""
 
 
 class Roll:
@@ -16,10 +18,11 @@ class Roll:
         self._fleet = fleet
         self._absent: _Roll = {}
 
-    def encode(self) -> bytes:
+    def encode(self, unheld: Mapping[str, int]) -> bytes:
+        """`unheld` has each job's lost draws of which no worker could tell."""
         workers = (each for each in self._fleet.known.values() if each.running)
         present = {each.id: (each.info.run_id, dict(each.running)) for each in workers if each.info}
-        return zlib.compress(msgspec.msgpack.encode(self._absent | present), 1)
+        return zlib.compress(msgspec.msgpack.encode(present | {_NO_WORKER: (None, dict(unheld))}), 1)
 
     def restore(self, stored: bytes) -> None:
         self._absent = msgspec.msgpack.decode(zlib.decompress(stored), type=_Roll)

@@ -105,7 +105,7 @@ class Blocks:
                 self._is_uneven = None
                 self._failed[entry.charged] += 1
 
-    def await_no_retries(self, can_retry: Callable[[int], bool] = lambda _: False) -> None:
+    def await_no_retries(self, can_retry: Callable[[int, set[str]], bool] = lambda *_: False) -> None:
         """The job has ended, or may end without its failed shards. They are scored as given up.
 
         A first retry that can run is awaited, or a worker that fails at random seems to lose hard shards.
@@ -115,7 +115,7 @@ class Blocks:
             for entry in block.entries:
                 if not entry.failures or self._awaited.get(entry.shard, (None, None))[1] is not entry:
                     continue
-                if entry.failures == 1 and can_retry(entry.shard):
+                if entry.failures == 1 and can_retry(entry.shard, block.workers):
                     self._retrying.add(block)
                 else:
                     self.note_outcome(entry.shard)

@@ -101,6 +101,13 @@ class TaskJob(JobState):
         """A worker that an earlier scheduler dealt to has a lease in which to tell of its attempts."""
         return max(self.opens_at, self.roll_ends_at) if self.unaccounted > 0 else self.opens_at
 
+    @property
+    def unheld_losses(self) -> int:
+        """Lost draws that only this scheduler knows of. Once a rerun is dealt, its number shows the loss."""
+        idle = (each for each in self.shards.open.values() if each.gaps or each.retry_at)
+        lost = sum(len(shard.losses()) for shard in (*idle, *self.shards.spent.values()))
+        return max(self.unaccounted, 0) + lost
+
     def is_ready(self, now: float) -> bool:
         """It has something to deal. A job whose reports cannot be saved would only waste rollouts.
 
@@ -155,7 +162,7 @@ class TaskJob(JobState):
         """After any change. The map phase ends when every shard is done or spent, unless the job is held."""
         shards, spec = self.shards, self.spec
         if spec.stop and shards.is_last_wave:
-            self.blocks.await_no_retries(lambda index: index in shards.open)
+            self.blocks.await_no_retries(lambda index, workers: self._can_retry(index, workers, fleet, now))
         if self.adviser and shards.deck:
             advice = self.adviser.review(shards.done, shards.spent.keys() | self._overdue(), now)
             if advice != self._advice:
@@ -170,6 +177,14 @@ class TaskJob(JobState):
         has_ended = is_settled and bool(shards.spent) and spec.close != "hold"
         if has_ended != self._has_ended:
             self._has_ended = self.outbox.must_end_map = has_ended
+
+    def _can_retry(self, index: int, workers: set[str], fleet: Census, now: float) -> bool:
+        """Whether a failed shard runs again, or one of these workers may take it."""
+        if not (shard := self.shards.open.get(index)):
+            return False
+        return bool(shard.live) or any(
+            self.retries.allows(shard, id, self.members[id], fleet, now) for id in workers
+        )
 
     def close(self, now: float) -> None:
         for attempt, shard in list(self.shards.live.items()):

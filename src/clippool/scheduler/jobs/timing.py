@@ -143,7 +143,7 @@ class Timer:
                 if attempt.age_s > hangs.learnt_limit_s(spec, usual, job.width(attempt), failures):
                     past_limit.append((attempt, shard.group))
             elif attempt.age_s > max(patience_s, hangs.MIN_LIMIT_S) and self._may_probe(shard.group):
-                self._time_out(attempt, now)
+                job.shards.stop(attempt, "timeout", now)
             is_long = attempt.age_s > max(2 * patience_s, 2 * job.longest_attempt_s, hangs.MIN_LIMIT_S)
             if is_long and attempt.state == "running" and not attempt.is_noted:
                 attempt.is_noted = True
