@@ -21,6 +21,10 @@ Each of these showed in the seeded simulation, with a reducer that stalls for ha
 - **"Not yet" from a sound replica meant a wait for the slow one.** A report can overtake its job's decision. Asking again takes milliseconds, so the first four tries do that. Later ones wait, since a
   replica with a low disk goes on refusing. This mended the other five failing cases.
 
+A run with 200 jobs on 1,024 slots found one more. **A busy scheduler chased itself round the cluster:** it made its reducer slow, was moved for that, and made the next one slow, seven times in a minute.
+So schedulers and a load balancer's clients now leave only a reducer that got under a fifth of a core while it lagged. One that lags from its own work only sheds submits, closes and the SDK's clients. On crowded cores that
+can still misjudge, so a reducer that is slow again within ten minutes keeps its schedulers.
+
 ## Results
 
 `python benchmarks/slow_node.py`: 20 jobs of 2,000 shards a second, timed from submit to result, on four cores with the load. Every result was compared with `clippool.pool`.

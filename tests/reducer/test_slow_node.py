@@ -11,10 +11,11 @@ from tests.reducer.staging import finish, report, run, submit, until
 from tests.reducer.test_cut_links import TASKS, ask
 
 
-def slow_down(world, name, turn_s):
+def slow_down(world, name, turn_s, is_own_work=False):
     async def hog():
         while True:
             loop.spend(turn_s)
+            loop.busy_s -= 0 if is_own_work else turn_s
             await asyncio.sleep(1.05 * turn_s)
 
     loop = world.processes[name].loop
@@ -69,7 +70,7 @@ def test_a_reducer_that_is_slow_whenever_it_has_its_schedulers_gives_them_up_onl
     slowness, moves = Slowness(), 0
     for now in range(3600):
         had_shed = slowness.sheds_schedulers
-        slowness.review(0 if had_shed else 1, [0, 0], now)
+        slowness.review(0 if had_shed else 1, [0, 0], 0, now)
         moves += slowness.sheds_schedulers > had_shed
     assert moves == 1 and slowness.stays_slow
 
@@ -86,5 +87,15 @@ def test_a_reducer_that_stays_slow_gives_up_its_schedulers():
             began = world.now
             assert await ask(world, "n1", task) is not None and world.now - began < 0.1
             await asyncio.sleep(0.07)
+
+    run(scenario)
+
+
+def test_a_reducer_that_lags_from_its_own_work_keeps_its_schedulers_and_its_clients():
+    async def scenario(world):
+        slow_down(world, "n2/0", 0.2, is_own_work=True)
+        await asyncio.sleep(10)
+        heartbeat = world.processes["n1/0"].reducer.peers.heartbeats["n2/0"]
+        assert heartbeat.is_slow and not heartbeat.stays_slow
 
     run(scenario)

@@ -272,7 +272,7 @@ class Reducer:
             # After each stall its peers have taken it for dead, so they are not live for a moment.
             heard = (one for one in peers.siblings if one in peers.heartbeats and not peers.is_lost(one))
             others = (one for one in heard if node_of(one) != node_of(self.name))  # which share no fault
-            slowness.review(self._meter.lag_s, map(peers.lag_s, others), now)
+            slowness.review(self._meter.lag_s, map(peers.lag_s, others), self.ports.clock.busy_s(), now)
         if slowness.stays_slow > before[1]:
             logger.warning("this reducer is far slower than its peers, which now work around it")
         return (slowness.is_slow, slowness.stays_slow) != before
