@@ -40,7 +40,10 @@ def test_an_option_changes_the_result_as_it_does_in_pool(api, options):
         options = {"groups": ["hard", "easy"] * (SHARDS // 2)}
     result = api.closed(job)["result"]
     wanted, plain = (
-        clippool.pool(estimates, precisions, ns, workers=workers, **one) for one in (options, {})
+        clippool.pool(
+            estimates, precisions, ns, workers=workers, doubted_workers=result["doubted_workers"], **one
+        )
+        for one in (options, {})
     )
     assert [result["estimate"], *result["interval"]] == pytest.approx([wanted.estimate, *wanted.interval])
     assert wanted.interval != plain.interval
