@@ -6,6 +6,7 @@ from clippool.scheduler.messages import PATIENCE
 
 MIN_LIMIT_S = 60.0
 TIMES_P99, TIMES_P99_WITH_NO_RANGE = 30, 100  # with no range, an unknown draw has no bound
+UNPROVEN_TIMES_P99 = 10
 FEW_DRAWS, FEW_SHARE = 2, 0.1
 
 
@@ -19,6 +20,11 @@ def learnt_limit_s(spec: Spec, usual: Usual, rollouts: int, failures: int) -> fl
     times = TIMES_P99 if spec.first_range else TIMES_P99_WITH_NO_RANGE
     limit_s = max(times * usual.p99_s * rollouts, MIN_LIMIT_S) * 2.0 ** min(failures, 30)
     return max(limit_s, PATIENCE * spec.deadline_s) if failures >= spec.max_attempts - 1 else limit_s
+
+
+def unproven_limit_s(spec: Spec, usual: Usual, rollouts: int) -> float:
+    """The most for a worker that has finished no draw of the job, so that a rerun still fits the deadline."""
+    return max(PATIENCE * spec.deadline_s, UNPROVEN_TIMES_P99 * usual.p99_s * rollouts, MIN_LIMIT_S)
 
 
 def are_few(past_limit: int, usual: Usual) -> bool:

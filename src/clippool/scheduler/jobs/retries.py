@@ -101,6 +101,12 @@ class Retries:
             other = self._shards.open.get(member.suspect_shard)
             if other and any(attempt.worker.id == worker for attempt in other.live):
                 return False
+        if (
+            self._shards.done
+            and not member.draws
+            and len(shard.strikes) >= max(self._spec.max_attempts - 1, 1)
+        ):
+            return False
         tried = {*shard.died_on, *(strike.worker for strike in shard.strikes)}
         if worker not in tried or len(tried) >= fleet.sound:
             return True

@@ -70,6 +70,7 @@ class Timer:
             )
         else:
             wanted_s = max(next((each.elapsed_s for each in shards.live), 0), MAX_BEAT_S) / 4
+        wanted_s = max(wanted_s, min((each.age_s for each in shards.live), default=0) / 10)
         return min(max(wanted_s, hearing.MIN_BEAT_S, 5 * SWEEP_S_PER_DRAW * len(shards.live)), MAX_BEAT_S)
 
     def _find_silent(self, now: float) -> None:
@@ -140,7 +141,10 @@ class Timer:
                     self._time_out(attempt, now)  # its worker should have
             elif usual := job.lengths.usual.get(shard.group):
                 failures = len(retries.failures_of(shard, attempt))
-                if attempt.age_s > hangs.learnt_limit_s(spec, usual, job.width(attempt), failures):
+                limit_s = hangs.learnt_limit_s(spec, usual, job.width(attempt), failures)
+                if not job.members[attempt.worker.id].draws:
+                    limit_s = min(limit_s, hangs.unproven_limit_s(spec, usual, job.width(attempt)))
+                if attempt.age_s > limit_s:
                     past_limit.append((attempt, shard.group))
             elif attempt.age_s > max(patience_s, hangs.MIN_LIMIT_S) and self._may_probe(shard.group):
                 job.shards.stop(attempt, "timeout", now)
