@@ -152,7 +152,8 @@ def test_a_shard_that_fails_or_hangs_once_is_retried(crew):
     crew.hire("a")
     ways = {"1": "raise", "2": "crash", "3": "hang", "bad_attempts": 1}
     job = crew.submit(6, ways, redundancy="none", cleanup_s=2)
-    assert [report.attempt for report in crew.exact_reports(job)] == [0, 1, 1, 1, 0, 0]
+    lost = [[(draw.rollout, draw.cause) for draw in report.lost] for report in crew.exact_reports(job)]
+    assert lost == [[], [(1, "error")], [(1, "crashed")], [(1, "timeout")], [], []]
     assert job.result().failures == []
 
 

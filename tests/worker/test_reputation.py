@@ -176,7 +176,7 @@ def test_a_job_with_no_quorum_does_not_hold_up_a_workers_other_reports(tmp_path)
 
 
 def test_a_redo_runs_shards_that_were_given_up(crew, tmp_path):
-    write_task(crew, "return [1 / (shard.index != 3 or os.path.exists(params['mended']))]")
+    write_task(crew, "return [1 / (shard.index != 3 or os.path.exists(params['mended']))] * 5")
     crew.hire("a")
     job = crew.submit(6, {"mended": str(tmp_path / "mended")}, max_attempts=1)
     wait_for(lambda: job.status().progress.map_ended)
