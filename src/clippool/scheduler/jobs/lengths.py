@@ -130,9 +130,10 @@ class Lengths:
         dispersion = _dispersion(timings[:, 2], is_finished, hazards.at(seconds, group))
 
         pairs, pair = np.unique(timings[:, 2].astype(np.int64) * len(numbers) + worker, return_inverse=True)
+        is_telling = np.bincount(pair, seconds)[pair] > MIN_SLOW_S  # a worker's time on the draw's shard
 
         def evidence(margin: float) -> Floats:
-            expected = hazards.at(seconds / margin, group) * (seconds > MIN_SLOW_S)
+            expected = hazards.at(seconds / margin, group) * is_telling
             by_shard = np.bincount(pair, (1 - RATE) * expected + math.log(RATE) * is_finished) / dispersion
             logs = np.bincount(pairs % len(numbers), np.minimum(by_shard, MAX_SHARD_EVIDENCE)).astype(float)
             return (
