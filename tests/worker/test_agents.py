@@ -14,7 +14,7 @@ from clippool.simulate.sleeping import Function
 @pytest.mark.parametrize(("world", "sign"), [("slow-passes", 1), ("slow-failures", -1), ("cost", 1)])
 def test_a_worlds_lengths_depend_on_its_scores(world, sign):
     random.seed(1)
-    fleet = Fleet(world)
+    fleet = Fleet(world, rollout_s=1)
     scores, seconds = zip(*(fleet.rollout(TRUTH) for _ in range(20_000)), strict=True)
     assert (statistics.fmean(scores), statistics.fmean(seconds)) == pytest.approx((TRUTH, 1), rel=0.03)
     assert sign * statistics.correlation(scores, seconds) > 0.7
@@ -22,7 +22,9 @@ def test_a_worlds_lengths_depend_on_its_scores(world, sign):
 
 def test_the_ideal_schedule_fills_only_the_sound_slots():
     random.seed(1)
-    fleet = Fleet(jobs=20, workers=10, slots=1, slow=0.2, preempted=0, crashed=0)
+    fleet = Fleet(
+        jobs=20, shards=50, rollouts=8, rollout_s=1, workers=10, slots=1, slow=0.2, preempted=0, crashed=0
+    )
     assert max(fleet.ideal_times_s()) == pytest.approx(fleet.planned / 8, rel=0.03)
 
 

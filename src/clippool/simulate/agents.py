@@ -56,11 +56,11 @@ class Fleet:
     world: World = "slow-failures"
     function: Function = "rollout"
     jobs: int = 200
-    shards: int = 50
-    rollouts: int = 8
-    workers: int = 128
-    slots: int = 8
-    rollout_s: float = 1.0  # the mean, on a sound worker
+    shards: int = 30
+    rollouts: int = 4
+    workers: int = 64
+    slots: int = 16
+    rollout_s: float = 3.0  # the mean, on a sound worker
     slow: float = 0.03  # the share of workers
     preempted: float = 0.1  # the share of rollouts
     in_waves: float = 0.5  # the share of those preemptions
