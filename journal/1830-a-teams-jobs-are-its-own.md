@@ -35,6 +35,9 @@ That list is read whole, so a team with tens of thousands of jobs shared after t
 - **The unnamed `read` token does not read all.** It may have been handed to every team.
 - **The guard wraps every GET under a job's path,** and its test takes the paths from the OpenAPI document, so a new route cannot forget it.
 
+One older reproduction, of a node that misses a move of the ledger, tried a new token by reading another team's job. That now gets 403 from every node, so it is obsolete as written.
+It passes when that token has `read_all`, and `tests/reducer/test_following.py` keeps its promise.
+
 ## Cost
 
 `benchmarks/access.py`, three rounds, with three nodes and the client on three cores of a busy machine. Times are in ms.

@@ -66,7 +66,7 @@ def test_named_tokens_are_restored_but_for_revoked_ones(own, new, tmp_path):
     cli("cluster", "restore", own.dir, first)
     assert names(own) == {"kept", "taken"}
     for path in first, back_up(own, tmp_path / "second.db"), first:
-        cli("cluster", "restore", new.dir, path)
+        cli("cluster", "restore", new.dir, path, "--current")
     assert names(new) == {"kept", "taken"}
     eventually(lambda: working(new) == {"kept", "newer"})
 
