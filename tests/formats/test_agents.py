@@ -72,6 +72,44 @@ def test_a_copied_harbor_job_counts_once_and_another_models_is_refused(tmp_path)
     assert read_paths(tmp_path, group_by="model").groups.names == ["m", "n"]
 
 
+def harbor_trials(folder, job, rewards):
+    """One trial of each task, named as Harbor names them."""
+    by_reward = {}
+    for at, (task, reward) in enumerate(rewards.items()):
+        name = f"{task[:32]}__{job}{at}"
+        config = {"task": {"path": f"tasks/{task}"}, "trial_name": name, "job_id": job}
+        result = {"task_name": task, "trial_name": name, "verifier_result": {"rewards": {"reward": reward}}}
+        write(folder / name / "config.json", config)
+        write(folder / name / "result.json", result | {"config": config})
+        by_reward.setdefault(str(reward), []).append(name)
+    stats = {"evals": {"a__adhoc": {"reward_stats": {"reward": by_reward}}}}
+    return write(folder / "result.json", {"id": job, "n_total_trials": len(rewards), "stats": stats})
+
+
+def test_harbor_tasks_whose_names_start_alike_stay_apart(tmp_path):
+    summary = harbor_trials(tmp_path, "j", {f"{'long' * 8}-{at}": 0 for at in range(4)} | {"short": 1})
+    assert figures(read_paths(tmp_path)) == (0.2, 5, 5, 0)
+    with pytest.raises(Invalid, match="--column task=trial_name"):
+        read_paths(summary)
+    assert figures(read_paths(summary, columns={"task": "trial_name"})) == (0.2, 5, 5, 0)
+    write(summary, {"n_total_trials": 5, "stats": {}})
+    next(tmp_path.glob("*j0/result.json")).unlink()
+    assert figures(read_paths(tmp_path)) == (0.25, 5, 4, 1)
+
+
+def test_a_second_harbor_job_of_only_the_failed_tasks_is_refused(tmp_path):
+    harbor_trials(tmp_path / "first", "first", {f"t{at}": at % 2 for at in range(8)})
+    harbor_trials(tmp_path / "rest", "rest", {"t8": 0, "t9": 1})
+    assert figures(read_paths(tmp_path)) == (0.5, 10, 10, 0)
+    harbor_trials(tmp_path / "again", "again", {"t0": 1, "t2": 1})
+    with pytest.raises(Invalid, match=r"only 2 of the 10 tasks.*--where run="):
+        read_paths(tmp_path)
+    with pytest.raises(Invalid, match="does not apply"):
+        read_paths(tmp_path, repeats="last")
+    assert figures(read_paths(tmp_path, where=(("run", "first"),))) == (0.5, 8, 8, 0)
+    assert figures(read_paths(tmp_path, repeats="rollouts")) == (0.6, 10, 12, 0)
+
+
 def tau2_run(domain, passes):
     info = {"num_trials": 2, "agent_info": {"llm": "m"}, "environment_info": {"domain_name": domain}}
     simulations = [
@@ -103,6 +141,26 @@ def test_tau2s_folder_of_simulations_counts_each_once(tmp_path):
     assert figures(read_paths(tmp_path)) == (0.25, 4, 8, 0)
 
 
+def test_two_tau2_runs_count_together_only_if_they_are_alike(tmp_path):
+    write(tmp_path / "a.json", tau2_run("air", 0))
+    write(tmp_path / "b.json", tau2_run("air", 1) | {"timestamp": "night"})
+    assert figures(read_paths(tmp_path)) == (0.125, 4, 16, 0)
+    again = tau2_run("air", 4) | {"timestamp": "night"}
+    write(
+        tmp_path / "b.json", again | {"tasks": again["tasks"][:1], "simulations": again["simulations"][::4]}
+    )
+    with pytest.raises(Invalid, match="only 1 of the 4 tasks"):
+        read_paths(tmp_path)
+
+
+def test_two_runs_of_a_harness_with_clearly_other_scores_are_refused(tmp_path):
+    for job, passes in ("low", 5), ("high", 25):
+        harbor_trials(tmp_path / job, job, {f"t{at}": int(at < passes) for at in range(30)})
+    with pytest.raises(Invalid, match="too much for further rollouts"):
+        read_paths(tmp_path)
+    assert read_paths(tmp_path, group_by="run").groups.names == ["high", "low"]
+
+
 IDS = [f"org__lib-{at}" for at in range(10)]
 SWE_BENCH = {"total_instances": 10, "submitted_ids": IDS[:8], "resolved_ids": IDS[:2], "error_ids": IDS[7:8]}
 SWE_BENCH |= {"unresolved_ids": IDS[2:5], "empty_patch_ids": IDS[5:7], "incomplete_ids": IDS[8:]}
@@ -111,7 +169,9 @@ SWE_BENCH |= {"unresolved_ids": IDS[2:5], "empty_patch_ids": IDS[5:7], "incomple
 def test_a_swe_bench_run_counts_each_instance_once(tmp_path):
     for id in IDS[:5]:
         write(tmp_path / "logs" / id / "report.json", {id: {"resolved": id in IDS[:2]}})
-    assert figures(read_paths(tmp_path)) == (0.4, 5, 5, 0)
+    with pytest.raises(Invalid, match="--shards"):  # the five that failed worst have no report
+        read_paths(tmp_path)
+    assert figures(read_paths(tmp_path, shards=10)) == (0.4, 10, 5, 0)
     write(tmp_path / "preds.jsonl", *({"instance_id": id, "model_patch": ""} for id in IDS))
     for name in "m.run.json", "copy.json":
         write(tmp_path / name, SWE_BENCH)
@@ -167,6 +227,13 @@ def test_promptfoos_repeats_are_rollouts_of_one_test(read, repeats):
     for text in json.dumps({"evalId": "e", "results": {"results": rows}}), "\n".join(map(json.dumps, rows)):
         assert figures(read(text)) == (0.375, 4, 4 * repeats, 0)
         assert figures(read(text, "success"))[0] == 0.25
+
+
+@pytest.mark.parametrize("lacks", ["", "id"])
+def test_a_promptfoo_run_that_is_saved_both_ways_counts_once(read, lacks):
+    rows = [{key: value for key, value in one.items() if key != lacks} for one in promptfoo_rows(2)]
+    texts = [json.dumps({"evalId": "e", "results": {"results": rows}}), "\n".join(map(json.dumps, rows))]
+    assert figures(read(texts)) == figures(read(texts[1])) == (0.375, 4, 8, 0)
 
 
 RUNS = {

@@ -53,6 +53,7 @@ _MAX_ARMS = 100
 _MAX_USUAL_ROLLOUTS = 16
 _MIN_SPLIT_TASKS = 3
 _MIN_PASS_TASKS = 5  # fewer may just have run at one time
+_MIN_LATE_PASSES = 8  # chance puts so many tasks' only pass last in under 0.4% of files
 _MOST = 0.9  # of tasks. The others may have lost or gained a row
 _CLEAR_DEVIATIONS = 3.0  # chance passes it in under 0.3% of files
 
@@ -70,6 +71,8 @@ def check_plan(rollouts: Rollouts, rules: Rules) -> None:
     if table.is_log or rules.stored.format == plan.format:
         return
     _check_spellings(rollouts)
+    if plan.format != PLAIN.format and not plan.repeats and rollouts.run.code.any():
+        _check_runs_are_alike(rollouts)
     if plan.format != PLAIN.format or not plan.has_scores or rollouts.record is not None:
         return
     rows = np.flatnonzero(rollouts.shard >= 0)
@@ -82,6 +85,7 @@ def check_plan(rollouts: Rollouts, rules: Rules) -> None:
         if is_guess and plain(plan.naming[0]) in ("task", "taskname"):
             _check_tasks_are_no_suites(rollouts)
         _check_ids_do_not_restart(rollouts)
+        _check_tries_go_on_after_a_pass(rollouts, rows, combined(shard, rollouts.task.code[rows]))
         _check_no_column_parts_tasks(rollouts, rows, combined(shard, rollouts.task.code[rows]))
         if "run" not in rules.named and not plan.of("rollout"):
             attempts = [rollouts.attempt[rows], rollouts.worker.code[rows] * has_batches(plan)]
@@ -243,6 +247,48 @@ def _parted_tasks(task: Ints, value: Ints, is_suite: bool, is_place: bool) -> in
     is_regular = is_even.sum() >= most and split >= _MIN_SPLIT_TASKS and (is_in_blocks or is_nested)
     is_likely = is_suite and (is_in_blocks or splits_evenly)
     return split if is_crossed or is_likely or (is_regular and splits_evenly and not is_place) else 0
+
+
+def _check_runs_are_alike(rollouts: Rollouts) -> None:
+    """A harness's second run of only some tasks is usually of those that failed, so it is no fair draw."""
+    rows = np.flatnonzero((rollouts.shard >= 0) & rollouts.run.where(bool))
+    shard, run = combined(rollouts.shard[rows], rollouts.task.code[rows]), rollouts.run.code[rows]
+    pair, group = combined(shard, run), rollouts.group.code[rows][first_rows(shard)]
+    owner, is_scored = shard[first_rows(pair)], ~np.isnan(rollouts.scores[rows, 0])
+    runs, scored_runs = np.bincount(owner), np.bincount(owner, np.bincount(pair, is_scored) > 0)
+    fewest = np.full(len(rollouts.group.texts), len(rows))
+    np.minimum.at(fewest, group, runs)
+    if len(again := np.flatnonzero(scored_runs > fewest[group])):
+        names = list(dict.fromkeys(rollouts.run.at(rows[shard == again[0]])))
+        choice = f"{rollouts.plan.of('run')[0]}=NAME"
+        raise Invalid(
+            f"only {len(again):,} of the {len(runs):,} tasks were run again, in {listed(names)}. If they "
+            f"were chosen for their scores, counting all runs is biased. Choose one with --where {choice}, "
+            "or pass --repeats rollouts to count all"
+        )
+    if scored_runs.max(initial=0) > 1:
+        in_runs = np.lexsort([shard, first_rows(run)[run]])  # as if each run had listed its tasks in turn
+        rows, order = rows[in_runs], np.argsort(shard[in_runs], kind="stable")
+        table = Table({}, lambda at: rollouts.table.place(rows[at]), notes=rollouts.table.notes)
+        _check_passes_agree(table, order, shard[in_runs][order], rollouts.scores[rows, 0])
+
+
+def _check_tries_go_on_after_a_pass(rollouts: Rollouts, rows: Ints, task: Ints) -> None:
+    """If each task was tried until it passed, the mean of its tries is above its chance of passing."""
+    is_scored = ~np.isnan(rollouts.scores[rows, 0])
+    rows, task = rows[is_scored], combined(task[is_scored])
+    if not len(rows) or distinct(task, rollouts.attempt[rows]) > distinct(task):  # those are read as retries
+        return
+    scores, sizes = rollouts.scores[rows, 0], np.bincount(task)
+    ends_well = scores[len(rows) - 1 - first_rows(task[::-1])] == 1
+    late = int((ends_well & (sizes > 1)).sum())
+    early = (ends_well & (sizes == 1)).sum()
+    if late >= _MIN_LATE_PASSES and early >= late / 4 and (scores >= 1).sum() == ends_well.sum():
+        raise Invalid(
+            f"no task has a row after its first pass, and {late:,} pass only after failing, as if each was "
+            "tried until it passed. Choose the first tries with --where, or pass --column rollout= "
+            "--repeats last for the last ones, or --repeats rollouts to count all"
+        )
 
 
 def _check_further_rollouts(rollouts: Rollouts, rows: Ints, key: Ints) -> None:

@@ -109,7 +109,7 @@ def _load(source: Source, rules: Rules, notes: list[str], is_alone: bool) -> tup
         if start == _ZIP_MAGIC:
             return inspect_log.FORMAT, inspect_archive.unpack(source, rules, notes)
         if start == parquet.MAGIC:
-            return PLAIN.format, totals.without_totals(parquet.read(file), rules)
+            return PLAIN.format, totals.without_totals(parquet.read(file, source.path), rules)
         text = _decode(start + file.read())
     if not json_text.is_json(text):
         return PLAIN.format, totals.without_totals(delimited.read(text, rules), rules)

@@ -3,7 +3,7 @@
 import re
 from collections import Counter, defaultdict
 from collections.abc import Iterator
-from itertools import chain
+from itertools import chain, combinations, product
 from pathlib import PurePath
 from typing import Any
 
@@ -86,7 +86,7 @@ def joined(tables: dict[str, Table], rules: Rules, notes: list[str]) -> Table:
             *_, (other, second), (one, first) = layouts.items()
             raise Invalid(f"{first} has {one}, but {second} has {other}")
         if rules.repeats != "apart" and FILE not in rules.named.values() and not rules.stored.files:
-            tables = _without_copies(tables, rules, notes)
+            tables = _without_exports(_without_copies(tables, rules, notes), rules, notes)
     return join(tables)
 
 
@@ -127,6 +127,50 @@ def _without_copies(tables: dict[str, Table], rules: Rules, notes: list[str]) ->
     if copies := ["/".join(PurePath(name).parts[-2:]) for name in tables if name not in kept]:
         notes.append(f"left out the files that copy another's rows: {listed(copies)}")
     return kept
+
+
+def _without_exports(tables: dict[str, Table], rules: Rules, notes: list[str]) -> dict[str, Table]:
+    """Without each file that has another's rows under other columns, as a CSV export of JSON does."""
+
+    def worth(name: str) -> tuple[int, int]:
+        return sum(bool(likely_role(one, rules)) for one in tables[name].columns), len(tables[name].headings)
+
+    by_size: dict[int, dict[frozenset[str], list[str]]] = {}
+    for name in sorted((one for one in tables if len(tables[one]) > 1), key=worth, reverse=True):
+        by_size.setdefault(len(tables[name]), {}).setdefault(frozenset(tables[name].headings), []).append(
+            name
+        )
+    kept = dict(tables)
+    for layouts in by_size.values():
+        for original, name in (pair for two in combinations(layouts.values(), 2) for pair in product(*two)):
+            if original in kept and name in kept and _is_export(tables, name, original, rules):
+                del kept[name]
+                notes.append(f"left out {name}, which has the rows of {original} with other columns")
+    return kept
+
+
+def _is_export(tables: dict[str, Table], name: str, original: str, rules: Rules) -> bool:
+    """Whether the files are copies in the columns that they share. Formats differ in how they nest cells."""
+    pair = tables[name], tables[original]
+    scores = [next(iter(find_metrics(one, rules).values())) if _layout(one, rules) else {} for one in pair]
+    needed = {plain(heading) for own in scores for headings in own.values() for heading in headings}
+    shared = set(map(plain, pair[0].columns)) & set(map(plain, pair[1].columns))
+
+    def only(table: Table, words: set[str]) -> Table:
+        return Table({one: own for one, own in table.columns.items() if plain(one) in words}, table.place)
+
+    def agree(words: set[str]) -> bool:
+        first, second = (Counter(_hashes(one, list(only(one, words).columns))) for one in pair)
+        return first == second
+
+    ids = set(map(plain, _headings(pair[0], rules, "task", "shard"))) & shared
+    if not (all(scores) and ids and needed <= shared and agree(needed | ids)):
+        return False
+    for table in pair:
+        shared -= {plain(one) for one, own in table.columns.items() if {dict, list} & set(map(type, own))}
+    shared |= needed
+    cut = {one: only(tables[one], shared) for one in (name, original)}
+    return agree(shared) and _is_copy(cut, name, original, rules, is_merged=False)
 
 
 def _hashes(table: Table, headings: list[str]) -> list[int]:

@@ -6,17 +6,20 @@ The job's own `result.json` lists every finished trial's reward, so it stands in
 from collections import Counter
 from collections.abc import Iterator
 from dataclasses import replace
+from pathlib import PurePath
 from typing import Any
 
 from clippool.formats.plan import Plan
 from clippool.formats.readers.json_text import Documents
 from clippool.formats.readers.records import harness_table
 from clippool.formats.rules import Rules
-from clippool.formats.table import Table, dig, listed
+from clippool.formats.table import Table, dig, listed, shown
 from clippool.model import limits
+from clippool.model.errors import Invalid
 
 FORMAT = "a Harbor job"
 _REWARDS = "verifier_result.rewards"
+_MIN_CUT_CHARS = 30  # a trial's name has 32 characters of its task's, less any closing "-" or "_"
 
 Record = dict[str, Any]
 
@@ -33,6 +36,10 @@ def _is_result(record: Record) -> bool:
 
 
 def read(files: dict[str, Documents], rules: Rules) -> Table:
+    if rules.repeats == "last":
+        raise Invalid(
+            "--repeats last does not apply to Harbor: give only the folders of the trials that count"
+        )
     records = [(name, one) for name, documents in files.items() for one in documents.items()]
     jobs = {
         str(one.get("id", name)): (name, one) for name, one in records if "n_total_trials" in one
@@ -47,11 +54,18 @@ def read(files: dict[str, Documents], rules: Rules) -> Table:
     seen = {one["trial_name"] for _, one in trials}
     others = [(name, one) for name, job in jobs for one in _listed_in(job)]
     others += [(name, _started(one)) for name, one in records if "trial_name" in one]
+    guessed: list[str] = []
     for name, one in others:
         if one["trial_name"] not in seen:
             seen.add(one["trial_name"])
             task = tasks.setdefault(_start_of(one["trial_name"]), {"task_name": _start_of(one["trial_name"])})
-            trials.append((name, task | {key: value for key, value in one.items() if value is not None}))
+            own = {key: value for key, value in one.items() if value is not None}
+            if str(task["task_name"]).endswith(f"/{own.get('task_name')}"):  # a config may lack the owner
+                del own["task_name"]
+            trials.append((name, task | own))
+            guessed += [_start_of(one["trial_name"])] * ("verifier_result" in one)
+    if not (rules.repeats or rules.named.keys() & {"task", "shard"} or rules.stored.format):
+        _check_names_are_whole(guessed, Counter(map(_start_of, seen)))
 
     keys = dict.fromkeys(key for _, one in trials for key in dig(one, _REWARDS) or ()) or {"reward": None}
     names = sorted(keys, key=lambda key: key != "reward")[: limits.MAX_METRICS]
@@ -74,9 +88,10 @@ def read(files: dict[str, Documents], rules: Rules) -> Table:
         rows[trials[-1][0]] += _not_started([one for _, one in trials], unseen, rules)
     columns = {"task": ("task_name",), "rollout": ("trial_name",), "uri": ("trial_uri",)}
     groups = {"group": ("source",)} if len({one.get("source") for _, one in trials} - {None}) > 1 else {}
+    runs = {"run": ("run",)} if len({one.get("run") for _, one in trials} - {None}) > 1 else {}
     plan = Plan(
         format=FORMAT,
-        columns={**columns, **groups},
+        columns={**columns, **groups, **runs},
         metrics={name: {"score": (f"{_REWARDS}.{name}",)} for name in names},
     )
     return replace(harness_table(rows, plan, rules, "trial {trial_name}"), notes=notes, is_whole=bool(jobs))
@@ -86,20 +101,39 @@ def _start_of(trial: str) -> str:
     return trial.rpartition("__")[0] or trial
 
 
+def _check_names_are_whole(starts: list[str], trials: Counter[str]) -> None:
+    """Tasks whose long names start alike would count as one, and together weigh as one."""
+    fewest = min(trials.values(), default=0)
+    for start in starts:
+        if len(start) >= _MIN_CUT_CHARS and trials[start] > fewest:
+            raise Invalid(
+                f"{trials[start]:,} trials' names start with {shown(start)}, and may be of several tasks: "
+                "Harbor cuts long names. Give the trials' folders too, or pass --column task=trial_name if "
+                "each task ran once, or --repeats rollouts if they are of one task"
+            )
+
+
 def _finished(result: Record) -> Record:
     who = {"agent": dig(result, "agent_info.name"), "model": dig(result, "agent_info.model_info.name")}
+    who["run"] = dig(result, "config.job_id")
     is_valid = result.get("reward_valid") is not False
     return result | who | {"verifier_result": result.get("verifier_result") if is_valid else None}
 
 
 def _started(config: Record) -> Record:
-    return {"trial_name": config["trial_name"], "source": dig(config, "task.source")}
+    return {
+        "trial_name": config["trial_name"],
+        "task_name": dig(config, "task.name") or PurePath(dig(config, "task.path") or "").name or None,
+        "source": dig(config, "task.source"),
+        "run": config.get("job_id"),
+    }
 
 
 def _listed_in(job: Record) -> Iterator[Record]:
     for key, stats in (dig(job, "stats.evals") or {}).items():
         agent, *model, source = key.split("__") if "__" in key else (key, "adhoc")
         who = {
+            "run": job.get("id"),
             "agent": agent,
             "model": "__".join(model) or None,
             "source": None if source == "adhoc" else source,

@@ -41,6 +41,10 @@ def read(files: dict[str, Documents], rules: Rules) -> Table:
         for name, documents in files.items()
     }
     every = [one for own in rows.values() for one in own]
+    # One run may be saved both ways, and JSON Lines has each result's id but not the run's.
+    runs = {one["id"]: one["evalId"] for one in every if one["evalId"]}
+    for one in every:
+        one["evalId"] = one["evalId"] or runs.get(one["id"])
     names = [name for name in ("score", "success") if any(name in one for one in every)]
     columns = {"task": ("test",), "rollout": ("id",), "run": ("evalId",)}
     plan = Plan(format=FORMAT, columns={**columns}, metrics={name: {"score": (name,)} for name in names})
@@ -55,11 +59,20 @@ def read(files: dict[str, Documents], rules: Rules) -> Table:
 
 def _row(result: Record, run: Record, at: int, rules: Rules) -> Record:
     provider = result.get("provider")
-    row = {"testIdx": at, "id": at} | result | {"test": _test_of(result, at), "evalId": run.get("evalId")}
+    row = (
+        {"testIdx": at, "id": _place_of(result, at)}
+        | result
+        | {"test": _test_of(result, at), "evalId": run.get("evalId")}
+    )
     row["provider"] = provider.get("label") or provider.get("id") if type(provider) is dict else provider
     if rules.errors_missing and result.get("failureReason") == _ERROR:
         row |= {"score": None, "success": None, "namedScores": None}
     return row
+
+
+def _place_of(result: Record, at: int) -> str:
+    """An id for a result that has none, which is the same in both forms of output."""
+    return f"{result.get('testIdx', at)}/{result.get('promptIdx', at)}"
 
 
 def _test_of(result: Record, at: int) -> str:

@@ -70,6 +70,12 @@ def read(files: dict[str, Documents], rules: Rules) -> Table:
                 rows[name].append({"instance_id": id, "repo": id.rpartition("-")[0], "resolved": score})
         in_runs.update(outcomes if is_run else ())
         planned |= dict.fromkeys(report.get("incomplete_ids") or () if is_run else (), name)
+    if all(len(one) == 1 and _is_instances(one) for _, one in reports) and not rules.planned_shards:
+        raise Invalid(
+            f"only {len(first_file):,} instances' reports are here, and SWE-bench writes none for an empty "
+            "patch, a patch that does not apply, or a time-out. Add the run's report, or give the number of "
+            "instances with --shards"
+        )
     if absent := [id for id in planned if id not in first_file]:
         resolved = sum(one["resolved"] == 1 for one in chain.from_iterable(rows.values()))
         notes.append(
