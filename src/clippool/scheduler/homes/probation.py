@@ -21,7 +21,7 @@ from clippool.scheduler.messages import FIRST_REPLAY, LEASE_S
 FIRST_WAIT_S, MAX_WAIT_S = 10.0, 3600.0
 PASS_AT, FAIL_AT = -math.log(10_000), math.log(20)  # a broken worker passes about one round in 10,000
 MIN_SHARDS, MAX_SHARDS = 20, 1_000
-BUDGET, MAX_CREDIT = 0.0025, 200.0  # replays for each attempt dealt, and how many may be saved up
+BUDGET, MAX_CREDIT = 0.0025, 100.0  # replays for each attempt dealt, and how many may be saved up
 MIN_CONTROLS = 12  # before any replay is ranked among them
 MAX_UNSCORED = 3  # replays in a row
 

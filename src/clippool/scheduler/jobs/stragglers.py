@@ -39,6 +39,7 @@ class Stragglers:
         self._shards, self._lengths, self._members, self._width = shards, lengths, members, width
         self._policy = spec.policy.kind
         self._budget = max(COPY_BUDGET * spec.shards, MIN_COPIED_SHARDS) * shards.rollouts
+        self._max_backups = MAX_BACKUPS - (self._policy == "replicate")
         self._copied: set[Attempt] = set()
 
     def review(self, fleet: Census, is_seeded: bool, now: float) -> None:
@@ -101,7 +102,7 @@ class Stragglers:
                 attempt.asked_end = attempt.started
             if may_be_replaced and attempt.steps < attempt.started and self._policy != "replicate":
                 self._copy(shard, attempt, (attempt.steps, attempt.started), 1)
-        elif shard.backups < MAX_BACKUPS and attempt is shard.live[-1] and not shard.has_all_scores:
+        elif shard.backups < self._max_backups and attempt is shard.live[-1] and not shard.has_all_scores:
             if attempt.steps < shard.live[0].steps:  # a backup that lags as well shows that the shard is long
                 return
             fresh_s = self._shards.rollouts * self._lengths.mean_s
