@@ -210,3 +210,15 @@ def test_a_bad_provenance_is_refused_alone(api, client):
         for bad in [*BAD, {"lost": [LostDraw(4, "error")]}]:
             with pytest.raises(clippool.Invalid):
                 reporter.report_scores(job, 1, SCORES, **bad)
+
+
+def test_reports_that_overtake_their_shards_failures_are_still_reruns(client):
+    job = submit(client, shards=4)
+    with client.reporter("w") as reporter:
+        for shard in range(3):
+            reporter.fail(job.id, shard, "the agent raised", attempt=shard)
+        reporter.report_scores(job.id, 0, SCORES)
+        reporter.report(job.id, 1, 0.5, 12, 4)
+        reporter.report_many(job.id, [2, 3], 0.5, 12, 4)
+    assert checked_result(job).redrawn == {"retried": 12}
+    assert [one.attempt for one in job.reports()] == [1, 2, 3, 0]

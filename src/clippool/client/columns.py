@@ -1,5 +1,6 @@
 """Packs reports that come as arrays. It is apart from the reporter because it loads numpy."""
 
+from collections.abc import Mapping
 from typing import Any
 
 import numpy as np
@@ -33,6 +34,7 @@ def pack_columns(
     attempts: ArrayLike,
     unscored: ArrayLike,
     generation: ArrayLike,
+    least_attempts: Mapping[tuple[int, int], int],
 ) -> bytes:
     ids = _ids("shards", shards, limits.MAX_SHARDS - 1)
     if np.asarray(shards).dtype == bool:  # it would pass for shards 0 and 1
@@ -53,6 +55,9 @@ def pack_columns(
         if column.shape not in ((), ids.shape):
             raise Invalid(f"{name} has shape {column.shape}, but there are {len(ids)} shards")
         target[:] = column
+    if least_attempts:
+        least = [least_attempts.get((key, shard), 0) for shard in rows["shard"].tolist()]
+        rows["attempt"] = np.maximum(rows["attempt"], least)
     return rows.tobytes()
 
 

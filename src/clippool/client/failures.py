@@ -2,7 +2,7 @@
 
 import logging
 import time
-from collections import deque
+from collections import OrderedDict, deque
 from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
@@ -11,6 +11,7 @@ from msgspec.structs import asdict
 
 from clippool.client.channel import Channel, Outcome, Request
 from clippool.client.errors import error_of
+from clippool.model import limits
 from clippool.model.codec import from_json, to_json
 from clippool.model.errors import ClippoolError, NotFound, Overloaded, Unavailable
 from clippool.model.result import Failure
@@ -44,6 +45,7 @@ class Failures:
     ) -> None:
         """`on_change` gets a failure with its tag, job and generation, and None in its place at the end."""
         self.added = 0
+        self.next_attempts = OrderedDict[tuple[int, int], int]()  # by job key and shard
         self._channel = channel
         self._timeout_s = timeout_s
         self.wait_for_job_s = wait_for_job_s
@@ -51,6 +53,17 @@ class Failures:
         self._waiting: deque[_Queued] = deque()
         self._in_flight: dict[int, tuple[_Queued, Request]] = {}
         self._stopped = False
+
+    def remember(self, key: int, failure: Failure) -> None:
+        """A later report may close the job before the failure arrives, so its attempt must show it a rerun.
+
+        Any thread may call this. It remembers as many shards as can have a failure on its way.
+        """
+        shard = key, failure.shard
+        attempt = max(failure.attempt + 1, self.next_attempts.get(shard, 0))
+        self.next_attempts[shard] = min(attempt, limits.MAX_ATTEMPT)
+        if len(self.next_attempts) > MAX_WAITING + MAX_IN_FLIGHT:
+            self.next_attempts.popitem(last=False)
 
     def add(self, job: str, failure: Failure, tag: int, generation: int | None = None) -> None:
         if self._stopped or len(self._waiting) >= MAX_WAITING:

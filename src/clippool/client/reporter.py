@@ -106,18 +106,6 @@ def _checked_names(names: Iterable[str]) -> Metrics:
     return tuple(map(plain, metrics))
 
 
-def _ids(shard: int, attempt: int, generation: int, unscored: int) -> tuple[int, int, int, int]:
-    shard = _whole("shard", shard, limits.MAX_SHARDS - 1)
-    if type(attempt) is type(generation) is type(unscored) is int and not (attempt or generation or unscored):
-        return shard, 0, 0, 0
-    return (
-        shard,
-        _whole("attempt", attempt, limits.MAX_ATTEMPT),
-        _whole("generation", generation, limits.MAX_GENERATION),
-        _whole("unscored", unscored, limits.MAX_UNSCORED),
-    )
-
-
 class Reporting:
     """The methods that `Reporter` and `AsyncReporter` share."""
 
@@ -131,6 +119,19 @@ class Reporting:
 
     def _wake(self) -> None:
         raise NotImplementedError
+
+    def _ids(self, key: int, shard: int, attempt: int, generation: int, unscored: int) -> tuple[int, ...]:
+        shard = _whole("shard", shard, limits.MAX_SHARDS - 1)
+        least = self._sender.failures.next_attempts.get((key, shard), 0)
+        are_ints = type(attempt) is type(generation) is type(unscored) is int
+        if are_ints and not (attempt or generation or unscored):
+            return shard, least, 0, 0
+        return (
+            shard,
+            max(_whole("attempt", attempt, limits.MAX_ATTEMPT), least),
+            _whole("generation", generation, limits.MAX_GENERATION),
+            _whole("unscored", unscored, limits.MAX_UNSCORED),
+        )
 
     @property
     def worker(self) -> str:
@@ -178,7 +179,7 @@ class Reporting:
         `lost`, `seconds` and `others` are as in `report_scores`, but `seconds` is of the whole shard.
         Raises `Invalid` at once for what no job could accept. Other refusals come from `flush`.
         """
-        key, ids = job_key(job), _ids(shard, attempt, generation, unscored)
+        ids = self._ids(key := job_key(job), shard, attempt, generation, unscored)
         names: Metrics = ()
         try:
             if metrics is None:
@@ -228,7 +229,7 @@ class Reporting:
             self.fail(job, shard, "no rollout gave a score", attempt)
             return
         names = _checked_names(summary.metrics)
-        ids = _ids(shard, attempt, generation, summary.unscored)
+        ids = self._ids(key, shard, attempt, generation, summary.unscored)
         record = packed(len(names) or 1).pack(key, *ids, 0, *summary.values)
         source = Source(self.worker, names, plain(summary.unscored_of)) if names else None
         if lost is not None or seconds is not None or others is not None:
@@ -252,7 +253,7 @@ class Reporting:
         from clippool.client.columns import pack_columns  # loads numpy
 
         columns = shards, estimates, precisions, ns, attempts, unscored, generation
-        self._queue(job, pack_columns(job_key(job), *columns))
+        self._queue(job, pack_columns(job_key(job), *columns, self._sender.failures.next_attempts))
 
     def report_rows(self, rows: "Rows | bytes | bytearray | memoryview") -> None:
         """Queue packed reports: an array of `model.rows.REPORT`, or its bytes. They may span jobs."""
@@ -362,7 +363,7 @@ class Reporting:
 
     def fail(self, job: str, shard: int, error: str | BaseException, attempt: int = 0) -> None:
         """Record why an attempt gave no report. The shard stays missing, and is never scored as zero."""
-        job_key(job)
+        key = job_key(job)
         job = plain(job)
         text = f"{type(error).__name__}: {error}" if isinstance(error, BaseException) else str(error)
         failure = Failure(
@@ -371,6 +372,7 @@ class Reporting:
             self.worker,
             _whole("attempt", attempt, limits.MAX_ATTEMPT),
         )
+        self._sender.failures.remember(key, failure)
         self._queue_failure(job, failure)
 
 
