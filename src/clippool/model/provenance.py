@@ -69,7 +69,6 @@ RolloutScores = Numbers | dict[str, Numbers]  # of the one unnamed metric, or by
 S = TypeVar("S", Provenance, Source)
 
 _encode = msgspec.msgpack.Encoder().encode
-_decode = msgspec.msgpack.Decoder(Provenance).decode
 _FIXED_BYTES, _LOST_DRAW_BYTES = 64, 48  # at most, once encoded
 
 
@@ -96,13 +95,15 @@ def source_key(source: Source) -> int:
 def _hashed(provenance: Provenance) -> int:
     """An encoded map is never valid UTF-8, so no name has the same input to the hash.
 
-    It is hashed as a replica decodes it, since an age of 0 and one of 0.0 are encoded differently.
+    Equal provenances must have one key, since replicas hash only the first of them. Ages of 0, 0.0 and -0.0
+    are equal but are encoded differently, so adding 0.0 gives them one form.
 
-    >>> len({_hashed(Provenance("w", lost=(LostDraw(0, "error", age),))) for age in (0, 0.0)})
+    >>> len({_hashed(Provenance("w", lost=(LostDraw(0, "error", age),))) for age in (0, 0.0, -0.0)})
     1
     """
     if provenance.lost:
-        provenance = _decode(_encode(provenance))
+        lost = tuple(LostDraw(one.rollout, one.cause, one.age_s + 0.0) for one in provenance.lost)
+        provenance = replace(provenance, lost=lost)
     return int.from_bytes(hashlib.blake2b(_encode(provenance), digest_size=8).digest(), "little") or 1
 
 
