@@ -44,7 +44,8 @@ def holds(interval, truth):
 def test_one_hard_suite_of_ten_interleaved_on_its_own_workers(client, name, declared):
     rates = np.where(IDS % 10 == 3, 0.1, 0.8)
     spec = {"groups": {f"suite{at}": range(at, SHARDS, 10) for at in range(10)}} if declared else {}
-    result = finish(client, name, reports(rates, 1), IDS % 100, **spec)
+    workers = IDS % 100 + 10_000 * (1 + declared)  # names that no other job has given a record
+    result = finish(client, name, reports(rates, 1), workers, **spec)
     assert result.estimate == pytest.approx(0.73, abs=3 * true_stderr(rates))
     assert holds(result.interval, 0.73) and not result.suspect_workers
     if declared:
@@ -101,7 +102,9 @@ def test_the_slowest_shards_fail_and_are_missing(cluster, client, name):
 def test_a_job_that_lost_most_rollouts_is_incomplete(cluster, client, name):
     job = client.submit(name, shards=4, deadline_s=8, min_coverage=0.9)
     rows = [(shard, None if rollout > 1 else shard % 2) for shard in range(4) for rollout in range(5)]
-    code, _, notes = run("report", "--job", name, stdin=as_csv("shard,score", rows), env=cluster.env())
+    code, _, notes = run(
+        "report", "--job", name, "--whole-shards", stdin=as_csv("shard,score", rows), env=cluster.env()
+    )
     assert code == 0 and "12 of the 20 rollouts have no score" in notes
     closed = job.wait(120)
     assert (closed.status, closed.result.estimate) == ("incomplete", None)

@@ -37,6 +37,10 @@ def test_a_range_far_wider_than_the_scores_costs_no_width(rng):
     assert pool(costs, None, 1, value_range=(0, 1000)).interval == pool(costs, None, 1).interval
 
 
+def test_scores_that_only_come_near_1_are_not_taken_for_pass_rates():
+    assert np.ptp(pool(0.99999991 + IDS % 2 * 1.5e-8, 1e16, 20).interval) < 1e-8
+
+
 def test_a_costly_suite_does_not_widen_the_comparison_of_a_cheap_one_whose_tasks_are_alike(rng):
     costs = np.repeat([1, 100], 5)[:, None]
     a, b = (Run.of_rollouts(by * costs * rng.gamma(100, 0.01, (10, 10)), IDS[:10]) for by in (1, 0.8))

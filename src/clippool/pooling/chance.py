@@ -241,10 +241,12 @@ def _bounds(fit: Fit) -> Range | None:
     """The range that the scores fill: that of pass rates, or the declared one unless it is loose."""
     reports, is_kept = fit.judge.reports, fit.kept > 0
     ends, x = reports.value_range, reports.x[is_kept]
-    highest = most(x)
-    if ends and not fit.judge.survey.noise[HERE] < highest + most(-x) < (ends[1] - ends[0]) / LOOSE:
+    spread, noise = most(x) + most(-x), fit.judge.survey.noise[HERE]
+    if ends and not noise < spread < (ends[1] - ends[0]) / LOOSE:
         return ends
     passes = reports.range_of_passes(is_kept)
+    if passes and noise < spread < passes[1] / most(reports.n[is_kept]) / LOOSE:
+        return None  # pass rates that differ do so by a whole pass
     return passes and (ends or passes)
 
 
