@@ -194,3 +194,33 @@ def test_losses_that_await_a_rerun_outlast_their_scheduler():
         fleet.at(at, fleet.move_scheduler)
     fleet.at(20, lambda: fleet.join(6))
     assert fleet.run() and losses_of(job) == {"unaccounted": 6}
+
+
+@pytest.mark.parametrize("moves_at", [5, 15])
+def test_every_lost_draw_of_a_shard_that_ran_all_at_once_outlasts_its_scheduler(moves_at):
+    fleet = AgentFleet([40], "rollout", lambda *_: (1.0, 20))
+    job = fleet.submit(shards=2, rollouts_per_shard=20)
+    fleet.at(4.9, lambda: fleet.kill(0))
+    fleet.at(moves_at, fleet.move_scheduler)
+    assert fleet.run() and losses_of(job) == {"unaccounted": 40}
+
+
+def test_unaccounted_draws_widen_their_own_group():
+    fleet = AgentFleet([8], "rollout", lambda _, given, __: (1.0, 100 if given.shard < 4 else 1))
+    groups = {"slow": [[0, 3]], "quick": [[4, 199]]}
+    job = fleet.submit(shards=200, rollouts_per_shard=1, groups=groups)
+    started = []
+
+    def lose_both():
+        started.extend(shard for _, shard, _ in fleet.given if shard < 4)
+        fleet.kill(0)
+        fleet.move_scheduler()
+
+    fleet.at(20.5, lose_both)
+    assert fleet.run() and sum(len(job.reports[shard].source.lost) for shard in range(4)) == len(started) > 0
+
+
+def test_a_generator_that_cannot_replay_past_a_declared_score_is_given_up():
+    fleet = AgentFleet([2] * 2, "generator", lambda *_: (1.0, 100))
+    fleet.submit(shards=6, rollouts_per_shard=2, rollout_timeout_s=5, score_on_timeout=0, deadline_s=1000)
+    assert fleet.run(until=900).rollouts <= 6 * 5

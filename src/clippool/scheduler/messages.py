@@ -16,6 +16,9 @@ MAX_SCAN = 64  # jobs or shards that one deal looks at
 MIN_WORKERS = 3  # to tell which is the odd one. Of two that differ, either may be
 SLOW_EVIDENCE = 12.0  # the log likelihood ratio at which a worker is taken to be slow
 
+Holder = tuple[str, str]  # a worker's id and its `run_id`
+NO_HOLDER: Holder = "", ""
+
 
 class Eligibility(NamedTuple):
     """Which workers may run a job. A job that names no version, or has no owner, takes those of any."""

@@ -94,7 +94,7 @@ class TaskScheduler:
         return self.standings.probation.exhibited_jobs() - self._exhibited.keys()
 
     def encoded_roll(self) -> bytes:
-        return self.roll.encode({id: count for id, job in self.jobs.items() if (count := job.unheld_losses)})
+        return self.roll.encode({id: job.held_draws() for id, job in self.jobs.items()})
 
     # Jobs
 
@@ -118,7 +118,8 @@ class TaskScheduler:
             return
         job = self.jobs[id] = TaskJob(id, spec, accepted_ms, owner, self._random, self._run_id, now)
         job.opens_at = self.unknown_jobs.pop(id, -math.inf) + LISTEN_S
-        job.unaccounted, job.roll_ends_at = self.roll.changes.pop(id, 0), self._began_at + LEASE_S
+        job.unaccounted.update(self.roll.changes.pop(id, ()))
+        job.roll_ends_at = self._began_at + LEASE_S
         job.bar(self.standings.barred_from(owner))
         self._unread[id] = job
         self.standings.reputation.judge_on(job.judged)
@@ -204,7 +205,7 @@ class TaskScheduler:
         for id in [id for id in self.roll.changes if id in self.jobs or id in self._closed]:
             change = self.roll.changes.pop(id)
             if job := self.jobs.get(id):
-                job.unaccounted += change
+                job.unaccounted.update(change)
         while self.standings.has_changed:
             self.standings.has_changed, self.fleet.has_grown = False, True
             barred_from = cache(self.standings.barred_from)

@@ -1,41 +1,47 @@
 """The stored list of who is running what, by which a new scheduler counts the starts that it cannot see."""
 
 import zlib
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Mapping
 
 import msgspec
 
 from clippool.scheduler.homes.fleet import Fleet
+from clippool.scheduler.messages import Holder
 
-_Roll = dict[str, tuple[str | None, dict[str, int]]]  # by worker: its run, and its attempts by job
-_NO_WORKER = ""
+_Roll = dict[Holder, dict[str, dict[int, int]]]  # the number of draws, by job and group
 
 
 class Roll:
     def __init__(self, fleet: Fleet) -> None:
-        self.changes = Counter[str]()  # in each job's unaccounted attempts, until the job is told
+        # In each job's unaccounted draws by group, until the job is told.
+        self.changes = defaultdict[str, Counter[int]](Counter)
         self._fleet = fleet
         self._absent: _Roll = {}
 
-    def encode(self, unheld: Mapping[str, int]) -> bytes:
-        """`unheld` has each job's lost draws of which no worker could tell."""
-        workers = (each for each in self._fleet.known.values() if each.running)
-        present = {each.id: (each.info.run_id, dict(each.running)) for each in workers if each.info}
-        return zlib.compress(msgspec.msgpack.encode(present | {_NO_WORKER: (None, dict(unheld))}), 1)
+    @staticmethod
+    def encode(held: Mapping[str, Mapping[tuple[Holder, int], int]]) -> bytes:
+        """`held` has each job's `held_draws`."""
+        roll: _Roll = {}
+        for job, counts in held.items():
+            for (holder, group), count in sorted(counts.items()):
+                roll.setdefault(holder, {}).setdefault(job, {})[group] = count
+        return zlib.compress(msgspec.msgpack.encode(roll), 1)
 
     def restore(self, stored: bytes) -> None:
         self._absent = msgspec.msgpack.decode(zlib.decompress(stored), type=_Roll)
-        for id, (_, running) in list(self._absent.items()):
-            self.changes.update(running)
+        for (id, _), by_job in list(self._absent.items()):
+            for job, by_group in by_job.items():
+                self.changes[job].update(by_group)
             if (worker := self._fleet.known.get(id)) and worker.info:
                 self.note_present(id, worker.info.run_id)
 
     def note_present(self, worker: str, run_id: str | None) -> None:
         """The same process tells of its attempts itself."""
-        if worker in self._absent and self._absent[worker][0] == run_id:
-            self.changes.subtract(self._absent.pop(worker)[1])
+        for job, by_group in self._absent.pop((worker, run_id or ""), {}).items():
+            self.changes[job].subtract(by_group)
 
     def keep_only(self, jobs: set[str]) -> None:
-        self.changes = Counter({job: count for job, count in self.changes.items() if job in jobs})
-        self._absent = {id: entry for id, entry in self._absent.items() if not jobs.isdisjoint(entry[1])}
+        for job in self.changes.keys() - jobs:
+            del self.changes[job]
+        self._absent = {who: by_job for who, by_job in self._absent.items() if not jobs.isdisjoint(by_job)}

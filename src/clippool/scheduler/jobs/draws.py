@@ -150,11 +150,26 @@ class OpenShard:
     def _unaccounted(self) -> list[LostDraw]:
         """Attempts are numbered in turn, so a missing number is one that ended under an earlier scheduler."""
         inherited = {each.number: each for each in self.attempts.values() if each.inherited}
-        return [
-            LostDraw(attempt.first, "unaccounted")
-            for number, attempt in sorted(inherited.items())
-            if number > attempt.generation and number - 1 not in inherited
-        ]
+        if not inherited:
+            return []
+        last = inherited[max(inherited)]
+        missing = last.number + 1 - last.generation - sum(number >= last.generation for number in inherited)
+        return [LostDraw(rollout, "unaccounted") for rollout, _ in self._newest_first()[: max(missing, 0)]]
+
+    def new_draws_as_lost(self, most: int) -> list[LostDraw]:
+        """Losses for up to so many draws that this scheduler dealt, and that stand in for no known one."""
+        if most <= 0:
+            return []
+        known = {loss.rollout for loss in self.losses() if loss.cause != "unaccounted"}
+        new = [rollout for rollout, by in self._newest_first() if not by.inherited and rollout not in known]
+        return [LostDraw(rollout, "unaccounted") for rollout in new[:most]]
+
+    def _newest_first(self) -> list[tuple[int, Attempt]]:
+        """The rollout and the attempt of each draw that counts. The newest are the likeliest to be reruns."""
+        if self.whole:
+            return [(EVERY_ROLLOUT, self.whole)]
+        counted = ((rollout, each.attempt) for rollout, each in self.earliest.items())
+        return sorted(counted, key=lambda each: (-each[1].number, each[0]))
 
     def fold(
         self, metrics: tuple[str, ...], lost: Sequence[LostDraw], slowness: Callable[[str], float]

@@ -182,9 +182,10 @@ def fail(job: JobState, shard: OpenShard, attempt: Attempt, cause: LossCause, er
     """
     scores, rollout = declared_scores(job.spec, cause), attempt.steps
     worker, is_replay = attempt.worker.id, rollout in shard.earliest
-    if attempt.draws:  # so its worker can run the job
+    ran_alone = attempt.started == rollout + 1 and (shard.most == 1 or not attempt.is_batch)
+    if attempt.draws or (scores and ran_alone):  # so its worker can run the job
         job.retries.note_success(job.members[worker], now)
-    if scores and attempt.started == rollout + 1 and (shard.most == 1 or not attempt.is_batch):
+    if scores and ran_alone:
         attempt.add(Draw(rollout, attempt.age_s, scores))
         shard.take(attempt, len(attempt.draws) - 1)
         job.note_speed(shard.index, worker, [attempt.age_s], 1, now)

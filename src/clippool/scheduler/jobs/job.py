@@ -1,6 +1,7 @@
 """One job, as the rest of the scheduler sees it. Each event may leave messages for the homes in `mail`."""
 
 import hashlib
+from collections import Counter
 from collections.abc import Sequence
 from functools import cached_property
 from itertools import zip_longest
@@ -28,7 +29,16 @@ from clippool.scheduler.jobs.dealing import Dealer, Dealt
 from clippool.scheduler.jobs.outbox import ShardReport
 from clippool.scheduler.jobs.state import JobState
 from clippool.scheduler.jobs.timing import Timer
-from clippool.scheduler.messages import Census, Eligibility, Fate, Haste, Profile, ScoredBlock
+from clippool.scheduler.messages import (
+    NO_HOLDER,
+    Census,
+    Eligibility,
+    Fate,
+    Haste,
+    Holder,
+    Profile,
+    ScoredBlock,
+)
 from clippool.stopping import Advice, waiting
 from clippool.wire.work import Assignment
 
@@ -99,14 +109,23 @@ class TaskJob(JobState):
     @property
     def deals_at(self) -> float:
         """A worker that an earlier scheduler dealt to has a lease in which to tell of its attempts."""
-        return max(self.opens_at, self.roll_ends_at) if self.unaccounted > 0 else self.opens_at
+        is_waiting = any(count > 0 for count in self.unaccounted.values())
+        return max(self.opens_at, self.roll_ends_at) if is_waiting else self.opens_at
 
-    @property
-    def unheld_losses(self) -> int:
-        """Lost draws that only this scheduler knows of. Once a rerun is dealt, its number shows the loss."""
+    def held_draws(self) -> Counter[tuple[Holder, int]]:
+        """The running and lost draws, by who could tell a new scheduler of them, and by group.
+
+        No worker could tell of a loss that awaits its rerun. Once that is dealt, its number shows the loss.
+        """
+        held = Counter(
+            ((attempt.worker.id, attempt.worker.info.run_id or ""), shard.group)
+            for attempt, shard in self.shards.live.items()
+        )
+        held.update({(NO_HOLDER, group): count for group, count in (+self.unaccounted).items()})
         idle = (each for each in self.shards.open.values() if each.gaps or each.retry_at)
-        lost = sum(len(shard.losses()) for shard in (*idle, *self.shards.spent.values()))
-        return max(self.unaccounted, 0) + lost
+        for shard in *idle, *self.shards.spent.values():
+            held[NO_HOLDER, shard.group] += len(shard.losses())
+        return +held
 
     def is_ready(self, now: float) -> bool:
         """It has something to deal. A job whose reports cannot be saved would only waste rollouts.

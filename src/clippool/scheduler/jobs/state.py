@@ -1,7 +1,7 @@
 """The state of one job, which `dealing`, `hearing` and `timing` act on."""
 
 import logging
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Sequence
 from functools import cached_property
 from random import Random
@@ -59,7 +59,7 @@ class JobState:
         self.outbox = JobOutbox(run_id)
         self.trials: dict[str, Trial] = {}  # by worker
         self.contributors: set[tuple[str, str | None]] = set()  # the name and team of each that a report has
-        self.unaccounted = 0  # attempts that an earlier scheduler dealt to workers that have not been heard
+        self.unaccounted = Counter[int]()  # by group: an earlier scheduler's draws that no worker has told of
         self.deadline_at = float("inf")
         self.beat_s = MAX_BEAT_S / 4
         self.longest_attempt_s = 0.0
@@ -138,11 +138,10 @@ class JobState:
         if not (counted := shard.counted_attempts()):
             return "no rollout has a score"
         first, lost = counted[0], shard.losses()
-        is_unaccounted = self.unaccounted > 0 and not all(attempt.inherited for attempt in counted)
-        if (
-            is_unaccounted
-        ):  # which shards those attempts had is not known, so the next new ones answer for them
-            lost.insert(0, LostDraw(EVERY_ROLLOUT if shard.whole else 0, "unaccounted"))
+        # Which shards the unaccounted draws had is not known, so their group's next new ones answer for them.
+        unaccounted = shard.new_draws_as_lost(self.unaccounted[shard.group])
+        if unaccounted:
+            lost = list(dict.fromkeys([*unaccounted, *lost]))
         if self.seeding.holds:
             lost = []
         try:
@@ -151,7 +150,8 @@ class JobState:
             return str(error)
         if reason := why_unfit(self.spec, values):
             return reason
-        self.unaccounted -= is_unaccounted
+        if unaccounted:
+            self.unaccounted[shard.group] -= len(unaccounted)
         generation = min(attempt.generation for attempt in counted)
         report = ShardReport(shard.index, first.number, generation, unscored, values, source, shard)
         for info in (attempt.worker.info for attempt in counted):
