@@ -9,16 +9,15 @@ from tests.seeded.fakes import Network
 
 def test_an_empty_disk_is_filled_over_a_link_on_which_a_page_takes_longer_than_any_time_out(monkeypatch):
     def send(network, reducer, frame):
-        """Frames to n0 queue, as on one connection. The first large page is slow, and so is any repeat."""
+        """Frames to n0 queue, as on one connection. Small ones take no time."""
         if reducer != "n0/0":
             return real_send(network, reducer, frame)
         world, sender = network._world, network._process.name
         start = max(world.now, busy.get(sender, 0))
-        if len(frame) > 20_000 and not slow_sizes:
-            slow_sizes.append(len(frame))
-        busy[sender] = end = start + (25 if len(frame) in slow_sizes else 1e-6)
+        busy[sender] = end = start + (25 if len(frame) > 20_000 else 1e-6)
         if end - start > 1:
             pages.append((sender, start, end))
+            contents.add(bytes(frame[-19_000:]))  # a repeat differs only in its envelope
         world.scheduler.after(end - world.now, real_send, network, reducer, frame)
         return True
 
@@ -31,8 +30,11 @@ def test_an_empty_disk_is_filled_over_a_link_on_which_a_page_takes_longer_than_a
         monkeypatch.setattr(Network, "send", send)
         monkeypatch.setattr(Network, "arriving_bytes", arriving_bytes)
         restart(world, "n0", empty=True)
-        await asyncio.sleep(70)
-        assert not world.waiting() and not lacking(world) and 1 <= len(pages) <= 2
+        await asyncio.sleep(20)
+        for number, _ in enumerate(pages):  # the list grows meanwhile
+            assert number < 3
+            await asyncio.sleep(25)
+        assert not world.waiting() and not lacking(world) and 1 <= len(pages) == len(contents)
 
-    real_send, busy, pages, slow_sizes = Network.send, {}, [], []
+    real_send, busy, pages, contents = Network.send, {}, [], set()
     run(scenario)
