@@ -83,6 +83,8 @@ def test_no_call_tells_another_team_of_a_job(lab, tokens, red, is_closed):
 def test_a_closed_job_is_shared_and_keeps_its_bytes(lab, tokens, red):
     job = final(lab, red)
     before = lab.call(lab.token, "GET", f"/v1/jobs/{job.id}").body
+    with pytest.raises(clippool.Invalid):
+        job.unshare("blue\n")  # as read from a file. It must not seem to have worked
     assert job.share("blue") == job.shared_with() == ["blue"]
     assert (reads(lab, tokens["blue"], job), reads(lab, tokens["green"], job)) == (True, False)
     assert lab.call(tokens["blue"], "GET", f"/v1/jobs/{job.id}").body == before

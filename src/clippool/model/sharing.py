@@ -9,7 +9,8 @@ from msgspec import Meta
 EVERY_TEAM = "*"
 MAX_SHARED_WITH = 100
 
-Team = Annotated[str, Meta(pattern=r"^(\*|[A-Za-z0-9][A-Za-z0-9._-]{0,63})$")]
+# Python's `$` also matches before a final newline.
+Team = Annotated[str, Meta(pattern=r"^(\*|[A-Za-z0-9][A-Za-z0-9._-]{0,63})(?!\n)$")]
 Teams = Annotated[list[Team], Meta(max_length=MAX_SHARED_WITH)]
 
 
