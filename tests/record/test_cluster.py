@@ -5,6 +5,7 @@ from contextlib import ExitStack
 from itertools import product
 
 import numpy as np
+import pytest
 
 import clippool
 from clippool.client.audit import verify
@@ -99,6 +100,29 @@ def test_a_team_casts_no_doubt_on_the_namesakes_of_its_workers(cluster, client):
         assert not doubted_in_a_new_job(blues, lab) and not listed(client, blue) and not listed(blues, red)
         for sender in blues, client:  # other tests use the first few names
             assert "w59" not in doubted_in_a_new_job(client, lab, sender)
+
+
+def test_a_from_job_keeps_the_doubts_about_the_reports_that_it_takes_over(cluster, client):
+    (red, reds), (blue, blues), lab = team_of(cluster), team_of(cluster), faulty_lab()
+    with reds, blues:
+        (early,) = finish(reds, [lab.job()])
+        finish(reds, [lab.job() for _ in range(30)])
+        wait_for(lambda: listed(client, red) >= FAULTY)
+        early.share(blue)
+        heir = blues.submit(new_id(), from_job=early.id)
+        result = heir.result(TIMEOUT_S)
+        assert set(result.doubted_workers) >= FAULTY and verify(heir.status(), heir.reports()).matches
+
+        # Its owner doubts nobody, as after a restore or once the workers are mended.
+        held = blues.submit(new_id(), from_job=heir.id, close="hold")
+        assert held.peek().provisional_interval == pytest.approx(result.interval)
+        held.close()
+        assert held.result(TIMEOUT_S).interval == result.interval
+        rest = blues.submit(
+            new_id(), from_job=heir.id, without_workers=result.doubted_workers, min_coverage=0.5
+        )
+        report(blues, [rest], [lab.job()], rest.status().progress.missing)
+        assert not rest.result(TIMEOUT_S).doubted_workers
 
 
 def test_the_record_outlasts_restarts_and_each_nodes_loss_until_a_worker_is_cleared(tmp_path):

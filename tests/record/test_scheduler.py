@@ -1,6 +1,7 @@
 """What our scheduler deals to doubted workers."""
 
 from contextlib import closing
+from functools import partial
 
 from clippool.model.stop import Goal
 from clippool.record.doubts import Doubted, Findings
@@ -49,6 +50,14 @@ def test_a_goal_is_dealt_on_past_a_look_that_only_its_doubted_workers_keep_unmet
         job = fleet.submit(shards=300, value_range=(0, 1), stop=Goal(0.2))
         dealt.append(len(fleet.run(until=45) and job.reports))
     assert dealt == [100, 300]
+
+
+def test_a_goal_is_also_dealt_on_for_the_doubts_that_it_inherited():
+    fleet = Fleet([Machine(8) for _ in range(2)], lambda _, __, shard: Plan(1, record(shard)))
+    doubt(fleet, "", [])
+    fleet.scheduler.open = partial(fleet.scheduler.open, doubted=("0", "1"))
+    job = fleet.submit(shards=300, value_range=(0, 1), stop=Goal(0.2))
+    assert len(fleet.run(until=45) and job.reports) == 300
 
 
 def test_a_worker_that_jobs_with_no_task_cast_doubt_on_is_dealt_nothing(cluster, tmp_path):

@@ -25,6 +25,7 @@ class OpenJob(msgspec.Struct, frozen=True):
     owner: str | None = None
     generation: int = 0
     taken_over: int = 0  # reports, from an earlier job
+    doubted: tuple[str, ...] = ()  # the workers of those reports that were in doubt
 
 
 class SoFar(NamedTuple):

@@ -285,4 +285,6 @@ class ScheduledJobs:
 
 
 def _open_job(entry: Entry, generation: int) -> OpenJob:
-    return OpenJob(entry.id, entry.spec, entry.accepted_ms, entry.owner, generation, entry.taken_over)
+    return OpenJob(
+        entry.id, entry.spec, entry.accepted_ms, entry.owner, generation, entry.taken_over, entry.doubted
+    )

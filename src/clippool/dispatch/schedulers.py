@@ -97,7 +97,9 @@ class Schedulers:
                 task.scheduler.close(job)
 
     def _open(self, task: _Task, job: OpenJob) -> None:
-        task.scheduler.open(job.id, job.spec, job.accepted_ms, job.owner, job.generation, self._port.now())
+        task.scheduler.open(
+            job.id, job.spec, job.accepted_ms, job.owner, job.generation, self._port.now(), job.doubted
+        )
         self._act_soon(task)
 
     def _task(self, name: str) -> _Task:

@@ -278,7 +278,8 @@ class JobReplica:
             (self.step,) if self.is_sealed else (self._doubts.edition, int(8 * math.log1p(self.table.count)))
         )
         if as_of != self._doubted_as_of and self.entry:
-            self._doubted_as_of, self._doubted = as_of, self._doubts.in_job(self.entry.owner, self._sources())
+            self._doubted_as_of = as_of
+            self._doubted = self._doubts.in_job(self.entry.owner, self._sources(), self.entry.doubted)
         return self._doubted
 
     def _sources(self) -> Iterator[Source]:

@@ -86,6 +86,7 @@ class Entry(msgspec.Struct, frozen=True, tag=1):
     taken_over: int = 0  # how many those reports are. 0 before format 4
     asked_ms: int = 0  # by the `SharedClock`, when its caller was last known to wait. 0 before format 5
     failed: bytes = b""  # the packed `reruns.FailedShards` of its `from_job`, from format 8 on
+    doubted: tuple[str, ...] = ()  # the workers whose reports were in doubt when it took them over
 
     @property
     def spec(self) -> Spec:

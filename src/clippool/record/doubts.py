@@ -5,7 +5,7 @@ owner. There a team's reports belong to its own fleet, and all others to the fle
 reports are ever evidence about another team's workers.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 import msgspec
 
@@ -47,8 +47,15 @@ class Doubts:
             del self._doubted[new.fleet], self._avoided[new.fleet]
         return True
 
-    def in_job(self, owner: str | None, sources: Iterable[Source] = ()) -> frozenset[str]:
-        """The names to doubt in a job. Its reports' `sources` are read only if it has no owner."""
+    def in_job(
+        self, owner: str | None, sources: Iterable[Source] = (), inherited: Sequence[str] = ()
+    ) -> frozenset[str]:
+        """The names to doubt in a job, with any that it `inherited` from its `from_job`.
+
+        Its reports' `sources` are read only if it has no owner.
+        """
+        if inherited:
+            return self.in_job(owner, sources).union(inherited)
         own = self._doubted.get(owner or UNOWNED, NOBODY)
         if owner or len(self._doubted) == bool(own):
             return own

@@ -59,6 +59,7 @@ from clippool.protocol.timing import (
     backoff_s,
 )
 from clippool.protocol.values import NO_REPORTS, SLICE_BYTES, Closed, Entry, Reports, Unreadable
+from clippool.record.doubts import NOBODY
 from clippool.reducer.late import LateReads
 from clippool.reducer.looking import look
 from clippool.reducer.maps import Maps
@@ -233,8 +234,8 @@ class Jobs:
         return await self._decide_first(key_of(closed.summary.id), Proposal(closed, reports or Reports()))
 
     async def _proposal(self, job_id: str, asked: Submission, owner: str | None, nonce: int) -> Proposal:
-        spec, taken, task_code = (
-            await self._take_over(asked) if asked.spec.from_job else (asked.spec, TakenOver(), {})
+        spec, taken, task_code, doubted = (
+            await self._take_over(asked) if asked.spec.from_job else (asked.spec, TakenOver(), {}, NOBODY)
         )
         if spec.seed is None:
             spec = replace(spec, seed=self._random.getrandbits(53))
@@ -245,6 +246,7 @@ class Jobs:
             old = await self.decoded(closed := await self._closed(spec.from_job, "from_job"))
             spec = replace(spec, earlier_results=earlier_results(spec, old))
             failed.merge(closed.failed)
+            doubted = taken.workers & doubted.union(old.result.doubted_workers if old.result else ())
             if old.result and closed.format < PROVENANCE_FORMAT:
                 failed.add(one.shard for one in old.result.failures)
         if not self._maps.current.all_know(spec):
@@ -255,8 +257,8 @@ class Jobs:
         stored = StoredSpec.of(spec, min(FORMAT, self._maps.current.known_format))
         count, now_ms = taken.shards, self._clock.wall_ns() // 10**6
         entry = Entry(job_id, stored, now_ms, nonce, owner, taken.digest, task_code, count)
-        if failed.packed and stored.format >= PROVENANCE_FORMAT:
-            entry = replace(entry, failed=failed.packed)
+        if (failed.packed or doubted) and stored.format >= PROVENANCE_FORMAT:
+            entry = replace(entry, failed=failed.packed, doubted=tuple(sorted(doubted)))
         return Proposal(entry, taken.reports, list(taken.packed))
 
     async def _closed(self, job_id: str, field: str) -> Closed:
@@ -274,7 +276,10 @@ class Jobs:
         scores = Scores.of_rows(baseline.spec, rows, provenance)
         return await self._offload(partial(with_baseline, spec, baseline, scores, doubted))
 
-    async def _take_over(self, asked: Submission) -> tuple[Spec, TakenOver, dict[str, list[str]]]:
+    async def _take_over(
+        self, asked: Submission
+    ) -> tuple[Spec, TakenOver, dict[str, list[str]], frozenset[str]]:
+        """The new spec, its reports, their task's code, and the workers now in doubt for the old job."""
         old_id = asked.spec.from_job or ""
         old = await self.look(key_of(old_id), "count")
         if not isinstance(old, Closed):
@@ -289,7 +294,7 @@ class Jobs:
             taken = taken_over(spec, counted, late, Outdated(old.outdated))
             return spec, taken, task_code_of(old, taken.workers)
 
-        return await self._offload(take)
+        return *await self._offload(take), self._state.doubts.in_job(old.summary.owner, sources_in(counted))
 
     async def _offer(self, key: int, proposal: Proposal, presence: Presence) -> Entry | Closed:
         """Stamp the proposal while its caller waits, and again whenever a refusal of its id is later."""

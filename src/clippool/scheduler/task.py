@@ -109,6 +109,7 @@ class TaskScheduler:
         owner: str | None,
         generation: int,
         now: float,
+        doubted: tuple[str, ...] = (),
     ) -> None:
         if id in self._closed:
             return
@@ -121,6 +122,8 @@ class TaskScheduler:
         job.unaccounted.update(self.roll.changes.pop(id, ()))
         job.roll_ends_at = self._began_at + LEASE_S
         job.bar(self.standings.barred_from(owner))
+        if doubted and job.adviser:
+            job.adviser.inherit_doubts(doubted)
         self._unread[id] = job
         self.standings.reputation.judge_on(job.judged)
         if self.fleet.census(job.eligibility, now).workers:
@@ -443,7 +446,7 @@ class TaskScheduler:
         self._crews = {}
         for job in self.jobs.values() if self.doubts.edition else ():
             if job.id not in self._unread and (adviser := job.adviser):
-                adviser.doubt(self.doubts.in_job(job.owner, adviser.sources))
+                adviser.doubt(self.doubts.in_job(job.owner, adviser.sources, adviser.inherited))
                 if adviser.is_stale:
                     self._changed(job, now)
         if now > self._opens_at + ROLL_S:

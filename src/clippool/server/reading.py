@@ -79,7 +79,7 @@ class JobReader:
         facts = (
             found.taken_over,
             _failed_before(found, answer),
-            self._doubts.in_job(found.owner, sources_in(reports)),
+            self._doubts.in_job(found.owner, sources_in(reports), found.doubted),
         )
         return await self._offload(
             costs.pooling_work(
@@ -106,7 +106,7 @@ class JobReader:
         guess_s = guess_longest_s(age_s := max(one.age_s for one in answer), spec.deadline_s)
         is_overdue = bool(spec.stop) and self._times.is_overdue(cursor, count, quiet_s, now, guess_s)
         delays = Delays(quiet_s, is_overdue, is_overdue and self._times.is_rerun_overdue(cursor, age_s, now))
-        doubted = self._doubts.in_job(found.owner, sources_in(reports))
+        doubted = self._doubts.in_job(found.owner, sources_in(reports), found.doubted)
         facts = delays, _failed_before(found, answer), doubted, self._maps.current.known_format
         listed = await self._offload(
             costs.pooling_work(

@@ -23,6 +23,7 @@ class Adviser:
     def __init__(self, spec: Spec) -> None:
         self.advice: Advice | None = None
         self.is_stale = False
+        self.inherited: tuple[str, ...] = ()  # the doubted workers of the job's `from_job`
         self._counts = 0, 0  # of done and lost shards
         self._rule, self._rest_until = Rule(spec), -math.inf
         self._closes_by, self._at_least = math.inf, 0
@@ -39,6 +40,10 @@ class Adviser:
     @property
     def sources(self) -> Iterable[Source]:
         return filter(None, self._provenance.values())
+
+    def inherit_doubts(self, workers: tuple[str, ...]) -> None:
+        self.inherited = workers
+        self.doubt(frozenset(workers))
 
     def doubt(self, workers: frozenset[str]) -> None:
         """Its looks must doubt the same workers as the replicas' do, or the job would wait at one."""
