@@ -27,6 +27,13 @@ with tests, so the times are pessimistic. The code changed between runs, which a
 | Slow failures, generator | 8, 1 s | -0.52 | 93.5% | 1.20 | 4.32, 3.02 | 35.7% | 751 |
 | Slow passes, list | 8, 1 s | -0.02 | 98.5% | 1.89 | 3.43, 2.86 | 28.8% | 4,124 |
 | Slow passes, rollout | 16, 3 s | -0.03 | 97.5% | 1.15 | 1.86, 1.26 | 7.6% | 1,275 |
+| Slow failures, rollout | 16, 3 s | -0.05 | 98.0% | 1.04 | 1.50, 1.09 | 0.5% | 0 |
+| Cost, rollout | 16, 3 s | -0.09 | 94.0% | 1.07 | 1.38, 1.14 | 0.5% | 0 |
+
+The last two had the cores almost to themselves.
+
+`simulate stragglers` ran once for each of two cases, with 1% of 600 workers 20 times slow. Generators (`--shard-s 8`) had a stretch of 0.99.
+All 40,000 rollouts at once, on a fleet that had already run one job (`--function rollout --slots 67 --shard-s 200 --warm`), had 1.25: 24.6 s against 19.7 s.
 
 ## What they found
 
