@@ -2,11 +2,13 @@
 
 import math
 from contextlib import suppress
+from functools import partial
 from http import HTTPStatus
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
+from msgspec.structs import asdict
 
 import clippool
 from clippool import program
@@ -18,6 +20,7 @@ from clippool.model.spec import check_job_id
 
 if TYPE_CHECKING:
     from clippool.client import Unsaved
+    from clippool.client.report_log import Failed
 
 
 def register(app: typer.Typer) -> None:
@@ -57,7 +60,8 @@ def resend(
         return
     logging.getLogger("clippool.reporter").setLevel(logging.CRITICAL)  # the summary says it once
     with clippool.Client() as client:
-        left = leftovers.make_sendable(folder, None if any_cluster else client._access)
+        access = None if any_cluster else client._access
+        left = leftovers.make_sendable(folder, access, partial(_record, client))
         with _open(client, folder, _moving(client, folder, job, to)) as reporter:
             # Unsent ones go first, so that any of them that is refused now is sent on with the rest.
             _flush(reporter)
@@ -88,6 +92,20 @@ def resend(
             render.say("Void reports stay in the folder. If they are reruns, give their --generation.")
     if refused or left:
         raise typer.Exit(EXIT_ERROR)
+
+
+def _record(client: "clippool.Client", failed: "Failed") -> None:
+    """A failure goes before any report, since it makes its shard's report a rerun."""
+    from clippool.client.errors import error_of
+    from clippool.model.views import FailedAttempt
+
+    assert failed.failure
+    body = to_json(FailedAttempt(**asdict(failed.failure), generation=failed.generation or 0))
+    answer = client.call("POST", f"/v1/jobs/{check_job_id(failed.job)}/failures", body)
+    if answer.status >= HTTPStatus.MULTIPLE_CHOICES:
+        if isinstance(error := error_of(answer), clippool.Unauthorized | clippool.Unavailable):
+            raise error  # the file stays, for a later try
+        render.say(f"Did not record that {failed.job} shard {failed.failure.shard} failed: {error}")
 
 
 def _list_leftovers(as_json: bool) -> None:

@@ -123,7 +123,7 @@ class _File:
     def __init__(self) -> None:
         self.callers, self.senders = threading.RLock(), threading.RLock()
         self.path = Path(program.folder, "-".join(program.lineage) + SUFFIX)
-        self.taken = self.settled = 0  # counts of reports
+        self.taken = self.settled = 0  # counts of reports and failures
         self._name = os.fsencode(self.path)
         self._lock: FileIO | None = None
         self._introduced: set[int] = set()  # the reporters whose settings the file has
@@ -212,6 +212,7 @@ class ReporterLog:
     def __init__(self, opened: Opened) -> None:
         self._file, self._opened, self._number = _file, opened, opened.reporter
         self._taken = self._settled = 0
+        self._failures: dict[int, Failed] = {}  # those not yet recorded
 
     def take(self, source: Source, job: str, records: bytes) -> bool:
         """Whether the file has these reports."""
@@ -221,10 +222,11 @@ class ReporterLog:
             return file.append_for_caller(self._opened, Taken(self._number, source, job, records))
 
     def fail(self, number: int, job: str, failure: Failure) -> bool:
-        """Whether the file has this failure. Only an ancestor has a use for it."""
-        with self._file.callers:
-            entry = Failed(self._number, number, job, failure)
-            return program.has_living_ancestor() and self._file.append_for_caller(self._opened, entry)
+        """Whether the file has this failure."""
+        with (file := self._file).callers:
+            entry = self._failures[number] = Failed(self._number, number, job, failure)
+            file.taken, self._taken = file.taken + 1, self._taken + 1
+            return file.append_for_caller(self._opened, entry)
 
     def _note(self, entry: Entry, settled: int = 0) -> None:
         with (file := self._file).senders:
@@ -241,15 +243,17 @@ class ReporterLog:
         self._note(Settled(self._number, source, records, refusals), count)
 
     def update_failure(self, number: int, job: str, failure: Failure | None, generation: int | None) -> None:
-        if program.has_living_ancestor():
-            self._note(Failed(self._number, number, job, failure, generation))
+        entry = self._failures[number] = Failed(self._number, number, job, failure, generation)
+        if failure is None:
+            del self._failures[number]
+        self._note(entry, settled=int(failure is None))
 
     def note_raised(self) -> None:
         self._note(Raised(self._number))
 
     def set_aside(self, unsent: Iterable[tuple[Source, bytes]]) -> bool:
-        """Copy reports to a file that only `clippool resend` sends. False if that cannot be written."""
-        account = Account(self._opened)
+        """Copy these and the failures to a file that only `clippool resend` sends. False if it cannot."""
+        account = Account(self._opened, failures=self._failures.copy())
         for source, records in unsent:
             account.apply(Taken(self._number, source, "", records))
         try:

@@ -7,7 +7,7 @@ import logging
 import os
 import shlex
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from functools import cache
 from pathlib import Path
@@ -19,7 +19,7 @@ from clippool.client.default_spool import is_private, remove, remove_log, write_
 from clippool.client.locks import HAS_LOCKS, is_locked
 from clippool.client.names import job_id_of, job_name
 from clippool.client.records import Source, by_job
-from clippool.client.report_log import MAGIC, SUFFIX, Account, Contents
+from clippool.client.report_log import MAGIC, SUFFIX, Account, Contents, Failed
 from clippool.client.spool import Spool
 from clippool.model.errors import Invalid
 
@@ -41,8 +41,8 @@ class Leftover(NamedTuple):
     accounts: list[Account]
 
     def jobs(self) -> Counter[str]:
-        """How many unsent reports each job has."""
-        counts = Counter[str]()
+        """How many unsent reports each job has, including reports of failures."""
+        counts = Counter(one.job for account in self.accounts for one in account.failures.values())
         for account in self.accounts:
             for source, key, records in _by_job(account):
                 counts[job_name(key)] += len(records) // source.record_bytes
@@ -58,7 +58,7 @@ class Leftover(NamedTuple):
 def _unsent_in(path: Path) -> list[Account]:
     if not MAGIC.startswith((data := path.read_bytes())[: len(MAGIC)]):
         raise OSError("it is not a spool of this version")
-    return [account for account in Contents(data).accounts.values() if account.pending]
+    return [one for one in Contents(data).accounts.values() if one.pending or one.failures]
 
 
 def _leftover_in(folder: Path, paths: list[Path]) -> Leftover | None:
@@ -111,10 +111,10 @@ def _warn_once(text: str) -> None:
     log.warning("%s", text)
 
 
-def make_sendable(folder: Path, access: Access | None) -> list[str]:
+def make_sendable(folder: Path, access: Access | None, record: Callable[[Failed], None]) -> list[str]:
     """Turn a default spool into a named one, as far as its reports are for that cluster, or for any.
 
-    Returns why some were left out.
+    A named one holds no failures, so `record` gets each of those first. Returns why some were left out.
     """
     if not (paths := sorted(folder.glob(f"*{SUFFIX}"))):
         return []
@@ -122,7 +122,7 @@ def make_sendable(folder: Path, access: Access | None) -> list[str]:
     try:
         for path in paths:
             try:
-                left += _move(path, spool, access)
+                left += _move(path, spool, access, record)
             except FileNotFoundError:
                 pass
             except OSError as error:
@@ -132,7 +132,7 @@ def make_sendable(folder: Path, access: Access | None) -> list[str]:
     return left
 
 
-def _move(path: Path, spool: Spool, access: Access | None) -> list[str]:
+def _move(path: Path, spool: Spool, access: Access | None, record: Callable[[Failed], None]) -> list[str]:
     if is_locked(path.with_suffix(".lock")):
         return [f"{path} is left to the running process that has locked it"] if _unsent_in(path) else []
     others = []
@@ -140,6 +140,8 @@ def _move(path: Path, spool: Spool, access: Access | None) -> list[str]:
         if access and not account.opened.is_for(access):
             others.append(account)
             continue
+        for failed in account.failures.values():
+            record(failed)
         for source, key, records in _by_job(account):
             if not spool.append(source, job_id_of(key) or "", records):
                 raise Invalid(f"{spool.folder} cannot be written: copy it to a disk with room, and send that")

@@ -359,7 +359,7 @@ class Sender:
             is_done = not self.outbox.pending and self.failures.are_done_to(self.failures.added)
             unsent = [(one.source, one.records) for one in self.outbox.unsettled(math.inf)]
             # What a close has raised as unsent is given up. After an exit, an ancestor goes on sending.
-            if is_done or (self._stopped and (self.outbox.spool or not unsent or reports.set_aside(unsent))):
+            if is_done or (self._stopped and (self.outbox.spool or reports.set_aside(unsent) or not unsent)):
                 reports.close()
             default_spool.remove_if_spent()
 
