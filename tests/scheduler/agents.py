@@ -18,9 +18,9 @@ from tests.worker.virtual import LOST, VirtualWorker
 class AgentFleet(Fleet):
     """`draw(worker, assignment, rollout)` gives a draw's score, or None for a crash, and its seconds."""
 
-    def __init__(self, slots, function, draw, seed=0):
+    def __init__(self, slots, function, draw, seed=0, round_trip_s=ROUND_TRIP_S):
         super().__init__([], None, seed)
-        self.function, self.draw = function, draw
+        self.function, self.draw, self.round_trip_s = function, draw, round_trip_s
         self.workers, self.dead, self.cut_off = [], set(), set()
         self.first_draws = defaultdict(dict)  # by job, and by shard and rollout: the score and the seconds
         self.interrupted = 0
@@ -63,7 +63,7 @@ class AgentFleet(Fleet):
 
     def _serve(self, number, clock, message, reply):
         def answer(value):
-            clock.call_at(self.now + ROUND_TRIP_S, partial(reply, value))
+            clock.call_at(self.now + self.round_trip_s, partial(reply, value))
 
         def wait_for_work(worker):
             answer((yield))
@@ -98,6 +98,7 @@ def result_of(job):
         provenance=[report.source for report in reports],
         rollouts_per_shard=job.spec.rollouts_per_shard,
         value_range=job.spec.value_range,
+        groups=job.spec.groups,
         assignment="random",
     )
 
