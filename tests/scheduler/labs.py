@@ -154,7 +154,11 @@ class _Run:
         )
         (low, high), base = (each.interval_these_tasks or each.interval for each in (result, sound))
         truth = np.mean([mean for mean, _ in self.tasks[job.id]])
-        return (result.estimate - sound.estimate) / sound.stderr, low <= truth <= high, (high - low) / np.ptp(base)
+        return (
+            (result.estimate - sound.estimate) / sound.stderr,
+            low <= truth <= high,
+            (high - low) / np.ptp(base),
+        )
 
     def figures(self):
         fleet, jobs = self.fleet, self.fleet.jobs.values()

@@ -67,7 +67,8 @@ class Fate(NamedTuple):
 
     worker: str
     kind: Literal["alive", "preempted", "died"]
-    gone_at: float  # an estimate
+    watched_until: float  # an estimate: had a draw ended before this, its worker would have told of it
+    round_trip_s: float = 0
 
 
 # From a job to a home

@@ -239,7 +239,7 @@ class TaskScheduler:
         self._notice_stall(now)
         info = tell.worker
         worker = self._worker(info) if tell.leaving else self._greet(info, now)
-        was_live = worker.id in self.fleet.live
+        was_live, worker.round_trip_s = worker.id in self.fleet.live, tell.round_trip_s
         if tell.leaving:
             self.standings.apply_to(worker)
             self.fleet.leave(worker, now)

@@ -146,7 +146,7 @@ class WorkerMachine:
         else:
             starts = [order.start for order in answer if order.start]
             self._settle(uplink, message, len(starts))
-            for attempt, news, order in uplink.answered([order for order in answer if not order.start]):
+            for attempt, news, order in uplink.answered([order for order in answer if not order.start], now):
                 self._obey(uplink, attempt, news, order, now)
             for assignment in starts:
                 self._begin(uplink, assignment, now)

@@ -33,6 +33,7 @@ class Uplink:
         self._fragments: list[Fragment] = []
         self._fragment_bytes = 0
         self._beat_at, self._quiet_until = math.inf, -math.inf
+        self._told_at = self._round_trip_s = 0.0
 
     def add(self, attempt: Attempt) -> None:
         self.attempts[attempt.id] = attempt
@@ -93,18 +94,20 @@ class Uplink:
         self._beat_at = now + MAX_BEAT_S * (1 if self.attempts or wants else 2)
         self.unanswered_since = min(self.unanswered_since, now)
         number = next(self.numbers) if wants else 0
-        return Tell(
-            self.info, [news for _, news in self.told], fragments, is_leaving, wants, number, free=free
-        )
+        self._told_at, told = now, [news for _, news in self.told]
+        return Tell(self.info, told, fragments, is_leaving, wants, number, free, self._round_trip_s)
 
     def unanswered(self, now: float) -> None:
         told, self.told, self._quiet_until = self.told or [], None, now + RESEND_S
         for attempt, _ in told:
             self.tell_by(attempt, now)
 
-    def answered(self, orders: list[Order]) -> Iterator[tuple[Attempt, News | None, Order | None]]:
+    def answered(
+        self, orders: list[Order], now: float
+    ) -> Iterator[tuple[Attempt, News | None, Order | None]]:
         """Each attempt that was told of or has an order, with that news and that order."""
         told, self.told, self.unanswered_since = dict(self.told or []), None, math.inf
+        self._round_trip_s = round(min(now - self._told_at, MAX_BEAT_S), 3)
         order_of: dict[Attempt, Order] = {}
         for order in orders:
             # After a redo, attempts' numbers repeat. The order for the newer one then has its ticket.

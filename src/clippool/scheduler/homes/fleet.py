@@ -30,6 +30,7 @@ from clippool.wire.work import MAX_BEAT_S, Mailbox, WorkerInfo
 SILENT_S = 3.0  # a live worker speaks more often than this
 MAX_FORMER_WORKERS = 5_000
 MAX_PARITY_PEERS = 32
+GAPS_KEPT_S = 2 * MAX_BEAT_S
 PACED_JOBS, MIN_EVIDENCE = 16, -3.0  # the floor keeps one large job from hiding a later change
 CENSUS_S_PER_WORKER = 1e-4  # how stale a count may be, so that counting costs the same in any fleet
 WAVE_WORKERS, WAVE_SHARE = 3, 0.01  # a wave has at least so many, and this share of the fleet
@@ -43,7 +44,10 @@ class Worker:
     team: str | None = None
     info: WorkerInfo | None = None  # None: known only from a stored record
     heard_at: float = -math.inf
-    gap_s: float = MAX_BEAT_S  # between its messages, around a random moment
+    round_trip_s: float = 0
+    known_for_s: float = 0  # up to `GAPS_KEPT_S`
+    # The mean time since its last message. A moment at which it could send none counts as 0.
+    quiet_s: float = 0
     last_run_heard_at: float = -math.inf  # before it restarted
     left_at: float = -math.inf  # when it last gave notice
     shards: int = 0
@@ -69,8 +73,11 @@ class Worker:
         return math.exp(-sum(logs) / len(logs)) if logs else None
 
     def hear(self, now: float) -> None:
-        gap_s, self.heard_at = min(now - self.heard_at, MAX_BEAT_S), now
-        self.gap_s += (gap_s - self.gap_s) * gap_s / (2 * MAX_BEAT_S)
+        gap_s, self.heard_at = now - self.heard_at, now
+        if 0 < gap_s < LEASE_S:
+            self.known_for_s = min(self.known_for_s + gap_s, GAPS_KEPT_S)
+            quiet_s = max(gap_s - self.round_trip_s**2 / gap_s, 0) / 2
+            self.quiet_s += (quiet_s - self.quiet_s) * min(gap_s / self.known_for_s, 1)
 
     def profile(self, info: WorkerInfo) -> Profile:
         return Profile(self.id, info, self.slowness, self.is_hasty, self.is_suspect)
@@ -179,7 +186,8 @@ class Fleet:
         is_preempted = worker.left_at >= silent.heard_at or self._is_wave(heard_at, now)
         if not is_preempted:
             self._lone_deaths[worker.id] = heard_at
-        return Fate(worker.id, "preempted" if is_preempted else "died", heard_at + worker.gap_s / 2)
+        until = heard_at + worker.quiet_s
+        return Fate(worker.id, "preempted" if is_preempted else "died", until, worker.round_trip_s)
 
     def _is_wave(self, at: float, now: float) -> bool:
         """Whether far more workers fell silent around this time than the fleet's usual rate explains."""

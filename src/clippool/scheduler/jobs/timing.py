@@ -104,7 +104,7 @@ class Timer:
             shard = live[attempt]
             if fate.kind != "alive" or attempt.state != "dealt":  # or else the assignment never arrived
                 cause: LossCause = "crashed" if attempt is blamed or fate.kind == "alive" else "preempted"
-                age_s = attempt.age_at(fate.gone_at)
+                age_s = attempt.age_at(fate.watched_until - fate.round_trip_s * (attempt.state == "dealt"))
                 shard.lose(attempt, cause, age_s / job.members[fate.worker].slowness)
                 job.note_failure(attempt, f"the worker was not heard from for {LEASE_S:.0f} s")
                 if fate.kind == "alive":
