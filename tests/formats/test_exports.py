@@ -36,6 +36,13 @@ def test_another_run_with_fewer_columns_counts(tmp_path, change):
     assert figures(read_paths(tmp_path))[2] == 60
 
 
+def test_a_file_that_was_joined_to_its_copy_is_refused(tmp_path):
+    write(tmp_path / "all.jsonl", *ROWS, *ROWS)
+    with pytest.raises(Invalid, match="from line 31 on"):
+        read_paths(tmp_path)
+    assert figures(read_paths(tmp_path, repeats="rollouts")) == (0.5, 30, 60, 0)
+
+
 def test_parquet_folders_name_their_partitions(tmp_path):
     rows = [
         one | {"model": model, "suite": suite} for one in ROWS for model in ("o/a", "o/b") for suite in "xy"

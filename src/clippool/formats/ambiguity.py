@@ -54,6 +54,7 @@ _MAX_USUAL_ROLLOUTS = 16
 _MIN_SPLIT_TASKS = 3
 _MIN_PASS_TASKS = 5  # fewer may just have run at one time
 _MIN_LATE_PASSES = 8  # chance puts so many tasks' only pass last in under 0.4% of files
+_MIN_DOUBLED_TASKS = 20  # fewer may score alike twice by chance
 _MOST = 0.9  # of tasks. The others may have lost or gained a row
 _CLEAR_DEVIATIONS = 3.0  # chance passes it in under 0.3% of files
 
@@ -88,6 +89,7 @@ def check_plan(rollouts: Rollouts, rules: Rules) -> None:
         _check_tries_go_on_after_a_pass(rollouts, rows, combined(shard, rollouts.task.code[rows]))
         _check_no_column_parts_tasks(rollouts, rows, combined(shard, rollouts.task.code[rows]))
         if "run" not in rules.named and not plan.of("rollout"):
+            _check_not_doubled(rollouts)
             attempts = [rollouts.attempt[rows], rollouts.worker.code[rows] * has_batches(plan)]
             _check_further_rollouts(rollouts, rows, combined(shard, *attempts))
         elif "run" not in rules.named and rollouts.run.code.any():  # a later run may be a rerun
@@ -288,6 +290,21 @@ def _check_tries_go_on_after_a_pass(rollouts: Rollouts, rows: Ints, task: Ints) 
             f"no task has a row after its first pass, and {late:,} pass only after failing, as if each was "
             "tried until it passed. Choose the first tries with --where, or pass --column rollout= "
             "--repeats last for the last ones, or --repeats rollouts to count all"
+        )
+
+
+def _check_not_doubled(rollouts: Rollouts) -> None:
+    """A file that was joined to its own copy would show no spread within its tasks."""
+    table, half = rollouts.table, len(rollouts.table) // 2
+    if (
+        len(table.files) == 1
+        and distinct(rollouts.shard[:half]) >= _MIN_DOUBLED_TASKS
+        and all(cells[:half] == cells[half:] for cells in table.columns.values())
+        and np.ptp(np.nan_to_num(rollouts.scores[:, 0]))
+    ):
+        raise Invalid(
+            f"from {table.place(half)} on, the rows repeat all those above. Remove them if they are a copy, "
+            "or pass --repeats rollouts if they are another run"
         )
 
 
