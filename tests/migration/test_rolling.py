@@ -188,3 +188,13 @@ def test_a_restore_loads_no_job_that_a_running_node_cannot_read(old_cluster, tmp
     refusal = cli("cluster", "restore", old_cluster.dir, tmp_path / "backup.db", code=1).stderr
     assert "need every node to be upgraded" in refusal
     assert Api(old_cluster)("GET", f"/v1/jobs/{job}").status == 404
+
+
+def test_the_old_token_commands_cannot_free_a_fleet_of_its_limits(tmp_path):
+    with LocalCluster(tmp_path, reducers=1) as cluster:
+        add = python_of(OLD, "-m", "clippool", "cluster", "token", "add", cluster.dir)
+        subprocess.run([*add, "red"], check=True)
+        cli("cluster", "token", "add", cluster.dir, "fleet", "--teams", "red")
+        before = cli("cluster", "token", "list", cluster.dir, "--json").stdout
+        assert subprocess.run([*add, "blue"]).returncode
+        assert cli("cluster", "token", "list", cluster.dir, "--json").stdout == before

@@ -16,6 +16,8 @@ REVOKED = b"revoked/"  # followed by a token's hash, and holds its name, so that
 
 Tokens = dict[str, NamedToken]
 
+_decode = msgspec.msgpack.Decoder(Tokens | tuple[Tokens]).decode
+
 
 def revocation_key(sha256: bytes) -> bytes:
     return REVOKED + sha256.hex().encode()
@@ -25,9 +27,17 @@ def _unpack(stored: Stored | None) -> Tokens:
     return unpack_tokens(stored.value if stored else None)
 
 
+def _pack(tokens: Tokens) -> bytes:
+    """The commands of 0.9 would write the tokens back without `teams` and `previous`, and so free a fleet of
+    its limits. So tokens that use those fields are wrapped in a list, which that release refuses to read."""
+    has_new_fields = any(one.teams or one.previous for one in tokens.values())
+    return zlib.compress(msgspec.msgpack.encode([tokens] if has_new_fields else tokens))
+
+
 def unpack_tokens(value: bytes | None) -> Tokens:
     try:
-        return {} if value is None else msgspec.msgpack.decode(zlib.decompress(value), type=Tokens)
+        stored: Tokens | tuple[Tokens] = {} if value is None else _decode(zlib.decompress(value))
+        return stored[0] if isinstance(stored, tuple) else stored
     except (zlib.error, msgspec.DecodeError):
         raise Unavailable("the ledger's list of tokens is damaged") from None
 
@@ -56,5 +66,5 @@ async def change_tokens(
         changed = change(current := _unpack(stored))
         if (changed := changed if isinstance(changed, dict) else await changed) == current:
             return current
-        value = zlib.compress(msgspec.msgpack.encode(changed))
+        value = _pack(changed)
         (stored,) = await store.commit(Txn({key: stored.revision if stored else 0}, {key: value}))
