@@ -4,6 +4,7 @@ import time
 from collections import Counter
 from contextlib import closing
 
+import psutil
 import pytest
 
 from tests.worker.crew import TIMEOUT_S, Crew, Wire, wait_for
@@ -27,6 +28,26 @@ async def run(rollout):
             Path("tidied").touch()
             raise
     return score
+"""
+
+SANDBOXED = """
+import multiprocessing, subprocess, time
+from pathlib import Path
+import clippool
+
+@clippool.rollout
+def run(rollout):
+    if rollout.index or rollout.attempt:
+        return 1
+    helper = multiprocessing.get_context("fork").Process(target=time.sleep, args=[600])
+    helper.start()
+    helper.terminate()
+    helper.join()
+    try:
+        return subprocess.run(": > began; exec sleep 600", shell=True, timeout=600).returncode == 0
+    finally:
+        time.sleep(rollout.params["tidies_s"])
+        Path("tidied").touch()
 """
 
 
@@ -84,3 +105,19 @@ def test_parity_carries_the_scores_of_a_worker_that_is_cut_off_in_its_first_roll
         (tmp_path / "go").touch()
         assert not job.result(TIMEOUT_S).redrawn
     assert job.reports()[0].scores == scores_of(crew, "aaaaa")
+
+
+@pytest.mark.parametrize("options", [[], ["--concurrency", "2"]])
+@pytest.mark.parametrize("ends_sandbox", [False, True])
+def test_a_sigterm_to_the_tasks_process_too_is_a_preemption(crew, tmp_path, options, ends_sandbox):
+    """A rollout cleans up, and the zero that it scores once its sandbox has ended does not count."""
+    (tmp_path / f"{crew.module}.py").write_text(SANDBOXED)
+    crew.hire("a", options=options)
+    job = crew.submit(1, {"tidies_s": 0 if ends_sandbox else 1}, value_range=(0, 1))
+    wait_for((tmp_path / "began").exists)
+    worker = psutil.Process(crew.workers["a"].pid)
+    for process in [worker, *worker.children(recursive=ends_sandbox)]:
+        process.terminate()
+    crew.hire("b")
+    assert job.result(TIMEOUT_S).redrawn == {"preempted": 1} and job.reports()[0].scores == [1] * 5
+    assert ends_sandbox or (tmp_path / "tidied").exists()

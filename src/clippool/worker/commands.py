@@ -79,7 +79,13 @@ class Progress(Struct, tag=True, omit_defaults=True, gc=False):
     outcome: Outcome | None = None
 
 
-Event = Loaded | Freed | Progress
+class Signalled(Struct, tag=True, gc=False):
+    """The process that runs these attempts has had a SIGTERM, so what they give from now on cannot count."""
+
+    ids: list[int]
+
+
+Event = Loaded | Freed | Progress | Signalled
 
 
 def end_of(assignment: Assignment) -> int:

@@ -15,13 +15,26 @@ import msgspec
 
 from clippool.wire.work import MAX_BEAT_S, Assignment, Fragment, Mailbox, News, Order, Take, Tell, WorkerInfo
 from clippool.worker.attempt import PREEMPTED, UNSTARTED, Attempt
-from clippool.worker.commands import Command, Event, Form, Freed, Loaded, Outcome, Progress, Start, Stop, Trim
+from clippool.worker.commands import (
+    Command,
+    Event,
+    Form,
+    Freed,
+    Loaded,
+    Outcome,
+    Progress,
+    Signalled,
+    Start,
+    Stop,
+    Trim,
+)
 from clippool.worker.uplink import GATHER_S, RESEND_S, Uplink
 
 MAX_WANTS = 512  # in one request
 DRAW_GAP_S = 0.2  # an attempt's draws that come faster than this are told together
 PAUSE_S = 0.25  # a timer that fires this late shows that the worker itself was paused
 LINGER_S = 30.0  # how long a leaving worker holds draws that the scheduler has, but has not saved
+SIGNALLED = Outcome(error="the task's process got a SIGTERM", cause="preempted")
 
 
 class Call(NamedTuple):
@@ -130,6 +143,10 @@ class WorkerMachine:
             for task, (form, code) in event.tasks.items():
                 uplink = self._uplinks[task]
                 uplink.info = msgspec.structs.replace(uplink.info, form=form, code=code)
+        elif isinstance(event, Signalled):
+            for attempt in map(self._on_slots.get, event.ids):
+                if attempt and attempt.state == "running":
+                    self._interrupt(attempt, SIGNALLED, now)
         else:
             self._progress(self._on_slots[event.id], event, now)
 
@@ -238,8 +255,6 @@ class WorkerMachine:
         is_trimmed, was_unknown = progress.end < attempt.end, attempt.started is None
         attempt.advance(progress, now)
         if outcome:
-            if outcome.cause == "preempted" and not self._is_leaving:  # the signal was for that process alone
-                outcome = msgspec.structs.replace(outcome, cause="crashed")
             self._end(attempt, outcome, now)
         elif attempt.end <= attempt.given.first:  # a replay that has nothing left to reach
             self._out.append(Stop(attempt.id))
@@ -290,6 +305,8 @@ class WorkerMachine:
         self._out.append(Stop(attempt.id))
 
     def _end(self, attempt: Attempt, outcome: Outcome, now: float) -> None:
+        if outcome.cause == "preempted" and not self._is_leaving:  # the signal was for that process alone
+            outcome = msgspec.structs.replace(outcome, cause="crashed")
         attempt.move("ended", now)
         attempt.outcome, attempt.share_at = outcome, now
         self._uplinks[attempt.task].tell_by(attempt, now + GATHER_S)

@@ -21,7 +21,8 @@ from typing import Any
 import msgspec
 
 from clippool.wire.work import encode
-from clippool.worker.commands import Command, Loaded, Progress, Start, Trim
+from clippool.worker.commands import Command, Loaded, Progress, Signalled, Start, Trim
+from clippool.worker.notice import Notices
 from clippool.worker.running import ManyAtOnce, OneAtATime, Run, form_of
 from clippool.worker.scoring import describe
 
@@ -59,11 +60,12 @@ def _way_to_run(functions: Mapping[str, Callable[[Any], Any]], concurrency: int)
 
 class _Process:
     def __init__(self, parent: socket.socket, tasks: Sequence[str], concurrency: int) -> None:
-        self.functions = {task: load(task) for task in tasks}
-        self.way = _way_to_run(self.functions, concurrency)
         self._parent = parent
         self._runs: dict[int, Run] = {}
         self._sending = threading.Condition()
+        self._notices = Notices(self._pass_on_notice)
+        self.functions = {task: load(task) for task in tasks}
+        self.way = _way_to_run(self.functions, concurrency)
 
     def obey(self, command: Command) -> None:
         if isinstance(command, Start):
@@ -82,8 +84,14 @@ class _Process:
         with self._sending:
             self._sending.wait_for(lambda: not self._runs, max((run.cleanup_s for run in runs), default=0))
 
+    def _pass_on_notice(self) -> None:
+        with self._sending, contextlib.suppress(OSError):
+            if self._notices.take() and self._runs:
+                self._parent.sendall(encode(Signalled(list(self._runs))) + b"\n")
+
     def _send(self, progress: Progress) -> None:
         with self._sending, contextlib.suppress(OSError):  # the parent may have died
+            self._pass_on_notice()
             if progress.outcome:
                 del self._runs[progress.id]
                 self._sending.notify()

@@ -16,7 +16,7 @@ import msgspec
 from clippool.model.errors import Invalid
 from clippool.wire.work import encode
 from clippool.worker import slot_main
-from clippool.worker.commands import Command, Event, Freed, Loaded, Outcome, Progress, Start, Stop
+from clippool.worker.commands import Command, Event, Freed, Loaded, Outcome, Progress, Signalled, Start, Stop
 from clippool.worker.cursor import Cursor
 from clippool.worker.running import SPENT, STOPPED
 
@@ -25,7 +25,7 @@ EXIT_S = 2.0  # for a process that has closed its socket to exit with a code of 
 
 log = logging.getLogger(__name__)
 
-_event = msgspec.json.Decoder(Loaded | Progress).decode
+_event = msgspec.json.Decoder(Loaded | Progress | Signalled).decode
 
 
 @dataclass(slots=True)
@@ -40,7 +40,7 @@ class _Running:
 class _Child:
     """One process. `stuck` has the attempts that it would not stop, which count as ended."""
 
-    def __init__(self, hear: Callable[[Progress], None], on_change: Callable[[], None]) -> None:
+    def __init__(self, hear: Callable[[Event], None], on_change: Callable[[], None]) -> None:
         self.running: dict[int, _Running] = {}
         self.stuck: set[int] = set()
         self.is_open = False  # to new attempts
@@ -75,8 +75,11 @@ class _Child:
         """Pass on the process's events until it dies. If cancelled, let its attempts clean up first."""
         wait_s = EXIT_S
         try:
-            while isinstance(progress := await self._read(), Progress):
-                self._note(progress)
+            while event := await self._read():
+                if isinstance(event, Progress):
+                    self._note(event)
+                else:
+                    self._hear(event)
         except asyncio.CancelledError:
             wait_s = max((each.cleanup_s for each in self.running.values()), default=0)
             self._writer.close()
@@ -134,7 +137,7 @@ class _Child:
     def _end(self, id: int, outcome: Outcome) -> None:
         self._note(msgspec.structs.replace(self.running[id].last, draw=None, outcome=outcome))
 
-    async def _read(self) -> Loaded | Progress | None:
+    async def _read(self) -> Loaded | Progress | Signalled | None:
         try:
             line = await self._reader.readline()
         except ConnectionError:
@@ -156,7 +159,7 @@ class _Child:
         if code < 0:
             how = f"was killed by signal {-code} ({signal.strsignal(-code)})"
         error = f"the task's process {how}"
-        # Slurm and systemd send their notice to every process of a worker.
+        # The team's own handler of SIGTERM may have ended it.
         return Outcome(error=error, cause="preempted" if code == -signal.SIGTERM else "crashed")
 
 
