@@ -1,11 +1,12 @@
 """Which tests `make quick` runs, and how `make test` spreads all of them over its processes."""
 
 import sys
+import zlib
 
 import pytest
 
-# These folders and files have the longest tests, which start first so that none is left for the end.
-LONGEST = "faults", "migration", "test_model.py", "test_packaging.py", "seeded", "worker", "node"
+# These folders and files have the longest tests, which start early so that none is left for the end.
+LONGEST = {"faults", "migration", "seeded", "test_model.py", "test_packaging.py"}
 LEFT_OUT_OF_QUICK = {
     "integration": "it opens a socket or starts a process",
     "slow": "its cases together take over half a second",
@@ -48,8 +49,11 @@ def _shares_a_fixture(item):
 
 
 def _turn(item):
+    """A fixed shuffle. A cluster's test needs several cores, so many at once would starve each other."""
+    if _shares_a_fixture(item):  # such a file runs whole, and in its own order
+        return zlib.crc32(item.path.name.encode()) * 0.6
     place = item.path.name if item.path.parent.name == "tests" else item.path.parent.name
-    return LONGEST.index(place) if place in LONGEST else len(LONGEST)
+    return zlib.crc32(item.nodeid.encode()) * (0.6 if place in LONGEST else 1)
 
 
 @pytest.hookimpl(tryfirst=True)
@@ -59,4 +63,4 @@ def pytest_collection_modifyitems(config, items):
         items[:] = filter(_is_quick, items)
     for item in filter(_shares_a_fixture, items):
         item.add_marker(pytest.mark.xdist_group(f"{item.path.parent.name}.{item.path.stem}"))
-    items.sort(key=lambda item: (not _shares_a_fixture(item), _turn(item)))
+    items.sort(key=_turn)
