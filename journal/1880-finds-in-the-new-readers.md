@@ -13,7 +13,7 @@ None gave a wrong figure. Made-up folders then combined such files as a team wou
 | Parquet partitioned by model or suite | Two models pooled, or two suites' ids merged | The folders' names are columns |
 | A CSV export beside its JSON Lines, with fewer columns or nested cells as text | Each rollout twice | Left out, if the shared flat columns agree |
 | promptfoo's JSON beside its JSON Lines | Each rollout twice | Matched by the results' ids |
-| A file joined to its own copy | Each rollout twice | Refused |
+| A file joined to its own copy | Each rollout twice | Refused. With only ids and scores it gets a note, since two runs may then agree |
 
 **Options.** SWE-bench's predictions could have supplied the absent instances. But one with a patch and no report may have failed or not yet have run, so that would be a new guess.
 tau2-bench's `llm_args` could have told two settings of a model apart. They also hold addresses that differ between sound runs, so the scores decide instead, and a note says that two runs were pooled.

@@ -302,10 +302,10 @@ def _check_not_doubled(rollouts: Rollouts) -> None:
         and all(cells[:half] == cells[half:] for cells in table.columns.values())
         and np.ptp(np.nan_to_num(rollouts.scores[:, 0]))
     ):
-        raise Invalid(
-            f"from {table.place(half)} on, the rows repeat all those above. Remove them if they are a copy, "
-            "or pass --repeats rollouts if they are another run"
-        )
+        text = f"from {table.place(half)} on, the rows repeat all those above. Remove them if they are a copy"
+        if any(_unread(rollouts)):
+            raise Invalid(f"{text}, or pass --repeats rollouts if they are another run")
+        table.notes.append(text)  # ids and scores alone are the same in any repeatable run
 
 
 def _check_further_rollouts(rollouts: Rollouts, rows: Ints, key: Ints) -> None:
