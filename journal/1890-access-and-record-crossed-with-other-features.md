@@ -36,3 +36,10 @@ We chose to store a list that uses the new fields in a shape that 0.9 refuses. I
 
 Larger results made three pages where there had been two, and the test had been changed to delay only the first. It delays all again, allows
 the same 20 s beyond their transfer, and now compares their contents, where it only counted them.
+
+## The checker
+
+`simulate chaos --older` had stopped working, since its reporters passed `spool=False` to the old SDK. The same run broke `conflicts_are_flagged` for one
+shard of a job whose task ignores its seeds, and which had been open through several faults. Such a shard can rightly get two reports that differ, from two
+schedulers, and the checker does not see workers' reports. The rule now allows that after a fault. Half of those jobs repeat their scores again, as all did
+before, and any conflict in them still breaks the rule.

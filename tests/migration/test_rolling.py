@@ -13,6 +13,7 @@ import pytest
 
 import clippool
 from clippool.node.local import LocalCluster
+from clippool.simulate.checker.programs import reporters
 from tests.migration.releases import prefix_of, python_of
 from tests.migration.sdk_load import KINDS, TASK
 from tests.node.harness import cli, eventually
@@ -198,3 +199,10 @@ def test_the_old_token_commands_cannot_free_a_fleet_of_its_limits(tmp_path):
         before = cli("cluster", "token", "list", cluster.dir, "--json").stdout
         assert subprocess.run([*add, "blue"]).returncode
         assert cli("cluster", "token", "list", cluster.dir, "--json").stdout == before
+
+
+def test_the_checkers_reporters_run_on_the_old_sdk(cluster):
+    batch = json.dumps({"worker": "w", "reports": [report(Api(cluster).submit(), 0, attempt=0)]})
+    command, env = python_of(OLD, reporters.__file__), os.environ | cluster.env()
+    receipt = subprocess.check_output(command, input=batch + "\n", env=env, text=True)
+    assert json.loads(receipt) == ["w", {"saved": 1, "refused": []}]

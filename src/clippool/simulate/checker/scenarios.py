@@ -125,7 +125,7 @@ async def by_workers(team: Team) -> None:
         rollouts_per_shard=5,
         close="auto",
         task=shard_task.NAME,
-        params={"kind": "unseeded", "broken": broken, "flaky": True},
+        params={"kind": random.choice(["unseeded", "pass_fail"]), "broken": broken, "flaky": True},
         redundancy=random.choice(["hedge", "none", "replicate:2", "parity:2+1"]),
     )
     job = await team.submit(spec)
