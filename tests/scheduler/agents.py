@@ -99,7 +99,6 @@ def result_of(job):
         rollouts_per_shard=job.spec.rollouts_per_shard,
         value_range=job.spec.value_range,
         groups=job.spec.groups,
-        assignment="random",
     )
 
 

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from clippool.model.folding import CountedDraw, Folded, fold
-from clippool.model.provenance import EVERY_ROLLOUT, LossCause, LostDraw, Provenance, pack_seconds
+from clippool.model.provenance import CENSORING_CAUSES, EVERY_ROLLOUT, LossCause, LostDraw, Provenance, pack_seconds
 from clippool.scheduler.identities import subject_of
 from clippool.scheduler.jobs.attempts import OPEN_END, Attempt, AttemptId
 from clippool.wire.work import Draw
@@ -131,6 +131,17 @@ class OpenShard:
             return [self.whole]
         return sorted({each.attempt for each in self.earliest.values()}, key=lambda each: each.id)
 
+    def named_attempts(self) -> list[Attempt]:
+        """Those whose workers the report names. The first answers for it in the estimator's tests.
+
+        That is the first to be dealt, even if it was preempted before it had a score. Otherwise it would be
+        judged on its quick outcomes alone, and the worker that ran the rest again on the slow ones.
+        """
+        counted = self.counted_attempts()
+        censored = [a for a in self.valid() if any(loss.cause in CENSORING_CAUSES for _, loss in a.lost)]
+        first = min([*counted, *censored], key=lambda each: each.id, default=None)
+        return [first, *counted] if first and counted and first is not counted[0] else counted
+
     def losses(self) -> list[LostDraw]:
         """The lost draws that started before the draws that count, in the order of their starts."""
         lost = sorted((each for attempt in self.valid() for each in attempt.lost), key=lambda each: each[0])
@@ -175,11 +186,14 @@ class OpenShard:
         self, metrics: tuple[str, ...], lost: Sequence[LostDraw], slowness: Callable[[str], float]
     ) -> Folded:
         """Its report. Lengths are divided by each worker's `slowness`, as the ages of lost draws are."""
-        info = (first := self.counted_attempts()[0]).worker.info
+        first = self.counted_attempts()[0]
+        info = (self.named_attempts()[0] if lost else first).worker.info
         if record := first.record:
             seconds = pack_seconds([first.elapsed_s / slowness(first.worker.id)])
+            named = dict.fromkeys((each.name, each.team or "") for each in (info, first.worker.info))
+            names, teams = zip(*named, strict=True)
             provenance = Provenance(
-                info.name, teams=(info.team or "",), token=info.token, lost=tuple(lost), seconds=seconds
+                info.name, others=names[1:], teams=teams, token=info.token, lost=tuple(lost), seconds=seconds
             )
             return Folded(record.values(metrics), record.unscored, provenance)
         draws = {
