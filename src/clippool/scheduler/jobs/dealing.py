@@ -68,6 +68,8 @@ class Dealer:
             return None  # its shard might outlast the job's queue
         if is_choosy and 2 * member.overtaken > worker.info.slots and shards.is_last_wave:
             return None
+        if is_choosy and shards.waiting_rollouts < (job.lengths.lagging.get(worker.id, 1) - 2) * len(shards.live):
+            return None  # the others would reach these rollouts and finish them first
         is_past_share = job.shares.is_past(worker, member, fleet)
         may_wait = (
             is_choosy

@@ -4,6 +4,7 @@ Workers are compared by a log-rank test, which uses running draws as well as fin
 cumulative hazard (Nelson-Aalen), a worker whose draws have run for times t should have finished E = sum H(t)
 of them. If it has finished O, the log likelihood ratio for a hazard of `RATE` times the fleet's is
 (1 - RATE) E + O log(RATE). Times are first divided by a margin, so that only a large difference counts.
+A worker is slow if that test shows it at the margin `SLOW`, or at `LAGGING` while its slowness is past `SLOW`.
 """
 
 import math
@@ -41,12 +42,12 @@ class Usual(NamedTuple):
 class _Hazards:
     """Every group's cumulative hazard. One sorted array holds them all, keyed by group and log time."""
 
-    def __init__(self, seconds: Floats, group: NDArray[np.int64], is_finished: NDArray[np.bool_]) -> None:
+    def __init__(self, seconds: Floats, group: NDArray[np.int64], is_finished: NDArray[np.bool_], groups: int) -> None:
         order = np.argsort(keys := self._keys(seconds, group), kind="stable")
         at_risk = np.bincount(group).cumsum()[group[order]] - np.arange(len(order))
         self._sorted = keys[order]
         self._sums = np.append(0, np.cumsum(is_finished[order] / at_risk))
-        self._before = self._sums[np.append(0, np.bincount(group).cumsum())]
+        self._before = self._sums[np.append(0, np.bincount(group, minlength=groups).cumsum())]
 
     @staticmethod
     def _keys(seconds: Floats, group: NDArray[np.int64]) -> Floats:
@@ -63,7 +64,7 @@ class Lengths:
     def __init__(self) -> None:
         self.usual: dict[int, Usual] = {}  # by group
         self.mean_s = 0.0  # over all groups
-        self.lagging: set[str] = set()  # workers that may soon be shown slow
+        self.lagging: dict[str, float] = {}  # the slowness of each worker that may soon be shown slow
         self._ended = np.zeros((0, 5))
         self._new: list[Timing] = []
         self._kept, self._fed_at, self._reviewed_at = MIN_KEPT, -math.inf, 0.0
@@ -125,31 +126,34 @@ class Lengths:
     def _compare(self, timings: Floats) -> dict[str, Pace]:
         seconds, group = np.maximum(timings[:, 0], MIN_DRAW_S), timings[:, 1].astype(np.int64)
         numbers, worker = np.unique(timings[:, 3].astype(np.int64), return_inverse=True)
-        is_finished = timings[:, 4] > 0
-        hazards, finished = _Hazards(seconds, group, is_finished), np.bincount(worker, is_finished)
+        is_finished, groups = timings[:, 4] > 0, int(group.max()) + 1
+        hazards, finished = _Hazards(seconds, group, is_finished, groups), np.bincount(worker, is_finished)
         dispersion = _dispersion(timings[:, 2], is_finished, hazards.at(seconds, group))
 
         pairs, pair = np.unique(timings[:, 2].astype(np.int64) * len(numbers) + worker, return_inverse=True)
         is_telling = np.bincount(pair, seconds)[pair] > MIN_SLOW_S  # a worker's time on the draw's shard
 
-        def evidence(margin: float) -> Floats:
+        def evidence(margin: float, dispersion: float) -> Floats:
             expected = hazards.at(seconds / margin, group) * is_telling
             by_shard = np.bincount(pair, (1 - RATE) * expected + math.log(RATE) * is_finished) / dispersion
             logs = np.bincount(pairs % len(numbers), np.minimum(by_shard, MAX_SHARD_EVIDENCE)).astype(float)
-            return (
-                logs if 2 * (logs > 1).sum() < len(logs) else np.minimum(logs, 0)
-            )  # or the rest are too fast
+            are_few = 2 * (logs > 1).sum() < len(logs)  # or else the rest are too fast
+            return logs if are_few else np.minimum(logs, 0)
 
-        slow = evidence(SLOW)
+        if (is_odd := evidence(LAGGING, 1) >= MAX_SHARD_EVIDENCE).any():
+            rest = ~is_odd[worker]  # slow workers' draws are the longest, and would hide each other
+            hazards = _Hazards(seconds[rest], group[rest], is_finished[rest], groups)
+        slow, lag = evidence(SLOW, dispersion), evidence(LAGGING, dispersion) if is_odd.any() else 0 * finished
         slowness = np.bincount(worker, seconds) / np.maximum(finished, 1) * finished.sum() / seconds.sum()
-        if (is_slow := slow > 0).any():  # the least factor that explains how few draws each has finished
+        if (is_slow := is_odd | (slow > 0)).any():  # the least factor that explains how few draws each finished
             own = is_slow[worker]
             scaled = (hazards.at(seconds[own] / factor, group[own]) for factor in _SLOWNESSES[:-1])
             too_small = sum(np.bincount(worker[own], each, len(slow)) > finished + 0.5 for each in scaled)
             slowness = np.where(is_slow, _SLOWNESSES[too_small], slowness)
+        slow = np.where((lag > SLOW_EVIDENCE) & (slowness > SLOW), lag, slow)
+        lags = (lag > SLOW_EVIDENCE) | (is_odd & (slowness > 2 * SLOW))
         ids = [self._workers[number] for number in numbers.tolist()]
-        lagging = zip(ids, (evidence(LAGGING) > SLOW_EVIDENCE).tolist(), strict=True)
-        self.lagging = {id for id, lags in lagging if id and lags}
+        self.lagging = {id: float(slowness[at]) for at in lags.nonzero()[0].tolist() if (id := ids[at])}
         paces = zip(ids, map(Pace, slow.tolist(), slowness.tolist()), strict=True)
         return {id: pace for id, pace in paces if id}
 

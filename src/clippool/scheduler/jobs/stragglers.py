@@ -8,10 +8,11 @@ import math
 import statistics
 from collections import Counter
 from collections.abc import Callable, Mapping
+from functools import cache
 
 from clippool.model.provenance import EVERY_ROLLOUT
 from clippool.model.spec import Spec
-from clippool.scheduler.jobs.attempts import OPEN_END, Attempt
+from clippool.scheduler.jobs.attempts import LIVE, OPEN_END, Attempt
 from clippool.scheduler.jobs.closing import MIN_OVERDUE_S, OVERDUE, Closing
 from clippool.scheduler.jobs.draws import OpenShard
 from clippool.scheduler.jobs.lengths import MIN_DRAW_S, MIN_SLOW_S, SLOW, Lengths
@@ -24,6 +25,13 @@ MAX_BACKUPS = 2  # of one shard function
 LAG = 2  # times the usual time
 TELLING_DRAWS = 2
 CHANCE = 0.06  # that a sound worker's draws of a shard are all longer than the others'
+MIN_AT_ONCE, CHANCE_AT_ONCE = 4, 0.001
+
+
+def _chance_of(own_long: int, own: int, long: int, others: int) -> float:
+    """Fisher's exact test: the chance that so many of the `long` draws, or more, are among a worker's own."""
+    ways = sum(math.comb(own, k) * math.comb(others, long - k) for k in range(own_long, min(own, long) + 1))
+    return ways / math.comb(own + others, long)
 
 
 class Stragglers:
@@ -47,8 +55,12 @@ class Stragglers:
         if not shards.is_last_wave or fleet.slots < 2:
             return
         if self._policy != "none" and fleet.sound:
+            at_once = cache(self._slowness_at_once)
             for attempt, shard in list(shards.live.items()):
-                if (slowness := self._slowness(shard, attempt)) > 1:
+                slowness = self._slowness(shard, attempt)
+                if slowness == 1 and attempt.worker.id in self._lengths.lagging:
+                    slowness = at_once(shard, attempt.worker.id)
+                if slowness > 1:
                     age_s = attempt.age_s / self._width(attempt)
                     self._lengths.add(age_s, shard.group, shard.index, attempt.worker.id, is_finished=False)
                     shards.stop(attempt, "slow_worker", now, slowness)
@@ -77,6 +89,26 @@ class Stragglers:
         ratio = own_s / statistics.geometric_mean(others)
         is_slow_for_job = own_s > SLOW * self._lengths.mean_s  # or the others may be too fast
         return ratio if ratio > LAG * SLOW and is_slow_for_job else 1
+
+    def _slowness_at_once(self, shard: OpenShard, worker: str) -> float:
+        """The same, for a lagging worker that runs many of a shard's draws at once.
+
+        Its running draws are evidence too. They are the ones to be stopped, so chance must be far smaller.
+        """
+        own, others, unfinished = list[float](), list[float](), 0
+        for attempt in shard.valid():
+            is_own = attempt.worker.id == worker
+            (own if is_own else others).extend(max(draw.seconds, MIN_DRAW_S) for draw in attempt.draws)
+            if attempt.state in LIVE and not attempt.is_batch:
+                own += [attempt.age_s] * is_own
+                unfinished += not is_own
+        if not others:
+            return 1
+        long_s = max(SLOW * statistics.geometric_mean(others), MIN_SLOW_S)
+        own_long, others_long = (sum(seconds > long_s for seconds in each) for each in (own, others))
+        chance = _chance_of(own_long, len(own), own_long + others_long + unfinished, len(others) + unfinished)
+        is_shown = own_long >= MIN_AT_ONCE and chance < CHANCE_AT_ONCE
+        return slowness if is_shown and (slowness := self._lengths.lagging[worker]) > SLOW else 1
 
     def _lags(self, attempt: Attempt, is_seeded: bool) -> bool:
         if attempt.worker.id in self._lengths.lagging:
