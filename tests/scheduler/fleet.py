@@ -15,7 +15,7 @@ from clippool.model.note import Note
 from clippool.model.provenance import workers_of
 from clippool.model.report import Refusal
 from clippool.model.spec import Spec, key_of
-from clippool.scheduler.jobs.outbox import Read, RedoWorkers, Save
+from clippool.scheduler.jobs.outbox import Read, RedoShards, RedoWorkers, Save
 from clippool.scheduler.messages import FIRST_TRIAL
 from clippool.scheduler.task import LISTEN_S, TaskScheduler
 from clippool.wire.work import MAX_BEAT_S, Draw, News, Record, Tell, WorkerInfo
@@ -257,6 +257,8 @@ class Fleet:
                         if names.intersection(workers_of(report.source))
                     ]
                 )
+            elif isinstance(step, RedoShards):
+                replicas.redo(step.shards)
             elif isinstance(step, Note):
                 replicas.failures |= {failure.shard: failure for failure in step.failures}
                 replicas.rollouts_run = max([replicas.rollouts_run, *step.rollouts_run.values()])

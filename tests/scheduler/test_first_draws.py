@@ -8,6 +8,8 @@ import pytest
 
 from clippool.model.provenance import EVERY_ROLLOUT, unpack_scores
 from tests.scheduler.agents import AgentFleet, World, losses_of, mean_of, result_of
+from tests.scheduler.fleet import Fleet, Machine, Plan
+from tests.scheduler.waves import RECORDS
 
 FUNCTIONS = ["rollout", "generator", "list"]
 POLICIES = ["none", "hedge", "replicate:2"]
@@ -224,3 +226,26 @@ def test_a_generator_that_cannot_replay_past_a_declared_score_is_given_up():
     fleet = AgentFleet([2] * 2, "generator", lambda *_: (1.0, 100))
     fleet.submit(shards=6, rollouts_per_shard=2, rollout_timeout_s=5, score_on_timeout=0, deadline_s=1000)
     assert fleet.run(until=900).rollouts <= 6 * 5
+
+
+def test_a_race_that_was_decided_before_seeded_is_withdrawn_shows_as_a_lost_draw():
+    fleet = AgentFleet([4] * 8, "rollout", except_first([(7, 0)], (0.0, 50), lambda *_: (1.0, 1)))
+    usual, fleet.draw = fleet.draw, lambda *given: (1.0, 30) if given[1].shard == 8 else usual(*given)
+    job = fleet.submit(shards=100, rollouts_per_shard=1, seeded=True)
+    assert fleet.run(until=20) and 7 in job.reports and not losses_of(job)
+    fleet.scheduler.jobs[job.id].compare_copies(8, [0], [1])
+    rollouts = fleet.rollouts
+    assert fleet.run().rollouts == rollouts and result_of(job).redrawn == {"overdue": 1}
+
+
+@pytest.mark.parametrize("copies", [2, 3])
+def test_a_new_scheduler_hears_of_first_attempts_before_it_counts_their_copies(copies):
+    def plan(*_):
+        passes = fleet.random.random() < 0.5
+        return Plan((4 if passes else 10) + fleet.random.random(), RECORDS[20 * passes], [])
+
+    fleet = Fleet([Machine(8 * copies) for _ in range(12)], plan)
+    job = fleet.submit(shards=64, redundancy=f"replicate:{copies}", rollouts_per_shard=1)
+    fleet.at(6, fleet.move_scheduler)
+    assert fleet.run(until=30) and job.closed_at
+    assert not any(report.attempt for report in job.reports.values())

@@ -83,3 +83,10 @@ def test_at_the_deadline_shards_report_the_scores_that_they_have():
     )
     job = fleet.submit(shards=10, rollouts_per_shard=10, deadline_s=50, min_coverage=0.9)
     assert fleet.run(until=50) and job.closed_at and sum(each.unscored for each in job.reports.values()) == 5
+
+
+@pytest.mark.parametrize("policy", ["hedge", "replicate:2"])
+def test_the_only_worker_runs_the_stand_in_for_its_own_hung_draw(policy):
+    fleet = Fleet([Machine(3)], lambda *_: Plan(next(lengths_s, 500), ends=[]))
+    lengths_s, job = iter([500, math.inf]), fleet.submit(shards=6, redundancy=policy, rollouts_per_shard=1)
+    assert len(fleet.run(until=3600) and job.reports) == 6 and losses_of(job) == {"overdue": 1}

@@ -9,6 +9,7 @@ from clippool.model.fleet import Verdict
 from clippool.model.stop import Goal
 from clippool.scheduler.jobs.blocks import Blocks
 from clippool.wire.work import News, Tell, WorkerInfo
+from tests.scheduler.agents import result_of
 from tests.scheduler.fleet import Fleet, Machine, OneJob, Plan
 from tests.scheduler.waves import RECORDS
 
@@ -61,6 +62,14 @@ def test_a_quick_liar_that_wins_every_race_is_convicted(speed, seed):
     job = fleet.submit(shards=max(150, round(40 * speed)) if speed > 2 else 400, redundancy="replicate:2")
     fleet.run()
     assert (job.convicted, job.wins[0], len(job.reports)) == ({"0"}, 0, job.spec.shards)
+
+
+@pytest.mark.parametrize("shards", [10, 30])
+def test_in_a_job_too_small_for_that_it_is_named(shards):
+    fleet = liar_and_two(3.75, 0)
+    job = fleet.submit(shards=shards, redundancy="replicate:2")
+    result = fleet.run() and result_of(job)
+    assert result.suspect_workers == ["0"] and result.interval[0] < 0.5 < result.interval[1]
 
 
 def test_one_that_wins_a_stream_of_small_jobs_is_convicted():

@@ -77,7 +77,7 @@ def test_a_somewhat_faster_worker_is_used_in_full_and_not_named():
 
 def test_one_slow_worker_cannot_hold_back_the_only_other():
     fleet = OneJob(2, slowed({1}), shards=40).run()
-    assert fleet.now < 85
+    assert fleet.now < 85 and fleet.job.unvouched == {"0"}
 
 
 def test_nor_can_a_hung_one_while_a_third_is_busy_elsewhere():

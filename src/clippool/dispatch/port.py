@@ -109,10 +109,10 @@ class SchedulingPort(Protocol):
     async def note(self, job: str, note: Note) -> None:
         """Returns once they are durable, so that any later result has them."""
 
-    async def redo(self, job: str, workers: Sequence[str], request: str) -> None:
-        """Void these workers' reports. A repeat of `request` changes nothing.
+    async def redo(self, job: str, workers: Sequence[str], request: str, shards: Sequence[int] = ()) -> None:
+        """Void the reports of these workers and shards. A repeat of `request` changes nothing.
 
-        They do not join `SoFar.without`, since a verdict can be lifted.
+        The workers do not join `SoFar.without`, since a verdict can be lifted.
         """
 
     async def closed_jobs_counting(self, workers: Sequence[str], since_ms: int) -> dict[str, list[str]]:

@@ -18,6 +18,7 @@ from clippool.model import limits
 from clippool.model.errors import Conflict, Unavailable
 from clippool.model.note import Note
 from clippool.model.provenance import Source, fitted, worker_of
+from clippool.model.ranges import ranges_of
 from clippool.model.report import Refusal, packed
 from clippool.model.spec import Spec, key_of
 from clippool.protocol import values
@@ -259,8 +260,8 @@ class ScheduledJobs:
         if await self._jobs.note(key_of(job), note, note.generation):
             raise Conflict(f"job {job} is closed")
 
-    async def redo(self, job: str, workers: Sequence[str], request: str) -> None:
-        await self._jobs.redo(job, [], workers, request)
+    async def redo(self, job: str, workers: Sequence[str], request: str, shards: Sequence[int] = ()) -> None:
+        await self._jobs.redo(job, ranges_of(shards), workers, request)
 
     async def closed_jobs_counting(self, workers: Sequence[str], since_ms: int) -> dict[str, list[str]]:
         found = {}

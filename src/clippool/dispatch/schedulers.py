@@ -27,11 +27,11 @@ from clippool.model.note import Note
 from clippool.model.report import packed
 from clippool.model.spec import key_of
 from clippool.protocol.reruns import FailedShards
-from clippool.protocol.verdicts import redo_request
+from clippool.protocol.verdicts import OWN_REDO, redo_request
 from clippool.scheduler import tickets
 from clippool.scheduler.identities import subject_of
 from clippool.scheduler.jobs.job import TaskJob
-from clippool.scheduler.jobs.outbox import EndMap, Read, RedoWorkers, Save, Step
+from clippool.scheduler.jobs.outbox import EndMap, Read, RedoShards, RedoWorkers, Save, Step
 from clippool.scheduler.messages import Eligibility
 from clippool.scheduler.task import LISTEN_S, TICK_S, TaskScheduler
 from clippool.wire.work import Assignment, Mailbox, Order, Tell, WorkerInfo
@@ -227,6 +227,9 @@ class Schedulers:
                     scheduler.read(
                         job, seen.generation, seen.shards, seen.sources, seen.age_s, port.now(), seen.rows
                     )
+                elif isinstance(step, RedoShards):
+                    await port.redo(job.id, [], f"{OWN_REDO}not seeded {job.generation}", step.shards)
+                    scheduler.done(job, port.now())
                 elif isinstance(step, RedoWorkers):
                     await port.redo(
                         job.id, step.workers, redo_request(job.generation, is_verdict=step.is_verdict)

@@ -90,9 +90,10 @@ class Worker:
         if pace.evidence > 0 or self.slowness > 1:
             total = sum(max(each.evidence, MIN_EVIDENCE) for each in self.paces.values())
             strongest = max(self.paces.values())
-            self.slowness = (
-                max(strongest.slowness, 1) if max(total, strongest.evidence) > SLOW_EVIDENCE else 1
-            )
+            # A job that stopped its draws early knows only the least that its slowness can be.
+            shown = [each.slowness for each in self.paces.values() if each.evidence > SLOW_EVIDENCE / 4]
+            is_slow = max(total, strongest.evidence) > SLOW_EVIDENCE
+            self.slowness = max(strongest.slowness, *shown, 1) if is_slow else 1
 
 
 EVERYONE = Eligibility()

@@ -68,7 +68,9 @@ class Dealer:
             return None  # its shard might outlast the job's queue
         if is_choosy and 2 * member.overtaken > worker.info.slots and shards.is_last_wave:
             return None
-        if is_choosy and shards.waiting_rollouts < (job.lengths.lagging.get(worker.id, 1) - 2) * len(shards.live):
+        if is_choosy and shards.waiting_rollouts < (job.lengths.lagging.get(worker.id, 1) - 2) * len(
+            shards.live
+        ):
             return None  # the others would reach these rollouts and finish them first
         is_past_share = job.shares.is_past(worker, member, fleet)
         may_wait = (
@@ -120,9 +122,10 @@ class Dealer:
         zones = {rival.info.zone for rival in rivals}
         if self._job.policy.copies > 1 and worker.info.zone in zones and len(zones) < fleet.zones:
             return None
-        if not member.draws and any(attempt.is_noted for attempt in shard.live):
+        may_be_hung = any(attempt.is_noted for attempt in shard.live)
+        if worker.is_hasty or (may_be_hung and not member.draws):
             return None
-        if worker.is_hasty or any(rival.id == worker.id for rival in rivals):
+        if any(rival.id == worker.id for rival in rivals) and not (may_be_hung and fleet.workers == 1):
             return None
         shards, copies = self._job.shards, self._job.policy.copies
         if copies > 1 and shards.undealt > 1 and member.copies >= copies * (copies - 1) * shards.rollouts:
@@ -152,7 +155,7 @@ class Dealer:
         if member.first_dealt_at is None:
             member.first_dealt_at = now
         if may_kill(shard):
-            member.suspect_shard = shard.index
+            member.suspect_shards.add(shard.index)
         job.shares.note_change(member, now)
         job.shards.start(shard, attempt)
         return Dealt(shard.index, attempt.number, first, end)
@@ -163,7 +166,11 @@ class Dealer:
         is_doubted = (
             member.is_past_share
             and member.draws > 0
-            and (not shares.is_vouched_for(member, fleet, now) or shares.is_disputed(member, now))
+            and (
+                not shares.is_vouched_for(member, fleet, now)
+                or shares.is_disputed(member, now)
+                or shares.outruns_the_only_other(member, fleet, now)
+            )
         )
         if (is_unwatched or is_doubted) and not member.is_listed:
             member.is_listed = True

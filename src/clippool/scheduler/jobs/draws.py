@@ -5,7 +5,14 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from clippool.model.folding import CountedDraw, Folded, fold
-from clippool.model.provenance import CENSORING_CAUSES, EVERY_ROLLOUT, LossCause, LostDraw, Provenance, pack_seconds
+from clippool.model.provenance import (
+    CENSORING_CAUSES,
+    EVERY_ROLLOUT,
+    LossCause,
+    LostDraw,
+    Provenance,
+    pack_seconds,
+)
 from clippool.scheduler.identities import subject_of
 from clippool.scheduler.jobs.attempts import OPEN_END, Attempt, AttemptId
 from clippool.wire.work import Draw
@@ -117,7 +124,7 @@ class OpenShard:
     @property
     def is_decided(self) -> bool:
         """A function that gave the last score is awaited too: it may be cleaning up, or have more."""
-        if not self.has_all_scores:
+        if not self.has_all_scores or (EVERY_ROLLOUT in self.retry_at and self._unaccounted()):
             return False
         last = self.earliest.get(self.size - 1)
         return not any(

@@ -2,7 +2,7 @@
 
 from typing import NamedTuple
 
-from clippool.model.provenance import LossCause
+from clippool.model.provenance import EVERY_ROLLOUT, LossCause
 from clippool.model.spec import Spec
 from clippool.scheduler import tickets
 from clippool.scheduler.jobs import hangs, retries
@@ -88,6 +88,8 @@ def _inherit(
         member.first_dealt_at = dealt_at
     job.shares.note_change(member, now)
     job.shards.start(shard, attempt)
+    if news.attempt > generation and now < job.roll_ends_at:  # an earlier attempt may yet be heard of
+        job.shards.delay(shard, EVERY_ROLLOUT, job.roll_ends_at)
     return attempt
 
 

@@ -257,7 +257,7 @@ class TaskJob(JobState):
             return
         excludes = self.eligibility.excludes
         for index, report in list(self.outbox.unsaved.items()):
-            if any(excludes(*subject_of(each.worker.id)) for each in report.draws.counted_attempts()):
+            if any(excludes(*subject_of(each.worker.id)) for each in report.draws.named_attempts()):
                 del self.outbox.unsaved[index]
                 self.shards.reopen(report.draws)
         for shard in [*self.shards.open.values(), *self.shards.spent.values()]:
@@ -309,6 +309,20 @@ class TaskJob(JobState):
                 member.first_dealt_at = member.first_dealt_at or now
                 self.note_speed(shard, worker, seconds, width, now)
 
+    def _amend(self, saved: set[int]) -> None:
+        """Once `seeded` is withdrawn and the reports that relied on it are void, they go again in full.
+
+        Until then, one that is gone was redone for another reason, and its shard runs again.
+        """
+        unsaved = self.outbox.unsaved
+        if self.seeding.holds or self.outbox.to_amend:
+            self.waived = {at: each for at, each in self.waived.items() if at in saved or at in unsaved}
+            return
+        for index in sorted(self.waived.keys() - saved):
+            unsaved[index] = report = self.waived.pop(index)._replace(generation=self.generation)
+            if self.adviser:
+                self.adviser.add(report)
+
     def reconcile(
         self, generation: int, shards: Sequence[int], sources: Sequence[Source], rows: Rows | None, now: float
     ) -> None:
@@ -323,5 +337,6 @@ class TaskJob(JobState):
             self.shards.retry_spent()
         self.generation = max(generation, self.generation)
         self.contributors.update(subject for source in sources for subject in _subjects(source))
+        self._amend(set(shards))
         self.shards.reconcile(set(shards) | self.outbox.unsaved.keys(), self.generation)
         self.settle(now)

@@ -4,7 +4,7 @@ Workers are compared by a log-rank test, which uses running draws as well as fin
 cumulative hazard (Nelson-Aalen), a worker whose draws have run for times t should have finished E = sum H(t)
 of them. If it has finished O, the log likelihood ratio for a hazard of `RATE` times the fleet's is
 (1 - RATE) E + O log(RATE). Times are first divided by a margin, so that only a large difference counts.
-A worker is slow if that test shows it at the margin `SLOW`, or at `LAGGING` while its slowness is past `SLOW`.
+A worker is slow if that shows at the margin `SLOW`, or at `LAGGING` while its slowness is past `SLOW`.
 """
 
 import math
@@ -42,7 +42,9 @@ class Usual(NamedTuple):
 class _Hazards:
     """Every group's cumulative hazard. One sorted array holds them all, keyed by group and log time."""
 
-    def __init__(self, seconds: Floats, group: NDArray[np.int64], is_finished: NDArray[np.bool_], groups: int) -> None:
+    def __init__(
+        self, seconds: Floats, group: NDArray[np.int64], is_finished: NDArray[np.bool_], groups: int
+    ) -> None:
         order = np.argsort(keys := self._keys(seconds, group), kind="stable")
         at_risk = np.bincount(group).cumsum()[group[order]] - np.arange(len(order))
         self._sorted = keys[order]
@@ -143,9 +145,14 @@ class Lengths:
         if (is_odd := evidence(LAGGING, 1) >= MAX_SHARD_EVIDENCE).any():
             rest = ~is_odd[worker]  # slow workers' draws are the longest, and would hide each other
             hazards = _Hazards(seconds[rest], group[rest], is_finished[rest], groups)
-        slow, lag = evidence(SLOW, dispersion), evidence(LAGGING, dispersion) if is_odd.any() else 0 * finished
+        slow, lag = (
+            evidence(SLOW, dispersion),
+            evidence(LAGGING, dispersion) if is_odd.any() else 0 * finished,
+        )
         slowness = np.bincount(worker, seconds) / np.maximum(finished, 1) * finished.sum() / seconds.sum()
-        if (is_slow := is_odd | (slow > 0)).any():  # the least factor that explains how few draws each finished
+        if (
+            is_slow := is_odd | (slow > 0)
+        ).any():  # the least factor that explains how few draws each finished
             own = is_slow[worker]
             scaled = (hazards.at(seconds[own] / factor, group[own]) for factor in _SLOWNESSES[:-1])
             too_small = sum(np.bincount(worker[own], each, len(slow)) > finished + 0.5 for each in scaled)

@@ -21,7 +21,7 @@ class Member:
     rests: int = 0  # since its last success
     rest_until: float = float("-inf")
     quick_trials: int = 0  # in a row
-    suspect_shard: int = -1  # the latest that it was dealt of those that may take a worker down
+    suspect_shards: set[int] = field(default_factory=set)  # that it runs, of those that may take it down
     first_estimate: float | None = None
     has_varied: bool = False  # its estimates are not all the same, as they are if no rollout really runs
     is_past_share: bool = False

@@ -43,6 +43,12 @@ class RedoWorkers(NamedTuple):
     is_verdict: bool  # or else the job's team has named them in a redo
 
 
+class RedoShards(NamedTuple):
+    """Void these reports, so that they can be saved again with their lost draws."""
+
+    shards: list[int]
+
+
 class Read(NamedTuple):
     """Read the job's reports so far."""
 
@@ -58,7 +64,7 @@ class EndMap(NamedTuple):
     pass
 
 
-Step = Note | RedoWorkers | Read | Save | EndMap
+Step = Note | RedoWorkers | RedoShards | Read | Save | EndMap
 
 
 class JobOutbox:
@@ -68,6 +74,7 @@ class JobOutbox:
         self.may_close = False  # the next save may be the job's last
         self.unsaved: dict[int, ShardReport] = {}  # by shard, until the replicas have answered
         self.to_redo: dict[str, bool] = {}  # by worker: whether for a verdict
+        self.to_amend: list[int] = []  # shards
         self.must_read = True
         self.must_end_map = False
         self.is_failing = False
@@ -140,6 +147,9 @@ class JobOutbox:
             workers = sorted(name for name, why in self.to_redo.items() if why == is_verdict)
             self.to_redo = {name: why for name, why in self.to_redo.items() if why != is_verdict}
             return RedoWorkers(workers, is_verdict)
+        if self.to_amend:
+            step, self.to_amend, self.must_read = RedoShards(self.to_amend), [], True
+            return step
         if self.must_read:
             self.must_read = False
             return Read()
@@ -172,7 +182,7 @@ class JobOutbox:
             self._plain_until = max(retry_at, now + PLAIN_ONLY_S)
         else:
             self.is_failing, self.retry_at = True, retry_at
-        if isinstance(step, Note | RedoWorkers):
+        if isinstance(step, Note | RedoWorkers | RedoShards):
             self._repeat = step
         if isinstance(step, Save) and step.note:
             self._noted_rollouts = 0

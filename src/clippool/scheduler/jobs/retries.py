@@ -19,6 +19,7 @@ RETRIES_PER_DEADLINE = 30
 OTHERS_FIRST_S = 1.0  # a worker leaves the retry of its own failure to others for this long
 SUSPECT_DEATHS = 2  # one is most often the worker's own
 DEATHS_PER_FAILURE = 2
+SEPARATION = 6  # each death past the first divides by this the share of a worker's slots that suspects get
 
 
 def failures_of(shard: OpenShard, attempt: Attempt) -> list[Strike]:
@@ -28,9 +29,13 @@ def failures_of(shard: OpenShard, attempt: Attempt) -> list[Strike]:
     ]
 
 
+def _has_crashed_twice(shard: OpenShard) -> bool:
+    return len(set(shard.crashed)) < len(shard.crashed)
+
+
 def may_kill(shard: OpenShard) -> bool:
     """Whether it may be what takes down its workers or their processes, and its neighbours with them."""
-    return len(shard.died_on) >= SUSPECT_DEATHS or len(set(shard.crashed)) < len(shard.crashed)
+    return len(shard.died_on) >= SUSPECT_DEATHS or _has_crashed_twice(shard)
 
 
 def affected(attempt: Attempt) -> int:
@@ -95,12 +100,26 @@ class Retries:
         if len(shard.died_on) >= DEATHS_PER_FAILURE * max(self._spec.max_attempts, 3):
             shard.given_up.add(EVERY_ROLLOUT)
 
+    def _has_room_for(self, shard: OpenShard, worker: str, member: Member) -> bool:
+        """Shards that may kill a worker are kept apart, and more strictly with each death.
+
+        Large workers take many innocent shards with them, and those must not all run one at a time.
+        """
+        held = [each for index in member.suspect_shards if (each := self._shards.open.get(index))]
+        slots = {each: a.worker.info.slots for each in held for a in each.live if a.worker.id == worker}
+        member.suspect_shards = {each.index for each in slots}
+        if not slots:
+            return True
+        together = {shard, *slots}
+        if any(map(_has_crashed_twice, together)):
+            return False
+        deaths = max(len(each.died_on) for each in together)
+        return len(together) <= max(max(slots.values()) // SEPARATION ** max(deaths - 1, 0), 1)
+
     def allows(self, shard: OpenShard, worker: str, member: Member, fleet: Census, now: float) -> bool:
         """A worker that may be broken must not use up a shard's tries while another could have them."""
-        if may_kill(shard):  # one at a time, so that it takes no other such shard along
-            other = self._shards.open.get(member.suspect_shard)
-            if other and any(attempt.worker.id == worker for attempt in other.live):
-                return False
+        if may_kill(shard) and not self._has_room_for(shard, worker, member):
+            return False
         if (
             self._shards.done
             and not member.draws

@@ -79,6 +79,17 @@ class Shares:
             return False
         return times[-math.ceil(len(times) / 5)] > max(HASTY * self._shard_s(member), 3 * INSTANT_S)
 
+    def outruns_the_only_other(self, member: Member, fleet: Census, now: float) -> bool:
+        """Of two workers, either may be the broken one. The quicker goes on, and the result says so."""
+        if fleet.workers != 2 or len(self._sorted(now)) != 2:
+            return False
+        shard_s = (
+            self._shard_s(each) if each.draws else now - each.first_dealt_at
+            for each in self._members.values()
+            if each.first_dealt_at is not None and not each.is_failing
+        )
+        return max(shard_s, default=0) > HASTY * self._shard_s(member)
+
     def may_pass(self, member: Member, fleet: Census, now: float) -> bool:
         is_new = member.first_dealt_at is not None and now - member.first_dealt_at < FIRST_SCORES_S
         if is_new and self.is_disputed(member, now):  # the others may be about to prove as quick

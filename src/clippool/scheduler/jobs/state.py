@@ -13,6 +13,7 @@ from clippool.model.job import Failure
 from clippool.model.provenance import EVERY_ROLLOUT, LostDraw
 from clippool.model.report import why_invalid
 from clippool.model.spec import Spec
+from clippool.scheduler.identities import subject_of
 from clippool.scheduler.jobs.adviser import Adviser
 from clippool.scheduler.jobs.attempts import Attempt
 from clippool.scheduler.jobs.blocks import Blocks
@@ -57,10 +58,11 @@ class JobState:
         self.retries = Retries(spec, self.shards)
         self.seeding = Seeding(spec)
         self.outbox = JobOutbox(run_id)
+        self.waived: dict[int, ShardReport] = {}  # a seeded job's reports, with the losses that they left out
         self.trials: dict[str, Trial] = {}  # by worker
         self.contributors: set[tuple[str, str | None]] = set()  # the name and team of each that a report has
         self.unaccounted = Counter[int]()  # by group: an earlier scheduler's draws that no worker has told of
-        self.deadline_at = float("inf")
+        self.deadline_at, self.roll_ends_at = float("inf"), float("-inf")
         self.beat_s = MAX_BEAT_S / 4
         self.longest_attempt_s = 0.0
         self.starts_in_batches = False  # as the task's function has been seen to
@@ -112,6 +114,7 @@ class JobState:
     ) -> None:
         if self.seeding.compare(one, other, rollouts):
             logger.warning("job %s is no longer taken as seeded: two runs of shard %d differ", self.id, shard)
+            self.outbox.to_amend = sorted(self.waived)
 
     def void(self, shard: OpenShard, attempts: Sequence[Attempt], now: float) -> None:
         for attempt in attempts:
@@ -142,8 +145,6 @@ class JobState:
         unaccounted = shard.new_draws_as_lost(self.unaccounted[shard.group])
         if unaccounted:
             lost = list(dict.fromkeys([*unaccounted, *lost]))
-        if self.seeding.holds:
-            lost = []
         try:
             values, unscored, source = shard.fold(self.metrics, lost, lambda id: self.members[id].slowness)
         except Invalid as error:
@@ -154,10 +155,15 @@ class JobState:
             self.unaccounted[shard.group] -= len(unaccounted)
         generation = min(attempt.generation for attempt in counted)
         report = ShardReport(shard.index, first.number, generation, unscored, values, source, shard)
+        self.waived.pop(shard.index, None)
+        if lost and self.seeding.holds:
+            self.waived[shard.index] = report
+            source = shard.fold(self.metrics, [], lambda id: self.members[id].slowness).provenance
+            report = report._replace(source=source)
         for info in (attempt.worker.info for attempt in counted):
-            self.contributors.add((info.name, info.team))
             if info.code:
                 self.outbox.note_code(info.code, info.name)
+        self.contributors.update(subject_of(each.worker.id) for each in shard.named_attempts())
         self.members[first.worker.id].note_estimate(values[0])
         self.mail.append(
             Ended(first.worker.id, shards=1, is_failing=self.members[first.worker.id].is_failing)

@@ -8,7 +8,6 @@ import math
 import statistics
 from collections import Counter
 from collections.abc import Callable, Mapping
-from functools import cache
 
 from clippool.model.provenance import EVERY_ROLLOUT
 from clippool.model.spec import Spec
@@ -34,6 +33,26 @@ def _chance_of(own_long: int, own: int, long: int, others: int) -> float:
     return ways / math.comb(own + others, long)
 
 
+def _is_slow_at_once(shard: OpenShard, worker: str) -> bool:
+    """Whether a worker's many draws of one shard are far longer than other workers' draws of it.
+
+    Its running draws are evidence too. They are the ones to be stopped, so chance must be far smaller.
+    """
+    own, others, unfinished = list[float](), list[float](), 0
+    for attempt in shard.valid():
+        is_own = attempt.worker.id == worker
+        (own if is_own else others).extend(max(draw.seconds, MIN_DRAW_S) for draw in attempt.draws)
+        if attempt.state in LIVE and not attempt.is_batch:
+            own += [attempt.age_s] * is_own
+            unfinished += not is_own
+    if not others:
+        return False
+    long_s = max(SLOW * statistics.geometric_mean(others), MIN_SLOW_S)
+    own_long, others_long = (sum(seconds > long_s for seconds in each) for each in (own, others))
+    chance = _chance_of(own_long, len(own), own_long + others_long + unfinished, len(others) + unfinished)
+    return own_long >= MIN_AT_ONCE and chance < CHANCE_AT_ONCE
+
+
 class Stragglers:
     def __init__(
         self,
@@ -55,12 +74,11 @@ class Stragglers:
         if not shards.is_last_wave or fleet.slots < 2:
             return
         if self._policy != "none" and fleet.sound:
-            at_once = cache(self._slowness_at_once)
+            far = {worker: slowness for worker, slowness in self._lengths.lagging.items() if slowness > SLOW}
+            held = {(shard, each.worker.id) for each, shard in shards.live.items() if each.worker.id in far}
+            shown = {worker: far[worker] for shard, worker in held if _is_slow_at_once(shard, worker)}
             for attempt, shard in list(shards.live.items()):
-                slowness = self._slowness(shard, attempt)
-                if slowness == 1 and attempt.worker.id in self._lengths.lagging:
-                    slowness = at_once(shard, attempt.worker.id)
-                if slowness > 1:
+                if (slowness := shown.get(attempt.worker.id) or self._slowness(shard, attempt)) > 1:
                     age_s = attempt.age_s / self._width(attempt)
                     self._lengths.add(age_s, shard.group, shard.index, attempt.worker.id, is_finished=False)
                     shards.stop(attempt, "slow_worker", now, slowness)
@@ -89,26 +107,6 @@ class Stragglers:
         ratio = own_s / statistics.geometric_mean(others)
         is_slow_for_job = own_s > SLOW * self._lengths.mean_s  # or the others may be too fast
         return ratio if ratio > LAG * SLOW and is_slow_for_job else 1
-
-    def _slowness_at_once(self, shard: OpenShard, worker: str) -> float:
-        """The same, for a lagging worker that runs many of a shard's draws at once.
-
-        Its running draws are evidence too. They are the ones to be stopped, so chance must be far smaller.
-        """
-        own, others, unfinished = list[float](), list[float](), 0
-        for attempt in shard.valid():
-            is_own = attempt.worker.id == worker
-            (own if is_own else others).extend(max(draw.seconds, MIN_DRAW_S) for draw in attempt.draws)
-            if attempt.state in LIVE and not attempt.is_batch:
-                own += [attempt.age_s] * is_own
-                unfinished += not is_own
-        if not others:
-            return 1
-        long_s = max(SLOW * statistics.geometric_mean(others), MIN_SLOW_S)
-        own_long, others_long = (sum(seconds > long_s for seconds in each) for each in (own, others))
-        chance = _chance_of(own_long, len(own), own_long + others_long + unfinished, len(others) + unfinished)
-        is_shown = own_long >= MIN_AT_ONCE and chance < CHANCE_AT_ONCE
-        return slowness if is_shown and (slowness := self._lengths.lagging[worker]) > SLOW else 1
 
     def _lags(self, attempt: Attempt, is_seeded: bool) -> bool:
         if attempt.worker.id in self._lengths.lagging:

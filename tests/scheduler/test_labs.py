@@ -1,0 +1,39 @@
+"""Fleets of large workers, some slow and some preempted. `benchmarks.scheduling_fleets` has larger runs."""
+
+import math
+
+import pytest
+
+from tests.scheduler.agents import AgentFleet
+from tests.scheduler.labs import Lab
+
+SLOTS = (16, 32, 8, 16, 24, 48, 16, 8) * 2
+
+
+def test_a_wave_does_not_make_workers_of_single_rollouts_seem_to_differ():
+    figures = Lab(jobs=((1500, 1),), slots=(48,) * 16, slow=0, in_waves=1, preempted=0.2).run(0)
+    assert figures.interrupted > 0.1 and figures.width < 1.5
+
+
+@pytest.mark.parametrize("job", [(200, 1), (60, 10), (12, 20)])
+def test_slow_workers_do_not_stall_a_small_job_on_a_new_fleet(job):
+    assert Lab(jobs=(job,), slots=SLOTS, preempted=0, crashed=0).run(0).last_time < 2.5
+
+
+@pytest.mark.parametrize("round_trip_s", [0.002, 0.3])
+def test_a_lost_draw_is_no_older_than_when_its_worker_died(round_trip_s):
+    def draw(_worker, given, _rollout):
+        return 1.0, 0.1 + given.shard / 100 if given.shard % 4 or given.attempt else math.inf
+
+    fleet = AgentFleet([8], "generator", draw, round_trip_s=round_trip_s)
+    job = fleet.submit(shards=8, rollouts_per_shard=40)
+    fleet.at(4, lambda: fleet.kill(0))
+    assert fleet.run() and all(3 < job.reports[at].source.lost[0].age_s < 4.2 for at in (0, 4))
+
+
+def test_shards_that_two_large_workers_took_down_do_not_then_run_one_at_a_time():
+    fleet = AgentFleet([120], "rollout", lambda *_: (1.0, 10))
+    job = fleet.submit(shards=12, rollouts_per_shard=10)
+    fleet.at(3, lambda: fleet.kill(0))
+    fleet.at(13, lambda: fleet.kill(1))
+    assert fleet.run() and job.closed_at < 45
