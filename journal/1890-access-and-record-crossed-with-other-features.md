@@ -12,7 +12,8 @@ An earlier fix, for 0 against 0.0, hashed the decoded form. That was too narrow:
 | Option | Outcome |
 |---|---|
 | Refuse -0.0 | Not built. It is a valid age, which `max(-0.0, 0)` or a rounding gives, and workers' messages come by another way in. |
-| Give ages one form in the hash | Chosen. The age is the only float that is compared as a number. Lengths and scores are compared as bytes. |
+| Give ages one form in the hash | It ended the crash, but was too narrow again. The checker then saw a closed job's reports change their bytes, in 1 job of 450: the scheduler's own reducer showed an age as `0` from memory, and later as `0.0`. |
+| Give ages one form whenever a `LostDraw` is made or decoded | Chosen. The age is the only float that is compared as a number. Lengths and scores are compared as bytes. |
 
 ## A `from_job` dropped its doubts
 

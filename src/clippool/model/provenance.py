@@ -13,7 +13,7 @@ from itertools import chain
 from typing import Literal, TypeVar
 
 import msgspec
-from msgspec.structs import replace
+from msgspec.structs import force_setattr, replace
 
 from clippool.model import limits
 from clippool.model.errors import Invalid
@@ -41,7 +41,12 @@ class LostDraw(msgspec.Struct, frozen=True, gc=False):
 
     rollout: int
     cause: LossCause
-    age_s: float = 0
+    age_s: float = 0.0
+
+    def __post_init__(self) -> None:
+        # Ages of 0, 0.0 and -0.0 are equal, so they must be hashed, stored and shown as the same bytes.
+        if isinstance(self.age_s, (int, float)):
+            force_setattr(self, "age_s", float(self.age_s) + 0.0)
 
 
 EVERY_ROLLOUT = -1  # as a `LostDraw.rollout`: all of the report's rollouts were lost together
@@ -95,15 +100,11 @@ def source_key(source: Source) -> int:
 def _hashed(provenance: Provenance) -> int:
     """An encoded map is never valid UTF-8, so no name has the same input to the hash.
 
-    Equal provenances must have one key, since replicas hash only the first of them. Ages of 0, 0.0 and -0.0
-    are equal but are encoded differently, so adding 0.0 gives them one form.
+    Equal provenances must have one key, since replicas hash only the first of them.
 
     >>> len({_hashed(Provenance("w", lost=(LostDraw(0, "error", age),))) for age in (0, 0.0, -0.0)})
     1
     """
-    if provenance.lost:
-        lost = tuple(LostDraw(one.rollout, one.cause, one.age_s + 0.0) for one in provenance.lost)
-        provenance = replace(provenance, lost=lost)
     return int.from_bytes(hashlib.blake2b(_encode(provenance), digest_size=8).digest(), "little") or 1
 
 
