@@ -37,3 +37,10 @@ def test_shards_that_two_large_workers_took_down_do_not_then_run_one_at_a_time()
     fleet.at(3, lambda: fleet.kill(0))
     fleet.at(13, lambda: fleet.kill(1))
     assert fleet.run() and job.closed_at < 45
+
+
+def test_workers_whose_messages_queue_for_longer_than_a_lease_lose_no_draw():
+    fleet = AgentFleet([2] * 4, "rollout", lambda *_: (1.0, 60), round_trip_s=2)
+    job = fleet.submit(shards=8, rollouts_per_shard=1)
+    fleet.at(15, lambda: setattr(fleet, "round_trip_s", 8))
+    assert fleet.run().rollouts == 8 and job.closed_at

@@ -60,6 +60,7 @@ class Census(NamedTuple):
     sound: int  # workers that are neither slow nor failing
     idle_slots: int  # of the sound workers
     hasty: int
+    lease_s: float = LEASE_S  # longer while workers' messages queue for a busy scheduler
 
 
 class Fate(NamedTuple):

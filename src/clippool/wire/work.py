@@ -165,7 +165,7 @@ class Tell(Struct, omit_defaults=True, gc=False):
     wants: Annotated[int, Meta(ge=0, le=MAX_SLOTS)] | None = None
     number: Serial = 0
     free: Count = 0  # its idle slots. One that still cleans up after a stopped attempt is not idle
-    round_trip_s: Seconds = 0  # of its last `Tell`, during which it could send no other
+    round_trip_s: Seconds = 0  # of its last `Tell`, with the retries. Meanwhile it could send no other
 
 
 class Order(Struct, omit_defaults=True, gc=False):

@@ -12,6 +12,7 @@ RESEND_S = 0.25
 GATHER_S = 0.005  # news waits this long, so that a request for work can carry it
 EARLY_S = 0.2  # a message also carries the news that would be due this soon
 REGROUP_S = 2.0
+MAX_ROUND_TRIP_S = 60.0
 MAX_NEWS, MAX_DRAWS, MAX_FRAGMENT_BYTES = 1024, 4096, 2**19  # in one message
 
 
@@ -33,7 +34,7 @@ class Uplink:
         self._fragments: list[Fragment] = []
         self._fragment_bytes = 0
         self._beat_at, self._quiet_until = math.inf, -math.inf
-        self._told_at = self._round_trip_s = 0.0
+        self._round_trip_s = 0.0
 
     def add(self, attempt: Attempt) -> None:
         self.attempts[attempt.id] = attempt
@@ -94,8 +95,9 @@ class Uplink:
         self._beat_at = now + MAX_BEAT_S * (1 if self.attempts or wants else 2)
         self.unanswered_since = min(self.unanswered_since, now)
         number = next(self.numbers) if wants else 0
-        self._told_at, told = now, [news for _, news in self.told]
-        return Tell(self.info, told, fragments, is_leaving, wants, number, free, self._round_trip_s)
+        told = [news for _, news in self.told]
+        round_trip_s = round(min(max(self._round_trip_s, now - self.unanswered_since), MAX_ROUND_TRIP_S), 3)
+        return Tell(self.info, told, fragments, is_leaving, wants, number, free, round_trip_s)
 
     def unanswered(self, now: float) -> None:
         told, self.told, self._quiet_until = self.told or [], None, now + RESEND_S
@@ -106,8 +108,8 @@ class Uplink:
         self, orders: list[Order], now: float
     ) -> Iterator[tuple[Attempt, News | None, Order | None]]:
         """Each attempt that was told of or has an order, with that news and that order."""
+        self._round_trip_s = now - self.unanswered_since
         told, self.told, self.unanswered_since = dict(self.told or []), None, math.inf
-        self._round_trip_s = round(min(now - self._told_at, MAX_BEAT_S), 3)
         order_of: dict[Attempt, Order] = {}
         for order in orders:
             # After a redo, attempts' numbers repeat. The order for the newer one then has its ticket.

@@ -1,6 +1,7 @@
 """The workers of one task, and what holds of each across jobs."""
 
 import math
+import statistics
 from bisect import bisect_left, insort
 from collections import Counter, OrderedDict
 from dataclasses import dataclass, field
@@ -30,6 +31,7 @@ from clippool.wire.work import MAX_BEAT_S, Mailbox, WorkerInfo
 SILENT_S = 3.0  # a live worker speaks more often than this
 MAX_FORMER_WORKERS = 5_000
 MAX_PARITY_PEERS = 32
+GRACE, MAX_GRACE_S = 4, 60.0  # the first is in the median worker's round trips
 GAPS_KEPT_S = 2 * MAX_BEAT_S
 PACED_JOBS, MIN_EVIDENCE = 16, -3.0  # the floor keeps one large job from hiding a later change
 CENSUS_S_PER_WORKER = 1e-4  # how stale a count may be, so that counting costs the same in any fleet
@@ -111,6 +113,7 @@ class Fleet:
         self._deaths: list[float] = []  # when each worker that fell silent was last heard, ascending
         self._lone_deaths: dict[str, float] = {}  # those of them that were in no wave, by worker
         self._began_at = math.inf
+        self._grace_s = 0.0  # added to each time-out, since silence may be a message that waits in a queue
 
     def named(self, name: str, team: str | None = None) -> Worker:
         return self.known.get(id := id_of(name, team)) or self.known.setdefault(id, Worker(id, name, team))
@@ -137,10 +140,14 @@ class Fleet:
             self.recount()
 
     def _silent(self, for_s: float, now: float) -> list[Worker]:
-        return list(takewhile(lambda worker: now - worker.heard_at > for_s, self.live.values()))
+        return list(
+            takewhile(lambda worker: now - worker.heard_at > for_s + self._grace_s, self.live.values())
+        )
 
     def expire(self, now: float) -> list[str]:
         """Returns the ids of the workers that are forgotten altogether."""
+        usual_s = statistics.median_low([worker.round_trip_s for worker in self.live.values()] or [0])
+        self._grace_s = min(GRACE * usual_s, MAX_GRACE_S)
         for worker in self._silent(LEASE_S, now):
             insort(self._deaths, self.live.pop(worker.id).heard_at)
         del self._deaths[: bisect_left(self._deaths, now - DEATHS_KEPT_S)]
@@ -181,7 +188,7 @@ class Fleet:
         """A worker was preempted if it gave notice, or went in a wave. If not, a draw may have killed it."""
         worker = self.by_id(silent.worker)
         has_restarted = worker.info and worker.info.run_id != silent.run_id
-        if not has_restarted and now - worker.heard_at < SILENT_S:
+        if not has_restarted and now - worker.heard_at < SILENT_S + self._grace_s:
             return Fate(worker.id, "alive", silent.heard_at)
         heard_at = max(silent.heard_at, worker.last_run_heard_at) if has_restarted else worker.heard_at
         is_preempted = worker.left_at >= silent.heard_at or self._is_wave(heard_at, now)
@@ -215,10 +222,9 @@ class Fleet:
             eligibility = Eligibility(eligibility.version, None, eligibility.without)
         if eligibility not in self._censuses:
             self._censuses[eligibility] = self._count(eligibility, now), self._running
-        (workers, slots, zones, sound, idle_slots, hasty), running = self._censuses[eligibility]
-        return Census(
-            workers, slots, zones, sound, min(max(idle_slots + running - self._running, 0), slots), hasty
-        )
+        (workers, slots, zones, sound, idle_slots, hasty, _), running = self._censuses[eligibility]
+        idle_slots = min(max(idle_slots + running - self._running, 0), slots)
+        return Census(workers, slots, zones, sound, idle_slots, hasty, LEASE_S + self._grace_s)
 
     def _count(self, eligibility: Eligibility, now: float) -> Census:
         able = self.able(eligibility)
@@ -226,7 +232,9 @@ class Fleet:
             workers=len(able),
             slots=sum(info.slots for _, info in able),
             zones=len({info.zone for _, info in able}),
-            sound=sum(worker.is_sound and now - worker.heard_at < SILENT_S for worker, _ in able),
+            sound=sum(
+                worker.is_sound and now - worker.heard_at < SILENT_S + self._grace_s for worker, _ in able
+            ),
             idle_slots=sum(info.slots - worker.running.total() for worker, info in able if worker.is_sound),
             hasty=sum(bool(worker.is_hasty) for worker, _ in able),
         )

@@ -27,12 +27,13 @@ class Timer:
         self._job = job
         self._stragglers = Stragglers(job.spec, job.shards, job.lengths, job.members, job.width)
         self._silent: dict[str, list[Attempt]] = {}  # by worker, until its home has said what became of it
-        self._sweep_at = -math.inf
+        self._sweep_at, self._lease_s = -math.inf, LEASE_S
         self._probed: set[int] = set()  # groups
 
     def tick(self, fleet: Census, has_backlog: bool, now: float) -> None:
         job, shards = self._job, self._job.shards
         shards.release_retries(now)
+        self._lease_s = fleet.lease_s
         self._find_silent(now)
         if now < self._sweep_at:
             return
@@ -54,7 +55,7 @@ class Timer:
                 for attempt in self._stragglers.give_up_overdue(job.closing, now):
                     job.note_failure(attempt, f"overdue: no score for {attempt.age_s:.0f} s")
         job.beat_s = self._beat_s(has_backlog)
-        pause_s = min(job.lengths.mean_s / SWEEPS_PER_DRAW, MAX_SWEEP_S)
+        pause_s = min(max(job.lengths.mean_s / SWEEPS_PER_DRAW, fleet.lease_s - LEASE_S), MAX_SWEEP_S)
         self._sweep_at = now + max(
             job.beat_s, pause_s, SWEEP_S_PER_DRAW * (len(job.lengths) + len(shards.live))
         )
@@ -75,13 +76,13 @@ class Timer:
 
     def _find_silent(self, now: float) -> None:
         self._silent = {}
-        for attempt in takewhile(lambda each: now - each.heard_at > LEASE_S, self._job.shards.live):
+        for attempt in takewhile(lambda each: now - each.heard_at > self._lease_s, self._job.shards.live):
             self._silent.setdefault(attempt.worker.id, []).append(attempt)
         for worker, (attempt, *_) in self._silent.items():
             self._job.mail.append(Silent(worker, attempt.worker.info.run_id, attempt.heard_at))
         if self._silent:  # a death takes the worker's other attempts too, though they were heard of later
             for attempt in self._job.shards.live:
-                if (own := self._silent.get(attempt.worker.id)) and now - attempt.heard_at <= LEASE_S:
+                if (own := self._silent.get(attempt.worker.id)) and now - attempt.heard_at <= self._lease_s:
                     own += [attempt] * (attempt.worker.info.run_id == own[0].worker.info.run_id)
 
     def lose(self, fate: Fate, now: float) -> None:
@@ -93,7 +94,7 @@ class Timer:
         job, live = self._job, self._job.shards.live
         attempts = [each for each in self._silent.pop(fate.worker, ()) if each in live]
         if fate.kind == "alive":
-            attempts = [each for each in attempts if now - each.heard_at > LEASE_S]
+            attempts = [each for each in attempts if now - each.heard_at > self._lease_s]
         counting = [each for each in attempts if next(live[each].awaited(each), math.inf) < each.started]
         blamed = min(counting, key=lambda each: each.age_s, default=None) if fate.kind == "died" else None
         for shard in {live[each]: None for each in attempts if fate.kind == "died"}:
@@ -112,7 +113,8 @@ class Timer:
             job.shards.move(shard, attempt, "fall_silent")
         if fate.kind != "alive" and not (member := job.members[fate.worker]).draws:
             member.first_dealt_at = None  # it will vouch for nobody
-        job.outbox.must_read = True  # it may have reported with its ticket, past the scheduler
+        if any(each.worker.info.form == "record" for each in attempts):
+            job.outbox.must_read = True  # it may have reported with its ticket, past the scheduler
 
     def _compare_workers(self) -> None:
         job = self._job

@@ -1,0 +1,32 @@
+"""Open bugs in what fleets cost, and in the bias that they leave. The README's known issues describe each."""
+
+import math
+
+from tests.known_issues.test_workers import known
+from tests.scheduler.agents import AgentFleet, losses_of
+from tests.scheduler.labs import Lab
+
+
+@known("an open shard's scores and losses are held only by its scheduler and its workers")
+def test_a_preempted_workers_draws_outlast_a_move_of_the_scheduler():
+    fleet = AgentFleet([2] * 3, "rollout", lambda *_: (1.0, 10))
+    job = fleet.submit(shards=6, rollouts_per_shard=4)
+    fleet.at(35, lambda: [fleet.kill(worker) for worker in range(3)])
+    fleet.at(45, fleet.move_scheduler)
+    assert fleet.run() and losses_of(job) == {"preempted": 6}
+
+
+@known("while a fleet is new, each job holds back its last shard")
+def test_a_queue_of_jobs_on_a_new_fleet_keeps_near_the_ideal_schedule(monkeypatch):
+    monkeypatch.setattr(AgentFleet, "CHECK_COST", math.inf)
+    lab = Lab(jobs=((30, 1),) * 20, slots=(4,) * 12, slow=0, preempted=0, crashed=0)
+    assert lab.run(0).mean_time < 1.25
+
+
+@known("each score is a message of its own, unless it comes within 0.2 s of the last")
+def test_a_shard_of_short_rollouts_costs_its_scheduler_few_messages():
+    fleet, heard = AgentFleet([2] * 3, "generator", lambda *_: (1.0, 0.25)), []
+    tell = fleet.scheduler.tell
+    fleet.scheduler.tell = lambda told, now: heard.extend(told.news) or tell(told, now)
+    fleet.submit(shards=24)
+    assert fleet.run() and len(heard) < 10 * 24
