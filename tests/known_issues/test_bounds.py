@@ -109,6 +109,7 @@ def test_a_replica_that_lacks_one_late_report_does_not_copy_all(monkeypatch):
 def test_coverage_that_is_exactly_at_its_limit_needs_no_reading_of_the_table(monkeypatch):
     job = mock.MagicMock(spec=["table", "spec"])
     job.table.rough_coverage.return_value = job.spec.min_coverage = 0.98
+    job.spec.planned_rollouts = None
     monkeypatch.setattr(job_module, "metric_coverages", lambda *_: [0.98])
     monkeypatch.setattr(job_module, "headline_column", lambda _: 0)
     JobReplica._rollout_coverage(job)
