@@ -20,7 +20,9 @@ QUICKEST_WITH = {
 # Where each was last found. The other seeds are still searched if a change has shifted the schedules.
 TRIED_FIRST = {
     "does_not_keep_the_chosen_set": 58,
-    "counts_votes_across_epochs": 169,
+    "counts_votes_across_epochs": 259,
+    "closes_in_any_generation": 299,
+    "accepts_any_ballot": 19,
     "recovers_no_closed_jobs": 8,
     "goes_on_with_two_disks_lost": 66,
 }
