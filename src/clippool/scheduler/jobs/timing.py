@@ -19,7 +19,7 @@ from clippool.wire.work import DEFAULT_CLEANUP_S, MAX_BEAT_S
 SWEEP_S_PER_DRAW = 1e-5  # the least pause between sweeps, for each draw that one looks at
 SWEEPS_PER_DRAW = 16
 MAX_SWEEP_S = 5.0
-LAST_CALL_S = 2 * MAX_SWEEP_S
+MIN_LAST_CALL_S, LAST_CALL_S = 1.0, 2 * MAX_SWEEP_S
 
 
 class Timer:
@@ -45,7 +45,8 @@ class Timer:
         self._stop_hung(now)
         self._stragglers.review(fleet, job.seeding.holds, now)
         job.settle(now)
-        is_last_call = now > job.deadline_at - min(LAST_CALL_S, job.spec.deadline_s / 50)
+        last_call_at = job.deadline_at - min(max(job.spec.deadline_s / 50, MIN_LAST_CALL_S), LAST_CALL_S)
+        is_last_call = now >= last_call_at
         if is_last_call:
             self._report_short(now)
         if shards.deck and not shards.undealt:
@@ -59,6 +60,8 @@ class Timer:
         self._sweep_at = now + max(
             job.beat_s, pause_s, SWEEP_S_PER_DRAW * (len(job.lengths) + len(shards.live))
         )
+        if not is_last_call:
+            self._sweep_at = min(self._sweep_at, last_call_at)
 
     def _beat_s(self, has_backlog: bool) -> float:
         """Heartbeats are most of the traffic, so they are frequent only while a laggard delays the job."""
