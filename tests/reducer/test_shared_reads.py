@@ -5,6 +5,7 @@ import json
 
 from clippool.protocol import tables, values
 from clippool.server import jobs
+from clippool.server.access import Access
 from clippool.server.routing import Request
 from tests.reducer.staging import run, submit
 from tests.reducer.test_large_jobs import ROW_BYTES, SHARDS, report
@@ -19,7 +20,7 @@ def test_readers_share_a_read_but_never_one_that_began_before_their_call(monkeyp
         await submit(world, "job", shards=SHARDS)
         await report(world, range(900), unscored=1)
         reducer, begun, go_on = world.processes["n1/0"].reducer, [], []
-        read, real = jobs.routes(reducer, reducer.reading)[0].handler, reducer.reading.read
+        read, real = jobs.routes(reducer, reducer.reading, Access(reducer))[0].handler, reducer.reading.read
 
         async def slow_read(*arguments):
             begun.append(answer := await real(*arguments))

@@ -13,6 +13,7 @@ from clippool.client import AsyncClient
 from clippool.client.audit import pool_reports, with_unused
 from clippool.model.errors import ClippoolError
 from clippool.model.job import Job, Result
+from clippool.model.provenance import RETRIED
 from clippool.model.report import CountedReport
 from clippool.model.rows import Rows
 from clippool.model.shardset import ShardSet
@@ -111,9 +112,18 @@ def saved_but_missing(job: Job, counted: NDArray[np.bool_], sends: Sends, due: F
 
 
 def _as_sent(load: Workload, sends: Sends, honest: Rows) -> set[CountedReport]:
+    """As the service shows them: a later attempt stands in for the draws of an earlier one."""
     rows = zip(rows_of(load, sends, honest).tolist(), sends["sender"].tolist(), strict=True)
     return {
-        CountedReport(shard, attempt, x, None if precision == math.inf else precision, n, worker_name(sender))
+        CountedReport(
+            shard,
+            attempt,
+            x,
+            None if precision == math.inf else precision,
+            n,
+            worker_name(sender),
+            lost=(RETRIED,) if attempt and not load.older else None,
+        )
         for (_, shard, attempt, x, precision, n), sender in rows
     }
 
