@@ -13,7 +13,7 @@ from clippool.client.channel import Channel, Outcome, Request
 from clippool.client.errors import error_of
 from clippool.model import limits
 from clippool.model.codec import from_json, to_json
-from clippool.model.errors import ClippoolError, NotFound, Overloaded, Unavailable
+from clippool.model.errors import ClippoolError, NotFound, Overloaded, Unauthorized, Unavailable
 from clippool.model.result import Failure
 from clippool.model.views import FailedAttempt, Noted
 from clippool.wire.stream import Answer, Call
@@ -30,7 +30,7 @@ class _Queued(NamedTuple):
     job: str
     failure: Failure
     added_at: float
-    tag: int  # by which the default spool knows it
+    tag: int  # by which the spools know it
     # A dry run learns it. Every later try names it, so that none can act after a redo.
     generation: int | None = None
 
@@ -42,14 +42,18 @@ class Failures:
         timeout_s: float,
         wait_for_job_s: float,
         on_change: Callable[[int, str, Failure | None, int | None], None],
+        on_answered: Callable[[int], None] = lambda _: None,
     ) -> None:
-        """`on_change` gets a failure with its tag, job and generation, and None in its place at the end."""
+        """`on_change` gets a failure with its tag, job and generation, and None in its place at the end.
+
+        Just before that end, `on_answered` gets the tag, unless a later try could still record the failure.
+        """
         self.added = 0
         self.next_attempts = OrderedDict[tuple[int, int], int]()  # by job key and shard
         self._channel = channel
         self._timeout_s = timeout_s
         self.wait_for_job_s = wait_for_job_s
-        self._on_change = on_change
+        self._on_change, self._on_answered = on_change, on_answered
         self._waiting: deque[_Queued] = deque()
         self._in_flight: dict[int, tuple[_Queued, Request]] = {}
         self._stopped = False
@@ -111,6 +115,7 @@ class Failures:
             self._on_change(tag, job, failure, generation)
             self._send(queued._replace(generation=generation))
             return
+        is_answer = isinstance(outcome, Answer)
         if isinstance(outcome, Answer) and outcome.status >= 300:
             outcome = error_of(outcome)
         if isinstance(outcome, Unavailable) or (
@@ -120,6 +125,8 @@ class Failures:
             return
         if isinstance(outcome, ClippoolError):
             log.warning("did not record that %s shard %d failed: %s", job, failure.shard, outcome)
+        if is_answer and not isinstance(outcome, Unauthorized):
+            self._on_answered(tag)
         del self._in_flight[number]
         if not self._channel.closed:
             self._send_next()

@@ -114,7 +114,7 @@ def _warn_once(text: str) -> None:
 def make_sendable(folder: Path, access: Access | None, record: Callable[[Failed], None]) -> list[str]:
     """Turn a default spool into a named one, as far as its reports are for that cluster, or for any.
 
-    A named one holds no failures, so `record` gets each of those first. Returns why some were left out.
+    `record` gets each failure first. Returns why some were left out.
     """
     if not (paths := sorted(folder.glob(f"*{SUFFIX}"))):
         return []

@@ -2,14 +2,16 @@
 
 import os
 import threading
-from collections import deque
+from collections import Counter, deque
 from dataclasses import dataclass
+from pathlib import Path
 from typing import NamedTuple
 
 from clippool.client.default_spool import ReporterLog
+from clippool.client.failed import Failed
 from clippool.client.locks import HAS_LOCKS
 from clippool.client.names import job_id_of, job_key, plain
-from clippool.client.records import Source, by_job, record_bytes
+from clippool.client.records import Source, by_job, record_bytes, take_one
 from clippool.client.spool import Spool
 from clippool.model.errors import ClippoolError, Invalid, Overloaded
 
@@ -97,6 +99,10 @@ class Outbox:
         self.fresh = Batcher()
         self.in_flight: list[Batch] = []
         self.to_retry = Batcher()
+        self.earlier_failures: list[tuple[Path, Failed]] = []  # that other reporters left in the spool
+        # A failure makes its shard's report a rerun. So reports left with it must not close its job first.
+        self._failing = Counter[int]()  # how many of those each job's key has unanswered
+        self._held: dict[int, list[Batch]] = {}
         self._plain = Source(worker, ())
         self._arrivals: deque[_Arrival] = deque()
         self._arriving = threading.RLock()  # among callers only
@@ -131,6 +137,8 @@ class Outbox:
         if not HAS_LOCKS:
             raise Invalid("a spool needs the file locks of Linux or macOS")
         self.spool = Spool(folder)
+        self.earlier_failures += self.spool.earlier_failures()
+        self._failing.update(job_key(one.job) for _, one in self.earlier_failures)
         self.tend_spool()
 
     def tend_spool(self) -> None:
@@ -196,13 +204,32 @@ class Outbox:
         """Add reports that an ended reporter has left in the spool."""
         self._adopted += len(records) // source.record_bytes
         self._adopted_bytes += len(records)
-        self._make_fresh(source, records)
+        if not self._failing:
+            self._make_fresh(source, records)
+            return
+        for key, own in by_job(records, source).items():
+            if key in self._failing:
+                self._held.setdefault(key, []).append(Batch(source, bytes(own), self._added))
+                self._count(source, len(own))
+            else:
+                self._make_fresh(source, bytes(own))
+
+    def end_earlier_failure(self, job: str) -> bool:
+        """True if that was the last that some reports waited for. They are then in `to_retry`."""
+        take_one(self._failing, key := job_key(job))
+        batches = [] if key in self._failing else self._held.pop(key, [])
+        for batch in batches:
+            self.to_retry.add(batch.source, batch.records, batch.start)
+        return bool(batches)
 
     def _make_fresh(self, source: Source, records: bytes) -> None:
         if records:
             self.fresh.add(source, records, self._added)
-            self._added += len(records) // source.record_bytes
-            self._added_bytes += len(records)
+            self._count(source, len(records))
+
+    def _count(self, source: Source, size: int) -> None:
+        self._added += size // source.record_bytes
+        self._added_bytes += size
 
     def _gather(self) -> int:
         for _ in range(len(self._arrivals)):
@@ -250,12 +277,12 @@ class Outbox:
     def _settled_before(self) -> int:
         if self.settled == self._added:
             return self._added
-        return min(
-            *self.fresh.starts(), *self.to_retry.starts(), *(b.start for b in self.in_flight), self._added
-        )
+        batches = [*self.in_flight, *(held[0] for held in self._held.values())]
+        return min(*self.fresh.starts(), *self.to_retry.starts(), *(b.start for b in batches), self._added)
 
     def unsettled(self, position: float) -> list[Batch]:
         """The batches that hold a report from before this position, oldest first."""
         batches = [*self.to_retry.contents(), *self.in_flight, *self.fresh.contents()]
+        batches += (batch for held in list(self._held.values()) for batch in held)
         batches += (Batch(one.source, one.records, self._added) for one in list(self._arrivals))
         return sorted((batch for batch in batches if batch.start < position), key=lambda batch: batch.start)

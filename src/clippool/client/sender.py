@@ -14,6 +14,7 @@ import time
 from collections.abc import Callable, Container, Sequence
 from contextlib import suppress
 from functools import partial
+from pathlib import Path
 
 from clippool import program
 from clippool.client import default_spool
@@ -21,6 +22,7 @@ from clippool.client.background import as_the_program
 from clippool.client.channel import Channel, Outcome, Request
 from clippool.client.errors import Undelivered, Unsaved, error_of, name_some
 from clippool.client.failures import Failures
+from clippool.client.names import job_key
 from clippool.client.outbox import Batch, Outbox
 from clippool.client.plain import SLOWEST_BYTES_PER_S
 from clippool.client.records import Metrics, Source, by_job, pick, provenances_in, without_provenance
@@ -88,7 +90,12 @@ class Sender:
         self._logged_at = -math.inf
         self._refused: list[Unsaved] = []
         self._tags = itertools.count()
-        self.failures = Failures(channel, timeout_s, wait_for_job_s, self._failure_changed)
+        self.failures = Failures(channel, timeout_s, wait_for_job_s, self._failure_changed, self._unspool)
+        self._failure_files: dict[int, Path] = {}  # in the named spool, by tag
+        # Other reporters' failures have negative tags, and are not in this one's default spool.
+        for at, (path, one) in enumerate(outbox.earlier_failures):
+            self._failure_files[~at] = path
+            self.failures.remember(job_key(one.job), one.failure)
         self._loop: asyncio.AbstractEventLoop | None = None
         self._changed: asyncio.Event | None = None
         self._waiters: list[tuple[int, int, threading.Lock]] = []  # with the counts that each waits for
@@ -102,6 +109,9 @@ class Sender:
         self._loop, self._linger, self._changed = loop, None, None
         if self._retry_timer:
             self._retry_timer = loop.call_later(0, self._retry)
+        earlier, self.outbox.earlier_failures = self.outbox.earlier_failures, []
+        for at, (_, one) in enumerate(earlier):
+            self.failures.add(one.job, one.failure, ~at, generation=0)  # it may be from before any redo
 
     def send_next(self) -> None:
         if self._stopped:
@@ -192,12 +202,22 @@ class Sender:
     def log_failure(self, job: str, failure: Failure) -> tuple[int, bool]:
         """Any thread may call this. Returns the failure's tag, and whether the default spool has it."""
         tag = next(self._tags)
+        if self.outbox.spool and (path := self.outbox.spool.keep_failure(job, failure)):
+            self._failure_files[tag] = path
         return tag, bool(self.outbox.log and self.outbox.log.fail(tag, job, failure))
 
     def _failure_changed(self, tag: int, job: str, failure: Failure | None, generation: int | None) -> None:
-        if self.outbox.log:
+        if tag < 0:
+            if failure is None and self.outbox.end_earlier_failure(job) and not self._channel.closed:
+                self._send_retries()
+        elif self.outbox.log:
             self.outbox.log.update_failure(tag, job, failure, generation)
         self._wake()
+
+    def _unspool(self, tag: int) -> None:
+        if path := self._failure_files.pop(tag, None):
+            with suppress(OSError):  # it is then sent again, which does no harm
+                path.unlink()
 
     def _settle_in_part(
         self, batch: Batch, request: Request, refusals: list[Refusal]
@@ -238,6 +258,9 @@ class Sender:
 
     def _retry(self) -> None:
         self._retry_timer = None
+        self._send_retries()
+
+    def _send_retries(self) -> None:
         while not self._stopped and (batch := self.outbox.take(self.outbox.to_retry)) is not None:
             self._send(batch)
 
@@ -352,6 +375,8 @@ class Sender:
         self._left_at = self.outbox.position(), self.failures.added
         self.failures.log_unsent()
         if self.outbox.spool:
+            paths = list(self._failure_files.values())
+            self.outbox.spool.left += (f"{path} has a failure that is left unsent" for path in paths)
             self.outbox.spool.backlog.clear()
             self.outbox.tend_spool()
             self.outbox.spool.close()

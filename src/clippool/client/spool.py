@@ -2,7 +2,8 @@
 
 A folder holds segments, named *.spool. Each is locked by the process that is sending it, and any other is
 free for the next reporter to take. A lock only spares others from sending the same reports, so a process
-with many segments lets some go unlocked. `refused` has the folder's other files, and `segments` the format.
+with many segments lets some go unlocked. `segments` has their format, and `refused` and `failed` have the
+folder's other files.
 """
 
 import errno
@@ -19,13 +20,14 @@ from io import FileIO
 from pathlib import Path
 from weakref import WeakValueDictionary
 
-from clippool.client import refused
+from clippool.client import failed, refused
 from clippool.client.locks import count_held, lock, unlock
 from clippool.client.records import Source
 from clippool.client.segments import MAGIC, Entry, is_readable, pack_entry, read_entries, write_all
 from clippool.client.syncing import Syncer
 from clippool.model.errors import Invalid
 from clippool.model.files import sync_folder
+from clippool.model.result import Failure
 
 MAX_SEGMENT_BYTES = 4 * 2**20
 MAX_SPARE_SEGMENTS = 4  # of settled reports, before the unsettled ones among them are copied out
@@ -87,10 +89,11 @@ class Spool:
                 raise Invalid(f"cannot spool to {self.folder}: {error.strerror}") from None
         own = self._open and self._open.path
         self.backlog: deque[Path] = deque()
+        self._failed: list[Path] = []
         try:
-            self.backlog += sorted(
-                one for one in self.folder.iterdir() if one.suffix == ".spool" and one != own
-            )
+            paths = sorted(self.folder.iterdir())
+            self.backlog += (one for one in paths if one.suffix == ".spool" and one != own)
+            self._failed += (one for one in paths if one.suffix == failed.SUFFIX)
         except FileNotFoundError:
             pass
         except OSError as error:
@@ -277,6 +280,26 @@ class Spool:
                 "cannot keep refused reports in %s, so the spool is no longer trimmed: %s", self.folder, error
             )
             self._keeps_all = True
+
+    def keep_failure(self, job: str, failure: Failure) -> Path | None:
+        """Its synced file. A disk error is logged, not raised: the failure will be sent from memory."""
+        path = None
+        try:
+            path = failed.add(self.folder, job, failure)
+            self._sync_names()
+        except OSError as error:
+            self._note_failing(error)
+        return path
+
+    def earlier_failures(self) -> Iterator[tuple[Path, failed.Failed]]:
+        """Those that other reporters had not sent when this one began, oldest first."""
+        for path in self._failed:
+            try:
+                yield path, failed.read(path)
+            except FileNotFoundError:
+                pass
+            except (OSError, Invalid) as error:
+                self.leave(f"{path} cannot be read, so it is left unsent: {error}")
 
     def sync(self) -> None:
         """Raises `OSError` unless every report that was appended is on disk."""
