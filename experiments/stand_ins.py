@@ -1,4 +1,4 @@
-"""Ways to make up for preempted draws, beside the one that the estimator uses. See journal/1771.
+"""Ways to make up for preempted draws, beside the one that the estimator uses. See journal/1771 and 1902.
 
 Run: python -m experiments.stand_ins [TRIALS]
 
@@ -12,7 +12,7 @@ from multiprocessing import Pool
 import numpy as np
 
 from benchmarks.lost_draws import Faults, Job, World
-from clippool.pooling.kaplan_meier import Sample, weighted
+from clippool.pooling.kaplan_meier import MAX_GAIN, Sample, weighted
 
 MAX_RERUNS = 30
 
@@ -72,6 +72,28 @@ def with_a_guess_by_task(job, rng):
     return job.scores.mean() + (guess[at].sum() + passed) / guess.size
 
 
+def in_own_task(job, rng, prior=0.0):
+    """A lost first draw takes the mean of its own task's longer draws, under the group's weights.
+
+    The group's longer draws, as differences from their tasks' means, count as `prior` more, or fill in.
+    """
+    if (n := job.world.rollouts) == 1:
+        return np.nan
+    lost = np.array([one.age_s for own in job.lost for one in own])
+    order = np.append(lost, job.seconds).argsort(kind="stable")
+    gain = np.empty(len(order))
+    gain[order] = np.cumprod(1 + (order < len(lost)) / np.maximum(np.arange(len(order))[::-1], 1))
+    gain = np.minimum(gain[len(lost) :], MAX_GAIN).reshape(job.scores.shape)
+    residual, order = job.scores - job.scores.mean(axis=1, keepdims=True), job.seconds.ravel().argsort()
+    pull, mass = (own.ravel()[order][::-1].cumsum()[::-1] for own in (gain * residual * n / (n - 1), gain))
+    shard, rollout = np.nonzero(~np.isnan(ages := first_ages(job)))
+    ages = ages[shard, rollout]
+    usual = (pull / mass).take(job.seconds.ravel()[order].searchsorted(ages), mode="clip")
+    longer, prior = gain[shard] * (job.seconds[shard] >= ages[:, None]), prior + 1e-9
+    filled = ((longer * residual[shard]).sum(axis=1) + prior * usual) / (longer.sum(axis=1) + prior)
+    return job.scores.mean() + (filled - residual[shard, rollout]).sum() / job.scores.size
+
+
 def rerun_until_as_long(world, rng):
     """Draw again until a draw outlasts the lost one. Returns the error, and the extra rollouts."""
     means, speeds = world.means(rng), rng.lognormal(0, 0.5 * (world.tasks != "alike"), world.shards)
@@ -94,6 +116,8 @@ DESIGNS = {
     "A longer draw": a_longer_draw,
     "Weights across tasks": weights_across_tasks,
     "With a guess by task": with_a_guess_by_task,
+    "In its own task": in_own_task,
+    "The same, shrunk": lambda job, rng: in_own_task(job, rng, prior=1.0),
 }
 WORLDS = [
     World(tasks="alike"),
@@ -107,6 +131,9 @@ WORLDS = [
     World(fault="slow"),
     World(fault="waves", shards=600),
     World(fault="block", tasks="sorted"),
+    World("cost"),
+    World("cost", shards=400, rollouts=4),
+    World("cost", fault="block", tasks="sorted"),
 ]
 
 
