@@ -22,7 +22,7 @@ def _watch(case):
         return fits[-1]
 
     def spanning(survey, trust, keep, *others):
-        if len(fits) == 1:
+        if survey.reports is fits[0].judge.reports:
             reports, (least, most) = survey.reports, keep
             pairs = zip((least, least, least, most, most), trust[:5], strict=True)
             limits.append([_by_shard(reports, own * reports.each(level)) for own, level in pairs])

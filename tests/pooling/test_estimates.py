@@ -197,7 +197,7 @@ def test_no_passes_at_all_is_not_certainty():
     result = pool([0] * 30, None, 20, value_range=(0, 1))
     assert result.interval == pytest.approx((0, 4 / 34), rel=0.05)
     assert result.interval_these_tasks == pytest.approx((0, 3 / 600), rel=0.05)
-    assert pool([0], None, 600, value_range=(0, 1)).interval == pytest.approx((0, 4 / 600), rel=0.05)
+    assert pool([0], None, 600, value_range=(0, 1)).interval == pytest.approx((0, 3.68 / 600), rel=0.01)
 
 
 def test_the_bound_is_under_a_standard_error_on_ordinary_jobs():

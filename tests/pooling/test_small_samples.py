@@ -95,3 +95,32 @@ def test_rare_tasks_that_always_pass_beside_a_suite_whose_rollouts_do_not_go_tog
     is_quiz = IDS[:530] >= 30  # two fifths of samples meet none of the 3% of the other tasks that pass
     run = Run.of_passes(rng, 0.7 * is_quiz, np.where(is_quiz, 2, 20), IDS[:530] % 8)
     assert holds(run.pool(group=is_quiz).by_group["g0"].interval, 0.03)
+
+
+@pytest.mark.parametrize("rollouts", [8, 20, 89])
+def test_the_passes_of_a_jobs_only_shard_get_clopper_and_pearsons_interval(rollouts):
+    for passes in range(rollouts + 1):
+        exact, x = stats.binomtest(passes, rollouts).proportion_ci(), passes / rollouts
+        result = pool([x], (rollouts - 1) / (x * (1 - x)) if 0 < x < 1 else None, rollouts)
+        assert (
+            result.interval == result.interval_these_tasks == pytest.approx(exact, abs=0.04 * np.ptp(exact))
+        )
+
+
+def test_an_only_shard_whose_mean_just_looks_like_a_pass_rate_keeps_its_claimed_error():
+    assert pool([0.5], 10_000, 100).interval == pytest.approx((0.48, 0.52), abs=0.001)
+
+
+@pytest.mark.parametrize("far", [100, 37.5, -37.5])
+@pytest.mark.parametrize("groups", [None, IDS[:40] % 2])
+def test_scores_that_look_like_passes_once_the_far_ones_are_cut_do_not_bound_those(far, groups):
+    result = pool(far * (IDS[:40] < 2), None, 1, groups=groups)
+    assert (result.estimate, result.other_reading) == (0, pytest.approx(far / 20))
+    assert holds(result.interval, far / 10)
+
+
+def test_costly_tasks_that_both_jobs_cut_still_show_what_a_cheap_group_may_lack(rng):
+    costs = np.where(IDS[:30] % 15 == 14, 15, rng.gamma(20, 0.05, 30))[:, None]
+    a, b = (Run.of_rollouts(by * costs * rng.gamma(100, 0.01, (30, 6)), IDS[:30] % 4) for by in (1, 0.7))
+    assert a.pool(group=IDS[:30] // 5, value_range=None).doubts[0].cause == "far_cut"
+    assert holds(compare(a, b, group=IDS[:30] // 5, value_range=None).by_group["g0"].interval, -0.3 * 2.4)

@@ -8,11 +8,12 @@ import numpy as np
 from clippool.pooling.estimator import Fit
 from clippool.pooling.mean import Mean, mean_of
 from clippool.pooling.precision import precision_cap
-from clippool.pooling.reports import TINY, WITNESSES, Z_975, Floats, Range, count, most, total
+from clippool.pooling.reports import TINY, WITNESSES, Z_975, Floats, Range, Reports, count, most, total
 from clippool.pooling.survey import HERE
 from clippool.pooling.unseen import room
 
 LOOSE = 10.0  # a declared range that is this times as wide as the scores says nothing of their tails
+CLAIM_SLACK = 0.02  # of the variance of a count of passes, for a file's rounding
 UNSEEN_ROLLOUTS = 2.0  # where shards tie: 0 passes in 600 is not certainty
 
 
@@ -68,7 +69,10 @@ class Chance:
         self.may_tie = survey.typical[HERE] <= survey.noise[HERE] or reports.groups.several
         # A look makes its own room for tasks not yet met, and a job of one shard is no sample of shards.
         self.is_sample = not survey.settings.is_look and reports.groups.total(reports.groups.planned) > 1
-        self.ends = _bounds(fit) if self.is_sample and not self.is_fixed else None
+        self.ends = _bounds(fit, fit.kept) if self.is_sample and not self.is_fixed else None
+        self.trials = 0.0  # in such a job, its passes and failures are the sample
+        if not (self.is_sample or survey.settings.is_look or self.is_fixed):
+            self.ends, self.trials = _bounds_of_trials(reports), float(survey.believed_n[0])
         self.unit: Floats = 0.0
         self.together: Floats = 1.0
         if self.may_tie:
@@ -191,9 +195,13 @@ class Chance:
             t_975(maximum(rollout_freedom, freedom)) * sqrt(maximum(variance + tails, unmet)),
         )
         below = above = margin = Z_975 * stderr if self.is_fixed else margin
-        if self.ends:
+        if self.ends and self.trials:
+            below, above = (
+                0 * means + own for own in _sides_of_trials(self.ends, groups.of_job(means), self.trials)
+            )
+        elif ends := self._ends_with(kept):
             below, above = self._sides(
-                self.ends, means, variance, groups.sum(squares * terms), shards, planned * mean.known
+                ends, means, variance, groups.sum(squares * terms), shards, planned * mean.known
             )
         return Reading(
             means,
@@ -207,6 +215,14 @@ class Chance:
             terms,
             groups.of_groups(seen),
         )
+
+    def _ends_with(self, kept: Floats) -> Range | None:
+        """The scores may look like pass rates only because those past that range were cut."""
+        fit, ends = self.fit, self.ends
+        if not ends or kept is fit.kept or fit.judge.reports.value_range:
+            return ends
+        x = fit.judge.reports.x
+        return _bounds(fit, kept) if count((kept > 0) & ((x < ends[0]) | (x > ends[1]))) else ends
 
     def _sides(
         self, ends: Range, means: Floats, variance: Floats, third: Floats, shards: Floats, shares: Floats
@@ -237,9 +253,9 @@ class Chance:
         return rooms[0, :-1], rooms[1, :-1]
 
 
-def _bounds(fit: Fit) -> Range | None:
+def _bounds(fit: Fit, kept: Floats) -> Range | None:
     """The range that the scores fill: that of pass rates, or the declared one unless it is loose."""
-    reports, is_kept = fit.judge.reports, fit.kept > 0
+    reports, is_kept = fit.judge.reports, kept > 0
     ends, x = reports.value_range, reports.x[is_kept]
     spread, noise = most(x) + most(-x), fit.judge.survey.noise[HERE]
     if ends and not noise < spread < (ends[1] - ends[0]) / LOOSE:
@@ -248,6 +264,23 @@ def _bounds(fit: Fit) -> Range | None:
     if passes and noise < spread < passes[1] / most(reports.n[is_kept]) / LOOSE:
         return None  # pass rates that differ do so by a whole pass
     return passes and (ends or passes)
+
+
+def _bounds_of_trials(reports: Reports) -> Range | None:
+    """The range of a job's only report, if its mean and any precision are those of a count of passes."""
+    ends = reports.range_of_passes(np.ones(1, bool))
+    if not ends or (reports.value_range or ends) != ends:
+        return None
+    x, precision, n = (float(own[0]) for own in (reports.x, reports.precision, reports.n))
+    divisor = x * (ends[1] - x) * precision if precision < np.inf else n
+    return ends if (n - 1) * (1 - CLAIM_SLACK) <= divisor <= n * (1 + CLAIM_SLACK) and n > 1 else None
+
+
+def _sides_of_trials(ends: Range, mean: float, trials: float) -> tuple[float, float]:
+    """Below and above the mean of so many rollouts, each of which scored at one end."""
+    down, up = max(mean - ends[0], 0.0), max(ends[1] - mean, 0.0)
+    variance, third = down * up / max(trials - 1, 1), down * up * (up - down) / (trials * trials)
+    return float(room(np, trials, variance, -third, down)), float(room(np, trials, variance, third, up))
 
 
 def _with_borrowed_spread(

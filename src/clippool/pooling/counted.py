@@ -17,7 +17,7 @@ from clippool.model.result import GroupResult, MetricResult, Result
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Assignment, Spec, Weighting
 from clippool.pooling.bound import clip_bound, limits_of_verdict
-from clippool.pooling.doubts import interval_of
+from clippool.pooling.doubts import interval_of, share_suspects
 from clippool.pooling.draws import Draws, Provenances
 from clippool.pooling.estimator import Fit, Weighed, fit, judges_of, on_log_scale, verdict_of
 from clippool.pooling.fixed_tasks import for_these_tasks
@@ -235,17 +235,21 @@ def _pool_metrics(
     limits = limits_of_verdict([own for own, _ in tested], k)
 
     figures, named, intervals = [], np.zeros(len(workers.keys), bool), {}
+    for at, own_weighed in weighed.items():
+        stand_ins = StandIns(draws, at, values[at], judges[at][0].reports) if draws else None
+        if fitted := fit(own_weighed, verdict, stand_ins):
+            intervals[at] = interval_of(fitted)
+    if len(intervals) > 1:
+        share_suspects([one for at, one in intervals.items() if is_tested[at]], intervals.values())
     for at in range(len(n)):
         found = MetricResult(
             coverage=(judges[at][0].reports.count if at in judges else 0) / plan.total_shards,
             rollout_coverage=rollout_coverage(n[at], lacking[at], plan.total_shards),
         )
-        stand_ins = StandIns(draws, at, values[at], judges[at][0].reports) if draws and at in judges else None
-        if at in weighed and (fitted := fit(weighed[at], verdict, stand_ins)):
-            reports, interval = fitted.judge.reports, interval_of(fitted)
+        if interval := intervals.get(at):
+            fitted, reports = interval.fit, interval.fit.judge.reports
             if reports.count < k:
                 interval.blanks = _blanks(fitted, (n[at] == 0) & ~verdict.false, shard, lacking[at], group)
-            intervals[at] = interval
             is_whole = len(reports.groups.present) == len(groups.present)
             bound = clip_bound(judges[at], limits, fitted, is_whole)
             found = structs.replace(found, clip_bound=bound, **_figures(interval, plan))

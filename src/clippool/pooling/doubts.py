@@ -1,6 +1,8 @@
 """The readings that the interval holds: one believes every report not proved false, and others no suspect."""
 
 import math
+from collections.abc import Iterable
+from itertools import product
 
 import numpy as np
 
@@ -56,6 +58,21 @@ def interval_of(fit: Fit) -> Interval:
     else:
         _if_untested_workers_are_broken(interval)
     return interval
+
+
+def share_suspects(tested: list[Interval], intervals: Iterable[Interval]) -> None:
+    """A worker whose several reports are all suspect in a tested metric may be broken in the others too."""
+    found = []
+    for own in tested:
+        if count(own.suspected):
+            by_worker = own.fit.judge.reports.worker_sum
+            found.append(
+                (own, (by_worker(own.suspected) > 1) & (by_worker(own.fit.kept * ~own.suspected) == 0))
+            )
+    for (own, is_suspect), other in product(found, intervals):
+        if other is not own:
+            suspects = other.fit.judge.reports.each(is_suspect) & (other.fit.kept > 0)
+            other.consider("workers_counted", suspects, 0.0)
 
 
 def _if_doubted_are_broken(interval: Interval) -> None:

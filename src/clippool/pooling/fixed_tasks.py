@@ -17,6 +17,10 @@ def for_these_tasks(interval: Interval) -> Interval:
     """A copy whose job-wide ends lack the variance between tasks. It is yet to allow for what is missing."""
     fit, chance, groups = interval.fit, interval.chance, interval.groups
     survey, reports = fit.judge.survey, fit.judge.reports
+    if interval.is_bounded and groups.total(groups.planned) == 1:  # it has only its rollouts' error already
+        same = copy(interval)
+        same.doubts = {}
+        return same
     margin, share = groups.of_job(chance.margin), groups.each(chance.planned)
     errors = share * chance.parts * survey.error / survey.root
     variance, claims = total(errors * errors), survey.claimed

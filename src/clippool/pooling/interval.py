@@ -47,6 +47,7 @@ class Interval:
         self.doubts: dict[DoubtCause, Doubt] = {}
         self.other_reading: float | None = None
         self.undecided = np.zeros(len(fit.kept), bool)
+        self.suspected = np.zeros(len(fit.kept), bool)  # counted, though their worker may be broken
         # The other readings. `compare` and a look pair two jobs under these same ones.
         self.other_kept: list[Floats] = []
         self.differing = np.zeros(len(fit.kept), bool)  # the reports among whose workers some are shifted
@@ -88,6 +89,8 @@ class Interval:
             return
         fit, reports = self.fit, self.fit.judge.reports
         self.undecided |= undecided
+        if cause in ("workers_counted", "outvoted"):
+            self.suspected |= undecided & (kept < fit.kept)
         above = undecided & (reports.x > self.groups.each(self.reference))
         if 0 < count(above) < count(undecided):  # a worker's reports go together
             lean = reports.worker_sum((reports.x - self.groups.each(self.reference)) * undecided)

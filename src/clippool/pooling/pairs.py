@@ -301,7 +301,9 @@ class Pairs:
     def _with_a_costly_task(self) -> Floats:
         """The groups' ends if each has an unseen task as costly as any, which changed as that group did."""
         (a, b), (i, j), likelier = self.sides, self.at, self._likelier
-        cost = self.trusted * (a.estimate[i] + b.estimate[j])
+        # The costliest tasks are the ones that get cut, so any that some reading believes shows the tail.
+        first, second = (side.trusted | side.others.any(axis=0) for side in self.sides)
+        cost = (first[i] & second[j]) * (a.estimate[i] + b.estimate[j])
         level, mean = self._sum(likelier.parts * cost), likelier.difference[:-1]
         # A costly suite says nothing of a cheap one's tail, unless costs also differ that much within one.
         within = (self._max(cost)[self.group] / (cost + TINY))[cost > 0].max(initial=1.0)
