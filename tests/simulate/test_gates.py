@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from clippool.client.audit import pool_reports
 from clippool.model.job import Job
+from clippool.model.provenance import RETRIED
 from clippool.model.report import CountedReport
 from clippool.simulate import gates
 from clippool.simulate.generator import Handed
@@ -23,7 +24,15 @@ def failed(choose=lambda reports: reports, alter=lambda result: result, handed=N
     for index in range(LOAD.total_jobs):
         sends, spec = sends_of(LOAD, np.array([index])), LOAD.spec(index)
         by_shard = {
-            shard: CountedReport(shard, attempt, x, None if p == math.inf else p, int(n), f"w{sender}")
+            shard: CountedReport(
+                shard,
+                attempt,
+                x,
+                None if p == math.inf else p,
+                int(n),
+                f"w{sender}",
+                lost=(RETRIED,) if attempt else None,
+            )
             for (_, shard, attempt, x, p, n), sender in zip(
                 rows_of(LOAD, sends).tolist(), sends["sender"], strict=True
             )
