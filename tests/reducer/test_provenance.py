@@ -201,6 +201,24 @@ def test_a_task_job_takes_only_the_shards_that_its_from_job_left_failed_for_reru
     run(scenario)
 
 
+def test_a_shard_that_two_schedulers_ran_is_shown_as_redrawn():
+    async def scenario(world):
+        async def save(shard, attempt, estimate, *lost):
+            row = packed().pack(key_of("job"), shard, attempt, 0, 0, 0, estimate, math.inf, 4)
+            source = Provenance("w", lost=lost)
+            await world.call(lambda reducer: reducer.ingest.save(source, row, (), assigned=True), "n1/0")
+
+        asked = Submission.of(Spec(shards=2, deadline_s=600, task="a:b", rollouts_per_shard=4))
+        await world.call(lambda reducer: reducer.jobs.submit("job", asked), "n1/0")
+        await save(0, 1, 0.25, LostDraw(0, "error"))
+        await save(0, 0, 0.75)  # the second scheduler numbers its attempts afresh, so its report wins
+        await save(1, 0, 0.5)
+        result = (await world.call(lambda reducer: reducer.jobs.wait("job", 3), "n1/0")).job.result
+        assert (result.redrawn, list(result.flags["redrawn"])) == ({"retried": 4}, [0])
+
+    run(scenario)
+
+
 def test_a_teams_job_with_many_timed_draws_is_not_pooled_on_the_event_loop():
     spec, rows = Spec(shards=10_000, deadline_s=9), bytes(10_000 * packed().size)
     timed = Reports(rows, {key: drawn("w", key) for key in range(10_000)})

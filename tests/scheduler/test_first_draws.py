@@ -6,7 +6,7 @@ from random import Random
 
 import pytest
 
-from clippool.model.provenance import EVERY_ROLLOUT, unpack_scores
+from clippool.model.provenance import EVERY_ROLLOUT, unpack_scores, workers_of
 from tests.scheduler.agents import AgentFleet, World, losses_of, mean_of, result_of
 from tests.scheduler.fleet import Fleet, Machine, Plan
 from tests.scheduler.waves import RECORDS
@@ -249,3 +249,29 @@ def test_a_new_scheduler_hears_of_first_attempts_before_it_counts_their_copies(c
     fleet.at(6, fleet.move_scheduler)
     assert fleet.run(until=30) and job.closed_at
     assert not any(report.attempt for report in job.reports.values())
+
+
+def redo_worker(fleet, job, worker):
+    fleet.scheduler.jobs[job.id].keep_out([worker])
+    job.redo([shard for shard, report in job.reports.items() if worker in workers_of(report.source)])
+    fleet.announce(job)
+
+
+@pytest.mark.parametrize("moves", [False, True])
+def test_a_sound_workers_lost_draw_outlasts_the_redo_of_its_stand_in(moves):
+    usual = lambda _, given, __: (1.0, 1 if given.shard else 30)  # noqa: E731
+    fleet = AgentFleet([1] * 4, "rollout", except_first([(2, 0)], (None, 1), usual))
+    job = fleet.submit(shards=8, rollouts_per_shard=1)
+    if moves:
+        fleet.at(10, fleet.move_scheduler)
+    fleet.at(20, lambda: redo_worker(fleet, job, job.reports[2].source.worker))
+    assert fleet.run() and job.reports[2].generation and losses_of(job) == {"crashed": 1}
+
+
+@pytest.mark.parametrize("dies", [False, True])
+def test_draws_whose_report_was_never_saved_are_unknown_if_their_worker_goes_with_the_scheduler(dies):
+    fleet = AgentFleet([2], "generator", lambda *_: (1.0, 1))
+    job = fleet.submit(shards=2, rollouts_per_shard=3)
+    fleet.at(1, lambda: setattr(job, "down_until", 10))
+    fleet.at(9, lambda: (dies and fleet.kill(0), fleet.move_scheduler()))
+    assert fleet.run() and job.closed_at and losses_of(job) == Counter(unaccounted=6 * dies)

@@ -6,6 +6,7 @@ import math
 import os
 import time
 import uuid
+from collections import OrderedDict
 from collections.abc import AsyncIterator, Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
@@ -107,6 +108,7 @@ class AsyncClient(AsyncClosesOnExit):
         self._channel = Channel(access.addresses())
         self._access = access._replace(ca=access.ca and os.path.abspath(access.ca))
         self._senders: set[Sender] = set()
+        self._next_attempts = OrderedDict[tuple[int, int], int]()
         self._channel.on_new_loop = partial(_resume, self._senders)
         self._waits = Waits()
         leftovers.warn_of_others()
@@ -279,6 +281,9 @@ class AsyncClient(AsyncClosesOnExit):
             self.timeout,
             self.timeout / 2 if wait_for_job_s is None else wait_for_job_s,
         )
+        # A driver may have a reporter for each worker, and rerun one's failed shard on another.
+        self._next_attempts.update(sender.failures.next_attempts)
+        sender.failures.next_attempts = self._next_attempts
         # Beside a named spool, the default one only lets an ancestor answer for this process.
         if HAS_LOCKS and spool is not False and (spool is None or program.has_living_ancestor()):
             identity = identity or Identity(new_number())

@@ -82,13 +82,16 @@ def with_reruns(spec: Spec, reports: Reports, failed: Failed) -> Reports:
     """The reports as they count, with the lost draws that their attempts and their shards' failures imply.
 
     A team that gives a report's `lost` is believed. In a `seeded` job a rerun loses nothing, unless the
-    shard's reports differ.
+    shard's reports differ. In a job with a task they differ only if two schedulers ran the shard, and then
+    nothing says which report has the first draws.
     """
     rows = reports.array
-    if failed is None or (not failed and (spec.task or not np.count_nonzero(rows["attempt"]))):
+    if failed is None or not (failed or rows["attempt"].max(initial=0) >= (CONFLICTING if spec.task else 1)):
         return reports
     is_rerun = have_failed(failed, spec.shards).take(rows["shard"])
-    if not spec.task:
+    if spec.task:
+        is_rerun |= rows["attempt"] >= CONFLICTING
+    else:
         is_rerun |= rows["attempt"] % CONFLICTING > 0
     if spec.seeded:
         is_rerun &= rows["attempt"] >= CONFLICTING

@@ -29,7 +29,7 @@ class Notices:
     def take(self) -> bool:
         """Whether a SIGTERM has come since the last call. One signal may be seen twice."""
         with contextlib.suppress(BlockingIOError):
-            if signal.SIGTERM in self._reader.recv(4096) and self._is_in_charge():
+            if signal.SIGTERM in self._reader.recv(4096):  # even if the team's own handler has it
                 self._has_come = True
         has_come, self._has_come = self._has_come, False
         return has_come

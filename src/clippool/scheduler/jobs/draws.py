@@ -165,6 +165,11 @@ class OpenShard:
                 found.append(loss)
         return found
 
+    def with_workers(self, lost: Sequence[LostDraw]) -> list[tuple[LostDraw, str | None]]:
+        """Each of its `losses`, with the id of the worker that lost it, if that is known."""
+        workers = {loss: attempt.worker.id for attempt in self.valid() for _, loss in attempt.lost}
+        return [(loss, workers.get(loss)) for loss in lost]
+
     def _unaccounted(self) -> list[LostDraw]:
         """Attempts are numbered in turn, so a missing number is one that ended under an earlier scheduler."""
         inherited = {each.number: each for each in self.attempts.values() if each.inherited}

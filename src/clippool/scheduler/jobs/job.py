@@ -24,7 +24,7 @@ from clippool.model.spec import Spec, key_of
 from clippool.scheduler import tickets
 from clippool.scheduler.identities import id_of, subject_of
 from clippool.scheduler.jobs import hangs
-from clippool.scheduler.jobs.attempts import OPEN_END
+from clippool.scheduler.jobs.attempts import OPEN_END, Attempt
 from clippool.scheduler.jobs.dealing import Dealer, Dealt
 from clippool.scheduler.jobs.outbox import ShardReport
 from clippool.scheduler.jobs.state import JobState
@@ -61,6 +61,10 @@ def _subjects(source: Source) -> list[Subject]:
     return [
         (name, team or None) for name, team in zip_longest(names, teams[: len(names)], fillvalue=_ANY_TEAM)
     ]
+
+
+def _holder(attempt: Attempt) -> Holder:
+    return attempt.worker.id, attempt.worker.info.run_id or ""
 
 
 class TaskJob(JobState):
@@ -113,14 +117,16 @@ class TaskJob(JobState):
         return max(self.opens_at, self.roll_ends_at) if is_waiting else self.opens_at
 
     def held_draws(self) -> Counter[tuple[Holder, int]]:
-        """The running and lost draws, by who could tell a new scheduler of them, and by group.
+        """The running, unsaved and lost draws, by who could tell a new scheduler of them, and by group.
 
         No worker could tell of a loss that awaits its rerun. Once that is dealt, its number shows the loss.
         """
-        held = Counter(
-            ((attempt.worker.id, attempt.worker.info.run_id or ""), shard.group)
-            for attempt, shard in self.shards.live.items()
-        )
+        held = Counter((_holder(attempt), shard.group) for attempt, shard in self.shards.live.items())
+        for shard in (report.draws for report in self.outbox.unsaved.values()):
+            by = [shard.whole] if shard.whole else [each.attempt for each in shard.earliest.values()]
+            held.update((_holder(attempt), shard.group) for attempt in by)
+        for index, lost in self.shards.redone_losses.items():
+            held[NO_HOLDER, self.shards.group_of[index]] += len(lost)
         held.update({(NO_HOLDER, group): count for group, count in (+self.unaccounted).items()})
         idle = (each for each in self.shards.open.values() if each.gaps or each.retry_at)
         for shard in *idle, *self.shards.spent.values():
@@ -323,6 +329,15 @@ class TaskJob(JobState):
             if self.adviser:
                 self.adviser.add(report)
 
+    def _keep_losses(self, done: set[int]) -> None:
+        """A void report's lost draws are still lost, but for those of a worker that is kept out."""
+        for index in self.reported_losses.keys() - done:
+            lost = self.reported_losses.pop(index)
+            if index in self.shards.done:  # or else it was taken back unsaved, with its attempts
+                self.shards.redone_losses[index] = [
+                    loss for loss, id in lost if id is None or not self.eligibility.excludes(*subject_of(id))
+                ]
+
     def reconcile(
         self, generation: int, shards: Sequence[int], sources: Sequence[Source], rows: Rows | None, now: float
     ) -> None:
@@ -338,5 +353,9 @@ class TaskJob(JobState):
         self.generation = max(generation, self.generation)
         self.contributors.update(subject for source in sources for subject in _subjects(source))
         self._amend(set(shards))
-        self.shards.reconcile(set(shards) | self.outbox.unsaved.keys(), self.generation)
+        for index, source in zip(shards, sources, strict=True):
+            if not isinstance(source, str) and source.lost:
+                self.reported_losses.setdefault(index, [(loss, None) for loss in source.lost])
+        self._keep_losses(done := set(shards) | self.outbox.unsaved.keys())
+        self.shards.reconcile(done, self.generation)
         self.settle(now)

@@ -10,7 +10,7 @@ from functools import cached_property
 
 import numpy as np
 
-from clippool.model.provenance import EVERY_ROLLOUT, LossCause
+from clippool.model.provenance import EVERY_ROLLOUT, LossCause, LostDraw
 from clippool.model.spec import Spec
 from clippool.scheduler.jobs.attempts import LIVE, OPEN_END, Attempt, Event
 from clippool.scheduler.jobs.deck import Deck
@@ -30,6 +30,7 @@ class Shards:
         self.wanting: dict[int, OpenShard] = {}  # the open shards that want another attempt, oldest first
         self.touched: dict[int, OpenShard] = {}  # those that may have become decided
         self.void_before: dict[int, int] = {}  # by shard: a generation
+        self.redone_losses: dict[int, list[LostDraw]] = {}  # by shard in the deck: those of its void report
         self.live: OrderedDict[Attempt, OpenShard] = OrderedDict()  # the longest silent first
         self.stopped: dict[tuple[int, int], int] = {}  # `begun`, by shard and attempt, until its last news
         self.rollouts = spec.most_rollouts or 1  # of one shard
@@ -70,6 +71,7 @@ class Shards:
         if not (shard := self.get(index)):
             most = self._spec.most_rollouts or OPEN_END
             shard = OpenShard(index, self.group_of[index], most, most, self.void_before.get(index, 0))
+            shard.earlier_losses = self.redone_losses.pop(index, [])
             self.open[index] = shard
             if self.deck:
                 self.deck.remove(index)

@@ -59,6 +59,7 @@ class JobState:
         self.seeding = Seeding(spec)
         self.outbox = JobOutbox(run_id)
         self.waived: dict[int, ShardReport] = {}  # a seeded job's reports, with the losses that they left out
+        self.reported_losses: dict[int, list[tuple[LostDraw, str | None]]] = {}  # by shard, with workers
         self.trials: dict[str, Trial] = {}  # by worker
         self.contributors: set[tuple[str, str | None]] = set()  # the name and team of each that a report has
         self.unaccounted = Counter[int]()  # by group: an earlier scheduler's draws that no worker has told of
@@ -156,6 +157,9 @@ class JobState:
         generation = min(attempt.generation for attempt in counted)
         report = ShardReport(shard.index, first.number, generation, unscored, values, source, shard)
         self.waived.pop(shard.index, None)
+        self.reported_losses.pop(shard.index, None)
+        if lost:
+            self.reported_losses[shard.index] = shard.with_workers(lost)
         if lost and self.seeding.holds:
             self.waived[shard.index] = report
             source = shard.fold(self.metrics, [], lambda id: self.members[id].slowness).provenance
