@@ -26,7 +26,7 @@ from clippool.reducer import driver, process, rejoin
 from clippool.reducer.listing import JobLister
 from clippool.reducer.quorum import Quorum
 from clippool.reducer.rejoin import Rejoin
-from clippool.scheduler.jobs import timing as dealing
+from clippool.scheduler.homes import fleet
 from clippool.storage.repair import Repair
 from tests.seeded.fakes import Log
 
@@ -233,7 +233,7 @@ def drops_late_reports(real, state, late):
     pass
 
 
-BUGS["never_gives_up_on_a_dead_worker"] = Bug(partial(patch.object, dealing, "LEASE_S", math.inf), "stuck")
+BUGS["never_gives_up_on_a_dead_worker"] = Bug(partial(patch.object, fleet, "LEASE_S", math.inf), "stuck")
 
 
 @planted(process, "replay", "sound disk distrusted")

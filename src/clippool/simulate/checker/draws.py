@@ -1,5 +1,6 @@
 """Scenarios in which reports lack planned rollouts, stand in for lost draws, or ran on several workers."""
 
+import asyncio
 import random
 
 from clippool.simulate.checker.history import Json
@@ -26,13 +27,17 @@ def _with_draws(report: Json) -> Json:
 
 async def with_lost_draws(team: Team) -> None:
     """Shards fail and are run again. A worker that ran parts of others' shards is redone or left out."""
+    await asyncio.gather(_with_a_shared_worker(team, True), _with_a_shared_worker(team, False))
+
+
+async def _with_a_shared_worker(team: Team, is_redone: bool) -> None:
     spec = new_spec(shards=24, min_coverage=0.5, seed=random.randrange(2**32))
     job = await team.submit(spec)
     for shard in 0, 1, 20, 21:
         await team.rec.call("fail", job, {"shard": shard, "error": "out of memory"})
     reports = [_with_draws(honest(job, shard, random.choice([0, 0, 1]))) for shard in range(20)]
     await team.send(reports[:15] + [one | {"others": ["helper"]} for one in reports[15:]])
-    if is_redone := random.random() < 0.5:
+    if is_redone:
         await team.later(0, "redo", job, {"shards": [], "workers": ["helper"], "request": "shared"})
     await team.later(0, "close", job)
     await team.result(job)
