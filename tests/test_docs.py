@@ -22,6 +22,8 @@ import pytest
 
 from clippool.node.local import LocalCluster
 
+pytestmark = pytest.mark.integration
+
 ROOT = Path(__file__).parent.parent
 PAGES = [ROOT / "README.md", *sorted(ROOT.glob("docs/**/*.md"))]
 PAGE_TIMEOUT_S = 300

@@ -7,6 +7,8 @@ import pytest
 import clippool
 from tests.commands import as_csv, as_json, run
 
+pytestmark = pytest.mark.integration
+
 SHARDS, ROLLOUTS = 2000, 20
 IDS = np.arange(SHARDS)
 

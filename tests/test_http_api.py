@@ -11,6 +11,8 @@ from clippool.model.cluster import Tuning
 from clippool.node.local import LocalCluster
 from tests.plain_http import Api, assert_problem, new_id, report
 
+pytestmark = pytest.mark.integration
+
 POOLED = (
     *("estimate", "stderr", "interval", "interval_with_missing"),
     *("clip_bound", "plain_mean", "precision_share", "precision_cap"),

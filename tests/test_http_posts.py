@@ -11,6 +11,8 @@ from clippool.server.posts import plain_head
 from tests.node.harness import cli, eventually
 from tests.plain_http import Api
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.fixture
 def wire(cluster, client, name):

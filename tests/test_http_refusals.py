@@ -12,6 +12,8 @@ from clippool.wire.frames import LENGTH
 from clippool.wire.stream import SWITCHED, upgrade_request
 from tests.plain_http import Api, assert_problem, new_id, report
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.fixture
 def api(cluster):

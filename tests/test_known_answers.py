@@ -12,6 +12,8 @@ import clippool
 from clippool.model.codec import to_json
 from tests.plain_http import Api
 
+pytestmark = pytest.mark.integration
+
 FIELDS = ("estimate", "precision", "n")
 
 

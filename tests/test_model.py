@@ -6,7 +6,11 @@ import pytest
 
 from proofs.check import BUGS, SLOW_BUGS, SMALL, check
 
-pytestmark = [pytest.mark.skipif(not shutil.which("spin"), reason="needs Spin"), pytest.mark.timeout(900)]
+pytestmark = [
+    pytest.mark.integration,
+    pytest.mark.skipif(not shutil.which("spin"), reason="needs Spin"),
+    pytest.mark.timeout(900),
+]
 
 
 @pytest.mark.parametrize("name", SMALL)

@@ -9,6 +9,8 @@ import pytest
 from tests.client.fake_node import on_fakes
 from tests.client.test_lineage import METHODS, run_main
 
+pytestmark = pytest.mark.integration
+
 UNANSWERED = """
 import concurrent.futures, multiprocessing, os, sys, time, types
 def work():

@@ -28,6 +28,7 @@ def changed(counted, change, **fields):
     return job_of(replace(job.spec, **fields), sorted(map(change, reports), key=lambda one: one.shard))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("scenario", SCENARIOS)
 def test_intervals_hold_the_true_difference(scenario):
     shards = 1000 if scenario is some_workers_are_a_little_off else 200  # two workers are too few to show it
@@ -35,6 +36,7 @@ def test_intervals_hold_the_true_difference(scenario):
     assert min(outcome.coverage, outcome.unpaired_coverage) >= 0.89  # 95%, less three standard errors
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("scenario", [mixed_difficulty, rare_passes, same_seeds, graded, heavy_tailed_cost])
 @pytest.mark.parametrize("shards", [5, 200])
 def test_intervals_hold_in_plain_jobs_down_to_five_shards(scenario, shards):
@@ -59,6 +61,7 @@ def test_pairing_cancels_the_difficulty_of_shards():
     assert measure(graded, 200, 10).width_to_unpaired < 0.2
 
 
+@pytest.mark.slow
 def test_groups_cancel_the_differences_between_suites():
     assert measure(a_block_falls, 200, 150, groups=True).width < 1.2
 

@@ -20,6 +20,8 @@ from tests.client.test_every_report_ends import START
 from tests.client.test_lineage import METHODS, pool, run_main
 from tests.client.test_reporter import run_python
 
+pytestmark = pytest.mark.integration
+
 
 async def resend(node, *arguments, token=TOKEN):
     command = [sys.executable, "-c", "from clippool.cli import main; main()", "resend", *arguments]

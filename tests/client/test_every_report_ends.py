@@ -17,6 +17,8 @@ from clippool.node.local import LocalCluster
 from tests.client.fake_node import TOKEN, on_fakes, until
 from tests.client.test_reporter import report, run_python
 
+pytestmark = pytest.mark.integration
+
 START = """
 import atexit, logging, multiprocessing, os, signal, sys, threading, time, clippool
 client = clippool.Client(sys.argv[1], "secret")

@@ -13,6 +13,8 @@ from clippool.wire.frames import with_length
 from clippool.wire.stream import encode
 from tests.client.fake_node import TOKEN, on_fakes, serving, until
 
+pytestmark = pytest.mark.integration
+
 
 def client_of(nodes, **options):
     return AsyncClient([node.url for node in nodes], TOKEN, **options)

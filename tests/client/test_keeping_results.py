@@ -11,6 +11,8 @@ import pytest
 import clippool
 from clippool.node.local import LocalCluster
 
+pytestmark = pytest.mark.integration
+
 
 def test_a_job_with_no_quorum_does_not_starve_a_reporters_other_jobs(tmp_path):
     with (

@@ -14,6 +14,8 @@ from tests.client.fake_node import FakeNode, on_fakes
 from tests.client.test_every_report_ends import START
 from tests.client.test_reporter import run_python
 
+pytestmark = pytest.mark.integration
+
 METHODS = "fork", "spawn", "forkserver"
 
 

@@ -1,8 +1,12 @@
 import asyncio
 
+import pytest
+
 from clippool import AsyncClient
 from clippool.client import sender
 from tests.client.fake_node import TOKEN, on_fakes, rows_in, until
+
+pytestmark = pytest.mark.integration
 
 
 @on_fakes(1)

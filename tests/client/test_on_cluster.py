@@ -16,6 +16,8 @@ from clippool.client.audit import verify
 from clippool.node import config
 from clippool.node.local import LocalCluster
 
+pytestmark = pytest.mark.integration
+
 SPEC = {"deadline_s": 600, "close": "manual"}
 
 

@@ -18,6 +18,8 @@ from clippool.model.codec import to_json
 from clippool.model.rows import REPORT
 from tests.client.fake_node import TOKEN, FakeNode, on_fakes, problem, until
 
+pytestmark = pytest.mark.integration
+
 
 @asynccontextmanager
 async def proxy(serve):

@@ -10,6 +10,8 @@ from tests.client.fake_node import on_fakes
 from tests.client.test_every_report_ends import START
 from tests.client.test_reporter import run_python
 
+pytestmark = pytest.mark.integration
+
 # A child's thread never gets to send, so only its parent can.
 WORK = """
 def work():

@@ -19,6 +19,8 @@ from clippool.node import config
 from clippool.node.local import LocalCluster
 from clippool.worker.process import _own_address
 
+pytestmark = pytest.mark.integration
+
 SBIN = f"{os.environ['PATH']}:/usr/sbin"
 NGINX, TINYPROXY = shutil.which("nginx", path=SBIN), shutil.which("tinyproxy")
 needs_nginx = pytest.mark.skipif(not NGINX, reason="needs nginx")

@@ -24,6 +24,8 @@ from clippool.model.rows import REPORT, report_dtype
 from clippool.model.spec import key_of
 from tests.client.fake_node import TOKEN, on_fakes, rows_in, serving, until
 
+pytestmark = pytest.mark.integration
+
 SPOOL_V1 = Path(__file__).parent.parent / "fixtures" / "spool-v1"
 
 

@@ -13,6 +13,8 @@ from clippool.client.names import job_key
 from clippool.wire.stream import Records, Saved
 from tests.client.fake_node import TOKEN, on_fakes, rows_in
 
+pytestmark = pytest.mark.integration
+
 
 @on_fakes(1)
 async def test_the_old_jobs_rivals_go_on_and_no_other_jobs(nodes, tmp_path):

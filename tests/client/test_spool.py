@@ -23,6 +23,8 @@ from clippool.wire.stream import Answer, Call
 from tests.client.fake_node import TOKEN, FakeNode, on_fakes, problem, rows_in, until
 from tests.client.test_reporter import report, resend, run_python
 
+pytestmark = pytest.mark.integration
+
 
 def leave_segments(folder, count):
     for shard in range(count):

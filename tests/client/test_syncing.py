@@ -9,6 +9,8 @@ from clippool import AsyncClient, Undelivered
 from tests.client.fake_node import TOKEN, on_fakes
 from tests.client.test_reporter import report
 
+pytestmark = pytest.mark.integration
+
 
 @on_fakes(1)
 async def test_each_report_of_a_long_loop_is_on_disk_when_its_call_returns(nodes, tmp_path, monkeypatch):

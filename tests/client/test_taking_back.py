@@ -7,6 +7,8 @@ from tests.client.test_every_report_ends import START
 from tests.client.test_lineage import pool, run_main
 from tests.client.test_reporter import run_python
 
+pytestmark = pytest.mark.integration
+
 # The child acts once its parent has sent a copy of its report, or with `take_over=False`, before.
 PAIR = """
 import multiprocessing, os, sys, clippool

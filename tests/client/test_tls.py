@@ -13,6 +13,8 @@ import clippool
 from clippool.node import config
 from clippool.node.local import LocalCluster
 
+pytestmark = pytest.mark.integration
+
 
 def test_reports_and_calls_share_a_connection_over_tls_beside_bad_handshakes(tmp_path, monkeypatch):
     cluster = LocalCluster(tmp_path, reducers=1)

@@ -10,6 +10,8 @@ import pytest
 from clippool import Client
 from clippool.node.local import LocalCluster
 
+pytestmark = pytest.mark.integration
+
 SHARDS = 1000
 
 # Each way has 100 shards, and every fiftieth report is out of range.

@@ -18,6 +18,8 @@ from clippool.model.scores import summarize_rollouts
 from tests.client.fake_node import TOKEN, on_fakes, rows_in
 from tests.worker.test_slots import with_slot
 
+pytestmark = pytest.mark.integration
+
 MASK = np.isin(np.arange(20), [3, 17])
 
 

@@ -8,6 +8,8 @@ from pathlib import Path
 
 import pytest
 
+pytestmark = pytest.mark.integration
+
 LIGHT = ["--light", "--reducers", "1", "--shards", "200", "--workers", "9", "--rate", "6"]
 LOST_REPORT = {"saved_is_counted", "lowest_attempt_counts", "conflicts_are_flagged"}
 

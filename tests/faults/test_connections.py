@@ -22,6 +22,8 @@ from clippool.node.reducer_process import ALLOCATOR
 from clippool.server import handshakes
 from tests.plain_http import Api, assert_problem
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.fixture(scope="module")
 def nodes(tmp_path_factory):

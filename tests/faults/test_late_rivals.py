@@ -4,9 +4,13 @@ import itertools
 import threading
 from contextlib import suppress
 
+import pytest
+
 from clippool.node.local import LocalCluster
 from tests.node.harness import cli, copy_disk, eventually
 from tests.plain_http import Api
+
+pytestmark = pytest.mark.integration
 
 JOBS, SHARDS = [f"job-{number}" for number in range(6)], 2000
 WORKERS = {"backup": 1, "original": 0}  # and their attempts

@@ -10,6 +10,8 @@ from clippool.storage.store import SegmentStore
 from tests.node.harness import eventually
 from tests.plain_http import Api
 
+pytestmark = pytest.mark.integration
+
 SAID = {"parity": "will be copied from its parity", "replicas": "will be copied from another replica"}
 JOBS = 20
 

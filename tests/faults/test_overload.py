@@ -19,6 +19,8 @@ from clippool.simulate.run import own_cluster
 from clippool.wire.frames import LENGTH
 from clippool.wire.stream import Call, encode, upgrade_request
 
+pytestmark = pytest.mark.integration
+
 LIMIT, SHARDS = 40, 2000
 MAX_GROWTH_BYTES = 100 * 2**20
 

@@ -3,9 +3,12 @@
 import asyncio
 
 import numpy as np
+import pytest
 
 from clippool import AsyncClient, Client, Overloaded, Unavailable
 from clippool.node.local import LocalCluster
+
+pytestmark = pytest.mark.integration
 
 JOBS, SHARDS = 120, 40_000
 

@@ -6,7 +6,11 @@ import subprocess
 import sys
 import time
 
+import pytest
+
 from clippool.node.local import LocalCluster
+
+pytestmark = pytest.mark.integration
 
 SIMULATE = [sys.executable, "-m", "clippool", "simulate"]
 # A short record need not have a job that these rules' forgeries fit.

@@ -6,6 +6,8 @@ from clippool.simulate.chaos import damage
 from clippool.simulate.chaos.site import Site
 from clippool.simulate.chaos.stage import Stage
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.mark.parametrize("target", ["keys", "anywhere"])
 def test_a_node_mends_rotten_copies_of_new_jobs_before_it_reports_well(tmp_path, target):

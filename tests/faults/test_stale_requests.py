@@ -14,6 +14,8 @@ import clippool
 from clippool.node.local import LocalCluster
 from tests.plain_http import Api, new_id, report
 
+pytestmark = pytest.mark.integration
+
 NGINX = """
 daemon off; master_process off; pid nginx.pid; error_log stderr; events {{}}
 http {{

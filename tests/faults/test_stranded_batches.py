@@ -23,6 +23,8 @@ from tests.node.harness import eventually
 from tests.plain_http import Api, new_id, report
 from tests.reducer.test_presence import DROP_ALL, DROP_NONE, drop
 
+pytestmark = pytest.mark.integration
+
 FAST_PATH, GENERAL_SERVER = {}, {"Content-Encoding": "identity"}
 
 

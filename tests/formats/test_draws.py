@@ -11,6 +11,8 @@ from inspect_ai.solver import solver
 import clippool.inspect
 from tests.commands import as_csv, as_json, run
 
+pytestmark = pytest.mark.integration
+
 COLUMNS = "--column", "seconds=took", "--column", "lost=ended"
 
 

@@ -18,6 +18,8 @@ from clippool.model.codec import to_json
 from tests.commands import as_json, run
 from tests.formats.inspect_tasks import MODEL, quiz, run_shard, suites
 
+pytestmark = pytest.mark.integration
+
 
 def own(log, name):
     return log.results.scores[0].metrics[name].value

@@ -15,6 +15,8 @@ import clippool.inspect
 from tests.commands import as_json, run
 from tests.formats.inspect_tasks import MODEL, answer, quiz
 
+pytestmark = pytest.mark.integration
+
 SUITES = [{"right": int(at < 6), "suite": "easy" if at < 6 else "hard"} for at in range(8)]
 
 

@@ -9,6 +9,8 @@ from inspect_ai.scorer import Score, accuracy, mean_score, multi_scorer, scorer,
 
 from tests.formats.test_same_run import read, task
 
+pytestmark = pytest.mark.integration
+
 
 @scorer(metrics=[accuracy()])
 def graded(grades):

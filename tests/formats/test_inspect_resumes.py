@@ -16,6 +16,8 @@ import clippool.inspect
 from tests.commands import as_json, run
 from tests.formats.test_same_run import calls, failing, read, says_yes, task
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.fixture(autouse=True)
 def _own_calls():

@@ -25,6 +25,8 @@ from tests.commands import as_json, run
 from tests.formats.inspect_tasks import MODEL, quiz
 from tests.formats.test_inspect import assert_same_numbers, own, passages
 
+pytestmark = pytest.mark.integration
+
 
 def rights(*counts):
     return [{"right": right} for right in counts]

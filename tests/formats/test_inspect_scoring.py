@@ -10,6 +10,8 @@ from clippool.model.errors import Invalid
 from tests.formats.inspect_tasks import MODEL
 from tests.formats.test_same_run import read, task
 
+pytestmark = pytest.mark.integration
+
 
 def part(folder, limit, scorers, **more):
     one = task(scorer=lambda: scorers)

@@ -132,6 +132,7 @@ def test_an_appended_rerun_of_a_few_tasks_is_not_merged(read, tasks):
         read(as_csv("task_id,score", [(f"t{task}", run) for run in (0, 1) for task in range(tasks)]))
 
 
+@pytest.mark.integration
 def test_a_linked_folder_is_read_once_and_a_broken_link_is_named(tmp_path):
     for folder, score in (("runs", 1), ("elsewhere", 0)):
         (tmp_path / folder).mkdir()
@@ -150,6 +151,7 @@ def test_a_results_file_under_another_name_is_followed(tmp_path):
         read_paths(*parts)
 
 
+@pytest.mark.integration
 def test_a_folder_that_lacks_a_tasks_samples_is_not_complete(tmp_path):
     easy, hard = write_lm_eval(tmp_path, {"easy": [1] * 3, "hard": [0] * 3})
     hard.unlink()

@@ -6,6 +6,8 @@ import pytest
 
 from tests.commands import as_json, run
 
+pytestmark = pytest.mark.integration
+
 
 def write_run(folder, day, tasks, figures=None, **totals):
     """`tasks` has each one's scores by document, and `figures` what the results say if not their mean."""

@@ -7,6 +7,8 @@ import pytest
 
 from tests.commands import as_csv, as_json, run
 
+pytestmark = pytest.mark.integration
+
 STAMP = "2026-01-01T00-00-00.000000"
 
 

@@ -15,6 +15,7 @@ from tests.formats.test_layouts import read_paths
 from tests.formats.test_parts import write_lm_eval
 
 
+@pytest.mark.integration
 def test_each_role_can_be_a_dotted_path_and_the_plan_is_printed():
     rows = [
         {
@@ -133,6 +134,7 @@ def test_a_run_folders_summaries_add_nothing_and_a_crashed_task_is_missing(tmp_p
     assert figures(read_paths(tmp_path)) == (0.5, 11, 10, 1)
 
 
+@pytest.mark.integration
 @pytest.mark.parametrize("first", [0, 1])
 def test_only_a_later_attempt_is_a_retry(first):
     rows = [(task, epoch, first + (task == epoch == 0), task % 2) for task in range(6) for epoch in range(2)]

@@ -33,6 +33,8 @@ from tests.formats.inspect_tasks import MODEL
 from tests.formats.test_inspect_runs import SHARD
 from tests.formats.test_parts import write_lm_eval
 
+pytestmark = pytest.mark.integration
+
 calls, failing = [], set()
 
 

@@ -7,6 +7,8 @@ import pytest
 
 from tests.commands import as_csv, as_json, run
 
+pytestmark = pytest.mark.integration
+
 UNIT = ("--value-range", 0, 1)
 
 

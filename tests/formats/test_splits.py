@@ -14,6 +14,8 @@ from clippool.model.errors import Invalid
 from clippool.model.spec import Spec
 from tests.commands import as_csv
 
+pytestmark = pytest.mark.integration
+
 
 def random_run(draw):
     """Rows, each with the shard that it is truly of, and the options that `pool` needs."""

@@ -257,6 +257,7 @@ def test_a_skipped_score_is_an_unscored_rollout_and_a_retry_fills_a_blank(read):
     assert (rows["values"][0, 0, 2], rows["unscored"][0]) == (1, 1)
 
 
+@pytest.mark.slow
 @settings(derandomize=True, deadline=None, max_examples=60)
 @given(st.lists(st.tuples(st.integers(0, 5), st.floats(-1e6, 1e6)), min_size=1), st.booleans())
 def test_scores_read_exactly_as_the_reporter_summarizes_them(read, scores, commas):
@@ -267,6 +268,7 @@ def test_scores_read_exactly_as_the_reporter_summarizes_them(read, scores, comma
     assert values(read(text.replace(".", ",") if commas else text, repeats="rollouts")) == expected
 
 
+@pytest.mark.slow
 @settings(derandomize=True, deadline=None, max_examples=400)
 @given(
     st.sampled_from(list(SAVED.values())),
@@ -283,6 +285,7 @@ def test_a_damaged_file_gives_valid_reports_or_a_message(read, text, at, cut, in
         assert (rows["values"][:, 0, 1] > 0).all() and (rows["values"][:, 0, 2] >= 1).all()
 
 
+@pytest.mark.slow
 @settings(derandomize=True, deadline=None, max_examples=60)
 @given(st.lists(st.lists(st.sampled_from([0, 1, None]), min_size=1).filter(any), min_size=1))
 def test_passes_read_exactly_as_the_reporter_summarizes_them(read, shards):

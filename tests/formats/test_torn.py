@@ -23,6 +23,7 @@ FORMS = {
 }
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("form", FORMS)
 @pytest.mark.parametrize("padding", [b"", b"\0" * 9])
 def test_a_cut_anywhere_in_the_last_record_leaves_the_others(read, form, padding):

@@ -9,6 +9,8 @@ from clippool.model.errors import Invalid
 from clippool.model.report import CountedReport, Measure
 from tests.commands import as_csv, as_json, run
 
+pytestmark = pytest.mark.integration
+
 
 def pool(header, rows, *options):
     return as_json("pool", *options, stdin=as_csv(header, rows))

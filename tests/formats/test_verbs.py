@@ -9,6 +9,8 @@ import clippool
 from clippool.model.codec import to_json
 from tests.commands import as_csv, as_json, run
 
+pytestmark = pytest.mark.integration
+
 INSPECT_LOG = Path(__file__).parents[1] / "fixtures" / "harness" / "inspect_epochs.eval"
 ESTIMATES = [0.3, 0.35, 0.25, 0.4, 0.3, 1.0]
 REPORTS = "shard,estimate,precision,n,worker\n" + "".join(

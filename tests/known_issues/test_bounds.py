@@ -62,6 +62,7 @@ def test_a_result_with_very_many_ranges_travels_a_slice_at_a_time(monkeypatch):
     run(scenario)
 
 
+@pytest.mark.slow
 @known("a restarted replica resumes the open jobs of its partitions in one step")
 def test_a_restarted_replica_resumes_its_jobs_with_other_work_in_between(monkeypatch):
     async def scenario(world):

@@ -6,6 +6,7 @@ import pytest
 from benchmarks.lost_draws import Job, World, measure
 
 
+@pytest.mark.slow
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a group's tasks share one set of weights")
 @pytest.mark.parametrize(
     "world", [World(fault="waves", shards=600), World(fault="block", tasks="sorted")], ids=str

@@ -2,6 +2,8 @@
 
 import math
 
+import pytest
+
 from tests.known_issues.test_workers import known
 from tests.scheduler.agents import AgentFleet, losses_of
 from tests.scheduler.labs import Lab
@@ -16,6 +18,7 @@ def test_a_preempted_workers_draws_outlast_a_move_of_the_scheduler():
     assert fleet.run() and losses_of(job) == {"preempted": 6}
 
 
+@pytest.mark.slow
 @known("while a fleet is new, each job holds back its last shard")
 def test_a_queue_of_jobs_on_a_new_fleet_keeps_near_the_ideal_schedule(monkeypatch):
     monkeypatch.setattr(AgentFleet, "CHECK_COST", math.inf)

@@ -16,6 +16,7 @@ def known(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
+@pytest.mark.slow
 @known("a restarted node cannot tell its disk from an old copy, so it waits for the one that is down")
 def test_jobs_go_on_when_a_node_restarts_while_another_is_down():
     async def scenario(world):

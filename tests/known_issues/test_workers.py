@@ -7,6 +7,8 @@ import pytest
 from tests.scheduler.fleet import Fleet, Machine, Plan
 from tests.scheduler.waves import RECORDS
 
+pytestmark = pytest.mark.slow
+
 
 def known(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)

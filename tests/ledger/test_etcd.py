@@ -108,11 +108,13 @@ def test_one_rotten_or_silent_member_is_outvoted(monkeypatch, odd, at):
         assert on_stand_ins(monkeypatch, values, use)[0].value == b"good"
 
 
+@pytest.mark.slow
 def test_no_member_seconds_itself(monkeypatch):
     with pytest.raises(Unavailable, match="different answers"):
         on_stand_ins(monkeypatch, [b"rotten", b"good", None], lambda store: store.read([b"k"]))
 
 
+@pytest.mark.slow
 def test_a_scan_is_never_older_than_the_last_read(monkeypatch):
     async def use(store):
         assert await store.scan(b"k", b"l")

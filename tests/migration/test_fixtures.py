@@ -13,6 +13,8 @@ from tests.migration.stored import from_fixture, unpack
 from tests.node.harness import cli, command, eventually
 from tests.plain_http import Api, report
 
+pytestmark = pytest.mark.integration
+
 RELEASES = "0.4", "0.5", "0.6", "0.7", "0.8", "0.9"
 
 

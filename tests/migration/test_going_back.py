@@ -2,11 +2,15 @@
 
 import subprocess
 
+import pytest
+
 from clippool.simulate.chaos import copies, damage
 from tests.migration.releases import python_of
 from tests.migration.test_rolling import cluster_of, restart
 from tests.node.harness import PATIENCE_S, cli
 from tests.node.test_operations import finish_jobs, start_jobs
+
+pytestmark = pytest.mark.integration
 
 OLD = "0.9.0"
 

@@ -19,6 +19,8 @@ from tests.migration.sdk_load import KINDS, TASK
 from tests.node.harness import cli, eventually
 from tests.plain_http import Api, report
 
+pytestmark = pytest.mark.integration
+
 OLD = "0.9.0"
 SDK_LOAD = Path(__file__).with_name("sdk_load.py")
 

@@ -21,6 +21,8 @@ from tests.migration.releases import prefix_of, python_of
 from tests.migration.stored import from_fixture, ledger_keys, on_ledger
 from tests.node.harness import cli, command, eventually
 
+pytestmark = pytest.mark.integration
+
 OLD = "0.3.0"
 NEVER_FINISHES_COPYING = """
 import asyncio, sys

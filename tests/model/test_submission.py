@@ -92,6 +92,7 @@ def test_a_bad_field_is_named(fields, named):
         parse(**fields)
 
 
+@pytest.mark.slow
 def test_any_interleaving_of_a_hundred_thousand_shards_fits():
     suites = random.Random(1).choices(range(10), k=100_000)
     ids = [[shard for shard, one in enumerate(suites) if one == suite] for suite in range(10)]

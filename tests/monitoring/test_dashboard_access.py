@@ -10,7 +10,7 @@ from tests.client.test_proxies import needs_nginx, nginx, tls_cluster  # noqa: F
 from tests.monitoring.browsing import finish, needs_chromium, region, sign_in, strict_page
 from tests.promises.test_teams import make_token
 
-pytestmark = needs_chromium
+pytestmark = [pytest.mark.integration, needs_chromium]
 
 
 def read_a_job(browser, cluster, url, job_id, **options):

@@ -15,7 +15,7 @@ from clippool.node import config
 from clippool.node.local import LocalCluster
 from tests.monitoring.browsing import finish, launch, needs_chromium, region, sign_in, strict_page
 
-pytestmark = needs_chromium
+pytestmark = [pytest.mark.integration, needs_chromium]
 
 
 def key_pin(url, ca):

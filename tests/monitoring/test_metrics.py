@@ -11,6 +11,8 @@ from prometheus_client.parser import text_string_to_metric_families
 import clippool
 from clippool.node.local import LocalCluster
 
+pytestmark = pytest.mark.integration
+
 PATIENCE_S = 60
 
 

@@ -10,6 +10,8 @@ from clippool.server import openapi
 from clippool.server.routing import Route
 from tests.promises.test_teams import make_token
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.fixture(scope="module")
 def document(cluster, fetch):

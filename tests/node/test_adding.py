@@ -17,6 +17,8 @@ from clippool.node.newcomer import Newcomer
 from clippool.node.operations import operate
 from tests.node.harness import PATIENCE_S, cli, command
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.fixture(scope="module")
 def shared(tmp_path_factory):

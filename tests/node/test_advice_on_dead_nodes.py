@@ -1,5 +1,7 @@
 """A command that waits for dead nodes names them, unless they are given up already."""
 
+import pytest
+
 from clippool.model.cluster import ClusterView, ReducerHealth
 from clippool.node.local import LocalCluster
 from clippool.node.operations import _waiting_for
@@ -22,6 +24,7 @@ def test_only_holders_that_are_not_given_up_are_to_be_given_up():
     assert _waiting_for(view, first.give_up(names[2:5]), "n3") == "; n6 is down"
 
 
+@pytest.mark.integration
 def test_a_change_of_the_ledger_names_the_dead_node_that_it_waits_for(tmp_path):
     with LocalCluster(tmp_path, nodes=5, reducers=1) as own:
         own.stop("n3")

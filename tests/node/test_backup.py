@@ -19,6 +19,8 @@ from clippool.node import backup_file
 from clippool.node.local import LocalCluster
 from tests.node.harness import cli, eventually
 
+pytestmark = pytest.mark.integration
+
 JOBS = 300
 FIXTURES = Path(__file__).parent.parent / "fixtures"
 

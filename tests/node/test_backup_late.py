@@ -57,6 +57,7 @@ async def back_up(world, path, monkeypatch, keep_s=1e10):
         return await backup._Backup(operator_of(world, monkeypatch, keep_s), writer).run()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("lacking", NODES)
 @pytest.mark.parametrize("why", ["missed", "damaged"])
 def test_late_reports_that_one_replica_lacks_are_in_the_backup(tmp_path, monkeypatch, lacking, why):
@@ -101,6 +102,7 @@ def test_the_jobs_of_a_restore_share_their_syncs(monkeypatch):
     run(scenario)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("why", ["lost", "expired"])
 def test_a_restore_keeps_the_refusal_for_late_reports_that_the_backup_lacks(tmp_path, monkeypatch, why):
     async def lose(world):
@@ -151,6 +153,7 @@ async def send_late(world, has_late):
         assert await report(world, "later", 0)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("has_late", [False, True])
 def test_a_restore_brings_back_what_expired_before_the_setting_was_raised(tmp_path, monkeypatch, has_late):
     async def scenario(world):
@@ -168,6 +171,7 @@ def test_a_restore_brings_back_what_expired_before_the_setting_was_raised(tmp_pa
     run(scenario)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_same", [False, True])
 def test_a_loss_is_restored_over_the_open_copy_of_its_own_job_only(tmp_path, monkeypatch, is_same):
     async def scenario(world):
@@ -192,6 +196,7 @@ def test_a_loss_is_restored_over_the_open_copy_of_its_own_job_only(tmp_path, mon
     run(scenario)
 
 
+@pytest.mark.slow
 def test_a_job_is_not_taken_over_until_its_restore_has_stored_its_late_reports(tmp_path, monkeypatch):
     async def make(world):
         await with_a_chain(world)
@@ -235,6 +240,7 @@ def test_a_shorter_setting_in_the_operators_file_costs_a_backup_nothing(tmp_path
     run(restore)
 
 
+@pytest.mark.slow
 def test_a_restore_repeats_a_page_whose_replicas_have_moved(tmp_path, monkeypatch):
     async def make(world):
         await with_a_chain(world)
@@ -257,6 +263,7 @@ def test_a_restore_repeats_a_page_whose_replicas_have_moved(tmp_path, monkeypatc
     run(restore, nodes=5)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("after", [supervised.Export, supervised.ListJobs])
 def test_a_job_that_expires_during_a_backup_is_not_named(tmp_path, monkeypatch, after):
     """Either the later listings say that it has expired, or they differ and the later copies are empty."""

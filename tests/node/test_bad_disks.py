@@ -137,6 +137,7 @@ def test_a_member_whose_database_has_an_unreadable_page_waits_to_be_copied(tmp_p
     asyncio.run(run())
 
 
+@pytest.mark.integration
 def test_a_slow_member_gives_way_and_starts_again_only_as_the_guard_allows(tmp_path, monkeypatch):
     async def gathered():
         return reports((2, 7), (2, 7), (3, 8), claimed="n0 n2", waiting="n1")

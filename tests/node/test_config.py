@@ -15,6 +15,7 @@ from tests.node.harness import cli
 LOOPBACK = ["127.0.0.1"] * 3
 
 
+@pytest.mark.integration
 def test_init_fits_twelve_nodes_in_200_ports_and_keeps_secrets_to_the_owner(tmp_path):
     printed = json.loads(
         cli("init", tmp_path, "--nodes", 12, "--port", 9000, "--reducers", 12, "--json").stdout

@@ -9,6 +9,8 @@ from clippool.node import etcd_install, etcd_program
 from clippool.node.etcd_program import Etcd
 from tests.node.harness import eventually, waiting
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.fixture
 def put_on_path(tmp_path, monkeypatch):

@@ -62,6 +62,7 @@ def loses_a_write(size, polls):
     return False
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("size", [2, 3, 4, 5])
 def test_a_quorum_always_forms_and_always_includes_the_furthest_log(size):
     assert not loses_a_write(size, polls=2)

@@ -18,6 +18,8 @@ from tests.node.harness import PATIENCE_S, cli, command, eventually, settle
 from tests.node.test_operations import replace
 from tests.plain_http import Api
 
+pytestmark = pytest.mark.integration
+
 
 def test_a_store_reads_again_after_the_ledgers_revision_has_fallen(cluster):
     async def scan_twice():

@@ -11,6 +11,8 @@ from clippool.node import wal
 from clippool.node.local import LocalCluster
 from tests.node.harness import Writer, by_rank, cli, copy_disk, eventually, settle, waiting
 
+pytestmark = pytest.mark.integration
+
 
 def last_segment(cluster, name):
     path = max(cluster.data_dir(name).glob("ledger/member/wal/*.wal"))

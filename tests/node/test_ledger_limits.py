@@ -18,6 +18,8 @@ from clippool.node.local import LocalCluster
 from clippool.simulate.chaos.sandbox import NoSandbox, Sandbox
 from tests.node.harness import Writer, by_rank, eventually, settle, waiting
 
+pytestmark = pytest.mark.integration
+
 NAMES = ["n1", "n2", "n3"]
 EXIT_NO_SANDBOX = 77
 

@@ -16,6 +16,8 @@ from clippool.client import body_of
 from clippool.node.local import LocalCluster
 from tests.node.harness import cli, command, eventually, settle, waiting
 
+pytestmark = pytest.mark.integration
+
 FIXTURES = Path(__file__).parents[1] / "fixtures"
 SHARDS = 40
 

@@ -1,4 +1,8 @@
+import pytest
+
 from clippool.node import ports
+
+pytestmark = pytest.mark.integration
 
 
 def test_a_cluster_avoids_the_ports_of_outgoing_connections(tmp_path, monkeypatch):

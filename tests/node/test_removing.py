@@ -28,6 +28,7 @@ def removing(cluster, name):
     return subprocess.Popen(["env", "--default-signal=INT", *remove])
 
 
+@pytest.mark.integration
 def test_two_at_once(tmp_path):
     with LocalCluster(tmp_path, nodes=5, reducers=1) as own:
         with removing(own, "n1") as first, removing(own, "n2") as second:
@@ -38,6 +39,7 @@ def test_two_at_once(tmp_path):
         assert "no node 'n11'" in cli("cluster", "remove", own.dir, "n11", code=1).stderr
 
 
+@pytest.mark.integration
 @pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGKILL])
 def test_one_that_is_interrupted_and_run_again(tmp_path, number):
     with LocalCluster(tmp_path, nodes=6, reducers=1, ledger_members=5) as own:
@@ -56,12 +58,14 @@ def five(tmp_path_factory):
         yield own
 
 
+@pytest.mark.integration
 @pytest.mark.parametrize("verb", ["remove", "drain"])
 def test_five_replicas_need_five_nodes(five, verb):
     assert "5 nodes must stay" in cli("cluster", verb, five.dir, "n5", "--timeout", 5, code=1).stderr
     assert not any(node.draining for node in five.config.nodes)
 
 
+@pytest.mark.slow
 def test_a_reducer_does_not_believe_two_ledger_members_of_five(five):
     async def scan():
         store = EtcdStore(five.config.nodes, five.config.tls(), trust_s=0.1)
@@ -86,6 +90,7 @@ def test_a_setting_that_cannot_work_is_refused(setting):
         msgspec.convert({setting: 0}, Tuning)
 
 
+@pytest.mark.integration
 def test_nodes_ask_for_accept_loss_once_two_dead_ones_are_drained_and_one_is_enough(tmp_path):
     with LocalCluster(tmp_path, nodes=5, reducers=1) as own:
         (api := Api(own)).urls = own.urls[:3]

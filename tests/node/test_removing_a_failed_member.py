@@ -6,6 +6,8 @@ import pytest
 from clippool.node.local import LocalCluster
 from tests.node.harness import cli
 
+pytestmark = pytest.mark.integration
+
 READ_ONLY = 'mount --bind "$0" "$0" && mount -o remount,bind,ro "$0" && exec "$@"'
 
 

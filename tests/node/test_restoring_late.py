@@ -12,6 +12,8 @@ from clippool.node.local import LocalCluster
 from tests.node.harness import cli, eventually
 from tests.plain_http import Api, assert_problem
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.fixture
 def new(tmp_path):

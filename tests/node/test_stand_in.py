@@ -1,8 +1,12 @@
 """`remove` waits for the node that takes a dead one's place."""
 
+import pytest
+
 from clippool.node.local import LocalCluster
 from tests.node.harness import PATIENCE_S, cli, eventually
 from tests.node.test_operations import connect, served, start_jobs
+
+pytestmark = pytest.mark.integration
 
 HOLD_COPIES = """
 import asyncio, pathlib

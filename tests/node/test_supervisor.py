@@ -19,6 +19,8 @@ from clippool.node.local import LocalCluster
 from clippool.node.ports import reserve_block_of
 from tests.node.harness import PATIENCE_S, cli, command, eventually
 
+pytestmark = pytest.mark.integration
+
 
 def test_children_are_restarted_and_none_outlives_its_supervisor(own):
     supervisor, *children = own.pids("n1")

@@ -48,6 +48,7 @@ def test_a_record_of_an_unknown_type_is_never_cut_off_as_a_torn_tail(read, writt
     assert (log.unknown_type, log.damaged, log.bad_tail) == (6, True, None)
 
 
+@pytest.mark.slow
 def test_no_flipped_bit_makes_the_log_seem_longer_or_stops_the_reader(read, written):
     draw = random.Random(0)
     for at in range(0, len(written), 3):
@@ -56,6 +57,7 @@ def test_no_flipped_bit_makes_the_log_seem_longer_or_stops_the_reader(read, writ
         assert log.damaged or log.position <= POSITION, at
 
 
+@pytest.mark.slow
 def test_a_log_cut_anywhere_is_torn_and_never_damaged(read, written):
     logs = [read(written[:size] + bytes(1000)) for size in range(16, len(written) + 7, 7)]
     positions = [log.position for log in logs]

@@ -41,6 +41,7 @@ CASES = st.builds(
 EXAMPLES = int(os.environ.get("CLIPPOOL_EXAMPLES", "150"))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(8))
 def test_a_search_finds_no_report_that_moves_the_estimate_past_the_bound(seed):
     rng = np.random.default_rng(seed)
@@ -55,6 +56,7 @@ def test_a_search_finds_no_report_that_moves_the_estimate_past_the_bound(seed):
     assert closest > 0.5  # else the search, or the bound, says little
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(4))
 def test_a_search_finds_no_lie_about_draws_that_moves_the_estimate_past_the_bound(seed):
     rng, corrected = np.random.default_rng(seed), 0
@@ -67,6 +69,7 @@ def test_a_search_finds_no_lie_about_draws_that_moves_the_estimate_past_the_boun
     assert corrected >= 5
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(8))
 def test_every_step_of_the_proof_holds_on_neighbours(seed):
     rng = np.random.default_rng(seed)
@@ -79,6 +82,7 @@ def test_every_step_of_the_proof_holds_on_neighbours(seed):
             assert not proof.broken_steps(*change), (case, change)
 
 
+@pytest.mark.slow
 @settings(max_examples=EXAMPLES, derandomize=True, deadline=None)
 @given(CASES, st.integers(0, 39), st.none() | REPORTS)
 def test_any_valid_reports_give_finite_figures_and_a_bound_that_holds(case, index, report):
@@ -97,6 +101,7 @@ def test_any_valid_reports_give_finite_figures_and_a_bound_that_holds(case, inde
         assert abs(changed.estimate - result.estimate) <= result.clip_bound < math.inf
 
 
+@pytest.mark.slow
 def test_ties_and_the_ends_of_the_float_range_give_finite_figures_and_a_bound_that_holds():
     rng = np.random.default_rng(0)
     for _ in range(500):
@@ -108,6 +113,7 @@ def test_ties_and_the_ends_of_the_float_range_give_finite_figures_and_a_bound_th
         assert move <= (result.clip_bound or math.inf), case
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("workers", [10, 50, 600])
 def test_the_bound_holds_as_one_report_tips_its_worker_in_and_out_of_suspicion(workers):
     rng = np.random.default_rng(workers)
@@ -138,6 +144,7 @@ def test_the_bound_holds_when_a_worker_loses_its_one_ordinary_report_to_a_liar(m
     assert case.pool().clip_bound < move
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(2))
 def test_the_proof_holds_where_few_workers_ran_each_group(seed):
     rng = np.random.default_rng(seed)
@@ -193,6 +200,7 @@ def test_naming_one_report_does_not_make_a_suite_of_anonymous_ones():
     assert abs(named.pool().estimate - case.pool().estimate) <= case.pool().clip_bound < 0.1
 
 
+@pytest.mark.slow
 def test_no_figure_depends_on_the_order_of_the_reports():
     rng = np.random.default_rng(0)
     for make in [hostile_case] * 100 + [case_with_draws] * 40:
@@ -234,6 +242,7 @@ def test_a_change_to_any_figure_comes_with_a_new_estimator_version():
     )
 
 
+@pytest.mark.integration
 def test_no_bit_depends_on_the_processors_vector_instructions(tmp_path):
     rng = np.random.default_rng(0)
     cases = [hostile_case(rng, counts=(30, 200, 2000)) for _ in range(40)]
@@ -263,6 +272,7 @@ def test_the_proof_holds_when_a_later_metric_gets_its_first_score():
     assert case.pool().suspect_workers == ["w0"]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("level", "own"), [(6, 30), (100, 30), (100, 3)])
 def test_a_far_group_on_workers_of_its_own_has_a_close_bound(level, own):
     rng, shards = np.random.default_rng(level), np.arange(600)

@@ -26,6 +26,7 @@ def flagged(result):
     return {name: list(shards) for name, shards in result.flags.items() if shards}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "family",
     ["pass 0.1%", "pass 99.9%", "lognormal 1.5", "rare costs, 0.1%", "5% hard tasks", "noise 10x, skew 1"],
@@ -39,11 +40,13 @@ def test_honest_scores_are_pooled_as_well_as_by_the_plain_mean(family, workers):
     assert row["interval"] >= LEAST_COVERAGE > 0.9
 
 
+@pytest.mark.slow
 def test_noise_that_truly_differs_is_weighed_nearly_as_by_an_oracle():
     row = honest(Cell("noise 1 or 10", 2000, 600, trials=200, seed=0))
     assert row["over_oracle"] < 1.15 and row["ours"]["rmse"] < 0.3
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("workers", [10, 50, 600])
 @pytest.mark.parametrize("lie", ["+7 sd", "+1e9 sd", "+20 sd, precision 1e9"])
 def test_a_tenth_of_the_workers_lying_far_off_are_cut_and_named(lie, workers):
@@ -94,6 +97,7 @@ BLOCK_LAYOUTS = {  # who runs each shard, and which shards are hard
 }
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("layout", BLOCK_LAYOUTS)
 @pytest.mark.parametrize("hard_cost", [1.2, 30])
 def test_the_interval_allows_for_a_worker_that_was_dealt_a_block_of_hard_shards(layout, hard_cost):

@@ -56,6 +56,7 @@ def test_a_few_workers_that_sometimes_send_the_wrong_unit_do_not_vouch_for_each_
     assert sum(abs(pool(x, 0.01, 20, workers=worker).estimate - 120) > 2 for x, worker in jobs) <= 2
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(12))
 def test_the_bound_holds_where_far_reports_gather_and_where_sizes_differ_within_groups(seed):
     rng = np.random.default_rng(seed)

@@ -46,6 +46,7 @@ def ten_suites(rng, fleet, rollouts, if_broken):
     return pooled(Run.of_passes(rng, rates, rollouts, worker), groups=group)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("fleet", "rollouts", "rate"), [(5, 1, 0.0), (12, 1, 0.0), (6, 20, 0.6)])
 @no_unseen_task()
 def test_a_worker_that_is_broken_on_one_suite_is_a_doubt_there(fleet, rollouts, rate):
@@ -54,6 +55,7 @@ def test_a_worker_that_is_broken_on_one_suite_is_a_doubt_there(fleet, rollouts, 
     assert np.median([np.ptp(own["5"].interval) for own in suites]) < 0.18 / np.sqrt(rollouts)
 
 
+@pytest.mark.slow
 def test_a_worker_that_halves_its_passes_in_one_suite():
     def covers(rng):
         worker, group = rng.integers(8, size=1200), SHARDS[:1200] // 200
@@ -76,6 +78,7 @@ def test_a_small_equal_group_whose_rollouts_all_tie_is_not_taken_for_exact(rate)
     assert sum(holds(result.interval_these_tasks, truth) for result in results) >= 56
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("shards", [2, 3, 5])
 def test_a_job_has_the_room_of_a_small_skewed_group_that_is_half_of_it(shards):
     group = np.arange(300 + shards) >= 300
@@ -92,6 +95,7 @@ def test_small_groups_of_passes_pass_on_no_more_room_than_their_range_has():
         assert pool_reports(alike, reports).interval == pytest.approx(pool_reports(spec, reports).interval)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("shards", "rate"), [(16, 0.8), (30, 0.9), (40, 0.07)])
 def test_two_odd_scores_seldom_convict_a_worker_in_a_small_job(shards, rate):
     runs = (Run.of_passes(rng, rate, 1, np.arange(shards) // 2) for rng in rngs(200))
@@ -129,6 +133,7 @@ def test_the_bound_holds_where_busy_workers_vote_from_a_sample(seed):
     assert largest_move(case, rng, 60)[0] <= case.pool().clip_bound
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("second", [[], [20], [20, 21]])
 @pytest.mark.parametrize("shards", [30, 32, 33, 64, 96])
 def test_the_bound_holds_where_one_report_changes_the_votes_that_a_pair_must_pass(shards, second):
@@ -144,6 +149,7 @@ def test_a_busy_worker_does_not_make_a_job_too_small_to_name_a_broken_one():
     assert pooled(run).suspect_workers == ["0"]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("busy", [15, 16, 17, 60])
 def test_the_bound_holds_where_a_busy_worker_makes_a_job_large_enough(busy):
     reports = [(1.0 * (at < 2), np.inf, 1, f"w{min(at // 2, 8)}") for at in range(16 + busy)]

@@ -14,6 +14,8 @@ from clippool.client.compare import compare_jobs
 from clippool.model.stop import Goal
 from tests.pooling.worlds import Run, compare, difference, holds, stop
 
+pytestmark = pytest.mark.slow
+
 TRIALS = int(os.environ.get("CLIPPOOL_TRIALS", "30"))
 CASES = []
 

@@ -81,6 +81,7 @@ def test_a_wrong_argument_is_named(changes, cause):
         pool(**{"estimates": [0.2, 0.4], "precisions": 90, "ns": 20} | changes)
 
 
+@pytest.mark.slow
 def test_the_reducers_entry_point_gives_the_same_bits_from_strided_rows():
     rng = np.random.default_rng(0)
     layout = [("shard", "u4"), ("values", "f8", (1, 3)), ("worker", "u8")]

@@ -129,6 +129,7 @@ def test_pool_refuses_a_provenance_of_another_shape():
             pool([0.5, 0.6], None, 1, provenance=wrong)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "world",
     [
@@ -221,6 +222,7 @@ def test_lost_draws_make_no_difference_between_two_runs_of_one_model(faults):
     assert holds(compare_jobs(a[0], None, b[0], None).interval, 0) and verify(*b).matches
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("faults", [{"lost": 0.1}, {"crashes": 0.1}])
 @pytest.mark.parametrize("in_baseline", [True, False])
 def test_lost_draws_give_a_goal_no_false_verdict(faults, in_baseline):

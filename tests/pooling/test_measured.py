@@ -26,6 +26,7 @@ def with_time_outs(rng, hung):
     return Run.of_rollouts(np.where(is_hung, limit, rng.uniform(10, 50, (600, 20))), IDS)
 
 
+@pytest.mark.integration
 @pytest.mark.parametrize("assignment", ["unknown", "random"])
 @pytest.mark.parametrize("pool_size", [1, 20])
 @pytest.mark.parametrize("decimals", [0, 9])
@@ -69,6 +70,7 @@ def test_claims_that_are_a_million_times_too_sharp_do_not_bear_each_other_out():
     assert set(result.flags["downweighted"]) >= set(np.flatnonzero(worker < 60))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(16))
 def test_the_bound_holds_where_one_report_decides_whether_claims_are_borne_out(seed):
     rng, settings = np.random.default_rng(seed), {}

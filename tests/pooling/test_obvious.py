@@ -18,6 +18,8 @@ from clippool.pooling.scramble import scrambled
 from clippool.pooling.survey import layouts
 from tests.pooling.hostile import brittle_case, hostile_case
 
+pytestmark = pytest.mark.slow
+
 
 def top(values, rank):
     return sorted(values, reverse=True)[rank - 1] if rank <= len(values) else 0

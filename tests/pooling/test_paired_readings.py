@@ -23,6 +23,7 @@ def with_shifted_workers(rng, *factors):
         yield Run.of_passes(rng, np.minimum(rates * np.where(worker < 30, factor, 1), 1), 20, worker)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("factors", [(1, 0.6), (0.6, 1), (1.4, 0.6)])
 def test_workers_that_differ_in_their_job_give_no_false_verdict(factors):
     assert sum(holds(compare(*with_shifted_workers(rng, *factors)).interval, 0) for rng in rngs(30)) >= 28
@@ -38,6 +39,7 @@ def test_a_goals_last_look_holds_that_either_jobs_workers_differ(factors):
         assert ended.widened.get("undecided", 0) > 0.03  # the workers move it by 0.024, either way
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("shards", "fleet", "kept"), [(1000, 300, 0.6), (2000, 200, 0.75)])
 def test_two_jobs_of_one_layout_in_which_other_workers_are_shifted(shards, fleet, kept):
     def covers(rng):
@@ -51,6 +53,7 @@ def test_two_jobs_of_one_layout_in_which_other_workers_are_shifted(shards, fleet
     assert sum(map(covers, rngs(20))) >= 18
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("shards", "rollouts", "fleet", "kept"), [(800, 10, 200, 0.6), (2000, 20, 600, 0.7)])
 def test_two_jobs_dealt_at_random_in_which_other_workers_are_shifted(shards, rollouts, fleet, kept):
     def covers(rng):
@@ -72,6 +75,7 @@ def test_a_goal_does_not_wait_to_compare_workers_where_each_runs_one_shard():
         assert b.pool(spec=spec).stop.shards == b.closed_by_0_8("b", spec)[0].result.stop.shards < 2000
 
 
+@pytest.mark.slow
 def test_a_baseline_with_a_worker_for_each_shard_does_not_excuse_a_fleet_that_repeats():
     def covers(rng):
         rates, worker = rng.beta(14, 6, 2000), rng.integers(600, size=2000)
@@ -89,11 +93,13 @@ def goal_on_a_fleet(rng, fleet, off, kept):
     return stop(a, b, rollouts_per_shard=20)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("kept", [0.43, 0.8])
 def test_a_goal_where_a_tenth_of_many_workers_are_off(kept):
     assert sum(holds(goal_on_a_fleet(rng, 600, 60, kept).interval, 0) for rng in rngs(10)) >= 9
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("fleet", [20, 600])
 def test_a_goal_still_stops_early_where_the_model_is_worse_on_every_worker(fleet):
     stops = [goal_on_a_fleet(rng, fleet, fleet, 0.93) for rng in rngs(10)]
@@ -147,6 +153,7 @@ def test_compare_does_not_repeat_an_earlier_releases_false_within():
     assert holds(found.interval, -0.2225) and found.difference < -0.15
 
 
+@pytest.mark.slow
 def test_compare_does_not_repeat_a_verdict_that_shifted_workers_gave_to_0_8():
     false = 0
     for rng in rngs(5):
@@ -176,6 +183,7 @@ def test_a_suite_of_small_tasks_does_not_narrow_a_tied_suite(rate, rollouts):
     assert compare(a, b, group=is_quiz).by_group["g0"].interval[1] > 0.1
 
 
+@pytest.mark.slow
 def test_a_comparison_of_skewed_costs_has_room_on_the_long_side():
     fields, held = {"group": np.arange(100) // 5, "value_range": None, "own_scores": True}, 0
     for rng in rngs(20):
@@ -191,6 +199,7 @@ def test_a_comparison_of_skewed_costs_has_room_on_the_long_side():
     assert held >= 0.93 * 400
 
 
+@pytest.mark.slow
 def test_small_groups_of_skewed_costs_that_rose_by_a_tenth():
     ids = np.arange(100)
 

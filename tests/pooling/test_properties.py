@@ -9,7 +9,11 @@ from clippool.client.compare import compare_jobs
 from clippool.model.stop import Goal
 from tests.pooling.worlds import Run, compare, difference, holds, stop
 
-pytestmark = [pytest.mark.filterwarnings("error"), pytest.mark.parametrize("seed", range(40))]
+pytestmark = [
+    pytest.mark.slow,
+    pytest.mark.filterwarnings("error"),
+    pytest.mark.parametrize("seed", range(40)),
+]
 
 
 def any_jobs(rng, shards=300):

@@ -34,6 +34,7 @@ def row_of(name, declared=""):
     return scheduled(Cell(name, 2000, 0, TRIALS, seed=0, declared=declared))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", SHOWN)
 def test_a_suite_that_shard_ids_show_is_counted_and_nobody_is_named(name):
     row = row_of(name)
@@ -41,6 +42,7 @@ def test_a_suite_that_shard_ids_show_is_counted_and_nobody_is_named(name):
     assert row["interval"] >= 0.8 and row["accused"] <= 0.1
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", [*HIDDEN, *(name for name in FAULTS if "no range" not in name)])
 def test_the_interval_holds_the_truth_where_the_estimate_cannot(name):
     row = row_of(name)
@@ -48,6 +50,7 @@ def test_the_interval_holds_the_truth_where_the_estimate_cannot(name):
     assert row["named"] == ("fails" in name and name in FAULTS)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", [name for name in SETUPS if "queue" in name or "ranges" in name])
 @no_unseen_task()
 def test_groups_remove_the_doubt(name):
@@ -140,6 +143,7 @@ def test_declaring_many_small_groups_does_not_cut_the_costly_tasks(size, named):
     assert 0 in pool_scores(scores, groups=np.arange(2000) // size, workers=workers).flags["downweighted"]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("size", [10, 35])
 def test_the_interval_allows_for_liars_that_set_the_scale_of_small_groups(size):
     rng, covered = np.random.default_rng(size), 0

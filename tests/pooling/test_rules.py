@@ -19,6 +19,7 @@ RULES = [
 ]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("rule", RULES)
 def test_the_rule_holds(rule):
     for seed in range(JOBS):
@@ -103,6 +104,7 @@ def test_a_liar_that_ran_a_group_alone_is_cut_and_named(lie):
     assert rates.mean() - 0.03 < result.interval[0] < rates.mean() < result.interval[1] < rates.mean() + 0.03
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("value", [None, 0.75, 50])
 @pytest.mark.parametrize("size", [2000, 400, 20])
 @pytest.mark.parametrize("by_task", [False, True])
@@ -132,6 +134,7 @@ def test_two_runaway_tasks_stay_in_the_interval_and_accuse_nobody():
     assert rules.holds(result, x.mean()) and not result.suspect_workers
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("kind", ["pass", "cost"])
 def test_many_honest_groups_name_nobody(kind):
     rng, named = np.random.default_rng(0), 0

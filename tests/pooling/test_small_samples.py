@@ -15,6 +15,7 @@ def rng():
     return np.random.default_rng(0)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("tasks", [5, 20, 89])
 def test_single_passes_get_clopper_and_pearsons_interval(tasks):
     for passes in range(tasks + 1):
@@ -48,6 +49,7 @@ def test_a_costly_suite_does_not_widen_the_comparison_of_a_cheap_one_whose_tasks
     assert np.ptp(found.by_group["g0"].interval) < 0.2
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("sigma", "by", "others", "shape"), [(1.5, 1.1, 1.1, 10), (1, 0.8, 2, 100)])
 def test_a_comparison_of_groups_of_five_skewed_costs(sigma, by, others, shape):
     def covered(rng):
@@ -77,6 +79,7 @@ def test_an_equal_group_of_two_skewed_tasks_beside_tasks_that_are_alike():
     assert sum(covers(np.random.default_rng(seed)) for seed in range(200)) >= 186
 
 
+@pytest.mark.slow
 def test_a_worker_that_halves_its_passes_on_fifteen_tasks_of_one_suite():
     def covers(rng):
         worker, group = rng.integers(4, size=180), IDS[:180] // 60

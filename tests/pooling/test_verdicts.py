@@ -6,6 +6,8 @@ import pytest
 from benchmarks.compare import final_job
 from clippool.client.compare import compare_jobs
 
+pytestmark = pytest.mark.slow
+
 
 def costs(rng):
     return rng.lognormal(0, 0.3, (2000, 20))

@@ -6,6 +6,8 @@ import pytest
 
 from tests.plain_http import assert_problem, new_id
 
+pytestmark = pytest.mark.integration
+
 
 def submit(api, **spec):
     job = new_id()

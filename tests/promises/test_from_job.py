@@ -6,6 +6,8 @@ import pytest
 
 from tests.plain_http import Api, assert_problem, new_id, report
 
+pytestmark = pytest.mark.integration
+
 SPEC = {"shards": 10, "deadline_s": 600}
 
 

@@ -5,6 +5,8 @@ import pytest
 
 from benchmarks.calibration.setups import SETUPS, Job, draw, pass_rates
 
+pytestmark = pytest.mark.integration
+
 SHARDS = 2000
 
 

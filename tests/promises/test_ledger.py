@@ -3,9 +3,13 @@
 import os
 import signal
 
+import pytest
+
 from clippool.node.local import LocalCluster
 from tests.node.harness import cli, eventually
 from tests.plain_http import Api
+
+pytestmark = pytest.mark.integration
 
 
 def run_jobs(api, count):

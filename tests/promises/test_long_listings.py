@@ -2,8 +2,12 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from clippool.node.local import LocalCluster
 from tests.plain_http import Api
+
+pytestmark = pytest.mark.integration
 
 SPEC = {"shards": 1, "deadline_s": 600, "labels": {f"l{n}": "x" * 300 for n in range(200)} | {"kind": "wide"}}
 

@@ -14,6 +14,8 @@ from tests.node.harness import cli
 from tests.plain_http import new_id, report
 from tests.promises.test_teams import make_token
 
+pytestmark = pytest.mark.integration
+
 SCORES = [1, 0, 0, 1]
 
 

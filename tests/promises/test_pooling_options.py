@@ -6,6 +6,8 @@ import pytest
 import clippool
 from tests.plain_http import report
 
+pytestmark = pytest.mark.integration
+
 SHARDS = 200
 
 

@@ -1,6 +1,10 @@
 """A rerun replaces a broken worker's reports, and a late report is kept."""
 
+import pytest
+
 from tests.plain_http import assert_problem, new_id, report
+
+pytestmark = pytest.mark.integration
 
 
 def codes(receipt):

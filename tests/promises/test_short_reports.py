@@ -6,6 +6,8 @@ import clippool
 from clippool.client.audit import verify
 from tests.plain_http import assert_problem, new_id, report
 
+pytestmark = pytest.mark.integration
+
 
 def test_a_job_with_a_twentieth_of_its_planned_scores_is_not_final(api, client):
     job = api.submit(rollouts_per_shard=20, value_range=[0, 1])

@@ -13,6 +13,8 @@ import pytest
 import clippool
 from tests.plain_http import Api
 
+pytestmark = pytest.mark.integration
+
 MIB = 2**20
 SHARDS = 300_000
 MAX_GROWTH_MIB = 300  # the budget, one answer in the making, and what the allocator keeps

@@ -13,6 +13,8 @@ from clippool.node.local import LocalCluster
 from clippool.wire.stream import upgrade_request
 from tests.plain_http import Api, report
 
+pytestmark = pytest.mark.integration
+
 RECORDS, SAVED = 6, 4
 
 

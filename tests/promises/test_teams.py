@@ -13,6 +13,8 @@ from clippool.wire import stream
 from tests.node.harness import cli, eventually
 from tests.plain_http import Api, assert_problem, new_id, report
 
+pytestmark = pytest.mark.integration
+
 SPEC = {"shards": 10, "deadline_s": 600}
 
 

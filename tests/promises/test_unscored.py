@@ -1,7 +1,11 @@
 """Rollouts with no score count against coverage."""
 
+import pytest
+
 from tests.commands import run
 from tests.plain_http import report
+
+pytestmark = pytest.mark.integration
 
 
 def test_a_job_with_every_shard_but_too_few_scores_is_never_final(api):

@@ -70,6 +70,7 @@ class Reducer:
         return sum(answers) / seconds, answers.count(False) / seconds, longest_s
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("maps_s", [(0.5,), (10,), (1, 10, 40)])
 @pytest.mark.parametrize("times", [2, 5])
 @pytest.mark.parametrize("machine", [0.4, 1, 2.5])
@@ -119,6 +120,7 @@ def test_the_largest_jobs_leave_room_for_small_ones(metrics):
     assert all(reducer.submit() for _ in range(200))
 
 
+@pytest.mark.slow
 def test_a_job_pays_for_its_shards_metrics_and_groups():
     groups = {f"g{index}": [(2 * index, 2 * index + 1)] for index in range(1000)}
     wide = Spec(2000, 3600, metrics=large(1, 16).metrics, groups=groups)
@@ -177,6 +179,7 @@ def test_a_brief_surge_does_not_leave_a_steady_load_refused():
     assert reducer.run(0.97 * USUAL_CAPACITY, 60)[1] == 0
 
 
+@pytest.mark.slow
 def test_a_surge_leaves_room_for_the_return_of_a_replica_that_is_down():
     def accepted(has_replica_down):
         reducer = Reducer()

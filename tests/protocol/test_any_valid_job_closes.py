@@ -18,6 +18,8 @@ from clippool.protocol.outcome import Sealed, conclude, pool_reports
 from clippool.protocol.values import Entry, Reports, row_dtype
 from clippool.stopping import Rule, Scores
 
+pytestmark = pytest.mark.slow
+
 SEEDS_PER_TEST = 100
 
 

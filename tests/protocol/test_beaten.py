@@ -83,6 +83,7 @@ def after_redo(reports, workers):
     return table
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("room", [1, 1000])
 @pytest.mark.parametrize("seed", range(20))
 def test_what_is_kept_does_not_depend_on_the_order_or_the_repeats(seed, room, monkeypatch):
@@ -97,6 +98,7 @@ def test_what_is_kept_does_not_depend_on_the_order_or_the_repeats(seed, room, mo
         assert tables[0].column("values")[:, 0, 0].tolist() == [best[shard][3] for shard in sorted(best)]
 
 
+@pytest.mark.slow
 def test_a_flood_on_one_shard_is_bounded_and_leaves_each_other_shard_its_runner_up():
     pairs = [(shard, worker, 1, 0.5, 1, worker) for shard in range(SHARDS) for worker in (1, 2)]
     table = after_redo(pairs + [(0, 3, 1, 0.5, 1, worker) for worker in range(3, 2001)], [1])
@@ -136,6 +138,7 @@ def test_reports_that_the_proposer_had_missed_do_not_all_go_with_a_redo(monkeypa
     assert not any(one.reports for one in cluster.sent if isinstance(one, Accept))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(10))
 def test_thinning_keeps_each_report_that_some_replica_has_nothing_as_good_as(seed, monkeypatch):
     monkeypatch.setattr(beaten, "MIN_ROOM", 1)

@@ -72,6 +72,7 @@ def random_rows(metrics):
     return [row() for _ in range(3000)]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_closed", [False, True])
 @pytest.mark.parametrize("metrics", [(), ("pass",), ("cost", "pass"), ("other", "pass")])
 def test_rows_in_bulk_get_the_votes_that_each_would_get_alone(is_closed, metrics):
@@ -82,6 +83,7 @@ def test_rows_in_bulk_get_the_votes_that_each_would_get_alone(is_closed, metrics
     assert len({vote for vote, _ in in_bulk[0]}) >= (3 if "other" in metrics else 6)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("rows_a_frame", [1, 7, 3000])
 @pytest.mark.parametrize("metrics", [(), ("pass",), ("cost", "pass")])
 def test_a_closed_jobs_gate_takes_only_rows_that_the_rules_call_late(monkeypatch, metrics, rows_a_frame):
@@ -145,6 +147,7 @@ def recover_all_but_the_job(cluster, name):
     replica.recover([], 0)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("case", ["closed", "unknown_job", "invalid", "unavailable"])
 def test_a_flood_of_exceptions_takes_no_python_step_for_each_row(case):
     cluster = Cluster.with_job(shards=FLOOD, value_range=(0, 1))

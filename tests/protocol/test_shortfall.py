@@ -14,6 +14,8 @@ from clippool.protocol.shortfall import MAX_ERROR
 from clippool.protocol.tables import Tables
 from clippool.protocol.values import Reports
 
+pytestmark = pytest.mark.integration
+
 SHARDS, METRICS = 12, 3
 
 

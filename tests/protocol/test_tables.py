@@ -57,6 +57,7 @@ def table_of(runs, tables=None, key=1, shards=SHARDS):
     return table
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(100))
 def test_each_shard_counts_once_whatever_the_order_and_the_repeats(seed):
     rng = random.Random(seed)
@@ -94,6 +95,7 @@ def test_jobs_never_get_each_others_reports_as_cells_are_reused_and_the_array_gr
     assert all(table.snapshot(Names(NAMES))[0].rows == rows for table, rows in held.values())
 
 
+@pytest.mark.integration
 @pytest.mark.parametrize(
     ("module", "tests"),
     [

@@ -19,6 +19,8 @@ from tests.promises.test_teams import make_token
 from tests.record.fleets import Lab, compared
 from tests.worker.crew import TIMEOUT_S, wait_for
 
+pytestmark = pytest.mark.integration
+
 SHARDS, FAULTY = 300, {f"w{one}" for one in range(60)}
 SPEC = {"shards": SHARDS, "deadline_s": 600, "rollouts_per_shard": 20, "value_range": (0, 1), "seed": 1}
 

@@ -67,6 +67,7 @@ def test_compare_repeats_the_verdict_of_a_goal_that_had_doubts(runs):
     assert found.interval == job.result.stop.interval and found.doubted_workers == DOUBTED
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "case",
     [

@@ -26,6 +26,7 @@ def test_workers_that_are_a_little_off_are_doubted_and_hardly_any_other(workers,
     assert names(range(off)) <= lab.doubted and len(lab.doubted) <= 1.5 * off + workers // 50
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "lab",
     [

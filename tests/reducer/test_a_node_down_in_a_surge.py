@@ -39,6 +39,7 @@ def test_the_closes_of_a_dead_first_replica_are_shared(monkeypatch):
     run(scenario)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("longest_turn_s", [0.3, 1, 2])
 def test_every_submit_gets_201_or_a_true_429_while_the_queues_grow(longest_turn_s, monkeypatch):
     async def fall_behind(loop):

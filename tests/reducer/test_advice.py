@@ -2,7 +2,11 @@
 
 import asyncio
 
+import pytest
+
 from tests.reducer.staging import restart, run, until
+
+pytestmark = pytest.mark.slow
 
 
 def test_a_node_that_keeps_coming_back_is_not_called_gone():

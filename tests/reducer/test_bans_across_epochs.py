@@ -2,6 +2,8 @@
 
 import asyncio
 
+import pytest
+
 from clippool.model.codec import to_json
 from clippool.model.errors import Unavailable
 from clippool.model.fleet import Ruling, Verdict
@@ -10,6 +12,7 @@ from clippool.server.routing import Request
 from tests.reducer.staging import links_of, restart, run, until
 
 
+@pytest.mark.slow
 def test_a_replica_that_has_lost_its_promises_does_not_confirm_a_ban():
     """The silent one may have a result that rests on such a promise."""
 

@@ -57,6 +57,7 @@ def test_a_full_budget_shuts_out_neither_small_calls_nor_another_token():
     assert got[9:12] == [429, 200, 200]
 
 
+@pytest.mark.slow
 def test_small_calls_have_a_limit_across_connections():
     assert statuses(*[(b"a", "/wait", b"")] * 50_001, (b"b", "/wait", b""))[-4:] == [200, 429, 200, 200]
 

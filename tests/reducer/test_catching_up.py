@@ -58,6 +58,7 @@ def holds(world, job_id):
     return key_of(job_id) in archive and archive.index("counted").get(key_of(job_id))
 
 
+@pytest.mark.integration
 def test_jobs_that_a_replica_never_heard_of_reach_it_within_seconds_and_no_archive_is_walked(monkeypatch):
     def counting(index, *args):
         calls["scan"] += 1
@@ -77,6 +78,7 @@ def test_jobs_that_a_replica_never_heard_of_reach_it_within_seconds_and_no_archi
     run(scenario)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("kind", ["results", "counted"])
 def test_a_replica_that_cannot_get_what_it_missed_is_not_healthy(kind, monkeypatch):
     async def fail_for_kind(archive, asked, *args):
@@ -123,6 +125,7 @@ def test_a_replica_that_was_paused_is_healthy_only_once_it_has_what_closed_meanw
     run(scenario)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("how", ["pause", "cut", "restart", "wipe"])
 def test_one_nodes_absence_never_makes_the_others_unhealthy(how):
     async def scenario(world):
@@ -147,6 +150,7 @@ def test_one_nodes_absence_never_makes_the_others_unhealthy(how):
     run(scenario)
 
 
+@pytest.mark.slow
 def test_a_node_that_returns_reads_each_late_report_once_and_the_others_read_none_back(monkeypatch):
     async def counting(archive, kind, keys, *args):
         read[kind] += len(keys)
@@ -178,6 +182,7 @@ def test_a_node_that_returns_reads_each_late_report_once_and_the_others_read_non
     run(scenario)
 
 
+@pytest.mark.slow
 def test_a_busy_cluster_refills_a_node_more_slowly_and_its_vote_comes_first(monkeypatch):
     async def refill_s(world):
         restart(world, "n0", empty=True)
@@ -216,6 +221,7 @@ def test_a_replica_that_is_further_behind_than_the_news_go_compares_archives(mon
     run(scenario)
 
 
+@pytest.mark.slow
 def test_a_recovering_replica_pulls_no_table_of_the_jobs_that_close_meanwhile(monkeypatch):
     def stall_recovery(network, reducer, frame):
         kind = type(decode_envelope(frame)[2])

@@ -20,6 +20,7 @@ ASKED = Submission.of(Spec(shards=2, deadline_s=600))
 JOBS, SOON_S = 600, 0.9
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("third", "seed"), [("up", 0), ("down", 1), ("killed", 2), ("returning", 1)])
 def test_each_copy_gets_201_or_429_whatever_the_third_node_does(third, seed, monkeypatch):
     async def copy(world, job_id, name, after_s):

@@ -11,6 +11,8 @@ from clippool.model.submission import Submission
 from clippool.server.routing import Request
 from tests.reducer.staging import run, until
 
+pytestmark = pytest.mark.slow
+
 TASKS = [f"t:f{number}" for number in range(12)]
 
 

@@ -29,6 +29,7 @@ def test_clients_and_then_peers_are_kept_from_the_last_files(number, are_closed,
     assert asyncio.run(run()) == are_closed
 
 
+@pytest.mark.integration
 @pytest.mark.parametrize(
     "work",
     [costs.Heavy(signal.raise_signal, signal.SIGUSR1), costs.Heavy(bytearray, 2**60)],

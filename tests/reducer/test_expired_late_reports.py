@@ -15,6 +15,8 @@ from tests.reducer.test_late_gaps import healthy, set_clocks
 from tests.reducer.test_late_proofs import is_called_lost, rebuild_each
 from tests.reducer.test_late_reports import NODES, close_with_shard_0, drop_logs, send, taken_over
 
+pytestmark = pytest.mark.slow
+
 AGE_S = 1000  # of the old job, when a later one comes to share its segment
 
 

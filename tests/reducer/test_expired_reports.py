@@ -2,6 +2,8 @@
 
 import asyncio
 
+import pytest
+
 from clippool.model.spec import key_of
 from clippool.node import backup
 from clippool.storage.store import SegmentStore
@@ -9,6 +11,8 @@ from tests.node.test_backup_late import back_up, operator_of
 from tests.reducer.staging import finish, restart, run, until
 from tests.reducer.test_late_gaps import healthy, set_clocks
 from tests.reducer.test_late_reports import drop_logs
+
+pytestmark = pytest.mark.slow
 
 
 async def expire(world):

@@ -50,6 +50,7 @@ async def close_beside(world, kind, trip_s, via="n1/0"):
     return len(result.counted)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("trip_s", [0.15, 0.6])
 @pytest.mark.parametrize("kind", REQUESTS)
 def test_a_close_waits_for_it(kind, trip_s):

@@ -15,6 +15,8 @@ from clippool.server.following import Follower
 from tests.reducer.staging import links_of, run
 from tests.seeded import fakes
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.fixture
 def without_ledger(monkeypatch):

@@ -48,6 +48,7 @@ def scenario(test):
     return lambda: run(test)
 
 
+@pytest.mark.slow
 @scenario
 async def test_a_replica_that_gets_a_close_after_the_redo_ignores_it(world):
     team, held = await Team(world).submit(close="hold"), []
@@ -97,6 +98,7 @@ async def test_a_redo_of_the_anonymous_worker_voids_its_reports(world):
     assert list((await team.call("redo", [], [""])).shards) == [0]
 
 
+@pytest.mark.slow
 @scenario
 async def test_restarts_neither_close_nor_keep_sealing_a_job_that_waits_for_new_reports(world):
     old, redone = [await Team(world, name).submit(min_coverage=0.5) for name in ("old", "redone")]
@@ -119,6 +121,7 @@ async def test_restarts_neither_close_nor_keep_sealing_a_job_that_waits_for_new_
     assert [(await team.read()).result.closed_by for team in (heir, redone)] == ["inferred"] * 2
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("shards", [10, 9])
 def test_a_job_closes_when_a_whole_report_replaces_a_short_one(shards):
     async def staged(world):
@@ -181,6 +184,7 @@ async def test_replicas_that_each_hold_a_losing_short_report_still_close_the_job
     assert (await team.read()).status == "final"
 
 
+@pytest.mark.slow
 @scenario
 async def test_a_note_that_one_replica_missed_reaches_it_though_no_report_comes(world):
     team = await Team(world).submit()
@@ -194,6 +198,7 @@ async def test_a_note_that_one_replica_missed_reaches_it_though_no_report_comes(
     assert all(job.note().map_ended for job in team.replicas())
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("frame", ["  File run.py, in rollout\n", "│ run.py ─────────── │\n"])
 @pytest.mark.parametrize("distinct", [False, True])
 def test_the_texts_of_many_failures_are_bounded_and_keep_their_cause(frame, distinct):
@@ -246,6 +251,7 @@ async def test_a_second_close_that_expects_more_waits_for_those_shards_too(world
     assert await team.report(range(8, 10)) == []
 
 
+@pytest.mark.slow
 @scenario
 async def test_a_deadline_stands_still_while_restarted_nodes_wait_for_the_last(world):
     team = await Team(world).submit(deadline_s=20)

@@ -10,6 +10,8 @@ from clippool.server.auth import Auth
 from clippool.server.http import Http
 from clippool.server.routing import Response, Route, Router
 
+pytestmark = pytest.mark.integration
+
 WHOLE = b"POST /echo HTTP/1.1\r\nHost: h\r\nContent-Length: 4\r\n\r\nbody"
 HALF = b"GET /healthz HTTP/1.1\r\nHost: h\r\n" + b"X: %b\r\n" % (b"a" * 1000) * 20
 

@@ -52,6 +52,7 @@ def proposer_of(world, job_id):
     return world.map.placement_of(key_of(job_id)).reducers[0].split("/")[0]
 
 
+@pytest.mark.slow
 def test_heavy_jobs_that_fall_due_together_are_each_pooled_once(poolings):
     async def scenario(world):
         for job_id in ids:
@@ -63,6 +64,7 @@ def test_heavy_jobs_that_fall_due_together_are_each_pooled_once(poolings):
     run(scenario)
 
 
+@pytest.mark.slow
 def test_a_job_with_few_reports_and_many_groups_is_pooled_beside_the_event_loop(poolings):
     async def scenario(world):
         await fill(world, "heavy", shards=1000)
@@ -95,6 +97,7 @@ def test_another_replica_takes_over_from_a_proposer_that_dies_while_it_pools(poo
     run(scenario)
 
 
+@pytest.mark.slow
 def test_hundreds_of_redos_at_once_each_get_a_generation_of_their_own():
     async def scenario(world):
         world.weather.write_s = 0.01

@@ -28,6 +28,7 @@ async def late_shards(world, closed):
     return (await world.call(lambda reducer: reducer.jobs.late(closed), "n2/0")).array["shard"].tolist()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("skew_s", [0, 100, -100])
 @pytest.mark.parametrize("misses_the_close", [False, True])
 def test_a_beaten_report_is_not_kept_as_late_and_later_ones_are(misses_the_close, skew_s):
@@ -50,6 +51,7 @@ def test_a_beaten_report_is_not_kept_as_late_and_later_ones_are(misses_the_close
     run(scenario)
 
 
+@pytest.mark.slow
 def test_a_refused_report_is_not_kept_by_a_replica_that_knows_its_job_only_from_an_archive():
     async def scenario(world):
         team, release = Team(world), hold(world)

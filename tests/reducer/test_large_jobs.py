@@ -63,6 +63,7 @@ def test_closing_and_reading_it_never_moves_more_than_a_slice_at_once(copied, mo
     run(scenario, nodes=4)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("knows_the_job", [False, True])
 def test_a_replica_that_missed_the_reports_pulls_one_slice_after_another(knows_the_job, monkeypatch):
     def on_copy(replica, copy, now):
@@ -128,6 +129,7 @@ def test_a_restarted_replica_gets_a_better_report_of_a_shard_that_it_has():
     run(scenario)
 
 
+@pytest.mark.slow
 def test_it_is_written_again_in_slices_while_reports_come_and_a_restart_has_them_all(copied):
     async def scenario(world):
         world.segment_turnover = 1
@@ -152,6 +154,7 @@ def test_it_is_written_again_in_slices_while_reports_come_and_a_restart_has_them
     run(scenario)
 
 
+@pytest.mark.integration
 def test_a_peek_and_progress_see_every_saved_report_and_move_a_slice_at_a_time(copied):
     async def scenario(world):
         await submit(world, "job", shards=SHARDS)

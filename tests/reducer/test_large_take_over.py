@@ -53,6 +53,7 @@ def test_its_frames_are_a_small_part_of_its_table(monkeypatch):
     assert largest_frame(monkeypatch) < 900 * ROW_BYTES / 4
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_decided", [False, True])
 def test_the_reports_outlive_a_restart_of_every_node_and_an_empty_disk(is_decided, monkeypatch):
     def on_decide(replica, decide: Decide, now):

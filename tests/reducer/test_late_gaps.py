@@ -23,6 +23,8 @@ from tests.reducer.test_late_reports import (
 )
 from tests.seeded.world import Machine
 
+pytestmark = pytest.mark.slow
+
 
 async def healthy(world):
     await until(lambda: not world.waiting())

@@ -22,6 +22,7 @@ async def send_many(world, shard, numbers, name="n1/0"):
     return await world.call(lambda reducer: reducer.ingest.save("looping", rows, ()), name)
 
 
+@pytest.mark.slow
 def test_a_closed_job_refuses_late_rivals_past_its_limit():
     async def scenario(world):
         await close_with_shard_0(world)
@@ -60,6 +61,7 @@ def test_a_closed_job_refuses_late_rivals_from_the_batch_after_its_limit(monkeyp
     run(scenario)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("shard", [0, 1])
 def test_no_replica_keeps_what_a_full_shard_refused_and_other_shards_take_theirs(shard, monkeypatch):
     async def scenario(world):

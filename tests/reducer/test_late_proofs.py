@@ -55,6 +55,7 @@ async def explained(world, shard):
     return await world.call(lambda reducer: reducer.reading.explain("old", shard), "n1/0")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("what", ["last record", "folder"])
 def test_a_late_report_that_both_its_holders_lose_at_once_is_called_lost(what, monkeypatch, tmp_path):
     async def scenario(world):
@@ -75,6 +76,7 @@ def test_a_late_report_that_both_its_holders_lose_at_once_is_called_lost(what, m
     run(scenario)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("what", ["first record", "last record", "folder"])
 @pytest.mark.parametrize("is_ahead", [False, True])
 def test_two_damaged_disks_are_mended_from_a_third_that_has_everything(what, is_ahead, monkeypatch):
@@ -105,6 +107,7 @@ def test_one_damaged_disk_that_no_copy_is_proven_to_equal_is_mended_before_it_is
     run(scenario)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("reports_in_older", [0, 1])
 def test_only_a_backup_that_has_all_the_lost_late_reports_mends_them(reports_in_older, tmp_path, monkeypatch):
     async def scenario(world):
@@ -126,6 +129,7 @@ def test_only_a_backup_that_has_all_the_lost_late_reports_mends_them(reports_in_
     run(scenario)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("reports_in_older", [0, 1])
 @pytest.mark.parametrize("what", ["first record", "folder"])
 def test_a_loss_that_a_backup_lists_needs_the_same_proof(reports_in_older, what, tmp_path, monkeypatch):
@@ -155,6 +159,7 @@ def test_a_loss_that_a_backup_lists_needs_the_same_proof(reports_in_older, what,
     run(restore)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("what", ["first record", "last record", "folder"])
 @pytest.mark.parametrize("is_new_cluster", [False, True])
 def test_a_whole_backup_mends_late_reports_that_were_stored_with_repeats(
@@ -191,6 +196,7 @@ def test_a_whole_backup_mends_late_reports_that_were_stored_with_repeats(
         run(restore)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("what", ["last record", "folder"])
 def test_a_backup_from_before_the_upgrade_mends_them_too(what, tmp_path, monkeypatch):
     async def scenario(world):
@@ -226,6 +232,7 @@ def test_a_shard_whose_late_report_may_be_lost_is_not_called_missing():
     run(scenario)
 
 
+@pytest.mark.slow
 def test_a_missing_shard_says_when_its_late_reports_have_expired():
     async def scenario(world):
         await close_with_shard_0(world)
@@ -236,6 +243,7 @@ def test_a_missing_shard_says_when_its_late_reports_have_expired():
     run(scenario)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("has_late", [False, True])
 def test_expired_late_reports_that_a_restore_brought_back_outlast_rebuilds_and_moves(
     has_late, tmp_path, monkeypatch

@@ -111,6 +111,7 @@ def test_ranking_in_slices_keeps_the_earliest_of_each_different_row(slice_rows, 
         assert listed(ranked(parts)) == list(earliest.values())
 
 
+@pytest.mark.slow
 def test_ranking_hashing_and_reading_a_shard_make_no_needless_copy(monkeypatch):
     monkeypatch.setattr(values, "SLICE_BYTES", 2**16)
     monkeypatch.setattr(stored, "MAX_UNSORTED_BYTES", 2**20)

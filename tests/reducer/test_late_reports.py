@@ -56,6 +56,7 @@ async def held_by(world, node):
     return late.array["shard"].tolist() if late else []
 
 
+@pytest.mark.slow
 def test_every_rival_is_kept_and_the_job_that_takes_them_over_chooses():
     async def scenario(world):
         await close_with_shard_0(world)
@@ -73,6 +74,7 @@ def test_every_rival_is_kept_and_the_job_that_takes_them_over_chooses():
     run(scenario)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("missed_by", NODES)
 def test_the_earliest_rival_counts_though_a_replica_got_it_last(missed_by, monkeypatch):
     async def scenario(world):
@@ -90,6 +92,7 @@ def test_the_earliest_rival_counts_though_a_replica_got_it_last(missed_by, monke
     run(scenario)
 
 
+@pytest.mark.slow
 def test_a_differing_report_for_a_counted_shard_is_kept_and_said_to_conflict():
     async def scenario(world):
         await close_with_shard_0(world)
@@ -115,6 +118,7 @@ def test_one_replica_cannot_call_a_differing_report_saved():
     run(scenario)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("how", ["paused", "frames lost"])
 def test_a_busy_replica_copies_the_late_reports_that_it_missed(how, monkeypatch):
     async def scenario(world):
@@ -166,6 +170,7 @@ def spoil(world, node, what):
         folder.write(name, at, bytes(200), sync=True)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("what", ["first record", "last record", "folder"])
 def test_damaged_late_reports_are_mended_before_the_replica_is_healthy(what):
     async def scenario(world):
@@ -180,6 +185,7 @@ def test_damaged_late_reports_are_mended_before_the_replica_is_healthy(what):
     run(scenario)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("what", ["first record", "last record", "folder"])
 def test_a_damaged_replica_does_not_vouch_for_late_reports_until_it_has_asked_the_others(what):
     async def scenario(world):
@@ -199,6 +205,7 @@ def test_a_damaged_replica_does_not_vouch_for_late_reports_until_it_has_asked_th
     run(scenario)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("what", ["first record", "last record", "file", "folder"])
 def test_late_reports_that_no_replica_can_read_are_called_lost(what):
     async def scenario(world):
@@ -247,6 +254,7 @@ def test_every_replica_learns_when_a_report_that_was_sent_again_first_came(monke
     run(scenario)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_last_copy", [False, True])
 def test_a_move_keeps_a_silent_leaver_just_if_it_may_have_the_last_copy(is_last_copy, monkeypatch):
     async def scenario(world):
@@ -317,6 +325,7 @@ def test_a_lost_folder_costs_nothing_that_the_logs_still_have():
     run(scenario)
 
 
+@pytest.mark.slow
 def test_a_replica_that_missed_what_the_others_have_lost_learns_that_it_is_lost(monkeypatch):
     async def scenario(world):
         await close_with_shard_0(world)
@@ -337,6 +346,7 @@ def test_a_replica_that_missed_what_the_others_have_lost_learns_that_it_is_lost(
     run(scenario)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_saved", [False, True])
 @pytest.mark.parametrize("restarted", [NODES[1:2], NODES])
 def test_rot_in_the_only_copy_of_a_late_report_is_a_loss_just_if_it_was_saved(
@@ -368,6 +378,7 @@ def test_rot_in_the_only_copy_of_a_late_report_is_a_loss_just_if_it_was_saved(
     run(scenario)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("ahead", [NODES, ("n0", "n2")])
 def test_a_job_whose_only_reports_were_late_and_have_expired_cannot_be_taken_over(ahead):
     async def scenario(world):
@@ -440,6 +451,7 @@ def read_slowly(world, read_s):
         archive.counted = slowly
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("read_s", [0.6, 1.5, 3, 10])
 def test_a_rival_is_said_to_conflict_though_every_disk_reads_slowly(read_s):
     async def scenario(world):

@@ -65,6 +65,7 @@ def test_a_team_with_one_large_job_gets_in_past_the_limit_on_jobs():
     run(scenario)
 
 
+@pytest.mark.integration
 def test_a_team_with_one_large_job_gets_in_during_another_teams_surge():
     async def scenario(world):
         for process in world.processes.values():

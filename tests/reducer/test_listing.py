@@ -1,5 +1,6 @@
 import asyncio
 
+import pytest
 from msgspec.structs import replace
 
 from clippool.model.codec import to_json
@@ -47,6 +48,7 @@ def test_a_vote_for_a_submit_that_lost_is_not_listed_beside_the_job():
     run(scenario)
 
 
+@pytest.mark.slow
 def test_a_page_of_jobs_with_many_labels_is_decoded_and_encoded_between_other_work(monkeypatch):
     async def scenario(world):
         labels = {f"key{number}": "value" for number in range(3000)}

@@ -19,6 +19,7 @@ def raise_a_bug(_transport):
     raise RuntimeError("a bug")
 
 
+@pytest.mark.integration
 @pytest.mark.parametrize(
     ("number", "stops"),
     [(errno.ECONNRESET, False), (errno.ENOTCONN, False), (errno.ENOMEM, True), (errno.EIO, True)],

@@ -15,6 +15,8 @@ from tests.reducer.staging import finish, report, restart, run, submit
 from tests.reducer.test_late_gaps import healthy
 from tests.reducer.test_late_reports import NODES, drop_logs
 
+pytestmark = pytest.mark.slow
+
 
 def rot(world, node, *, with_header=False):
     folder = world.machines[node].disks[f"{node}/0"].archive.folders["results"]

@@ -18,6 +18,7 @@ async def fail(team, shards):
     return [one.shard for one in (await team.read()).progress.failures]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("restarts", [False, True])
 def test_a_shard_that_has_reported_gives_up_its_place(restarts, monkeypatch):
     async def scenario(world):
@@ -39,6 +40,7 @@ def test_a_shard_that_has_reported_gives_up_its_place(restarts, monkeypatch):
     run(scenario)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("how", ["as it is", "restarted", "rebuilt"])
 def test_a_failure_past_the_limit_is_listed_once_others_have_reported(how, monkeypatch):
     async def scenario(world):

@@ -60,6 +60,7 @@ async def names_in(world, job_id, via):
     return [counted.names[key] for key in counted.array["worker"].tolist()]
 
 
+@pytest.mark.slow
 def test_a_read_and_a_from_job_get_every_name(small_slices, monkeypatch):
     async def scenario(world):
         await fill(world)
@@ -73,6 +74,7 @@ def test_a_read_and_a_from_job_get_every_name(small_slices, monkeypatch):
     run(scenario, nodes=4)
 
 
+@pytest.mark.slow
 def test_an_accepted_results_names_reach_a_rebuilt_replica_and_its_log(small_slices, monkeypatch):
     async def scenario(world):
         await fill(world)

@@ -4,6 +4,8 @@ import asyncio
 import math
 from collections import Counter
 
+import pytest
+
 from clippool.model.errors import Overloaded
 from clippool.model.report import packed
 from clippool.model.spec import Spec, key_of
@@ -66,6 +68,7 @@ def test_past_a_reducers_limit_a_new_job_is_refused_and_told_why(monkeypatch):
     run(scenario)
 
 
+@pytest.mark.slow
 def test_a_job_does_not_wait_behind_another_teams_many_due_jobs(monkeypatch):
     def conclude(sealed, closed_ms):
         pooled.setdefault(asyncio.get_running_loop(), []).append(sealed.entry.owner)
@@ -90,6 +93,7 @@ def test_a_job_does_not_wait_behind_another_teams_many_due_jobs(monkeypatch):
     run(scenario)
 
 
+@pytest.mark.slow
 def test_many_waits_on_one_job_end_with_other_work_in_between():
     async def scenario(world):
         async def wait(reducer):

@@ -10,6 +10,8 @@ from clippool.protocol.partitions import node_of
 from tests.reducer.staging import finish, run
 from tests.seeded.world import Machine
 
+pytestmark = pytest.mark.slow
+
 
 def add(world, name):
     machine = world.machines[name] = Machine(name, 1)

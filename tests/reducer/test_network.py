@@ -2,9 +2,13 @@
 
 import asyncio
 
+import pytest
+
 from clippool.model.cluster import Node
 from clippool.node.ports import reserve_free_block
 from clippool.server.network import TcpNetwork
+
+pytestmark = pytest.mark.integration
 
 
 class End:

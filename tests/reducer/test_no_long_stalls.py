@@ -29,6 +29,7 @@ def rows_of(job_id, shards):
     return b"".join(packed().pack(key_of(job_id), at, 0, 0, 0, 0, at % 2, math.inf, 1) for at in shards)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("half_width", "stops"), [(0.001, False), (0.2, True)])
 def test_looks_with_many_groups_are_pooled_beside_the_loop(half_width, stops, monkeypatch):
     spec = Spec(
@@ -91,6 +92,7 @@ def close_with_goal(monkeypatch, half_width, reports, **fields):
     return closed[0].job.result, all(in_thread)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("half_width", "reports", "closed_by"),
     [(0.001, 3000, "all_shards"), (0.2, 3000, "stopped"), (0.001, 2000, "deadline"), (0.2, 2000, "stopped")],
@@ -130,6 +132,7 @@ async def save(world, rows):
     assert not (await world.call(lambda reducer: reducer.ingest.save("", rows, ()), "n1/0")).refused
 
 
+@pytest.mark.slow
 def test_a_job_that_an_outdated_reading_sealed_is_opened_again_and_goes_on(monkeypatch):
     spec = replace(GOAL, groups=None, stop=Goal(0.02), close="manual", seeded=True)
     order = Rule(spec).order.tolist()
@@ -201,6 +204,7 @@ def test_pruning_names_copies_none_if_most_stay(kept):
     assert len(names.by_key) == 101
 
 
+@pytest.mark.slow
 def test_a_large_jobs_order_is_worked_out_beside_the_loop_and_its_goal_still_stops_it(monkeypatch):
     async def scenario(world):
         def make(*arguments):

@@ -7,6 +7,7 @@ import pickle
 import sys
 
 import numpy as np
+import pytest
 
 from clippool.model.note import Note
 from clippool.model.spec import Spec, StoredSpec
@@ -16,6 +17,8 @@ from clippool.protocol.values import Entry, Reports, row_dtype
 from clippool.reducer.handover import SHARE_FROM_BYTES, contents_of, room_for
 from clippool.server.offload import offload
 from clippool.server.reading import _peek
+
+pytestmark = pytest.mark.integration
 
 
 def offloaded(work):

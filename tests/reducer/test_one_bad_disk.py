@@ -52,6 +52,7 @@ async def cut_power_in_a_move(world, wiped):
     await asyncio.sleep(15)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("wiped", ["newcomer", "another"])
 def test_one_wiped_disk_in_a_move_needs_no_operator(wiped):
     async def scenario(world):
@@ -64,6 +65,7 @@ def test_one_wiped_disk_in_a_move_needs_no_operator(wiped):
     run(scenario, nodes=4)
 
 
+@pytest.mark.slow
 def test_a_wiped_newcomer_cannot_say_that_it_never_voted():
     async def scenario(world):
         await cut_power_in_a_move(world, "both")
@@ -72,6 +74,7 @@ def test_a_wiped_newcomer_cannot_say_that_it_never_voted():
     run(scenario, nodes=4)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("wiped", [["n0"], ["n1"], ["n3"], ["n0", "n1"]])
 def test_only_two_wiped_disks_need_an_operator_once_slots_have_changed_hands_twice(wiped, monkeypatch):
     async def scenario(world):
@@ -102,6 +105,7 @@ def test_only_two_wiped_disks_need_an_operator_once_slots_have_changed_hands_twi
     run(scenario, nodes=4)
 
 
+@pytest.mark.slow
 def test_a_low_disk_takes_no_new_job_unless_it_is_needed_and_catches_up_once_it_has_room(monkeypatch):
     async def scenario(world):
         low = world.processes["n0/0"].reducer
@@ -128,6 +132,7 @@ def test_a_low_disk_takes_no_new_job_unless_it_is_needed_and_catches_up_once_it_
     run(scenario)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("cut", [[("n1", "n2")], [("n1", "n2"), ("n2", "n1")]])
 def test_a_low_disk_takes_jobs_while_the_other_two_cannot_reach_each_other(cut, monkeypatch):
     async def scenario(world):

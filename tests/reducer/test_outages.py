@@ -2,6 +2,8 @@
 
 import asyncio
 
+import pytest
+
 from clippool.model.errors import Unavailable
 from clippool.model.spec import Spec, key_of
 from clippool.model.submission import Submission
@@ -11,6 +13,7 @@ from clippool.protocol.values import Search
 from tests.reducer.staging import finish, report, run, submit
 
 
+@pytest.mark.slow
 def test_jobs_go_on_without_the_ledger():
     async def scenario(world):
         for machine in world.machines.values():

@@ -79,6 +79,7 @@ def acceptors_of(world, job_id):
     return [name for name, job in jobs.items() if job and job.register.accepted]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("place", [0, 1])
 def test_a_from_job_whose_scores_do_not_compress_travels_a_slice_at_a_time(place, monkeypatch):
     async def scenario(world):
@@ -166,6 +167,7 @@ def test_a_from_job_whose_proposer_dies_opens_soon_and_is_not_sent_again(monkeyp
     run(scenario)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("other_jobs", [0, 20])
 def test_the_log_keeps_a_jobs_pieces_for_as_long_as_it_needs_them(other_jobs, monkeypatch):
     monkeypatch.setattr(archiver, "SEGMENT_BYTES", values.SLICE_BYTES)

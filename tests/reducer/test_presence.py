@@ -15,6 +15,8 @@ from clippool.model.errors import Unavailable
 from clippool.server.presence import AwaitingHttp, has_hung_up
 from clippool.wire.stream import ANY_ANSWER
 
+pytestmark = pytest.mark.integration
+
 SO_ATTACH_FILTER = 26
 # Load TCP's flags, and drop the packet if it has FIN.
 DROP_FIN = (0x30, 0, 0, 13), (0x45, 1, 0, 1), (0x06, 0, 0, 0xFFFF), (0x06, 0, 0, 0)

@@ -60,6 +60,7 @@ async def replace_every_disk(world):
         await until(lambda: not world.waiting())
 
 
+@pytest.mark.slow
 def test_counted_and_late_provenance_outlives_every_disk_and_is_taken_over():
     async def scenario(world):
         sent = {0: "plain", 1: stamped("w", "team"), 2: drawn("w", 2, others=("helper",)), 3: ""}
@@ -142,6 +143,7 @@ def test_until_every_node_can_read_it_none_is_sent_and_a_lost_draw_waits(monkeyp
     run(scenario)
 
 
+@pytest.mark.slow
 def test_large_provenance_is_copied_read_and_taken_over_in_slices(monkeypatch):
     async def scenario(world):
         await submit(world, "job", shards=301)
@@ -226,6 +228,7 @@ def test_a_teams_job_with_many_timed_draws_is_not_pooled_on_the_event_loop():
     assert not costs.is_light(spec, costs.weight(spec, 10_000, timed.size_bytes))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("draw", [RETRIED, LostDraw(0, "error"), LostDraw(0, "preempted", 7)])
 def test_a_lost_draw_whose_age_is_a_whole_number_has_the_same_key_on_every_replica(draw):
     async def scenario(world):

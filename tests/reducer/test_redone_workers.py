@@ -17,6 +17,7 @@ from tests.reducer.test_late_proofs import explained
 from tests.reducer.test_late_reports import taken_over
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("restarts", [False, True])
 def test_an_earlier_try_on_a_replica_that_was_away_does_not_beat_the_report_that_won(restarts):
     async def scenario(world):
@@ -37,6 +38,7 @@ def test_an_earlier_try_on_a_replica_that_was_away_does_not_beat_the_report_that
     run(scenario)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("attempt", [0, 1])
 def test_a_batch_that_only_a_cut_replica_has_does_not_replace_the_reruns_of_its_workers_redo(attempt):
     async def scenario(world):
@@ -89,6 +91,7 @@ def test_a_redo_whose_caller_still_waits_is_asked_again_behind_a_later_one():
     run(scenario)
 
 
+@pytest.mark.integration
 def test_the_redone_worker_wins_later_ties_as_any_other():
     async def scenario(world):
         team = await Team(world).submit(close="hold")
@@ -120,6 +123,7 @@ def test_a_redo_that_names_only_workers_with_no_report_is_refused_and_changes_no
     run(scenario)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("attempt", [0, 1])
 def test_a_from_job_takes_the_late_rerun_before_the_redone_workers_older_late_report(attempt):
     async def scenario(world):

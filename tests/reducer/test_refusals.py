@@ -27,6 +27,7 @@ def is_anywhere(world, job_id):
     return any(key_of(job_id) in process.reducer.state.jobs for process in world.processes.values())
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("served_by", ["n0/0", "n2/0", "n3/0"])
 @pytest.mark.parametrize("is_in_rounds", [False, True])
 def test_a_repeat_is_not_refused_though_the_first_replica_missed_the_job(served_by, is_in_rounds):

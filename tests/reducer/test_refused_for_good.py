@@ -24,6 +24,7 @@ from tests.reducer.staging import finish, restart, run, submit, until
 from tests.reducer.test_generations import Team
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("skew_s", [0, 100, -100])
 @pytest.mark.parametrize("refusal", ["unknown_job", "invalid"])
 def test_a_replica_that_reads_a_refused_report_late_does_not_save_it(refusal, skew_s):
@@ -49,6 +50,7 @@ def test_a_replica_that_reads_a_refused_report_late_does_not_save_it(refusal, sk
     run(scenario)
 
 
+@pytest.mark.slow
 def test_a_job_that_was_lost_with_its_disks_is_not_found_and_can_be_submitted_again():
     async def scenario(world):
         holders = world.map.placement_of(key_of("job")).reducers
@@ -122,6 +124,7 @@ def test_a_job_whose_table_cannot_be_mapped_is_refused_and_others_go_on(monkeypa
     run(scenario)
 
 
+@pytest.mark.slow
 def test_a_replica_that_cannot_map_a_jobs_table_stays_out_of_it_until_it_can():
     async def scenario(world):
         short = world.processes[world.map.placement_of(key_of("job")).reducers[1]].reducer.state

@@ -29,6 +29,7 @@ async def find(world, job_id):
     return await world.call(lambda reducer: reducer.jobs.find(job_id), "n1/0")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("restarts", [False, True])
 def test_the_stranded_submit_is_withdrawn_for_good_and_its_id_is_free(restarts):
     async def scenario(world):
@@ -51,6 +52,7 @@ def test_the_stranded_submit_is_withdrawn_for_good_and_its_id_is_free(restarts):
     run(scenario)
 
 
+@pytest.mark.slow
 def test_the_fence_outlasts_a_restart_of_a_replica_that_confirmed_the_refusal():
     async def scenario(world):
         job_id = await stranded_and_refused(world, "n0/0")
@@ -79,6 +81,7 @@ def all_lose_power(world):
         restart(world, node)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("second_fault", [one_is_down, the_witnesses_restart, all_lose_power])
 @pytest.mark.parametrize("skew_s", [0, 100])
 def test_a_refused_job_does_not_appear_after_a_second_fault(second_fault, skew_s):

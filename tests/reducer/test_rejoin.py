@@ -33,6 +33,7 @@ async def with_closed_jobs(world):
     await until(lambda: not any(lacking(world, name) for name in world.processes))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("again_after_s", [None, 0.02, 0.05, 0.1])
 @pytest.mark.parametrize("empty_again", [False, True])
 def test_an_emptied_reducer_is_well_only_once_it_is_filled_however_that_is_interrupted(
@@ -87,6 +88,7 @@ def test_a_reducer_that_was_cut_off_gets_the_jobs_that_it_never_heard_of():
     run(scenario)
 
 
+@pytest.mark.slow
 def test_a_late_report_outlives_each_of_its_disks():
     async def scenario(world):
         await submit(world, "job")
@@ -100,6 +102,7 @@ def test_a_late_report_outlives_each_of_its_disks():
     run(scenario)
 
 
+@pytest.mark.slow
 def test_replicas_that_recover_from_each_other_do_not_multiply_their_late_reports(monkeypatch):
     async def fail(*args):
         raise OSError("the disk does not answer")
@@ -120,6 +123,7 @@ def test_replicas_that_recover_from_each_other_do_not_multiply_their_late_report
     run(scenario)
 
 
+@pytest.mark.slow
 def test_a_job_that_no_log_rebuilds_costs_only_its_own_partition(caplog):
     async def scenario(world):
         await submit(world, "odd")
@@ -138,6 +142,7 @@ def test_a_job_that_no_log_rebuilds_costs_only_its_own_partition(caplog):
     run(scenario)
 
 
+@pytest.mark.slow
 def test_accepting_loss_does_not_cover_disks_that_are_lost_later():
     async def scenario(world):
         world.change_map(PartitionMap.accept_loss)
@@ -151,6 +156,7 @@ def test_accepting_loss_does_not_cover_disks_that_are_lost_later():
     run(scenario)
 
 
+@pytest.mark.slow
 def test_a_replica_that_already_waits_does_not_take_a_later_loss_for_accepted():
     async def scenario(world):
         world.shut_down(world.machines["n2"])
@@ -164,6 +170,7 @@ def test_a_replica_that_already_waits_does_not_take_a_later_loss_for_accepted():
     run(scenario)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("drains", [False, True])
 def test_a_jobs_last_disk_is_kept_and_no_spare_votes_for_the_two_that_are_given_up(drains):
     async def scenario(world):
@@ -185,6 +192,7 @@ def test_a_jobs_last_disk_is_kept_and_no_spare_votes_for_the_two_that_are_given_
     run(scenario, nodes=5, replace_after_s=1)
 
 
+@pytest.mark.slow
 def test_a_dead_node_is_replaced_with_no_operator():
     async def scenario(world):
         for job_id in JOBS:
@@ -206,6 +214,7 @@ def hang_disk(world, node, monkeypatch):
         world.loop.call_later(5, setattr, ports.log, "problem", "its disk")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("hung", ["n0", "n2"])
 @pytest.mark.parametrize("empty", [False, True])
 def test_a_hung_disk_does_not_keep_another_reducer_from_recovering(hung, empty, monkeypatch):
@@ -227,6 +236,7 @@ def test_a_hung_disk_does_not_keep_another_reducer_from_recovering(hung, empty, 
     run(scenario)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("hung", ["n0", "n3"])
 def test_a_node_with_a_hung_disk_drains(hung, monkeypatch):
     async def scenario(world):
@@ -286,6 +296,7 @@ def test_a_donor_whose_archive_is_only_slow_gives_what_it_has_and_lives_on(monke
     run(scenario)
 
 
+@pytest.mark.slow
 def test_a_restart_keeps_the_reports_of_a_job_whose_result_alone_was_copied_to_the_archive(monkeypatch):
     async def scenario(world):
         key = key_of("job")

@@ -120,6 +120,7 @@ def test_a_small_cluster_shares_one_relay_and_goes_round_it_when_it_is_silent(as
     run(scenario, nodes=5)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("arcs_from", [3, 25])
 def test_every_promise_holds_through_faults(asked, monkeypatch, arcs_from):
     monkeypatch.setattr(relay, "ARCS_FROM_REDUCERS", arcs_from)

@@ -17,6 +17,8 @@ from tests.reducer.test_late_gaps import healthy, set_clocks
 from tests.reducer.test_late_proofs import is_called_lost, lose, rebuild_each
 from tests.reducer.test_late_reports import NODES, close_with_shard_0, send, taken_over
 
+pytestmark = pytest.mark.slow
+
 
 def make_backups(folder, monkeypatch, reports_in_older=1, do_replicas_differ=False):
     """Returns a function that restores one, and gives the jobs that it names."""

@@ -16,6 +16,7 @@ def backed_up():
     return kept.closed, kept.reports
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("through", ["n0/0", "n1/0", "n2/0"])
 @pytest.mark.parametrize("is_same", [True, False])
 def test_over_an_open_job(through, is_same):

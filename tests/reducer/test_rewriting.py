@@ -11,6 +11,8 @@ from clippool.reducer import archiver
 from tests.reducer.staging import run
 from tests.seeded import fakes
 
+pytestmark = pytest.mark.slow
+
 SEGMENT_BYTES, JOBS, TEXT = 4000, 40, "x" * 1000
 
 

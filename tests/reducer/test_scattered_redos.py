@@ -2,8 +2,12 @@
 
 import asyncio
 
+import pytest
+
 from tests.reducer.staging import report, restart, run, submit, until
 from tests.seeded import fakes
+
+pytestmark = pytest.mark.slow
 
 SHARDS = 20_000
 EVEN = list(range(0, SHARDS, 2))

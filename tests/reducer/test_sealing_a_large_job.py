@@ -39,6 +39,7 @@ def test_a_large_job_is_sealed_with_other_work_in_between(quiet_s, monkeypatch):
     run(scenario)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_down", [False, True], ids=["cut off", "down"])
 def test_a_replica_that_missed_the_seal_copies_its_table_with_other_work_in_between(is_down, monkeypatch):
     async def scenario(world):
@@ -83,6 +84,7 @@ def test_a_large_job_with_an_unscored_rollout_is_not_read_whole_for_its_coverage
     run(scenario)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("missed_by", ["n0", "n2"])
 def test_short_reports_keep_it_open_whether_they_came_in_frames_or_in_a_copy(missed_by):
     async def scenario(world):
@@ -122,6 +124,7 @@ def test_its_memory_is_freed_a_piece_at_a_time_and_then_serves_the_next_job(monk
     run(scenario)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("behind", ["n0", "n2"])
 @pytest.mark.parametrize("is_needed", [False, True])
 def test_a_replica_that_is_far_behind_fetches_the_reports_and_is_not_flooded(behind, is_needed, monkeypatch):

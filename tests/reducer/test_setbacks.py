@@ -50,6 +50,7 @@ async def stuck_job(world):
     assert world.processes["n1/0"].reducer.state.jobs[key_of("job")].step < 20
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("max_light_s", [costs.MAX_LIGHT_S, 0], ids=["on the loop", "off it"])
 def test_a_job_that_cannot_be_pooled_says_so_and_can_be_cancelled(monkeypatch, max_light_s):
     break_pooling(monkeypatch)
@@ -63,6 +64,7 @@ def test_a_job_that_cannot_be_pooled_says_so_and_can_be_cancelled(monkeypatch, m
     run(scenario)
 
 
+@pytest.mark.slow
 def test_it_closes_once_a_mended_release_runs(monkeypatch):
     break_pooling(monkeypatch)
 

@@ -2,9 +2,13 @@
 
 import asyncio
 
+import pytest
+
 from tests.reducer.staging import restart, run
 from tests.reducer.test_rejoin import lacking, with_closed_jobs
 from tests.seeded.fakes import Network
+
+pytestmark = pytest.mark.slow
 
 
 def test_an_empty_disk_is_filled_over_a_link_on_which_a_page_takes_longer_than_any_time_out(monkeypatch):

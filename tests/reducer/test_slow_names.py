@@ -16,6 +16,8 @@ from clippool.server import network
 from clippool.server.network import TcpNetwork
 from clippool.wire import hosts
 
+pytestmark = pytest.mark.integration
+
 
 class Names:
     """A lookup of a name under .test ends only when the test lets one end."""

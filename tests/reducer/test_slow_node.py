@@ -22,6 +22,7 @@ def slow_down(world, name, turn_s, is_own_work=False):
     return loop.create_task(hog())
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("slow", ["n0/0", "n2/0"])  # the first is also the relay
 @pytest.mark.parametrize("turn_s", [0.1, 0.5, 1])
 def test_jobs_are_quick_beside_a_slow_reducer_which_later_takes_its_share_again(slow, turn_s):

@@ -83,6 +83,7 @@ def test_a_ban_needs_no_scheduler(is_ban_first):
     run(scenario)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("away", ["n0", "n2"])
 def test_a_replica_that_missed_the_ban_does_not_close_against_it(away):
     async def scenario(world):
@@ -164,6 +165,7 @@ def test_a_teams_conviction_spares_other_teams_and_a_clear_lifts_it():
     run(scenario)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_clear_last", [True, False])
 def test_a_clear_by_release_0_5_holds_though_it_is_read_between_its_two_writes(is_clear_last):
     """A verdict that is written after a lifting holds, even from a clock that is behind."""
@@ -183,6 +185,7 @@ def test_a_clear_by_release_0_5_holds_though_it_is_read_between_its_two_writes(i
     run(scenario)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_close_late", [False, True])
 @pytest.mark.parametrize("cause", ["ban", "redo"])
 def test_the_services_own_redo_keeps_the_close_of_a_held_job(cause, is_close_late):

@@ -3,6 +3,8 @@
 import asyncio
 import struct
 
+import pytest
+
 from clippool.model.errors import Unavailable
 from clippool.model.presence import PRESENT, Presence
 from clippool.protocol.batch import Batch
@@ -18,6 +20,7 @@ def save(world, rows):
     return world.call(lambda reducer: reducer.ingest.save("", b"".join(rows), ()), "n1/0")
 
 
+@pytest.mark.slow
 def test_a_batch_of_many_unknown_jobs_is_judged_with_other_work_in_between(monkeypatch):
     async def scenario(world):
         most = most_calls_at_one_instant(monkeypatch, Judge, "_look_up")

@@ -12,6 +12,7 @@ from tests.scheduler.fleet import Fleet, Machine, OneJob, Plan
 from tests.scheduler.test_policies import POLICIES
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("policy", POLICIES)
 @pytest.mark.parametrize("workers", [1, 2, 8])
 @pytest.mark.parametrize(("length_s", "error"), [(None, "boom"), (math.inf, "hung")])
@@ -26,6 +27,7 @@ def test_a_shard_that_raises_or_hangs_costs_few_attempts_and_ends_the_map(policy
     assert error in fleet.job.failures[7].error
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("policy", POLICIES)
 def test_assignments_that_are_lost_on_their_way_do_not_count_against_their_shards(policy):
     fleet = OneJob(2, shards=4, redundancy=policy, joins_at={0: 100, 1: 100})
@@ -50,6 +52,7 @@ def test_a_burst_of_failures_keeps_every_reason_up_to_a_megabyte():
         assert len(outbox.next_step(0).failures) in kept
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("max_attempts", [1, 2, 6])
 def test_a_bad_shard_gets_max_attempts(max_attempts):
     fleet = OneJob(4, lambda _, shard, __: None if shard == 7 else 0.01, max_attempts=max_attempts).run(100)
@@ -72,6 +75,7 @@ def test_a_worker_that_always_hangs_costs_no_shard(workers):
     )
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("max_attempts", [1, 3])
 @pytest.mark.parametrize(("workers", "shards"), [(3, 20), (8, 300), (100, 100), (100, 1000)])
 @pytest.mark.parametrize("fails_after_s", [0, 3])
@@ -103,6 +107,7 @@ def test_bad_shards_that_fail_last_do_not_pass_for_an_outage_for_long():
     assert fleet.run().now < 90 and len(job.reports) == 90
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("workers", [2, 3])
 def test_a_few_workers_get_through_the_retries_of_several_bad_shards_quickly(workers):
     def ends_at(seed):

@@ -38,6 +38,7 @@ def except_first(where, drawn, usual):
     return draw
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("policy", POLICIES)
 @pytest.mark.parametrize("function", FUNCTIONS)
 @pytest.mark.parametrize(("shards", "rollouts"), [(100, 1), (20, 8)])
@@ -48,6 +49,7 @@ def test_a_quick_outcome_never_replaces_a_slow_one(shards, rollouts, function, p
     assert mean_of(job) == pytest.approx(fleet.first_mean(job))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(40))
 def test_under_any_faults_a_score_is_the_first_draws_or_its_loss_is_reported(seed):
     random = Random(seed)
@@ -72,12 +74,14 @@ def test_under_any_faults_a_score_is_the_first_draws_or_its_loss_is_reported(see
         assert replaced <= len(report.source.lost)
 
 
+@pytest.mark.slow
 def test_rollouts_spread_over_every_slot():
     fleet = AgentFleet([2000, 700, 300], "rollout", lambda *_: (1.0, 10))
     job = fleet.submit(shards=150, rollouts_per_shard=20)
     assert fleet.run() and job.closed_at < 11 and fleet.extra_rollouts == 0
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("function", FUNCTIONS[:2])
 def test_a_slow_worker_holds_up_no_job(function):
     calm = World(function=function, shards=150, slots=(1,) * 50, draw_s=1)
@@ -85,12 +89,14 @@ def test_a_slow_worker_holds_up_no_job(function):
     assert job.closed_at < 1.2 * calm.run(0)[1].closed_at and fleet.extra_rollouts < 0.03
 
 
+@pytest.mark.slow
 def test_a_worker_whose_other_draws_show_it_slow_is_treated_as_preempted():
     fleet, job, firsts = World(shards=300, rollouts=1, slots=(16,) * 20, slow=1).run(0)
     assert set(losses_of(job)) == {"slow_worker"} and fleet.standing("slow") == [19]
     assert job.closed_at < 1.5 * firsts[:, :, 1].max()
 
 
+@pytest.mark.slow
 def test_a_slow_worker_gets_only_trials_until_they_are_quick():
     fleet = AgentFleet(
         [8] * 8, "rollout", lambda worker, *_: (1.0, 30 if worker == 0 and fleet.now < 100 else 1)
@@ -179,6 +185,7 @@ def test_under_replicate_a_copy_is_a_ready_stand_in():
     assert fleet.run() and job.closed_at < 101 and losses_of(job) == {"crashed": 1}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("repeats", [False, True])
 def test_a_seeded_job_races_unless_its_copies_differ(repeats):
     random = Random(0)
@@ -222,6 +229,7 @@ def test_unaccounted_draws_widen_their_own_group():
     assert fleet.run() and sum(len(job.reports[shard].source.lost) for shard in range(4)) == len(started) > 0
 
 
+@pytest.mark.slow
 def test_a_generator_that_cannot_replay_past_a_declared_score_is_given_up():
     fleet = AgentFleet([2] * 2, "generator", lambda *_: (1.0, 100))
     fleet.submit(shards=6, rollouts_per_shard=2, rollout_timeout_s=5, score_on_timeout=0, deadline_s=1000)

@@ -10,6 +10,7 @@ from tests.scheduler.fleet import Fleet, Machine, OneJob, Plan
 from tests.scheduler.test_first_draws import FUNCTIONS, coin, except_first
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("failure_s", [15, 300])
 def test_a_common_outcome_is_not_stopped_however_slow_it_is(failure_s):
     fleet = AgentFleet([10] * 8, "generator", coin(0.2, failure_s))
@@ -23,6 +24,7 @@ def test_a_quick_group_sets_no_limit_for_a_slow_one():
     assert fleet.run().rollouts == 100 and job.closed_at
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("policy", ["none", "hedge"])
 @pytest.mark.parametrize("function", FUNCTIONS)
 def test_a_rare_hang_is_stopped_at_the_learnt_limit_and_reported(function, policy):
@@ -31,6 +33,7 @@ def test_a_rare_hang_is_stopped_at_the_learnt_limit_and_reported(function, polic
     assert fleet.run() and 60 < job.closed_at < 140 and losses_of(job) == {"timeout": 1}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("limit", [300, {"all": 300}])
 def test_a_job_whose_shards_mostly_hang_finishes_given_a_time_out(limit):
     fleet = AgentFleet(
@@ -46,12 +49,14 @@ def test_a_job_recovers_though_every_shard_that_starts_in_its_first_ten_minutes_
     assert len(fleet.run(until=3600) and job.reports) == 100
 
 
+@pytest.mark.slow
 def test_a_sound_shard_that_is_silent_until_the_jobs_last_minutes_is_not_restarted():
     fleet = Fleet([Machine(8)], lambda _, __, shard: Plan(250 if shard else 3500, ends=[]))
     job = fleet.submit(shards=8)
     assert fleet.run(until=3600) and job.closed_at
 
 
+@pytest.mark.slow
 def test_a_sound_job_with_no_score_for_long_restarts_one_draw_at_most():
     fleet = OneJob(6, lambda *_: 1000, shards=6, rollouts_per_shard=1)
     assert len(fleet.run(until=3600).won) == 6 and len(fleet.given) <= 7
@@ -85,6 +90,7 @@ def test_at_the_deadline_shards_report_the_scores_that_they_have():
     assert fleet.run(until=50) and job.closed_at and sum(each.unscored for each in job.reports.values()) == 5
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("policy", ["hedge", "replicate:2"])
 def test_the_only_worker_runs_the_stand_in_for_its_own_hung_draw(policy):
     fleet = Fleet([Machine(3)], lambda *_: Plan(next(lengths_s, 500), ends=[]))

@@ -23,6 +23,7 @@ def test_two_teams_may_use_one_name_for_one_task():
     assert not is_dealt(WorkerInfo("w", "t", "host", team="red"), verdict, "red")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("team", ["blue", None])
 def test_a_token_that_poses_as_another_worker_gets_only_its_own_convicted(team):
     def plan(worker, _job, shard):

@@ -10,11 +10,13 @@ from tests.scheduler.labs import Lab
 SLOTS = (16, 32, 8, 16, 24, 48, 16, 8) * 2
 
 
+@pytest.mark.slow
 def test_a_wave_does_not_make_workers_of_single_rollouts_seem_to_differ():
     figures = Lab(jobs=((1500, 1),), slots=(48,) * 16, slow=0, in_waves=1, preempted=0.2).run(0)
     assert figures.interrupted > 0.1 and figures.width < 1.5
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("job", [(200, 1), (60, 10), (12, 20)])
 def test_slow_workers_do_not_stall_a_small_job_on_a_new_fleet(job):
     assert Lab(jobs=(job,), slots=SLOTS, preempted=0, crashed=0).run(0).last_time < 2.5

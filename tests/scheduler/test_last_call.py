@@ -1,6 +1,10 @@
 """The scheduler's last call before a deadline, however short that is."""
 
+import pytest
+
 from tests.scheduler.agents import AgentFleet
+
+pytestmark = pytest.mark.slow
 
 
 def test_half_run_shards_are_reported_before_a_short_deadline():

@@ -80,6 +80,7 @@ def time_to_finish(seed):
     return max(job.closed_at or math.inf for job in jobs), limit_s
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seeds", [range(20), range(20, 40), range(40, 60), (105, 224, 227, 490, 801)])
 def test_every_job_that_can_finish_does(seeds):
     times = {seed: time_to_finish(seed) for seed in seeds}
@@ -96,6 +97,7 @@ def test_a_run_of_bad_shards_does_not_starve_the_rest():
     assert fleet.run(until=300) and (len(job.reports), bool(job.closed_at)) == (90, True)
 
 
+@pytest.mark.slow
 def test_slow_failures_do_not_hold_a_look():
     def plan(worker, job, shard):
         return Plan(0.05, record(shard)) if shard % 20 else Plan(2, None)

@@ -14,6 +14,7 @@ def fleet_of(workers, **machine):
     return fleet
 
 
+@pytest.mark.slow
 def test_older_jobs_finish_first_and_slots_stay_busy():
     fleet = fleet_of(12)
     jobs = [fleet.submit(at=turn / 1000) for turn in range(40)]
@@ -22,6 +23,7 @@ def test_older_jobs_finish_first_and_slots_stay_busy():
     assert fleet.busy_s > 0.95 * 12 * fleet.now
 
 
+@pytest.mark.slow
 def test_no_job_of_a_wave_closes_before_the_fleet_has_a_record():
     fleet = fleet_of(12)
     jobs = [fleet.submit() for _ in range(40)]

@@ -55,6 +55,7 @@ def test_news_from_before_a_redo_is_not_taken_for_the_rerun():
     assert job.reports[old.shard].values[0] == 1
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize("speed", [1.5, 3.75, 7])
 def test_a_quick_liar_that_wins_every_race_is_convicted(speed, seed):
@@ -72,6 +73,7 @@ def test_in_a_job_too_small_for_that_it_is_named(shards):
     assert result.suspect_workers == ["0"] and result.interval[0] < 0.5 < result.interval[1]
 
 
+@pytest.mark.slow
 def test_one_that_wins_a_stream_of_small_jobs_is_convicted():
     fleet = liar_and_two(3.75, 0)
     for turn in range(100):
@@ -79,6 +81,7 @@ def test_one_that_wins_a_stream_of_small_jobs_is_convicted():
     assert [worker for worker, *_ in fleet.run().convictions] == [0]
 
 
+@pytest.mark.slow
 def test_honest_workers_of_unlike_speeds_are_not_convicted_under_replicate():
     def plan(worker, job, shard):
         passes = Random(f"{job.id} {shard}").randint(0, 20)
@@ -102,6 +105,7 @@ def test_a_worker_that_the_team_redid_counts_for_nothing_that_it_was_running():
     assert (len(fleet.run().jobs[job.id].reports), job.wins[0], job.convicted) == (36, 0, set())
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("policy", ["none", "hedge"])
 def test_shards_of_typical_length_are_not_hung_though_they_take_much_of_the_deadline(policy):
     fleet = OneJob(
@@ -123,6 +127,7 @@ def test_none_reruns_a_banned_workers_shard_only_once_it_has_had_time_to_stop():
     assert 40 <= max(starts.values()) < 45
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("able", "max_attempts"), [(1, 3), (1, 1), (7, 1)])
 def test_shards_that_only_some_machines_can_run_convict_nobody(able, max_attempts):
     def plan(worker, _job, shard):
@@ -144,6 +149,7 @@ def test_shards_that_no_machine_can_run_do_not_hide_a_broken_one():
     assert [worker for worker, *_ in fleet.run(until=600).convictions] == [0]
 
 
+@pytest.mark.slow
 def test_nor_do_they_hide_one_whose_single_rollouts_pass_too_seldom():
     def plan(worker, job, shard):
         draw = Random(f"{job.spec.seed} {shard}").random
@@ -155,6 +161,7 @@ def test_nor_do_they_hide_one_whose_single_rollouts_pass_too_seldom():
         assert [worker for worker, *_ in fleet.run(until=600).convictions] == [0]
 
 
+@pytest.mark.slow
 def test_the_only_worker_that_cannot_run_the_hard_shards_is_not_convicted_for_its_scores():
     def plan(worker, _job, shard):
         if shard % 5:
@@ -167,6 +174,7 @@ def test_the_only_worker_that_cannot_run_the_hard_shards_is_not_convicted_for_it
         assert not fleet.run(until=600).convictions
 
 
+@pytest.mark.slow
 def test_the_only_able_worker_is_not_convicted_after_a_job_that_gave_up_many_shards():
     def plan(worker, job, shard):
         draw, is_first = Random(f"{job.spec.shards} {shard}").random, job.spec.shards != 3000
@@ -181,6 +189,7 @@ def test_the_only_able_worker_is_not_convicted_after_a_job_that_gave_up_many_sha
     assert not fleet.convictions
 
 
+@pytest.mark.slow
 def test_blocks_in_which_a_worker_drew_no_hard_shard_are_not_scored_ahead_of_those_that_await_a_retry():
     def plan(worker, _job, shard):
         if shard % 5:
@@ -201,6 +210,7 @@ def test_bad_shards_in_every_block_do_not_put_off_a_conviction_until_the_jobs_en
     assert [worker for worker, *_ in fleet.run(until=3).convictions] == [0]
 
 
+@pytest.mark.slow
 def test_nor_does_one_shard_that_is_retried_for_long():
     def plan(worker, _job, shard):
         is_bad = shard == fleet.given[0][1]

@@ -17,6 +17,7 @@ def slowed(slow, factor=20):
     return lambda worker, shard, step: 0.1 * (factor if worker in slow else 1)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("shards", [1, 2, 100, 2049])
 def test_a_healthy_fleet_runs_each_shard_once(shards):
     assert OneJob(30, shards=shards).run().tries == dict.fromkeys(range(shards), 1)
@@ -51,6 +52,7 @@ def test_hedging_finishes_at_the_healthy_pace_and_names_the_slow_workers(slow):
     assert job.slow_workers == set(map(str, slow))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("slow_from", range(1, 20))
 def test_a_worker_that_turns_slow_on_its_last_shard_is_backed_up(slow_from):
     fleet = OneJob(
@@ -66,6 +68,7 @@ def test_a_long_shard_is_not_a_slow_worker():
     assert fleet.extra_rollouts < 0.02
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("sigma", [0.5, 1.0, 1.5])
 def test_uneven_rollouts_cost_few_backups(sigma):
     extras = []
@@ -90,6 +93,7 @@ def test_a_dead_workers_shard_goes_to_another(policy):
     assert len(OneJob(5, shards=20, dies_at={0: 1, 1: 7}, redundancy=policy).run().won) == 20
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("workers", "copies"), [(3, 2), (4, 2), (4, 3), (6, 3), (6, 4), (5, 5)])
 def test_seeded_replication_needs_only_any_n_minus_r_plus_1_workers_and_no_time_out(workers, copies):
     for lost in combinations(range(workers), copies - 1):
@@ -140,6 +144,7 @@ def test_a_dead_and_a_slow_worker_do_not_hold_back_a_healthy_one(third_s):
     assert fleet.run().now < 65 + 2 * fleet.trials
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("policy", ["none", "hedge"])
 @pytest.mark.parametrize("long", range(30))
 def test_an_uneven_pair_does_not_give_up_a_long_shard(long, policy):
@@ -164,6 +169,7 @@ def test_a_very_long_shard_is_not_given_up_as_hung():
     )
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("policy", [*POLICIES, "replicate:6"])
 @pytest.mark.parametrize("pause_s", [8, 60])
 def test_a_pause_of_the_whole_fleet_costs_no_shard(policy, pause_s):

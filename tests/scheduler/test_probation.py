@@ -10,6 +10,8 @@ from msgspec.structs import replace
 from tests.scheduler.fleet import Fleet, Machine, Plan
 from tests.scheduler.waves import RECORDS
 
+pytestmark = pytest.mark.slow
+
 
 def convicted_on_swe(then, **spec):
     """Worker 0 scores the first job zero. Later it runs that job by the plan `then()`, or else soundly."""

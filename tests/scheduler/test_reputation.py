@@ -14,6 +14,8 @@ from tests.scheduler.fleet import Fleet, Machine, Plan
 from tests.scheduler.random_fleets import check_fleet
 from tests.scheduler.waves import Wave
 
+pytestmark = pytest.mark.slow
+
 
 def small(**options):
     return Wave(**{"workers": 40, "jobs": 40, "shards": 200} | options)

@@ -13,6 +13,7 @@ def one_instant(workers, sound_s=30, **options):
     return OneJob(workers, lambda worker, *_: sound_s * bool(worker), rollouts_per_shard=1, **options)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("policy", POLICIES)
 @pytest.mark.parametrize("workers", [2, 3, 50])
 def test_it_gets_no_more_than_its_share(policy, workers):
@@ -21,6 +22,7 @@ def test_it_gets_no_more_than_its_share(policy, workers):
     assert fleet.wins[0] <= 150 / workers
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("sound_s", [9, 11, 60])
 def test_in_a_pair_too_however_long_the_other_takes(sound_s):
     assert one_instant(2, sound_s).run(until=4000).wins[0] == 50
@@ -37,6 +39,7 @@ def test_a_fleet_that_starts_together_is_counted_before_any_is_dealt_a_shard():
     assert one_instant(4, shards=40, joins_at={0: 5, 1: 5.3, 2: 5.6, 3: 6}).run().wins[0] == 10
 
 
+@pytest.mark.slow
 def test_long_first_shards_are_not_taken_for_hung_beside_it():
     fleet = one_instant(5, shards=60, dies_at={3: 0.3, 4: 0.3}).run()
     assert (fleet.wins[0], len(fleet.given)) == (12, 62)
@@ -51,6 +54,7 @@ def test_failures_of_the_others_do_not_lift_the_limit():
     assert OneJob(3, rollout_s, shards=12, rollouts_per_shard=1).run().wins[0] == 4
 
 
+@pytest.mark.slow
 def test_several_cannot_vouch_for_each_other_in_a_job_that_the_rest_have_not_reached():
     fleet = Fleet([Machine() for _ in range(20)], lambda worker, *_: Plan(60 if worker > 2 else 2))
     jobs = [fleet.submit(rollouts_per_shard=1, deadline_s=10_000) for _ in range(5)]
@@ -58,6 +62,7 @@ def test_several_cannot_vouch_for_each_other_in_a_job_that_the_rest_have_not_rea
     assert all(job.closed_at and max(job.wins[worker] for worker in range(3)) <= 5 for job in jobs)
 
 
+@pytest.mark.slow
 def test_it_does_not_take_a_shard_of_every_small_job():
     fleet = Fleet([Machine() for _ in range(50)], lambda worker, *_: Plan(2 * bool(worker)))
     jobs = [fleet.submit(at=turn / 4, shards=5) for turn in range(400)]

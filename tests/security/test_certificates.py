@@ -14,6 +14,8 @@ from tests.migration.releases import prefix_of
 from tests.node.harness import PATIENCE_S, cli, settle
 from tests.security.lab import Lab, issue
 
+pytestmark = pytest.mark.integration
+
 PORTS = "ledger_client_port", "ledger_peer_port", "supervisor_port", "reducer"
 
 

@@ -17,6 +17,8 @@ from clippool.wire import stream
 from tests.node.harness import cli, command, eventually
 from tests.plain_http import assert_problem, new_id, report
 
+pytestmark = pytest.mark.integration
+
 SPEC = {"shards": 400, "deadline_s": 600}
 
 

@@ -2,8 +2,12 @@
 
 import json
 
+import pytest
+
 from tests.node.harness import cli, eventually
 from tests.security.lab import Lab
+
+pytestmark = pytest.mark.integration
 
 
 def states(lab):

@@ -9,6 +9,8 @@ import clippool
 from tests.node.harness import cli, eventually
 from tests.plain_http import assert_problem, new_id, report
 
+pytestmark = pytest.mark.integration
+
 SPEC = {"shards": 40, "deadline_s": 600, "value_range": [0, 1], "params": {"model": "unreleased"}}
 
 

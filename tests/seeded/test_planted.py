@@ -7,6 +7,8 @@ from tests.seeded.loop import Violation
 from tests.seeded.planted import BUGS, plant
 from tests.seeded.schedule import run_schedule
 
+pytestmark = pytest.mark.slow
+
 MAX_SEEDS_TO_FIND = 300
 QUICKEST_WITH = {
     "trusts_an_old_disk": "_aim_at_disks",
@@ -19,12 +21,12 @@ QUICKEST_WITH = {
 }
 # Where each was last found. The other seeds are still searched if a change has shifted the schedules.
 TRIED_FIRST = {
-    "does_not_keep_the_chosen_set": 58,
+    "does_not_keep_the_chosen_set": 71,
     "counts_votes_across_epochs": 259,
     "closes_in_any_generation": 299,
     "accepts_any_ballot": 19,
-    "recovers_no_closed_jobs": 8,
-    "goes_on_with_two_disks_lost": 66,
+    "recovers_no_closed_jobs": 72,
+    "goes_on_with_two_disks_lost": 80,
 }
 
 

@@ -13,6 +13,7 @@ from tests.seeded.schedule import run_schedule
 SEEDS, SEEDS_PER_TEST = 300, 25
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("first", range(0, SEEDS, SEEDS_PER_TEST))
 def test_every_promise_holds(first):
     totals = Counter()
@@ -31,6 +32,7 @@ def test_every_promise_holds(first):
     )
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("first", range(0, 4 * SEEDS_PER_TEST, SEEDS_PER_TEST))
 def test_no_fault_changes_where_a_job_stops(first):
     """Replay these with `--goals`."""
@@ -38,6 +40,7 @@ def test_no_fault_changes_where_a_job_stops(first):
     assert totals["closed by stopped"]
 
 
+@pytest.mark.integration
 def test_a_seed_replays_the_same_in_any_process(pytestconfig):
     code = "from tests.seeded.schedule import run_schedule\nfor seed in range(4): run_schedule(seed, print)"
     first, second = (

@@ -4,9 +4,12 @@ import sys
 from types import SimpleNamespace
 
 import numpy as np
+import pytest
 
 from clippool.protocol.columns import Column
 from clippool.simulate.meter import Meter
+
+pytestmark = pytest.mark.integration
 
 MB = 10**6
 

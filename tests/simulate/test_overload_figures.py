@@ -109,6 +109,7 @@ def test_jobs_planned_in_another_process_get_the_same_phases(monkeypatch):
     assert asyncio.run(plan(jobs)) == [map_phase(SURGE, job) for job in jobs]
 
 
+@pytest.mark.slow
 def test_a_process_that_never_rests_is_found_starved(monkeypatch):
     async def busy_share(spin_s):
         meter, until = strain.BusyMeter(), time.process_time() + spin_s

@@ -43,6 +43,7 @@ def test_every_shard_is_sent_and_every_report_is_valid(name):
         assert are_valid(rows["estimate"], rows["precision"], rows["n"], *ends).all()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", PRESETS)
 @pytest.mark.parametrize("parts", [1, 7, 101])
 def test_parts_send_between_them_exactly_the_whole_schedule_in_order(name, parts):

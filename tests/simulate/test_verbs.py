@@ -8,6 +8,8 @@ import time
 
 import pytest
 
+pytestmark = pytest.mark.integration
+
 SMALL = ["--jobs", "6", "--shards", "200", "--workers", "100", "--processes", "1", "--json"]
 
 

@@ -13,6 +13,8 @@ from clippool.model.spec import Metric, Spec
 from clippool.model.stop import Goal
 from clippool.stopping import Rule, Scores, with_baseline
 
+pytestmark = pytest.mark.slow
+
 
 def any_spec(rng):
     shards, suites = int(rng.choice([3, 112, 400])), int(rng.choice([0, 0, 2, 30, 150]))

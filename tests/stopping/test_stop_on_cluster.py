@@ -12,6 +12,8 @@ from clippool.client.audit import verify
 from clippool.node.local import LocalCluster
 from clippool.stopping import order_of
 
+pytestmark = pytest.mark.integration
+
 SHARDS = 2000
 SPEC = {"shards": SHARDS, "deadline_s": 600, "value_range": (0, 1), "rollouts_per_shard": 20, "seed": 7}
 RATES = np.random.default_rng(0).random(SHARDS)

@@ -27,6 +27,7 @@ def run(rng, rates, n=20, lost=0, liars=0, **options):
     )
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("shape", "options"),
     [

@@ -15,6 +15,8 @@ from tests.commands import run
 from tests.stopping.test_stop_on_cluster import NEW, send, submit
 from tests.worker.crew import TIMEOUT_S, Crew, wait_for
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.fixture
 def crew(cluster, tmp_path):

@@ -76,6 +76,7 @@ def expected(search, numbers):
     return sorted(found, reverse=True)[: search.limit]
 
 
+@pytest.mark.slow
 def test_a_search_finds_what_a_plain_filter_does():
     async def run():
         rng, archive = random.Random(1), MemoryArchive(segment_records=70)
@@ -165,6 +166,7 @@ async def check_nothing_wrong(archive):
     assert set(unreadable) <= set(archive.corrupt_keys())
 
 
+@pytest.mark.slow
 def test_no_flipped_bit_gives_a_wrong_answer_or_loses_track_of_a_job():
     async def run():
         good = await small_disk()
@@ -182,6 +184,7 @@ def test_no_flipped_bit_gives_a_wrong_answer_or_loses_track_of_a_job():
     asyncio.run(run())
 
 
+@pytest.mark.slow
 def test_a_lost_cut_or_zeroed_file_gives_no_false_absence():
     async def run():
         good, noticed = await small_disk(), 0
@@ -235,6 +238,7 @@ class Failing(MemoryFolder):
         super().replace(name, data)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("crash", [False, True])
 def test_a_failed_write_or_a_power_loss_at_any_step_loses_nothing(crash):
     async def run(fuse):

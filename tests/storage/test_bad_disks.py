@@ -78,6 +78,7 @@ def test_the_log_works_where_libc_must_imitate_fallocate(tmp_path, monkeypatch):
     asyncio.run(asyncio.wait_for(write(tmp_path, [b"one"]), 10))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("number", "why", "is_new"),
     [(errno.EROFS, "its disk to take writes", False), (errno.ENOSPC, "room on its disk", True)],

@@ -85,6 +85,7 @@ def test_records_come_back_across_runs_and_segments(tmp_path):
     assert replay(tmp_path) == (RECORDS + [block[0] for block in large], True)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("start", [20, 495, 510])
 @pytest.mark.parametrize("lost", range(1, 8))
 def test_a_torn_tail_loses_only_its_block_and_later_runs_go_on(tmp_path, start, lost, format):
@@ -101,6 +102,7 @@ def test_a_torn_tail_loses_only_its_block_and_later_runs_go_on(tmp_path, start, 
     assert replay(tmp_path) == ([first, b"five"], True)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("size", [*range(975, 990), 5000])
 def test_a_block_larger_than_the_buffer_goes_in_pieces_and_may_tear_between_them(tmp_path, monkeypatch, size):
     monkeypatch.setattr(log_writer, "BUFFER_BYTES", 1024)
@@ -173,6 +175,7 @@ def test_a_missing_segment_is_noticed(tmp_path, missing):
     assert replay(tmp_path) == ([*records, b"d"], False)
 
 
+@pytest.mark.slow
 def test_a_full_disk_confirms_nothing_until_there_is_room(tmp_path, monkeypatch):
     def full(*_):
         raise OSError(errno.ENOSPC, "No space left on device")
@@ -219,6 +222,7 @@ def reuse_files(folder):
     return asyncio.run(run())
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("lost", range(8))
 def test_a_torn_block_in_a_reused_file_is_no_damage_and_old_blocks_stay_dead(tmp_path, lost):
     path, before = reuse_files(tmp_path)
@@ -231,6 +235,7 @@ def test_a_torn_block_in_a_reused_file_is_no_damage_and_old_blocks_stay_dead(tmp
     assert replay(tmp_path) == ([noise(2900, 2), noise(600), *[noise(1300)] * (not lost), b"later"], True)
 
 
+@pytest.mark.slow
 def test_rot_in_a_reused_file_is_not_taken_for_a_torn_block(tmp_path):
     path, _ = reuse_files(tmp_path)
     data, segment, records = path.read_bytes(), int(path.stem), [noise(600), noise(1300)]

@@ -42,6 +42,7 @@ async def has_all(archive):
     assert archive.intact and not archive.doubts_late
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("kind", ["results", "counted", "late"])
 @pytest.mark.parametrize("share", [0, 0.5, 0.99])
 @pytest.mark.parametrize("state", ["running", "stopped", "sealed"])
@@ -62,6 +63,7 @@ def test_a_page_that_is_lost_takes_no_job(tmp_path, kind, share, state):
     asyncio.run(run())
 
 
+@pytest.mark.slow
 def test_the_scrub_gives_parity_to_an_earlier_releases_segments(tmp_path):
     async def run():
         with opened(tmp_path, segment_records=200) as archive:
@@ -161,6 +163,7 @@ def test_records_that_were_bad_before_they_had_parity_cost_no_stripe_each(tmp_pa
     assert read(store, records[120:]) == records[120:]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("size, said", [(4096, ["1 of 1 bad pages"]), (2 * ROW_BYTES, [])])
 def test_the_log_names_only_the_pages_that_parity_rebuilds(tmp_path, caplog, size, said):
     records = append(store := store_in(tmp_path), random.Random(0), [1000] * 300)
@@ -169,6 +172,7 @@ def test_the_log_names_only_the_pages_that_parity_rebuilds(tmp_path, caplog, siz
     assert [line.split("will be copied from its parity: ")[-1] for line in caplog.messages] == said
 
 
+@pytest.mark.slow
 def test_the_scrub_makes_a_deleted_folder_of_parity_again(tmp_path):
     async def run():
         with opened(tmp_path) as archive:

@@ -130,6 +130,7 @@ def test_reports_that_a_holder_has_yet_to_archive_are_awaited(caplog):
     asyncio.run(run())
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(10))
 def test_the_scrub_finds_rot_that_nobody_reads_and_repair_mends_it(seed):
     async def run():

@@ -5,6 +5,7 @@ import pytest
 from clippool.storage.sparse import MARK, compress, decompress
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("zero_share", [0, 0.5, 0.9, 1])
 def test_any_length_comes_back_as_it_was_and_never_grows(zero_share):
     draw = random.Random(0)

@@ -40,6 +40,7 @@ def test_a_log_of_format_3_opens(tmp_path):
     asyncio.run(run())
 
 
+@pytest.mark.integration
 def test_release_0_4_refuses_a_log_of_format_3_and_leaves_it_as_it_is(tmp_path):
     folder = shutil.copytree(LOG_3, tmp_path / "reducer" / "wal")
     code = "import sys, pathlib, clippool.storage.log as log; log.FileLog(pathlib.Path(sys.argv[1]), print)"

@@ -11,6 +11,7 @@ from clippool.simulate.agents import TRUTH, Fleet, World, run_fleet
 from clippool.simulate.sleeping import Function
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("world", "sign"), [("slow-passes", 1), ("slow-failures", -1), ("cost", 1)])
 def test_a_worlds_lengths_depend_on_its_scores(world, sign):
     random.seed(1)

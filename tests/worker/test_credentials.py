@@ -9,6 +9,8 @@ from tests.promises.test_teams import make_token
 from tests.worker.crew import TIMEOUT_S, Crew
 from tests.worker.test_teams import workers_of
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.fixture
 def crew(cluster, tmp_path):

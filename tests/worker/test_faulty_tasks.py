@@ -13,6 +13,8 @@ import pytest
 import clippool
 from tests.worker.crew import TIMEOUT_S, Crew, wait_for
 
+pytestmark = pytest.mark.integration
+
 SOURCE = """
 import os, random, time
 from pathlib import Path

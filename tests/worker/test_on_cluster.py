@@ -16,6 +16,8 @@ from clippool.node.local import LocalCluster
 from clippool.wire.work import Fragment, News, Record, Tell, WorkerInfo, encode
 from tests.worker.crew import TIMEOUT_S, Crew, Wire, wait_for
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.fixture
 def crew(cluster, tmp_path):

@@ -14,6 +14,8 @@ from clippool.scheduler.messages import FIRST_TRIAL
 from tests.worker.crew import TIMEOUT_S, Crew, wait_for
 from tests.worker.test_faulty_tasks import write_task
 
+pytestmark = pytest.mark.integration
+
 # Rollouts ignore their seeds. While the file `broken` exists, the bad worker uses few tokens.
 TASK = (
     "is_broken = os.environ['WHO'].startswith('bad') and os.path.exists(params['broken'])",

@@ -13,6 +13,8 @@ import clippool
 from clippool.worker.seeds import rollout_seeds
 from tests.worker.test_slots import in_the_repository, with_slot  # noqa: F401
 
+pytestmark = pytest.mark.integration
+
 AT_ONCE = 2000
 TASKS_MEET, THREADS_MEET = asyncio.Barrier(AT_ONCE), threading.Barrier(50)
 

@@ -9,6 +9,8 @@ import pytest
 
 from tests.worker.crew import TIMEOUT_S, Crew, Wire, wait_for
 
+pytestmark = pytest.mark.integration
+
 SOURCE = """
 import asyncio, os, random, time
 from pathlib import Path

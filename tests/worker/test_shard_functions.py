@@ -19,6 +19,8 @@ from clippool.model.takeover import check_rollouts, spec_taking_over
 from clippool.worker.commands import Trim
 from tests.worker.test_slots import in_the_repository, with_slot  # noqa: F401
 
+pytestmark = pytest.mark.integration
+
 LIMIT = asyncio.Semaphore(1)
 
 

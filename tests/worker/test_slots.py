@@ -11,6 +11,8 @@ from clippool.worker.commands import Freed, Progress, Start, Stop
 from clippool.worker.seeds import rollout_seeds
 from clippool.worker.slots import ProcessRunner
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.fixture(autouse=True)
 def in_the_repository(monkeypatch, pytestconfig):

@@ -13,6 +13,8 @@ from clippool.scheduler.jobs.outbox import JobOutbox
 from clippool.wire.stream import Call
 from tests.worker.crew import REPOSITORY, Crew, wait_for
 
+pytestmark = pytest.mark.integration
+
 LOW_LIMIT = """
 from resource import RLIMIT_NOFILE, getrlimit, setrlimit
 setrlimit(RLIMIT_NOFILE, (20, getrlimit(RLIMIT_NOFILE)[1]))

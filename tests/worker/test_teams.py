@@ -9,6 +9,8 @@ from tests.plain_http import Api, new_id
 from tests.promises.test_teams import make_token
 from tests.worker.crew import TIMEOUT_S, Crew, wait_for
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.fixture
 def crew(cluster, tmp_path):
