@@ -113,10 +113,15 @@ def check_listing(stories, search, summaries, is_partial, asked_at):
         require(shown or not is_owed, "lost job", story, f"is not listed by {search}")
 
 
-def _runner_of(source):
+def _was_dealt(story, shard, worker):
+    return bool(story) and ((shard, worker) in story.dealt or _was_dealt(story.forerunner, shard, worker))
+
+
+def _runner_of(story, shard, source):
     """A record that stands in for another worker's lost draw names that worker first, and then its own."""
     if isinstance(source, str) or not (source.lost and source.others):
         return worker_of(source)
+    require(_was_dealt(story, shard, source.worker), "wrong report", story, f"{source} names a stranger")
     (runner,) = source.others
     return runner
 
@@ -131,7 +136,7 @@ def check_counted(story, reports):
         values = tuple(map(tuple, row["values"].tolist()))
         facts = shard, int(row["attempt"]) % CONFLICTING, int(row["generation"]), int(row["unscored"])
         counted[shard] = found = (*facts, values, source)
-        as_sent = (*facts, values, _runner_of(source)) if story.spec.task else found
+        as_sent = (*facts, values, _runner_of(story, shard, source)) if story.spec.task else found
         require(as_sent in sent, "wrong report", story, f"counts {found}, which was not sent")
         require(row["generation"] >= story.floor(shard), "void report counts", story, found)
     _check_choice(story, counted)
