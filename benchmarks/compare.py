@@ -8,8 +8,8 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from clippool.client.audit import pool_reports
-from clippool.client.compare import compare_jobs
+from clippool.analysis.audit import pool_reports
+from clippool.analysis.compare import compare_jobs
 from clippool.model.job import Job
 from clippool.model.ranges import ranges_of
 from clippool.model.report import CountedReport

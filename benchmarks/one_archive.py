@@ -17,9 +17,9 @@ import numpy as np
 
 from clippool.model.note import Note
 from clippool.model.spec import Spec, StoredSpec, key_of
-from clippool.protocol.late import LateRows
-from clippool.protocol.outcome import Sealed, conclude
-from clippool.protocol.values import Closed, Entry, Reports, Search, row_dtype
+from clippool.protocol.job.outcome import Sealed, conclude
+from clippool.protocol.reports.late import LateRows
+from clippool.protocol.reports.values import Closed, Entry, Reports, Search, row_dtype
 from clippool.storage.archive import DiskArchive
 from clippool.storage.repair import Repair
 

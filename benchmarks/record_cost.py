@@ -14,9 +14,9 @@ from clippool.model.cluster import Tuning
 from clippool.model.note import Note
 from clippool.model.provenance import source_key, stamped
 from clippool.model.spec import FORMAT, Spec, StoredSpec, key_of
-from clippool.protocol.outcome import Sealed, conclude
-from clippool.protocol.values import Entry, Reports, row_dtype
-from clippool.protocol.verdicts import Rulings
+from clippool.protocol.job.outcome import Sealed, conclude
+from clippool.protocol.job.verdicts import Rulings
+from clippool.protocol.reports.values import Entry, Reports, row_dtype
 from clippool.record.doubts import Doubts
 from clippool.reducer.tasks import Tasks
 from clippool.server.main import SystemClock

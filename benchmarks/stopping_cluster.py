@@ -19,8 +19,8 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks.stopping import LIARS, SHARDS, WORKERS, cases, fields_of, is_missed, times_of
+from clippool.analysis.audit import verify
 from clippool.client import Client
-from clippool.client.audit import verify
 from clippool.node.local import LocalCluster
 from clippool.simulate.processes import allow_many_connections
 from clippool.simulate.stragglers import running

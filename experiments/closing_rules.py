@@ -13,7 +13,7 @@ from typing import NamedTuple
 import numpy as np
 
 from clippool.model.spec import Spec
-from clippool.protocol.closing import Arrivals
+from clippool.protocol.job.closing import Arrivals
 from clippool.simulate import schedule, workload
 
 ROLLOUTS, TRUTH, SLOWDOWN = 20, 0.3, 20

@@ -15,10 +15,10 @@ from itertools import chain
 
 from clippool.cli import main
 from clippool.client import AsyncClient, Client
-from clippool.client.address import Access
+from clippool.client.transport.address import Access
 from clippool.model.spec import key_of
-from clippool.protocol.layout import plan, replicas_for
-from clippool.protocol.partitions import node_of, partition_of
+from clippool.protocol.placement.layout import plan, replicas_for
+from clippool.protocol.placement.partitions import node_of, partition_of
 from clippool.simulate import generator
 from clippool.simulate.senders import SdkSender, Sender
 

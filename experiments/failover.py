@@ -14,7 +14,7 @@ import time
 import numpy as np
 
 import clippool
-from clippool.client.channel import PING_TIMEOUT_S, Channel
+from clippool.client.transport.channel import PING_TIMEOUT_S, Channel
 from clippool.model.errors import Unavailable
 from clippool.node.local import LocalCluster
 

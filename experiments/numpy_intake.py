@@ -10,7 +10,7 @@ import time
 import numpy as np
 
 from clippool.model.rows import report_dtype
-from clippool.protocol.tables import Tables
+from clippool.protocol.reports.tables import Tables
 
 JOBS, SHARDS = 2000, 2000
 

@@ -56,9 +56,9 @@
 #define CLOSED 4
 #define OWN_REDO 5 /* with HELD: one that the service asked for, which keeps a `close` */
 
-#define BLANK 0
-#define UNSURE 1
-#define SURE 2
+#define INCOMPLETE 0
+#define MAYBE_STALE 1
+#define CURRENT 2
 
 /* Rows are the reports of one watched shard, as a set of generations. A job at step s is in generation s - 1. */
 typedef Disk {
@@ -81,7 +81,7 @@ typedef Process {
     bit saw_move;        /* it has run since before it got its slot */
     bit passed_on;       /* its leaver has said that it never voted in the slot */
     unsigned answered : 6;
-    unsigned intact : 6; /* donors that were not BLANK */
+    unsigned intact : 6; /* donors that were not INCOMPLETE */
     unsigned sure : 6;
     bit heard;           /* with FENCES, it has answered the watched frame */
     bit turns_away;      /* and it has learned a decision that fences that frame */
@@ -553,7 +553,7 @@ inline obey(n) {
 #define SLOTS_OF(n) members[process[n].view]
 #define IS_RECOVERING(n) (!process[n].voting && !process[n].unclaimed && HAS(SLOTS_OF(n), n))
 #ifdef BUG_TRUST_UNSURE
-#define STANDING(n) (disk[n].standing == BLANK -> BLANK : SURE)
+#define STANDING(n) (disk[n].standing == INCOMPLETE -> INCOMPLETE : CURRENT)
 #else
 #define STANDING(n) disk[n].standing
 #endif
@@ -564,12 +564,12 @@ inline obey(n) {
 #elif defined(BUG_RECOVERING_STAY_SILENT)
 #define ANSWERS(d) process[d].voting
 #else
-#define ANSWERS(d) (disk[d].standing != BLANK || !HAS(unsettled, d))
+#define ANSWERS(d) (disk[d].standing != INCOMPLETE || !HAS(unsettled, d))
 #endif
 /* One that lost its slot before it settled answers anyway, and the holder before it is asked too. */
 #define WAS_REPLACED(d) ((d) != NOBODY && HAS(unsettled & ~members[latest], d))
 #define EARLIER(n) (WAS_REPLACED(leaver[n]) -> leaver[leaver[n] % NODES] : NOBODY)
-#define HAS_NEWS(n, d) (!HAS(process[n].answered, d) || STANDING(d) == SURE && !HAS(process[n].sure, d))
+#define HAS_NEWS(n, d) (!HAS(process[n].answered, d) || STANDING(d) == CURRENT && !HAS(process[n].sure, d))
 #define MAY_PULL(n, d) (IS_RECOVERING(n) && (d) != n && (HAS(SLOTS_OF(n), d) || leaver[n] == (d) || EARLIER(n) == (d)) \
     && (ANSWERS(d) || leaver[n] == (d) && WAS_REPLACED(d)) && HAS_NEWS(n, d))
 
@@ -578,7 +578,7 @@ inline obey(n) {
 #elif defined(BUG_NO_HOLDER_PASSES_ON)
 #define PASSES_ON(d) false
 #else
-#define PASSES_ON(d) (disk[d].remembers && disk[d].standing == BLANK)
+#define PASSES_ON(d) (disk[d].remembers && disk[d].standing == INCOMPLETE)
 #endif
 
 inline copy_register(n, d) {
@@ -621,8 +621,8 @@ inline pull(n, d) {
 #endif
     process[n].answered = process[n].answered | BIT(d);
     process[n].passed_on = process[n].passed_on || d == leaver[n] && WAS_REPLACED(d) && PASSES_ON(d);
-    process[n].intact = process[n].intact | ((STANDING(d) != BLANK) << d);
-    process[n].sure = process[n].sure | ((STANDING(d) == SURE) << d)
+    process[n].intact = process[n].intact | ((STANDING(d) != INCOMPLETE) << d);
+    process[n].sure = process[n].sure | ((STANDING(d) == CURRENT) << d)
 }
 
 #ifdef BUG_LEAVER_AFTER_RESTART
@@ -631,8 +631,8 @@ inline pull(n, d) {
 #define LEAVER_IN(n, set) (process[n].saw_move && HAS(set, leaver[n]))
 #endif
 #define SLOTS_THAT(n, set, own) (COUNT(set & SLOTS_OF(n)) + ((own) || LEAVER_IN(n, set)))
-#define SURE_SLOTS(n) SLOTS_THAT(n, process[n].sure, STANDING(n) == SURE)
-/* After a restart, a disk that shows no vote in the slot lets the leaver stand for it, but only as UNSURE. */
+#define SURE_SLOTS(n) SLOTS_THAT(n, process[n].sure, STANDING(n) == CURRENT)
+/* After a restart, a disk that shows no vote in the slot lets the leaver stand for it, but only as MAYBE_STALE. */
 #ifdef BUG_WIPED_DISK_REMEMBERS
 #define NEVER_VOTED(n) (leaver[n] != NOBODY)
 #else
@@ -640,7 +640,7 @@ inline pull(n, d) {
 #endif
 /* If the leaver's shows none either, the holder before it stands for the slot. */
 #define HAS_HISTORY(n) (HAS(process[n].intact, leaver[n]) || process[n].passed_on && HAS(process[n].intact, EARLIER(n)))
-#define INTACT_SLOTS(n) SLOTS_THAT(n, process[n].intact, STANDING(n) != BLANK || NEVER_VOTED(n) && HAS_HISTORY(n))
+#define INTACT_SLOTS(n) SLOTS_THAT(n, process[n].intact, STANDING(n) != INCOMPLETE || NEVER_VOTED(n) && HAS_HISTORY(n))
 #ifdef BUG_LEAVER_NOT_AWAITED
 #define LEAVER_ANSWERED(n) true
 #else
@@ -706,7 +706,7 @@ inline settle(n) {
     process[n].saw_move = 0; disk[n].remembers = 0;
     if
     :: leaver[n] != NOBODY ->
-        adopt(leaver[n], latest); erase(leaver[n], BLANK);
+        adopt(leaver[n], latest); erase(leaver[n], INCOMPLETE);
         bad_disks = bad_disks & ~BIT(leaver[n]);
         leaver[n] = NOBODY
     :: else
@@ -826,32 +826,32 @@ end:
     PULLS_FROM(4)
     PULLS_FROM(5)
     :: d_step { MAY_VOTE(n) ->
-        process[n].voting = 1; disk[n].standing = SURE; forget_donors(n);
+        process[n].voting = 1; disk[n].standing = CURRENT; forget_donors(n);
         bad_disks = bad_disks & ~BIT(n) }
 
     /* The supervisor vouches for the log; the power failed; the disk is wiped; it is an old copy. */
 #ifdef BUG_VOUCH_BEFORE_RECOVERY
-    :: d_step { MAY_RESTART(n) -> disk[n].standing = SURE; restart(n) }
+    :: d_step { MAY_RESTART(n) -> disk[n].standing = CURRENT; restart(n) }
 #else
     :: d_step { MAY_RESTART(n) -> restart(n) }
 #endif
-    :: d_step { MAY_RESTART(n) && disk[n].standing == SURE -> disk[n].standing = UNSURE; restart(n) }
+    :: d_step { MAY_RESTART(n) && disk[n].standing == CURRENT -> disk[n].standing = MAYBE_STALE; restart(n) }
 #ifdef MANY_WIPES
-    :: d_step { MAY_RESTART(n) -> erase(n, BLANK); restart(n) }
+    :: d_step { MAY_RESTART(n) -> erase(n, INCOMPLETE); restart(n) }
 #else
-    :: d_step { MAY_GO_BAD(n) -> bad_disks = bad_disks | BIT(n); erase(n, BLANK); restart(n) }
-    :: d_step { MAY_GO_BAD(n) -> bad_disks = bad_disks | BIT(n); erase(n, UNSURE); restart(n) }
+    :: d_step { MAY_GO_BAD(n) -> bad_disks = bad_disks | BIT(n); erase(n, INCOMPLETE); restart(n) }
+    :: d_step { MAY_GO_BAD(n) -> bad_disks = bad_disks | BIT(n); erase(n, MAYBE_STALE); restart(n) }
     :: d_step { MAY_GO_BAD(n) && leaver[n] != NOBODY -> /* a copy from before its first vote */
-        bad_disks = bad_disks | BIT(n); erase(n, BLANK); disk[n].remembers = 1; restart(n) }
+        bad_disks = bad_disks | BIT(n); erase(n, INCOMPLETE); disk[n].remembers = 1; restart(n) }
 #endif
     :: d_step { process[n].unclaimed -> claim(n) }
 #ifdef OLD_COPIES
-    :: d_step { MAY_RESTART(n) && copy_of == NOBODY && disk[n].standing != BLANK ->
+    :: d_step { MAY_RESTART(n) && copy_of == NOBODY && disk[n].standing != INCOMPLETE ->
         copy_of = n; copy.step = disk[n].step; copy.rows = disk[n].rows; copy.value = disk[n].value;
         copy.promised = disk[n].promised; copy.accepted = disk[n].accepted }
     :: d_step { MAY_GO_BAD(n) && copy_of == n ->
         bad_disks = bad_disks | BIT(n); disk[n].step = copy.step; disk[n].rows = copy.rows; disk[n].value = copy.value;
-        disk[n].promised = copy.promised; disk[n].accepted = copy.accepted; disk[n].standing = UNSURE;
+        disk[n].promised = copy.promised; disk[n].accepted = copy.accepted; disk[n].standing = MAYBE_STALE;
         restart(n) }
 #endif
 
@@ -894,16 +894,16 @@ end:
 }
 
 #define WAITS(n) (HOLDS(n) && !process[(n) % NODES].voting)
-#define HAS_WHOLE_LEAVER(n) (disk[n].remembers && disk[leaver[n] % NODES].standing != BLANK)
+#define HAS_WHOLE_LEAVER(n) (disk[n].remembers && disk[leaver[n] % NODES].standing != INCOMPLETE)
 #define HAS_STAND_IN(n) (HAS_WHOLE_LEAVER(n) || disk[n].remembers && HAS_WHOLE_LEAVER(leaver[n] % NODES))
-#define IS_BLANK(n) ((HOLDS(n) || HAS(unsettled, n)) && disk[(n) % NODES].standing == BLANK && !HAS_STAND_IN((n) % NODES))
+#define IS_BLANK(n) ((HOLDS(n) || HAS(unsettled, n)) && disk[(n) % NODES].standing == INCOMPLETE && !HAS_STAND_IN((n) % NODES))
 #define HOW_MANY(are) (are(0) + are(1) + are(2) + are(3) + are(4) + are(5))
 
 init {
     byte k;
     atomic {
         members[0] = BIT(SLOTS) - 1;
-        for (k : 0 .. SLOTS - 1) { process[k].voting = 1; disk[k].standing = SURE }
+        for (k : 0 .. SLOTS - 1) { process[k].voting = 1; disk[k].standing = CURRENT }
 #ifdef MOVED_FIRST
         moves++; join(0);
 #endif

@@ -41,7 +41,7 @@ hidden byte i, best_saved_counts;
 inline take(n, reports) {
     held[n] = held[n] | reports;
     winner[n] = BEST(winner[n] | reports, step[n]);
-#ifdef BUG_BEATEN_DROPPED
+#ifdef BUG_OUTRANKED_DROPPED
     held[n] = winner[n]
 #endif
 }
@@ -71,7 +71,7 @@ inline recover(n, spared) {
         if
         :: i != n && (SLOTS < 5 || i != spared) ->
             learn(n, step[i]);
-#ifdef BUG_BEATEN_NOT_COPIED
+#ifdef BUG_OUTRANKED_NOT_COPIED
             take(n, winner[i]);
 #else
             take(n, held[i]);
@@ -86,7 +86,7 @@ inline recover(n, spared) {
     skip
 }
 
-/* Replica 0 drops the beaten reports that are no better than the bar. */
+/* Replica 0 drops the outranked reports that are no better than the bar. */
 inline thin() {
     for (i : 0 .. WORKERS - 1) {
         held[0] = (BIT(i) != winner[0] && BEST(bar | BIT(i), step[0]) == bar -> held[0] & ~BIT(i) : held[0])

@@ -12,7 +12,6 @@ from clippool import program
 
 if TYPE_CHECKING:
     from clippool.client import AsyncClient, AsyncReporter, Client, Reporter, StillRunning, Undelivered
-    from clippool.client.errors import Cancelled, Incomplete
     from clippool.model.errors import (
         ClippoolError,
         Conflict,
@@ -24,6 +23,7 @@ if TYPE_CHECKING:
         Unavailable,
     )
     from clippool.model.job import Result
+    from clippool.model.no_result import Cancelled, Incomplete
     from clippool.model.provenance import EVERY_ROLLOUT, LostDraw
     from clippool.model.shard import Rollout, Shard, rollout
     from clippool.model.shardset import ShardSet
@@ -62,7 +62,7 @@ _HOMES = {
     **dict.fromkeys(
         ["AsyncClient", "AsyncReporter", "Client", "Reporter", "StillRunning", "Undelivered"], "client"
     ),
-    **dict.fromkeys(["Cancelled", "Incomplete"], "client.errors"),
+    **dict.fromkeys(["Cancelled", "Incomplete"], "model.no_result"),
     **dict.fromkeys(["EVERY_ROLLOUT", "LostDraw"], "model.provenance"),
     "Result": "model.job",
     **dict.fromkeys(["Rollout", "Shard", "rollout"], "model.shard"),
@@ -82,4 +82,4 @@ def __getattr__(name: str) -> Any:
 def _at_exit() -> None:
     """A process answers for its children's reports even if it has made no client itself."""
     if os.path.isdir(program.folder):
-        import_module("clippool.client.process").at_exit()
+        import_module("clippool.client.api.process").at_exit()

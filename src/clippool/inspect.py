@@ -28,9 +28,9 @@ from inspect_ai.hooks import Hooks, SampleEnd, hooks
 from inspect_ai.solver import chain
 
 from clippool.client import Client, JobHandle, Reporter
+from clippool.client.api.wanted import Batch
 from clippool.client.errors import Undelivered, raise_together
 from clippool.client.names import job_key
-from clippool.client.wanted import Batch
 from clippool.formats import Rules, build
 from clippool.formats.readers import inspect_log, inspect_tasks
 from clippool.formats.readers.inspect_metrics import Log, declared_scores, reducers_of

@@ -43,7 +43,8 @@ async def test_any_child_that_nobody_answers_for_waits(nodes, tmp_path, child):
 # Each process's thread is slow to send, and a parent would take nothing over in time.
 TOGETHER = """
 import multiprocessing, os, signal, sys, time, clippool
-from clippool.client import children, process
+from clippool.client.reporting import children
+from clippool.client.api import process
 children.READ_GAP_S = process.CHILDS_WAIT_S = 600
 def work(shard):
     reporter = clippool.Client(sys.argv[1], "secret", timeout=600).reporter()
@@ -82,7 +83,7 @@ async def test_a_childs_report_outlasts_the_abrupt_end_of_every_process(nodes, t
 
 IN_A_FORK = """
 import os, sys, threading, clippool
-from clippool.client import process
+from clippool.client.api import process
 client, lock = clippool.Client(sys.argv[1], "secret", timeout=600), threading.Lock()
 def note(*_):
     with lock:
@@ -108,7 +109,7 @@ async def test_a_child_waits_only_once_for(nodes, tmp_path, is_outage, wait_s):
 # The parent has sent its child's report, and stands still while the child gives it up and reports more.
 STOPPED = """
 import multiprocessing, os, signal, sys, time, clippool
-from clippool.client import process
+from clippool.client.api import process
 def work(go):
     process.CHILDS_WAIT_S = 0
     reporter = client.reporter(wait_for_job_s=600)

@@ -8,8 +8,8 @@ import pytest
 from msgspec.structs import replace
 
 from benchmarks.compare import final_job, graded
+from clippool.analysis.audit import pool_reports, scores_and_names, verify
 from clippool.cli import audit as verbs
-from clippool.client.audit import pool_reports, scores_and_names, verify
 from clippool.model.codec import from_json
 from clippool.model.errors import Expired, Unavailable
 from clippool.model.job import Job

@@ -16,7 +16,7 @@ from benchmarks.compare import (
     same_seeds,
     some_workers_are_a_little_off,
 )
-from clippool.client.compare import compare_jobs
+from clippool.analysis.compare import compare_jobs
 from clippool.model.report import Measure
 from clippool.model.samples import sample_key
 from clippool.model.spec import Metric

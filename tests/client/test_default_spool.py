@@ -10,9 +10,9 @@ from collections import Counter
 
 import pytest
 
-from clippool.client.address import Access
 from clippool.client.records import Source, each_record
-from clippool.client.report_log import Contents, Identity, Opened, Settled, Taken, pack
+from clippool.client.spool.report_log import Contents, Identity, Opened, Settled, Taken, pack
+from clippool.client.transport.address import Access
 from clippool.model.report import packed
 from tests.client.fake_node import TOKEN, on_fakes
 from tests.client.test_abrupt_ends import ENDINGS, TOGETHER
@@ -148,11 +148,11 @@ async def test_a_childs_refusal_is_raised_in_its_parent(nodes, tmp_path, kind, s
 
 LONG_LIVED = """
 reporter = client.reporter()
-clippool.client.default_spool.SPARE_BYTES = 2000
+clippool.client.spool.default_spool.SPARE_BYTES = 2000
 def work():
     for first in range(0, 1000, 5):
         reporter.report_many("j", range(first, first + 5), 0.5, 10, 20)
-    print(clippool.client.default_spool._file.path.stat().st_size < 9000)
+    print(clippool.client.spool.default_spool._file.path.stat().st_size < 9000)
 (child := forking.Process(target=work)).start()
 child.join()
 try:

@@ -12,7 +12,7 @@ import pytest
 
 import clippool
 from clippool import AsyncClient, Client, Undelivered
-from clippool.client import outbox
+from clippool.client.reporting import outbox
 from clippool.node.local import LocalCluster
 from tests.client.fake_node import TOKEN, on_fakes, until
 from tests.client.test_reporter import report, run_python

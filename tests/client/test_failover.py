@@ -8,7 +8,7 @@ import pytest
 
 import clippool
 from clippool import AsyncClient
-from clippool.client import channel
+from clippool.client.transport import channel
 from clippool.wire.frames import with_length
 from clippool.wire.stream import encode
 from tests.client.fake_node import TOKEN, on_fakes, serving, until
@@ -349,7 +349,9 @@ async def test_a_submit_that_times_out_on_its_way_is_hung_up_on(nodes, monkeypat
         [(_, end)] = next(iter(client._channel._requests.values())).ends
         await until(lambda: link.sent_bytes > end)
         acknowledged = end if has_arrived else end - 1
-        monkeypatch.setattr("clippool.client.link.unsent_bytes", lambda _: link.sent_bytes - acknowledged)
+        monkeypatch.setattr(
+            "clippool.client.transport.link.unsent_bytes", lambda _: link.sent_bytes - acknowledged
+        )
         call.cancel()
         await asyncio.wait([call])
         assert bool(link.transport) == has_arrived
@@ -359,7 +361,7 @@ async def test_a_submit_that_times_out_on_its_way_is_hung_up_on(nodes, monkeypat
 async def test_a_submit_that_times_out_beside_an_upload_is_hung_up_on(nodes, monkeypatch):
     for limit in "PING_TIMEOUT_S", "MAX_BUSY_S", "DEAD_S":
         monkeypatch.setattr(channel, limit, 60)
-    monkeypatch.setattr("clippool.client.link.unsent_bytes", lambda _: 10**9)
+    monkeypatch.setattr("clippool.client.transport.link.unsent_bytes", lambda _: 10**9)
     (node := nodes[0]).hold = True
     async with client_of(nodes) as client:
         client.reporter("w").report("job", 0, 0.5, 80, 20)
@@ -422,7 +424,7 @@ def test_a_submit_that_times_out_behind_a_proxy_with_no_upgrade_is_hung_up_on():
 
     held = []
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr("clippool.client.plain.FIRST_TIMEOUT_S", 600)
+        patch.setattr("clippool.client.transport.plain.FIRST_TIMEOUT_S", 600)
         asyncio.run(scenario())
 
 

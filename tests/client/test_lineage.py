@@ -7,8 +7,8 @@ import sys
 
 import pytest
 
-from clippool.client.outbox import Outbox
 from clippool.client.records import Source, record_bytes
+from clippool.client.reporting.outbox import Outbox
 from clippool.wire.stream import Answer, Call
 from tests.client.fake_node import FakeNode, on_fakes
 from tests.client.test_every_report_ends import START
@@ -79,7 +79,7 @@ def work():
     client.reporter().report("j", 0, 0.5, 10, 20)
     os.kill(os.getpid(), signal.SIGKILL)
 if not (middle := os.fork()):
-    from clippool.client import children
+    from clippool.client.reporting import children
     children.READ_GAP_S = 600
     (child := forking.Process(target=work)).start()
     child.join()
@@ -181,7 +181,7 @@ if __name__ == "__main__":
     spawning, client = multiprocessing.get_context("spawn"), clippool.Client(sys.argv[1], "secret")
     (child := spawning.Process(target=work, args=[both := spawning.Barrier(2)])).start()
     both.wait()
-    while not any(one.refused for one in list(clippool.client.children.children()._reporters())):
+    while not any(one.refused for one in list(clippool.client.reporting.children.children()._reporters())):
         time.sleep(0.01)
     both.wait(), child.join()
     try:
@@ -198,7 +198,7 @@ async def test_a_parent_raises_only_the_refusals_that_its_child_has_not(nodes, t
 
 
 CANCELLING = """
-    from clippool.client import children
+    from clippool.client.reporting import children
     children.READ_GAP_S = 600
     run_killed_child()
     try:
@@ -319,7 +319,7 @@ async def test_a_process_flushes_at_exit_though_the_hook_of_multiprocessing_fail
 
 
 FAILED = """
-from clippool.client.sender import Sender
+from clippool.client.reporting.sender import Sender
 def work():
     changed = Sender._failure_changed
     Sender._failure_changed = lambda *given: changed(*given) if given[3] else os._exit(0)

@@ -3,7 +3,7 @@ import asyncio
 import pytest
 
 from clippool import AsyncClient
-from clippool.client import sender
+from clippool.client.reporting import sender
 from tests.client.fake_node import TOKEN, on_fakes, rows_in, until
 
 pytestmark = pytest.mark.integration

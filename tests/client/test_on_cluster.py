@@ -12,7 +12,7 @@ import numpy as np
 import pytest
 
 import clippool
-from clippool.client.audit import verify
+from clippool.analysis.audit import verify
 from clippool.node import config
 from clippool.node.local import LocalCluster
 

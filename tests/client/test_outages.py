@@ -13,7 +13,7 @@ import numpy as np
 import pytest
 
 from clippool import AsyncClient
-from clippool.client import channel, plain
+from clippool.client.transport import channel, plain
 from clippool.model.codec import to_json
 from clippool.model.rows import REPORT
 from tests.client.fake_node import TOKEN, FakeNode, on_fakes, problem, until

@@ -5,7 +5,7 @@ from collections import Counter
 import numpy as np
 import pytest
 
-from clippool.client.pairing import Tasks, match
+from clippool.analysis.pairing import Tasks, match
 from clippool.model.spec import Spec
 
 WORDS = [f"t{at}" for at in range(50)]

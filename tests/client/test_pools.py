@@ -16,7 +16,7 @@ pytestmark = pytest.mark.integration
 WORK = """
 def work():
     sending = clippool.Client(sys.argv[1], "secret").reporter()
-    clippool.client.process.CHILDS_WAIT_S = 0
+    clippool.client.api.process.CHILDS_WAIT_S = 0
     sys.setswitchinterval(60)
     sending.report_many("j", range(20), 0.5, 10, 20)
     os.kill(os.getpid(), signal.SIGKILL)

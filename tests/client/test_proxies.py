@@ -14,7 +14,7 @@ import numpy as np
 import pytest
 
 import clippool
-from clippool.client.address import Access
+from clippool.client.transport.address import Access
 from clippool.node import config
 from clippool.node.local import LocalCluster
 from clippool.worker.process import _own_address

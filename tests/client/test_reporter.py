@@ -16,8 +16,8 @@ import pytest
 
 import clippool
 from clippool import AsyncClient, Client, Undelivered
-from clippool.client import spool
-from clippool.client.outbox import MAX_BATCH_BYTES, MAX_PENDING_REPORTS
+from clippool.client.reporting.outbox import MAX_BATCH_BYTES, MAX_PENDING_REPORTS
+from clippool.client.spool import synced
 from clippool.model.limits import MAX_BATCH_REPORTS
 from clippool.model.report import PACKED, packed
 from clippool.model.rows import REPORT, report_dtype
@@ -287,9 +287,9 @@ async def test_a_spool_of_version_1_opens(nodes, tmp_path):
 @on_fakes(1)
 async def test_a_torn_or_damaged_spool_loses_only_the_record_that_was_hit(nodes, tmp_path):
     whole = next(SPOOL_V1.iterdir()).read_bytes()
-    record = (len(whole) - len(spool.MAGIC)) // 3
-    for at in range(len(spool.MAGIC), len(whole)):
-        hit = (at - len(spool.MAGIC)) // record
+    record = (len(whole) - len(synced.MAGIC)) // 3
+    for at in range(len(synced.MAGIC), len(whole)):
+        hit = (at - len(synced.MAGIC)) // record
         (tmp_path / "a.spool").write_bytes(whole[:at])
         assert await resend(nodes[0], tmp_path) == list(range(hit))
         (tmp_path / "a.spool").write_bytes(whole[:at] + bytes([whole[at] ^ 1]) + whole[at + 1 :])
@@ -324,7 +324,7 @@ async def test_a_busy_spool_stays_small(nodes, tmp_path):
         for _ in range(30):
             reporter.report_rows(np.zeros(MAX_BATCH_REPORTS // 2, REPORT))
             await until(lambda: reporter.pending <= MAX_BATCH_REPORTS // 2)
-            assert sum(path.stat().st_size for path in tmp_path.iterdir()) < 2 * spool.MAX_SEGMENT_BYTES
+            assert sum(path.stat().st_size for path in tmp_path.iterdir()) < 2 * synced.MAX_SEGMENT_BYTES
 
 
 FULL_DISK = """

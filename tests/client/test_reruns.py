@@ -1,8 +1,8 @@
 import asyncio
 
 from clippool import AsyncClient
-from clippool.client.channel import Channel
-from clippool.client.reporter import AsyncReporter
+from clippool.client.reporting.reporter import AsyncReporter
+from clippool.client.transport.channel import Channel
 from clippool.model.report import packed
 
 

@@ -11,9 +11,9 @@ from contextlib import closing
 import pytest
 
 import clippool
-from clippool.client.address import Access
-from clippool.client.channel import Channel
-from clippool.client.plain import PlainHttp
+from clippool.client.transport.address import Access
+from clippool.client.transport.channel import Channel
+from clippool.client.transport.plain import PlainHttp
 from clippool.wire.stream import Call
 from tests.worker.crew import Wire
 

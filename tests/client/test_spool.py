@@ -13,9 +13,10 @@ import numpy as np
 import pytest
 
 from clippool import AsyncClient, Client, Undelivered
-from clippool.client import outbox, spool
 from clippool.client.records import Source
-from clippool.client.segments import MAGIC, pack_entry, read_entries
+from clippool.client.reporting import outbox
+from clippool.client.spool import synced
+from clippool.client.spool.segments import MAGIC, pack_entry, read_entries
 from clippool.model.report import packed
 from clippool.model.rows import REPORT
 from clippool.model.spec import key_of
@@ -141,7 +142,7 @@ async def test_an_orphan_keeps_no_lock_of_an_async_reporter(nodes, tmp_path):
 
 @on_fakes(1)
 async def test_a_stuck_report_keeps_only_itself_on_disk(nodes, tmp_path, monkeypatch):
-    monkeypatch.setattr(spool, "MAX_SEGMENT_BYTES", 1000)
+    monkeypatch.setattr(synced, "MAX_SEGMENT_BYTES", 1000)
     nodes[0].refuse = {7: "unavailable"}
     async with AsyncClient(nodes[0].url, TOKEN) as client:
         report(reporter := client.reporter(spool=tmp_path), 7)
@@ -157,19 +158,19 @@ async def test_a_stuck_report_keeps_only_itself_on_disk(nodes, tmp_path, monkeyp
 
 @on_fakes(1)
 async def test_a_spooled_report_outlasts_a_power_cut_at_once(nodes, tmp_path, monkeypatch):
-    synced = []
-    monkeypatch.setattr(os, "fsync", synced.append)
+    on_disk = []
+    monkeypatch.setattr(os, "fsync", on_disk.append)
     async with AsyncClient(nodes[0].url, TOKEN) as client:
         client.reporter(spool=tmp_path).report("j", 0, 0.5, 10, 20)
-        assert synced
+        assert on_disk
 
 
 @on_fakes(1)
 async def test_each_report_is_on_disk_when_its_call_returns_and_threads_share_syncs(
     nodes, tmp_path, monkeypatch
 ):
-    monkeypatch.setattr(spool, "MAX_SEGMENT_BYTES", 500)
-    nodes[0].hold, synced, named, syncs, exposed = True, {}, set(), [], []
+    monkeypatch.setattr(synced, "MAX_SEGMENT_BYTES", 500)
+    nodes[0].hold, on_disk, named, syncs, exposed = True, {}, set(), [], []
     client = Client(nodes[0].url, TOKEN)
     reporter, together = client.reporter(spool=tmp_path), threading.Barrier(8)
 
@@ -183,13 +184,13 @@ async def test_each_report_is_on_disk_when_its_call_returns_and_threads_share_sy
             syncs.append(path)
             while reporter._sender.outbox.spool.syncer._written % 8:
                 os.sched_yield()
-            synced[path] = {packed(1).unpack(entry.records)[1] for entry in entries}
+            on_disk[path] = {packed(1).unpack(entry.records)[1] for entry in entries}
 
     def work(first):
         for shard in range(first, 80, 8):
             together.wait()
             report(reporter, shard)
-            if not any(shard in synced.get(path, ()) for path in list(named)):
+            if not any(shard in on_disk.get(path, ()) for path in list(named)):
                 exposed.append(shard)
 
     monkeypatch.setattr(os, "fsync", fsync)

@@ -1,8 +1,8 @@
 """A request of the SDK's that reaches a node again after a redo."""
 
 import clippool
-from clippool.client.aio import AsyncClient
-from clippool.client.channel import Channel
+from clippool.client.api.aio import AsyncClient
+from clippool.client.transport.channel import Channel
 from tests.plain_http import Api
 
 

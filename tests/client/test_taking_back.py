@@ -24,7 +24,7 @@ def work(both):
         os._exit(0)
 if __name__ == "__main__":
     spawning, client = multiprocessing.get_context("spawn"), connect()
-    from clippool.client import children
+    from clippool.client.reporting import children
     children.READ_GAP_S, children.STALLED_S = 600, 0
     (child := spawning.Process(target=work, args=[both := spawning.Barrier(2)])).start()
     both.wait()
@@ -64,7 +64,7 @@ async def test_a_parent_stops_sending_what_ended_in_its_child(
 STALLED = """
 go, reported = forking.Event(), forking.Event()
 def work():
-    clippool.client.process.CHILDS_WAIT_S = 0
+    clippool.client.api.process.CHILDS_WAIT_S = 0
     reporter.saved, reporter._loop.call_soon_threadsafe(go.wait)
     reporter.report_many("j", range(3), 0.5, 10, 20)
     reported.set(), go.wait()
@@ -113,7 +113,7 @@ async def test_one_clients_close_takes_nothing_from_another(nodes, tmp_path, cod
 
 MANY_SETTINGS = """
 if not os.fork():
-    clippool.client.process.CHILDS_WAIT_S = 0
+    clippool.client.api.process.CHILDS_WAIT_S = 0
     clippool.client.background.background().loop.call_soon_threadsafe(time.sleep, 600)
     for number in range(100):
         urls = [sys.argv[1], f"{sys.argv[1]}/{number}"]

@@ -3,7 +3,7 @@
 import pytest
 
 import clippool
-from clippool.client.segments import MAGIC, OLDER_MAGICS, Entry, read_entries
+from clippool.client.spool.segments import MAGIC, OLDER_MAGICS, Entry, read_entries
 from clippool.model.report import packed
 from clippool.model.spec import key_of
 from clippool.wire.stream import Records, decode_answer, encode

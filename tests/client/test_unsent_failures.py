@@ -72,7 +72,7 @@ def test_resend_records_the_failures_in_a_named_spool(cluster, client, name, tmp
 
 
 def test_spooled_reruns_wait_for_another_reporters_failures(client, name, tmp_path, dead_url, monkeypatch):
-    monkeypatch.setattr("clippool.client.failures.MAX_IN_FLIGHT", 1)
+    monkeypatch.setattr("clippool.client.reporting.failures.MAX_IN_FLIGHT", 1)
     job, folder = client.submit(name, shards=30, deadline_s=600, value_range=(0, 1)), tmp_path / "named"
     with pytest.raises(clippool.Undelivered), clippool.Client(dead_url, "token", timeout=0.1) as cut_off:
         first, second = (cut_off.reporter(worker, spool=folder) for worker in "ab")

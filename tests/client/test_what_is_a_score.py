@@ -12,7 +12,7 @@ import pytest
 
 import clippool
 from clippool import AsyncClient, Invalid, Undelivered
-from clippool.client.arguments import as_expected, as_ranges
+from clippool.client.api.arguments import as_expected, as_ranges
 from clippool.model.rows import REPORT
 from clippool.model.scores import summarize_rollouts
 from tests.client.fake_node import TOKEN, on_fakes, rows_in

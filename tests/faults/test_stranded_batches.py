@@ -13,8 +13,8 @@ from urllib.parse import urlsplit
 
 import pytest
 
-from clippool.client.address import Access
-from clippool.client.plain import PlainHttp
+from clippool.client.transport.address import Access
+from clippool.client.transport.plain import PlainHttp
 from clippool.node.local import LocalCluster
 from clippool.server.presence import LEAST_TIME_OUT_S
 from clippool.wire.frames import with_length

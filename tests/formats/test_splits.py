@@ -9,7 +9,7 @@ import msgspec
 import pytest
 
 from clippool import formats
-from clippool.formats import fitting
+from clippool.formats.running import fitting
 from clippool.model.errors import Invalid
 from clippool.model.spec import Spec
 from tests.commands import as_csv

@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from clippool.client.tables import ReportList
+from clippool.client.api.tables import ReportList
 from clippool.model.errors import Invalid
 from clippool.model.report import CountedReport, Measure
 from tests.commands import as_csv, as_json, run

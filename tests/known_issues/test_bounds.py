@@ -7,23 +7,24 @@ import pytest
 
 from clippool.model.errors import Overloaded
 from clippool.model.spec import Spec, StoredSpec
-from clippool.protocol import failures, values
-from clippool.protocol import job as job_module
-from clippool.protocol.job import JobReplica
-from clippool.protocol.late import LateRows
-from clippool.protocol.partitions import partition_of
-from clippool.protocol.state import State
-from clippool.protocol.work import cells_of
+from clippool.protocol.consensus.state import State
+from clippool.protocol.job import failures
+from clippool.protocol.job import job as job_module
+from clippool.protocol.job.job import JobReplica
+from clippool.protocol.job.work import cells_of
+from clippool.protocol.placement.partitions import partition_of
+from clippool.protocol.reports import values
+from clippool.protocol.reports.late import LateRows
 from clippool.reducer import tasks
 from clippool.storage.encoding import unpack_reports
 from clippool.storage.repair import Repair
 from tests.protocol.test_admission import USUAL_CAPACITY, Reducer
 from tests.reducer.staging import restart, run, submit, until
+from tests.reducer.test_blobs import most_calls_at_one_instant, spy_on
 from tests.reducer.test_generations import Team
 from tests.reducer.test_large_jobs import ROW_BYTES, SHARDS, report
 from tests.reducer.test_late_reads import KEY, late_reports
 from tests.reducer.test_many_failures import fail
-from tests.reducer.test_parcels import most_calls_at_one_instant, spy_on
 from tests.seeded import fakes
 from tests.seeded.archive import MemoryArchive
 

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from clippool.node import backup
+from clippool.node.backup import copying
 from tests.node.test_backup_late import back_up, operator_of
 from tests.reducer.staging import report, restart, run, submit
 from tests.reducer.test_late_gaps import healthy
@@ -41,6 +41,6 @@ def test_an_old_releases_backup_mends_repeats_that_were_lost_before_the_upgrade_
             await send(world, "slow", 1)
             await lose(world, NODES)
         await healthy(world)
-        assert not (await backup.restore(operator_of(world, monkeypatch), tmp_path / "whole")).without_late
+        assert not (await copying.restore(operator_of(world, monkeypatch), tmp_path / "whole")).without_late
 
     run(scenario)

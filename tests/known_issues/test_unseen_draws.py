@@ -9,7 +9,7 @@ import pytest
 from clippool.dispatch import schedulers
 from clippool.model.note import Note
 from clippool.model.provenance import unpack_scores
-from clippool.protocol.reruns import FailedShards, have_failed
+from clippool.protocol.reports.reruns import FailedShards, have_failed
 from clippool.reducer import ingest
 from tests.known_issues.test_workers import known
 from tests.reducer.staging import run, submit

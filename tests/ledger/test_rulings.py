@@ -8,8 +8,8 @@ from clippool.ledger.credentials import SEVERAL, add_user, read_users
 from clippool.ledger.store import Stored
 from clippool.ledger.verdicts import change_ruling, read_rulings
 from clippool.model.fleet import Verdict
-from clippool.node import backup_ledger
-from clippool.protocol.verdicts import Rulings
+from clippool.node.backup import backup_ledger
+from clippool.protocol.job.verdicts import Rulings
 
 VERDICTS = {
     "ban": Verdict(worker="w", kind="banned", reason=""),

@@ -11,7 +11,7 @@ from clippool.migration.disk import GetCounted, OldDisk
 from clippool.migration.log import OldLog, merged
 from clippool.migration.values import ROW, OldClosed, OldEntry, OldReports, load
 from clippool.model.spec import key_of
-from clippool.protocol.values import CONFLICTING
+from clippool.protocol.reports.values import CONFLICTING
 
 FIXTURES = Path(__file__).parent.parent / "fixtures" / "reducer-v1"
 KEY = key_of("fixture")

@@ -6,7 +6,7 @@ import numpy as np
 
 from clippool.migration.log import OldLog
 from clippool.migration.values import OldReports
-from clippool.protocol.values import Reports
+from clippool.protocol.reports.values import Reports
 from clippool.storage.encoding import PackedJob, checked, pack_closed, pack_reports
 from clippool.storage.old_rows import FOLD_BAND, FOLD_LIMIT, ROW, have_digest
 from tests.migration.test_formats import CLOSED, FIXTURES, KEY

@@ -2,7 +2,7 @@
 
 import pytest
 
-from clippool.client.audit import verify
+from clippool.analysis.audit import verify
 from clippool.model.codec import to_json
 from clippool.model.errors import Conflict
 from clippool.model.job import Job, Result

@@ -12,9 +12,9 @@ from msgspec.structs import replace
 from clippool.model.cluster import Node, Tuning
 from clippool.model.errors import Invalid
 from clippool.node import config
+from clippool.node.admin.newcomer import Newcomer
+from clippool.node.admin.operations import operate
 from clippool.node.local import LocalCluster
-from clippool.node.newcomer import Newcomer
-from clippool.node.operations import operate
 from tests.node.harness import PATIENCE_S, cli, command
 
 pytestmark = pytest.mark.integration

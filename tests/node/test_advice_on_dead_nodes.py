@@ -3,9 +3,9 @@
 import pytest
 
 from clippool.model.cluster import ClusterView, ReducerHealth
+from clippool.node.admin.operations import _waiting_for
 from clippool.node.local import LocalCluster
-from clippool.node.operations import _waiting_for
-from clippool.protocol.partitions import PARTITIONS, PartitionMap
+from clippool.protocol.placement.partitions import PARTITIONS, PartitionMap
 from tests.node.harness import cli
 
 

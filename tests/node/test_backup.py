@@ -15,7 +15,7 @@ import pytest
 import clippool
 from clippool.client import body_of
 from clippool.model.errors import Invalid
-from clippool.node import backup_file
+from clippool.node.backup import backup_file
 from clippool.node.local import LocalCluster
 from tests.node.harness import cli, eventually
 

@@ -3,7 +3,7 @@
 import pytest
 
 from clippool.model.errors import Conflict
-from clippool.node import backup_file
+from clippool.node.backup import backup_file
 
 
 def test_a_second_backup_to_a_name_is_refused_while_the_first_is_written(tmp_path):

@@ -11,8 +11,8 @@ from msgspec.structs import replace
 from clippool.model.cluster import Tuning
 from clippool.model.errors import Expired, Unavailable
 from clippool.model.spec import key_of
-from clippool.node import backup, backup_file
-from clippool.protocol.layout import reducers_of
+from clippool.node.backup import backup_file, copying
+from clippool.protocol.placement.layout import reducers_of
 from clippool.server import supervised
 from clippool.storage.archive import Archive
 from clippool.storage.encoding import PackedJob, pack_closed, pack_reports, unpack_reports
@@ -46,15 +46,15 @@ def operator_of(world, monkeypatch, keep_s=1e10):
         pass
 
     config = types.SimpleNamespace(settings=types.SimpleNamespace(tuning=Tuning(keep_reports_s=keep_s)))
-    monkeypatch.setattr(backup.backup_ledger, "restore", nothing)
-    monkeypatch.setattr(backup, "_cluster", cluster)
+    monkeypatch.setattr(copying.backup_ledger, "restore", nothing)
+    monkeypatch.setattr(copying, "_cluster", cluster)
     monkeypatch.setattr(asyncio, "to_thread", at_once)
     return types.SimpleNamespace(link=types.SimpleNamespace(call=call), config=config, ledger=None)
 
 
 async def back_up(world, path, monkeypatch, keep_s=1e10):
     with backup_file.writing(path) as writer:
-        return await backup._Backup(operator_of(world, monkeypatch, keep_s), writer).run()
+        return await copying._Backup(operator_of(world, monkeypatch, keep_s), writer).run()
 
 
 @pytest.mark.slow
@@ -116,12 +116,12 @@ def test_a_restore_keeps_the_refusal_for_late_reports_that_the_backup_lacks(tmp_
         await world.call(lambda reducer: reducer.jobs.cancel("old"), "n1/0")
         assert await send(world, "slow", 1) == ["closed"]
         await set_clocks(world, NODES, world.tuning.keep_reports_s + 60)
-        monkeypatch.setattr(backup, "time", types.SimpleNamespace(time=lambda: 5e9, monotonic=lambda: 0))
+        monkeypatch.setattr(copying, "time", types.SimpleNamespace(time=lambda: 5e9, monotonic=lambda: 0))
         assert not (await back_up(world, path, monkeypatch, keep_s=60)).without_late
 
     async def restore(world):
         for _ in range(2):
-            assert (await backup.restore(operator_of(world, monkeypatch), path)).without_late == ["old"]
+            assert (await copying.restore(operator_of(world, monkeypatch), path)).without_late == ["old"]
             await asyncio.sleep(10)
             with pytest.raises(Expired, match="late reports of job old"):
                 await taken_over(world)
@@ -135,9 +135,9 @@ def test_a_backup_that_lacks_late_reports_takes_nothing_from_a_cluster_that_has_
     async def scenario(world):
         await with_a_chain(world)
         with backup_file.writing(tmp_path / "backup.db") as writer:
-            await backup._Backup(operator := operator_of(world, monkeypatch), writer).run()
+            await copying._Backup(operator := operator_of(world, monkeypatch), writer).run()
             writer.header.lacking_late = [1]
-        await backup.restore(operator, tmp_path / "backup.db")
+        await copying.restore(operator, tmp_path / "backup.db")
         assert len(await taken_over(world)) == 5
 
     run(scenario)
@@ -165,7 +165,7 @@ def test_a_restore_brings_back_what_expired_before_the_setting_was_raised(tmp_pa
         await set_clocks(world, NODES, 0)
         bare = await back_up(world, tmp_path / "bare.db", monkeypatch)
         assert sorted(bare.without_late) == (["old"] if has_late else ["later", "old"])
-        await backup.restore(operator_of(world, monkeypatch), tmp_path / "backup.db")
+        await copying.restore(operator_of(world, monkeypatch), tmp_path / "backup.db")
         assert len(await taken_over(world)) == 1 + has_late
 
     run(scenario)
@@ -181,7 +181,7 @@ def test_a_loss_is_restored_over_the_open_copy_of_its_own_job_only(tmp_path, mon
         with backup_file.writing(tmp_path / "backup.db") as writer:
             writer.add([PackedJob(pack_closed(closed), None, None)])
             writer.header.lacking_late = [1]
-        await backup.restore(operator_of(world, monkeypatch), tmp_path / "backup.db")
+        await copying.restore(operator_of(world, monkeypatch), tmp_path / "backup.db")
         await world.call(lambda reducer: reducer.jobs.cancel("old"), "n1/0")
         await asyncio.sleep(10)
         with pytest.raises(Expired) if is_same else contextlib.nullcontext():
@@ -215,7 +215,7 @@ def test_a_job_is_not_taken_over_until_its_restore_has_stored_its_late_reports(t
         with pytest.raises(Unavailable, match="a restore has yet"):
             await taken_over(world)
         assert (await back_up(world, tmp_path / "early.db", monkeypatch)).without_late == ["old"]
-        await backup.restore(operator_of(world, monkeypatch), tmp_path / "backup.db")
+        await copying.restore(operator_of(world, monkeypatch), tmp_path / "backup.db")
         assert len(await taken_over(world)) == 5
         assert not (await back_up(world, tmp_path / "next.db", monkeypatch)).without_late
 
@@ -227,12 +227,12 @@ def test_a_shorter_setting_in_the_operators_file_costs_a_backup_nothing(tmp_path
     async def make(world):
         await with_a_chain(world)
         with monkeypatch.context() as patch:
-            patch.setattr(backup, "time", types.SimpleNamespace(time=lambda: 5e9, monotonic=lambda: 0))
+            patch.setattr(copying, "time", types.SimpleNamespace(time=lambda: 5e9, monotonic=lambda: 0))
             assert not (await back_up(world, tmp_path / "backup.db", monkeypatch, keep_s=60)).without_late
 
     async def restore(world):
         assert not (
-            await backup.restore(operator_of(world, monkeypatch), tmp_path / "backup.db")
+            await copying.restore(operator_of(world, monkeypatch), tmp_path / "backup.db")
         ).without_late
         assert len(await taken_over(world)) == 5
 
@@ -255,8 +255,8 @@ def test_a_restore_repeats_a_page_whose_replicas_have_moved(tmp_path, monkeypatc
         maps = [types.SimpleNamespace(all_know=lambda _: True, placement_of=lambda _: placement)]
         maps[0].known_format = world.map.known_format
         operator = operator_of(world, monkeypatch)
-        monkeypatch.setattr(backup, "_cluster", cluster)
-        assert (await backup.restore(operator, tmp_path / "backup.db")).jobs == 1
+        monkeypatch.setattr(copying, "_cluster", cluster)
+        assert (await copying.restore(operator, tmp_path / "backup.db")).jobs == 1
         assert len(await taken_over(world)) == 5
 
     run(make)
@@ -282,11 +282,11 @@ def test_a_job_that_expires_during_a_backup_is_not_named(tmp_path, monkeypatch, 
         operator = operator_of(world, monkeypatch, keep_s=60)
         plain, operator.link.call = operator.link.call, call
         with backup_file.writing(tmp_path / "backup.db") as writer:
-            assert not (await backup._Backup(operator, writer).run()).without_late
+            assert not (await copying._Backup(operator, writer).run()).without_late
         [saved] = backup_file.read(tmp_path / "backup.db")
         assert saved.packed.counted and saved.packed.late
 
-    monkeypatch.setattr(backup, "time", types.SimpleNamespace(time=lambda: 5e9, monotonic=lambda: 0))
+    monkeypatch.setattr(copying, "time", types.SimpleNamespace(time=lambda: 5e9, monotonic=lambda: 0))
     run(scenario)
 
 
@@ -297,5 +297,5 @@ def test_a_shorter_setting_in_the_operators_file_hides_no_loss(tmp_path, monkeyp
             spoil(world, node, "first record")
         assert (await back_up(world, tmp_path / "backup.db", monkeypatch, keep_s=60)).without_late == ["old"]
 
-    monkeypatch.setattr(backup, "time", types.SimpleNamespace(time=lambda: 5e9, monotonic=lambda: 0))
+    monkeypatch.setattr(copying, "time", types.SimpleNamespace(time=lambda: 5e9, monotonic=lambda: 0))
     run(scenario)

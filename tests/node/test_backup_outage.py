@@ -7,7 +7,7 @@ import pytest
 
 from clippool.model.cluster import Node, Tuning
 from clippool.model.errors import Unavailable
-from clippool.node import backup
+from clippool.node.backup import copying
 from clippool.storage.encoding import CheckedJob, PackedJob
 from tests.storage.jobs import job
 
@@ -23,11 +23,11 @@ def finish(monkeypatch, silent_calls):
         return [WHOLE]
 
     calls, saved = [], []
-    monkeypatch.setattr(backup, "checked", lambda packed: CheckedJob(CLOSED, packed))
-    monkeypatch.setattr(backup, "RESTART_POLL_S", 0.001)
+    monkeypatch.setattr(copying, "checked", lambda packed: CheckedJob(CLOSED, packed))
+    monkeypatch.setattr(copying, "RESTART_POLL_S", 0.001)
     config = SimpleNamespace(settings=SimpleNamespace(tuning=Tuning()))
     operator = SimpleNamespace(link=SimpleNamespace(call=call), config=config)
-    taking = backup._Backup(operator, SimpleNamespace(add=saved.extend, header=SimpleNamespace(jobs=0)))
+    taking = copying._Backup(operator, SimpleNamespace(add=saved.extend, header=SimpleNamespace(jobs=0)))
     taking._incomplete.add(KEY)
     homes = [(Node(name=name, host=name, port=0, reducers=1, ledger=True), 0) for name in ("n1", "n2")]
     return asyncio.run(taking._finish(homes)), saved
@@ -39,6 +39,6 @@ def test_it_waits_for_the_nodes_and_calls_no_job_damaged(monkeypatch):
 
 
 def test_it_fails_if_they_stay_away(monkeypatch):
-    monkeypatch.setattr(backup, "RESTART_TIMEOUT_S", 0.01)
+    monkeypatch.setattr(copying, "RESTART_TIMEOUT_S", 0.01)
     with pytest.raises(Unavailable, match="n1 has stopped answering"):
         finish(monkeypatch, silent_calls=10**9)

@@ -12,8 +12,9 @@ import pytest
 from clippool.ledger.admin import Leader, LedgerAdmin
 from clippool.model.cluster import Node
 from clippool.model.errors import Unavailable
-from clippool.node import backup, disk_probe
-from clippool.node import ledger_process as ledger_process_module
+from clippool.node.backup import copying
+from clippool.node.etcd import disk_probe
+from clippool.node.etcd import ledger_process as ledger_process_module
 from clippool.node.folder import DataFolder
 from clippool.node.guard import Start
 from tests.node.test_guard import reports
@@ -78,14 +79,14 @@ def test_a_restore_puts_what_skips_the_register_on_a_quorum(returns, monkeypatch
             raise Unavailable("no answer")
         return ["mended"] * len(request.jobs)
 
-    monkeypatch.setattr(backup, "RESTART_TIMEOUT_S", 30 if returns else 0)
-    monkeypatch.setattr(backup, "RESTART_POLL_S", 0)
+    monkeypatch.setattr(copying, "RESTART_TIMEOUT_S", 30 if returns else 0)
+    monkeypatch.setattr(copying, "RESTART_POLL_S", 0)
     tries, operator = [], types.SimpleNamespace(link=types.SimpleNamespace(call=call))
     homes, jobs = (
         {node.name: (node, 0) for node in NODES},
         [types.SimpleNamespace(packed=None, lacks_late=False, late_tags=[])],
     )
-    restoring = backup._restore_to(operator, homes, 2, jobs, {"n1", "n2"})
+    restoring = copying._restore_to(operator, homes, 2, jobs, {"n1", "n2"})
     if returns:
         assert asyncio.run(restoring) == ["mended"] and tries[-1] != "n0"
     else:

@@ -5,8 +5,8 @@ import os
 import pytest
 
 from clippool.model.errors import ClippoolError
-from clippool.node import etcd_install, etcd_program
-from clippool.node.etcd_program import Etcd
+from clippool.node.etcd import etcd_install, etcd_program
+from clippool.node.etcd.etcd_program import Etcd
 from tests.node.harness import eventually, waiting
 
 pytestmark = pytest.mark.integration

@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from clippool.node import wal
+from clippool.node.etcd import wal
 from clippool.node.local import LocalCluster
 from tests.node.harness import Writer, by_rank, cli, copy_disk, eventually, settle, waiting
 

@@ -10,9 +10,9 @@ import pytest
 from clippool.ledger.etcd import EtcdStore
 from clippool.model.cluster import Tuning
 from clippool.model.errors import Unavailable
+from clippool.node.admin.operations import _partitions_on
 from clippool.node.local import LocalCluster
-from clippool.node.operations import _partitions_on
-from clippool.protocol.partitions import PARTITIONS, PartitionMap, Placement, Slot
+from clippool.protocol.placement.partitions import PARTITIONS, PartitionMap, Placement, Slot
 from tests.node.harness import PATIENCE_S, cli, command, eventually
 from tests.plain_http import Api
 

@@ -4,7 +4,8 @@ import asyncio
 
 import pytest
 
-from clippool.node import backup_ledger, tokens
+from clippool.node.admin import tokens
+from clippool.node.backup import backup_ledger
 from tests.seeded.fakes import Ledger
 from tests.seeded.loop import Scheduler
 

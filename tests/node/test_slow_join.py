@@ -9,7 +9,7 @@ from aetcd import rpc
 
 from clippool.ledger import admin
 from clippool.model.errors import Unavailable
-from clippool.node import ledger_process as ledger_process_module
+from clippool.node.etcd import ledger_process as ledger_process_module
 from tests.node.test_bad_disks import NODES, ledger_process
 from tests.node.test_guard import reports, roster
 

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from clippool.node import etcd_versions, wal
+from clippool.node.etcd import etcd_versions, wal
 
 POSITION, MEMBER_IDS = (3, 20), {4: 16875844805681097046, 5: 10276657743932975437}
 

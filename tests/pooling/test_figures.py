@@ -9,8 +9,8 @@ import pytest
 from msgspec import structs
 
 from clippool import Conflict, pool
-from clippool.client.audit import verify
-from clippool.client.compare import compare_jobs
+from clippool.analysis.audit import verify
+from clippool.analysis.compare import compare_jobs
 from clippool.model.stop import Goal
 from clippool.stopping import earlier_results
 from tests.pooling.hostile import Case, largest_move

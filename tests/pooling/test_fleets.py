@@ -7,8 +7,8 @@ import pytest
 from msgspec import structs
 
 from clippool import Invalid, pool
-from clippool.client.audit import pool_reports, scores_and_names
-from clippool.client.compare import compare_jobs
+from clippool.analysis.audit import pool_reports, scores_and_names
+from clippool.analysis.compare import compare_jobs
 from clippool.model.stop import Goal
 from clippool.stopping import with_baseline
 from tests.pooling.hostile import Case, largest_move

@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 
 from clippool import pool
-from clippool.client.compare import compare_jobs
+from clippool.analysis.compare import compare_jobs
 from clippool.model.stop import Goal
 from tests.pooling.worlds import Run, compare, difference, holds, stop
 

@@ -9,8 +9,8 @@ from msgspec import structs
 
 from benchmarks.lost_draws import Job, World
 from clippool import pool
-from clippool.client.audit import pool_reports, scores_and_names, verify
-from clippool.client.compare import compare_jobs
+from clippool.analysis.audit import pool_reports, scores_and_names, verify
+from clippool.analysis.compare import compare_jobs
 from clippool.model.errors import Invalid
 from clippool.model.job import Job as ClosedJob
 from clippool.model.provenance import EVERY_ROLLOUT, RETRIED, LostDraw, Provenance, pack_scores, pack_seconds

@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from clippool.client.audit import scores_and_names
-from clippool.client.compare import compare_jobs
+from clippool.analysis.audit import scores_and_names
+from clippool.analysis.compare import compare_jobs
 from clippool.pooling.pairs import Pairs
 from clippool.stopping import Rule
 from clippool.stopping.shifted import margins_for_shifts

@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from clippool.client.compare import compare_jobs
+from clippool.analysis.compare import compare_jobs
 from clippool.model.stop import Goal
 from tests.pooling.worlds import Run, compare, difference, holds, stop
 

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from benchmarks.compare import final_job
-from clippool.client.compare import compare_jobs
+from clippool.analysis.compare import compare_jobs
 
 pytestmark = pytest.mark.slow
 

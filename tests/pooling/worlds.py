@@ -6,8 +6,8 @@ from unittest.mock import patch
 import numpy as np
 from msgspec import structs
 
-from clippool.client.audit import pool_reports, scores_and_names
-from clippool.client.compare import compare_jobs
+from clippool.analysis.audit import pool_reports, scores_and_names
+from clippool.analysis.compare import compare_jobs
 from clippool.model.job import Job
 from clippool.model.ranges import ranges_of
 from clippool.model.report import CountedReport, Measure

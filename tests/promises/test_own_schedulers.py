@@ -8,7 +8,7 @@ import pytest
 
 import clippool
 from clippool import EVERY_ROLLOUT, LostDraw
-from clippool.client.audit import verify
+from clippool.analysis.audit import verify
 from clippool.node.local import LocalCluster
 from tests.node.harness import cli
 from tests.plain_http import new_id, report

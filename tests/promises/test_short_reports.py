@@ -3,7 +3,7 @@
 import pytest
 
 import clippool
-from clippool.client.audit import verify
+from clippool.analysis.audit import verify
 from tests.plain_http import assert_problem, new_id, report
 
 pytestmark = pytest.mark.integration

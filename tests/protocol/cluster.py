@@ -6,7 +6,11 @@ import numpy as np
 
 from clippool.model.report import packed
 from clippool.model.spec import Spec, StoredSpec, key_of
-from clippool.protocol.intake import take_frames
+from clippool.protocol.consensus.proposer import Proposer
+from clippool.protocol.consensus.replica import Replica
+from clippool.protocol.consensus.state import State
+from clippool.protocol.ingest.intake import take_frames
+from clippool.protocol.job.outcome import conclude
 from clippool.protocol.messages import (
     Accept,
     Accepted,
@@ -22,13 +26,9 @@ from clippool.protocol.messages import (
     Vote,
     Working,
 )
-from clippool.protocol.outcome import conclude
-from clippool.protocol.partitions import PARTITIONS, PartitionMap
-from clippool.protocol.proposer import Proposer
+from clippool.protocol.placement.partitions import PARTITIONS, PartitionMap
 from clippool.protocol.register import Proposal
-from clippool.protocol.replica import Replica
-from clippool.protocol.state import State
-from clippool.protocol.values import Entry
+from clippool.protocol.reports.values import Entry
 
 A, B, C = NAMES = "a/0", "b/0", "c/0"
 KEY = key_of("job")

@@ -8,12 +8,12 @@ import pytest
 
 from clippool.model.cluster import Tuning
 from clippool.model.spec import Metric, Spec, StoredSpec
-from clippool.protocol.admission import Admission, Led
-from clippool.protocol.capacity import FIRST_SPEED_PER_CORE, WORK_PER_SYSTEM_CALL, Capacity, Usage
+from clippool.protocol.admission.capacity import FIRST_SPEED_PER_CORE, WORK_PER_SYSTEM_CALL, Capacity, Usage
+from clippool.protocol.admission.pacing import Admission, Led
+from clippool.protocol.consensus.state import State
+from clippool.protocol.job.work import work_of
 from clippool.protocol.messages import Decide, Pace
-from clippool.protocol.state import State
-from clippool.protocol.values import NO_REPORTS, Entry
-from clippool.protocol.work import work_of
+from clippool.protocol.reports.values import NO_REPORTS, Entry
 
 SPEC, TICK_S = Spec(2000, 3600), 0.05
 USUAL_CAPACITY = FIRST_SPEED_PER_CORE / work_of(SPEC) / 1.3

@@ -13,9 +13,9 @@ from clippool.model.note import Note
 from clippool.model.spec import StoredSpec, key_of
 from clippool.model.submission import Submission
 from clippool.protocol._place import malformed
-from clippool.protocol.job import headline_column
-from clippool.protocol.outcome import Sealed, conclude, pool_reports
-from clippool.protocol.values import Entry, Reports, row_dtype
+from clippool.protocol.job.job import headline_column
+from clippool.protocol.job.outcome import Sealed, conclude, pool_reports
+from clippool.protocol.reports.values import Entry, Reports, row_dtype
 from clippool.stopping import Rule, Scores
 
 pytestmark = pytest.mark.slow

@@ -11,10 +11,10 @@ from clippool.model.cluster import Node
 from clippool.model.report import packed, why_invalid
 from clippool.model.rows import report_dtype
 from clippool.model.spec import key_of
-from clippool.protocol.batch import REFUSALS, Batch, Routes
-from clippool.protocol.layout import plan
+from clippool.protocol.ingest.batch import REFUSALS, Batch, Routes
 from clippool.protocol.messages import Ack, Nothing, Vote
-from clippool.protocol.partitions import PartitionMap
+from clippool.protocol.placement.layout import plan
+from clippool.protocol.placement.partitions import PartitionMap
 from clippool.protocol.timing import CALL_TIMEOUT_S
 from tests.protocol.cluster import first_map
 

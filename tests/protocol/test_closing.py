@@ -4,7 +4,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from clippool.protocol.closing import CLIENT_RETRY_S, EXTENSION_S, MAX_DRAIN_S, MIN_PATIENCE_S, Arrivals
+from clippool.protocol.job.closing import CLIENT_RETRY_S, EXTENSION_S, MAX_DRAIN_S, MIN_PATIENCE_S, Arrivals
 
 
 def replay(shards, min_shards, events):

@@ -2,7 +2,7 @@
 
 from clippool.model.note import Note, RedoRequest
 from clippool.protocol.messages import Accept, Copy, Prepare, Promise
-from clippool.protocol.values import Reports
+from clippool.protocol.reports.values import Reports
 from tests.protocol.cluster import NAMES, A, B, C, Cluster
 
 
@@ -109,7 +109,7 @@ def test_replicas_that_differ_in_one_shard_exchange_only_its_block():
 
 
 def test_a_rival_that_the_hints_miss_is_found_all_the_same(monkeypatch):
-    monkeypatch.setattr("clippool.protocol.replica.agreeing", lambda table, have, hints: have)
+    monkeypatch.setattr("clippool.protocol.consensus.replica.agreeing", lambda table, have, hints: have)
     cluster = with_one_rival_in_200()
     cluster.run([A, B])
     [kept] = cluster.replicas[A].state.unarchived.values()

@@ -3,8 +3,8 @@
 from msgspec.structs import replace
 
 from clippool.model.spec import FORMAT
-from clippool.protocol.partitions import Run
-from clippool.protocol.recovery import DiskHistory
+from clippool.protocol.placement.partitions import Run
+from clippool.protocol.placement.recovery import DiskHistory
 from tests.protocol.cluster import NAMES, first_map
 
 SPARE = "d/0"

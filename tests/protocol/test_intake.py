@@ -7,12 +7,12 @@ from msgspec.structs import replace
 from clippool.model.note import Note, RedoRequest
 from clippool.model.report import packed, why_invalid
 from clippool.model.spec import Metric
-from clippool.protocol.batch import Batch, Routes
-from clippool.protocol.intake import take_frames
-from clippool.protocol.late import by_job
+from clippool.protocol.consensus.state import State
+from clippool.protocol.ingest.batch import Batch, Routes
+from clippool.protocol.ingest.intake import take_frames
 from clippool.protocol.messages import Append, Decide, Vote, decode_record, encode
-from clippool.protocol.replay import replay
-from clippool.protocol.state import State
+from clippool.protocol.reports.late import by_job
+from clippool.protocol.sync.replay import replay
 from tests.protocol.cluster import KEY, NAMES, A, B, C, Cluster, entry_of
 
 

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from clippool.model.note import Note, RedoRequest
-from clippool.protocol import outlines
+from clippool.protocol.job import closed_facts
 from clippool.protocol.messages import Accepted, Decide, Done, Promise, Vote
 from tests.protocol.cluster import KEY, NAMES, A, B, C, Cluster
 
@@ -64,10 +64,10 @@ def closed_after(redos, shards):
 
 
 def test_late_reports_decode_a_result_once_however_many_ranges_its_redos_list(monkeypatch):
-    monkeypatch.setattr(outlines, "MAX_BYTES", outlines.MAX_BYTES // 1000)
+    monkeypatch.setattr(closed_facts, "MAX_BYTES", closed_facts.MAX_BYTES // 1000)
     cluster = closed_after([[(shard, shard) for shard in range(half, 1000, 2)] for half in (0, 1)], 1000)
-    decoded, real = [], outlines._decode
-    monkeypatch.setattr(outlines, "_decode", lambda body: decoded.append(1) or real(body))
+    decoded, real = [], closed_facts._decode
+    monkeypatch.setattr(closed_facts, "_decode", lambda body: decoded.append(1) or real(body))
     votes = [cluster.report([B], shard, generation=1)[0] for shard in range(4)]
     assert votes == [Vote.LATE, Vote.VOID] * 2 and len(decoded) <= 1
 
@@ -80,6 +80,6 @@ def test_a_closed_job_has_the_floors_of_its_redos(seed):
         redos.append([(first, first + random.randrange(3)) for first in starts])
         for first, last in redos[-1]:
             floors[first : last + 1] = generation
-    outline = closed_after(redos, 200).replicas[A].state.outlines.get(KEY)
-    assert outline.floors(np.arange(200, dtype=np.uint32)).tolist() == floors.tolist()
-    assert list(map(outline.floor, range(200))) == floors.tolist()
+    facts = closed_after(redos, 200).replicas[A].state.facts_cache.get(KEY)
+    assert facts.floors(np.arange(200, dtype=np.uint32)).tolist() == floors.tolist()
+    assert list(map(facts.floor, range(200))) == floors.tolist()

@@ -4,8 +4,8 @@ from collections import Counter
 import pytest
 
 from clippool.model.cluster import Node
-from clippool.protocol.layout import next_step, plan, reducers_of, settle
-from clippool.protocol.partitions import PARTITIONS, Placement, Slot, node_of
+from clippool.protocol.placement.layout import next_step, plan, reducers_of, settle
+from clippool.protocol.placement.partitions import PARTITIONS, Placement, Slot, node_of
 from tests.protocol.cluster import NAMES, A, B, C, first_map
 
 D, E = "d/0", "e/0"

@@ -5,8 +5,8 @@ import gc
 import numpy as np
 import psutil
 
-from clippool.protocol.tables import merged
-from clippool.protocol.values import Reports, row_dtype
+from clippool.protocol.reports.tables import merged
+from clippool.protocol.reports.values import Reports, row_dtype
 
 
 def reports_of(*shards):

@@ -3,7 +3,7 @@
 import pytest
 
 from clippool.model.note import Note
-from clippool.protocol.closing import EXPECT_S
+from clippool.protocol.job.closing import EXPECT_S
 from tests.protocol.cluster import NAMES, A, B, C, Cluster
 
 

@@ -5,8 +5,8 @@ import pytest
 
 from clippool.model.note import Note
 from clippool.model.spec import Metric, Spec, StoredSpec
-from clippool.protocol.outcome import Sealed, conclude
-from clippool.protocol.values import Entry, Reports, row_dtype
+from clippool.protocol.job.outcome import Sealed, conclude
+from clippool.protocol.reports.values import Entry, Reports, row_dtype
 
 SPEC = Spec(100, 60, 0.1, metrics={"a": Metric((0, 1)), "b": Metric(judge=True)}, seed=1)
 

@@ -1,6 +1,6 @@
 from clippool.model.note import Note, RedoRequest
 from clippool.protocol.messages import Decide, Vote
-from clippool.protocol.names import Names
+from clippool.protocol.reports.names import Names
 from tests.protocol.cluster import NAMES, A, B, C, Cluster
 
 

@@ -4,8 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from clippool.model.note import Note
-from clippool.protocol.closing import DRAIN_QUIET_S
-from clippool.protocol.gaps import Gaps
+from clippool.protocol.job.closing import DRAIN_QUIET_S
 from clippool.protocol.messages import (
     Accept,
     Accepted,
@@ -17,10 +16,11 @@ from clippool.protocol.messages import (
     Vote,
     Working,
 )
-from clippool.protocol.partitions import PARTITIONS, Placement, Slot
+from clippool.protocol.placement.partitions import PARTITIONS, Placement, Slot
 from clippool.protocol.register import Proposal, Register
+from clippool.protocol.reports.values import Closed
+from clippool.protocol.sync.anti_entropy import Gaps
 from clippool.protocol.timing import TAKEOVER_S
-from clippool.protocol.values import Closed
 from tests.protocol.cluster import KEY, NAMES, A, B, C, Cluster, entry_of
 
 

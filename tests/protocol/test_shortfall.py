@@ -8,11 +8,11 @@ import pytest
 from clippool.model.coverage import metric_coverages
 from clippool.model.report import packed
 from clippool.model.shardset import ShardSet
-from clippool.protocol import values
-from clippool.protocol.rivals import Outdated
-from clippool.protocol.shortfall import MAX_ERROR
-from clippool.protocol.tables import Tables
-from clippool.protocol.values import Reports
+from clippool.protocol.reports import values
+from clippool.protocol.reports.duplicates import Outdated
+from clippool.protocol.reports.shortfall import MAX_ERROR
+from clippool.protocol.reports.tables import Tables
+from clippool.protocol.reports.values import Reports
 
 pytestmark = pytest.mark.integration
 

@@ -15,9 +15,9 @@ import pytest
 
 import clippool.protocol
 from clippool.model.shardset import ShardSet
-from clippool.protocol.names import Names
-from clippool.protocol.tables import FIRST_CELLS, Tables, merged
-from clippool.protocol.values import CONFLICTING, Reports, row_dtype
+from clippool.protocol.reports.names import Names
+from clippool.protocol.reports.tables import FIRST_CELLS, Tables, merged
+from clippool.protocol.reports.values import CONFLICTING, Reports, row_dtype
 
 SHARDS = 12
 NAMES = {1: "a", 2: "b", 3: "c"}

@@ -2,10 +2,10 @@ import numpy as np
 import pytest
 
 from clippool.model.spec import Spec, key_of
-from clippool.protocol import values
-from clippool.protocol.packing import unpack_slice
-from clippool.protocol.taking_over import taken_over
-from clippool.protocol.values import Reports, row_dtype
+from clippool.protocol.consensus.taking_over import taken_over
+from clippool.protocol.reports import values
+from clippool.protocol.reports.packing import unpack_slice
+from clippool.protocol.reports.values import Reports, row_dtype
 
 NAMES = {key_of(name): name for name in ("good", "bad")}
 

@@ -13,13 +13,13 @@ from clippool.model.note import Note
 from clippool.model.report import packed
 from clippool.model.rows import are_valid
 from clippool.model.spec import Metric, key_of
-from clippool.protocol.batch import Batch, Routes
-from clippool.protocol.intake import take_frames
+from clippool.protocol.consensus.state import State
+from clippool.protocol.ingest.batch import Batch, Routes
+from clippool.protocol.ingest.intake import take_frames
 from clippool.protocol.messages import Append, Copy, Vote
-from clippool.protocol.replay import replay
-from clippool.protocol.state import State
-from clippool.protocol.values import Reports
-from clippool.protocol.wellformed import malformed, why_malformed
+from clippool.protocol.reports.values import Reports
+from clippool.protocol.reports.wellformed import malformed, why_malformed
+from clippool.protocol.sync.replay import replay
 from clippool.server.reports import check_records
 from clippool.wire.stream import Records
 from tests.protocol.cluster import KEY, NAMES, A, Cluster, entry_of, first_map

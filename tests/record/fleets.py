@@ -4,8 +4,8 @@ import numpy as np
 from msgspec.structs import replace
 
 import clippool
-from clippool.client.audit import pool_reports, scores_and_names
-from clippool.client.compare import compare_jobs
+from clippool.analysis.audit import pool_reports, scores_and_names
+from clippool.analysis.compare import compare_jobs
 from clippool.model.job import Job
 from clippool.model.spec import key_of
 from clippool.model.stop import Goal

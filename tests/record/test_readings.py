@@ -6,8 +6,8 @@ from msgspec.structs import replace
 
 import clippool
 from benchmarks.record import pair
-from clippool.client.audit import verify
-from clippool.client.compare import compare_jobs
+from clippool.analysis.audit import verify
+from clippool.analysis.compare import compare_jobs
 from tests.pooling.worlds import holds
 from tests.record.fleets import Lab, closed, compared, goal_against
 

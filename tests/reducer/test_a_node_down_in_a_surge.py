@@ -5,12 +5,12 @@ from collections import Counter
 
 import pytest
 
-from clippool.client.aio import DEFAULT_TIMEOUT_S
+from clippool.client.api.aio import DEFAULT_TIMEOUT_S
 from clippool.model.errors import NotFound, Overloaded
 from clippool.model.spec import key_of
-from clippool.protocol.admission import Admission
+from clippool.protocol.admission.pacing import Admission
+from clippool.protocol.consensus.rounds import Round
 from clippool.protocol.messages import Busy
-from clippool.protocol.rounds import Round
 from tests.reducer.staging import finish, run, submit, until
 
 

@@ -5,8 +5,8 @@ from types import SimpleNamespace
 import pytest
 
 from clippool.model.cluster import Node
+from clippool.protocol.consensus.state import State
 from clippool.protocol.messages import Heartbeat
-from clippool.protocol.state import State
 from clippool.reducer.meter import Meter
 from clippool.server.bodies import LargeBody
 from clippool.server.main import SystemClock

@@ -9,12 +9,12 @@ import pytest
 from clippool.model.errors import NotFound, Overloaded
 from clippool.model.spec import Spec, key_of
 from clippool.model.submission import Submission
-from clippool.protocol.admission import Admission
+from clippool.protocol.admission.pacing import Admission
 from clippool.protocol.messages import Busy, ReadJob, Submit
 from clippool.reducer.peers import Poll
 from clippool.reducer.refusals import Witnesses
 from tests.reducer.staging import run, submit, until
-from tests.reducer.test_parcels import spy_on
+from tests.reducer.test_blobs import spy_on
 
 ASKED = Submission.of(Spec(shards=2, deadline_s=600))
 JOBS, SOON_S = 600, 0.9

@@ -8,7 +8,7 @@ from unittest.mock import Mock
 import pytest
 
 from clippool.model.errors import Unavailable
-from clippool.protocol import costs
+from clippool.protocol.job import costs
 from clippool.server.network import TcpNetwork, _Link
 from clippool.server.opening import ClientPort
 from tests.reducer.test_offload import offloaded

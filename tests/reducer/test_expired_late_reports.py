@@ -5,8 +5,8 @@ import asyncio
 import numpy as np
 import pytest
 
-from clippool.node import backup
-from clippool.node.backup_late import LateCopies
+from clippool.node.backup import copying
+from clippool.node.backup.backup_late import LateCopies
 from clippool.storage import late
 from clippool.storage.late_owed import SUFFIX
 from tests.node.test_backup_late import back_up, operator_of, send_late
@@ -47,9 +47,9 @@ async def remove_and_keep_longer(world):
 
 async def only_whole_mends(world, folder, monkeypatch):
     operator = operator_of(world, monkeypatch)
-    assert "old" in (await backup.restore(operator, folder / "older")).without_late
+    assert "old" in (await copying.restore(operator, folder / "older")).without_late
     await is_called_lost(world)
-    assert not (await backup.restore(operator, folder / "whole")).without_late
+    assert not (await copying.restore(operator, folder / "whole")).without_late
     assert len(await taken_over(world)) == 3
 
 
@@ -76,7 +76,7 @@ def test_a_new_report_for_an_expired_job_is_missed_in_a_backup(is_still_stored, 
         await asyncio.sleep(2)
         await drop_logs(world)
         await remove_and_keep_longer(world)
-        summary = await backup.restore(operator_of(world, monkeypatch), tmp_path / "whole")
+        summary = await copying.restore(operator_of(world, monkeypatch), tmp_path / "whole")
         assert summary.without_late == ["old"]
         await is_called_lost(world)
 
@@ -107,7 +107,7 @@ def test_an_earlier_releases_tag_is_not_what_expired_reports_leave(then, tmp_pat
         await only_whole_mends(world, tmp_path, monkeypatch)
 
     async def in_a_new_cluster(world):
-        await backup.restore(operator_of(world, monkeypatch), tmp_path / "expired")
+        await copying.restore(operator_of(world, monkeypatch), tmp_path / "expired")
         await asyncio.sleep(2)
         await healthy(world)
         await only_whole_mends(world, tmp_path, monkeypatch)

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from clippool.model.spec import key_of
-from clippool.node import backup
+from clippool.node.backup import copying
 from clippool.storage.store import SegmentStore
 from tests.node.test_backup_late import back_up, operator_of
 from tests.reducer.staging import finish, restart, run, until
@@ -54,7 +54,7 @@ def test_a_dead_replica_is_not_awaited_for_reports_that_expired_before_a_backup(
         await back_up(world, tmp_path / "bare", monkeypatch)
 
     async def second(world):
-        assert (await backup.restore(operator_of(world, monkeypatch), tmp_path / "bare")).without_reports
+        assert (await copying.restore(operator_of(world, monkeypatch), tmp_path / "bare")).without_reports
         await asyncio.sleep(2)
         await a_dead_replica_is_replaced(world)
 

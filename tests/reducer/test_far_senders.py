@@ -9,7 +9,7 @@ import pytest
 from clippool.model.presence import Presence
 from clippool.model.report import packed
 from clippool.model.spec import key_of
-from clippool.protocol.closing import MAX_DRAIN_S
+from clippool.protocol.job.closing import MAX_DRAIN_S
 from clippool.server import reports
 from clippool.server.routing import Request
 from clippool.wire.stream import Records, encode

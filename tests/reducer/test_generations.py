@@ -12,7 +12,7 @@ from clippool.model.report import packed
 from clippool.model.spec import Spec, key_of
 from clippool.model.submission import Submission
 from clippool.protocol.messages import AddNote, Nothing, encode
-from clippool.protocol.values import Closed
+from clippool.protocol.reports.values import Closed
 from tests.reducer.staging import links_of, restart, run, until
 
 

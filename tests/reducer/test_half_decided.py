@@ -3,7 +3,7 @@
 import asyncio
 
 from clippool.protocol.messages import Accepted
-from clippool.protocol.values import Search
+from clippool.protocol.reports.values import Search
 from tests.reducer.staging import finish, run
 
 

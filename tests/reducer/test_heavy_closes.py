@@ -10,7 +10,7 @@ from clippool.model.report import packed
 from clippool.model.result import Redone
 from clippool.model.spec import key_of
 from clippool.model.submission import Submission
-from clippool.protocol.values import Closed
+from clippool.protocol.reports.values import Closed
 from clippool.reducer import pooler
 from tests.reducer.staging import finish, report, restart, run, submit, until
 from tests.seeded.world import Process

@@ -31,13 +31,13 @@ async def late_shards(world, closed):
 @pytest.mark.slow
 @pytest.mark.parametrize("skew_s", [0, 100, -100])
 @pytest.mark.parametrize("misses_the_close", [False, True])
-def test_a_beaten_report_is_not_kept_as_late_and_later_ones_are(misses_the_close, skew_s):
+def test_a_outranked_report_is_not_kept_as_late_and_later_ones_are(misses_the_close, skew_s):
     async def scenario(world):
         world.machines["n0"].skew_s = skew_s
         team = await Team(world).submit(close="hold")
         await team.report([0, 1], worker="first")
         release = hold(world)
-        await team.report([0], worker="beaten")
+        await team.report([0], worker="outranked")
         world.cuts.update(links_of(world, "n2") if misses_the_close else ())
         closed = await team.call("cancel")
         await asyncio.sleep(5)

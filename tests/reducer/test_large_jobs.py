@@ -7,9 +7,10 @@ import pytest
 
 from clippool.model.report import packed
 from clippool.model.spec import key_of
-from clippool.protocol import donating, values
-from clippool.protocol.replica import Replica
-from clippool.protocol.tables import Table
+from clippool.protocol.consensus.replica import Replica
+from clippool.protocol.reports import values
+from clippool.protocol.reports.tables import Table
+from clippool.protocol.sync import state_transfer
 from clippool.reducer import archiver
 from clippool.storage import repair
 from tests.reducer.staging import links_of, restart, run, submit, until
@@ -210,7 +211,7 @@ def test_a_recovery_compares_each_slice_of_a_table_about_once(monkeypatch):
 
     reads, real = [], Table._rows
     monkeypatch.setattr(values, "SLICE_BYTES", 10 * ROW_BYTES)
-    monkeypatch.setattr(donating, "JOB_BYTES", 0)
+    monkeypatch.setattr(state_transfer, "JOB_BYTES", 0)
     monkeypatch.setattr(Table, "_rows", lambda *args: reads.append(args) or real(*args))
     run(scenario)
 

@@ -7,9 +7,9 @@ import pytest
 from clippool.dispatch.scheduled_jobs import ScheduledJobs
 from clippool.model.spec import Spec, key_of
 from clippool.model.submission import Submission
-from clippool.protocol import values
+from clippool.protocol.consensus.replica import Replica
 from clippool.protocol.messages import Decide
-from clippool.protocol.replica import Replica
+from clippool.protocol.reports import values
 from tests.reducer.staging import restart, run, submit, until
 from tests.reducer.test_large_jobs import ROW_BYTES, SHARDS, report
 from tests.seeded import fakes

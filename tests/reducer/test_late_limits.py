@@ -6,9 +6,9 @@ import math
 import pytest
 
 from clippool.model.report import packed
-from clippool.protocol import crowding
-from clippool.protocol.late import LateRows
-from clippool.protocol.values import Reports
+from clippool.protocol.reports import crowding
+from clippool.protocol.reports.late import LateRows
+from clippool.protocol.reports.values import Reports
 from clippool.storage import late_seen
 from tests.reducer.staging import restart, run
 from tests.reducer.test_late_gaps import healthy

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from clippool.model.errors import Expired
-from clippool.node import backup
+from clippool.node.backup import copying
 from clippool.protocol.messages import Heartbeat
 from clippool.storage.late_seen import Seen
 from clippool.storage.late_tags import UNKNOWN_TAG
@@ -120,10 +120,10 @@ def test_only_a_backup_that_has_all_the_lost_late_reports_mends_them(reports_in_
         await lose(world, NODES)
         await healthy(world)
         assert await send(world, "slow", 3) == ["closed"]
-        older = await backup.restore(operator := operator_of(world, monkeypatch), tmp_path / "older.db")
+        older = await copying.restore(operator := operator_of(world, monkeypatch), tmp_path / "older.db")
         await is_called_lost(world)
         assert older.without_late == ["old"]
-        assert not (await backup.restore(operator, tmp_path / "newer.db")).without_late
+        assert not (await copying.restore(operator, tmp_path / "newer.db")).without_late
         assert len(await taken_over(world)) == 4
 
     run(scenario)
@@ -148,10 +148,10 @@ def test_a_loss_that_a_backup_lists_needs_the_same_proof(reports_in_older, what,
     async def restore(world):
         operator = operator_of(world, monkeypatch)
         for name in "lacking.db", "older.db":
-            assert (await backup.restore(operator, tmp_path / name)).without_late == ["old"]
+            assert (await copying.restore(operator, tmp_path / name)).without_late == ["old"]
             await healthy(world)
             await is_called_lost(world)
-        assert not (await backup.restore(operator, tmp_path / "whole.db")).without_late
+        assert not (await copying.restore(operator, tmp_path / "whole.db")).without_late
         await healthy(world)
         assert len(await taken_over(world)) == 3
 
@@ -184,10 +184,10 @@ def test_a_whole_backup_mends_late_reports_that_were_stored_with_repeats(
     async def restore(world):
         operator = operator_of(world, monkeypatch)
         for name in ("lacking.db", "older.db")[: 1 if what == "first record" else 2]:
-            assert (await backup.restore(operator, tmp_path / name)).without_late == ["old"]
+            assert (await copying.restore(operator, tmp_path / name)).without_late == ["old"]
             await healthy(world)
             await is_called_lost(world)
-        assert not (await backup.restore(operator, tmp_path / "whole.db")).without_late
+        assert not (await copying.restore(operator, tmp_path / "whole.db")).without_late
         await healthy(world)
         assert len(await taken_over(world)) == 4
 
@@ -215,7 +215,7 @@ def test_a_backup_from_before_the_upgrade_mends_them_too(what, tmp_path, monkeyp
         await lose(world, NODES, what)
         await healthy(world)
         await is_called_lost(world)
-        restored = await backup.restore(operator_of(world, monkeypatch), tmp_path / "whole.db")
+        restored = await copying.restore(operator_of(world, monkeypatch), tmp_path / "whole.db")
         assert not restored.without_late and len(await taken_over(world)) == 2
 
     run(scenario)
@@ -255,7 +255,7 @@ def test_expired_late_reports_that_a_restore_brought_back_outlast_rebuilds_and_m
         await send_late(world, has_late)
         await set_clocks(world, NODES, world.tuning.keep_reports_s + 60)
         await set_clocks(world, NODES, 0)
-        await backup.restore(operator_of(world, monkeypatch), tmp_path / "backup.db")
+        await copying.restore(operator_of(world, monkeypatch), tmp_path / "backup.db")
         await rebuild_each(world)
         assert not (await back_up(world, tmp_path / "next.db", monkeypatch)).without_late
         await add_node(world)

@@ -8,15 +8,15 @@ import numpy as np
 import pytest
 
 from clippool.model.report import packed
-from clippool.protocol import values
-from clippool.protocol.late import LateRows, are_awaited, of_shards, ranked
-from clippool.protocol.values import CONFLICTING, Reports, row_dtype
+from clippool.protocol.reports import values
+from clippool.protocol.reports.late import LateRows, are_awaited, of_shards, ranked
+from clippool.protocol.reports.values import CONFLICTING, Reports, row_dtype
 from clippool.storage import late as stored
 from clippool.storage.archive import Archive
 from clippool.storage.late_tags import tag_of
 from tests.reducer.staging import run, submit
+from tests.reducer.test_blobs import spy_on
 from tests.reducer.test_late_reports import KEY, close_with_shard_0, send
-from tests.reducer.test_parcels import spy_on
 from tests.seeded import fakes
 from tests.seeded.archive import MemoryArchive
 

@@ -9,10 +9,10 @@ from clippool.model.errors import Expired, Unavailable
 from clippool.model.report import packed
 from clippool.model.spec import Spec, key_of
 from clippool.model.submission import Submission
-from clippool.protocol import values
 from clippool.protocol.messages import Extension, Fetched, Heartbeat
+from clippool.protocol.reports import values
+from clippool.protocol.reports.values import CONFLICTING
 from clippool.protocol.timing import CALL_TIMEOUT_S
-from clippool.protocol.values import CONFLICTING
 from clippool.reducer import peers
 from clippool.reducer.pacer import Pacer
 from clippool.storage import repair

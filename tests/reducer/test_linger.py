@@ -7,7 +7,7 @@ import pytest
 
 from clippool.model.report import packed
 from clippool.model.spec import key_of
-from clippool.protocol import linger
+from clippool.protocol.ingest import linger
 from clippool.reducer.ingest import Ingest
 from tests.reducer.staging import run, submit
 

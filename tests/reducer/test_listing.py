@@ -5,13 +5,13 @@ from msgspec.structs import replace
 
 from clippool.model.codec import to_json
 from clippool.model.spec import key_of
+from clippool.protocol.consensus.state import Unarchived
 from clippool.protocol.register import Proposal
-from clippool.protocol.state import Unarchived
-from clippool.protocol.values import Search
+from clippool.protocol.reports.values import Search
 from clippool.reducer import listing
 from tests.reducer.staging import finish, run, submit, until
+from tests.reducer.test_blobs import most_calls_at_one_instant
 from tests.reducer.test_generations import Team
-from tests.reducer.test_parcels import most_calls_at_one_instant
 
 JOBS = [f"job-{number}" for number in range(6)]
 

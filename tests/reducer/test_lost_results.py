@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from clippool.model.errors import Unavailable
 from clippool.model.spec import key_of
-from clippool.node import backup, backup_file
+from clippool.node.backup import backup_file, copying
 from clippool.storage.encoding import PackedJob, pack_closed
 from clippool.storage.segment import HEADER_BYTES, MARK_BYTES
 from tests.node.test_backup_late import back_up, operator_of
@@ -46,7 +46,7 @@ def test_empty_disks_are_refilled_beside_a_result_that_no_replica_can_read(tmp_p
             assert isinstance(await found(world, "rotten", node), Unavailable)
             assert await found(world, "sound", node) == closed["sound"]
         assert (await back_up(world, tmp_path / "short.db", monkeypatch)).damaged == 1
-        await backup.restore(operator_of(world, monkeypatch), tmp_path / "backup.db")
+        await copying.restore(operator_of(world, monkeypatch), tmp_path / "backup.db")
         await asyncio.sleep(5)
         for node in NODES:
             assert await found(world, "rotten", node) == closed["rotten"]
@@ -114,7 +114,7 @@ def test_a_replica_that_missed_the_close_recovers_beside_the_lost_result(tmp_pat
             assert isinstance(await found(world, "rotten", node), Unavailable)
         restart(world, "n2")
         await recovered(world)
-        await backup.restore(operator_of(world, monkeypatch), tmp_path / "backup.db")
+        await copying.restore(operator_of(world, monkeypatch), tmp_path / "backup.db")
         await asyncio.sleep(5)
         for node in NODES:
             assert await found(world, "rotten", node) == closed

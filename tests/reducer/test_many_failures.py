@@ -5,7 +5,8 @@ import asyncio
 import pytest
 
 from clippool.model.job import Failure
-from clippool.protocol import failures, values
+from clippool.protocol.job import failures
+from clippool.protocol.reports import values
 from tests.reducer.staging import restart, run, until
 from tests.reducer.test_generations import Team
 

@@ -9,16 +9,16 @@ import pytest
 
 from clippool.model.report import packed
 from clippool.model.spec import key_of
-from clippool.protocol import values
-from clippool.protocol.names import Names
-from clippool.protocol.packing import unpack_slice
-from clippool.protocol.state import State
+from clippool.protocol.consensus.state import State
+from clippool.protocol.reports import values
+from clippool.protocol.reports.names import Names
+from clippool.protocol.reports.packing import unpack_slice
 from clippool.storage import encoding
 from clippool.storage.encoding import pack_reports, unpack_reports
 from tests.reducer.staging import restart, run, submit, until
+from tests.reducer.test_blobs import acceptors_of, hold_votes, spy_on, take_over
 from tests.reducer.test_large_jobs import ROW_BYTES, SHARDS
 from tests.reducer.test_no_long_stalls import from_a_worker_each
-from tests.reducer.test_parcels import acceptors_of, hold_votes, spy_on, take_over
 from tests.seeded import fakes
 
 NAMES = [f"{key_of(str(at)):x}{key_of(str(-at)):x}" for at in range(900)]

@@ -10,15 +10,16 @@ from clippool.model.errors import Overloaded
 from clippool.model.report import packed
 from clippool.model.spec import Spec, key_of
 from clippool.model.submission import Submission
-from clippool.protocol import admission, proposer
-from clippool.protocol.gaps import Gaps
+from clippool.protocol.admission import pacing
+from clippool.protocol.consensus import proposer
+from clippool.protocol.consensus.proposer import Proposer
+from clippool.protocol.consensus.replica import Replica
 from clippool.protocol.messages import Ages, decode_record
-from clippool.protocol.proposer import Proposer
-from clippool.protocol.replica import Replica
+from clippool.protocol.sync.anti_entropy import Gaps
 from clippool.reducer import pooler, tasks
 from clippool.reducer.process import UPKEEP_S
 from tests.reducer.staging import report, restart, run, submit, until
-from tests.reducer.test_parcels import most_calls_at_one_instant, spy_on
+from tests.reducer.test_blobs import most_calls_at_one_instant, spy_on
 from tests.seeded import fakes
 
 JOBS = 200
@@ -64,7 +65,7 @@ def test_past_a_reducers_limit_a_new_job_is_refused_and_told_why(monkeypatch):
         assert all(isinstance(one, tuple) for one in answers[:10])
         assert isinstance(answers[-1], Overloaded) and "limit of 10 open jobs" in str(answers[-1])
 
-    monkeypatch.setattr(admission, "MAX_JOBS_PER_REDUCER", 10, raising=False)
+    monkeypatch.setattr(pacing, "MAX_JOBS_PER_REDUCER", 10, raising=False)
     run(scenario)
 
 

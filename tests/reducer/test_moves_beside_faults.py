@@ -6,7 +6,7 @@ import itertools
 import pytest
 
 from clippool.model.spec import key_of
-from clippool.protocol.partitions import node_of
+from clippool.protocol.placement.partitions import node_of
 from tests.reducer.staging import finish, run
 from tests.seeded.world import Machine
 

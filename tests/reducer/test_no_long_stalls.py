@@ -11,16 +11,17 @@ from clippool.model.report import packed
 from clippool.model.spec import Spec, key_of
 from clippool.model.stop import Goal
 from clippool.model.submission import Submission
-from clippool.protocol import costs, tables, values
-from clippool.protocol.gaps import Gaps
-from clippool.protocol.looks import Looks
-from clippool.protocol.names import Names
-from clippool.protocol.setbacks import Setbacks
-from clippool.protocol.tables import Table, Tables
-from clippool.protocol.values import Reports, row_dtype
+from clippool.protocol.job import costs
+from clippool.protocol.job.job_errors import JobErrors
+from clippool.protocol.job.looks import Looks
+from clippool.protocol.reports import tables, values
+from clippool.protocol.reports.names import Names
+from clippool.protocol.reports.tables import Table, Tables
+from clippool.protocol.reports.values import Reports, row_dtype
+from clippool.protocol.sync.anti_entropy import Gaps
 from clippool.stopping import Rule
 from tests.reducer.staging import run, until
-from tests.reducer.test_parcels import most_calls_at_one_instant, spy_on
+from tests.reducer.test_blobs import most_calls_at_one_instant, spy_on
 
 GROUPS = {f"g{at}": [(10 * at, 10 * at + 9)] for at in range(300)}
 
@@ -114,7 +115,7 @@ def test_a_costly_look_that_changes_while_it_is_read_is_read_again_beside_the_lo
     groups = {f"g{at}": [(10 * at, 10 * at + 9)] for at in range(300)}
     spec = Spec(3000, 600, value_range=(0, 1), rollouts_per_shard=1, groups=groups, seed=1, stop=Goal(0.2))
     table = Tables(1).open(1, spec.shards, 0, [(0, 1)], 0, 0)
-    looks = Looks(spec, table, Setbacks("job"))
+    looks = Looks(spec, table, JobErrors("job"))
     table.merge(from_a_worker_each(looks.rule.order[1:2000]), 0)
     looks.due_at(0, is_sealed=False)
     table.merge(from_a_worker_each(looks.rule.order[:1]), 0)
@@ -152,7 +153,7 @@ def test_a_job_that_an_outdated_reading_sealed_is_opened_again_and_goes_on(monke
             assert job.looks._is_met
         await asyncio.sleep(30)
         for job in (one.reducer.state.jobs[key_of("job")] for one in world.processes.values()):
-            assert (len(job.redos), job.is_sealed, job.setbacks.describe()) == (1, False, "")
+            assert (len(job.redos), job.is_sealed, job.job_errors.describe()) == (1, False, "")
         await save(world, rows_of("job", order[2500:]))
         closed = await world.call(lambda reducer: reducer.jobs.wait("job", 5), "n1/0")
         assert closed.job.result.closed_by == "all_shards"

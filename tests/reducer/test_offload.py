@@ -11,9 +11,9 @@ import pytest
 
 from clippool.model.note import Note
 from clippool.model.spec import Spec, StoredSpec
-from clippool.protocol import costs
-from clippool.protocol.outcome import Sealed, conclude
-from clippool.protocol.values import Entry, Reports, row_dtype
+from clippool.protocol.job import costs
+from clippool.protocol.job.outcome import Sealed, conclude
+from clippool.protocol.reports.values import Entry, Reports, row_dtype
 from clippool.reducer.handover import SHARE_FROM_BYTES, contents_of, room_for
 from clippool.server.offload import offload
 from clippool.server.reading import _peek

@@ -8,8 +8,8 @@ from clippool.model.errors import Unavailable
 from clippool.model.spec import Spec, key_of
 from clippool.model.submission import Submission
 from clippool.protocol.messages import ReadJob
+from clippool.protocol.reports.values import Search
 from clippool.protocol.timing import TICK_S
-from clippool.protocol.values import Search
 from tests.reducer.staging import finish, report, run, submit
 
 

@@ -1,7 +1,7 @@
 import asyncio
 from types import SimpleNamespace
 
-from clippool.protocol.values import Reports
+from clippool.protocol.reports.values import Reports
 from clippool.reducer import pooler
 from clippool.simulate.team import SUBMIT_TRY_S
 from tests.protocol.cluster import entry_of

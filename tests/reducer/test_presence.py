@@ -10,7 +10,7 @@ import struct
 import pytest
 import uvloop
 
-from clippool.client.dial import hang_up
+from clippool.client.transport.dial import hang_up
 from clippool.model.errors import Unavailable
 from clippool.server.presence import AwaitingHttp, has_hung_up
 from clippool.wire.stream import ANY_ANSWER

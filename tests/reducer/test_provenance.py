@@ -21,12 +21,13 @@ from clippool.model.provenance import (
 from clippool.model.report import packed
 from clippool.model.spec import Spec, key_of
 from clippool.model.submission import Submission
-from clippool.protocol import costs, names, values
+from clippool.protocol.job import costs
 from clippool.protocol.messages import encode
-from clippool.protocol.values import Reports
+from clippool.protocol.reports import names, values
+from clippool.protocol.reports.values import Reports
 from clippool.reducer import ingest
 from tests.reducer.staging import restart, run, submit, until
-from tests.reducer.test_parcels import spy_on
+from tests.reducer.test_blobs import spy_on
 from tests.seeded import fakes
 
 

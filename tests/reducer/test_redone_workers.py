@@ -7,10 +7,10 @@ import pytest
 from clippool.model.errors import Invalid, Unavailable
 from clippool.model.presence import Presence
 from clippool.model.spec import key_of
+from clippool.protocol.consensus.state import State
 from clippool.protocol.messages import Accept, Decide, Prepare
-from clippool.protocol.replay import replay
-from clippool.protocol.state import State
-from clippool.protocol.values import CONFLICTING
+from clippool.protocol.reports.values import CONFLICTING
+from clippool.protocol.sync.replay import replay
 from tests.reducer.staging import links_of, restart, run, until
 from tests.reducer.test_generations import Team
 from tests.reducer.test_late_proofs import explained
@@ -213,20 +213,20 @@ def test_a_replica_hears_of_a_workers_redo_while_the_job_is_busy():
     run(scenario)
 
 
-def test_a_job_that_is_rewritten_in_the_log_keeps_its_beaten_reports():
+def test_a_job_that_is_rewritten_in_the_log_keeps_its_outranked_reports():
     async def scenario(world):
         team = await Team(world).submit(close="hold")
-        for worker in "won", "beaten":
+        for worker in "won", "outranked":
             await team.report([0], worker=worker)
         await asyncio.sleep(0.1)
         reducer, state = world.processes["n0/0"].reducer, State(lambda key: None)
         replay(state, reducer.archiver._copies(reducer.state.jobs[key_of("job")]), 0)
-        assert set(state.jobs[key_of("job")].table.workers().tolist()) == {key_of("won"), key_of("beaten")}
+        assert set(state.jobs[key_of("job")].table.workers().tolist()) == {key_of("won"), key_of("outranked")}
 
     run(scenario)
 
 
-def test_beaten_reports_do_not_multiply_at_restarts():
+def test_outranked_reports_do_not_multiply_at_restarts():
     async def scenario(world):
         team = await Team(world).submit()
         await team.report(range(5), worker="won")

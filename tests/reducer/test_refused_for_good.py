@@ -13,9 +13,9 @@ from clippool.model.report import Receipt, Refusal
 from clippool.model.spec import Metric, key_of
 from clippool.model.tokens import Caller
 from clippool.protocol.messages import Ack, Append, ReadJob, Vote
-from clippool.protocol.partitions import PartitionMap
+from clippool.protocol.placement.partitions import PartitionMap
+from clippool.protocol.reports.values import Closed
 from clippool.protocol.timing import TICK_S
-from clippool.protocol.values import Closed
 from clippool.reducer import ingest
 from clippool.server import reports
 from clippool.server.routing import Request

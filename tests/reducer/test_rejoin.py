@@ -7,8 +7,8 @@ import pytest
 from clippool.model.errors import Unavailable
 from clippool.model.spec import key_of
 from clippool.protocol.messages import Accept
-from clippool.protocol.partitions import PartitionMap, node_of
-from clippool.protocol.values import Closed
+from clippool.protocol.placement.partitions import PartitionMap, node_of
+from clippool.protocol.reports.values import Closed
 from clippool.reducer.archiver import Archiver
 from clippool.storage.archive import Archive
 from tests.reducer.staging import finish, links_of, report, restart, run, submit, until

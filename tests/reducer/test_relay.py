@@ -10,7 +10,7 @@ from clippool.model.report import packed
 from clippool.model.spec import Spec, key_of
 from clippool.model.submission import Submission
 from clippool.model.tokens import team_key
-from clippool.protocol import linger
+from clippool.protocol.ingest import linger
 from clippool.reducer import relay
 from clippool.reducer.peers import Peers
 from tests.reducer.staging import links_of, run, submit

@@ -8,7 +8,7 @@ from contextlib import closing, suppress
 import pytest
 
 from clippool.model.errors import Expired
-from clippool.node import backup
+from clippool.node.backup import copying
 from clippool.protocol.messages import Heartbeat
 from tests.node.test_backup_late import back_up, operator_of
 from tests.reducer.staging import run
@@ -41,7 +41,7 @@ def make_backups(folder, monkeypatch, reports_in_older=1, do_replicas_differ=Fal
         assert (await back_up(world, folder / "lacking", monkeypatch)).without_late == ["old"]
 
     async def restore(world, name):
-        summary = await backup.restore(operator_of(world, monkeypatch), folder / name)
+        summary = await copying.restore(operator_of(world, monkeypatch), folder / name)
         await asyncio.sleep(2)
         await healthy(world)
         return summary.without_late
@@ -107,7 +107,7 @@ def test_an_older_backup_does_not_pass_for_all_the_late_reports_that_expired(tmp
         await send(world, "slow", 1)
         await set_clocks(world, NODES, world.tuning.keep_reports_s + 60)
         await set_clocks(world, NODES, 0)
-        await backup.restore(operator_of(world, monkeypatch), tmp_path / "older")
+        await copying.restore(operator_of(world, monkeypatch), tmp_path / "older")
         await is_refused_or_has(world, 2)
 
     run(scenario)
@@ -126,15 +126,15 @@ async def expire_after_backups(world, folder, monkeypatch):
 async def only_the_whole_backup_mends(world, folder, monkeypatch, first):
     operator = operator_of(world, monkeypatch)
     for name in first:
-        await backup.restore(operator, folder / name)
+        await copying.restore(operator, folder / name)
     await asyncio.sleep(2)
     await healthy(world)
     await is_called_lost(world)
     await rebuild_each(world)
-    assert (await backup.restore(operator, folder / "older")).without_late == ["old"]
+    assert (await copying.restore(operator, folder / "older")).without_late == ["old"]
     await is_called_lost(world)
     assert (await back_up(world, folder / "next", monkeypatch)).without_late == ["old"]
-    assert not (await backup.restore(operator, folder / "whole")).without_late
+    assert not (await copying.restore(operator, folder / "whole")).without_late
     assert len(await taken_over(world)) == 3
     await rebuild_each(world)
     assert not (await back_up(world, folder / "last", monkeypatch)).without_late

@@ -42,5 +42,5 @@ def test_an_idle_reducer_stops_rewriting_its_open_jobs(large, monkeypatch):
     real = fakes.Log.append
     monkeypatch.setattr(fakes.Log, "append", append)
     monkeypatch.setattr(archiver, "SEGMENT_BYTES", SEGMENT_BYTES, raising=False)
-    monkeypatch.setattr("clippool.protocol.values.SLICE_BYTES", SEGMENT_BYTES)
+    monkeypatch.setattr("clippool.protocol.reports.values.SLICE_BYTES", SEGMENT_BYTES)
     run(scenario)

@@ -5,19 +5,19 @@ import asyncio
 import pytest
 
 from clippool.model.spec import key_of
-from clippool.protocol import tables, values
-from clippool.protocol.columns import Column
 from clippool.protocol.messages import Heartbeat
-from clippool.protocol.tables import Table
+from clippool.protocol.reports import tables, values
+from clippool.protocol.reports.columns import Column
+from clippool.protocol.reports.tables import Table
 from clippool.reducer.process import UPKEEP_S
 from tests.reducer.staging import links_of, restart, run, submit, until
-from tests.reducer.test_catching_up import drop_frames
-from tests.reducer.test_large_jobs import ROW_BYTES, SHARDS, report
-from tests.reducer.test_parcels import (
+from tests.reducer.test_blobs import (
     fill_with_scores_that_do_not_compress,
     most_calls_at_one_instant,
     spy_on,
 )
+from tests.reducer.test_catching_up import drop_frames
+from tests.reducer.test_large_jobs import ROW_BYTES, SHARDS, report
 
 CELL_BYTES = tables.cell_dtype(1).itemsize
 

@@ -3,7 +3,7 @@
 import asyncio
 import json
 
-from clippool.protocol import tables, values
+from clippool.protocol.reports import tables, values
 from clippool.server import jobs
 from clippool.server.access import Access
 from clippool.server.routing import Request

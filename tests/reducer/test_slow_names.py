@@ -8,8 +8,8 @@ from contextlib import suppress
 
 import pytest
 
-from clippool.client.address import Access
-from clippool.client.dial import dial
+from clippool.client.transport.address import Access
+from clippool.client.transport.dial import dial
 from clippool.model.cluster import Node
 from clippool.model.errors import Unavailable
 from clippool.server import network

@@ -6,7 +6,7 @@ import pytest
 
 from clippool.model.spec import Spec
 from clippool.model.submission import Submission
-from clippool.protocol.slowness import FORGOTTEN_S, Slowness
+from clippool.protocol.placement.slowness import FORGOTTEN_S, Slowness
 from tests.reducer.staging import finish, report, run, submit, until
 from tests.reducer.test_cut_links import TASKS, ask
 

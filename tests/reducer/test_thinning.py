@@ -1,4 +1,4 @@
-"""Beaten reports take bounded room and time, and none goes that a missed redo could put first."""
+"""Outranked reports take bounded room and time, and none goes that a missed redo could put first."""
 
 import asyncio
 
@@ -6,22 +6,22 @@ import pytest
 
 from clippool.model.provenance import Provenance
 from clippool.model.spec import key_of
-from clippool.protocol import beaten, values
-from clippool.protocol.beaten import Beaten
+from clippool.protocol.consensus.state import State
 from clippool.protocol.messages import Copy, ReadJob
-from clippool.protocol.replay import replay
-from clippool.protocol.state import State
+from clippool.protocol.reports import outranked, values
+from clippool.protocol.reports.outranked import Outranked
+from clippool.protocol.sync.replay import replay
 from clippool.reducer import thinning
 from tests.reducer.staging import links_of, restart, run, until
+from tests.reducer.test_blobs import spy_on
 from tests.reducer.test_generations import Team
-from tests.reducer.test_parcels import spy_on
 
 SHARDS = range(10)
 
 
 @pytest.fixture
 def little_room(monkeypatch):
-    monkeypatch.setattr(beaten, "MIN_ROOM", 1)
+    monkeypatch.setattr(outranked, "MIN_ROOM", 1)
 
 
 async def flood(team):
@@ -107,28 +107,28 @@ def test_a_job_whose_rivals_cannot_be_dropped_takes_no_more_until_they_can(littl
     run(scenario)
 
 
-def test_the_redos_that_a_replica_missed_rank_its_beaten_reports_once(monkeypatch):
+def test_the_redos_that_a_replica_missed_rank_its_outranked_reports_once(monkeypatch):
     async def scenario(world):
         await flood(team := await Team(world).submit(close="hold"))
         names, state = world.processes["n0/0"].reducer.state.names, State(lambda key: None)
         state.merge(team.replicas()[0].copy(names, 0), 0)
         for number in range(1, 6):
             await team.call("redo", [], [f"w{number}"])
-        ranked = spy_on(monkeypatch, Beaten, "take_challengers")
+        ranked = spy_on(monkeypatch, Outranked, "take_challengers")
         assert state.merge(team.replicas()[0].copy(names, 0), 0).table.generation > len(ranked) == 1
 
     run(scenario)
 
 
-def test_a_redo_of_one_shard_does_not_read_all_beaten_reports(monkeypatch):
+def test_a_redo_of_one_shard_does_not_read_all_outranked_reports(monkeypatch):
     async def scenario(world):
         team = await Team(world).submit(shards=1000, close="hold")
         for attempt, worker in enumerate(["won", "lost"]):
             await team.report(range(1000), attempt, worker=worker)
         await team.call("redo", [0], [])
-        read = spy_on(monkeypatch, Beaten, "_rows")
+        read = spy_on(monkeypatch, Outranked, "_rows")
         await team.call("redo", [1], [])
         assert sum(map(len, read)) < 1000
 
-    monkeypatch.setattr("clippool.protocol.values.SLICE_BYTES", 3000)
+    monkeypatch.setattr("clippool.protocol.reports.values.SLICE_BYTES", 3000)
     run(scenario)

@@ -13,8 +13,8 @@ from clippool.model.provenance import Provenance
 from clippool.model.report import packed
 from clippool.model.spec import Spec, key_of
 from clippool.model.submission import Submission
-from clippool.protocol.tables import NEVER
-from clippool.protocol.verdicts import Rulings
+from clippool.protocol.job.verdicts import Rulings
+from clippool.protocol.reports.tables import NEVER
 from clippool.server.routing import Request
 from tests.reducer.staging import links_of, restart, run, until
 

@@ -7,11 +7,11 @@ import pytest
 
 from clippool.model.errors import Unavailable
 from clippool.model.presence import PRESENT, Presence
-from clippool.protocol.batch import Batch
-from clippool.protocol.judging import Judge
+from clippool.protocol.ingest.batch import Batch
+from clippool.protocol.ingest.validation import Judge
 from tests.reducer.staging import finish, run, submit
+from tests.reducer.test_blobs import most_calls_at_one_instant
 from tests.reducer.test_no_long_stalls import rows_of
-from tests.reducer.test_parcels import most_calls_at_one_instant
 
 UNKNOWN = [rows_of(f"job{at}", [0]) for at in range(9_000)]
 

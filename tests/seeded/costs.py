@@ -6,7 +6,8 @@ from dataclasses import dataclass
 from random import Random
 from unittest.mock import patch
 
-from clippool.protocol import costs, proposer
+from clippool.protocol.consensus import proposer
+from clippool.protocol.job import costs
 from clippool.reducer import pooler
 
 

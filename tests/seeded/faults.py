@@ -9,7 +9,7 @@ from contextlib import contextmanager
 
 from msgspec.structs import replace
 
-from clippool.protocol.partitions import node_of
+from clippool.protocol.placement.partitions import node_of
 from tests.seeded.fakes import Disk, Weather
 from tests.seeded.story import require
 from tests.seeded.world import Machine

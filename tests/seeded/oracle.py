@@ -7,9 +7,9 @@ from functools import partial
 import numpy as np
 
 from clippool.model.spec import key_of
-from clippool.protocol.closing import EXPECT_S
-from clippool.protocol.partitions import partition_of
-from clippool.protocol.values import Closed, Entry
+from clippool.protocol.job.closing import EXPECT_S
+from clippool.protocol.placement.partitions import partition_of
+from clippool.protocol.reports.values import Closed, Entry
 from clippool.stopping import order_of
 from tests.seeded.loop import Violation
 from tests.seeded.story import Redone, Story, require

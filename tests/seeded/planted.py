@@ -11,17 +11,17 @@ from unittest.mock import patch
 from msgspec.structs import replace
 
 from clippool.model.provenance import worker_of
-from clippool.protocol import names
-from clippool.protocol import proposer as proposing
-from clippool.protocol.job import JobReplica
-from clippool.protocol.partitions import PARTITION_SHIFT, PARTITIONS
-from clippool.protocol.proposer import Proposer
-from clippool.protocol.recovery import Disk, DiskHistory, Readiness
+from clippool.protocol.consensus import proposer as proposing
+from clippool.protocol.consensus.proposer import Proposer
+from clippool.protocol.consensus.replica import Replica
+from clippool.protocol.consensus.state import State
+from clippool.protocol.job.job import JobReplica
+from clippool.protocol.placement.partitions import PARTITION_SHIFT, PARTITIONS
+from clippool.protocol.placement.recovery import Disk, DiskHistory, Readiness
 from clippool.protocol.register import NO_BALLOT, Proposal, Register
-from clippool.protocol.replica import Replica
-from clippool.protocol.reruns import FailedShards
-from clippool.protocol.state import State
-from clippool.protocol.tables import Table
+from clippool.protocol.reports import names
+from clippool.protocol.reports.reruns import FailedShards
+from clippool.protocol.reports.tables import Table
 from clippool.reducer import driver, process, rejoin
 from clippool.reducer.listing import JobLister
 from clippool.reducer.quorum import Quorum
@@ -80,12 +80,12 @@ async def recovers_no_closed_jobs(real, repair, donor, partitions):
 
 @planted(DiskHistory, "disk", f"{LOSS}|{FORGOT}")
 def trusts_any_disk(real, *args):
-    return Disk.SURE
+    return Disk.CURRENT
 
 
 @planted(DiskHistory, "disk", f"{LOSS}|{FORGOT}")
 def trusts_an_old_disk(real, *args):
-    return Disk.SURE if real(*args) else Disk.BLANK
+    return Disk.CURRENT if real(*args) else Disk.INCOMPLETE
 
 
 @planted(rejoin, "judge", f"{LOSS}|{FORGOT}")

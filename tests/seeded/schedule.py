@@ -7,11 +7,11 @@ import warnings
 from unittest.mock import patch
 
 from clippool.model.errors import ClippoolError
-from clippool.protocol import values
-from clippool.protocol.layout import reducers_of, replicas_for
-from clippool.protocol.partitions import PartitionMap
-from clippool.protocol.setbacks import Setbacks
-from clippool.protocol.values import Closed
+from clippool.protocol.job.job_errors import JobErrors
+from clippool.protocol.placement.layout import reducers_of, replicas_for
+from clippool.protocol.placement.partitions import PartitionMap
+from clippool.protocol.reports import values
+from clippool.protocol.reports.values import Closed
 from clippool.stopping import order
 from tests.seeded.costs import Costs
 from tests.seeded.faults import Faults
@@ -32,7 +32,7 @@ TINY_SLICE_BYTES = 100  # so that small jobs go the way of large ones
 TINY_LOOK = 4  # and can stop early
 
 
-def _raise_setback(_setbacks, step, error, _now):
+def _raise_job_error(_job_errors, step, error, _now):
     """A reducer would carry on, which would hide the bug."""
     raise Violation(f"a job's {step} raised {error!r}") from error
 
@@ -48,7 +48,7 @@ def run_schedule(seed, on_trace=None, goals=False):
             warnings.catch_warnings(action="ignore", category=RuntimeWarning),  # tasks that never began
             patch.object(values, "SLICE_BYTES", values.SLICE_BYTES if seed % 3 else TINY_SLICE_BYTES),
             patch.object(order, "FIRST_LOOK", TINY_LOOK),
-            patch.object(Setbacks, "add", _raise_setback),
+            patch.object(JobErrors, "add", _raise_job_error),
             world.costs.charged(world),
         ):
             world.scheduler.run(world.loop.create_task(Schedule(world, goals).run()), MAX_STEPS)

@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 from clippool.model.provenance import Provenance, workers_of
 from clippool.model.spec import key_of
 from clippool.model.submission import Submission
-from clippool.protocol.values import Closed, Entry
+from clippool.protocol.reports.values import Closed, Entry
 from tests.seeded.loop import Violation
 
 NO_SCORE = 0.0, math.inf, 0.0

@@ -13,7 +13,7 @@ from clippool.model.job import Failure
 from clippool.model.provenance import LostDraw, Provenance, pack_seconds
 from clippool.model.report import packed
 from clippool.model.submission import Submission
-from clippool.protocol.values import Search
+from clippool.protocol.reports.values import Search
 from clippool.reducer.late import LateLost
 from tests.seeded import answers
 from tests.seeded.fleet import TASK, Fleet

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from clippool import Invalid, Result, ShardSet
-from clippool.client.audit import pool_reports
+from clippool.analysis.audit import pool_reports
 from clippool.model.codec import to_json
 from clippool.model.job import Job, Progress
 from clippool.model.provenance import RETRIED

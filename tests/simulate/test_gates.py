@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from clippool.client.audit import pool_reports
+from clippool.analysis.audit import pool_reports
 from clippool.model.job import Job
 from clippool.model.provenance import RETRIED
 from clippool.model.report import CountedReport

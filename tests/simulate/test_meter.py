@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from clippool.protocol.columns import Column
+from clippool.protocol.reports.columns import Column
 from clippool.simulate.meter import Meter
 
 pytestmark = pytest.mark.integration

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from benchmarks.lost_draws import Job, World
-from clippool.client.audit import verify
+from clippool.analysis.audit import verify
 from tests.pooling.worlds import holds
 
 WORLD = World(shards=400, tasks="alike", crashes=0.01)

@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from clippool.client.audit import pool_reports, verify
-from clippool.client.compare import compare_jobs
+from clippool.analysis.audit import pool_reports, verify
+from clippool.analysis.compare import compare_jobs
 from clippool.model.job import Job
 from clippool.model.report import CountedReport
 from clippool.model.spec import Spec

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 import clippool
-from clippool.client.audit import verify
+from clippool.analysis.audit import verify
 from clippool.node.local import LocalCluster
 from clippool.stopping import order_of
 

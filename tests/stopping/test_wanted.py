@@ -7,7 +7,7 @@ from contextlib import closing
 import pytest
 
 import clippool
-from clippool.client.audit import verify
+from clippool.analysis.audit import verify
 from clippool.model.result import Failure
 from clippool.node.local import LocalCluster
 from clippool.stopping import order_of

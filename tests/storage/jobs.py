@@ -4,7 +4,7 @@ import json
 
 import numpy as np
 
-from clippool.protocol.values import Closed, Reports, row_dtype
+from clippool.protocol.reports.values import Closed, Reports, row_dtype
 
 
 def key_of(number):

@@ -7,8 +7,8 @@ import msgspec
 import numpy as np
 import pytest
 
-from clippool.protocol.late import LateRows
-from clippool.protocol.values import SLICE_BYTES, Reports, Search, Unreadable, row_dtype
+from clippool.protocol.reports.late import LateRows
+from clippool.protocol.reports.values import SLICE_BYTES, Reports, Search, Unreadable, row_dtype
 from clippool.storage.archive import DiskArchive
 from clippool.storage.encoding import pack_reports, unpack_reports
 from clippool.storage.folder import LaterFormat, twice

@@ -9,8 +9,8 @@ import pathlib
 
 import pytest
 
-from clippool.node import etcd_program
-from clippool.protocol.late import LateRows
+from clippool.node.etcd import etcd_program
+from clippool.protocol.reports.late import LateRows
 from clippool.storage import log_writer
 from clippool.storage.archive import DiskArchive
 from clippool.storage.log import FileLog

@@ -5,11 +5,11 @@ import asyncio
 import pytest
 
 from clippool.model.spec import Spec, StoredSpec
-from clippool.protocol.late import LateRows
+from clippool.protocol.consensus.state import State
 from clippool.protocol.messages import Accept, Decide
-from clippool.protocol.replay import replay
-from clippool.protocol.state import State
-from clippool.protocol.values import Entry, Search
+from clippool.protocol.reports.late import LateRows
+from clippool.protocol.reports.values import Entry, Search
+from clippool.protocol.sync.replay import replay
 from clippool.storage import blocks
 from clippool.storage.log import FileLog
 from clippool.storage.log_end import LogEnd
@@ -70,7 +70,7 @@ def test_a_replay_keeps_the_reports_that_the_archive_cannot_give(damaged):
         flip_last_byte(archive, damaged)
         entry = Entry("j", StoredSpec.of(Spec(shards=5, deadline_s=1)), 0, 1)
         state = State(archive.lookup)
-        state.outlines.get = lambda key: None  # the result is not a real one
+        state.facts_cache.get = lambda key: None  # the result is not a real one
         records = [Decide(key, 0, entry), Accept(1, key, 1, (1, 1, 0), closed, reports)]
         replay(state, records, 0, archive.can_read_counted)
         state.segment = 9

@@ -7,7 +7,7 @@ import shutil
 
 import pytest
 
-from clippool.protocol.late import LateRows
+from clippool.protocol.reports.late import LateRows
 from clippool.simulate.chaos import damage
 from clippool.storage.archive import DiskArchive
 from clippool.storage.folder import DiskFolder

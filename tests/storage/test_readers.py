@@ -5,7 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from clippool.protocol.values import Reader, Search
+from clippool.protocol.reports.values import Reader, Search
 from clippool.storage import terms
 from tests.seeded.archive import MemoryArchive
 from tests.storage.jobs import fill, job, key_of

@@ -4,7 +4,7 @@ import random
 import pytest
 
 from clippool.model.errors import Unavailable
-from clippool.protocol.late import LateRows
+from clippool.protocol.reports.late import LateRows
 from clippool.storage import repair
 from clippool.storage.repair import Repair
 from tests.seeded.archive import MemoryArchive

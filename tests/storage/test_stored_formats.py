@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from clippool.protocol.values import Search
+from clippool.protocol.reports.values import Search
 from clippool.storage.archive import DiskArchive
 from clippool.storage.log import FileLog
 from tests.migration.releases import python_of

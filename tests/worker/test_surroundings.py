@@ -6,8 +6,8 @@ from contextlib import closing
 
 import pytest
 
-from clippool.client.address import Access
-from clippool.client.plain import PlainHttp
+from clippool.client.transport.address import Access
+from clippool.client.transport.plain import PlainHttp
 from clippool.model.note import Note
 from clippool.scheduler.jobs.outbox import JobOutbox
 from clippool.wire.stream import Call

@@ -15,8 +15,8 @@ from clippool.model.errors import Conflict, Expired, Forbidden, NotFound, Unavai
 from clippool.model.job import Job
 
 if TYPE_CHECKING:
-    from clippool.client.audit import Counted
-    from clippool.client.compare import Comparison, Difference
+    from clippool.analysis.audit import Counted
+    from clippool.analysis.compare import Comparison, Difference
 
 MAX_SHOWN_CHARS = 60
 
@@ -28,7 +28,7 @@ def register(app: typer.Typer) -> None:
 
 def verify(job_id: JobId, as_json: AsJson = False) -> None:
     """Recompute a result from its counted reports. Exit 1 if they differ."""
-    from clippool.client import audit
+    from clippool.analysis import audit
 
     with clippool.Client() as client:
         handle = client.job(job_id)

@@ -13,8 +13,8 @@ from clippool.model.errors import ClippoolError, Invalid
 
 if TYPE_CHECKING:
     from clippool.model.cluster import ClusterView, Node
-    from clippool.node.backup import Summary
-    from clippool.node.operations import Operator
+    from clippool.node.admin.operations import Operator
+    from clippool.node.backup.copying import Summary
 
 TIMEOUT_S = 3600.0
 
@@ -64,7 +64,7 @@ def add(
 ) -> None:
     """Add a node. It takes its share of the jobs once it is started."""
     from clippool.node import config
-    from clippool.node.newcomer import Newcomer
+    from clippool.node.admin.newcomer import Newcomer
 
     new = _run(folder, lambda operator: operator.add(Newcomer(host, name, port, reducers)))
     if as_json:
@@ -103,8 +103,8 @@ def replace(
     timeout_s: Timeout = TIMEOUT_S,
 ) -> None:
     """Add a node, wait for you to start it, then remove the old one. It is safe to repeat."""
-    from clippool.node.newcomer import Newcomer
-    from clippool.node.operations import find
+    from clippool.node.admin.newcomer import Newcomer
+    from clippool.node.admin.operations import find
 
     async def steps(operator: "Operator") -> "Node":
         newcomer = Newcomer(host, name, port, reducers, replaces=old)
@@ -165,7 +165,7 @@ def recover(
 @verbs.command()
 def backup(folder: Folder, file: Backup, as_json: AsJson = False) -> None:
     """Save every closed job, with its result and counted reports, to a new file."""
-    from clippool.node.backup import back_up
+    from clippool.node.backup.copying import back_up
 
     _print_summary("Saved", _run(folder, lambda operator: back_up(operator, file)), as_json)
 
@@ -180,10 +180,10 @@ def restore(
     as_json: AsJson = False,
 ) -> None:
     """Load a backup into a running cluster. It replaces no job, and is safe to repeat."""
-    from clippool.node import backup
+    from clippool.node.backup import copying
 
     _print_summary(
-        "Restored", _run(folder, lambda operator: backup.restore(operator, file, current)), as_json
+        "Restored", _run(folder, lambda operator: copying.restore(operator, file, current)), as_json
     )
 
 
@@ -206,7 +206,7 @@ def add_token(
     teams: Annotated[str | None, typer.Option(help="Limit it to these teams' jobs, comma-separated.")] = None,
 ) -> None:
     """Print a new token. It is stored nowhere, so it cannot be shown again."""
-    from clippool.node import tokens
+    from clippool.node.admin import tokens
 
     if teams is not None and not _split(teams):
         raise Invalid("--teams names no team")
@@ -217,7 +217,7 @@ def add_token(
 @token_verbs.command("rotate")
 def rotate_token(folder: Folder, name: TokenName) -> None:
     """Print a second token for a name. The first works too, until `revoke --old`."""
-    from clippool.node import tokens
+    from clippool.node.admin import tokens
 
     print(_run(folder, lambda operator: tokens.rotate(operator.ledger, name)))
 
@@ -229,7 +229,7 @@ def revoke_token(
     old: Annotated[bool, typer.Option("--old", help="Only the token that `rotate` replaced.")] = False,
 ) -> None:
     """End a token, on open connections too. Its jobs go on, and a new token of that name owns them."""
-    from clippool.node import tokens
+    from clippool.node.admin import tokens
 
     _run(folder, lambda operator: tokens.revoke(operator.ledger, name, only_old=old))
     print(f"Only the newest token of {name} works." if old else f"The token {name} is revoked.")
@@ -242,7 +242,7 @@ def confirm_tokens(
     every: Annotated[bool, typer.Option("--all", help="Every token that is off.")] = False,
 ) -> None:
     """Turn on tokens that a restore left off. Leave out any that was revoked after the backup."""
-    from clippool.node import tokens
+    from clippool.node.admin import tokens
 
     if bool(names) == every:
         raise Invalid("give either the tokens' names or --all")
@@ -253,7 +253,7 @@ def confirm_tokens(
 @token_verbs.command("list")
 def list_tokens(folder: Folder, as_json: AsJson = False) -> None:
     """Show each named token's roles, and whether it is on, off after a restore, or being rotated."""
-    from clippool.node import tokens
+    from clippool.node.admin import tokens
 
     async def read(operator: "Operator") -> list[dict[str, Any]]:
         on, off = await tokens.listed(operator.ledger), await tokens.unconfirmed(operator.ledger)
@@ -278,7 +278,8 @@ def _split(names: str) -> list[str]:
 def _run(folder: Path, steps: Callable[["Operator"], Awaitable[T]], timeout_s: float = TIMEOUT_S) -> T:
     import asyncio
 
-    from clippool.node import config, operations
+    from clippool.node import config
+    from clippool.node.admin import operations
 
     async def run() -> T:
         async with operations.operate(config.load(folder), say, timeout_s) as operator:

@@ -191,7 +191,8 @@ def pool(
     as_json: AsJson = False,
 ) -> None:
     """Pool files of reports or scores, with no server."""
-    from clippool.formats import fitting, read
+    from clippool.formats import read
+    from clippool.formats.running import fitting
 
     rules = _rules(locals())
     if value_range:

@@ -64,7 +64,7 @@ def node(folder: Folder, name: Annotated[str, typer.Option(help="Which of the co
 
 def etcd() -> None:
     """Print the path of an etcd that is fit for production, after fetching one if need be."""
-    from clippool.node import etcd_program
+    from clippool.node.etcd import etcd_program
 
     print(etcd_program.find(for_production=True)[0].path)
 

@@ -20,7 +20,7 @@ from clippool.model.spec import check_job_id
 
 if TYPE_CHECKING:
     from clippool.client import Unsaved
-    from clippool.client.report_log import Failed
+    from clippool.client.spool.report_log import Failed
 
 
 def register(app: typer.Typer) -> None:
@@ -53,7 +53,7 @@ def resend(
     """Send the reports that a spool holds: those that were refused, and those never sent."""
     import logging
 
-    from clippool.client import leftovers
+    from clippool.client.spool import leftovers
 
     if folder is None:
         _list_leftovers(as_json)
@@ -109,7 +109,7 @@ def _record(client: "clippool.Client", failed: "Failed") -> None:
 
 
 def _list_leftovers(as_json: bool) -> None:
-    from clippool.client import leftovers
+    from clippool.client.spool import leftovers
 
     found = list(leftovers.find())
     if as_json:
@@ -142,8 +142,8 @@ def _is_open(client: "clippool.Client", job: str) -> bool:
 
 def _replaced_by(client: "clippool.Client", folder: Path, to: str) -> str | None:
     """As the refused reports show, or else its `from_job`."""
-    from clippool.client import refused
     from clippool.client.names import job_key
+    from clippool.client.spool import refused
 
     paths = refused.files_in(folder, None)
     if len(keys := {int(refused.key_in(path), 16) for path in paths}) > 1:

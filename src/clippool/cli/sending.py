@@ -13,8 +13,9 @@ from clippool.cli import render
 from clippool.client import AsyncClient
 from clippool.client.errors import Undelivered, Unsaved
 from clippool.client.names import job_key
-from clippool.client.reporter import NOBODY
-from clippool.formats import FileReports, Rules, Source, fitting
+from clippool.client.reporting.reporter import NOBODY
+from clippool.formats import FileReports, Rules, Source
+from clippool.formats.running import fitting
 from clippool.model.errors import ClippoolError, Forbidden, Invalid, NotFound
 from clippool.model.job import Job
 from clippool.model.provenance import Provenance, unpack_seconds

@@ -1,10 +1,10 @@
 """The Python SDK. Importing it loads neither the server nor numpy."""
 
-from clippool.client.aio import AsyncClient, AsyncJobHandle
+from clippool.client.api.aio import AsyncClient, AsyncJobHandle
+from clippool.client.api.sync import Client, JobHandle
+from clippool.client.api.sync_reporter import Reporter
 from clippool.client.errors import StillRunning, Undelivered, Unsaved, body_of
-from clippool.client.reporter import AsyncReporter
-from clippool.client.sync import Client, JobHandle
-from clippool.client.sync_reporter import Reporter
+from clippool.client.reporting.reporter import AsyncReporter
 
 __all__ = [
     "AsyncClient",

@@ -30,20 +30,6 @@ class StillRunning(ClippoolError, TimeoutError):
         return cls(f"job {job.id} is still running after {waited_s:g} s{why}", job)
 
 
-class Incomplete(ClippoolError):
-    """The job closed with no estimate. `job.result` lists what was counted and what is missing."""
-
-    code = "incomplete"
-
-    def __init__(self, detail: str, job: Job | None = None) -> None:
-        super().__init__(detail)
-        self.job = job
-
-
-class Cancelled(Incomplete):
-    code = "cancelled"
-
-
 class Unsaved(NamedTuple):
     """A report that the service did not save. `code` is a refusal's code, or "unsent".
 

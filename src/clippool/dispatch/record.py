@@ -19,9 +19,9 @@ from clippool.ledger.record import read_findings
 from clippool.model.errors import Unavailable
 from clippool.model.provenance import source_key, token_of, worker_of
 from clippool.model.rows import Rows
-from clippool.protocol.job import headline_column
+from clippool.protocol.job.job import headline_column
+from clippool.protocol.reports.values import Closed, Decision, Reports
 from clippool.protocol.timing import SLOW_TICK_S
-from clippool.protocol.values import Closed, Decision, Reports
 from clippool.record.doubts import UNOWNED, Findings
 from clippool.record.fleet import MAX_WORKERS
 from clippool.record.tally import added, tally_of

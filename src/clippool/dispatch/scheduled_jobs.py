@@ -21,14 +21,14 @@ from clippool.model.provenance import Source, fitted, worker_of
 from clippool.model.ranges import ranges_of
 from clippool.model.report import Refusal, packed
 from clippool.model.spec import Spec, key_of
-from clippool.protocol import values
-from clippool.protocol.comparing import from_bitmap
+from clippool.protocol.job.comparing import from_bitmap
+from clippool.protocol.job.outcome import redone
+from clippool.protocol.job.verdicts import kept_out
 from clippool.protocol.messages import Reconcile
-from clippool.protocol.outcome import redone
-from clippool.protocol.sources import for_pooling
+from clippool.protocol.reports import values
+from clippool.protocol.reports.sources import for_pooling
+from clippool.protocol.reports.values import Closed, Decision, Entry, Search
 from clippool.protocol.timing import FAILURE_TIMEOUT_S, TICK_S
-from clippool.protocol.values import Closed, Decision, Entry, Search
-from clippool.protocol.verdicts import kept_out
 from clippool.reducer.jobs import owner_of
 from clippool.reducer.looking import reports_in
 from clippool.reducer.process import Reducer

@@ -26,8 +26,8 @@ from clippool.model.fleet import WorkerStatus
 from clippool.model.note import Note
 from clippool.model.report import packed
 from clippool.model.spec import key_of
-from clippool.protocol.reruns import FailedShards
-from clippool.protocol.verdicts import OWN_REDO, redo_request
+from clippool.protocol.job.verdicts import OWN_REDO, redo_request
+from clippool.protocol.reports.reruns import FailedShards
 from clippool.scheduler import tickets
 from clippool.scheduler.identities import subject_of
 from clippool.scheduler.jobs.job import TaskJob

@@ -17,10 +17,10 @@ from clippool.ledger.verdicts import change_ruling, read_rulings
 from clippool.model.errors import Unavailable
 from clippool.model.fleet import Ruling, Subject, Verdict
 from clippool.model.presence import Presence
-from clippool.protocol.partitions import PARTITIONS, node_of
+from clippool.protocol.job.verdicts import voiding_note
+from clippool.protocol.placement.partitions import PARTITIONS, node_of
+from clippool.protocol.reports.values import Decision, Entry
 from clippool.protocol.timing import RETRY_S, SLOW_TICK_S, TICK_S
-from clippool.protocol.values import Decision, Entry
-from clippool.protocol.verdicts import voiding_note
 from clippool.reducer.process import Reducer
 
 REFRESH_S = 1.0

@@ -10,15 +10,16 @@
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
 
-from clippool.formats import ambiguity, readers
-from clippool.formats.execute import execute
-from clippool.formats.infer import infer
+from clippool.formats import readers
+from clippool.formats.cells.selection import select, split_by_job
 from clippool.formats.plan import Plan
+from clippool.formats.planning.infer import infer
 from clippool.formats.readers.sources import Source, find, naming
-from clippool.formats.reports import FileReports
-from clippool.formats.rollouts import Rollouts, rollouts_of
 from clippool.formats.rules import Rules
-from clippool.formats.selection import select, split_by_job
+from clippool.formats.running import ambiguity
+from clippool.formats.running.execute import execute
+from clippool.formats.running.reports import FileReports
+from clippool.formats.running.rollouts import Rollouts, rollouts_of
 from clippool.formats.table import Table
 from clippool.model.errors import Invalid
 

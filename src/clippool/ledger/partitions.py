@@ -8,7 +8,7 @@ import msgspec
 from clippool.ledger.store import Store, Stored, Txn
 from clippool.model.errors import Unavailable
 from clippool.model.spec import FORMAT
-from clippool.protocol.partitions import PartitionMap
+from clippool.protocol.placement.partitions import PartitionMap
 
 MAP_KEY = b"partitions"
 

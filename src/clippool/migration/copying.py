@@ -21,8 +21,8 @@ from clippool.model.errors import Invalid, Unavailable
 from clippool.model.note import Note
 from clippool.model.spec import Spec, key_of
 from clippool.model.takeover import are_taken_over
-from clippool.protocol.partitions import majority
-from clippool.protocol.values import NO_REPORTS, Closed, Entry, Reports
+from clippool.protocol.placement.partitions import majority
+from clippool.protocol.reports.values import NO_REPORTS, Closed, Entry, Reports
 from clippool.storage.archive import Archive
 from clippool.storage.encoding import CheckedJob, checked
 from clippool.storage.folder import verified, with_checksum

@@ -13,7 +13,7 @@ from clippool.ledger.etcd import EtcdStore
 from clippool.ledger.store import PAST_ALL
 from clippool.model.cluster import Node, Tls
 from clippool.model.errors import Unavailable
-from clippool.protocol.partitions import PARTITION_SHIFT, PARTITIONS
+from clippool.protocol.placement.partitions import PARTITION_SHIFT, PARTITIONS
 
 OPEN, CLOSED = b"open/", b"closed/"  # each is followed by the job's key, as 16 hex digits
 STARTS = b"reducer/"  # every reducer of 0.3 wrote one

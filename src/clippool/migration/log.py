@@ -13,7 +13,7 @@ from google_crc32c import value as crc32c
 from clippool.migration.values import OldReports, OldSlot
 from clippool.model.job import Failure
 from clippool.model.ranges import Ranges
-from clippool.protocol.values import CONFLICTING
+from clippool.protocol.reports.values import CONFLICTING
 from clippool.storage.old_rows import ROW
 from clippool.wire.frames import LENGTH
 

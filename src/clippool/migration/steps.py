@@ -35,8 +35,8 @@ from clippool.migration.state import MigrationState, change_state
 from clippool.model.cluster import Tls
 from clippool.model.errors import Unavailable
 from clippool.model.spec import key_of
-from clippool.protocol.layout import plan, reducers_of, replicas_for
-from clippool.protocol.partitions import PartitionMap, node_of
+from clippool.protocol.placement.layout import plan, reducers_of, replicas_for
+from clippool.protocol.placement.partitions import PartitionMap, node_of
 from clippool.reducer.process import Reducer
 
 EXTENSION = "migration"

@@ -14,8 +14,8 @@ from clippool.model.job import Job
 from clippool.model.rows import Rows
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import StoredSpec, key_of
-from clippool.protocol.outcome import summary_of
-from clippool.protocol.values import Closed, Entry, Reports, row_dtype
+from clippool.protocol.job.outcome import summary_of
+from clippool.protocol.reports.values import Closed, Entry, Reports, row_dtype
 from clippool.storage.old_rows import FOLD_BAND, FOLD_LIMIT, ROW
 
 FORMAT = b"\x01"

@@ -11,7 +11,7 @@ class RedoRequest(msgspec.Struct, frozen=True):
     request: str
     shards: list[tuple[int, int]] = []
     workers: list[str] = []
-    packed: bytes = b""  # in place of many `shards`. See `protocol.redone`
+    packed: bytes = b""  # in place of many `shards`. See `protocol.reports.redone`
     # By the `SharedClock`, when its caller was last known to wait. It lapses if a later one is decided first.
     asked_ms: int = 0
 

@@ -19,7 +19,8 @@ import psutil
 
 from clippool.model.cluster import Tuning
 from clippool.model.errors import Unavailable
-from clippool.node import config, etcd_program
+from clippool.node import config
+from clippool.node.etcd import etcd_program
 from clippool.node.parent_death import CLIPPOOL, ending_with_parent
 from clippool.node.ports import LOOPBACK, reserve_block_of, reserve_free_block
 

@@ -15,10 +15,11 @@ from clippool.ledger import admin
 from clippool.ledger.membership import read_membership
 from clippool.model.cluster import Node
 from clippool.model.errors import Conflict, Unavailable
-from clippool.node import etcd_program, link
+from clippool.node import link
 from clippool.node.config import Config
+from clippool.node.etcd import etcd_program
+from clippool.node.etcd.ledger_process import LedgerProcess
 from clippool.node.folder import DataFolder
-from clippool.node.ledger_process import LedgerProcess
 from clippool.node.reducer_process import ReducerProcess
 from clippool.server import supervised
 from clippool.wire.peer_names import PeerNames

@@ -186,7 +186,7 @@ static int is_missing(const char *edges, Py_ssize_t count, uint32_t shard) {
     return low & 1;
 }
 
-/* Copies out the rows that match a closed job's gate. `outlines.Outlines.take_late` says what the arguments are. */
+/* Copies out the rows that match a closed job's gate. `outlines.FactsCache.take_late` says what the arguments are. */
 static PyObject *take_late(PyObject *module, PyObject *args) {
     Py_buffer rows, workers, teams;
     PyObject *by_key, *epochs, *places, *result = NULL, *found;

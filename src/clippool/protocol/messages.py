@@ -11,11 +11,11 @@ import msgspec
 from clippool.model.fleet import Ruling
 from clippool.model.note import Note
 from clippool.model.provenance import Source
-from clippool.protocol.late import LateGaps, LateRows
-from clippool.protocol.partitions import PartitionMap
-from clippool.protocol.recovery import Disk, DiskHistory
+from clippool.protocol.placement.partitions import PartitionMap
+from clippool.protocol.placement.recovery import Disk, DiskHistory
 from clippool.protocol.register import Ballot, Proposal, Register
-from clippool.protocol.values import Decision, Entry, Listed, RedoDecision, Reports, Search
+from clippool.protocol.reports.late import LateGaps, LateRows
+from clippool.protocol.reports.values import Decision, Entry, Listed, RedoDecision, Reports, Search
 
 
 class Message(msgspec.Struct, array_like=True, gc=False):
@@ -202,7 +202,7 @@ class Busy(Message, tag=12):
     retry_after_s: float
 
 
-# Large proposals. See `parcels`.
+# Large proposals. See `blobs`.
 
 
 class Label(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -214,7 +214,7 @@ class Label(msgspec.Struct, frozen=True, array_like=True, gc=False):
     metrics: int = 0  # of its rows, if its pieces bring their workers' names. Else the message has them all
 
 
-class Parcelled(Message, tag=115):
+class WithBlob(Message, tag=115):
     """A message or record, less the reports of its large proposals."""
 
     message: bytes
@@ -268,7 +268,7 @@ class JobState(Message, tag=14):
     reports: Reports | None = None  # with "progress": only those with unscored rollouts
     next: int = 0  # the first shard of the next slice of reports, if there is one
     is_sealed: bool = False  # then it may hold reports that the coming result leaves out
-    setback: str = ""  # with "progress": an error of the service's that holds the job up
+    job_error: str = ""  # with "progress": an error of the service's that holds the job up
     knows_workers: bool = False  # it has had a report from one of those that were asked about
 
 
@@ -285,15 +285,15 @@ class Fetch(Message, tag=16):
     late: bool
     version: int = 0  # late reports need a quorum of one epoch
     start: int = 0  # counted reports come a slice at a time, from this byte on
-    takes_parcel: bool = False
+    takes_blob: bool = False
     shard: int | None = None  # the only one whose late reports are needed. Releases before 0.8 give all
 
 
 class Fetched(Message, tag=17):
     reports: Reports | None
-    total_bytes: int = 0  # of the counted reports, or of the parcel
+    total_bytes: int = 0  # of the counted reports, or of the blob
     is_lost: bool = False  # it had late reports of the job, and no replica could mend them
-    parcel: int = 0  # it has the late reports, packed, in place of `reports`
+    blob: int = 0  # it has the late reports, packed, in place of `reports`
     has_expired: bool = False  # with `is_lost`: no repair will change that
 
 
@@ -324,8 +324,8 @@ class Copy(Message, tag=20):
     register: Register | None = None
     fence_ns: int = 0
     epoch: int = 0  # as in `Decide`
-    # With the register: `Beaten.workers`, as uint64. An earlier release ignores it.
-    beaten_workers: bytes = b""
+    # With the register: `Outranked.workers`, as uint64. An earlier release ignores it.
+    outranked_workers: bytes = b""
 
 
 class Fingerprints(Message, tag=21):
@@ -464,7 +464,7 @@ class Withdraw(Message, tag=61):
 
 
 class Thinned(Message, tag=121):
-    """Beaten reports were dropped by these `Beaten.bars`, so a replay need not gather them all."""
+    """Outranked reports were dropped by these `Outranked.bars`, so a replay need not gather them all."""
 
     key: int
     step: int
@@ -478,13 +478,13 @@ class Checkpoint(Message, tag=34):
 
 Record = (
     Append | Late | LateRows | AddNote | Prepare | Accept | Decide | Copy | Ages | Forget | Checkpoint
-    | Parcelled | Piece | Withdraw | Thinned
+    | WithBlob | Piece | Withdraw | Thinned
 )  # fmt: skip
 Sent = (
     Append | Ack | AddNote | Prepare | Promise | Accept | Accepted | Reject | Decide | Submit | Busy
     | ReadJob | JobState | Watch | Fetch | Fetched | Find | Found | Copy | Fingerprints | Reconcile | Pull
     | Recover | Donation | Heartbeat | GetMap | Map | Extension | Done | Nothing | Forward | Working
-    | Parcelled | GetPiece | Piece | Fenced | Coming
+    | WithBlob | GetPiece | Piece | Fenced | Coming
 )  # fmt: skip
 
 encode = msgspec.msgpack.Encoder().encode

@@ -8,9 +8,9 @@ from collections.abc import Iterator
 
 import msgspec
 
-from clippool.protocol import values
-from clippool.protocol.packing import unpack_slice
-from clippool.protocol.values import Decision, RedoDecision, Reports
+from clippool.protocol.reports import values
+from clippool.protocol.reports.packing import unpack_slice
+from clippool.protocol.reports.values import Decision, RedoDecision, Reports
 
 Ballot = tuple[int, int, int]
 NO_BALLOT: Ballot = (-1, 0, 0)

@@ -7,8 +7,9 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from clippool.model.codec import to_json
-from clippool.protocol import values
-from clippool.protocol.admission import Admission
+from clippool.protocol.admission.pacing import Admission
+from clippool.protocol.job.outcome import running, summary_of
+from clippool.protocol.job.search import matches_closed, matches_open
 from clippool.protocol.messages import (
     Busy,
     Decide,
@@ -21,11 +22,10 @@ from clippool.protocol.messages import (
     Submit,
     Watch,
 )
-from clippool.protocol.outcome import running, summary_of
-from clippool.protocol.partitions import partition_of
-from clippool.protocol.search import matches_closed, matches_open
+from clippool.protocol.placement.partitions import partition_of
+from clippool.protocol.reports import values
+from clippool.protocol.reports.values import Closed, Decision, Entry, Listed, Reports, Unreadable
 from clippool.protocol.timing import SLOW_TICK_S
-from clippool.protocol.values import Closed, Decision, Entry, Listed, Reports, Unreadable
 from clippool.reducer.driver import Driver
 from clippool.reducer.late import LateReads
 from clippool.reducer.peers import FORGET_CALL_AFTER_S, Peers, Reply

@@ -7,11 +7,11 @@ from collections.abc import Awaitable, Callable, Iterable, Iterator
 
 from clippool.model.errors import Unavailable
 from clippool.model.files import why_unwritable
-from clippool.protocol import values
-from clippool.protocol.job import JobReplica
+from clippool.protocol.job.job import JobReplica
 from clippool.protocol.messages import Ages, Checkpoint, Copy, encode
-from clippool.protocol.recovery import DiskHistory
-from clippool.protocol.tables import WHOLE
+from clippool.protocol.placement.recovery import DiskHistory
+from clippool.protocol.reports import values
+from clippool.protocol.reports.tables import WHOLE
 from clippool.protocol.timing import RETRY_S, SLOW_TICK_S
 from clippool.reducer.driver import Driver
 from clippool.reducer.ports import Ports
@@ -162,7 +162,7 @@ class Archiver:
                 return
             if is_last := part is parts[-1]:
                 job.segment = segment
-            yield job.copy(self._state.names, self._now(), part=part, whole=is_last, with_beaten=True)
+            yield job.copy(self._state.names, self._now(), part=part, whole=is_last, with_outranked=True)
 
     def _needed_bytes(self) -> int:
         """What a rewrite of every open job would take.
@@ -175,7 +175,7 @@ class Archiver:
             key: size for key, size in self._rewritten_bytes.items() if key in state.jobs
         }
         scores = sum(int(tables.count.sum()) * tables.metrics for tables in state.tables.values())
-        return max(scores * CELL_BYTES, state.parcels.logged_bytes, sum(self._rewritten_bytes.values()))
+        return max(scores * CELL_BYTES, state.blobs.logged_bytes, sum(self._rewritten_bytes.values()))
 
     async def reclaim(self) -> None:
         """Rewrite long-open jobs to the log's end, and drop the segments that no job needs."""

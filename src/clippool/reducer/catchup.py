@@ -16,11 +16,11 @@ from dataclasses import dataclass, field
 
 from clippool.model.cluster import Tuning
 from clippool.model.errors import Unavailable
-from clippool.protocol.health import has_lost_quorum
 from clippool.protocol.messages import Decide
-from clippool.protocol.partitions import Placement, partition_of
+from clippool.protocol.placement.health import has_lost_quorum
+from clippool.protocol.placement.partitions import Placement, partition_of
+from clippool.protocol.reports.values import Closed
 from clippool.protocol.timing import CALL_TIMEOUT_S, SLOW_TICK_S
-from clippool.protocol.values import Closed
 from clippool.reducer.archiver import Archiver
 from clippool.reducer.driver import Driver
 from clippool.reducer.late import LateReads
@@ -99,7 +99,7 @@ class CatchUp:
         self._tasks.every(SLOW_TICK_S / 2, self._sweep)
         self._tasks.every(COMPARE_LATE_EVERY_S, self._compare_late)
         self._tasks.every(SLOW_TICK_S, self._judge_late)
-        self._tasks.every(SWEEP_EVERY_S, self._forget_parcels)
+        self._tasks.every(SWEEP_EVERY_S, self._forget_blobs)
 
     # Health
 
@@ -319,9 +319,9 @@ class CatchUp:
             for repair in self.repair, self._slow_repair:
                 await self._late.judge_damage(repair.told_broken)
 
-    async def _forget_parcels(self) -> None:
-        self.repair.parcels.forget_idle()
-        self._late.parcels.forget_idle()
+    async def _forget_blobs(self) -> None:
+        self.repair.blobs.forget_idle()
+        self._late.blobs.forget_idle()
 
     # Calls
 

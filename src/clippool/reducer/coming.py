@@ -13,8 +13,8 @@ import numpy as np
 from clippool.model.presence import Presence
 from clippool.model.rows import report_dtype
 from clippool.protocol.messages import Coming
-from clippool.protocol.names import distinct
-from clippool.protocol.partitions import PartitionMap
+from clippool.protocol.placement.partitions import PartitionMap
+from clippool.protocol.reports.names import distinct
 from clippool.reducer.peers import Peers
 
 Packed = tuple[tuple[str, ...], bytes]  # the names of some reports' metrics, and their rows

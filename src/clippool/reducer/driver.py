@@ -10,11 +10,15 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any
 
-from clippool.protocol.fences import Fences
-from clippool.protocol.gaps import Gaps
-from clippool.protocol.intake import take_frames
-from clippool.protocol.job import JobReplica
-from clippool.protocol.looks import Ordering, Reading
+from clippool.protocol.consensus.fences import Fences
+from clippool.protocol.consensus.proposer import Proposer
+from clippool.protocol.consensus.refused_ids import RefusedIds
+from clippool.protocol.consensus.replica import Replica
+from clippool.protocol.consensus.rounds import Round
+from clippool.protocol.ingest.intake import take_frames
+from clippool.protocol.job.job import JobReplica
+from clippool.protocol.job.looks import Ordering, Reading
+from clippool.protocol.job.outcome import Pooled, Sealed
 from clippool.protocol.messages import (
     Accept,
     Accepted,
@@ -38,14 +42,10 @@ from clippool.protocol.messages import (
     Working,
     encode,
 )
-from clippool.protocol.outcome import Pooled, Sealed
-from clippool.protocol.proposer import Proposer
-from clippool.protocol.refused_ids import RefusedIds
-from clippool.protocol.replica import Replica
-from clippool.protocol.rounds import Round
+from clippool.protocol.reports.values import Closed, Decision
+from clippool.protocol.sync.anti_entropy import Gaps
 from clippool.protocol.timing import TICK_S
-from clippool.protocol.values import Closed, Decision
-from clippool.reducer.courier import Courier
+from clippool.reducer.blob_transfer import BlobTransfer
 from clippool.reducer.fillings import REST_S, Fillings
 from clippool.reducer.peers import Peers, Reply
 from clippool.reducer.pooler import Pooler
@@ -72,7 +72,7 @@ class Driver:
     ) -> None:
         self.replica, self.proposer, self.gaps = replica, Proposer(replica, peers), Gaps(replica)
         self.pooler = Pooler(self._on_pooled, ports, tasks)
-        self._courier = Courier(replica, peers, ports, tasks, self.flush, self.durable)
+        self._blob_transfer = BlobTransfer(replica, peers, ports, tasks, self.flush, self.durable)
         self._fillings = Fillings(replica.state, tasks, ports.clock.now)
         self._snapshots, self.fences = Snapshots(replica.state, tasks), Fences(replica)
         self.refused_ids = RefusedIds(replica, peers.clock)
@@ -264,7 +264,7 @@ class Driver:
         if out.wanted:
             self.gaps.pull_wanted(now)
         for record in out.records:
-            self._log.append(encode(self._courier.for_the_log(record)))
+            self._log.append(encode(self._blob_transfer.for_the_log(record)))
         out.records.clear()
         self.replica.state.segment = self._log.segment
         for _, message in out.messages + out.votes:

@@ -6,7 +6,7 @@ A message that would open the job waits for that, which the protocol sees only a
 import asyncio
 from collections.abc import Callable
 
-from clippool.protocol.state import State
+from clippool.protocol.consensus.state import State
 from clippool.reducer.tasks import Tasks
 
 REST_S = 0.001  # after each slice, in which other work may take many turns of the loop

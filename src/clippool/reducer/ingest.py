@@ -14,13 +14,13 @@ from clippool.model.errors import Overloaded, Unavailable
 from clippool.model.presence import Presence
 from clippool.model.provenance import PROVENANCE_FORMAT, Source, affects_result, extra_bytes
 from clippool.model.report import Receipt, Refusal, packed
-from clippool.protocol import crowding
-from clippool.protocol.batch import VOTES, Batch, Routes
-from clippool.protocol.fences import SendingClock
-from clippool.protocol.linger import MAX_GATHER_S, PAUSE_S, Linger, round_s
+from clippool.protocol.consensus.fences import SendingClock
+from clippool.protocol.ingest.batch import VOTES, Batch, Routes
+from clippool.protocol.ingest.linger import MAX_GATHER_S, PAUSE_S, Linger, round_s
+from clippool.protocol.ingest.tally import Part
 from clippool.protocol.messages import Ack, Forward, Nothing, Vote
-from clippool.protocol.partitions import PartitionMap
-from clippool.protocol.tally import Part
+from clippool.protocol.placement.partitions import PartitionMap
+from clippool.protocol.reports import crowding
 from clippool.protocol.timing import FAILURE_TIMEOUT_S, TICK_S, backoff_s
 from clippool.reducer.peers import Peers, Reply
 from clippool.reducer.ports import Clock

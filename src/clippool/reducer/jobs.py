@@ -24,10 +24,13 @@ from clippool.model.result import Redone
 from clippool.model.spec import FORMAT, Spec, StoredSpec, check_job_id, key_of
 from clippool.model.submission import Submission, check_goal, check_rollout_rules
 from clippool.model.takeover import check_rollouts, spec_taking_over
-from clippool.protocol import values
-from clippool.protocol.closing import check_expected
-from clippool.protocol.costs import Heavy
-from clippool.protocol.judging import out_of_range
+from clippool.protocol.consensus.state import State
+from clippool.protocol.consensus.taking_over import TakenOver, taken_over
+from clippool.protocol.ingest.validation import out_of_range
+from clippool.protocol.job.closing import check_expected
+from clippool.protocol.job.costs import Heavy
+from clippool.protocol.job.notes import last_asked_ms
+from clippool.protocol.job.outcome import redone, task_code_of
 from clippool.protocol.messages import (
     AddNote,
     Busy,
@@ -41,15 +44,13 @@ from clippool.protocol.messages import (
     Submit,
     encode,
 )
-from clippool.protocol.notes import last_asked_ms
-from clippool.protocol.outcome import redone, task_code_of
-from clippool.protocol.redone import fields_of
 from clippool.protocol.register import Proposal
-from clippool.protocol.reruns import FailedShards
-from clippool.protocol.rivals import Outdated
-from clippool.protocol.sources import for_pooling, sources_in, workers_in
-from clippool.protocol.state import State
-from clippool.protocol.taking_over import TakenOver, taken_over
+from clippool.protocol.reports import values
+from clippool.protocol.reports.duplicates import Outdated
+from clippool.protocol.reports.redone import fields_of
+from clippool.protocol.reports.reruns import FailedShards
+from clippool.protocol.reports.sources import for_pooling, sources_in, workers_in
+from clippool.protocol.reports.values import NO_REPORTS, SLICE_BYTES, Closed, Entry, Reports, Unreadable
 from clippool.protocol.timing import (
     CALL_TIMEOUT_S,
     FAILURE_TIMEOUT_S,
@@ -58,7 +59,6 @@ from clippool.protocol.timing import (
     TRANSFER_S_PER_SHARD,
     backoff_s,
 )
-from clippool.protocol.values import NO_REPORTS, SLICE_BYTES, Closed, Entry, Reports, Unreadable
 from clippool.record.doubts import NOBODY
 from clippool.reducer.late import LateReads
 from clippool.reducer.looking import look

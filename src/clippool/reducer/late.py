@@ -11,18 +11,18 @@ from contextlib import suppress
 from functools import partial
 
 from clippool.model.errors import Expired, Unavailable
-from clippool.protocol import values
-from clippool.protocol.late import are_awaited, by_job, of_shards, ranked
+from clippool.protocol.consensus.replica import Replica
 from clippool.protocol.messages import Fetch, Fetched
-from clippool.protocol.replica import Replica
+from clippool.protocol.reports import values
+from clippool.protocol.reports.late import are_awaited, by_job, of_shards, ranked
+from clippool.protocol.reports.values import Closed, Reports, Unreadable
 from clippool.protocol.timing import CALL_TIMEOUT_S, SLOW_TICK_S, TRANSFER_S_PER_SHARD
-from clippool.protocol.values import Closed, Reports, Unreadable
 from clippool.reducer.peers import Peers
 from clippool.reducer.ports import Ports
 from clippool.reducer.quorum import Quorum
 from clippool.reducer.sharing import SharedReads
+from clippool.storage.blobs import Blobs, joined
 from clippool.storage.encoding import pack_reports, unpack_reports
-from clippool.storage.parcels import Parcels, joined
 from clippool.storage.repair import FetchSlice, seal, unseal
 from clippool.storage.segment import Slice
 
@@ -42,7 +42,7 @@ class LateReads:
         self._tried: set[int] = set()  # and of all that were judged since their doubt ended
         self._reads = SharedReads[Fetched | None]()
         self._asked: dict[int, set[int | None]] = {}  # by key, the shards for its next read. None is all
-        self.parcels = Parcels()
+        self.blobs = Blobs()
         peers.handle_extension("late", self._answer_slice)
 
     async def answer(self, sender: str, fetch: Fetch) -> Fetched | None:
@@ -56,10 +56,10 @@ class LateReads:
         if not own or not own.reports:
             return own
         reports = of_shards(own.reports, None if fetch.shard is None else [fetch.shard])
-        if reports.size_bytes <= values.SLICE_BYTES or sender == self._peers.name or not fetch.takes_parcel:
+        if reports.size_bytes <= values.SLICE_BYTES or sender == self._peers.name or not fetch.takes_blob:
             return Fetched(reports)
         packed = await self._offload(partial(pack_reports, reports, with_stamps=True))
-        return Fetched(None, len(packed), parcel=self.parcels.keep(packed))
+        return Fetched(None, len(packed), blob=self.blobs.keep(packed))
 
     async def _read_asked(self, key: int) -> Fetched | None:
         asked = self._asked.pop(key)
@@ -87,7 +87,7 @@ class LateReads:
 
     async def _answer_slice(self, body: bytes) -> bytes:
         request = unseal(body, FetchSlice)
-        return seal(self.parcels.slice(request.parcel, request.start))
+        return seal(self.blobs.slice(request.blob, request.start))
 
     async def read(self, key: int, closed: Closed, shard: int | None = None) -> Reports:
         """They are `ranked`. With a `shard`, those of others may be left out."""
@@ -98,9 +98,7 @@ class LateReads:
 
     async def _read_once(self, key: int, closed: Closed, shard: int | None = None) -> Reports:
         placement = self._quorum.placement(key)
-        fetch = Fetch(
-            key, late=True, version=self._quorum.maps.current.version, takes_parcel=True, shard=shard
-        )
+        fetch = Fetch(key, late=True, version=self._quorum.maps.current.version, takes_blob=True, shard=shard)
         timeout_s = CALL_TIMEOUT_S + closed.summary.shards * TRANSFER_S_PER_SHARD
         live = filter(self._peers.is_live, placement.reducers)
         given = await asyncio.gather(*(self._fetch(name, fetch, timeout_s) for name in live))
@@ -124,7 +122,7 @@ class LateReads:
 
     async def _fetch(self, holder: str, fetch: Fetch, timeout_s: float) -> Fetched | None:
         async def slice_at(start: int) -> Slice | None:
-            request = seal(FetchSlice(fetch.key, start, answer.parcel))
+            request = seal(FetchSlice(fetch.key, start, answer.blob))
             part: Slice | None = unseal(
                 await self._peers.call_extension(holder, "late", request), Slice | None
             )
@@ -132,7 +130,7 @@ class LateReads:
 
         if not isinstance(answer := await self._peers.call(holder, fetch, timeout_s), Fetched):
             return None
-        if not answer.parcel:
+        if not answer.blob:
             return answer
         with suppress(Unavailable):
             if packed := await joined(answer.total_bytes, slice_at):

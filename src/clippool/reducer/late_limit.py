@@ -5,12 +5,12 @@ Late reports are counted as they are archived. So while many rivals wait for tha
 
 import numpy as np
 
-from clippool.protocol import crowding
-from clippool.protocol.judging import take_rows
-from clippool.protocol.late import LateRows
+from clippool.protocol.consensus.state import State
+from clippool.protocol.ingest.validation import take_rows
 from clippool.protocol.messages import Ack, Append
-from clippool.protocol.state import State
-from clippool.protocol.values import row_dtype
+from clippool.protocol.reports import crowding
+from clippool.protocol.reports.late import LateRows
+from clippool.protocol.reports.values import row_dtype
 from clippool.reducer.archiver import Archiver
 from clippool.reducer.peers import Reply
 from clippool.reducer.ports import Ports

@@ -10,11 +10,11 @@ from msgspec.structs import replace
 from clippool.model.codec import to_json
 from clippool.model.errors import NotFound, Unavailable
 from clippool.model.job import JobPage, JobSummary
+from clippool.protocol.job.outcome import running, summary_of
+from clippool.protocol.job.search import is_readable, searchable
 from clippool.protocol.messages import Find, Found
-from clippool.protocol.outcome import running, summary_of
-from clippool.protocol.search import is_readable, searchable
+from clippool.protocol.reports.values import Closed, Listed, Search
 from clippool.protocol.timing import FAILURE_TIMEOUT_S
-from clippool.protocol.values import Closed, Listed, Search
 from clippool.reducer.jobs import Jobs
 from clippool.reducer.maps import Maps
 from clippool.reducer.peers import Peers

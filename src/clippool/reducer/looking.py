@@ -6,8 +6,8 @@ from numpy.typing import NDArray
 
 from clippool.model.provenance import Source
 from clippool.protocol.messages import Detail, JobState, ReadJob
-from clippool.protocol.tables import merged
-from clippool.protocol.values import Closed, RedoDecision, Reports
+from clippool.protocol.reports.tables import merged
+from clippool.protocol.reports.values import Closed, RedoDecision, Reports
 from clippool.reducer.handover import contents_of, room_for
 from clippool.reducer.quorum import Quorum
 

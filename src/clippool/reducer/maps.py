@@ -10,9 +10,9 @@ from clippool.ledger.partitions import read_stored_map, swap_map, unpack_map
 from clippool.ledger.store import Stored
 from clippool.model.cluster import Membership, Node
 from clippool.model.errors import Unavailable
-from clippool.protocol.layout import plan, replicas_for
 from clippool.protocol.messages import GetMap, Map
-from clippool.protocol.partitions import PartitionMap
+from clippool.protocol.placement.layout import plan, replicas_for
+from clippool.protocol.placement.partitions import PartitionMap
 from clippool.protocol.timing import FAILURE_TIMEOUT_S, RETRY_S, SLOW_TICK_S
 from clippool.reducer.peers import Peers
 from clippool.reducer.ports import Ports

@@ -1,7 +1,7 @@
 """How late and how busy a reducer is."""
 
-from clippool.protocol.capacity import Usage
-from clippool.protocol.state import State
+from clippool.protocol.admission.capacity import Usage
+from clippool.protocol.consensus.state import State
 from clippool.protocol.timing import SLOW_TICK_S, TICK_S
 from clippool.reducer.ports import Ports
 

@@ -4,10 +4,10 @@ import logging
 
 from clippool.model.cluster import Node, Tuning
 from clippool.model.errors import Unavailable
-from clippool.protocol.layout import next_step, plan, reducers_of, replicas_for, settle
 from clippool.protocol.messages import Heartbeat
-from clippool.protocol.partitions import PARTITIONS, PartitionMap, Placement, node_of
-from clippool.protocol.recovery import DiskHistory
+from clippool.protocol.placement.layout import next_step, plan, reducers_of, replicas_for, settle
+from clippool.protocol.placement.partitions import PARTITIONS, PartitionMap, Placement, node_of
+from clippool.protocol.placement.recovery import DiskHistory
 from clippool.reducer.archiver import Archiver
 from clippool.reducer.catchup import CatchUp
 from clippool.reducer.driver import Driver

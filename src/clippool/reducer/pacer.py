@@ -3,8 +3,8 @@
 import asyncio
 from collections.abc import Callable
 
-from clippool.protocol.replica import Replica
-from clippool.protocol.tables import NEVER
+from clippool.protocol.consensus.replica import Replica
+from clippool.protocol.reports.tables import NEVER
 from clippool.protocol.timing import SLOW_TICK_S
 from clippool.reducer.peers import Peers
 

@@ -17,19 +17,19 @@ from msgspec.structs import replace
 from clippool.model.cluster import Node
 from clippool.model.errors import Unavailable
 from clippool.model.spec import FORMAT
-from clippool.protocol.layout import reducers_of
+from clippool.protocol.consensus.shared_clock import SharedClock
 from clippool.protocol.messages import (
     Extension,
     GetMap,
     Heartbeat,
     Message,
     Nothing,
-    Parcelled,
+    WithBlob,
     decode_envelope,
     encode,
 )
-from clippool.protocol.partitions import OLDEST_PEER_FORMAT
-from clippool.protocol.shared_clock import SharedClock
+from clippool.protocol.placement.layout import reducers_of
+from clippool.protocol.placement.partitions import OLDEST_PEER_FORMAT
 from clippool.protocol.timing import CALL_TIMEOUT_S, FAILURE_TIMEOUT_S, SLOW_TICK_S
 from clippool.reducer.links import Links
 from clippool.reducer.ports import Ports
@@ -71,7 +71,7 @@ class Peers:
         self.on_newer_map: Callable[[str], None] = lambda sender: None
         # For large proposals. `unwrap` calls back with the whole message, or with None if it cannot get that.
         self.wrap: Callable[[Message], Message] = lambda message: message
-        self.unwrap: Callable[[str, Parcelled, Reply], None] = lambda sender, message, then: then(None)
+        self.unwrap: Callable[[str, WithBlob, Reply], None] = lambda sender, message, then: then(None)
         self.on_heartbeat: Callable[[str, Heartbeat], None] = lambda sender, heartbeat: None
         self.clock = SharedClock(ports.clock.now, ports.clock.wall_ns())
         self._on_change = on_change  # gets a reducer that came, went, or votes in other partitions
@@ -213,7 +213,7 @@ class Peers:
             )
 
     def _on_answer(self, sender: str, number: int, message: Message | None) -> None:
-        if isinstance(message, Parcelled):
+        if isinstance(message, WithBlob):
             self.unwrap(sender, message, partial(self._on_answer, sender, number))
         elif call := self._calls.pop(number, None):
             call[1](message)
@@ -221,7 +221,7 @@ class Peers:
     def _dispatch(self, sender: str, reply: Reply, message: Any) -> None:
         if self._is_too_old(sender) and not isinstance(message, Heartbeat | GetMap):
             reply(Nothing())
-        elif isinstance(message, Parcelled):
+        elif isinstance(message, WithBlob):
             self.unwrap(sender, message, partial(self._dispatch, sender, reply))
         else:
             self._handlers.get(type(message), _not_yet)(sender, message, reply)

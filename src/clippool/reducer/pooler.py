@@ -4,9 +4,9 @@ import asyncio
 from collections import deque
 from collections.abc import Callable
 
-from clippool.protocol import costs
-from clippool.protocol.outcome import Pooled, Sealed, conclude
-from clippool.protocol.rounds import Round
+from clippool.protocol.consensus.rounds import Round
+from clippool.protocol.job import costs
+from clippool.protocol.job.outcome import Pooled, Sealed, conclude
 from clippool.reducer.ports import Ports
 from clippool.reducer.tasks import Tasks
 

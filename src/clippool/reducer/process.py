@@ -11,27 +11,28 @@ from clippool.model.cluster import Node, Tuning
 from clippool.model.errors import Unavailable
 from clippool.model.note import Note
 from clippool.model.spec import FORMAT, key_of
-from clippool.protocol.admission import Admission, Led
-from clippool.protocol.health import needed_among
+from clippool.protocol.admission.pacing import Admission, Led
+from clippool.protocol.consensus.replica import Replica
+from clippool.protocol.consensus.state import State
 from clippool.protocol.messages import Copy, Heartbeat, decode_record
-from clippool.protocol.partitions import (
+from clippool.protocol.placement.health import needed_among
+from clippool.protocol.placement.partitions import (
     OLDEST_PEER_FORMAT,
     PARTITIONS,
     PartitionMap,
     node_of,
     partition_of,
 )
-from clippool.protocol.replay import replay
-from clippool.protocol.replica import Replica
-from clippool.protocol.slowness import Slowness
-from clippool.protocol.state import State
+from clippool.protocol.placement.slowness import Slowness
+from clippool.protocol.reports.values import Entry, Reports
+from clippool.protocol.sync.replay import replay
 from clippool.protocol.timing import RETRY_S, SLOW_TICK_S, TICK_S
-from clippool.protocol.values import Entry, Reports
 from clippool.reducer.answers import Answers
 from clippool.reducer.archiver import Archiver
 from clippool.reducer.catchup import CatchUp
 from clippool.reducer.coming import Lobby
 from clippool.reducer.driver import MAX_LOG_BACKLOG_BYTES, Driver
+from clippool.reducer.duplicates import Rivals
 from clippool.reducer.ingest import Ingest
 from clippool.reducer.jobs import Jobs
 from clippool.reducer.late import LateReads
@@ -45,7 +46,6 @@ from clippool.reducer.peers import HEARD_WITHIN_S, Peers
 from clippool.reducer.ports import Ports
 from clippool.reducer.quorum import WATCH_AGAIN_S, Quorum
 from clippool.reducer.rejoin import Rejoin
-from clippool.reducer.rivals import Rivals
 from clippool.reducer.status import Status
 from clippool.reducer.tasks import Tasks, sweep
 from clippool.reducer.thinning import Thinning

@@ -5,9 +5,10 @@ from collections.abc import Callable, Hashable, Iterable, Sequence
 from typing import Any
 
 from clippool.model.errors import Unavailable
-from clippool.protocol.health import IMPATIENT_TRIES, has_lost_quorum, needed_among
 from clippool.protocol.messages import Decide, Message, Nothing, Reconcile, Watch
-from clippool.protocol.partitions import Placement, partition_of
+from clippool.protocol.placement.health import IMPATIENT_TRIES, has_lost_quorum, needed_among
+from clippool.protocol.placement.partitions import Placement, partition_of
+from clippool.protocol.reports.values import Closed
 from clippool.protocol.timing import (
     CALL_TIMEOUT_S,
     FAILURE_TIMEOUT_S,
@@ -15,7 +16,6 @@ from clippool.protocol.timing import (
     TICK_S,
     backoff_s,
 )
-from clippool.protocol.values import Closed
 from clippool.reducer.maps import Maps
 from clippool.reducer.peers import Peers
 from clippool.reducer.ports import Clock

@@ -6,7 +6,7 @@ from collections.abc import Collection, Sequence
 from functools import partial
 
 from clippool.protocol.messages import Heartbeat, JobState, Nothing, ReadJob
-from clippool.protocol.partitions import PartitionMap, Placement, partition_of
+from clippool.protocol.placement.partitions import PartitionMap, Placement, partition_of
 from clippool.protocol.timing import SLOW_TICK_S, TICK_S
 from clippool.reducer.peers import Peers
 from clippool.reducer.ports import Clock
@@ -69,7 +69,7 @@ class Refusals:
 
 
 class Witnesses:
-    """Has replicas confirm that an id is unused, and fence it. See `protocol/refused_ids.py`.
+    """Has replicas confirm that an id is unused, and fence it. See `protocol/consensus/refused_ids.py`.
 
     Make it before any of them is asked. All must confirm, but one that is `spare`.
     """

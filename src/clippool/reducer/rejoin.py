@@ -8,13 +8,21 @@ from contextlib import suppress
 from functools import cache, partial
 
 from clippool.model.errors import Unavailable
-from clippool.protocol.donating import Receiver, donate
-from clippool.protocol.late import LateGaps
 from clippool.protocol.messages import Decide, Donation, Recover
-from clippool.protocol.partitions import Placement, node_of
-from clippool.protocol.recovery import Disk, DiskHistory, Memory, Readiness, donors, judge, missing_donors
+from clippool.protocol.placement.partitions import Placement, node_of
+from clippool.protocol.placement.recovery import (
+    Disk,
+    DiskHistory,
+    Memory,
+    Readiness,
+    donors,
+    judge,
+    missing_donors,
+)
+from clippool.protocol.reports.late import LateGaps
+from clippool.protocol.reports.values import Unreadable
+from clippool.protocol.sync.state_transfer import Receiver, donate
 from clippool.protocol.timing import CALL_TIMEOUT_S, RETRY_S
-from clippool.protocol.values import Unreadable
 from clippool.reducer.archiver import Archiver
 from clippool.reducer.catchup import CatchUp
 from clippool.reducer.driver import Driver
@@ -212,14 +220,14 @@ class Rejoin:
     ) -> list[str]:
         """The donors from which this slot's history is rebuilt. What they have lost, it has lost too."""
         slot = placement.slots[placement.reducers.index(self._replica.name)]
-        if Disk.BLANK not in self._disks(partitions) and (slot.settled or slot.renewed < slot.since):
+        if Disk.INCOMPLETE not in self._disks(partitions) and (slot.settled or slot.renewed < slot.since):
             return []
         leaver = (
             probed.get(slot.leaver)
             if slot.since > self._replica.map.run_of(slot.reducer).incarnation
             else None
         )
-        return [slot.leaver] if leaver and Disk.BLANK not in leaver.disks else list(probed)
+        return [slot.leaver] if leaver and Disk.INCOMPLETE not in leaver.disks else list(probed)
 
     async def _copy_from_enough(
         self,
@@ -231,7 +239,7 @@ class Rejoin:
         """Copy from donors, and return those that were copied in full. Only they count towards a vote.
 
         The soundest and least busy donor is tried first, and the next when one fails. A disk that is not
-        `SURE` copies from every sound donor, needed or not.
+        `CURRENT` copies from every sound donor, needed or not.
         """
 
         def is_troubled(name: str) -> bool:
@@ -244,7 +252,7 @@ class Rejoin:
         copied: dict[str, Donation] = {}
         verdicts, is_sure = (
             self._verdicts(placement, partitions, probed),
-            self._disks(partitions[:1]) == [Disk.SURE],
+            self._disks(partitions[:1]) == [Disk.CURRENT],
         )
         for name in sorted(probed, key=rank):
             if (is_sure or is_troubled(name)) and self._verdicts(placement, partitions, copied) == verdicts:

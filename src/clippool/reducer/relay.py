@@ -7,9 +7,9 @@ arcs, and each reducer has its own relay in every arc: 26 frames for each of 144
 
 import math
 
-from clippool.protocol.batch import RELAY_SILENT_S, Routes
-from clippool.protocol.layout import arcs_of, ring_of
-from clippool.protocol.partitions import PartitionMap
+from clippool.protocol.ingest.batch import RELAY_SILENT_S, Routes
+from clippool.protocol.placement.layout import arcs_of, ring_of
+from clippool.protocol.placement.partitions import PartitionMap
 from clippool.reducer.peers import Peers
 
 ARCS_FROM_REDUCERS = 25

@@ -6,8 +6,8 @@ A message that needs either waits for it, which the protocol sees only as a dela
 import asyncio
 from collections.abc import Callable
 
-from clippool.protocol.job import JobReplica
-from clippool.protocol.state import State
+from clippool.protocol.consensus.state import State
+from clippool.protocol.job.job import JobReplica
 from clippool.reducer.fillings import REST_S
 from clippool.reducer.tasks import Tasks
 

@@ -4,10 +4,10 @@ from collections import Counter
 
 from clippool.model.cluster import ClusterView, ReducerHealth
 from clippool.model.files import LACK_OF_ROOM
-from clippool.protocol.layout import reducers_of
+from clippool.protocol.consensus.replica import Replica
 from clippool.protocol.messages import Heartbeat
-from clippool.protocol.partitions import PARTITIONS, node_of
-from clippool.protocol.replica import Replica
+from clippool.protocol.placement.layout import reducers_of
+from clippool.protocol.placement.partitions import PARTITIONS, node_of
 from clippool.reducer.archiver import Archiver
 from clippool.reducer.catchup import CatchUp
 from clippool.reducer.driver import MAX_LOG_BACKLOG_BYTES

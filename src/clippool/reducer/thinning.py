@@ -1,13 +1,13 @@
-"""Asks a quorum which of a job's beaten reports may go. See `protocol/beaten.py`."""
+"""Asks a quorum which of a job's outranked reports may go. See `protocol/reports/outranked.py`."""
 
 import asyncio
 from contextlib import suppress
 
 from clippool.model.errors import Unavailable
-from clippool.protocol.job import JobReplica
+from clippool.protocol.job.job import JobReplica
 from clippool.protocol.messages import JobState, ReadJob, Thinned
+from clippool.protocol.reports.values import Closed, Reports
 from clippool.protocol.timing import SLOW_TICK_S
-from clippool.protocol.values import Closed, Reports
 from clippool.reducer.driver import Driver
 from clippool.reducer.quorum import Quorum
 from clippool.reducer.tasks import PAUSE_S, Tasks
@@ -27,7 +27,7 @@ class Thinning:
                 self._tasks.once(("thinning", key), self._thin, self._state.jobs[key])
 
     def _weigh(self, job: JobReplica) -> int:
-        excess = sum(job.table.beaten.excess_bytes().values()) if job.entry else 0
+        excess = sum(job.table.outranked.excess_bytes().values()) if job.entry else 0
         if job.is_backed_up != (excess > MAX_EXCESS_BYTES):
             job.is_backed_up = not job.is_backed_up
             self._replica.touch(job)
@@ -36,7 +36,7 @@ class Thinning:
     async def _thin(self, job: JobReplica) -> None:
         has_thinned = False
         with suppress(Unavailable):
-            for start in job.table.beaten.excess_bytes():
+            for start in job.table.outranked.excess_bytes():
                 if not (thinned := await self._ask(job, start)):
                     break
                 has_thinned |= await self._carry_out(job, thinned)

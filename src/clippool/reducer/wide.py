@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from clippool.model import limits
 from clippool.model.report import Refusal, packed
 from clippool.model.rows import report_dtype
-from clippool.protocol.names import distinct
+from clippool.protocol.reports.names import distinct
 
 MAX_JOBS = 1000
 MAX_PARTS = limits.MAX_BATCH_REPORTS // MAX_JOBS

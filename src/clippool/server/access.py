@@ -17,7 +17,7 @@ from clippool.model.limits import MAX_PAGE_JOBS
 from clippool.model.sharing import EVERY_TEAM, MAX_SHARED_WITH, Shared, may_read
 from clippool.model.spec import Spec, key_of
 from clippool.model.tokens import Caller, may_report
-from clippool.protocol.values import Closed, Entry, Reader, Search
+from clippool.protocol.reports.values import Closed, Entry, Reader, Search
 from clippool.reducer.jobs import id_of, owner_of
 from clippool.reducer.process import Reducer
 from clippool.reducer.sharing import SharedReads

@@ -11,11 +11,11 @@ from clippool.model.report import CountedReport, Measure
 from clippool.model.result import GroupResult, MetricResult, Redone
 from clippool.model.spec import Spec
 from clippool.model.views import Explanation, Peek, Provisional, ProvisionalMetric
-from clippool.protocol.job import headline_column
-from clippool.protocol.names import names_of
-from clippool.protocol.reruns import Failed, with_reruns
-from clippool.protocol.rivals import Outdated
-from clippool.protocol.values import CONFLICTING, Reports
+from clippool.protocol.job.job import headline_column
+from clippool.protocol.reports.duplicates import Outdated
+from clippool.protocol.reports.names import names_of
+from clippool.protocol.reports.reruns import Failed, with_reruns
+from clippool.protocol.reports.values import CONFLICTING, Reports
 
 State = Literal["counted", "missing", "void", "late", "skipped", "unused"]
 

@@ -17,9 +17,9 @@ import msgspec
 from clippool.ledger.tokens import Tokens, glimpse_tokens, read_tokens
 from clippool.model.cluster import Membership, Node
 from clippool.model.errors import Unavailable
-from clippool.protocol.layout import reducers_of
 from clippool.protocol.messages import Extension
-from clippool.protocol.partitions import majority
+from clippool.protocol.placement.layout import reducers_of
+from clippool.protocol.placement.partitions import majority
 from clippool.reducer.process import Reducer
 from clippool.server.auth import Auth
 

@@ -16,7 +16,7 @@ from clippool.model.cluster import WAITING_FILE
 from clippool.model.codec import to_json
 from clippool.model.errors import Unavailable
 from clippool.model.files import LACK_OF_ROOM, why_unwritable
-from clippool.protocol.partitions import node_of
+from clippool.protocol.placement.partitions import node_of
 from clippool.reducer.process import Reducer
 from clippool.reducer.status import STOPPING
 from clippool.server.routing import Request, Response, Route, Router

@@ -18,10 +18,10 @@ from clippool.model.spec import Spec, key_of
 from clippool.model.submission import Submission
 from clippool.model.tokens import may_report, why_not_theirs
 from clippool.model.views import Close, FailedAttempt, Noted, Redo
-from clippool.protocol.outcome import without_unused
-from clippool.protocol.reruns import with_reruns
-from clippool.protocol.values import Closed, Entry, Search
-from clippool.protocol.verdicts import teams_request
+from clippool.protocol.job.outcome import without_unused
+from clippool.protocol.job.verdicts import teams_request
+from clippool.protocol.reports.reruns import with_reruns
+from clippool.protocol.reports.values import Closed, Entry, Search
 from clippool.reducer.jobs import owner_of
 from clippool.reducer.listing import page_json
 from clippool.reducer.process import Reducer

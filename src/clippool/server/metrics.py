@@ -16,8 +16,8 @@ from prometheus_client.registry import Collector
 from clippool.model.codec import decode_extra
 from clippool.model.errors import Unavailable
 from clippool.model.shardset import ShardSet
-from clippool.protocol.partitions import node_of
-from clippool.protocol.values import Closed, Decision
+from clippool.protocol.placement.partitions import node_of
+from clippool.protocol.reports.values import Closed, Decision
 from clippool.reducer.process import Reducer
 from clippool.server.buffers import Buffers
 from clippool.server.routing import Request, Response, Route

@@ -11,7 +11,7 @@ from contextlib import suppress
 from functools import partial
 
 from clippool.model.cluster import Node, Tls
-from clippool.protocol.layout import reducers_of
+from clippool.protocol.placement.layout import reducers_of
 from clippool.server.descriptors import PEER_SHARE, is_past
 from clippool.wire import hosts
 from clippool.wire.frames import LENGTH, Framed

@@ -19,7 +19,7 @@ from typing import TypeVar
 
 from clippool import __version__
 from clippool.model.errors import Unavailable
-from clippool.protocol.costs import Heavy
+from clippool.protocol.job.costs import Heavy
 
 MAX_INLINE_BODY_BYTES = 2**18
 NICENESS = 5  # it yields to reducers, but still gets a quarter of a busy core

@@ -5,8 +5,8 @@ from collections.abc import Mapping, Sequence
 from functools import lru_cache
 
 from clippool.model.cluster import Node
-from clippool.protocol.layout import reducers_of
 from clippool.protocol.messages import Heartbeat
+from clippool.protocol.placement.layout import reducers_of
 
 
 def _open(name: str) -> int | None:

@@ -14,18 +14,18 @@ from clippool.model.note import Note
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec, key_of
 from clippool.model.views import DoubtedWorkers, Explanation, Peek, Wanted
-from clippool.protocol import costs
-from clippool.protocol.comparing import from_bitmap
-from clippool.protocol.failures import untimed
-from clippool.protocol.job import counts_of, headline_column
+from clippool.protocol.job import costs
+from clippool.protocol.job.comparing import from_bitmap
+from clippool.protocol.job.failures import untimed
+from clippool.protocol.job.job import counts_of, headline_column
+from clippool.protocol.job.notes import add_up
+from clippool.protocol.job.outcome import pool_reports, redone, running
 from clippool.protocol.messages import JobState
-from clippool.protocol.notes import add_up
-from clippool.protocol.outcome import pool_reports, redone, running
-from clippool.protocol.reruns import Failed, failed_before, have_failed
-from clippool.protocol.rivals import Outdated
-from clippool.protocol.sources import sources_in
+from clippool.protocol.reports.duplicates import Outdated
+from clippool.protocol.reports.reruns import Failed, failed_before, have_failed
+from clippool.protocol.reports.sources import sources_in
+from clippool.protocol.reports.values import Closed, Entry, Reports
 from clippool.protocol.timing import TICK_S
-from clippool.protocol.values import Closed, Entry, Reports
 from clippool.reducer.jobs import check_shard, owner_of
 from clippool.reducer.late import LateLost
 from clippool.reducer.looking import reports_in
@@ -209,7 +209,7 @@ def with_progress(entry: Entry, states: list[JobState], fleet: Fleet = (None, []
         ever_failed=ShardSet.of_sorted(have_failed(failed, spec.shards).nonzero()[0])
         if failed
         else ShardSet(),
-        waiting_for=max((one.setback for one in states), default="")
+        waiting_for=max((one.job_error for one in states), default="")
         or explaining.waiting_for(spec, count, shares, note.map_ended, fleet[0]),
     )
     return replace(running(entry), progress=progress)

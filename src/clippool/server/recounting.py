@@ -18,7 +18,7 @@ from clippool.model.rows import report_dtype
 from clippool.model.spec import Spec
 from clippool.model.takeover import are_taken_over
 from clippool.model.tokens import Caller
-from clippool.protocol.judging import NO_SUCH_JOB
+from clippool.protocol.ingest.validation import NO_SUCH_JOB
 from clippool.reducer.ingest import NEEDS_UPGRADE
 from clippool.reducer.process import Reducer
 from clippool.server import screening

@@ -8,7 +8,7 @@ from clippool.model.codec import RANGES_AT_ONCE, json_ranges, to_json
 from clippool.model.job import Job
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec
-from clippool.protocol.values import Reports
+from clippool.protocol.reports.values import Reports
 from clippool.server.bodies import Body, LargeBody
 from clippool.server.explaining import counted_reports
 

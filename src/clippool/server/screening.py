@@ -10,7 +10,7 @@ from clippool.model.report import RefusalCode, packed
 from clippool.model.rows import Rows
 from clippool.model.spec import key_of
 from clippool.model.tokens import Caller, may_report, why_not_theirs
-from clippool.protocol.judging import NO_SUCH_JOB
+from clippool.protocol.ingest.validation import NO_SUCH_JOB
 from clippool.reducer.jobs import Jobs, id_of, owner_of
 
 MAX_QUICK_CHECKS = 2000  # reports times ranges. For more, numpy is faster

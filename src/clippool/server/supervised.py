@@ -20,10 +20,10 @@ import numpy as np
 
 from clippool.model.errors import ClippoolError
 from clippool.model.spec import key_of
-from clippool.protocol.late import awaiting
-from clippool.protocol.partitions import PARTITIONS
+from clippool.protocol.placement.partitions import PARTITIONS
+from clippool.protocol.reports.late import awaiting
+from clippool.protocol.reports.values import Closed, Reports, Unreadable
 from clippool.protocol.timing import CALL_TIMEOUT_S, TICK_S
-from clippool.protocol.values import Closed, Reports, Unreadable
 from clippool.reducer.process import Reducer
 from clippool.storage.archive import Item
 from clippool.storage.encoding import (

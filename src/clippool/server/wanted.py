@@ -10,13 +10,13 @@ from clippool.model.errors import Invalid
 from clippool.model.result import Redone
 from clippool.model.spec import Spec
 from clippool.model.views import Wanted
-from clippool.protocol.comparing import from_bitmap
+from clippool.protocol.job.comparing import from_bitmap
+from clippool.protocol.job.notes import add_up
+from clippool.protocol.job.outcome import redone
 from clippool.protocol.messages import JobState
-from clippool.protocol.notes import add_up
-from clippool.protocol.outcome import redone
-from clippool.protocol.redone import paint
-from clippool.protocol.reruns import Failed
-from clippool.protocol.sources import for_pooling
+from clippool.protocol.reports.redone import paint
+from clippool.protocol.reports.reruns import Failed
+from clippool.protocol.reports.sources import for_pooling
 from clippool.reducer.looking import reports_in
 from clippool.stopping import Advice, Rule, Scores, waiting
 

@@ -9,8 +9,8 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from clippool.analysis.audit import pool_reports, with_unused
 from clippool.client import AsyncClient
-from clippool.client.audit import pool_reports, with_unused
 from clippool.model.errors import ClippoolError
 from clippool.model.job import Job, Result
 from clippool.model.provenance import RETRIED

@@ -80,7 +80,7 @@ def _take_peak_rss_bytes(pid: int) -> int:
 
 
 def _table_bytes(pid: int) -> int:
-    """The resident pages of the mappings that `protocol.columns` has marked as not for a child."""
+    """The resident pages of the mappings that `protocol.reports.columns` has marked as not for a child."""
     *mappings, _ = Path(f"/proc/{pid}/smaps").read_text().split(" dc ")
     return 1024 * sum(int(text.rpartition("\nRss:")[2].split(None, 1)[0]) for text in mappings)
 

@@ -16,13 +16,13 @@ import numpy as np
 from msgspec.structs import replace
 
 from clippool.client import AsyncClient
-from clippool.client.address import Access, Address
+from clippool.client.transport.address import Access, Address
 from clippool.model.codec import to_json
 from clippool.model.errors import ClippoolError, Unavailable
 from clippool.model.limits import MAX_BODY_BYTES, MAX_METRICS, MAX_SHARDS
 from clippool.model.rows import report_dtype
 from clippool.model.spec import key_of
-from clippool.node import backup_file
+from clippool.node.backup import backup_file
 from clippool.node.parent_death import CLIPPOOL
 from clippool.simulate.processes import receive, wait_for_start
 from clippool.simulate.workload import Workload

@@ -23,7 +23,7 @@ import numpy as np
 
 from clippool import __version__
 from clippool.client import Client
-from clippool.client.address import Access
+from clippool.client.transport.address import Access
 from clippool.model.errors import Conflict, Invalid, NotFound
 from clippool.node.local import LocalCluster
 from clippool.node.parent_death import CLIPPOOL

@@ -11,7 +11,7 @@ from typing import cast
 import msgspec
 
 from clippool.client import AsyncClient, AsyncReporter, Undelivered
-from clippool.client.address import Access, Address
+from clippool.client.transport.address import Access, Address
 from clippool.model.errors import Unavailable
 from clippool.model.report import PACKED, Receipt, Refusal, packed
 from clippool.wire import stream

@@ -25,10 +25,10 @@ from typing import Literal, Protocol, TypeVar, get_args
 import numpy as np
 
 from clippool.model.files import is_for_lack_of_room, why_unwritable
-from clippool.protocol import values
-from clippool.protocol.crowding import Crowded
-from clippool.protocol.late import LateGaps, LateOfJob, LateRows
-from clippool.protocol.values import NO_REPORTS, Closed, Reports, Search, Unreadable
+from clippool.protocol.reports import values
+from clippool.protocol.reports.crowding import Crowded
+from clippool.protocol.reports.late import LateGaps, LateOfJob, LateRows
+from clippool.protocol.reports.values import NO_REPORTS, Closed, Reports, Search, Unreadable
 from clippool.storage.counted import Counted
 from clippool.storage.encoding import PackedJob, pack_closed, pack_reports, unpack_closed, unpack_reports
 from clippool.storage.folder import DiskFolder, Folder

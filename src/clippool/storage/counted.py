@@ -6,7 +6,7 @@ from contextlib import suppress
 
 import numpy as np
 
-from clippool.protocol.values import NO_REPORTS, Unreadable
+from clippool.protocol.reports.values import NO_REPORTS, Unreadable
 from clippool.storage.encoding import unpack_closed
 from clippool.storage.index import Index
 from clippool.storage.results import Results

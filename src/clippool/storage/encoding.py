@@ -10,9 +10,9 @@ from typing import NamedTuple
 import msgspec
 
 from clippool.model.provenance import Source
-from clippool.protocol.names import Introductions
-from clippool.protocol.packing import pack_slice, unpack_slice
-from clippool.protocol.values import SLICE_BYTES, Closed, Reports, row_dtype
+from clippool.protocol.reports.names import Introductions
+from clippool.protocol.reports.packing import pack_slice, unpack_slice
+from clippool.protocol.reports.values import SLICE_BYTES, Closed, Reports, row_dtype
 from clippool.storage.old_rows import have_digest
 
 if sys.version_info >= (3, 14):

@@ -10,7 +10,7 @@ from typing import Any, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
-from clippool.protocol.partitions import PARTITION_SHIFT, PARTITIONS
+from clippool.protocol.placement.partitions import PARTITION_SHIFT, PARTITIONS
 
 MASK = 2**64 - 1
 LOAD_BATCH = 1 << 19  # entries sorted at once while loading

@@ -24,10 +24,10 @@ import msgspec
 import numpy as np
 
 from clippool.model.provenance import Source
-from clippool.protocol.crowding import full_shards
-from clippool.protocol.late import Grouped, LateGaps, LateOfJob, LateRows, grouped, of_shards, ranked
-from clippool.protocol.partitions import PARTITIONS, partition_of
-from clippool.protocol.values import Reports
+from clippool.protocol.placement.partitions import PARTITIONS, partition_of
+from clippool.protocol.reports.crowding import full_shards
+from clippool.protocol.reports.late import Grouped, LateGaps, LateOfJob, LateRows, grouped, of_shards, ranked
+from clippool.protocol.reports.values import Reports
 from clippool.storage.index import MASK, Index, row_hashes
 from clippool.storage.late_owed import Debt, Owed, table_of
 from clippool.storage.late_seen import RecentlySeen, Seen

@@ -6,8 +6,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from clippool.protocol.late import stamps_of
-from clippool.protocol.values import Reports
+from clippool.protocol.reports.late import stamps_of
+from clippool.protocol.reports.values import Reports
 from clippool.storage.index import Keys, row_hashes
 
 MAX_BYTES, BYTES_A_JOB, BYTES_A_ROW = 48 * 2**20, 600, 20

@@ -9,8 +9,8 @@ from collections.abc import Iterable, Sequence
 import numpy as np
 
 from clippool.model.rows import Rows
-from clippool.protocol.late import stamps_of
-from clippool.protocol.values import Reports
+from clippool.protocol.reports.late import stamps_of
+from clippool.protocol.reports.values import Reports
 from clippool.storage.index import MASK, Keys, mixed, row_hashes
 
 NEWEST_ROWS = 16

@@ -4,7 +4,7 @@ import hashlib
 
 import numpy as np
 
-from clippool.protocol.values import Reports
+from clippool.protocol.reports.values import Reports
 
 ROW = np.dtype(
     [

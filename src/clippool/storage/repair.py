@@ -19,13 +19,13 @@ import msgspec
 import numpy as np
 
 from clippool.model.errors import Unavailable
-from clippool.protocol.partitions import PARTITION_SHIFT
-from clippool.protocol.values import Closed
+from clippool.protocol.placement.partitions import PARTITION_SHIFT
+from clippool.protocol.reports.values import Closed
 from clippool.storage.archive import Archive, Item, Kind
+from clippool.storage.blobs import Blobs, joined
 from clippool.storage.folder import verified, with_checksum
 from clippool.storage.index import Index, Keys
 from clippool.storage.late_owed import Debt
-from clippool.storage.parcels import Parcels, joined
 from clippool.storage.results import LostResult, Remains
 from clippool.storage.segment import Slice
 
@@ -72,17 +72,17 @@ class FetchItems(msgspec.Struct, tag=2):
     kind: Kind
     keys: list[int]
     takes_slices: bool = False
-    takes_parcels: bool = False
+    takes_blobs: bool = msgspec.field(default=False, name="takes_parcels")
     remains: list[Remains] = []  # of the results that the asker cannot read. An earlier release ignores them
     debts_of: list[tuple[int, int]] = []  # jobs, by key and closing time. Likewise
 
 
 class FetchSlice(msgspec.Struct, tag=4):
-    """Answered with a `Slice` of a job's packed counted reports or else of a parcel, or with None."""
+    """Answered with a `Slice` of a job's packed counted reports or else of a blob, or with None."""
 
     key: int
     start: int
-    parcel: int = 0
+    blob: int = msgspec.field(default=0, name="parcel")
 
 
 class FetchedItems(msgspec.Struct):
@@ -91,7 +91,8 @@ class FetchedItems(msgspec.Struct):
     has_more_later: bool  # some that it lacks are still on their way to its archive
     large: list[tuple[int, int, int]] = []  # to fetch in slices: a key, when its job closed, and the size
     broken: list[tuple[int, int, int]] = []  # late reports that it cannot read: a key, that time, a digest
-    parcels: dict[int, int] = {}  # by key, for those of `large` that are late reports
+    # By key, for those of `large` that are late reports.
+    blobs: dict[int, int] = msgspec.field(default={}, name="parcels")
     # Keys of late reports: it is being rebuilt, and may yet learn that some are lost. Release 0.7 needs that.
     unsure: list[int] = []
     restored: list[int] = []  # keys of late reports that a backup gave back after they had expired
@@ -179,7 +180,7 @@ class Repair:
         self._late_turns: dict[str, _LateTurn] = {}  # by holder
         self._late_copied: dict[str, set[int]] = {}  # by holder, the partitions compared in full
         self._debts_copied: set[str] = set()  # the holders that have given theirs since damage took some
-        self.parcels = Parcels()
+        self.blobs = Blobs()
         self.is_being_rebuilt: Callable[[int], bool] = lambda partition: False
         self.is_left_behind: Callable[[int], bool] = lambda key: False
         self.vote_on: Callable[[int], Closed | None] = lambda key: None  # for a job that is open here
@@ -194,8 +195,8 @@ class Repair:
     async def answer(self, body: bytes) -> bytes:
         request = unseal(body, Request)
         if isinstance(request, FetchSlice):
-            if request.parcel:
-                return seal(self.parcels.slice(request.parcel, request.start))
+            if request.blob:
+                return seal(self.blobs.slice(request.blob, request.start))
             with _unless_disk_fails():
                 return seal(await self._archive.export_slice(request.key, request.start))
         if isinstance(request, ComparePartitions):
@@ -219,10 +220,10 @@ class Repair:
         with _unless_disk_fails():
             items, done = await self._archive.export(request.kind, request.keys, MAX_FETCHED_BYTES, restored)
         lacking = set(request.keys[:done]) - {item[0] for item in items}
-        is_sliced = {"counted": request.takes_slices, "late": request.takes_parcels}.get(request.kind)
+        is_sliced = {"counted": request.takes_slices, "late": request.takes_blobs}.get(request.kind)
         most = MAX_FETCHED_BYTES if is_sliced else math.inf
         made = items if request.kind == "late" else []  # from their chains, which may grow meanwhile
-        parcels = {key: self.parcels.keep(packed) for key, _, packed in made if len(packed) > most}
+        blobs = {key: self.blobs.keep(packed) for key, _, packed in made if len(packed) > most}
         large = [(key, closed_ms, len(packed)) for key, closed_ms, packed in items if len(packed) > most]
         items = [item for item in items if len(item[2]) <= most]
         broken = self._archive.broken_late() if request.kind == "late" and lacking else {}
@@ -235,7 +236,7 @@ class Repair:
         if request.kind == "results" and (keys := sorted(lacking & self._lost_results)):
             with _unless_disk_fails():
                 lost = await self._archive.times_of(keys)
-        reply = FetchedItems(items, done, has_more_later, large, told, parcels, unsure, restored, lost)
+        reply = FetchedItems(items, done, has_more_later, large, told, blobs, unsure, restored, lost)
         if request.kind == "counted":
             reply.gone = sorted(filter(self._archive.is_gone, lacking))
         with _unless_disk_fails():
@@ -297,7 +298,7 @@ class Repair:
         at, has_more_later = 0, False
         while at < len(keys):
             page = list(keys[at : at + MAX_FETCHED_KEYS[kind]])
-            request = FetchItems(kind, page, takes_slices=True, takes_parcels=True)
+            request = FetchItems(kind, page, takes_slices=True, takes_blobs=True)
             if kind == "results":
                 with _unless_disk_fails():
                     request.remains = await self._archive.remains_of(page)
@@ -323,7 +324,7 @@ class Repair:
                     await self._archive.note_lost_late([one for some in broken.values() for one in some])
             self.told_broken |= {key: some for key, some in broken.items() if self._archive.needs(kind, key)}
             for key, closed_ms, size in reply.large:
-                packed = await self._fetch_in_slices(donor, key, size, reply.parcels.get(key, 0))
+                packed = await self._fetch_in_slices(donor, key, size, reply.blobs.get(key, 0))
                 items.append((key, closed_ms, packed))
             given = {item[0] for item in items}
             refused += [key for key in page[: reply.done] if key not in given]
@@ -351,9 +352,9 @@ class Repair:
                 if key in self._archive:
                     self.on_lost_result(key)
 
-    async def _fetch_in_slices(self, donor: str, key: int, size: int, parcel: int) -> bytes:
+    async def _fetch_in_slices(self, donor: str, key: int, size: int, blob: int) -> bytes:
         async def slice_at(start: int) -> Slice | None:
-            body = await self._ask(donor, seal(FetchSlice(key, start, parcel)))
+            body = await self._ask(donor, seal(FetchSlice(key, start, blob)))
             await self._rest(donor, len(body) * BYTE_S)
             part: Slice | None = unseal(body, Slice | None)
             return part

@@ -13,8 +13,8 @@ from google_crc32c import value as crc32c
 from numpy.typing import NDArray
 
 from clippool.model.rows import Rows
-from clippool.protocol.search import matches_closed
-from clippool.protocol.values import Closed, Listed, Search, Unreadable
+from clippool.protocol.job.search import matches_closed
+from clippool.protocol.reports.values import Closed, Listed, Search, Unreadable
 from clippool.storage.encoding import packings, unpack_closed
 from clippool.storage.folder import verified, with_checksum
 from clippool.storage.index import Keys

@@ -20,7 +20,7 @@ import msgspec
 import numpy as np
 
 from clippool.model.rows import Rows
-from clippool.protocol.partitions import PARTITIONS
+from clippool.protocol.placement.partitions import PARTITIONS
 from clippool.storage import segment
 from clippool.storage.folder import Folder, LaterFormat, either_copy, twice, verified, with_checksum
 from clippool.storage.index import Index, Keys, partitions_of

@@ -9,8 +9,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from clippool.model.sharing import EVERY_TEAM
-from clippool.protocol.search import searchable
-from clippool.protocol.values import Closed, Search
+from clippool.protocol.job.search import searchable
+from clippool.protocol.reports.values import Closed, Search
 
 WORKER_GROUP_JOBS = 64  # jobs share most of their workers, so those are listed once for this many
 UNKNOWN = 0  # the term of a job that could not be read, and so may match anything

@@ -10,7 +10,7 @@ from collections.abc import Callable, Sequence
 import msgspec
 
 from clippool.client import AsyncClient
-from clippool.client.address import Access
+from clippool.client.transport.address import Access
 from clippool.model.errors import Invalid, Unavailable
 from clippool.wire.work import MAX_SLOTS, WorkerInfo
 from clippool.worker.agent import Worker

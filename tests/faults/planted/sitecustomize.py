@@ -22,7 +22,7 @@ def no_dedup():
     import msgspec
     import numpy as np
 
-    from clippool.protocol import outcome
+    from clippool.protocol.job import outcome
 
     def make(pool_counted):
         def twice(*args, **spec):
@@ -40,8 +40,8 @@ def no_dedup():
 
 def result_before_commit():
     """A result is served while it is only in its replicas' memory."""
-    from clippool.protocol.replica import Replica
-    from clippool.protocol.values import Closed
+    from clippool.protocol.consensus.replica import Replica
+    from clippool.protocol.reports.values import Closed
     from clippool.storage.archive import Archive
 
     def unlogged(accept):
@@ -78,8 +78,8 @@ def no_catch_up():
     """A replica that comes back votes without merging the reports that the others hold."""
     import msgspec
 
-    from clippool.protocol.replica import Replica
-    from clippool.protocol.values import Reports
+    from clippool.protocol.consensus.replica import Replica
+    from clippool.protocol.reports.values import Reports
 
     def make(on_copy):
         def without_reports(self, copy, now):

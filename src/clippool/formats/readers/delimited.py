@@ -7,8 +7,8 @@ from collections.abc import Iterator
 from itertools import islice, product
 from typing import NamedTuple
 
-from clippool.formats import numbers
-from clippool.formats.headings import VALUES, likely_role
+from clippool.formats.cells import numbers
+from clippool.formats.cells.headings import VALUES, likely_role
 from clippool.formats.rules import Rules
 from clippool.formats.table import Table, shown
 from clippool.model.errors import Invalid

@@ -7,8 +7,8 @@ from itertools import chain, combinations, product
 from pathlib import PurePath
 from typing import Any
 
-from clippool.formats.headings import likely_role, words_in
-from clippool.formats.metrics import NoScores, find_metrics
+from clippool.formats.cells.headings import likely_role, words_in
+from clippool.formats.planning.metrics import NoScores, find_metrics
 from clippool.formats.readers.sources import Source, naming
 from clippool.formats.rules import Rules
 from clippool.formats.table import FILE, Table, join, listed, plain, shown

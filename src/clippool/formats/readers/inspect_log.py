@@ -7,7 +7,7 @@ from dataclasses import dataclass, field, replace
 from statistics import fmean
 from typing import Any
 
-from clippool.formats.numbering import short_name
+from clippool.formats.cells.numbering import short_name
 from clippool.formats.plan import Plan
 from clippool.formats.readers import inspect_tasks
 from clippool.formats.readers.inspect_metrics import (

@@ -7,7 +7,7 @@ from itertools import combinations, compress, count, islice, pairwise
 from pathlib import PurePath
 from typing import Any
 
-from clippool.formats.numbering import group_name, short_name
+from clippool.formats.cells.numbering import group_name, short_name
 from clippool.formats.readers.inspect_metrics import Log, reducers_of, scorer_name
 from clippool.formats.readers.inspect_scores import run_of, scores_of
 from clippool.formats.readers.settings import differing, telling

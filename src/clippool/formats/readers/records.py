@@ -6,7 +6,7 @@ from dataclasses import replace
 from itertools import chain
 from typing import Any
 
-from clippool.formats.headings import FALLBACKS, SUBJECT, TASK_IDS, likely_role
+from clippool.formats.cells.headings import FALLBACKS, SUBJECT, TASK_IDS, likely_role
 from clippool.formats.plan import Plan
 from clippool.formats.readers.json_text import Documents
 from clippool.formats.rules import Rules

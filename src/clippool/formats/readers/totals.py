@@ -6,8 +6,8 @@ from typing import Any
 
 import numpy as np
 
-from clippool.formats import numbers
-from clippool.formats.headings import STANDARD, likely_role
+from clippool.formats.cells import numbers
+from clippool.formats.cells.headings import STANDARD, likely_role
 from clippool.formats.rules import Rules
 from clippool.formats.table import Floats, Mask, Table, plain, shown, take
 

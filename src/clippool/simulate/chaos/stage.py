@@ -12,7 +12,7 @@ from typing import Literal
 from clippool.client import Client
 from clippool.model.cluster import Tuning
 from clippool.model.errors import ClippoolError, Invalid, Unavailable
-from clippool.node import etcd_program
+from clippool.node.etcd import etcd_program
 from clippool.node.local import LocalCluster
 from clippool.simulate.chaos.sandbox import Sandbox
 from clippool.simulate.processes import allow_many_connections

@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Any
 
 from clippool import __version__
-from clippool.client.address import Access
+from clippool.client.transport.address import Access
 from clippool.model.errors import Invalid
 from clippool.simulate.checker import crowd, draws, mending, reruns, sandboxes, scenarios, spools, stops
 from clippool.simulate.checker.fleet import PROCESSES, TASK_WORKERS, Fleet

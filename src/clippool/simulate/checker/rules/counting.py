@@ -70,8 +70,8 @@ def maybe_late(job: JobHistory, history: History) -> list[Sent]:
     # A rival of a counted report comes in only where that one is left out.
     left_out = {one["shard"] for one in source.counted_reports if not is_taken(job, one, one["worker"])}
     settled = source.counted - left_out
-    beaten = {id(sent) for sent in saved_while_open(source) if sent.shard in left_out}  # and so not kept
-    kept = [sent for sent in in_time if sent.shard not in settled and id(sent) not in beaten]
+    outranked = {id(sent) for sent in saved_while_open(source) if sent.shard in left_out}  # and so not kept
+    kept = [sent for sent in in_time if sent.shard not in settled and id(sent) not in outranked]
     return [sent for sent in kept if is_taken(job, sent.report, sent.worker)]
 
 

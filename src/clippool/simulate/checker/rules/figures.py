@@ -5,7 +5,7 @@ from math import isclose
 
 import msgspec
 
-from clippool.client.audit import pool_reports
+from clippool.analysis.audit import pool_reports
 from clippool.model.codec import from_json
 from clippool.model.job import Job
 from clippool.model.report import CountedReport

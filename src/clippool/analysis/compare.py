@@ -1,0 +1,376 @@
+"""The difference between two final jobs, for each metric and group. Loads numpy."""
+
+import math
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from typing import Any, Literal, NamedTuple
+
+import msgspec
+import numpy as np
+from msgspec.structs import asdict, replace
+
+from clippool.analysis.audit import scores_and_names
+from clippool.analysis.pairing import Match, Tasks, check_same_scale, headlines, match, strata_of
+from clippool.model.errors import Conflict, Invalid
+from clippool.model.job import Job
+from clippool.model.no_result import Incomplete
+from clippool.model.report import CountedReport
+from clippool.model.result import GroupResult, MetricResult, Result
+from clippool.model.shardset import ShardSet
+from clippool.model.stop import Stop
+from clippool.pooling import ESTIMATOR_VERSION, arguments_of
+from clippool.pooling.pairs import MIN_PAIRS, ROUNDING, Paired, Pairs
+from clippool.pooling.sides import Side, pool_sides
+from clippool.stopping import Rule, Scores, unmet_share, widened, with_baseline
+from clippool.stopping.baseline import is_read_alike
+
+Z_975 = 1.96
+NO_FINDING = "no clear difference"
+MAX_CHANGED, PRINTED_CHANGES = 20, 5
+
+Reports = Sequence[CountedReport]
+Figures = Result | MetricResult | GroupResult
+
+
+class Difference(msgspec.Struct, frozen=True, kw_only=True):
+    """`difference` is the second job less the first. Its 95% `interval` allows for every doubt."""
+
+    estimate_a: float
+    estimate_b: float
+    difference: float
+    stderr: float  # the sampling error alone
+    interval: tuple[float, float]
+    paired: bool = False
+    pairs: int = 0
+    other_reading: float | None = None  # the difference if undecided shards were judged the other way
+    widened: dict[str, float] = {}  # the width that "undecided", "sizes", "missing" and "redrawn" each add
+    by_group: dict[str, "Difference"] = {}
+
+    def finding(self, b: str) -> str:
+        low, high = self.interval
+        return f"{b} is higher" if low > 0 else f"{b} is lower" if high < 0 else NO_FINDING
+
+    def __str__(self) -> str:
+        return f"{self.difference:+.4g} (95% interval {self.interval[0]:.4g} to {self.interval[1]:.4g})"
+
+
+class Change(msgspec.Struct, frozen=True, kw_only=True):
+    """One task's score in both jobs."""
+
+    name: str  # from either job's `shard_names`, else its shard in the first job
+    shard_a: int
+    shard_b: int
+    a: float
+    b: float
+    difference: float
+
+
+class Comparison(Difference, frozen=True, kw_only=True):
+    """The figures are those of the first metric."""
+
+    a: str
+    b: str
+    paired_by: Literal["sample", "shard"] | None = None
+    why_unpaired: str | None = None
+    left_out: ShardSet = msgspec.field(default_factory=ShardSet)  # of `a`: in both, but distrusted by one
+    metrics: dict[str, Difference] = {}  # those that both jobs have
+    changed: list[Change] = []  # the paired tasks that moved most
+    only_in_a: int = 0  # tasks that the other job did not plan, which the difference leaves out
+    only_in_b: int = 0
+    stopped: list[str] = []  # a sentence for each job that has a goal, on where it ended and why
+    doubted_workers: list[str] = []  # the interval also holds the difference without them
+
+    @property
+    def method(self) -> str:
+        if not self.paired:
+            return f"unpaired ({self.why_unpaired})"
+        alone = [(self.only_in_a, self.a), (self.only_in_b, self.b)]
+        rest = "".join(f", without {count:,} that only {job} has" for count, job in alone if count)
+        return f"paired on {self.pairs:,} {self.paired_by}s{rest}"
+
+    def __str__(self) -> str:
+        lines = [
+            f"{self.b} minus {self.a}: {self.finding(self.b)}",
+            f"difference: {Difference.__str__(self)}",
+            f"estimates: {self.estimate_a:.4g} for {self.a}, {self.estimate_b:.4g} for {self.b}",
+            f"method: {self.method}",
+            *self.stopped,
+        ]
+        for kind, parts in (("group", self.by_group), ("metric", self.metrics)):
+            lines += [f"{kind} {name!r}: {part}, {part.finding(self.b)}" for name, part in parts.items()]
+        lines += [f"task {one.name!r}: {one.a:.4g} to {one.b:.4g}" for one in self.changed[:PRINTED_CHANGES]]
+        return "\n  ".join(lines)
+
+
+class _Counted(NamedTuple):
+    """A job, with its counted reports judged by this release's estimator."""
+
+    job: Job
+    tasks: Tasks
+    side_at: Callable[[int], Side | None]
+    scores: Scores
+    doubted_workers: list[str]
+
+    @classmethod
+    def of(cls, job: Job, reports: Reports, other: Job) -> "_Counted":
+        result, past = _final(job), np.zeros(job.spec.shards, bool)
+        past[[*result.skipped, *result.unused]] = True
+        shards = np.array([one.shard for one in reports], np.int64)
+        samples = np.array([one.sample for one in reports], np.uint64).view(np.int64)
+        scores, name_of = scores_and_names(job.spec, reports)
+        pooled, sides = pool_sides(
+            *scores, name_of, arguments_of(job.spec) | {"doubted": _doubted(job, other)}
+        )
+        return cls(job, Tasks(job.spec, shards, samples, past), sides, scores, pooled.doubted_workers)
+
+    def side(self, metric: str | None) -> Side | None:
+        return self.side_at(list(self.job.spec.metrics or ()).index(metric) if metric else 0)
+
+
+def _doubted(job: Job, other: Job) -> frozenset[str]:
+    """The workers to doubt in `job`. A fault that only the later job knew of may be in the earlier too."""
+    own = frozenset(_final(job).doubted_workers)
+    if (goal := other.spec.stop) and goal.baseline == job.id:
+        return own.union(goal.baseline_doubted)
+    return own.union(_final(other).doubted_workers) if job.owner == other.owner else own
+
+
+def compare_jobs(a: Job, a_reports: Reports | None, b: Job, b_reports: Reports | None) -> Comparison:
+    """B less A, paired where the jobs ran the same tasks. Without both jobs' reports it is unpaired."""
+    first, second = _final(a), _final(b)
+    check_same_scale(a, b, headlines(a, b))
+    wanted = {None: headlines(a, b)} | {
+        name: (name, name) for name in first.metrics if name in second.metrics
+    }
+    found = {
+        name: _unpaired(_figures(first, own[0]), _figures(second, own[1])) for name, own in wanted.items()
+    }
+    why = "as asked, or because the counted reports have expired"
+    pairing: dict[str, Any] = {}
+    counted: Sequence[_Counted] = ()
+    unmet = 0.0
+    if a_reports is not None and b_reports is not None:
+        counted = x, y = _Counted.of(a, a_reports, b), _Counted.of(b, b_reports, a)
+        matched = match(x.tasks, y.tasks)
+        if not (why := _why_unpaired(x, y, matched)):
+            why = "too few tasks have a score in both jobs"
+            at, strata, groups = strata_of(x.tasks, y.tasks, matched)
+            by_shard = "shards" in (a.spec.weighting, b.spec.weighting)
+            for name, own in wanted.items():
+                if (unpaired := found[name]) and (before := x.side(own[0])) and (after := y.side(own[1])):
+                    pairs = Pairs(before, after, at, strata, by_shard)
+                    found[name] = _paired(unpaired, pairs, groups)
+                    if not name:
+                        pairing = _pairing(a, b, matched, pairs)
+                        unmet = _unmet_share(x, y, pairs, by_shard)
+    if not (headline := found.pop(None)):
+        raise Conflict(f"job {b.id} has no score for the first metric of job {a.id}")
+    headline = _after_looks(headline, a, b, unmet, counted)
+    if headlines(a, b)[0] in found:
+        found[headlines(a, b)[0]] = headline
+    return Comparison(
+        **asdict(headline),
+        **({"paired_by": "shard"} | pairing if headline.paired else {"why_unpaired": why}),
+        stopped=[sentence for job in (a, b) if (sentence := _how_it_stopped(job))],
+        doubted_workers=sorted({name for one in counted or (first, second) for name in one.doubted_workers}),
+        a=a.id,
+        b=b.id,
+        metrics={name: difference for name, difference in found.items() if name and difference},
+    )
+
+
+def _unmet_share(a: _Counted, b: _Counted, pairs: Pairs, by_shard: bool) -> float:
+    """A pair weighs the smaller of its sizes. Past a stop, only the spec limits a shard's."""
+    stopped = [bool(one.tasks.past.any()) for one in (a, b)]
+    if not any(stopped):
+        return 0.0
+    largest = min(
+        side.limit if is_stopped else float(side.unclipped.max())
+        for side, is_stopped in zip(pairs.sides, stopped, strict=True)
+    )
+    return unmet_share(pairs.group, pairs.shares, pairs.weights, 1 if by_shard else largest)
+
+
+def _is_verdict_ours(job: Job, baseline: _Counted) -> bool:
+    """A job that was open across an upgrade has today's result, but an earlier reading of its baseline."""
+    side = baseline.side(None)
+    return _final(job).estimator_version == ESTIMATOR_VERSION and bool(side and is_read_alike(job.spec, side))
+
+
+def _retaken(own: _Counted, baseline: _Counted, stop: Stop) -> tuple[float, ...]:
+    """The ends of today's interval at the look where a goal ended, if it has one."""
+    spec = own.job.spec
+    with suppress(Invalid):  # a baseline that is refused today can only be read as the spec holds it
+        spec = with_baseline(spec, baseline.job, baseline.scores)
+    rule = Rule(spec)
+    paired = rule.look(rule.order[: stop.shards], own.scores).difference
+    return paired.interval if paired else ()
+
+
+def _after_looks(found: Difference, a: Job, b: Job, unmet: float, counted: Sequence[_Counted]) -> Difference:
+    """Widen the interval for jobs that could stop early. A verdict against a job's own baseline stands."""
+    stops = [(job, stop) for job in (a, b) if (stop := _final(job).stop)]
+    for job, stop in stops:
+        other, way = (a, 1) if job is b else (b, -1)
+        is_of_first = headlines(a, b)[job is b] in (None, *list(job.spec.metrics or ())[:1])
+        if job.spec.stop and job.spec.stop.baseline == other.id and stop.interval and is_of_first:
+            low, high = sorted(way * end for end in stop.interval)
+            if found.paired and counted and not _is_verdict_ours(job, counted[job is a]):
+                # An earlier estimator lacked some readings, so its interval stands only if it holds ours.
+                retaken = _retaken(counted[job is b], counted[job is a], stop)
+                slack, ours = ROUNDING * (high - low), [*found.interval, *(way * end for end in retaken)]
+                if min(ours) < low - slack or high + slack < max(ours):
+                    ends = low, high, *ours, *_with_looks(found, stops, unmet).interval
+                    return replace(found, interval=(min(ends), max(ends)))
+            if not found.paired:
+                found = replace(found, paired=True, pairs=len(_final(job).counted), widened={})
+            difference = way * (stop.difference or 0)
+            return replace(found, difference=difference, stderr=stop.stderr, interval=(low, high))
+    return _with_looks(found, stops, unmet)
+
+
+def _with_looks(found: Difference, stops: list[tuple[Job, Stop]], unmet: float) -> Difference:
+    if not stops or not found.paired:  # each job's own interval allows for its looks
+        return found
+    width = max(ends[1] - ends[0] for job, _ in stops if (ends := job.spec.first_range))
+    z, ends = (
+        max(stop.z for _, stop in stops),
+        (min(-width, found.interval[0]), max(width, found.interval[1])),
+    )
+    return replace(found, interval=widened(found.difference, found.stderr, found.interval, ends, z, unmet))
+
+
+def _how_it_stopped(job: Job) -> str | None:
+    if not job.spec.stop or not (stop := _final(job).stop):
+        return None
+    where = f"stopped at {stop.shards:,} of" if stop.shards < job.spec.shards else "ran all"
+    return (
+        f"{job.id} {where} {job.spec.shards:,} shards: {stop.finding(job.spec.stop)}. "
+        "Only the first metric's interval allows for its looks."
+    )
+
+
+def _why_unpaired(a: _Counted, b: _Counted, matched: Match) -> str:
+    """Empty if the jobs can be paired. Raises if their names show that they ran other tasks."""
+    pairs = int((np.isin(matched.at[0], a.tasks.shards) & np.isin(matched.at[1], b.tasks.shards)).sum())
+    smaller = min(len(a.tasks.shards), len(b.tasks.shards))
+    if matched.by == "shard" and a.job.spec.shards != b.job.spec.shards:
+        return "the jobs differ in size"
+    if all(2 * matched.apart(side) > one.job.spec.shards for side, one in enumerate((a, b))):
+        raise Conflict(
+            f"jobs {a.job.id} and {b.job.id} ran different tasks: only {pairs:,} of {smaller:,} share a "
+            "name. To compare their estimates all the same, pass --unpaired, or paired=False"
+        )
+    return "the jobs did not count the same tasks" if pairs < max(MIN_PAIRS, smaller / 2) else ""
+
+
+def _pairing(a: Job, b: Job, matched: Match, pairs: Pairs) -> dict[str, Any]:
+    """The fields of a `Comparison` that only a paired one has."""
+    i, j = pairs.at
+    before, after = pairs.sides[0].estimate[i], pairs.sides[1].estimate[j]
+    moved = np.abs(after - before) * pairs.trusted
+    changed = [
+        Change(
+            name=a.spec.name_of(i[at]) or b.spec.name_of(j[at]) or f"shard {i[at]}",
+            shard_a=int(i[at]),
+            shard_b=int(j[at]),
+            a=float(before[at]),
+            b=float(after[at]),
+            difference=float(after[at] - before[at]),
+        )
+        for at in np.lexsort((i, -moved))[:MAX_CHANGED]
+        if moved[at]
+    ]
+    return {
+        "paired_by": matched.by,
+        "left_out": ShardSet.of(i[~pairs.trusted].tolist()),
+        "changed": changed,
+        "only_in_a": matched.apart(0),
+        "only_in_b": matched.apart(1),
+    }
+
+
+def _final(job: Job) -> Result:
+    if job.result is None:
+        raise Conflict(f"job {job.id} is still running, so it has no estimate to compare")
+    if job.result.estimate is None:
+        raise Incomplete(f"job {job.id} is {job.status}, so it has no estimate to compare", job)
+    return job.result
+
+
+def _figures(result: Result, metric: str | None) -> Result | MetricResult:
+    return result.metrics[metric] if metric else result
+
+
+def _unpaired(a: Figures, b: Figures, ranges: Sequence[tuple[float, float] | None] = ()) -> Difference | None:
+    """The jobs taken as independent: their chance errors add in quadrature, and their doubts add in full.
+
+    For two groups, `ranges` has each job's `missing_range`.
+    """
+    if a.estimate is None or a.interval is None or b.estimate is None or b.interval is None:
+        return None
+    difference, stderrs = b.estimate - a.estimate, (a.stderr or 0.0, b.stderr or 0.0)
+    ranges = ranges or [one.missing_range for one in (a, b) if not isinstance(one, GroupResult)]
+    by_chance = list(map(_by_chance, (a.interval, b.interval), stderrs, ranges))
+
+    def margin(*margins: float) -> float:
+        chance = list(map(min, margins, by_chance))
+        return math.hypot(*chance) + sum(margins) - sum(chance)
+
+    below = margin(a.interval[1] - a.estimate, b.estimate - b.interval[0])
+    above = margin(a.estimate - a.interval[0], b.interval[1] - b.estimate)
+    found = Difference(
+        estimate_a=a.estimate,
+        estimate_b=b.estimate,
+        difference=difference,
+        stderr=math.hypot(*stderrs),
+        interval=(difference - below, difference + above),
+    )
+    if isinstance(a, GroupResult) or isinstance(b, GroupResult):
+        return found
+    widened: dict[str, float] = {}
+    for doubt in (*a.doubts, *b.doubts):
+        cause = doubt.cause if doubt.cause in ("missing", "redrawn", "sizes", "stopped") else "undecided"
+        widened[cause] = widened.get(cause, 0) + doubt.below + doubt.above
+    readings = [{one for one in (job.estimate, job.other_reading) if one is not None} for job in (a, b)]
+    other = max((y - x for x in readings[0] for y in readings[1]), key=lambda one: abs(one - difference))
+    groups = {
+        name: _unpaired(group, b.by_group[name], ranges)
+        for name, group in a.by_group.items()
+        if name in b.by_group
+    }
+    by_group = {name: group for name, group in groups.items() if group}
+    return replace(
+        found, other_reading=None if other == difference else other, widened=widened, by_group=by_group
+    )
+
+
+def _by_chance(
+    interval: tuple[float, float], stderr: float, missing_range: tuple[float, float] | None
+) -> float:
+    """The part of a margin that is chance. Only the share of the rollouts that have a score has any."""
+    margin = Z_975 * stderr
+    if not missing_range or interval[1] - interval[0] <= 2 * margin:
+        return margin
+    span = missing_range[1] - missing_range[0]
+    if span <= interval[1] - interval[0]:
+        return 0.0
+    return margin * (span - (interval[1] - interval[0])) / (span - 2 * margin)
+
+
+def _paired(unpaired: Difference, pairs: Pairs, groups: list[str]) -> Difference:
+    """Each figure paired, where there are enough pairs for it."""
+
+    def merged(estimates: tuple[float, float], found: Paired) -> Difference:
+        return Difference(estimate_a=estimates[0], estimate_b=estimates[1], paired=True, **found._asdict())
+
+    by_group, (*parts, whole), (first, second) = {}, pairs.figures(), pairs.means()
+    for name, found, *means in zip(groups, parts, first.tolist(), second.tolist(), strict=False):
+        known = unpaired.by_group.get(name)
+        if found:
+            by_group[name] = merged((known.estimate_a, known.estimate_b) if known else tuple(means), found)
+        elif known:
+            by_group[name] = known
+    return replace(
+        merged((unpaired.estimate_a, unpaired.estimate_b), whole) if whole else unpaired, by_group=by_group
+    )

@@ -1,0 +1,1 @@
+"""The clients and job handles that teams call, blocking and on asyncio."""

@@ -1,0 +1,497 @@
+"""The client, on asyncio. `sync` runs this same code on a background thread."""
+
+import asyncio
+import logging
+import math
+import os
+import time
+import uuid
+from collections import OrderedDict
+from collections.abc import AsyncIterator, Callable, Iterable, Mapping, Sequence
+from contextlib import suppress
+from functools import partial
+from http import HTTPStatus
+from numbers import Real
+from typing import TYPE_CHECKING, Any, Literal
+from urllib.parse import urlencode
+
+from msgspec.structs import replace
+
+from clippool import program
+from clippool.client.api.arguments import (
+    Moment,
+    Shards,
+    as_expected,
+    as_id,
+    as_names,
+    as_ranges,
+    as_spec,
+    as_time,
+    inherited_from,
+)
+from clippool.client.api.submits import check_is_open
+from clippool.client.api.tables import ReportList
+from clippool.client.api.wanted import FIRST_POLL_S, MAX_POLL_S, Batch
+from clippool.client.errors import StillRunning, body_of, raise_together
+from clippool.client.names import job_key, plain
+from clippool.client.records import Metrics, rows_of_records
+from clippool.client.reporting import children
+from clippool.client.reporting.blocks import AsyncClosesOnExit
+from clippool.client.reporting.outbox import Outbox
+from clippool.client.reporting.reporter import AsyncReporter, worker_name
+from clippool.client.reporting.sender import OnRecords, Sender
+from clippool.client.spool import leftovers
+from clippool.client.spool.default_spool import ReporterLog
+from clippool.client.spool.locks import HAS_LOCKS
+from clippool.client.spool.report_log import Identity, Opened, new_number
+from clippool.client.transport.address import Access
+from clippool.client.transport.channel import Channel, Outcome, Request
+from clippool.client.transport.waits import HeldRequest, Waits
+from clippool.model import labels_filter, limits
+from clippool.model.cluster import ClusterView
+from clippool.model.codec import from_json, to_json
+from clippool.model.errors import ClippoolError, Expired, Invalid, TooLarge, Unavailable
+from clippool.model.fleet import WorkerList
+from clippool.model.grants import MAX_TOKENS_PER_CALL, JobTokens
+from clippool.model.job import Job, JobPage, Status
+from clippool.model.no_result import Cancelled, Incomplete
+from clippool.model.report import CountedReports, Refusal
+from clippool.model.result import Redone, Result
+from clippool.model.sharing import Shared
+from clippool.model.views import Close, DoubtedWorkers, Explanation, Peek, Redo, Wanted
+from clippool.wire.stream import Answer, Call, Ping
+
+if TYPE_CHECKING:
+    from clippool.analysis.compare import Comparison
+
+DEFAULT_TIMEOUT_S = 30.0
+LAST_ANSWER_S = 2  # how long past a wait's end its answer may come
+
+log = logging.getLogger("clippool.client")
+
+OnReceipt = Callable[[bytes, list[Refusal]], object]
+SpoolOption = str | os.PathLike[str] | Literal[False] | None
+
+
+def _call(method: str, target: str, body: bytes, nonce: str = "") -> Call:
+    if len(body) > limits.MAX_BODY_BYTES:
+        raise TooLarge(f"the body has {len(body):,} bytes, and the limit is {limits.MAX_BODY_BYTES:,}")
+    return Call(0, method, target, body, nonce)
+
+
+def _as_rows(on_receipt: OnReceipt) -> OnRecords:
+    def on_records(records: bytes, metrics: Metrics, refused: list[Refusal]) -> None:
+        on_receipt(rows_of_records(records, metrics), refused)
+
+    return on_records
+
+
+def _resume(senders: set[Sender]) -> None:
+    for sender in list(senders):
+        asyncio.get_running_loop().call_soon(sender.send_next)
+
+
+class AsyncClient(AsyncClosesOnExit):
+    """A cluster's API. `url`, `token` and `ca` default to CLIPPOOL_URL, CLIPPOOL_TOKEN and CLIPPOOL_CA.
+
+    Each call fails over between the URLs, and retries for up to `timeout` seconds.
+    """
+
+    def __init__(
+        self,
+        url: str | Sequence[str] | None = None,
+        token: str | None = None,
+        *,
+        ca: str | os.PathLike[str] | None = None,
+        timeout: float = DEFAULT_TIMEOUT_S,
+    ) -> None:
+        self.timeout = timeout
+        access = Access.of(url, token, ca)
+        self._channel = Channel(access.addresses())
+        self._access = access._replace(ca=access.ca and os.path.abspath(access.ca))
+        self._senders: set[Sender] = set()
+        self._next_attempts = OrderedDict[tuple[int, int], int]()
+        self._channel.on_new_loop = partial(_resume, self._senders)
+        self._waits = Waits()
+        leftovers.warn_of_others()
+
+    async def _ask(self, request: Request) -> Answer:
+        future: asyncio.Future[Outcome] = asyncio.get_running_loop().create_future()
+        needs_hang_up = request.is_unfenced or request.is_submit
+        channel = self._channel.aside() if needs_hang_up and self._senders else self._channel
+        channel.send(request, lambda outcome: None if future.done() else future.set_result(outcome))
+        try:
+            outcome = await future
+        finally:
+            channel.abandon(request)
+        if isinstance(outcome, Answer):
+            return outcome
+        raise (
+            outcome if isinstance(outcome, ClippoolError) else ClippoolError("a call was answered as reports")
+        )
+
+    def _deadline(self, timeout: float | None) -> float:
+        return time.monotonic() + (self.timeout if timeout is None else timeout)
+
+    async def connect(self, timeout: float | None = None) -> None:
+        """Open the connection now, to a node that can serve. Otherwise the first call does."""
+        body_of(await self._ask(Request(Ping(0), self._deadline(timeout))))
+
+    async def call(
+        self, method: str, target: str, body: bytes = b"", *, timeout: float | None = None
+    ) -> Answer:
+        """Any call of the HTTP API. Error answers are returned, but for 429 and 503.
+
+        Those are retried, and raise `Overloaded` or `Unavailable` if `timeout` is too short for that.
+        """
+        return await self._ask(Request(_call(method, target, body), self._deadline(timeout)))
+
+    async def submit(
+        self, id: str, *, exist_ok: bool = False, timeout: float | None = None, **spec: Any
+    ) -> "AsyncJobHandle":
+        """Submit a job with these spec fields. The same id and spec again is the same job.
+
+        Raises `Conflict` if that job had closed before this call, unless `exist_ok`.
+        With `from_job`, that job's spec supplies the fields that are not given.
+        """
+        handle, spec = self.job(id), as_spec(spec)
+        if spec.get("from_job") is not None:
+            inherited = inherited_from(await self.job(spec["from_job"]).status(), spec)
+            spec = inherited | spec
+        call = _call("PUT", handle._path, to_json(spec), uuid.uuid4().hex[:16])
+        answer = await self._ask(Request(call, self._deadline(timeout)))
+        body = body_of(answer)
+        if answer.status != HTTPStatus.CREATED and not exist_ok:
+            check_is_open(id, body)
+        return handle
+
+    def job(self, id: str) -> "AsyncJobHandle":
+        """A handle on a job. This makes no call."""
+        return AsyncJobHandle(self, id)
+
+    async def compare(self, a: str, b: str, *, paired: bool = True) -> "Comparison":
+        """Job `b` less job `a`, for each metric and group. Both must be final. Loads numpy.
+
+        It is paired where the jobs ran the same tasks, and their counted reports have not expired. Then it
+        also allows for the workers that have come under doubt since the jobs closed.
+        """
+        from clippool.analysis.compare import compare_jobs
+
+        handles = self.job(a), self.job(b)
+        first, second = await asyncio.gather(*(handle.status() for handle in handles))
+        comparison = compare_jobs(first, None, second, None)
+        if paired:
+            with suppress(Expired):
+                reports = await asyncio.gather(*(handle.reports() for handle in handles))
+                first, second = await asyncio.gather(*map(self._with_later_doubts, (first, second)))
+                return await asyncio.to_thread(compare_jobs, first, reports[0], second, reports[1])
+        return comparison
+
+    async def _with_later_doubts(self, job: Job) -> Job:
+        answer = await self.call("GET", f"/v1/jobs/{job.id}/doubted")
+        if answer.status == HTTPStatus.NOT_FOUND or not job.result:  # a node of 0.9 has no record
+            return job
+        doubted = {*job.result.doubted_workers, *from_json(body_of(answer), DoubtedWorkers).workers}
+        return replace(job, result=replace(job.result, doubted_workers=sorted(doubted)))
+
+    async def jobs(
+        self,
+        limit: int = 50,
+        cursor: str | None = None,
+        *,
+        labels: Mapping[str, str] | None = None,
+        status: Status | None = None,
+        since: Moment | None = None,
+        until: Moment | None = None,
+        search: str | None = None,
+        owner: str | None = None,
+    ) -> JobPage:
+        """One page of the jobs that pass every filter, newest first. Its `next` is the next one's `cursor`.
+
+        `since` and `until` bound the time of acceptance, and `search` is part of an id.
+        """
+        times = {"since": since, "until": until}
+        query = [
+            *{"limit": limit, "cursor": cursor, "status": status, "search": search, "owner": owner}.items(),
+            *((name, as_time(name, moment)) for name, moment in times.items() if moment is not None),
+            *(("label", labels_filter.text(name, value)) for name, value in (labels or {}).items()),
+        ]
+        given = urlencode([(name, value) for name, value in query if value not in (None, "")])
+        return from_json(body_of(await self.call("GET", f"/v1/jobs?{given}")), JobPage)
+
+    async def cluster(self) -> ClusterView:
+        return from_json(body_of(await self.call("GET", "/v1/cluster")), ClusterView)
+
+    async def workers(self) -> WorkerList:
+        """The workers of every task, with their speed and standing."""
+        return from_json(body_of(await self.call("GET", "/v1/workers")), WorkerList)
+
+    async def ban(self, worker: str) -> None:
+        """Give this worker no more shards, and have others redo its reports in open jobs."""
+        await self._rule("ban", worker)
+
+    async def clear(self, worker: str) -> None:
+        """Lift a worker's ban or conviction."""
+        await self._rule("clear", worker)
+
+    async def _rule(self, verb: str, worker: str) -> None:
+        """The nonce keeps a try that was held up on some node from undoing a later call."""
+        call = _call("POST", f"/v1/workers/{verb}", to_json({"worker": worker}), uuid.uuid4().hex)
+        body_of(await self._ask(Request(call, self._deadline(None))))
+
+    def reporter(
+        self,
+        worker: str | None = None,
+        *,
+        spool: SpoolOption = None,
+        wait_for_job_s: float | None = None,
+        on_receipt: OnReceipt | None = None,
+        on_records: OnRecords | None = None,
+    ) -> AsyncReporter:
+        """A reporter that sends as `worker`, by default the host's name and the process id.
+
+        Unsaved reports outlive this process in the program's default spool, unless `spool` is False. In a
+        `spool` folder of your own they are synced too, and the next reporter on that folder sends them.
+        A report to an unknown job is sent again for `wait_for_job_s`, by default half of `timeout`.
+        `on_records(records, metrics, refused)` gets reports once they are saved or refused for good, packed
+        as `report_records` takes them, with the refusals that index them. `on_receipt(rows, refused)` is the
+        same for the rows of `report_rows`.
+        """
+        sender = self._new_sender(worker, spool, wait_for_job_s, on_receipt, on_records)
+        if sender.outbox.pending:
+            sender.send_next()
+        return AsyncReporter(sender)
+
+    def _new_sender(
+        self,
+        worker: str | None,
+        spool: SpoolOption,
+        wait_for_job_s: float | None,
+        on_receipt: OnReceipt | None,
+        on_records: OnRecords | None,
+        *,
+        identity: Identity | None = None,
+    ) -> Sender:
+        if self._channel.closed:
+            raise ClippoolError("the client is closed")
+        if on_receipt and on_records:
+            raise Invalid("give on_receipt or on_records, not both")
+        sender = Sender(
+            self._channel,
+            Outbox(worker_name(worker), None if spool is False else spool),
+            _as_rows(on_receipt) if on_receipt else on_records,
+            self.timeout,
+            self.timeout / 2 if wait_for_job_s is None else wait_for_job_s,
+        )
+        # A driver may have a reporter for each worker, and rerun one's failed shard on another.
+        self._next_attempts.update(sender.failures.next_attempts)
+        sender.failures.next_attempts = self._next_attempts
+        # Beside a named spool, the default one only lets an ancestor answer for this process.
+        if HAS_LOCKS and spool is not False and (spool is None or program.has_living_ancestor()):
+            identity = identity or Identity(new_number())
+            sender.outbox.log = ReporterLog(
+                Opened.of(identity, self._access, sender.wait_for_job_s, self.timeout)
+            )
+        self._senders.add(sender)
+        sender.on_close = self._senders.discard
+        return sender
+
+    async def close(self, timeout: float | None = None) -> None:
+        """Close this client's reporters, which may raise `Undelivered`, and then its connections."""
+        try:
+            closing = (sender.close(timeout) for sender in list(self._senders))
+            raise_together(await asyncio.gather(*closing, return_exceptions=True))
+        finally:
+            self._channel.close()
+
+
+class AsyncJobHandle:
+    def __init__(self, client: AsyncClient, id: str) -> None:
+        job_key(id)
+        self.id = id = plain(id)
+        self._client = client
+        self._path = f"/v1/jobs/{id}"
+
+    def __repr__(self) -> str:
+        return f"<job {self.id}>"
+
+    async def _read(self, began: float, held_until: float, deadline: float) -> Job:
+        request = HeldRequest(self._path, self._client._waits.hold_until(began, held_until), deadline)
+        try:
+            return from_json(body_of(await self._client._ask(request)), Job)
+        except asyncio.CancelledError:
+            self._client._waits.note_cancelled(request)
+            raise
+
+    async def _wait(self, wait_s: float, grace_s: float) -> Job:
+        if not wait_s >= 0:
+            raise Invalid(f"the time to wait must be 0 or more seconds, not {wait_s}")
+        if wait_s:
+            children.watch()  # the job may need what an ended child has left unsent
+        began, has_warned = time.monotonic(), False
+        held_until = began + wait_s
+        while True:
+            try:
+                job = await self._read(began, held_until, held_until + grace_s)
+            except Unavailable as error:
+                # A wrong URL looks like an outage. So the wait goes on, and says what it has found.
+                if self._client._channel.reached or time.monotonic() >= held_until:
+                    raise
+                if not has_warned:
+                    has_warned = True
+                    log.warning("still waiting for job %s, though no node has answered: %s", self.id, error)
+                continue
+            if job.status != "running" or time.monotonic() >= held_until - 0.001:
+                return job
+
+    async def status(self, wait: float = 0) -> Job:
+        """The job as it stands, once it has closed or `wait` seconds have passed."""
+        return await self._wait(wait, self._client.timeout)
+
+    async def wait(self, timeout: float | None = None) -> Job:
+        """As `status`, but with no `timeout` it waits until the job closes, through any outage."""
+        return await self._wait(math.inf if timeout is None else timeout, LAST_ANSWER_S)
+
+    async def result(self, timeout: float | None = None) -> Result:
+        """Wait for the final result. It is never a partial one.
+
+        Raises `Incomplete`, or its subclass `Cancelled`, if the job closed with no estimate, and
+        `StillRunning`, a `TimeoutError`, if it has not closed after `timeout` seconds.
+        """
+        job = await self.wait(timeout)
+        if job.result is None:
+            raise StillRunning.after(timeout or 0, job)
+        if job.status == "final":
+            return job.result
+        counted = f"{len(job.result.counted):,} of {job.spec.shards:,} shards"
+        if job.status == "cancelled":
+            raise Cancelled(f"job {job.id} was cancelled with {counted} counted", job)
+        why = f"{counted} counted, {job.spec.min_shards:,} needed"
+        if len(job.result.counted) >= job.spec.min_shards and job.result.rollout_coverage is not None:
+            why = (
+                f"{counted} counted, but only {job.result.rollout_coverage:.2%} of rollouts have a score, "
+                f"and {job.spec.min_coverage:.2%} must"
+            )
+            scored = [
+                job.result.rollout_coverage,
+                *(one.rollout_coverage for one in job.result.metrics.values()),
+            ]
+            if min(scored) >= job.spec.min_coverage:
+                why = f"{counted} counted, but every score for its first metric was cut"
+        raise Incomplete(f"job {job.id} is incomplete: {why}", job)
+
+    async def close(self, expect: int | Shards | None = None) -> None:
+        """Say that the map phase has ended. Under `min_coverage`, the job runs on.
+
+        `expect` is the shards that were computed, or their count. The job closes as soon as their reports are
+        in, and waits 2 s at most for any that are still on their way.
+        """
+        expected = None if expect is None else as_expected(expect)
+        await children.wait_from_any_loop(self._client.timeout)
+        # Every try names the same generation, so none can undo a redo that comes after another has acted.
+        progress = (await self.status()).progress
+        await self._close(Close(expected, progress.generation if progress else 0))
+
+    async def _close(self, close: Close) -> None:
+        try:
+            body_of(await self._client.call("POST", f"{self._path}/close", to_json(close)))
+        except Invalid as error:
+            if close.generation is None or "unknown field `generation`" not in str(error):
+                raise
+            await self._close(Close(close.expect))  # a node that has yet to be upgraded
+
+    async def redo(self, shards: Shards = (), workers: Iterable[str] = ()) -> int:
+        """Void the reports of these shards and workers. Returns the `generation` that reruns report with.
+
+        The job must be open. Afterwards, `status().progress.missing` has the shards to run again.
+        """
+        return (await self.make_void(shards, workers)).generation
+
+    async def make_void(self, shards: Shards = (), workers: Iterable[str] = ()) -> Redone:
+        """As `redo`, but it also returns which shards those are."""
+        # The id lets the service tell this call's resends from another redo.
+        redo = Redo(as_ranges("shards", shards), as_names("workers", workers), uuid.uuid4().hex)
+        return from_json(
+            body_of(await self._client.call("POST", f"{self._path}/redo", to_json(redo))), Redone
+        )
+
+    async def peek(self) -> Peek:
+        """Provisional figures, suspects and the time left. Later reports will change them."""
+        return from_json(body_of(await self._client.call("GET", f"{self._path}/peek")), Peek)
+
+    async def wanted(
+        self, count: int = limits.MAX_WANTED_SHARDS, *, patience_s: float | None = None
+    ) -> AsyncIterator[Batch]:
+        """Yields the shards to run next, up to `count` at a time, and each once unless it is redone.
+
+        It waits for their reports when the job may stop on them, so call `Reporter.fail` for a shard that
+        will have none. It ends once the job has closed, or wants nothing more. With `patience_s`, it also
+        ends once no shard has been handed out, reported or failed for that long.
+        """
+        if patience_s is not None and not (isinstance(patience_s, Real) and patience_s > 0):
+            raise Invalid(f"patience_s must be a number of seconds above 0, not {patience_s!r}")
+        last, poll_s, moved_at = Wanted(), FIRST_POLL_S, time.monotonic()
+        while not last.done:
+            cursor = {"start": last.next, "generation": last.generation, "count": count}
+            query, awaited = (
+                urlencode(cursor | ({"failed_by": last.failed_by} if last.failed_by else {})),
+                last.awaited,
+            )
+            last = from_json(body_of(await self._client.call("GET", f"{self._path}/wanted?{query}")), Wanted)
+            if last.shards:
+                for at in range(0, len(last.shards), most := int(count)):  # a node of 0.9 lists a redo whole
+                    yield Batch(last.shards[at : at + most], last.generation, last.avoid)
+                poll_s, moved_at = FIRST_POLL_S, time.monotonic()
+            elif not last.done:
+                if last.awaited != awaited:
+                    moved_at = time.monotonic()
+                elif patience_s and time.monotonic() - moved_at > patience_s:
+                    return
+                await asyncio.sleep(poll_s := min(1.5 * poll_s, MAX_POLL_S))
+
+    async def explain(self, shard: int) -> Explanation:
+        """Why that shard counted, was clipped, or is missing."""
+        target = f"{self._path}/shards/{as_id('shard', shard)}"
+        return from_json(body_of(await self._client.call("GET", target)), Explanation)
+
+    async def share(self, *teams: str) -> list[str]:
+        """Let these teams read the job, open or closed. "*" is every team. Returns all that now may."""
+        return await self._share("POST", "share", to_json({"teams": teams}))
+
+    async def unshare(self, *teams: str) -> list[str]:
+        """Stop sharing the job with these teams, even if its spec names them. Returns those that are left."""
+        return await self._share("POST", "unshare", to_json({"teams": teams}))
+
+    async def shared_with(self) -> list[str]:
+        """The other teams that may now read the job."""
+        return await self._share("GET", "share", b"")
+
+    async def _share(self, method: str, verb: str, body: bytes) -> list[str]:
+        return from_json(body_of(await self._client.call(method, f"{self._path}/{verb}", body)), Shared).teams
+
+    async def token(self, *, shards: Shards, worker: str, ttl_s: float) -> str:
+        """A token for a sandbox. It can only report these shards of this job, as `worker`, for `ttl_s`."""
+        return (await self.tokens({worker: shards}, ttl_s=ttl_s))[worker]
+
+    async def tokens(self, shards: Mapping[str, Shards], *, ttl_s: float) -> dict[str, str]:
+        """A `token` for each worker that `shards` names. This is much faster than making each alone."""
+        asked = [
+            {"shards": as_ranges("shards", some), "worker": worker, "ttl_s": ttl_s}
+            for worker, some in shards.items()
+        ]
+        made: list[str] = []
+        for start in range(0, len(asked), MAX_TOKENS_PER_CALL):
+            body = to_json({"tokens": asked[start : start + MAX_TOKENS_PER_CALL]})
+            made += from_json(
+                body_of(await self._client.call("POST", f"{self._path}/tokens", body)), JobTokens
+            ).tokens
+        return dict(zip(shards, made, strict=True))
+
+    async def cancel(self) -> Job:
+        """The job as it then stands, which is final if it got there first."""
+        return from_json(body_of(await self._client.call("POST", f"{self._path}/cancel")), Job)
+
+    async def reports(self) -> ReportList:
+        """The reports that a closed job counted."""
+        answer = await self._client.call("GET", f"{self._path}/reports")
+        return ReportList(from_json(body_of(answer), CountedReports).reports)

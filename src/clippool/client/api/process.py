@@ -1,0 +1,273 @@
+"""What a process's blocking clients and reporters do for its children, and when it forks or exits."""
+
+import asyncio
+import atexit
+import math
+import os
+import sys
+import threading
+import weakref
+from collections.abc import Coroutine
+from typing import Any, TypeVar
+from weakref import WeakValueDictionary
+
+from clippool import program
+from clippool.client.api.aio import DEFAULT_TIMEOUT_S, AsyncClient
+from clippool.client.background import Stuck, background, keep_untouched
+from clippool.client.errors import raise_together
+from clippool.client.reporting import children
+from clippool.client.reporting.sender import Sender
+from clippool.client.spool import default_spool, leftovers
+from clippool.client.spool.report_log import Identity, Opened, new_number
+from clippool.client.transport.address import Access
+from clippool.model.errors import ClippoolError
+
+T = TypeVar("T")
+
+CHILDS_WAIT_S = 2  # for a report's answer. It outlasts one node's fault
+MAX_KNOWN_JOBS = 10_000  # the latest, for each client
+
+_lock = threading.RLock()
+clients: "WeakValueDictionary[int, ClientInProcess]" = WeakValueDictionary()
+reporters: "dict[int, ReporterInProcess]" = {}  # open ones, which must outlive the caller's last reference
+_by_number: "WeakValueDictionary[int, ReporterInProcess]" = WeakValueDictionary()  # inherited ones too
+
+_has_exit_hook = _is_stuck = False
+
+
+def _disconnect(client: AsyncClient, pid: int, loop: Any) -> None:
+    if pid == os.getpid():
+        loop.call_soon_threadsafe(client._channel.close)
+
+
+class ClientInProcess:
+    """The part of a blocking client that starts again in a forked child."""
+
+    def __init__(self, access: Access, timeout: float) -> None:
+        self._access = access
+        self._timeout = timeout
+        self._started: AsyncClient | None = None
+        self._has_reached = self._is_closed = False
+        self._claims: dict[str, int] = {}  # by job: 2 if it submitted that, and 1 if it only has a handle
+        self._number = new_number()
+        self._start()
+        clients[self._number] = self
+
+    def _start(self) -> AsyncClient:
+        with _lock:
+            if self._started is None:
+                urls, token, ca = self._access
+                self._started = AsyncClient(urls, token, ca=ca, timeout=self._timeout)
+                self._started._channel.reached = self._has_reached
+                weakref.finalize(
+                    self, _disconnect, self._started, os.getpid(), background().loop
+                ).atexit = False
+                children.watch()
+            return self._started
+
+    def _run(self, coroutine: Coroutine[Any, Any, T], timeout: float | None = None) -> T:
+        return background().run(coroutine, self._timeout if timeout is None else timeout)
+
+    def _claim(self, job: str, claim: int) -> None:
+        self._claims[job] = max(claim, self._claims.pop(job, 0))
+        if len(self._claims) > 2 * MAX_KNOWN_JOBS:
+            self._claims = dict(list(self._claims.items())[MAX_KNOWN_JOBS:])
+
+    async def _close(self, timeout_s: float) -> None:
+        """Close, and answer for children's reporters that came from this client, or have its cluster.
+
+        Other open clients may share the latter. Their unsent reports are then left to the last that closes,
+        and a refusal to the one with the best claim to its job.
+        """
+        was_open, self._is_closed = not self._is_closed, True
+        others = [one for one in list(clients.values()) if one._started and not one._is_closed]
+
+        def origin(opened: Opened) -> "ClientInProcess | None":
+            reporter = _counterpart(opened)
+            client = reporter._client if reporter else clients.get(opened.identity.client)
+            return client if client is self or client in others else None
+
+        def covers(opened: Opened) -> bool:
+            return was_open and (
+                client is self if (client := origin(opened)) else opened.is_for(self._access)
+            )
+
+        def sharers(opened: Opened) -> "list[ClientInProcess]":
+            return [] if origin(opened) else [one for one in others if opened.is_for(one._access)]
+
+        def is_anothers(opened: Opened, job: str) -> bool:
+            claims = (one._claims.get(job, 0) for one in sharers(opened) if not one._is_closed)
+            return max(claims, default=0) > self._claims.get(job, 0)
+
+        theirs = children.children().flush(timeout_s, covers, lambda one: not sharers(one), is_anothers)
+        raise_together(await asyncio.gather(self._start().close(timeout_s), theirs, return_exceptions=True))
+
+
+class ReporterInProcess:
+    """The same part of a blocking reporter."""
+
+    def __init__(self, client: ClientInProcess, *arguments: Any) -> None:
+        self._client = client
+        self._arguments = arguments  # of `AsyncClient.reporter`
+        self._number = new_number()
+        self._likeness = ascii(arguments[:3])
+        self._pid, self._is_from_import = os.getpid(), program.is_starting()
+        self._started: Sender | None = None
+        self._start()
+        _by_number[self._number] = self
+
+    def _start(self) -> Sender:
+        with _lock:
+            if self._started is None:
+                self._is_late = is_exiting()
+                flush_at_exit()
+                self._loop = background().loop
+                likeness = self._likeness if self._is_from_import else ""
+                identity = Identity(self._number, self._client._number, self._pid != os.getpid(), likeness)
+                sender = self._client._start()._new_sender(*self._arguments, identity=identity)
+                reporters[self._number] = self
+                self._started = sender
+                if sender.outbox.pending:
+                    self._wake()
+            return self._started
+
+    @property
+    def _sender(self) -> Sender:
+        return self._started or self._start()
+
+    def _wake(self) -> None:
+        send_next = self._sender.send_next
+        self._loop.call_soon_threadsafe(send_next)
+
+    async def _flush(self, timeout_s: float | None, is_closing: bool) -> None:
+        """Flush or close, and answer for the same reporter in child processes."""
+        timeout_s = self._client._timeout if timeout_s is None else timeout_s
+        own = self._sender.close(timeout_s) if is_closing else self._sender.flush(timeout_s)
+        theirs = children.children().flush(
+            timeout_s, lambda one: _counterpart(one) is self, lambda _: is_closing
+        )
+        raise_together(await asyncio.gather(own, theirs, return_exceptions=True))
+
+    def _forget_if_closed(self) -> None:
+        if self._started and self._started.outbox.closed:
+            reporters.pop(self._number, None)
+
+
+async def after_children(coroutine: Coroutine[Any, Any, T], timeout_s: float) -> T:
+    """Run a call on a job once what children have reported is in, as when their pool has just ended."""
+    try:
+        await children.children().wait(min(timeout_s, children.BRIEF_WAIT_S))
+        return await coroutine
+    finally:
+        coroutine.close()
+
+
+def is_exiting() -> bool:
+    """Whether it may be too late for an exit hook to flush what this thread reports."""
+    thread, main = threading.current_thread(), threading.main_thread()
+    if not main.is_alive() and (thread is main or thread.daemon):
+        return True
+    util = sys.modules.get("multiprocessing.util")
+    return bool(util and util.is_exiting())
+
+
+def flush_at_exit() -> None:
+    global _has_exit_hook
+    if not _has_exit_hook:
+        # Unlike atexit, this also runs when a multiprocessing child ends. Below 0, it follows the children.
+        from multiprocessing.util import Finalize, register_after_fork
+
+        Finalize(None, _at_exit, exitpriority=-1)
+        register_after_fork(_at_exit, _renew_exit_hook)
+        _has_exit_hook = True
+
+
+def _renew_exit_hook(_: object) -> None:
+    """A fork server's child drops its hooks as it starts, which is after it has imported the main module."""
+    from multiprocessing.util import Finalize
+
+    if _has_exit_hook:
+        Finalize(None, _at_exit, exitpriority=-1)
+
+
+@atexit.register  # also, since the hook of `multiprocessing` stops at a child that it cannot join
+def _at_exit() -> None:
+    if _has_exit_hook:
+        at_exit()
+
+
+def at_exit() -> None:
+    """Flush the open reporters and children's reports. A later call waits only for what is new."""
+    global _is_stuck
+    if _is_stuck:
+        return
+    if "multiprocessing.util" in sys.modules:
+        flush_at_exit()  # again, once `multiprocessing` has ended the children that are left
+    for reporter in list(reporters.values()):
+        reporter._is_late = True
+    patience_s = max((client._timeout for client in list(clients.values())), default=DEFAULT_TIMEOUT_S)
+    try:
+        thread = background()
+    except RuntimeError:  # some Pythons start no thread this late
+        asyncio.run(_flush_all())
+    else:
+        try:
+            thread.run(_flush_all(), patience_s)
+        except Stuck as error:
+            _is_stuck = True
+            for reporter in list(reporters.values()):
+                reporter._sender.undelivered(math.inf, str(error))  # which logs them
+    leftovers.warn_of_own()
+
+
+async def _flush_all() -> None:
+    senders = [one._started for one in list(reporters.values()) if one._started and one._started.has_news]
+    flushes = (flush_for_exit(sender, is_heard=False) for sender in senders)
+    await asyncio.gather(*flushes, children.children().flush_for_exit(), return_exceptions=True)
+    default_spool.remove_if_spent()
+
+
+async def flush_for_exit(sender: Sender, is_heard: bool) -> None:
+    """As `close`, but the reporter stays open for any code that has yet to run."""
+    try:
+        await sender.flush(None, is_heard)
+    finally:
+        sender.leave()
+
+
+def _counterpart(opened: Opened) -> ReporterInProcess | None:
+    """This process's open copy of a reporter that a forked child inherited, or a spawned one opened again."""
+    if reporter := _by_number.get(opened.reporter):
+        return reporter if reporter._started is None or opened.reporter in reporters else None
+    for one in list(reporters.values()) if opened.identity.likeness else ():
+        if one._likeness == opened.identity.likeness and opened.is_for(one._client._access):
+            return one
+    return None
+
+
+def _counterparts_sender(opened: Opened) -> Sender | None:
+    try:
+        return reporter._sender if (reporter := _counterpart(opened)) else None
+    except ClippoolError:  # it was inherited, and cannot start here
+        return None
+
+
+children.counterpart = _counterparts_sender
+
+
+def _forget_parent() -> None:
+    global _lock, _has_exit_hook, _is_stuck
+    _lock, _has_exit_hook, _is_stuck = threading.RLock(), False, False
+    for reporter in reporters.values():
+        keep_untouched(reporter._started)
+        reporter._started = None
+    for client in list(clients.values()):
+        if client._started:
+            keep_untouched(client._started)
+            client._has_reached = client._started._channel.reached
+            client._started, client._is_closed = None, False
+    reporters.clear()
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_forget_parent)

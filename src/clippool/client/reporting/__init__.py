@@ -1,0 +1,1 @@
+"""The reporter, and the queue from which it sends reports."""

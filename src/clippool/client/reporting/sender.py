@@ -1,0 +1,412 @@
+"""Empties an outbox, and accounts for every report in it. Runs on the event loop.
+
+One batch is in flight at a time, so that reports gather behind it. But a job that cannot be saved must not
+hold up the others: the next batch goes out once the last is overdue, and a report that the service turns away
+for now waits in a queue of its own.
+"""
+
+import asyncio
+import itertools
+import logging
+import math
+import threading
+import time
+from collections.abc import Callable, Container, Sequence
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+
+from clippool import program
+from clippool.client.background import as_the_program
+from clippool.client.errors import Undelivered, Unsaved, error_of, name_some
+from clippool.client.names import job_key
+from clippool.client.records import Metrics, Source, by_job, pick, provenances_in, without_provenance
+from clippool.client.reporting.failures import Failures
+from clippool.client.reporting.outbox import Batch, Outbox
+from clippool.client.reporting.unsent import Unsent, refused_in, unsaved_at
+from clippool.client.spool import default_spool
+from clippool.client.transport.channel import Channel, Outcome, Request
+from clippool.client.transport.plain import SLOWEST_BYTES_PER_S
+from clippool.model.errors import ClippoolError, Invalid, Unauthorized, Unavailable
+from clippool.model.report import Refusal
+from clippool.model.result import Failure
+from clippool.wire.stream import Answer, Records, Saved
+
+MAX_BATCHES_IN_FLIGHT = 64
+# A busy node saves in rounds, and answers early in one. A small batch sent at once would only wait there for
+# the next round, and hold back later reports. So gather for part of the last receipt's time.
+LINGER_SHARE, MAX_LINGER_S = 0.7, 0.012
+BATCH_GAP_S = 0.05  # the wait for an answer before the next batch goes too, for each batch in flight
+MAX_BATCH_GAP_S = 0.25
+FIRST_RETRY_S = 0.01
+MAX_RETRY_S = 1
+LOG_GAP_S = 30
+
+OnRecords = Callable[[bytes, Metrics, list[Refusal]], object]
+
+log = logging.getLogger("clippool.reporter")
+
+
+def request_for(batch: Batch) -> Request:
+    # A batch is never given up. The deadline only brings it back to its sender, to be logged.
+    deadline = time.monotonic() + LOG_GAP_S + len(batch.records) / SLOWEST_BYTES_PER_S
+    source, rows = batch.source, without_provenance(batch.records, batch.source)
+    worker = provenances_in(batch.records, source) if source.provenance_bytes else source.worker
+    return Request(Records(0, worker, rows, source.metrics, source.unscored_of, source.are_moved), deadline)
+
+
+def without(batch: Batch, refusals: list[Refusal], indexes: Container[int]) -> tuple[bytes, list[Refusal]]:
+    """The batch's other records, and the refusals that index them."""
+    places = {index: at for at, index in enumerate(i for i in range(len(batch)) if i not in indexes)}
+    kept = [Refusal(places[one.index], one.code, one.detail) for one in refusals if one.index in places]
+    return pick(batch.records, batch.source, places), kept
+
+
+class Sender:
+    def __init__(
+        self,
+        channel: Channel,
+        outbox: Outbox,
+        on_records: OnRecords | None,
+        timeout_s: float,
+        wait_for_job_s: float,
+    ) -> None:
+        self.outbox = outbox
+        self.saved = self.conflicting = 0
+        self.late: list[Unsaved] = []
+        self.keeps_rivals_of: int | None = None  # a job's key. The spool keeps them as it does late reports
+        self.on_close: Callable[[Sender], object] = lambda _: None
+        self._channel = channel
+        self._on_records = on_records
+        self.timeout_s = timeout_s
+        self.wait_for_job_s = wait_for_job_s
+        self._requests: dict[Batch, Request] = {}
+        self._newest: Batch | None = None  # the last fresh batch, while it is in flight
+        self._retry_timer: asyncio.TimerHandle | None = None
+        self._retry_s = self._sent_at = self._next_at = 0.0
+        self._linger: asyncio.TimerHandle | None = None
+        self._unknown_since: dict[bytes, float] = {}  # by record, while its job is waited for
+        self._error: ClippoolError | None = None  # why some reports are being sent again
+        self._logged_at = -math.inf
+        self._refused: list[Unsaved] = []
+        self._tags = itertools.count()
+        self.failures = Failures(channel, timeout_s, wait_for_job_s, self._failure_changed, self._unspool)
+        self._failure_files: dict[int, Path] = {}  # in the named spool, by tag
+        # Other reporters' failures have negative tags, and are not in this one's default spool.
+        for at, (path, one) in enumerate(outbox.earlier_failures):
+            self._failure_files[~at] = path
+            self.failures.remember(job_key(one.job), one.failure)
+        self._loop: asyncio.AbstractEventLoop | None = None
+        self._changed: asyncio.Event | None = None
+        self._waiters: list[tuple[int, int, threading.Lock]] = []  # with the counts that each waits for
+        self._closers = 0
+        self._left_at: tuple[int, int] | None = None  # the counts of reports and failures
+        self._stopped = False
+
+    def _follow(self, loop: asyncio.AbstractEventLoop) -> None:
+        """Go on in this event loop. The timers of the last one ended with it."""
+        self._channel.bind(loop)
+        self._loop, self._linger, self._changed = loop, None, None
+        if self._retry_timer:
+            self._retry_timer = loop.call_later(0, self._retry)
+        earlier, self.outbox.earlier_failures = self.outbox.earlier_failures, []
+        for at, (_, one) in enumerate(earlier):
+            self.failures.add(one.job, one.failure, ~at, generation=0)  # it may be from before any redo
+
+    def send_next(self) -> None:
+        if self._stopped:
+            return
+        if (loop := asyncio.get_running_loop()) is not self._loop:
+            self._follow(loop)
+        self.outbox.position()
+        if self._newest is None:
+            now = time.monotonic()
+            if (
+                now < self._next_at
+                and self.outbox.is_worth_gathering()
+                and not (self._changed or self._waiters)
+            ):
+                self._linger = self._linger or loop.call_later(self._next_at - now, self._send_now)
+                return
+            self._newest = batch = self.outbox.take(self.outbox.fresh)
+            if batch is not None:
+                self._sent_at = now
+                self._send(batch)
+
+    def _send_now(self) -> None:
+        if self._linger:
+            self._linger.cancel()
+            self._linger, self._next_at = None, 0
+            self.send_next()
+
+    def _send(self, batch: Batch) -> None:
+        request = self._requests[batch] = request_for(batch)
+        request.on_overdue = self._overdue
+        self._channel.send(request, partial(self._answered, batch))
+
+    def _overdue(self, request: Request, waited_s: float) -> None:
+        count = len(self._requests)
+        if self._newest is None or self._requests[self._newest] is not request:
+            return
+        gap_s = max(count * BATCH_GAP_S, self._channel.late_after_s)  # a busy node needs fewer messages
+        if count < MAX_BATCHES_IN_FLIGHT and waited_s > min(gap_s, MAX_BATCH_GAP_S):
+            self._newest = None
+            self.send_next()
+
+    def _answered(self, batch: Batch, outcome: Outcome) -> None:
+        request = self._requests.pop(batch)
+        if batch is self._newest:
+            self._newest, now = None, time.monotonic()
+            self._next_at = now + min(LINGER_SHARE * (now - self._sent_at), MAX_LINGER_S)
+        if not isinstance(outcome, Saved):
+            self.outbox.settle(batch, to_retry=batch.records)
+            self._retry_later(error_of(outcome) if isinstance(outcome, Answer) else outcome, MAX_RETRY_S)
+            self._wake()
+            asyncio.get_running_loop().call_later(MAX_RETRY_S, self.send_next)
+            return
+        records, refused = batch.records, outcome.refused
+        if outcome.conflicting:
+            self._note_conflicts(batch, outcome)
+        if refused:
+            records, refused = self._settle_in_part(batch, request, refused)
+        else:
+            self.saved += self.outbox.settle(batch)
+        if not self._on_records:
+            self._log_settled(batch.source, records, refused)
+        if self._error and not self._retry_timer and not self._requests:
+            self._forget_error()
+        self.send_next()
+        self._wake()
+        if self._on_records:
+            self.give_receipt(batch.source, records, refused)
+            self._log_settled(
+                batch.source, records, refused
+            )  # if this process ends first, its parent gives it
+
+    def _log_settled(self, source: Source, records: bytes, refused: list[Refusal]) -> None:
+        if self.outbox.log and records:
+            self.outbox.log.settle(source, records, refused)
+
+    def give_receipt(self, source: Source, records: bytes, refused: list[Refusal]) -> None:
+        try:
+            if self._on_records and records:
+                with as_the_program():
+                    self._on_records(without_provenance(records, source), source.metrics, refused)
+        except Exception:
+            log.exception("on_receipt raised")
+
+    def _forget_error(self) -> None:
+        self._error, self._retry_s = None, 0
+        self._unknown_since.clear()
+
+    def log_failure(self, job: str, failure: Failure) -> tuple[int, bool]:
+        """Any thread may call this. Returns the failure's tag, and whether the default spool has it."""
+        tag = next(self._tags)
+        if self.outbox.spool and (path := self.outbox.spool.keep_failure(job, failure)):
+            self._failure_files[tag] = path
+        return tag, bool(self.outbox.log and self.outbox.log.fail(tag, job, failure))
+
+    def _failure_changed(self, tag: int, job: str, failure: Failure | None, generation: int | None) -> None:
+        if tag < 0:
+            if failure is None and self.outbox.end_earlier_failure(job) and not self._channel.closed:
+                self._send_retries()
+        elif self.outbox.log:
+            self.outbox.log.update_failure(tag, job, failure, generation)
+        self._wake()
+
+    def _unspool(self, tag: int) -> None:
+        if path := self._failure_files.pop(tag, None):
+            with suppress(OSError):  # it is then sent again, which does no harm
+                path.unlink()
+
+    def _settle_in_part(
+        self, batch: Batch, request: Request, refusals: list[Refusal]
+    ) -> tuple[bytes, list[Refusal]]:
+        """The records that are done with, and the refusals that index them."""
+        again = {one.index: one for one in refusals if self._is_worth_repeating(batch, one)}
+        final = [one for one in refusals if one.index not in again]
+        self._note_refusals(batch, final)
+        self.saved += self.outbox.settle(batch, to_retry=pick(batch.records, batch.source, again)) - len(
+            final
+        )
+        if not again:
+            return batch.records, final
+        first = next(iter(again.values()))
+        error = Unavailable(str(unsaved_at(batch, first.index, first.code, first.detail)))
+        if any(one.code == "unavailable" for one in again.values()):
+            self._channel.turn_from(request, error)  # the node may be the one that is cut off
+        self._retry_later(error, FIRST_RETRY_S)
+        return without(batch, final, again)
+
+    def _is_worth_repeating(self, batch: Batch, refusal: Refusal) -> bool:
+        """Workers often start before `submit` has returned, so an unknown job gets some time to appear."""
+        if refusal.code != "unknown_job":
+            return refusal.code == "unavailable"
+        record, now = pick(batch.records, batch.source, [refusal.index]), time.monotonic()
+        return self.wait_for_job_s > 0 and (
+            now - self._unknown_since.setdefault(record, now) < self.wait_for_job_s
+        )
+
+    def _retry_later(self, error: ClippoolError, least_s: float) -> None:
+        self._error = error
+        if self._retry_timer is None:
+            self._retry_s = min(max(2 * self._retry_s, least_s), MAX_RETRY_S)
+            self._retry_timer = asyncio.get_running_loop().call_later(self._retry_s, self._retry)
+        if self._retry_s == MAX_RETRY_S and time.monotonic() - self._logged_at >= LOG_GAP_S:
+            self._logged_at = time.monotonic()
+            log.warning("reports are not saved yet, and will be sent again: %s", error)
+
+    def _retry(self) -> None:
+        self._retry_timer = None
+        self._send_retries()
+
+    def _send_retries(self) -> None:
+        while not self._stopped and (batch := self.outbox.take(self.outbox.to_retry)) is not None:
+            self._send(batch)
+
+    def _note_conflicts(self, batch: Batch, outcome: Saved) -> None:
+        indexes = set(outcome.conflicting).difference(one.index for one in outcome.refused)
+        if indexes and not self.conflicting:
+            first = unsaved_at(batch, min(indexes), "", "")
+            log.warning("%s shard %d already had another report, and only one counts", first.job, first.shard)
+        self.conflicting += len(indexes)
+        if (key := self.keeps_rivals_of) is not None and self.outbox.spool:
+            conflicting = pick(batch.records, batch.source, sorted(indexes))
+            if rivals := by_job(conflicting, batch.source).get(key):
+                self.outbox.spool.keep_refused(batch.source, key, "closed", bytes(rivals))
+                self.saved -= len(rivals) // batch.source.record_bytes  # they count once they are sent on
+
+    def _note_refusals(self, batch: Batch, refusals: list[Refusal]) -> None:
+        unsaved = refused_in(batch, refusals)
+        kept = self._keep(batch, refusals)
+        if late := [one for one in unsaved if one.code == "closed"]:
+            self.late += late
+            log.warning("%d report(s) came after the job closed: %s%s", len(late), name_some(late), kept)
+        if refused := [one for one in unsaved if one.code != "closed"]:
+            self._refused += refused
+            log.error("%d report(s) were refused: %s%s", len(refused), name_some(refused), kept)
+
+    def _keep(self, batch: Batch, refusals: list[Refusal]) -> str:
+        """Put refused reports where the team can send them again, and say where that is."""
+        if not (self.outbox.spool and refusals):
+            return ""
+        for code in dict.fromkeys(one.code for one in refusals):
+            refused = pick(batch.records, batch.source, [one.index for one in refusals if one.code == code])
+            for key, records in by_job(refused, batch.source).items():
+                self.outbox.spool.keep_refused(batch.source, key, code, bytes(records))
+        return f". To send them again: clippool resend {self.outbox.spool.folder}"
+
+    def _wake(self) -> None:
+        if self._changed:
+            self._changed.set()
+            self._changed = None
+        while self._waiters and (self._stopped or self._is_answered_to(*self._waiters[0][:2])):
+            self._waiters.pop(0)[2].release()
+
+    def _is_answered_to(self, position: int, failures: int) -> bool:
+        return self.outbox.is_settled_to(position) and self.failures.are_done_to(failures)
+
+    def release_when_answered(self, lock: "threading.Lock") -> None:
+        """For a thread that waits for all so far. It goes on before their receipts, which may wait for it."""
+        self._waiters.append((self.outbox.position(), self.failures.added, lock))
+        self.send_next()
+        self._send_now()
+        self._wake()
+
+    async def flush(self, timeout_s: float | None, is_heard: bool = True) -> None:
+        """An ancestor process raises the refusals too, unless the error `is_heard` by the program."""
+        position = await self.wait_for_answers(timeout_s)
+        if self.outbox.spool and not self.outbox.is_settled_to(position):
+            self.outbox.spool.syncer.catch_up()
+        if error := self.undelivered(position):
+            if error.refused and is_heard and self.outbox.log:
+                self.outbox.log.note_raised()
+            raise error
+
+    async def wait_for_answers(self, timeout_s: float | None) -> int:
+        """Returns the outbox's position that it waited for, which a time-out leaves unsettled."""
+        self.send_next()
+        position, failures = self.outbox.position(), self.failures.added
+        has_backlog = self.outbox.has_backlog
+        with suppress(TimeoutError):
+            async with asyncio.timeout(self.timeout_s if timeout_s is None else timeout_s):
+                while not self._is_answered_to(position, failures):
+                    if self._stopped or isinstance(self._error, Unauthorized | Invalid):
+                        break  # waiting will not help
+                    self._changed = self._changed or asyncio.Event()
+                    self._send_now()
+                    await self._changed.wait()
+                    if has_backlog:
+                        position, has_backlog = self.outbox.position(), self.outbox.has_backlog
+        return position
+
+    async def close(self, timeout_s: float | None) -> None:
+        """A second call waits for the reports too, unless the first has ended."""
+        if self._stopped:
+            return
+        self.outbox.closed = True
+        self._closers += 1
+        try:
+            await self.flush(timeout_s)
+        except asyncio.CancelledError:
+            self.undelivered(math.inf)  # which logs them
+            raise
+        finally:
+            self._closers -= 1
+            if not self._closers:
+                self._stop()
+
+    def _stop(self) -> None:
+        self._stopped = True
+        self.on_close(self)
+        self._wake()
+        for request in self._requests.values():
+            self._channel.abandon(request)
+        self.leave()
+        self.failures.stop()
+
+    @property
+    def has_news(self) -> bool:
+        """False if it has taken nothing since `leave`."""
+        return self._left_at != (self.outbox.position(), self.failures.added)
+
+    def leave(self) -> None:
+        """Do what must be done before the process ends."""
+        self._left_at = self.outbox.position(), self.failures.added
+        self.failures.log_unsent()
+        if self.outbox.spool:
+            paths = list(self._failure_files.values())
+            self.outbox.spool.left += (f"{path} has a failure that is left unsent" for path in paths)
+            self.outbox.spool.backlog.clear()
+            self.outbox.tend_spool()
+            self.outbox.spool.close()
+        if reports := self.outbox.log:
+            is_done = not self.outbox.pending and self.failures.are_done_to(self.failures.added)
+            unsent = [(one.source, one.records) for one in self.outbox.unsettled(math.inf)]
+            # What a close has raised as unsent is given up. After an exit, an ancestor goes on sending.
+            if is_done or (self._stopped and (self.outbox.spool or reports.set_aside(unsent) or not unsent)):
+                reports.close()
+            default_spool.remove_if_spent()
+
+    def undelivered(self, position: float, held_up: str = "") -> Undelivered | None:
+        """The error for what is unsent, or newly refused. `held_up` is why the event loop stands still."""
+        refused, self._refused = self._refused, []
+        lines = [f"{len(refused):,} report(s) were refused: {name_some(refused)}"] if refused else []
+        unsent: Sequence[Unsaved] = ()
+        if batches := self.outbox.unsettled(position):
+            unsent = self._unsent(batches, held_up)
+            lines.append(unsent.summary(self._where_kept()))
+            log.error("%s", lines[-1])
+        return Undelivered(". ".join(lines), refused, unsent) if lines else None
+
+    def _where_kept(self) -> str:
+        if (spool := self.outbox.spool) is None:
+            return f"; they are kept in {program.folder}" if self.outbox.is_logged else ""
+        if spool.is_failing:
+            return f"; {spool.folder} cannot be written, and may lack them"
+        return f"; they are kept in {spool.folder}"
+
+    def _unsent(self, batches: list[Batch], held_up: str) -> Unsent:
+        unanswered = (self._channel.why_unanswered(request) for request in list(self._requests.values()))
+        why = str(held_up or self._error or next(unanswered, "no answer yet"))
+        return Unsent(batches, why)

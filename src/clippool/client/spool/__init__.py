@@ -1,0 +1,1 @@
+"""Reports on the client's disk, until the service has saved them."""

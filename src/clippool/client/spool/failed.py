@@ -1,0 +1,47 @@
+"""A spool's files of failed attempts, named *.failed. Each has one call of `fail`, as JSON.
+
+A file is deleted once the service has answered for it. None is locked: a repeated failure counts once, and a
+new reporter may rerun the shard of one that is still running.
+"""
+
+import os
+import time
+from io import FileIO
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from clippool.client.spool.segments import write_all
+from clippool.model.codec import from_json, to_json
+from clippool.model.result import Failure
+from clippool.model.spec import check_job_id
+
+SUFFIX = ".failed"
+
+
+class Failed(msgspec.Struct):
+    version: Literal[1]
+    job: str
+    failure: Failure
+
+
+def add(folder: Path, job: str, failure: Failure) -> Path:
+    """Write and sync a new file, but not its name. Raises `OSError`."""
+    folder.mkdir(parents=True, exist_ok=True)
+    unlisted = folder / f"{time.time_ns()}-{os.urandom(4).hex()}.new"
+    try:
+        with FileIO(os.open(unlisted, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "w") as file:
+            write_all(file, to_json(Failed(1, job, failure)))
+            os.fsync(file.fileno())
+        return unlisted.rename(unlisted.with_suffix(SUFFIX))
+    except BaseException:
+        unlisted.unlink(missing_ok=True)
+        raise
+
+
+def read(path: Path) -> Failed:
+    """Raises `OSError` or `Invalid`."""
+    found = from_json(path.read_bytes(), Failed)
+    check_job_id(found.job)
+    return found

@@ -1,0 +1,154 @@
+"""Finds the reports that programs have left in their default spools.
+
+Nothing sends those unasked, since a job's id may since have been used for another run.
+"""
+
+import logging
+import os
+import shlex
+from collections import Counter
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+from functools import cache
+from pathlib import Path
+from typing import NamedTuple
+
+from clippool import program
+from clippool.client.names import job_id_of, job_name
+from clippool.client.records import Source, by_job
+from clippool.client.spool.default_spool import is_private, remove, remove_log, write_log
+from clippool.client.spool.locks import HAS_LOCKS, is_locked
+from clippool.client.spool.report_log import MAGIC, SUFFIX, Account, Contents, Failed
+from clippool.client.spool.synced import Spool
+from clippool.client.transport.address import Access
+from clippool.model.errors import Invalid
+
+MAX_NAMED = 3  # folders in a warning, and jobs for each
+
+log = logging.getLogger("clippool.reporter")
+
+
+def _by_job(account: Account) -> Iterator[tuple[Source, int, bytes]]:
+    for source, held in account.unsettled.items():
+        for key, records in by_job(bytes(held), source).items():
+            yield source, key, bytes(records)
+
+
+class Leftover(NamedTuple):
+    """One program's folder. It has no accounts if it holds only what an earlier `resend` could not send."""
+
+    folder: Path
+    accounts: list[Account]
+
+    def jobs(self) -> Counter[str]:
+        """How many unsent reports each job has, including reports of failures."""
+        counts = Counter(one.job for account in self.accounts for one in account.failures.values())
+        for account in self.accounts:
+            for source, key, records in _by_job(account):
+                counts[job_name(key)] += len(records) // source.record_bytes
+        return counts
+
+    def __str__(self) -> str:
+        jobs = self.jobs()
+        names = ", ".join(list(jobs)[:MAX_NAMED]) + (", ..." if len(jobs) > MAX_NAMED else "")
+        what = f"{jobs.total():,} report(s) of {names}" if jobs else "reports"
+        return f"{what} that may not be saved. To send them: clippool resend {shlex.quote(str(self.folder))}"
+
+
+def _unsent_in(path: Path) -> list[Account]:
+    if not MAGIC.startswith((data := path.read_bytes())[: len(MAGIC)]):
+        raise OSError("it is not a spool of this version")
+    return [one for one in Contents(data).accounts.values() if one.pending or one.failures]
+
+
+def _leftover_in(folder: Path, paths: list[Path]) -> Leftover | None:
+    accounts = [account for path in paths if path.suffix == SUFFIX for account in _unsent_in(path)]
+    has_others = any(path.suffix not in (SUFFIX, ".lock", ".new") for path in paths)
+    return Leftover(folder, accounts) if accounts or has_others else None
+
+
+def find() -> Iterator[Leftover]:
+    """What this user's ended programs have left, newest first. A folder with nothing unsent is deleted."""
+    for folder in sorted(Path(program.home()).glob(f"{program.FOLDER_PREFIX}*"), reverse=True):
+        with suppress(OSError, ValueError):
+            if str(folder) == program.folder or not is_private(folder):
+                continue
+            paths = list(folder.iterdir())
+            if any(is_locked(path) for path in paths if path.suffix == ".lock"):
+                continue
+            first = folder.name.rpartition("-")[2]
+            if leftover := _leftover_in(folder, paths):
+                yield leftover
+            elif program.pid_in(first) == os.getpid() or not program.is_running(first):
+                remove(*paths) if paths else folder.rmdir()
+
+
+@cache
+def warn_of_others() -> None:
+    """Tell the user, once for each program, of what earlier ones have left."""
+    if HAS_LOCKS and len(program.lineage) == 1 and not program.is_child():
+        with suppress(OSError):
+            for number, leftover in enumerate(find()):
+                if number == MAX_NAMED:
+                    log.warning("still earlier programs left reports too. To list them: clippool resend")
+                    break
+                log.warning("an earlier program left %s", leftover)
+
+
+def warn_of_own() -> None:
+    """Tell the user of what this program leaves, as its last process ends."""
+    folder, own = Path(program.folder), "-".join(program.lineage)
+    with suppress(OSError):
+        paths = [
+            one for one in folder.iterdir() if one.stem == own or not is_locked(one.with_suffix(".lock"))
+        ]
+        if not program.has_living_ancestor() and (leftover := _leftover_in(folder, paths)):
+            _warn_once(f"this program leaves {leftover}")
+
+
+@cache
+def _warn_once(text: str) -> None:
+    log.warning("%s", text)
+
+
+def make_sendable(folder: Path, access: Access | None, record: Callable[[Failed], None]) -> list[str]:
+    """Turn a default spool into a named one, as far as its reports are for that cluster, or for any.
+
+    `record` gets each failure first. Returns why some were left out.
+    """
+    if not (paths := sorted(folder.glob(f"*{SUFFIX}"))):
+        return []
+    spool, left = Spool(folder), list[str]()
+    try:
+        for path in paths:
+            try:
+                left += _move(path, spool, access, record)
+            except FileNotFoundError:
+                pass
+            except OSError as error:
+                left.append(f"{path} is left unsent: {error.strerror or error}")
+    finally:
+        spool.close()
+    return left
+
+
+def _move(path: Path, spool: Spool, access: Access | None, record: Callable[[Failed], None]) -> list[str]:
+    if is_locked(path.with_suffix(".lock")):
+        return [f"{path} is left to the running process that has locked it"] if _unsent_in(path) else []
+    others = []
+    for account in _unsent_in(path):
+        if access and not account.opened.is_for(access):
+            others.append(account)
+            continue
+        for failed in account.failures.values():
+            record(failed)
+        for source, key, records in _by_job(account):
+            if not spool.append(source, job_id_of(key) or "", records):
+                raise Invalid(f"{spool.folder} cannot be written: copy it to a disk with room, and send that")
+    spool.sync()
+    if not others:
+        remove_log(path)
+        return []
+    write_log(path, others)
+    urls = ",".join(others[0].opened.urls)
+    return [f"{path} has reports for another cluster, {urls}. To send them to this one, add --any-cluster"]

@@ -1,0 +1,266 @@
+"""The format of a process's file in the default spool: a log of its reports, and of what became of them.
+
+A file is `MAGIC`, a random edition that changes when the file is rewritten, and then entries. An entry is
+`_MARK`, the length and CRC-32 of a payload, and the payload in msgpack. Each is appended by one write. A full
+disk or a kill may tear one, and a reader then goes on from the next mark.
+"""
+
+import hashlib
+import json
+import os
+import struct
+import zlib
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+import msgspec
+
+from clippool import program
+from clippool.client.names import job_id_of, job_key
+from clippool.client.records import Source, each_record, pick
+from clippool.client.transport.address import Access
+from clippool.model.report import Refusal
+from clippool.model.result import Failure
+
+MAGIC = b"clippool report log 1\n"
+START_BYTES = len(MAGIC) + 8
+SUFFIX = ".reports"
+
+_MARK = b"\xc1log"
+_HEAD = struct.Struct("<4sII")
+_NONCE_BYTES = 12
+
+
+def _masked(text: bytes, nonce: bytes) -> bytes:
+    mask = hashlib.shake_256(program.key.encode() + nonce).digest(len(text))
+    return (int.from_bytes(text) ^ int.from_bytes(mask)).to_bytes(len(text))
+
+
+def _fingerprint(token: str) -> bytes:
+    """Enough to tell two tokens apart, and too little to recover one."""
+    return hashlib.sha256(token.encode()).digest()[:3]
+
+
+def new_number() -> int:
+    """For a client or reporter. A forked child has its parent's, and none of its own may match those."""
+    return int.from_bytes(os.urandom(7))
+
+
+class Identity(NamedTuple):
+    """How an ancestor finds its own copy of a child's reporter, or else of its client."""
+
+    reporter: int
+    client: int = 0
+    is_inherited: bool = False
+    likeness: str = ""  # its arguments, if a spawned child opened it as it imported the main module
+
+
+class _Entry(msgspec.Struct, array_like=True, gc=False, tag=True):
+    reporter: int
+
+
+class Opened(_Entry):
+    """A reporter's settings. They come before its other entries."""
+
+    identity: Identity
+    wait_for_job_s: float
+    timeout_s: float
+    urls: tuple[str, ...]
+    fingerprint: bytes
+    secrets: bytes
+
+    @classmethod
+    def of(cls, identity: Identity, access: Access, wait_for_job_s: float, timeout_s: float) -> "Opened":
+        nonce, text = os.urandom(_NONCE_BYTES), json.dumps([access.token, access.ca]).encode()
+        cluster = tuple(sorted(access.urls)), _fingerprint(access.token), nonce + _masked(text, nonce)
+        return cls(identity.reporter, identity, float(wait_for_job_s), float(timeout_s), *cluster)
+
+    @property
+    def is_shared(self) -> bool:
+        """Whether an ancestor may have the same reporter, which then counts these reports too."""
+        return self.identity.is_inherited or bool(self.identity.likeness)
+
+    def access(self) -> Access:
+        """Only a process of the same program can read the token."""
+        nonce, text = self.secrets[:_NONCE_BYTES], self.secrets[_NONCE_BYTES:]
+        return Access(self.urls, *json.loads(_masked(text, nonce)))
+
+    def is_for(self, access: Access) -> bool:
+        """Whether its cluster seems to be that one."""
+        return self.fingerprint == _fingerprint(access.token) or not set(self.urls).isdisjoint(access.urls)
+
+
+class Taken(_Entry):
+    """Reports that the reporter has accepted. `job` is their job's id, if that is known."""
+
+    source: Source
+    job: str
+    records: bytes
+
+
+class Settled(_Entry):
+    """Reports that the cluster has saved, or has refused for good."""
+
+    source: Source
+    records: bytes
+    refusals: list[Refusal]
+    is_by_ancestor: bool = False
+
+
+class Failed(_Entry):
+    """A failed attempt. It is logged again with its generation, and with None once it is recorded."""
+
+    number: int
+    job: str
+    failure: Failure | None
+    generation: int | None = None
+
+
+class Raised(_Entry):
+    """The reporter's caller has heard of all refusals so far."""
+
+
+class Closed(_Entry):
+    """Nobody is to send what the reporter has taken so far."""
+
+
+class Totals(_Entry):
+    """What a rewritten file keeps of the entries that it leaves out."""
+
+    saved: int
+    raised: int
+
+
+Entry = Opened | Taken | Settled | Failed | Raised | Closed | Totals
+
+_encode, _decode = msgspec.msgpack.encode, msgspec.msgpack.Decoder(Entry).decode
+
+
+def new_start() -> bytes:
+    return MAGIC + os.urandom(START_BYTES - len(MAGIC))
+
+
+def pack(entry: Entry) -> bytes:
+    payload = _encode(entry)
+    return _HEAD.pack(_MARK, len(payload), zlib.crc32(payload)) + payload
+
+
+def _remove(held: bytearray, records: bytes, source: Source) -> int:
+    """Take one copy of each of `records` out of `held`. Returns how many were there."""
+    size = source.record_bytes
+    if held.startswith(records):
+        del held[: len(records)]
+        return len(records) // size
+    found, last = set[int](), 0
+    for record in each_record(records, source):
+        for start in last, 0:  # they are nearly always in order
+            at = held.find(record, start)
+            while at >= 0 and (at % size or at in found):
+                at = held.find(record, at + 1)
+            if at >= 0:
+                found.add(last := at)
+                break
+    cuts = sorted(found)
+    held[:] = b"".join(held[a + size : b] for a, b in zip([-size, *cuts], [*cuts, len(held)], strict=True))
+    return len(found)
+
+
+@dataclass(eq=False, slots=True)
+class Account:
+    """What a log says of one reporter."""
+
+    opened: Opened
+    unsettled: dict[Source, bytearray] = field(default_factory=dict)
+    failures: dict[int, Failed] = field(default_factory=dict)
+    refused: list[Settled] = field(default_factory=list)  # each has only refused reports
+    raised: int = 0  # how many of `refused` the reporter's caller has heard of
+    saved: int = 0
+    additions: int = 0  # counts of entries, by which a reader sees a change
+    removals: int = 0
+
+    @property
+    def pending(self) -> int:
+        return sum(len(held) // source.record_bytes for source, held in self.unsettled.items())
+
+    @property
+    def is_empty(self) -> bool:
+        return not (self.unsettled or self.failures or self.refused or (self.saved and self.opened.is_shared))
+
+    def apply(self, entry: Entry) -> None:
+        if isinstance(entry, Taken):
+            if entry.job:
+                job_key(entry.job)  # so that an error can name it
+            self.unsettled.setdefault(entry.source, bytearray()).extend(entry.records)
+            self.additions += 1
+        elif isinstance(entry, Settled):
+            self._settle(entry)
+        elif isinstance(entry, Failed) and entry.failure:
+            self.failures[entry.number] = entry
+        elif isinstance(entry, Failed):
+            self.failures.pop(entry.number, None)
+        elif isinstance(entry, Raised):
+            self.raised = len(self.refused)
+        elif isinstance(entry, Closed):
+            self.unsettled, self.failures, self.removals = {}, {}, self.removals + 1
+        elif isinstance(entry, Totals):
+            self.saved, self.raised = entry.saved, entry.raised
+
+    def _settle(self, entry: Settled) -> None:
+        source, held = entry.source, self.unsettled.get(entry.source)
+        found = _remove(held, entry.records, source) if held else 0
+        if not held:
+            self.unsettled.pop(source, None)
+        if entry.is_by_ancestor and not found:  # it has been applied, or another ancestor came first
+            return
+        self.removals += 1
+        self.saved += len(entry.records) // source.record_bytes - len(entry.refusals)
+        # A late report is no error, so only an ancestor with the same reporter has a use for it.
+        if kept := [one for one in entry.refusals if one.code != "closed" or self.opened.is_shared]:
+            records = pick(entry.records, source, (one.index for one in kept))
+            refusals = [Refusal(at, one.code, one.detail) for at, one in enumerate(kept)]
+            self.refused.append(Settled(entry.reporter, source, records, refusals))
+
+    def entries(self) -> Iterator[Entry]:
+        """The fewest entries that say the same."""
+        number = self.opened.reporter
+        yield self.opened
+        yield from self.refused
+        yield Totals(number, self.saved, self.raised)
+        yield from self.failures.values()
+        for source, held in self.unsettled.items():
+            yield Taken(number, source, "", bytes(held))
+            for (key,) in set(struct.iter_unpack(f"<Q{source.record_bytes - 8}x", held)):
+                if job := job_id_of(key):
+                    yield Taken(number, source, job, b"")
+
+
+class Contents:
+    """The state that a log's entries add up to. `accounts` leaves out reporters with nothing to tell."""
+
+    def __init__(self, data: bytes = b"") -> None:
+        self.accounts: dict[int, Account] = {}
+        self._opened: dict[int, Opened] = {}
+        self.read(data)
+
+    def read(self, data: bytes) -> int:
+        """Apply each intact entry. Returns where the last one ends, since another may be in mid-write."""
+        view, end, at = memoryview(data), 0, 0
+        while 0 <= (at := data.find(_MARK, at)) <= len(data) - _HEAD.size:
+            _, length, crc = _HEAD.unpack_from(data, at)
+            payload = view[at + _HEAD.size : at + _HEAD.size + length]
+            if 0 < length == len(payload) and zlib.crc32(payload) == crc:
+                self.apply(_decode(payload))
+                at = end = at + _HEAD.size + length
+            else:
+                at += 1
+        return end
+
+    def apply(self, entry: Entry) -> None:
+        if isinstance(entry, Opened):
+            self._opened[entry.reporter] = entry
+        elif opened := self._opened.get(number := entry.reporter):
+            account = self.accounts.get(number) or self.accounts.setdefault(number, Account(opened))
+            account.apply(entry)
+            if account.is_empty:
+                del self.accounts[number]

@@ -1,0 +1,337 @@
+"""Reports on disk until the service has saved them, so that they outlive a killed worker or a refusal.
+
+A folder holds segments, named *.spool. Each is locked by the process that is sending it, and any other is
+free for the next reporter to take. A lock only spares others from sending the same reports, so a process
+with many segments lets some go unlocked. `segments` has their format, and `refused` and `failed` have the
+folder's other files.
+"""
+
+import errno
+import logging
+import math
+import os
+import threading
+import time
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass
+from io import FileIO
+from pathlib import Path
+from weakref import WeakValueDictionary
+
+from clippool.client.records import Source
+from clippool.client.spool import failed, refused
+from clippool.client.spool.locks import count_held, lock, unlock
+from clippool.client.spool.segments import MAGIC, Entry, is_readable, pack_entry, read_entries, write_all
+from clippool.client.spool.syncing import Syncer
+from clippool.model.errors import Invalid
+from clippool.model.files import sync_folder
+from clippool.model.result import Failure
+
+MAX_SEGMENT_BYTES = 4 * 2**20
+MAX_SPARE_SEGMENTS = 4  # of settled reports, before the unsettled ones among them are copied out
+MAX_LOCKED_FILES = 64  # in a process, besides the segments that are being written
+LOG_GAP_S = 30
+
+_NO_ROOM = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG, errno.EMFILE, errno.ENFILE)
+
+log = logging.getLogger("clippool.reporter")
+
+
+@dataclass(eq=False)
+class Segment:
+    path: Path
+    file: FileIO | None
+    size: int = 0
+    end: float = math.inf  # a position of the outbox that is past this segment's last report
+    is_listed: bool = False  # its name is synced
+
+    def unlock(self) -> None:
+        unlock(self.file)
+        self.file = None
+
+
+def _sync_file(path: Path) -> None:
+    """By name, since the sender may close the segment at any time. One that is gone is not needed."""
+    with suppress(FileNotFoundError), FileIO(path) as file:
+        os.fsync(file.fileno())
+
+
+_unlocked: WeakValueDictionary[Path, Segment] = WeakValueDictionary()  # that this process is sending
+
+
+class Spool:
+    """Any thread may append, take and sync. The rest is for the sender, which never waits for those.
+
+    A report is in the outbox before it is appended. So a segment that is handed to the sender has no report
+    that the outbox has yet to get.
+    """
+
+    def __init__(self, folder: str | os.PathLike[str]) -> None:
+        self.folder = Path(folder).absolute()
+        self.left: list[str] = []  # why files, or parts of them, could not be sent
+        self._writing = threading.RLock()  # a signal's handler may report
+        self.syncer = Syncer(self._sync_appended)
+        self._unsynced: dict[Segment, None] = {}  # that may have entries that no sync has covered
+        self._open: Segment | None = None
+        self._handed: deque[Segment] = deque()
+        self._full: list[Segment] = []
+        self.is_failing = False
+        self._keeps_all = False
+        self._copy_out_after = self._log_after = -math.inf
+        try:
+            above = (folder.parent for folder in (self.folder, *self.folder.parents) if not folder.exists())
+            self._folders = [self.folder, *above]
+            self._open = self._create()
+        except OSError as error:
+            if error.errno not in _NO_ROOM:
+                raise Invalid(f"cannot spool to {self.folder}: {error.strerror}") from None
+        own = self._open and self._open.path
+        self.backlog: deque[Path] = deque()
+        self._failed: list[Path] = []
+        try:
+            paths = sorted(self.folder.iterdir())
+            self.backlog += (one for one in paths if one.suffix == ".spool" and one != own)
+            self._failed += (one for one in paths if one.suffix == failed.SUFFIX)
+        except FileNotFoundError:
+            pass
+        except OSError as error:
+            self.leave(f"{self.folder} cannot be listed, so it is left unsent: {error.strerror}")
+
+    def _create(self) -> Segment:
+        self.folder.mkdir(parents=True, exist_ok=True)
+        path = self.folder / f"{time.time_ns()}-{os.urandom(4).hex()}.spool"
+        unlisted = path.with_suffix(".new")  # until it is locked, another reporter could take it
+        if (file := lock(unlisted, os.O_CREAT | os.O_EXCL)) is None:
+            raise OSError(f"{unlisted} is in use")
+        try:
+            write_all(file, MAGIC)
+            unlisted.rename(path)
+        except BaseException:
+            unlock(file)
+            unlisted.unlink(missing_ok=True)
+            raise
+        return Segment(path, file)
+
+    @contextmanager
+    def _unless_writing(self) -> Iterator[bool]:
+        is_free = self._writing.acquire(blocking=False)
+        try:
+            yield is_free
+        finally:
+            if is_free:
+                self._writing.release()
+
+    def append(self, source: Source, job: str, records: bytes) -> bool:
+        """Whether it is written. A disk error is logged, not raised: the report will be sent from memory."""
+        entry = pack_entry(source, job, records)
+        with self._writing:
+            try:
+                segment = self._open = self._open or self._create()
+                segment.size += len(entry)
+                with suppress(ValueError):  # the reporter has just been closed, which its caller will hear
+                    if file := segment.file:
+                        write_all(file, entry)
+                self._unsynced[segment] = None
+                self.syncer.note_written()
+                self.is_failing = False
+            except OSError as error:
+                self._note_failing(error)
+            # Nothing may follow an entry that was written in part.
+            if (last := self._open) and (self.is_failing or last.size >= MAX_SEGMENT_BYTES):
+                self._open = None
+                self._handed.append(last)
+            return not self.is_failing
+
+    def _note_failing(self, error: OSError) -> None:
+        if not self.is_failing and time.monotonic() > self._log_after:
+            self._log_after = time.monotonic() + LOG_GAP_S
+            log.error("cannot spool to %s, so new reports are only in memory: %s", self.folder, error)
+        self.is_failing = True
+
+    def _sync_appended(self) -> bool:
+        """Let what has been appended outlast a power cut."""
+        try:
+            for segment in list(self._unsynced):
+                is_full = segment is not self._open
+                _sync_file(segment.path)
+                if not segment.is_listed:
+                    self._sync_names()
+                    segment.is_listed = True
+                if is_full:
+                    self._unsynced.pop(segment, None)
+        except OSError as error:
+            self._note_failing(error)
+            return False
+        return True
+
+    def take(self, path: Path) -> tuple[Segment, list[Entry]] | None:
+        """A file that no other reporter is sending, with its entries. `hand_over` or `unlock` must follow."""
+        file = None
+        try:
+            if path in _unlocked or (file := lock(path)) is None:
+                self._note_busy(path)
+                return None
+            if is_readable(data := file.readall()):
+                return Segment(path, file, len(data)), list(read_entries(data, path, self.leave))
+            self.leave(f"{path} is not a spool of this version, so it is left unsent")
+        except FileNotFoundError:
+            pass
+        except PermissionError:
+            self.leave(f"{path} is another user's, so it is left unsent")
+        except OSError as error:
+            self.leave(f"{path} cannot be read, so it is left unsent: {error.strerror}")
+        unlock(file)
+        return None
+
+    def _note_busy(self, path: Path) -> None:
+        if path.stat().st_size > len(MAGIC):
+            self.left.append(f"{path} is left to the running process that has locked it")
+
+    def leave(self, why: str) -> None:
+        self.left.append(why)
+        log.warning("%s", why)
+
+    def hand_over(self, segment: Segment) -> None:
+        """Have it deleted once its reports, which must all be in the outbox, are settled."""
+        self._handed.append(segment)
+
+    def let_go(self, segment: Segment, is_copied: bool) -> None:
+        """Delete a file that was taken: now if its reports were copied, or else once they are settled."""
+        if is_copied:
+            with suppress(OSError):
+                self.sync()
+                segment.path.unlink()
+                segment.unlock()
+                return
+        self.hand_over(segment)
+
+    def collect(self, position: Callable[[], int]) -> None:
+        """Take on the segments that were handed over. `position` is past all that the outbox has."""
+        segments = [self._handed.popleft() for _ in range(len(self._handed))]
+        end = position()
+        for segment in segments:
+            segment.end = end
+            self._full.append(segment)
+            # Others add to a file of refused reports, so that one keeps its lock.
+            if count_held() > MAX_LOCKED_FILES and segment.path.suffix == ".spool":
+                _unlocked[segment.path] = segment
+                segment.unlock()
+
+    def release(self, position: int, is_all_settled: Callable[[], bool]) -> None:
+        """Forget the reports before this position."""
+        if self._keeps_all:
+            return
+        try:
+            self._delete([segment for segment in self._full if segment.end <= position])
+            with self._unless_writing() as is_free:
+                if is_free and (last := self._open) and last.file and last.size and is_all_settled():
+                    last.file.truncate(len(MAGIC))
+                    last.size = 0
+        except OSError as error:
+            log.warning(
+                "cannot trim the spool in %s; saved reports may be sent again: %s", self.folder, error
+            )
+
+    def _delete(self, segments: list[Segment]) -> None:
+        if gone := set(segments):
+            self._full = [segment for segment in self._full if segment not in gone]
+        try:
+            for segment in segments:
+                segment.path.unlink(missing_ok=True)
+        finally:
+            for segment in segments:
+                segment.unlock()
+
+    def is_mostly_settled(self, unsettled_bytes: int) -> bool:
+        spare_bytes = sum(segment.size for segment in self._full) - 2 * unsettled_bytes
+        is_due = not self._keeps_all and time.monotonic() > self._copy_out_after
+        return is_due and spare_bytes > MAX_SPARE_SEGMENTS * MAX_SEGMENT_BYTES
+
+    def copy_out(self, unsettled: Iterable[tuple[Source, str, bytes]], end: int) -> None:
+        """Put the unsettled reports in place of the full segments, so that a stuck one keeps no others."""
+        old = list(self._full)
+        try:
+            copy = self._create()
+            try:
+                data = b"".join(pack_entry(*entry) for entry in unsettled)
+                assert copy.file
+                write_all(copy.file, data)
+                os.fsync(copy.file.fileno())
+                self._sync_names()
+            except OSError:
+                self._delete([copy])
+                raise
+            copy.size, copy.end = len(data), end
+            self._full.append(copy)
+            self._delete(old)
+        except OSError as error:
+            log.warning("cannot trim the spool in %s: %s", self.folder, error)
+            self._copy_out_after = time.monotonic() + 30
+
+    def keep_refused(self, source: Source, key: int, code: str, records: bytes) -> None:
+        """Keep one job's refused reports for `resend`. If that fails, the segments keep them."""
+        try:
+            if refused.add(self.folder, source, key, code, records):
+                self._sync_names()
+        except OSError as error:
+            log.error(
+                "cannot keep refused reports in %s, so the spool is no longer trimmed: %s", self.folder, error
+            )
+            self._keeps_all = True
+
+    def keep_failure(self, job: str, failure: Failure) -> Path | None:
+        """Its synced file. A disk error is logged, not raised: the failure will be sent from memory."""
+        path = None
+        try:
+            path = failed.add(self.folder, job, failure)
+            self._sync_names()
+        except OSError as error:
+            self._note_failing(error)
+        return path
+
+    def earlier_failures(self) -> Iterator[tuple[Path, failed.Failed]]:
+        """Those that other reporters had not sent when this one began, oldest first."""
+        for path in self._failed:
+            try:
+                yield path, failed.read(path)
+            except FileNotFoundError:
+                pass
+            except (OSError, Invalid) as error:
+                self.leave(f"{path} cannot be read, so it is left unsent: {error}")
+
+    def sync(self) -> None:
+        """Raises `OSError` unless every report that was appended is on disk."""
+        # In the order in which a segment passes through them, so that none slips by.
+        for segment in dict.fromkeys([self._open, *list(self._handed), *self._full]):
+            if segment and segment.size:
+                _sync_file(segment.path)
+        self._sync_names()
+
+    def try_to_sync(self) -> None:
+        try:
+            self.sync()
+        except OSError as error:
+            log.error("cannot sync the spool in %s: %s", self.folder, error)
+
+    def _sync_names(self) -> None:
+        """A power cut loses a synced file unless its name, and any new folder's, is synced too."""
+        for folder in self._folders:
+            sync_folder(folder)
+
+    def close(self) -> None:
+        """Leave what is unsent, durably, to the next reporter. A later `append` starts a new segment."""
+        with self._unless_writing() as is_free:
+            last = self._open
+            if self._full or self._handed or (last and last.size):
+                self.try_to_sync()
+            self._open = None
+            if is_free and last and not last.size:
+                with suppress(OSError):
+                    last.path.unlink()
+        for segment in filter(None, [last, *list(self._handed), *self._full]):
+            _unlocked.pop(segment.path, None)
+            segment.unlock()
+        self._handed.clear()
+        self._full = []

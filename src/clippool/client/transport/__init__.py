@@ -1,0 +1,1 @@
+"""Connections to the cluster's nodes, with retries and failover."""

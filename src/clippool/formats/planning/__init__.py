@@ -1,0 +1,1 @@
+"""Inferring a read plan. Only this package guesses what a column means."""

@@ -1,0 +1,1 @@
+"""Running a read plan, from a table to one report for each shard. Nothing here guesses."""

@@ -1,0 +1,64 @@
+"""Files with a row for each draw: `lost` says why one gave no score, and `seconds` how long it ran."""
+
+import math
+from collections import defaultdict
+from typing import cast, get_args
+
+import numpy as np
+from msgspec.structs import replace
+
+from clippool.formats.running.rollouts import Rollouts
+from clippool.formats.table import Ints
+from clippool.model.provenance import RETRIED, LossCause, LostDraw, Provenance, fitted, pack_seconds
+
+Losses = dict[int, list[tuple[LossCause, float]]]  # by counted row: its lost draws' causes and ages, in order
+
+
+def losses_of(rollouts: Rollouts, rows: Ints, slot: Ints, counted: Ints) -> Losses:
+    """Of the counted rows that fill a slot alone. `slot` is that of each of `rows`, which includes them."""
+    if not rollouts.plan.of("lost"):
+        return {}
+    order = np.lexsort((rows, rollouts.attempt[rows]))
+    rows, slot = rows[order], slot[order]
+    is_counted, is_scored = np.isin(rows, counted), rollouts.values[rows, :, 2].max(axis=1) > 0
+    is_alone = np.bincount(slot, is_counted)[slot] == 1
+    earlier, losses = defaultdict[int, dict[object, tuple[LossCause, float]]](dict), Losses()
+    for at in np.flatnonzero(is_alone & np.isin(slot, slot[~is_scored])).tolist():
+        row, own = int(rows[at]), earlier[int(slot[at])]
+        attempt, age_s = int(rollouts.attempt[row]), float(rollouts.seconds[row])
+        if not is_scored[at]:
+            loss = _cause(rollouts.lost.texts[rollouts.lost.code[row]]), 0.0 if math.isnan(age_s) else age_s
+            own[attempt, loss] = loss  # a copy of a row is no further draw
+        elif is_counted[at] and own:
+            has_unlisted = attempt - rollouts.plan.first_attempt > len(own)
+            losses[row] = [("retried", 0.0), *own.values()] if has_unlisted else list(own.values())
+    return losses
+
+
+def _cause(text: str) -> LossCause:
+    """A cause that we do not know may go with the outcome, as an error may."""
+    cause = text.strip().casefold() or "retried"
+    return cast(LossCause, cause) if cause in get_args(LossCause) else "error"
+
+
+def with_draws(
+    provenance: Provenance, rollouts: Rollouts, rows: Ints, losses: Losses, shards: int
+) -> Provenance:
+    """The provenance of the report of these rows, with what the `lost` and `seconds` columns add."""
+    retried = (
+        range(len(rows)) if provenance.lost == (RETRIED,) else {one.rollout for one in provenance.lost or ()}
+    )
+    if not losses.keys().isdisjoint(listed := rows.tolist()):
+        lost = (
+            LostDraw(place, *loss)
+            for place, row in enumerate(listed)
+            for loss in losses.get(row) or ([("retried", 0.0)] if place in retried else [])
+        )
+        provenance = replace(provenance, lost=tuple(lost))
+    if not rollouts.plan.of("seconds"):
+        return provenance
+    values = rollouts.values[rows][:, np.argsort(list(rollouts.plan.metrics))]
+    scores = np.where(values[:, :, 2] > 0, values[:, :, 0], math.nan).astype("<f8").tobytes()
+    return fitted(
+        replace(provenance, seconds=pack_seconds(rollouts.seconds[rows].tolist()), scores=scores), shards
+    )

@@ -1,0 +1,109 @@
+"""Which replicas' late reports a backup has. Only a quorum is sure to hold each, so it needs a quorum's.
+
+Replicas nearly always agree. A copy that was taken from one stands for all that list the same digest.
+"""
+
+from array import array
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from clippool.model.rows import Rows
+from clippool.protocol.placement.partitions import PARTITIONS, PartitionMap
+from clippool.server.supervised import Listing
+from clippool.storage.encoding import unpack_reports
+from clippool.storage.index import Keys, mixed, partitions_of
+from clippool.storage.late_owed import table_of
+from clippool.storage.late_tags import tag_of
+from clippool.storage.segment import TABLE
+
+
+class _Listed(NamedTuple):
+    keys: Keys  # ascending: the jobs of which it has late reports, or may have
+    marks: Keys  # each stands for a job and for those reports
+    vouches: set[int]  # the partitions in which it has lost none
+    is_exact: bool  # if not, it runs a release that lists no digests
+    from_ms: int  # those of jobs that closed before then may have expired
+    restored: Keys  # except these
+    unpaid: Rows  # as in `Listing.unpaid_late`
+
+
+def _unpaid(listed: _Listed, jobs: Keys, closed_ms: Keys) -> Rows:
+    """Less those of other jobs, which may have had the same ids."""
+    rows = listed.unpaid[np.isin(listed.unpaid["key"], jobs)]
+    return rows.compress(closed_ms.take(jobs.searchsorted(rows["key"])) == rows["closed_ms"])
+
+
+class LateCopies:
+    def __init__(self) -> None:
+        self._listed: dict[str, _Listed] = {}
+        self._copied = array("Q")  # marks
+        # By key, the digests of copies that their rows do not give. Releases before 0.8 counted repeats too.
+        self.unproven: dict[int, list[int]] = {}
+
+    def reducers(self) -> list[str]:
+        return list(self._listed)
+
+    def note_listing(
+        self, reducer: str, keys: Keys, pages: Sequence[Listing], voting: set[int], expired_ms: int
+    ) -> None:
+        """`expired_ms` stands in for what a release before 0.7 does not say."""
+        if is_exact := all(page.late is not None for page in pages):
+            digests = np.frombuffer(b"".join(page.late or b"" for page in pages), np.uint64)
+        else:  # a digest that no other replica shares
+            digests = np.full(len(keys), hash(reducer) % 2**63 | 1, np.uint64)
+        keys, digests = keys[digests != 0], digests[digests != 0]
+        vouches = set() if any(page.doubts_late for page in pages) else voting
+        from_ms = max(expired_ms if page.late_from_ms is None else page.late_from_ms for page in pages)
+        restored = np.array(pages[0].restored_late, np.uint64)
+        marks, unpaid = mixed(keys) ^ digests, np.concatenate([table_of(page.unpaid_late) for page in pages])
+        self._listed[reducer] = _Listed(keys, marks, vouches, is_exact, from_ms, restored, unpaid)
+
+    def may_have_none(self, reducer: str) -> bool:
+        """Whether a job of its listing may come without late reports, though none were damaged."""
+        return not self._listed[reducer].is_exact
+
+    def latest_from_ms(self) -> int:
+        """Some replica has dropped, as expired, the late reports of jobs that closed before then."""
+        return max((listed.from_ms for listed in self._listed.values()), default=0)
+
+    def note_copied(self, reducer: str, key: int, late: bytes | None) -> None:
+        listed = self._listed[reducer]
+        if (at := listed.keys.searchsorted(np.uint64(key))) < len(listed.keys) and listed.keys[at] == key:
+            self._copied.append(mark := int(listed.marks[at]))
+            if late and listed.is_exact and (digest := mark ^ mixed(key)) != tag_of(unpack_reports(late)):
+                self.unproven.setdefault(key, []).append(digest)
+
+    def wanted_from(self, reducer: str, jobs: Keys) -> Keys:
+        """Those of the jobs for which it has late reports that were not copied yet."""
+        listed = self._listed[reducer]
+        keys = listed.keys[~np.isin(listed.marks, np.array(self._copied, np.uint64))]
+        return keys[np.isin(keys, jobs)]
+
+    def digests_of(self, jobs: Keys, closed_ms: Keys) -> Rows:
+        """The different digests that replicas listed of these ascending jobs, in the same order. One that has
+        lost a job's reports still knows theirs."""
+        tables = [table_of([])]
+        for listed in self._listed.values():
+            keys = listed.keys[is_asked := np.isin(listed.keys, jobs) & listed.is_exact]
+            table = np.zeros(len(keys), TABLE)
+            table["key"], table["tag"] = keys, mixed(keys) ^ listed.marks[is_asked]
+            table["closed_ms"] = closed_ms.take(jobs.searchsorted(keys))
+            tables += table, _unpaid(listed, jobs, closed_ms)
+        table = np.concatenate(tables)
+        table = table.take(np.unique(mixed(table["key"]) ^ table["tag"], return_index=True)[1])
+        return table.take(np.lexsort((table["tag"], table["key"])))
+
+    def are_short(self, jobs: Keys, closed_ms: Keys, partition_map: PartitionMap) -> NDArray[np.bool_]:
+        """For each job, whether the late reports of fewer than a quorum were copied."""
+        partitions, votes = partitions_of(jobs), np.zeros(len(jobs), np.uint8)
+        for reducer, listed in self._listed.items():
+            vouches = np.isin(np.arange(PARTITIONS), list(listed.vouches)).take(partitions)
+            is_kept = (closed_ms >= listed.from_ms) | np.isin(jobs, listed.restored)
+            is_kept &= ~np.isin(jobs, _unpaid(listed, jobs, closed_ms)["key"])
+            votes += vouches & is_kept & ~np.isin(jobs, self.wanted_from(reducer, jobs))
+        quorums = np.array([partition_map.placement(partition).quorum for partition in range(PARTITIONS)])
+        short: NDArray[np.bool_] = votes < quorums.take(partitions)
+        return short

@@ -1,0 +1,46 @@
+"""The ledger's part of a backup: named tokens, shared jobs, and workers' convictions and bans.
+
+A revocation and a cleared verdict each leave a record, which a backup holds too. So a restore undoes neither,
+in whatever order backups are restored.
+"""
+
+from functools import partial
+
+from msgspec.structs import replace
+
+from clippool.ledger.credentials import USERS, add_user
+from clippool.ledger.shares import SHARES, restore_share
+from clippool.ledger.store import PAST_ALL, Store
+from clippool.ledger.tokens import REVOKED, TOKENS_KEY
+from clippool.ledger.verdicts import CLEARED, VERDICTS, change_ruling, unpack
+from clippool.model.fleet import Ruling
+from clippool.node.admin import tokens
+
+
+async def read(ledger: Store) -> dict[bytes, bytes]:
+    await ledger.read([])  # no scan is older than this
+    prefixes = VERDICTS, CLEARED, USERS, TOKENS_KEY, REVOKED, SHARES
+    return {one.key: one.value for prefix in prefixes for one in await ledger.scan(prefix, prefix + PAST_ALL)}
+
+
+async def restore(ledger: Store, saved: dict[bytes, bytes], is_current: bool = False) -> list[str]:
+    """Returns the names of the tokens that are off."""
+    for subject, ruling in unpack(saved.items()).items():
+        await change_ruling(ledger, subject, partial(_restored, ruling))
+    for key, value in saved.items():
+        if key.startswith(SHARES):
+            await restore_share(ledger, key, value)
+        elif key.startswith(USERS):
+            await add_user(ledger, key[len(USERS) :].decode(), value.decode())
+    await tokens.restore(ledger, saved, is_current)
+    return sorted(await tokens.unconfirmed(ledger))
+
+
+def _restored(saved: Ruling, stored: Ruling | None) -> Ruling | None:
+    """The later of the two. A rebuilt cluster may have convicted the worker without knowing of the backup."""
+    if not saved.outranks(stored):
+        return None
+    is_convicted = stored and stored.verdict and stored.verdict.kind == "convicted"
+    if stored and is_convicted and not saved.verdict and stored.at_ms > saved.at_ms:
+        return replace(stored, order=(saved.order[0], saved.order[1] + 1))
+    return saved

@@ -1,0 +1,1 @@
+"""Installing, starting and watching a node's member of the ledger."""

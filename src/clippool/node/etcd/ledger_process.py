@@ -1,0 +1,399 @@
+"""Runs a node's ledger member, starting it only as `guard` allows."""
+
+import asyncio
+import contextlib
+import logging
+import math
+import random
+import time
+from collections.abc import Awaitable, Callable
+from functools import partial
+from typing import Any, NamedTuple
+
+import msgspec
+from aetcd import rpc
+
+from clippool.ledger import admin
+from clippool.ledger.members import Member
+from clippool.model.cluster import Node
+from clippool.model.errors import Unavailable
+from clippool.node import guard
+from clippool.node.children import Backoff, relay, running
+from clippool.node.config import Config
+from clippool.node.etcd import etcd_program, etcd_versions, scrub, wal
+from clippool.node.etcd.disk_probe import DiskProbe
+from clippool.node.etcd.etcd_program import Etcd
+from clippool.node.etcd.etcd_versions import Version
+from clippool.node.etcd.ledger_gate import LedgerGate
+from clippool.node.folder import DataFolder
+from clippool.node.guard import MemberReport, Roster, Start, Wait
+from clippool.node.link import Link
+from clippool.wire.peer_names import PeerNames
+
+log = logging.getLogger(__name__)
+
+FIRST_POLL_S = 0.02
+MAX_POLL_S = 0.25
+RESTART_TASK_S = 5
+WATCH_EVERY_S = 0.5
+SCRUB_EVERY_S = 30
+FORCED_START_LASTS_S = 120
+STOP_TIMEOUT_S = 1  # etcd hands over its lead in far less, and waits for seconds if nobody can take it
+FAILING_AFTER_RUNS = 3
+SETTLED_AFTER_S = 30
+GIVE_WAY_AFTER_ELECTIONS = 10  # time-outs with no lasting leader
+GIVE_WAY_FOR_S, MIN_PATIENCE_S = 2, 5.0
+FIRST_LOG_S = 8.0
+MIN_FREE_BYTES = 160 * 2**20  # etcd sets aside two log segments of 64 MB
+
+
+class Launch(NamedTuple):
+    members: list[Node]
+    state: str = "existing"
+
+
+class LedgerProcess:
+    def __init__(self, config: Config, node: Node, folder: DataFolder, programs: list[Etcd]) -> None:
+        self._config, self._node, self._folder, self._programs = config, node, folder, programs
+        self._etcd = programs[0]
+        self._tls = config.tls(node.name)
+        self._link, self._names = Link(self._tls), PeerNames(self._tls, folder.possible_nodes)
+        self._claimed = self._is_waiting = False
+        self._serving: Member | None = None
+        self._committed_index = 0
+        self.applied_index: int | None = None  # while its member answers, and has a leader
+        self._failed_runs = 0
+        self._turns = 0  # given up in a row. Each is longer, so that a slow start gets to its end
+        self._child: asyncio.subprocess.Process | None = None
+        self._disk, self._was_hung = DiskProbe(folder.path / "probe"), False
+        self._has_rotted = self._gives_way = False
+        self._is_unreadable = False
+        self._is_unfit = False  # no etcd here can open its data
+        self._forced_without: tuple[list[str], float] = ([], 0)
+        self._log_lock = asyncio.Lock()
+        self._log: tuple[object, wal.Log] = (None, wal.Log())
+
+    def force_start(self, gone: list[str]) -> None:
+        log.warning("an operator lets the ledger start with what is left", extra={"gone": gone})
+        self._forced_without = (gone, time.monotonic() + FORCED_START_LASTS_S)
+
+    async def report(self) -> MemberReport:
+        self._stop_if_disk_hangs()
+        if self._serving and not self._was_hung:
+            status = await self._serving.status()
+            if status is None or status.leader:
+                return MemberReport(roster=self._folder.known.roster, claimed=True, led=True)
+        own = await self._read_log()
+        return MemberReport(
+            roster=self._folder.known.roster,
+            claimed=self._claimed and not self._was_hung,
+            position=own.position,
+            damaged=own.damaged,
+            failing=self._failed_runs >= FAILING_AFTER_RUNS
+            or self._is_unfit
+            or self._is_unreadable
+            or bool(own.unknown_type),
+            waiting=self._is_waiting,
+        )
+
+    def _stop_if_disk_hangs(self) -> None:
+        """Such a member commits nothing, yet while it runs, a stopped one must wait for it to."""
+        if self._child and not self._was_hung and self._disk.is_hung():
+            log.error("this node's disk does not finish a write, so its ledger member is stopped")
+            self._was_hung = True
+            with contextlib.suppress(ProcessLookupError):
+                self._child.kill()
+
+    async def run(self) -> None:
+        backoff = Backoff()
+        while True:
+            launch = await self._wait_until_safe_to_start()
+            while await self._run_etcd(launch):
+                await backoff.wait()
+            self._claimed = self._was_hung = False
+            await asyncio.sleep(GIVE_WAY_FOR_S * self._gives_way)
+            await backoff.wait()
+
+    async def _wait_until_safe_to_start(self) -> Launch:
+        """Returns with the claim held."""
+        poll_s = FIRST_POLL_S
+        while True:
+            try:
+                outcome = await self._plan_start()
+            except (Unavailable, OSError) as error:
+                outcome = Wait(f"this node's ledger member cannot start yet: {error}")
+            if isinstance(outcome, Launch):
+                self._is_waiting = False
+                return outcome
+            self._claimed = False
+            self._folder.set_waiting(outcome.reason if outcome else None)
+            # Jitter, so that two that raced do not race again.
+            await asyncio.sleep(poll_s * random.uniform(0.5, 1.5))
+            poll_s = min(MAX_POLL_S, poll_s * 1.1)
+
+    async def _plan_start(self) -> Launch | Wait | None:
+        """None if this node holds no member."""
+        known, self._is_waiting = self._folder.known, False
+        if not any(
+            node.name == self._node.name and node.ledger for node in (*known.nodes, *known.roster.voters)
+        ):
+            return None
+        if self._folder.free_bytes() < MIN_FREE_BYTES:
+            self._failed_runs = 0
+            return Wait(f"the ledger member needs {MIN_FREE_BYTES >> 20} MiB free in {self._folder.path}")
+        self._is_waiting = True
+        await self._check_database()
+        start = await self._decide()
+        if self._is_unreadable and start is not Start.JOIN and len(known.roster.voters) > 1:
+            return Wait("the ledger's database has an unreadable page, so the other members must start first")
+        if isinstance(start, Start):
+            self._claimed = True
+            start = start if start is Start.JOIN else await self._decide()
+        if unknown := start is not Start.JOIN and (await self._read_log()).unknown_type:
+            return Wait(
+                f"the ledger's log has a record of type {unknown}, from a later etcd or from damage: "
+                "start the other members, or run the release of clippool that last ran here"
+            )
+        if start is not Start.JOIN and (unfit := await self._choose_etcd(None)):
+            return unfit  # first, since peers with the same trouble look as if their logs were lost
+        if isinstance(start, Wait):
+            return start
+        launch = await self._join() if start is Start.JOIN else Launch(self._folder.known.roster.voters)
+        if not isinstance(launch, Launch):
+            return launch
+        own = await self._read_log()
+        if own.position == wal.NOTHING:
+            self._folder.set_ledger_aside("its log has no readable entry")
+        else:
+            self._cut_bad_tail(own)
+        log.info(
+            "starting the ledger member",
+            extra={"how": start.value, "position": own.position, "etcd": self._etcd.path},
+        )
+        return launch._replace(state="new") if start is Start.FOUND else launch
+
+    async def _check_database(self) -> None:
+        self._is_unreadable = await asyncio.to_thread(etcd_program.has_unreadable_page, self._folder.ledger)
+
+    async def _choose_etcd(self, others: Version | None) -> Wait | None:
+        """`others` is the oldest minor version among the members that run without this one."""
+        own = await asyncio.to_thread(etcd_program.ledger_version, self._folder.ledger)
+        # The ledger is never ahead of a member, so the stored version is corrupt.
+        if own and others and own > others:
+            self._folder.set_ledger_aside("they give a version that the ledger has not reached")
+            own = None
+        chosen = etcd_program.choose(self._programs, own or others)
+        self._is_unfit = isinstance(chosen, str)
+        if isinstance(chosen, str):
+            return Wait(chosen)
+        self._etcd = chosen
+        return None
+
+    async def _reports(self) -> dict[str, MemberReport]:
+        me, known = self._node.name, self._folder.known
+        peers = {
+            node.name: node
+            for node in (*known.nodes, *known.roster.voters)
+            if node.ledger and node.name != me
+        }
+        reports = {me: await self.report()} | await self._link.reports(peers.values())
+        self._folder.adopt(guard.newest_roster(reports))
+        return reports
+
+    async def _decide(self) -> Start | Wait:
+        reports = await self._reports()
+        gone, until = self._forced_without
+        return guard.decide(self._node.name, reports, gone if time.monotonic() < until else None)
+
+    async def _join(self) -> Launch | Wait | None:
+        others = [node for node in self._folder.known.roster.voters if node.name != self._node.name]
+        async with admin.connect(others, self._tls) as ledger:
+            with contextlib.suppress(Unavailable):  # if the others differ on it, this member must settle that
+                await self._read_nodes(ledger)
+            leader = await ledger.leader()
+            running_at = [
+                tuple(map(int, s.version.split(".")[:2])) for s in (leader.status, *leader.followers)
+            ]
+            if unfit := await self._choose_etcd(min(running_at)):
+                return unfit
+            index = leader.status.raftAppliedIndex
+            before = await self._reports()
+            await ledger.confirm(leader)
+            infos = await admin.members_known_to(leader.member)
+            voters = [info.node for info in infos if not info.learner]
+            self._folder.adopt(Roster(index, voters))
+            info, own = admin.member_of(self._node, infos), await self._read_log()
+            if info and not info.learner:
+                # A leader remembers how far this member's log went, and would commit entries that it lacks.
+                has_spare = guard.has_spare_voter(voters, before, await self._reports())
+                await (ledger.change_leader() if has_spare else ledger.end_term(leader))
+                is_bad = own.damaged or self._has_rotted or self._failed_runs >= FAILING_AFTER_RUNS
+                if is_bad or self._is_unreadable or own.member_id != info.id:
+                    self._folder.set_ledger_aside(
+                        "they are damaged or outdated, and the others hold everything"
+                    )
+            else:
+                nodes = await self._read_nodes(ledger)
+                if info:
+                    await ledger.remove(info.id)
+                self._folder.set_ledger_aside("they belong to a member that was removed")
+                is_wanted = any(node.name == self._node.name and node.ledger for node in nodes)
+                if not is_wanted or self._node.successor_among(nodes):
+                    return None
+                await ledger.add_learner(self._node)
+                infos = await ledger.list_members()
+        mine = admin.member_of(self._node, infos)
+        return Launch([self._node if info is mine else info.node for info in infos])
+
+    async def _read_nodes(self, ledger: admin.LedgerAdmin) -> list[Node]:
+        membership, revision = await ledger.membership(self._folder.known.nodes)
+        if revision:
+            self._folder.remember(nodes=membership.nodes)
+        return membership.nodes
+
+    async def _run_etcd(self, launch: Launch) -> bool:
+        """Run etcd. True if its log can be trusted: we saw it killed, and its disk has not changed since."""
+        self._folder.set_waiting("this node's ledger member is catching up")
+        if self._config.settings.tls and not etcd_versions.is_for_production(self._etcd.version):
+            log.warning("%s is below etcd's minimum for production: run `clippool etcd`", self._etcd.path)
+        self._has_rotted = self._gives_way = False
+        command = etcd_program.command(self._etcd, self._config, self._node, self._folder.ledger, *launch)
+        member, started_at = Member(self._node, self._tls), time.monotonic()
+        env, lock_fd = etcd_program.environment(), self._folder.lock_fd
+        gate = LedgerGate(self._node, self._tls, self._names, self._folder.path)
+        async with running(
+            command, env, lock_fd, STOP_TIMEOUT_S, asyncio.subprocess.PIPE, cwd=gate.folder
+        ) as child:
+            self._child = child
+            stoppers = self._scrub, self._give_way, self._end_stuck_start
+            work = partial(self._watch, member), *(partial(one, child) for one in stoppers)
+            tasks = [asyncio.create_task(_restart_on_error(task)) for task in work]
+            tasks.append(asyncio.create_task(gate.serve()))
+            try:
+                await relay(child.stderr, logging.getLogger("etcd"), harmless=b"transport is closing")
+                code = await child.wait()
+            finally:
+                for task in tasks:
+                    task.cancel()
+                gate.close()
+                self._child = self._serving = self.applied_index = None
+                await member.close()
+        if self._was_hung:
+            await self._disk.wait_for_write()
+        log.warning("the ledger member ended", extra={"exit_code": code})
+        self._folder.set_waiting("this node's ledger member has ended, and will restart")
+        settled = time.monotonic() - started_at > SETTLED_AFTER_S
+        self._failed_runs = 0 if settled else self._failed_runs + (code > 0)
+        own = await self._read_log()
+        is_whole = (
+            not self._has_rotted and not own.bad_tail and own.position[1] >= max(1, self._committed_index)
+        )
+        await self._check_database()
+        return code < 0 and is_whole and not (self._was_hung or self._is_unreadable or self._gives_way)
+
+    async def _watch(self, member: Member) -> None:
+        caught_up, started_at, maintained_at = False, time.monotonic(), -1
+        while True:
+            # etcd answers only once a write of its own has committed and been applied here.
+            status = await member.status()
+            self.applied_index = status.raftAppliedIndex if status and status.leader else None
+            if status:
+                self._serving, self._forced_without = member, ([], 0)
+                self._committed_index = status.raftIndex
+                if time.monotonic() - started_at > SETTLED_AFTER_S:
+                    self._failed_runs = 0
+                with contextlib.suppress(Unavailable):
+                    if status.raftAppliedIndex != maintained_at or status.isLearner or status.errors:
+                        await self._maintain(member, status)
+                        maintained_at = status.raftAppliedIndex
+                    if not caught_up and not status.isLearner:
+                        await asyncio.to_thread(self._folder.sync_ledger)
+                        caught_up = True
+                        self._folder.remember(etcd=self._etcd.version)
+                        self._folder.set_waiting(None)
+                        log.info("the ledger member is serving")
+            await asyncio.sleep(WATCH_EVERY_S if caught_up else FIRST_POLL_S)
+
+    async def _scrub(self, child: asyncio.subprocess.Process) -> None:
+        """Stop this member if its data differs from the others'. It then rejoins with a copy of theirs."""
+        node, wait_s = msgspec.structs.replace(self._node, ledger=True), WATCH_EVERY_S
+        while not self._has_rotted:
+            await asyncio.sleep(wait_s)
+            with contextlib.suppress(Unavailable):
+                if self._serving:
+                    wait_s = min(2 * wait_s, SCRUB_EVERY_S)
+                    voters = self._folder.known.roster.voters
+                    self._has_rotted = await scrub.differs_from_the_rest(node, voters, self._tls)
+        log.error("this ledger member's database differs from the others', and will be copied from them")
+        with contextlib.suppress(ProcessLookupError):
+            child.kill()
+
+    async def _give_way(self, child: asyncio.subprocess.Process) -> None:
+        """A member with a slow disk votes and commits too late. While a quorum needs it, a stopped member can
+        neither join nor resume. So they take turns."""
+        election_s = self._config.settings.tuning.ledger_election_ms / 1000
+        troubled_since = troubled_at = -math.inf
+        while not self._gives_way:
+            await asyncio.sleep(WATCH_EVERY_S)
+            if self.applied_index is not None:
+                self._turns = 0
+                continue
+            patience_s = max(MIN_PATIENCE_S, GIVE_WAY_AFTER_ELECTIONS * election_s) * 2**self._turns
+            if (now := time.monotonic()) - troubled_at > patience_s:  # a brief leader ends no trouble
+                troubled_since = now
+            troubled_at = now
+            if now - troubled_since > patience_s:
+                reports = await self._reports()
+                self._gives_way = guard.is_in_the_way(self._node.name, reports)
+                if not any(report.waiting for report in reports.values()):
+                    troubled_since, self._turns = now, 0
+        self._turns += 1
+        log.warning("the ledger is held up with this member, which stops so that another may start")
+        with contextlib.suppress(ProcessLookupError):
+            child.kill()
+
+    async def _end_stuck_start(self, child: asyncio.subprocess.Process) -> None:
+        """An etcd with no log first asks its peers, with no time-out, and answers none meanwhile."""
+        await asyncio.sleep(FIRST_LOG_S * 2**self._turns * random.uniform(1, 2))  # so that one goes first
+        if self._serving or wal.version(self._folder.ledger) != {}:  # so it has a segment
+            await asyncio.Event().wait()
+        self._turns += 1
+        log.warning("the ledger member waits for a peer that does not answer, so it will start again")
+        with contextlib.suppress(ProcessLookupError):
+            child.kill()
+
+    async def _maintain(self, member: Member, status: Any) -> None:
+        own_id = status.header.member_id
+        if status.isLearner:
+            async with admin.connect(self._folder.known.roster.voters, self._tls) as ledger:
+                await ledger.promote(own_id)
+            return
+        infos = await admin.members_known_to(member)
+        self._folder.adopt(Roster(status.raftAppliedIndex, [info.node for info in infos if not info.learner]))
+        # etcd refuses writes from when it passes its quota until told otherwise, even if the quota is raised.
+        if status.errors and status.dbSize < 0.9 * self._config.settings.tuning.ledger_quota_bytes:
+            disarm = rpc.AlarmRequest(action=rpc.AlarmRequest.DEACTIVATE, memberID=own_id, alarm=rpc.NOSPACE)
+            if any("NOSPACE" in error for error in status.errors):
+                await member.call(disarm)
+
+    def _cut_bad_tail(self, own: wal.Log) -> None:
+        if own.bad_tail:
+            log.warning("cutting an unreadable tail off the ledger's log", extra={"damaged": own.damaged})
+            wal.cut_bad_tail(own)
+
+    async def _read_log(self) -> wal.Log:
+        """A segment has up to 64 MB, so it is read again only once it has changed."""
+        async with self._log_lock:
+            version = wal.version(self._folder.ledger)
+            if version is None or version != self._log[0]:
+                self._log = (version, await asyncio.to_thread(wal.read, self._folder.ledger))
+            return self._log[1]
+
+
+async def _restart_on_error(task: Callable[[], Awaitable[None]]) -> None:
+    while True:
+        try:
+            await task()
+        except Exception:
+            log.exception("a task of the ledger member failed, and will start again")
+        await asyncio.sleep(RESTART_TASK_S)

@@ -1,0 +1,1 @@
+"""Whether a reducer has room for a new job."""

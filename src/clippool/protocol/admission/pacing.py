@@ -1,0 +1,154 @@
+"""Whether to take a new job. Its work arrives a map phase later, so admissions are paced by token buckets.
+
+Jobs get in freely while they are offered no faster than the reducer's `peak_rate`. Every replica of a job
+counts it for that, so the luck of the hash evens out. For as long as they are offered faster, there is a
+surge, and each reducer lets in only its own partitions' share of what their replicas find safe.
+"""
+
+import math
+from collections.abc import Iterable, Mapping, Sequence
+from statistics import median
+from typing import NamedTuple
+
+from clippool.model.cluster import Tuning
+from clippool.model.spec import Spec, StoredSpec
+from clippool.protocol.admission.capacity import Capacity, Usage
+from clippool.protocol.consensus.state import State
+from clippool.protocol.job.work import LARGE_CELLS, cells_of, work_of
+from clippool.protocol.messages import Busy, Pace
+
+DEPTH_S = 0.5  # jobs that get in together close together, so the buckets are shallow
+IDLE_BURST = 250 * work_of(Spec(2000, 1))  # but an idle cluster takes so much more at once
+IDLE_SHARE = 0.3  # of its speed: with that much work, none of the burst is left
+# A large job pays one instalment to get in, and the rest over time, so that it does not shut small ones out.
+INSTALMENT_S, MAX_OWED_DEPTHS = 0.1, 8
+RESERVE = 0.25  # of the limits on open jobs: room for small jobs, and for owners that have little
+MAX_JOBS_PER_REDUCER = 25_000  # each is visited when an epoch begins, and copied in a recovery
+RETRY_AFTER_S = 2
+RECENT_S = 4.0  # for how long an owner's admissions count against it
+# Kept free while a replica is down, for the copies that it will want. A cut at its return would be too late.
+# From then on the copies lower the measured speed, so nothing more is taken off.
+RETURN_SHARE = 0.05
+
+
+class Led(NamedTuple):
+    """Partitions whose submits come to this reducer first."""
+
+    share: float  # of the cluster's jobs
+    others: Sequence[Pace]  # of their other replicas that vote
+    has_replica_down: bool = False
+
+
+def _agreed(paces: Sequence[Pace]) -> float:
+    """The slowest replica's rate, but at least half the median, so that one sick replica cannot stall a
+    set."""
+    rates = [pace.rate for pace in paces]
+    return max(min(rates), median(rates) / 2)
+
+
+def _leeway(by_owner: Mapping[str | None, float], owner: str | None) -> float:
+    """The less an owner has of what a limit counts, the further it may go past that limit."""
+    total = sum(by_owner.values())
+    return 1 - by_owner.get(owner, 0) / total if total else 0
+
+
+class Admission:
+    def __init__(self, state: State, tuning: Tuning, cores: float) -> None:
+        self._state, self._tuning, self.capacity = state, tuning, Capacity(cores)
+        self._share = self._led_share = 1.0
+        self._peak_tokens, self._own_tokens, self._own_rate, self._owed = self._depth, 0.0, 0.0, 0.0
+        self._is_outrun = self._are_others_outrun = False
+        self._recent: dict[str | None, float] = {}  # the instalments that each owner has lately paid
+        self.jobs_admitted = self.jobs_refused = 0
+
+    @property
+    def pace(self) -> Pace:
+        return Pace(self.capacity.safe_rate / self._share, self._is_outrun)
+
+    @property
+    def _depth(self) -> float:
+        speed, done = self.capacity.speed, self.capacity.done
+        return DEPTH_S * speed + IDLE_BURST * self._share * max(1 - done / speed / IDLE_SHARE, 0)
+
+    def observe(self, usage: Usage, held: float, led: Iterable[Led]) -> None:
+        """Refill the buckets. `held` is the share of the cluster's jobs that this reducer replicates."""
+        self.capacity.observe(usage)
+        kept = math.exp(-usage.elapsed_s / RECENT_S)
+        self._recent = {owner: work * kept for owner, work in self._recent.items() if work > 1}
+        self._share, self._led_share, self._own_rate = held or 1, 0, 0
+        self._is_outrun, self._are_others_outrun = self._peak_tokens < 0, False
+        for share, others, has_replica_down in led:
+            self._own_rate += share * _agreed([self.pace, *others]) * (1 - RETURN_SHARE * has_replica_down)
+            self._led_share += share
+            self._are_others_outrun |= any(pace.is_outrun for pace in others)
+        self._peak_tokens = min(self._peak_tokens + self.capacity.peak_rate * usage.elapsed_s, self._depth)
+        earned, most = self._own_rate * usage.elapsed_s, DEPTH_S * self._own_rate
+        repaid = min(self._owed, max(earned / 2, self._own_tokens + earned - most))
+        self._owed -= repaid
+        self._own_tokens = min(self._own_tokens + earned - repaid, most)
+
+    @property
+    def is_surge(self) -> bool:
+        return self._peak_tokens < 0 or self._is_outrun or self._are_others_outrun
+
+    def _instalment(self, spec: Spec) -> float:
+        return min(work_of(spec), INSTALMENT_S * self.capacity.speed)
+
+    def count(self, spec: Spec, jobs: float = 1) -> None:
+        """Charge the peak bucket for a new job that this reducer replicates. `refusal` does for its own."""
+        left = self._peak_tokens - jobs * self._instalment(spec)
+        self._peak_tokens = max(left, -DEPTH_S * self.capacity.speed)
+
+    def refusal(
+        self, stored: StoredSpec, owner: str | None, short_of: str | None, *, is_paced: bool = True
+    ) -> Busy | None:
+        """Why the job is refused; or None, which admits it and charges for it."""
+        detail = short_of and f"a quorum of the job's reducers is short of {short_of}"
+        spec, detail = stored.spec, detail or self._why_full(cells_of(stored), owner)
+        detail = detail or (self._why_too_fast(spec, owner) if is_paced else None)
+        if detail := detail or (
+            None if self._state.has_room_for(spec) else "a reducer has no memory to map for it"
+        ):
+            self.jobs_refused += 1
+            return Busy(detail, RETRY_AFTER_S)
+        self.jobs_admitted += 1
+        self._own_tokens -= self._instalment(spec)
+        self._recent[owner] = self._recent.get(owner, 0) + self._instalment(spec)
+        if not self.is_surge:  # outside a surge, cap the debt that a later surge would have to repay
+            self._own_tokens = max(self._own_tokens, -DEPTH_S * self._own_rate)
+        self._owed += work_of(spec) - self._instalment(spec)
+        self.count(spec)
+        return None
+
+    def keep_room(self, key: int, stored: StoredSpec) -> None:
+        """For a job that was just admitted, and for those that the other replicas may be admitting unseen."""
+        self._state.expected.add(key, cells_of(stored), round(self._jobs_per_own_job) - 1)
+
+    @property
+    def _jobs_per_own_job(self) -> float:
+        """How many jobs this reducer replicates for each that it is asked to admit."""
+        return self._share / (self._led_share or self._share)
+
+    def _why_full(self, cells: int, owner: str | None) -> str | None:
+        state, tuning = self._state, self._tuning
+        room = 1 + RESERVE * _leeway(state.jobs_by_owner, owner)
+        if (
+            jobs := len(state.jobs) + state.expected.unseen_jobs
+        ) >= room * tuning.max_open_jobs * self._share:
+            return f"the cluster has its limit of {tuning.max_open_jobs} open jobs"
+        if jobs >= room * MAX_JOBS_PER_REDUCER:
+            return f"a reducer has its limit of {MAX_JOBS_PER_REDUCER} open jobs"
+        memory, used = tuning.max_open_shards_per_reducer, state.open_cells + state.expected.cells
+        room = 1 + RESERVE * _leeway(state.cells_by_owner, owner)
+        if cells <= LARGE_CELLS:
+            used -= max(state.large_cells + state.expected.large_cells - int((1 - RESERVE) * memory), 0)
+        return "too many shards are open for the reducers' memory" if used + cells > room * memory else None
+
+    def _why_too_fast(self, spec: Spec, owner: str | None) -> str | None:
+        if self._owed > MAX_OWED_DEPTHS * self._depth and work_of(spec) > self._instalment(spec):
+            return "large jobs are arriving faster than the reducers can finish them"
+        if not self.is_surge or self._own_tokens >= -_leeway(self._recent, owner) * self._depth:
+            return None
+        # Only the replica that is asked sees a refusal, so count it for those that the others make as well.
+        self.count(spec, self._jobs_per_own_job)
+        return "jobs are arriving faster than the reducers can finish them"

@@ -1,0 +1,236 @@
+"""How a replica takes frames of reports: by native calls if they fit a gate, and else by `validation`."""
+
+from array import array
+from bisect import bisect_left
+from collections import defaultdict
+from collections.abc import Sequence
+from contextlib import suppress
+from itertools import compress
+from typing import Any
+
+import numpy as np
+from msgspec.structs import astuple, replace
+from numpy.typing import NDArray
+
+from clippool.model.rows import Rows, report_dtype
+from clippool.protocol._place import without
+from clippool.protocol.consensus.replica import Replica
+from clippool.protocol.consensus.state import State, kind_of
+from clippool.protocol.ingest.validation import (
+    ABSTAIN,
+    FEW_ROWS,
+    NO_SCORE,
+    Job,
+    Judge,
+    Numbers,
+    RowVotes,
+    take_rows,
+)
+from clippool.protocol.job.job import JobReplica
+from clippool.protocol.messages import Ack, Append, Nothing, Vote
+from clippool.protocol.reports.duplicates import differ
+from clippool.protocol.reports.late import LateRows
+from clippool.protocol.reports.names import distinct
+from clippool.protocol.reports.tables import NEVER
+from clippool.protocol.reports.values import CONFLICTING, Reports, Unreadable, row_dtype
+
+Places = list[int] | Numbers  # of rows in their frame
+
+_ALL_SAVED, _LATE = Ack(), int(Vote.LATE)
+
+
+def merge_frame(state: State, frame: Append, now: float, *, replaying: bool) -> tuple[list[int], list[int]]:
+    """Merge the rows that fit an open job. Returns the indexes of the rest, and of conflicting rows."""
+    state.names.learn(frame.names)
+    if not (tables := state.tables.get(len(frame.metrics) or 1)):
+        return list(range(len(frame.workers) // 8)), []
+    # A logged row was already accepted, so a seal must not stop its replay.
+    version = NEVER if replaying else frame.version
+    wanted = kind_of(frame.metrics, frame.assigned), int(frame.assigned), version
+    return tables.place(frame.rows, frame.workers, frame.stamp, wanted, now, frame.teams)
+
+
+def take_frames(replica: Replica, frames: Sequence[Append], now: float) -> list[Ack | Nothing]:
+    acks = [_take_frame(replica, frame, now) for frame in frames]
+    for tables in replica.state.tables.values():
+        for key in tables.woken():
+            replica.out.changed[key] = replica.state.jobs[key]
+    return acks
+
+
+def _take_frame(replica: Replica, frame: Append, now: float) -> Ack | Nothing:
+    if not replica.earliest_epoch <= frame.version <= replica.map.version:
+        return Nothing()
+    left, conflicting = merge_frame(replica.state, frame, now, replaying=False)
+    if has_taken := len(left) < len(frame.workers) // 8:
+        taken = replace(frame, teams=b"") if frame.teams else frame  # a replay checks no owners
+        replica.out.records.append(_without(taken, left) if left else taken)
+    if not left:
+        return Ack([], [], [], conflicting) if conflicting else _ALL_SAVED
+    details, late = _take_late(replica, frame, left)
+    if late == len(left):
+        return Ack(left, [_LATE] * late, details, conflicting)
+    rest = [at for at, detail in enumerate(details) if not detail] if late else None
+    verdicts, numbers = Judge(replica, frame).verdicts(judged := [left[at] for at in rest] if rest else left)
+    if not has_taken and not late and all(verdict is ABSTAIN for verdict in verdicts):
+        return Nothing()
+    votes, said = _carry_out(replica, frame, judged, verdicts, numbers, conflicting, now)
+    if rest:
+        rest_votes, votes = votes, [_LATE] * len(left)
+        for at, vote, detail in zip(rest, rest_votes, said, strict=True):
+            votes[at], details[at] = vote, detail
+        said = details
+    if any(verdict.vote == Vote.SAVED for verdict in verdicts):
+        left, said, votes = (
+            list(compress(left, votes)),
+            list(compress(said, votes)),
+            list(filter(None, votes)),
+        )
+    fence_ns = replica.state.facts_cache.highest_fence_ns
+    return Ack(left, votes, said, conflicting, fence_ns if frame.sent_ns <= fence_ns else 0)
+
+
+def _take_late(replica: Replica, frame: Append, places: list[int]) -> tuple[list[Any], int]:
+    """Keep the rows that are plainly late. Returns each one's detail, or None for the rest, and how many."""
+    kind = kind_of(frame.metrics, frame.assigned)
+    details, jobs, closed_ms, rows = replica.state.facts_cache.take_late(frame, places, kind, replica.epochs)
+    if rows:
+        _keep_late(replica, frame, jobs, closed_ms, rows, len(frame.metrics) or 1)
+    return details, len(jobs) // 8
+
+
+def _carry_out(
+    replica: Replica,
+    frame: Append,
+    left: list[int],
+    verdicts: list[RowVotes],
+    numbers: Numbers | None,
+    conflicting: list[int],
+    now: float,
+) -> tuple[list[int], list[str]]:
+    """Keep the rows whose verdicts say so, and add to `conflicting`. Returns each row's vote and detail."""
+    votes, details, jobs = map(list, zip(*map(astuple, verdicts), strict=True))
+    for (metrics, is_open), wanted in _kept(jobs).items():
+        closed_ms = [] if is_open else [jobs[number].closed_ms for number in wanted]
+        places: Places
+        if numbers is None:
+            places, times = [left[number] for number in wanted], array("Q", closed_ms).tobytes()
+        else:
+            is_wanted = np.isin(numbers, wanted, kind="table")
+            places = np.fromiter(left, np.int64, len(left))[is_wanted]
+            by_number = np.zeros(len(jobs), np.uint64)
+            by_number[wanted] = closed_ms or 0
+            times = by_number.take(numbers[is_wanted]).tobytes()
+        if is_open:
+            conflicting += _merge_widened(replica, frame, places, metrics, now)
+        else:
+            keys, wide = _as_kept(frame, places, metrics)
+            _keep_late(replica, frame, keys, times, wide.tobytes(), len(metrics) or 1)
+    if numbers is None:
+        return votes, details
+    return np.array(votes).take(numbers).tolist(), np.array(details, object).take(numbers).tolist()
+
+
+def _without(frame: Append, places: list[int]) -> Append:
+    """The frame less those rows. Only accepted rows are logged, so a replay rebuilds the same tables."""
+    count = len(frame.workers) // 8
+    return replace(
+        frame, rows=without(frame.rows, count, places), workers=without(frame.workers, count, places)
+    )
+
+
+def _kept(jobs: list[Job | None]) -> dict[tuple[tuple[str, ...], bool], list[int]]:
+    """The numbers of the verdicts that keep their rows, by their job's metrics and whether it is open."""
+    alike: dict[tuple[tuple[str, ...], bool], list[int]] = defaultdict(list)
+    for number, job in enumerate(jobs):
+        if job:
+            spec = job.spec
+            alike[spec.metric_names if spec.metrics else (), type(job) is JobReplica].append(number)
+    return alike
+
+
+def _merge_widened(
+    replica: Replica, frame: Append, places: Places, metrics: tuple[str, ...], now: float
+) -> list[int]:
+    """Merge rows that name only some of their job's metrics. Returns the indexes of conflicting ones."""
+    rows = _widened(take_rows(frame, places), frame.metrics, metrics)
+    workers = np.frombuffer(frame.workers, np.uint64).take(places)
+    wide = replace(frame, metrics=metrics, rows=rows.tobytes(), workers=workers.tobytes(), teams=b"")
+    refused, differing = merge_frame(replica.state, wide, now, replaying=False)
+    if refused:
+        raise RuntimeError(f"rows judged fit for job key {rows['job'][refused[0]]} were not taken")
+    replica.out.records.append(wide)
+    return [int(places[at]) for at in differing]
+
+
+def take_rivals(
+    replica: Replica, frame: Append, ack: Ack, key: int, numbers: list[int], counted: Reports | None
+) -> None:
+    """Settle one job's `COUNTED` votes, which are at `numbers` in `ack`, by the reports that it counted.
+
+    A row is kept as late unless it is known to be the counted one.
+    """
+    facts = None
+    with suppress(Unreadable):
+        facts = replica.state.facts_cache.get(key) if replica.votes_on(key, frame.version) else None
+    if not facts:
+        for at in numbers:
+            ack.votes[at] = Vote.RETRY
+        return
+    places, metrics = np.take(ack.rows, numbers), facts.spec.metric_names if facts.spec.metrics else ()
+    rows = _as_kept(frame, places, metrics)[1].view(row_dtype(len(metrics) or 1))
+    is_new = np.ones(len(rows), bool)
+    if counted and counted.rows:
+        held = counted.array
+        held = held.take(_positions(held["shard"], rows["shard"]), mode="clip")
+        differs = differ(rows, held) & (rows["shard"] == held["shard"])
+        ack.conflicting = sorted([*ack.conflicting, *places[differs].tolist()])
+        is_new = differs | (rows["attempt"] != held["attempt"] & (CONFLICTING - 1))
+        for field in "shard", "worker", "sample":
+            is_new |= rows[field] != held[field]
+    if facts.is_past(frame):
+        ack.fence_ns = max(ack.fence_ns, facts.fence_ns)
+        for at in compress(numbers, is_new):
+            ack.votes[at] = Vote.RETRY
+    elif count := int(is_new.sum()):
+        replica.state.names.learn(frame.names)  # they may have been pruned since the frame came
+        keys, times = array("Q", [key] * count).tobytes(), array("Q", [facts.closed_ms] * count).tobytes()
+        _keep_late(replica, frame, keys, times, rows[is_new].tobytes(), len(metrics) or 1)
+        for at in compress(numbers, is_new):
+            ack.votes[at] = Vote.RIVAL
+
+
+def _positions(ascending: NDArray[np.uint32], wanted: NDArray[np.uint32]) -> Places:
+    """numpy's search would first copy the whole column, which may have a million shards."""
+    if len(wanted) < FEW_ROWS:
+        return [bisect_left(ascending, shard) for shard in wanted.tolist()]
+    return ascending.searchsorted(wanted)
+
+
+def _as_kept(frame: Append, places: Places, metrics: tuple[str, ...]) -> tuple[bytes, Rows]:
+    """The keys of these rows' jobs, and the rows with their workers' keys in place of those."""
+    wide = _widened(take_rows(frame, places), frame.metrics, metrics)
+    keys = wide["job"].tobytes()
+    wide["job"] = np.frombuffer(frame.workers, np.uint64).take(places)
+    return keys, wide
+
+
+def _keep_late(
+    replica: Replica, frame: Append, jobs: bytes, closed_ms: bytes, rows: bytes, metrics: int
+) -> None:
+    """A kept row has its worker's key in place of its job's."""
+    workers, names = memoryview(rows).cast("Q")[:: len(rows) // len(jobs)], replica.state.names.by_key
+    keys = set(workers) if len(workers) < FEW_ROWS else distinct(np.asarray(workers)).tolist()
+    stamps = frame.stamp.to_bytes(8, "little") * (len(jobs) // 8)
+    replica.keep_late(LateRows(jobs, closed_ms, rows, {key: names[key] for key in keys}, metrics, stamps))
+
+
+def _widened(rows: Rows, given: tuple[str, ...], names: tuple[str, ...]) -> Rows:
+    """With a column for each of the job's metrics."""
+    if given == names:
+        return rows
+    wide = np.empty(len(rows), report_dtype(len(names)))
+    for field in wide.dtype.names or ():
+        wide[field] = NO_SCORE if field == "values" else rows[field]
+    wide["values"][:, list(map(names.index, given))] = rows["values"]
+    return wide

@@ -1,0 +1,1 @@
+"""One job at one replica: its state, when it is due to close, its redos, and its result."""

@@ -1,0 +1,210 @@
+"""A job's result, as a pure function of its sealed reports."""
+
+from datetime import UTC, datetime, timedelta
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from clippool.model.codec import to_json
+from clippool.model.coverage import are_short, metric_coverages, rollouts_run, total_unscored
+from clippool.model.job import Cause, Job, JobSummary, Result, Status
+from clippool.model.note import Note
+from clippool.model.result import MetricResult, Redone
+from clippool.model.shardset import ShardSet
+from clippool.model.spec import Spec
+from clippool.pooling import arguments_of, pool_counted
+from clippool.protocol.job.failures import untimed
+from clippool.protocol.job.job import counts_of, headline_column
+from clippool.protocol.job.looks import GoalUnmet
+from clippool.protocol.job.verdicts import redone_for_verdicts
+from clippool.protocol.reports.redone import shards_of
+from clippool.protocol.reports.reruns import Failed, failed_at_close
+from clippool.protocol.reports.sources import for_pooling, worker_keys
+from clippool.protocol.reports.values import CONFLICTING, Closed, Entry, RedoDecision, Reports
+from clippool.stopping import Scores, pool_to_goal
+
+_EPOCH = datetime.fromtimestamp(0, UTC)
+
+
+class Sealed(NamedTuple):
+    entry: Entry
+    reports: Reports
+    digest: bytes
+    redos: list[RedoDecision]
+    note: Note
+    cause: Cause
+    is_covered: bool
+    doubted: frozenset[str] = frozenset()  # workers, by their record
+
+
+Pooled = Closed | Exception  # a result, or why there is none
+
+
+def iso_time(at_ms: int) -> str:
+    return (_EPOCH + timedelta(milliseconds=at_ms)).isoformat(timespec="milliseconds").replace("+00:00", "Z")
+
+
+def redone(redos: list[RedoDecision]) -> list[Redone]:
+    asked_for = [redo for redo in redos if redo.request]
+    return [Redone(at + 1, shards_of(r), r.workers) for at, r in enumerate(asked_for)]
+
+
+def pool_reports(
+    spec: Spec, reports: Reports, failed: Failed = None, doubted: frozenset[str] = frozenset()
+) -> Result:
+    if not reports.rows:
+        reports = Reports(metrics=len(spec.metric_names) or 1)
+    rows, name_of, provenance = for_pooling(spec, reports, failed)
+    values = rows["values"]
+    if spec.metrics:
+        values = values[:, [spec.metric_names.index(name) for name in spec.metrics]]
+    return pool_counted(
+        rows["shard"],
+        values,
+        rows["worker"],
+        name_of,
+        unscored=rows["unscored"],
+        conflicting=_conflicting(reports),
+        doubted=doubted,
+        provenance=provenance,
+        **arguments_of(spec),
+    )
+
+
+def _final_result(sealed: Sealed, failed: Failed) -> Result | None:
+    """A goal that these reports meet stops the job, whatever sealed it."""
+    spec, reports, is_covered = sealed.entry.spec, sealed.reports, sealed.is_covered
+    if not spec.stop or not reports.rows:
+        return pool_reports(spec, reports, failed, sealed.doubted) if is_covered else None
+    rows, name_of, provenance = for_pooling(spec, reports, failed)
+    result = pool_to_goal(spec, Scores.of_rows(spec, rows, provenance), name_of, sealed.doubted)
+    conflicting = ShardSet.of(_conflicting(reports) & result.counted)
+    is_final = is_covered or result.closed_by == "stopped"
+    return replace(result, flags=result.flags | {"conflicting": conflicting}) if is_final else None
+
+
+def _conflicting(reports: Reports) -> ShardSet:
+    rows = reports.array
+    return ShardSet.of_sorted(rows["shard"][rows["attempt"] >= CONFLICTING])
+
+
+def _without_figures(spec: Spec, reports: Reports) -> Result:
+    rows = reports.array
+    counted, (n, unscored) = ShardSet.of_sorted(rows["shard"]), counts_of(spec, rows)
+    coverages = metric_coverages(n, unscored, spec.shards, headline_column(spec))
+    metrics = {
+        name: MetricResult(coverage=int((n[:, at] > 0).sum()) / spec.shards, rollout_coverage=coverages[at])
+        for at, name in enumerate(spec.metric_names)
+    }
+    return Result(
+        coverage=len(rows) / spec.shards,
+        rollout_coverage=coverages[headline_column(spec)],
+        metrics={name: metrics[name] for name in spec.metrics or ()},
+        unscored=total_unscored(n, unscored, headline_column(spec)),
+        short=ShardSet.of_sorted(rows["shard"][are_short(n, unscored)]),
+        counted=counted,
+        missing=counted.complement(spec.shards),
+        flags={"conflicting": _conflicting(reports)},
+    )
+
+
+def _rollouts_run(sealed: Sealed) -> int | None:
+    """A scheduler that died took its last counts with it, but a job ran at least its own reports."""
+    spec, rows = sealed.entry.spec, sealed.reports.array
+    if not spec.task or sealed.entry.stored.format < 3:
+        return None
+    counted = sum(sealed.note.rollouts_run.values())
+    if spec.from_job or not len(rows):
+        return counted
+    reported = rollouts_run(rows["values"][:, :, 2], rows["unscored"], headline_column(spec))
+    return max(counted, int(reported.clip(0, spec.most_rollouts or 10**9).sum()))
+
+
+def conclude(sealed: Sealed, closed_ms: int) -> Closed | GoalUnmet:
+    entry, note, reports = sealed.entry, sealed.note, sealed.reports
+    failed = failed_at_close(entry, note, reports)
+    pooled = None if sealed.cause == "cancelled" else _final_result(sealed, failed)
+    if sealed.cause == "stopped" and not (pooled and pooled.closed_by == "stopped"):
+        return GoalUnmet(f"job {entry.id} was sealed as stopped without meeting its goal")
+    if pooled and pooled.estimate is None:  # every score for the first metric was cut
+        pooled = None
+    status: Status = "final" if pooled else "cancelled" if sealed.cause == "cancelled" else "incomplete"
+    if status == "incomplete" and sealed.cause != "deadline" and not sealed.is_covered:
+        raise RuntimeError(f"job {entry.id} was sealed as {sealed.cause} without its coverage")
+    result = pooled or _without_figures(entry.spec, reports)
+    result = replace(
+        result,
+        failures=list(map(untimed, note.failures)),
+        closed_by=result.closed_by or sealed.cause,
+        earlier_results=entry.spec.earlier_results,
+        closed_at=iso_time(closed_ms),
+        redone=redone(sealed.redos),
+        task_code=note.task_code if len(note.task_code) > 1 else {},
+        convicted_workers=sorted({*note.convicted_workers, *redone_for_verdicts(sealed.redos)}),
+        unvouched_workers=note.unvouched_workers,
+        rollouts_run=_rollouts_run(sealed),
+    )
+    job = replace(running(entry), status=status, result=result)
+    workers = worker_keys(reports) if entry.spec.task else b""
+    closed = Closed(
+        to_json(job),
+        to_json(summary_of(job)),
+        sealed.digest,
+        entry.accepted_ms,
+        closed_ms,
+        entry.nonce,
+        workers,
+        entry.stored.format,
+        [redo.request for redo in sealed.redos if redo.request],
+        next(iter(note.task_code)) if len(note.task_code) == 1 else "",
+        failed=failed,
+    )
+    if closed.job.id != closed.summary.id:  # decoding raises for a figure that is not a number
+        raise RuntimeError(f"the result of job {entry.id} does not read back")
+    return closed
+
+
+def without_unused(closed: Closed, sealed: Reports) -> Reports:
+    """A job keeps the reports past its stop with those that it counted."""
+    if not closed.spec.stop or not (result := closed.job.result) or not result.unused:
+        return sealed
+    return replace(sealed, rows=sealed.array[np.isin(sealed.array["shard"], list(result.counted))].tobytes())
+
+
+def task_code_of(closed: Closed, workers: frozenset[str]) -> dict[str, list[str]]:
+    """The code that these workers ran, so that a job that takes their reports over can show a mixture."""
+    if closed.only_task_code:
+        return {closed.only_task_code: sorted(workers)} if workers else {}
+    ran = result.task_code if (result := closed.job.result) else {}
+    return {code: both for code, names in ran.items() if (both := sorted(workers.intersection(names)))}
+
+
+def running(entry: Entry) -> Job:
+    """The running job, without its `progress`."""
+    accepted_at = iso_time(entry.accepted_ms)
+    return Job(id=entry.id, status="running", spec=entry.spec, accepted_at=accepted_at, owner=entry.owner)
+
+
+def _least_coverage(result: Result) -> float | None:
+    return min((one.rollout_coverage for one in result.metrics.values()), default=result.rollout_coverage)
+
+
+def summary_of(job: Job) -> JobSummary:
+    result = job.result
+    return JobSummary(
+        id=job.id,
+        status=job.status,
+        shards=job.spec.shards,
+        accepted_at=job.accepted_at,
+        coverage=result.coverage if result else None,
+        estimate=result.estimate if result else None,
+        labels=job.spec.labels,
+        interval=result.interval if result else None,
+        owner=job.owner,
+        shared_with=job.spec.shared_with or msgspec.UNSET,
+        metric=next(iter(job.spec.metrics or ()), ""),
+        rollout_coverage=_least_coverage(result) if result else None,
+        stopped_at=result.stop.shards if result and result.stop and result.closed_by == "stopped" else None,
+    )

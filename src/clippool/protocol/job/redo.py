@@ -1,0 +1,104 @@
+"""Which shards a redo makes void."""
+
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from clippool.model.provenance import workers_of
+from clippool.model.shardset import ShardSet
+from clippool.protocol.job.job import JobReplica
+from clippool.protocol.job.verdicts import OWN_REDO, Rulings
+from clippool.protocol.register import Proposal
+from clippool.protocol.reports.names import Names, distinct
+from clippool.protocol.reports.redone import fields_of, paint, shards_of
+from clippool.protocol.reports.tables import Table
+from clippool.protocol.reports.values import CONFLICTING, RedoDecision, Reports
+
+# A decision takes redos until their work reaches this. Work is in shards passed over.
+MAX_BATCH_WORK, REDO_WORK, RANGE_WORK = 50_000_000, 50_000, 500
+
+
+class Holders(NamedTuple):
+    """By shard: whether a replica has a report, and whose."""
+
+    has: NDArray[np.bool_]
+    worker: NDArray[np.uint64]
+
+    @classmethod
+    def of(cls, table: Table) -> "Holders":
+        has, worker = table.seen(), np.zeros(table.shards, np.uint64)
+        worker[has] = table.column("worker")
+        return cls(has, worker)
+
+    @classmethod
+    def of_peer(cls, table: Table, shared: NDArray[np.bool_], sent: Reports) -> "Holders":
+        """Of a replica that has the table's reports for the `shared` shards, and sent all its others."""
+        has, worker = shared.copy(), cls.of(table).worker
+        has[sent.array["shard"]], worker[sent.array["shard"]] = True, sent.array["worker"]
+        return cls(has, worker)
+
+
+def decide_redos(job: JobReplica, names: Names, promised: list[Holders], rulings: Rulings) -> Proposal:
+    """The waiting redo requests as one decision, with the same effect as deciding each in turn.
+
+    The job's table has every report of the replicas that promised. A redone worker's saved report may have
+    lost its cell to another's. Unless that other is on a whole quorum, the worker's could still come to
+    count. So such winners go with the proposal, and whoever accepts it keeps them.
+    """
+    is_held = job.spec.close == "hold"
+    left, worker = Holders.of(job.table)  # `left` loses each redo's shards
+    is_unsure, count = None, job.table.count
+    decisions, work = list[RedoDecision](), 0
+    for asked in sorted(job.notes.redos.values(), key=lambda one: (one.asked_ms, one.request)):
+        request = rulings.in_force(asked, job.entry.owner if job.entry else None)
+        named = shards_of(request)
+        first, end = (0, job.spec.shards) if request.workers or not named else _span(named)
+        void = np.zeros(end - first, bool)
+        if request.workers:
+            is_unsure = _unsure_winners(job.table, worker, promised) if is_unsure is None else is_unsure
+            keys = names.keys_of(request.workers)
+            void = left & np.isin(worker, keys)
+        paint(void, named, True, first)
+        lost = worker[first:end].compress(void & left[first:end])
+        left[first:end] &= ~void
+        count -= len(lost)
+        ranges, packed = fields_of(shards := ShardSet.of_sorted(first + void.nonzero()[0]))
+        decisions.append(
+            RedoDecision(
+                request.request,
+                ranges,
+                sorted({name for key in distinct(lost).tolist() for name in workers_of(names.by_key[key])}),
+                without=request.workers,
+                kept=count,
+                packed=packed,
+                outdates=True,
+                asked_ms=request.asked_ms,
+                keeps_close=is_held and request.request.startswith(OWN_REDO),
+            )
+        )
+        work += REDO_WORK + end - first + RANGE_WORK * (shards.range_count + len(request.workers))
+        if work >= MAX_BATCH_WORK:
+            break
+    decision = replace(decisions[0], then=decisions[1:])
+    if is_unsure is None or not (carried := is_unsure & left).any():
+        return Proposal(decision)
+    return Proposal(decision, job.table.copy(names, carried))
+
+
+def _span(shards: ShardSet) -> tuple[int, int]:
+    edges = shards.edges
+    return int(edges.min()), int(edges.max()) + 1
+
+
+def _unsure_winners(table: Table, worker: NDArray[np.uint64], promised: list[Holders]) -> NDArray[np.bool_]:
+    """By shard: whether its report beat a rival, and is not on every replica that promised.
+
+    A rival with the same scores leaves no mark, and `outranked` reports may have been dropped on its account.
+    """
+    seen, is_unsure, had_rival = table.seen(), np.zeros(table.shards, bool), np.zeros(table.shards, bool)
+    had_rival[seen] = table.outranked.asks_quorum or table.column("attempt") >= CONFLICTING
+    for theirs in promised:
+        is_unsure |= np.where(theirs.has, theirs.worker != worker, had_rival)
+    return is_unsure & seen

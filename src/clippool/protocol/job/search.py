@@ -1,0 +1,50 @@
+"""Whether a job matches a search. The archive's indexes only narrow down which jobs to check."""
+
+import msgspec
+import numpy as np
+
+from clippool.model.sharing import may_read
+from clippool.protocol.reports.values import Closed, Entry, Reader, Search
+
+
+class Searchable(msgspec.Struct, frozen=True, gc=False):
+    """The fields of a `JobSummary` that a search looks at."""
+
+    id: str
+    status: str
+    labels: dict[str, str] | None = None
+    owner: str | None = None
+    shared_with: list[str] | None = None
+
+
+searchable = msgspec.json.Decoder(Searchable).decode
+
+
+def is_readable(reader: Reader | None, key: int, accepted_ms: int, job: Searchable) -> bool:
+    if not reader or may_read(reader.teams, job.owner):
+        return True
+    by_spec = may_read(reader.teams, job.owner, job.shared_with or ())
+    return reader.changed is not None and reader.changed.get((accepted_ms, key), by_spec)
+
+
+def _matches(search: Search, key: int, accepted_ms: int, job: Searchable, workers: bytes) -> bool:
+    return (
+        (search.before is None or (accepted_ms, key) < search.before)
+        and (search.since_ms is None or accepted_ms >= search.since_ms)
+        and (search.until_ms is None or accepted_ms < search.until_ms)
+        and (search.text is None or search.text.lower() in job.id.lower())
+        and search.status in (None, job.status)
+        and search.owner in (None, job.owner)
+        and is_readable(search.reader, key, accepted_ms, job)
+        and search.labels.items() <= (job.labels or {}).items()
+        and (search.worker is None or np.uint64(search.worker) in np.frombuffer(workers, np.uint64))
+    )
+
+
+def matches_open(search: Search, key: int, entry: Entry) -> bool:
+    job = Searchable(entry.id, "running", entry.spec.labels, entry.owner, entry.spec.shared_with)
+    return _matches(search, key, entry.accepted_ms, job, b"")
+
+
+def matches_closed(search: Search, key: int, closed: Closed) -> bool:
+    return _matches(search, key, closed.accepted_ms, searchable(closed.summary_json), closed.workers)

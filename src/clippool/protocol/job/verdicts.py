@@ -1,0 +1,136 @@
+"""Which workers' reports a job with a task may not count, and the redo that voids them.
+
+A ban returns once a quorum of every partition knows it. A promise brings the proposer what its sender knows,
+so whichever quorum closes a job afterwards, the proposer has heard of the ban, and decides a redo instead.
+"""
+
+import hashlib
+from collections.abc import Iterable, Sequence
+
+import msgspec
+
+from clippool.model.fleet import Ruling, Subject, Verdict
+from clippool.model.note import Note, RedoRequest
+from clippool.model.provenance import Source, workers_of
+from clippool.model.tokens import may_report
+from clippool.protocol.job.job import JobReplica
+from clippool.protocol.reports.values import RedoDecision
+
+OWN_REDO = "scheduler "  # begins the request of a redo that no team asked for
+_FOR_VERDICT, _FOR_TEAM = f"{OWN_REDO}verdict ", f"{OWN_REDO}kept out "
+
+
+class _Barred:
+    """Workers by name and team. A team of None stands for that name in every team."""
+
+    def __init__(self, subjects: Iterable[Subject]) -> None:
+        self._subjects = set(subjects)
+        self._names = {name for name, _ in self._subjects}
+
+    def __contains__(self, name: str) -> bool:
+        return name in self._names
+
+    def with_reports_in(self, job: JobReplica) -> list[str]:
+        sources = job.table.sources_with(self._names) if self._names else ()
+        return sorted({name for source in sources for name in self._among(source)})
+
+    def _among(self, source: Source) -> Iterable[str]:
+        """A report that does not give its workers' teams may be any team's."""
+        if isinstance(source, str) or len(source.teams) != len(workers_of(source)):
+            return self._names.intersection(workers_of(source))
+        ran = zip(workers_of(source), source.teams, strict=True)
+        return [name for name, team in ran if self._subjects & {(name, None), (name, team)}]
+
+
+class Rulings:
+    """The latest ruling on each worker. They merge in any order."""
+
+    def __init__(self) -> None:
+        self.latest: dict[Subject, Ruling] = {}
+        self.verdicts: list[Verdict] = []  # those in force
+        self.digest = b""
+        self._barred: dict[str | None, _Barred] = {}  # by owner
+
+    def merge(self, rulings: Iterable[Ruling]) -> None:
+        has_changed = False
+        for ruling in rulings:
+            if ruling.outranks(self.latest.get(ruling.subject)):
+                self.latest[ruling.subject], has_changed = ruling, True
+        if has_changed:
+            ordered = sorted(self.latest.values(), key=lambda one: (one.worker, one.team or ""))
+            self.verdicts = [one.verdict for one in ordered if one.verdict and self._is_in_force(one)]
+            self._barred.clear()
+            self.digest = hashlib.blake2b(msgspec.msgpack.encode(ordered), digest_size=8).digest()
+
+    def _is_in_force(self, ruling: Ruling) -> bool:
+        """An operator rules on a name, whatever its team."""
+        return ruling.order[0] >= self.turn_of(ruling.worker)
+
+    def barred_from(self, owner: str | None) -> _Barred:
+        if owner not in self._barred:
+            self._barred[owner] = _Barred(
+                (one.worker, one.team) for one in self.verdicts if may_report(one.team, owner)
+            )
+        return self._barred[owner]
+
+    def in_force(self, request: RedoRequest, owner: str | None) -> RedoRequest:
+        """Less the workers whose verdict has been lifted, which the replica that asked may not have known."""
+        if not request.request.startswith(_FOR_VERDICT):
+            return request
+        ruled, barred = {worker for worker, _ in self.latest}, self.barred_from(owner)
+        workers = [name for name in request.workers if name in barred or name not in ruled]
+        return msgspec.structs.replace(request, workers=workers)
+
+    def turn_of(self, worker: str) -> int:
+        """The first number in the order of an operator's last ruling."""
+        return ruling.order[0] if (ruling := self.latest.get((worker, None))) else 0
+
+    def by_operator(self, worker: str, verdict: Verdict | None, at_ms: int) -> Ruling:
+        """It starts from the time, which is all that can order it with another cluster's, in a restore."""
+        verdict = verdict and msgspec.structs.replace(verdict, at_ms=at_ms)
+        return Ruling(worker, (max(at_ms, self.turn_of(worker) + 1), 0), at_ms, verdict)
+
+    def by_scheduler(self, subject: Subject, verdict: Verdict | None, at_ms: int) -> Ruling | None:
+        """None if the worker is banned."""
+        worker, team = subject
+        if any(one.worker == worker and one.kind == "banned" for one in self.verdicts):
+            return None
+        last = max(known.order if (known := self.latest.get(subject)) else (0, 0), (self.turn_of(worker), 0))
+        verdict = verdict and msgspec.structs.replace(verdict, at_ms=at_ms, team=team)
+        return Ruling(worker, (last[0], last[1] + 1), at_ms, verdict, team)
+
+    def unless_same(self, digest: bytes) -> list[Ruling]:
+        return [] if digest == self.digest else list(self.latest.values())
+
+
+def redo_request(generation: int, *, is_verdict: bool) -> str:
+    """The same on every replica and at the scheduler, so that a job is redone once, whoever asks."""
+    return f"{_FOR_VERDICT if is_verdict else _FOR_TEAM}{generation}"
+
+
+def teams_request(text: str) -> str:
+    """As it is stored. One that could pass for the service's own gets a space in front."""
+    return f" {text}" if text.lstrip(" ").startswith(OWN_REDO) else text
+
+
+def kept_out(redos: Sequence[RedoDecision]) -> list[str]:
+    """The workers that the job's team has named in a redo."""
+    return [name for one in redos if not one.request.startswith(OWN_REDO) for name in one.without]
+
+
+def redone_for_verdicts(redos: Sequence[RedoDecision]) -> set[str]:
+    return {name for one in redos if one.request.startswith(_FOR_VERDICT) for name in one.without}
+
+
+def voiding_note(job: JobReplica, rulings: Rulings) -> Note | None:
+    """What this replica's table needs before it may be pooled, if anything."""
+    if not (job.entry and job.spec.task and job.table.count and (rulings.verdicts or job.redos)):
+        return None
+    for names, is_verdict in (
+        (rulings.barred_from(job.entry.owner), True),
+        (_Barred((name, None) for name in kept_out(job.redos)), False),
+    ):
+        if found := names.with_reports_in(job):
+            request = RedoRequest(redo_request(job.table.generation, is_verdict=is_verdict), [], found)
+            return Note(redos=[request])
+    return None

@@ -1,0 +1,135 @@
+"""Where partitions should live, and the steps that take them there, one slot at a time.
+
+Reducers stand in a ring, and each is first in one replica set, with its nearest followers on other nodes. So
+a reducer shares partitions with only a few others, however large the cluster is.
+"""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Callable, Collection, Iterable, Sequence
+
+from msgspec.structs import replace
+
+from clippool.model.cluster import Node
+from clippool.protocol.placement.partitions import PARTITIONS, Placement, Slot, node_of
+
+Target = tuple[str, ...]
+
+
+def reducers_of(nodes: Iterable[Node]) -> dict[str, tuple[Node, int]]:
+    return {f"{node.name}/{index}": (node, index) for node in nodes for index in range(node.reducers)}
+
+
+def replicas_for(nodes: Sequence[Node], current: int = 3) -> int:
+    """Five replicas if the ledger has five members, and else three. Four members is a change under way."""
+    members = sum(node.ledger for node in nodes)
+    return current if members == 4 else 5 if members > 4 else 3
+
+
+def ring_of(nodes: Iterable[Node]) -> list[str]:
+    places = {name: (index + 0.5) / node.reducers for name, (node, index) in reducers_of(nodes).items()}
+    return sorted(places, key=places.__getitem__)
+
+
+def arcs_of(ring: Sequence[str]) -> list[Sequence[str]]:
+    """The ring, cut into about sqrt(n) arcs of about sqrt(n) reducers each."""
+    count = math.isqrt(len(ring))
+    return [ring[len(ring) * at // count : len(ring) * (at + 1) // count] for at in range(count)]
+
+
+def replica_sets(nodes: Sequence[Node], replicas: int) -> list[Target]:
+    ring, sets = ring_of(nodes), []
+    for at in range(len(ring)):
+        by_node: dict[str, str] = {}
+        for reducer in ring[at:] + ring[:at]:
+            by_node.setdefault(node_of(reducer), reducer)
+            if len(by_node) == replicas:
+                break
+        sets.append(tuple(by_node.values()))
+    return sets
+
+
+def plan(nodes: Sequence[Node], replicas: int, current: Sequence[Target] = ()) -> list[Target]:
+    """A target for each partition: equal shares, as near to `current` as they allow."""
+    sets = replica_sets(nodes, replicas)
+    # Neighbouring sets share reducers, so spread the leftover partitions over sets that are far apart.
+    each, spare = divmod(PARTITIONS, len(sets))
+    dealt = sets * each + [sets[at * len(sets) // spare] for at in range(spare)]
+    if not current:
+        return dealt
+    room = Counter(dealt)
+    waiting: dict[Target, list[int]] = defaultdict(list)
+    for partition, held in enumerate(current):
+        waiting[held].append(partition)
+    pairs = [(held, target) for held in waiting for target in sets]
+    pairs.sort(key=lambda pair: (-len({*pair[0]}.intersection(pair[1])), pair[0][0] != pair[1][0]))
+    targets = list(current)
+    for held, target in pairs:
+        while room[target] and waiting[held]:
+            targets[waiting[held].pop()] = target
+            room[target] -= 1
+    return targets
+
+
+def next_step(
+    placement: Placement,
+    reducer: str,
+    version: int,
+    can_vote: Callable[[str], bool],
+    given_up: Collection[str] = (),
+) -> Placement | None:
+    """What this reducer should change, in the map of that version, to bring a partition nearer its target.
+
+    A slot that changes hands cannot vote for a while. So no slot changes while another is unsettled, or
+    cannot vote and has not been given up. An unwanted slot in that state is therefore replaced first. That
+    costs no vote, so it is enough for a quorum of the others to vote.
+    """
+    slots, target = placement.slots, placement.target
+    if reducer not in target:
+        return None
+    unwanted = [slot for slot in slots if slot.reducer not in target]
+    unwanted.sort(key=lambda slot: (slot.settled, can_vote(slot.reducer)))
+    has_all = set(target).issubset(placement.reducers)
+    leaving = None
+    if len(slots) > len(target) and (not can_vote(unwanted[0].reducer) or (has_all and reducer == target[0])):
+        is_able = [can_vote(slot.reducer) for slot in slots if slot is not unwanted[0]]
+        if can_vote(unwanted[0].reducer) and not all(
+            is_able
+        ):  # a good copy never leaves in place of a lost one
+            return None
+        leaving = unwanted[0]  # a majority of the old slots may be a minority now, so all recover again
+        changed = [replace(slot, renewed=version, settled=False) for slot in slots if slot is not leaving]
+    elif reducer not in placement.reducers:
+        leaving = next((slot for slot in slots if node_of(slot.reducer) == node_of(reducer)), None)
+        if not leaving and len(slots) >= len(target):
+            leaving = unwanted[0]
+        if leaving:
+            if not leaving.settled and can_vote(leaving.reducer):
+                return None
+            new = Slot(reducer, version, 0, False, leaving.reducer, leaving.since, leaving.settled)
+            if not leaving.settled and (leaving.leaver_settled or leaving.earlier is not None):
+                earlier = (one for one in leaving.keepers.items() if one[0] not in (reducer, leaving.reducer))
+                new = replace(new, earlier=tuple(earlier))
+            if not leaving.settled:
+                new = replace(new, tenures=((leaving.reducer, leaving.since), *leaving.past))
+            changed = [new if slot is leaving else slot for slot in slots]
+        else:
+            changed = [*slots, Slot(reducer, version, settled=False)]
+    elif reducer != target[0] or not has_all:
+        return None
+    elif slots[0].reducer != reducer:  # the first slot may skip prepare only after a recovery, so renew it
+        changed = sorted(slots, key=lambda slot: slot.reducer != reducer)
+        changed[0] = replace(changed[0], renewed=version, settled=False)
+    else:
+        return None
+    staying = [slot for slot in slots if slot is not leaving]
+    absent = {slot.reducer for slot in staying if not can_vote(slot.reducer)}
+    is_free = leaving and not can_vote(leaving.reducer) and len(staying) - len(absent) >= placement.quorum
+    if not all(slot.settled for slot in staying) or not (is_free or absent.issubset(given_up)):
+        return None
+    return Placement(tuple(changed), target)
+
+
+def settle(placement: Placement, reducer: str) -> Placement:
+    slots = (Slot(s.reducer, s.since, s.renewed) if s.reducer == reducer else s for s in placement.slots)
+    return Placement(tuple(slots), placement.target)

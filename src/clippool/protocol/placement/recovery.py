@@ -1,0 +1,151 @@
+"""When a replica may vote in a new tenure. A restart, a wiped disk, a move and a renewal are one case.
+
+It first copies from other disks, whose reducers leave the old epoch before they answer. Whatever was
+saved, promised or accepted in an earlier epoch is on a majority of the slots. So the copies hold all of it
+once they come from a majority of good disks. Any minority of them may be old without our knowing, so short
+of a majority that are sure, every disk is needed.
+"""
+
+from collections.abc import Mapping
+from enum import IntEnum
+from types import MappingProxyType
+from typing import NamedTuple
+
+import msgspec
+
+from clippool.protocol.placement.partitions import ADDED, PartitionMap, Placement, Run, Slot
+
+MAX_REMEMBERED_RUNS = 100
+
+
+class Disk(IntEnum):
+    """How far one reducer's disk can be trusted for one partition."""
+
+    INCOMPLETE = 0  # known to lack some of its slot's history
+    MAYBE_STALE = 1  # looks complete, but its supervisor has restarted, so it may be an old copy
+    CURRENT = 2
+
+
+class Readiness(IntEnum):
+    WAIT = 0  # for a reducer that has not answered
+    ASK_OPERATOR = 1
+    VOTE = 2
+
+
+class Memory(NamedTuple):
+    """What a disk shows of its reducer's votes in one partition."""
+
+    voted_since: int  # the `since` of the last slot in which it voted, or -1
+    remembers_from: int | None  # that of its `DiskHistory`
+
+
+def _inherited(slot: Slot, memories: Mapping[str, Memory]) -> Disk:
+    """Goes back through the slot's tenures, past each whose holder's disk shows that it never voted.
+
+    Like any disk, each of those may be an old copy.
+    """
+    for name, since in slot.past:
+        voted_since, remembers_from = memories.get(name) or (-1, None)
+        if (name, since) == ADDED or voted_since == since:
+            return Disk.MAYBE_STALE
+        if remembers_from is None or remembers_from >= since:
+            break
+    return Disk.INCOMPLETE
+
+
+def donors(placement: Placement, reducer: str) -> list[str]:
+    """The reducers to copy from: those of the other slots, and its own slot's previous holders."""
+    return [
+        name
+        for slot in placement.slots
+        for name in (slot.keepers if slot.reducer == reducer else [slot.reducer])
+        if name != reducer
+    ]
+
+
+def _earlier(slot: Slot) -> set[str]:
+    return {name for name, _ in slot.earlier or ()}
+
+
+def missing_donors(
+    partition_map: PartitionMap, placement: Placement, reducer: str, copied: Mapping[str, Disk]
+) -> list[str]:
+    """The donors still to wait for. A blank newcomer is one, since it has yet to get its slot's history."""
+    newcomers = {slot.reducer for slot in placement.slots if not slot.settled and slot.since > slot.renewed}
+    unneeded = (_earlier(slot) for slot in placement.slots if copied.get(slot.leaver) != Disk.INCOMPLETE)
+    optional = set(partition_map.given_up).union(*unneeded)
+    return [
+        name
+        for name in donors(placement, reducer)
+        if name not in optional
+        and (name not in copied or (name in newcomers and copied[name] == Disk.INCOMPLETE))
+    ]
+
+
+def judge(
+    partition_map: PartitionMap,
+    placement: Placement,
+    reducer: str,
+    own: Disk,
+    copied: Mapping[str, Disk],
+    remembers_from: int | None = None,
+    memories: Mapping[str, Memory] = MappingProxyType({}),
+) -> Readiness:
+    """`copied` is the disks of the `donors` whose copies this replica now has.
+
+    `remembers_from` is that of its `DiskHistory`. `memories` is its own, and those that these donors gave.
+    """
+    slot = placement.slots[placement.reducers.index(reducer)]
+    # The leaver has all of the slot's history only if no earlier process can have voted in it since.
+    if slot.leaver in copied and slot.since > max(partition_map.run_of(reducer).incarnation, slot.renewed):
+        own = max(own, copied[slot.leaver])
+    # After a restart, a disk that would show such a vote says so. But like any disk, it may be an old copy.
+    if slot.past and remembers_from is not None and slot.since > remembers_from:
+        own = max(
+            own, min(copied.get(slot.leaver, Disk.INCOMPLETE), Disk.MAYBE_STALE), _inherited(slot, memories)
+        )
+    disks = [own, *(copied[name] for name in placement.reducers if name in copied)]
+    whole = sum(disk > Disk.INCOMPLETE for disk in disks)
+    if disks.count(Disk.CURRENT) >= placement.quorum or whole == len(placement.slots):
+        return Readiness.VOTE
+    if missing_donors(partition_map, placement, reducer, copied):
+        return Readiness.WAIT
+    # Unless the slot's last settled holder was asked, its disk and an old one could be a majority.
+    asked_all = slot.earlier is not None and _earlier(slot) <= {*copied, *partition_map.given_up}
+    skipped_a_holder = (
+        not slot.leaver_settled and copied.get(slot.leaver) == Disk.INCOMPLETE and not asked_all
+    )
+    is_loss_accepted = partition_map.epoch(placement) < partition_map.accept_loss_before
+    if whole >= placement.quorum + skipped_a_holder or is_loss_accepted:
+        return Readiness.VOTE
+    return Readiness.ASK_OPERATOR
+
+
+class DiskHistory(msgspec.Struct):
+    """Logged: what lets the next run judge this disk."""
+
+    runs: list[int] = []  # the ids of the latest runs
+    # For each partition whose history is here: the slot's `since`, and that run's `supervision_id`.
+    whole: dict[int, tuple[int, str]] = {}
+    archive_sequence: int = 0
+    partition_map: PartitionMap | None = None  # in case etcd loses it
+    # A version of the map. The disk has lost nothing since, so `whole` has each later slot in which it voted.
+    remembers_from: int | None = None
+
+    def start(self, run_id: int) -> None:
+        self.runs = [*self.runs[-MAX_REMEMBERED_RUNS:], run_id]
+
+    def check(self, last: Run) -> bool:
+        """Whether this disk is an old copy: it has data, but no record of its reducer's last run."""
+        if is_old := bool(self.whole and last.incarnation and not last.is_among(self.runs)):
+            self.whole = {}
+        return is_old
+
+    def voted_since(self, partition: int) -> int:
+        return self.whole.get(partition, (-1, ""))[0]
+
+    def disk(self, partition: int, since: int | None, supervision_id: str) -> Disk:
+        known_since, known_supervision_id = self.whole.get(partition, (-1, ""))
+        if known_since != since:
+            return Disk.INCOMPLETE
+        return Disk.CURRENT if known_supervision_id == supervision_id else Disk.MAYBE_STALE

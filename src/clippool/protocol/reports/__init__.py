@@ -1,0 +1,1 @@
+"""Reports as replicas hold them: the tables, their sources, and which report counts for each shard."""

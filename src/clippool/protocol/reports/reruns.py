@@ -1,0 +1,113 @@
+"""Which reports are reruns: their scores stand in for those of an earlier attempt, which nobody reported.
+
+How long a rollout runs, and whether it raises, may depend on how it would have ended. So a rerun is not a
+fair draw of the same rollouts, and the interval must allow for the first attempt's unknown scores.
+"""
+
+import zlib
+from collections.abc import Iterable
+
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from clippool.model.note import Note
+from clippool.model.provenance import PROVENANCE_FORMAT, RETRIED, Provenance, Source, source_key
+from clippool.model.spec import Spec
+from clippool.protocol.reports.values import CONFLICTING, Entry, Reports
+
+# A job's packed `FailedShards`. None for a job from before format 8, in which no report is taken for a rerun.
+Failed = bytes | None
+
+
+class FailedShards:
+    """The shards that have ever had a failure. The set only grows, and is packed as a compressed bitmap."""
+
+    def __init__(self) -> None:
+        self._bits = bytearray()
+        self._packed: bytes | None = b""
+
+    def add(self, shards: Iterable[int]) -> None:
+        for shard in shards:
+            self._bits += bytes(max(shard // 8 + 1 - len(self._bits), 0))
+            self._bits[shard // 8] |= 128 >> shard % 8
+            self._packed = None
+
+    def merge(self, packed: Failed) -> None:
+        if packed and packed != self._packed:
+            theirs = zlib.decompress(packed)
+            both = int.from_bytes(self._bits, "little") | int.from_bytes(theirs, "little")
+            self._bits, self._packed = (
+                bytearray(both.to_bytes(max(len(theirs), len(self._bits)), "little")),
+                None,
+            )
+
+    @property
+    def packed(self) -> bytes:
+        if self._packed is None:
+            self._packed = _compressed(self._bits)
+        return self._packed
+
+
+def _compressed(bits: bytes | bytearray) -> bytes:
+    return zlib.compress(used, 1) if (used := bits.rstrip(b"\0")) else b""
+
+
+def have_failed(packed: bytes, shards: int) -> NDArray[np.bool_]:
+    """By shard: whether it is among these packed `FailedShards`."""
+    bits = np.frombuffer(zlib.decompress(packed) if packed else b"\0", np.uint8)
+    return np.unpackbits(bits, count=shards).view(bool)
+
+
+def failed_before(entry: Entry, note: Note) -> Failed:
+    """The shards of an open job whose reports come after a failure that they may not mention.
+
+    Our scheduler lists the draws that it loses, and knows nothing only of the failures in a `from_job`.
+    """
+    if entry.stored.format < PROVENANCE_FORMAT:
+        return None
+    return entry.failed if entry.spec.task else note.failed
+
+
+def failed_at_close(entry: Entry, note: Note, counted: Reports) -> Failed:
+    """As `failed_before`, with the shards that our scheduler began and left for a later job to run again."""
+    if not entry.spec.task or not note.failed or entry.stored.format < PROVENANCE_FORMAT:
+        return failed_before(entry, note)
+    are_left = have_failed(note.failed, entry.spec.shards)
+    are_left[counted.array["shard"]] = False
+    return _compressed(np.packbits(are_left | have_failed(entry.failed, entry.spec.shards)).tobytes())
+
+
+def with_reruns(spec: Spec, reports: Reports, failed: Failed) -> Reports:
+    """The reports as they count, with the lost draws that their attempts and their shards' failures imply.
+
+    A team that gives a report's `lost` is believed. In a `seeded` job a rerun loses nothing, unless the
+    shard's reports differ. In a job with a task they differ only if two schedulers ran the shard, and then
+    nothing says which report has the first draws.
+    """
+    rows = reports.array
+    if failed is None or not (failed or rows["attempt"].max(initial=0) >= (CONFLICTING if spec.task else 1)):
+        return reports
+    is_rerun = have_failed(failed, spec.shards).take(rows["shard"])
+    if spec.task:
+        is_rerun |= rows["attempt"] >= CONFLICTING
+    else:
+        is_rerun |= rows["attempt"] % CONFLICTING > 0
+    if spec.seeded:
+        is_rerun &= rows["attempt"] >= CONFLICTING
+    if not is_rerun.any():
+        return reports
+    keys, places = np.unique(rows["worker"][is_rerun], return_inverse=True)
+    sources = [_as_rerun(reports.names[key], is_scheduled=bool(spec.task)) for key in keys.tolist()]
+    new_keys, packed = list(map(source_key, sources)), bytearray(reports.rows)
+    np.frombuffer(packed, rows.dtype)["worker"][is_rerun] = np.array(new_keys, np.uint64).take(places)
+    return replace(
+        reports, rows=bytes(packed), names=reports.names | dict(zip(new_keys, sources, strict=True))
+    )
+
+
+def _as_rerun(source: Source, *, is_scheduled: bool) -> Provenance:
+    provenance = Provenance(source) if isinstance(source, str) else source
+    if provenance.lost is not None and not is_scheduled:
+        return provenance
+    return replace(provenance, lost=(RETRIED, *(provenance.lost or ())))

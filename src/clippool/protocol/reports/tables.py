@@ -1,0 +1,666 @@
+"""The reports of all open jobs with one number of metrics, in one flat array with a cell for each shard.
+
+So a frame costs a few array operations, whatever its number of jobs. In a cell, the report with the lowest
+attempt counts, then the one with the earliest stamp. Merging is commutative and idempotent: replicas that
+have seen the same reports hold the same bytes, unless two of a shard's reports have one attempt and stamp.
+"""
+
+import bisect
+import hashlib
+import io
+from collections.abc import Iterable, Iterator, Sequence
+from typing import Any
+
+import numpy as np
+import xxhash
+from numpy.typing import NDArray
+
+from clippool.model.coverage import are_short
+from clippool.model.provenance import Source, extra_bytes
+from clippool.model.rows import Rows
+from clippool.model.shardset import ShardSet
+from clippool.protocol._place import gather, malformed, place
+from clippool.protocol.reports import values
+from clippool.protocol.reports.columns import Column
+from clippool.protocol.reports.duplicates import Cells, Outdated, resolve
+from clippool.protocol.reports.names import Names, distinct, names_of
+from clippool.protocol.reports.outranked import Outranked, Step
+from clippool.protocol.reports.redone import paint
+from clippool.protocol.reports.shortfall import Shortfall
+from clippool.protocol.reports.values import RedoDecision, Reports, row_dtype
+
+NEVER = 2**62
+WHOLE = slice(None)
+_NO_SNAPSHOT, _NOT_PACKED = (-1, Reports(), b""), (-1, b"", np.zeros(0, np.uint64))
+MAX_DUPLICATES = 2_000  # duplicates that may wait before they are resolved
+BUSY_SWEEPS = 5
+SUMMED_SLICES = 6  # in one step of a checksum
+NAMED_WORKERS = 20_000  # in one step of a snapshot
+FREED_BYTES = 2**24  # in one step
+FIRST_CELLS, FIRST_JOBS = 2**22, 64
+FIRST_WIDE_CELLS = 2**16  # for each number of metrics over one, since address space may have a limit
+
+
+def gate_dtype(metrics: int) -> np.dtype[np.void]:
+    """What a job's rows must fit to be taken without a closer look, and where they go. See `_place.c`."""
+    return np.dtype(
+        [
+            ("key", "<u8"),
+            ("base", "<i8"),
+            ("shards", "<u4"),
+            ("generation", "<u4"),
+            ("kind", "<i8"),  # stands for its metrics' names, and for whether it has a task
+            ("open_from", "<i8"),  # the least map version whose frames it takes, or NEVER
+            ("headline", "<i8"),  # the column that must have a score, or -1 if any will do
+            ("handle", "<i8"),
+            ("owner", "<u8"),  # the key of its owner's name, or 0
+            ("range", "<f8", (metrics, 2)),
+        ]
+    )
+
+
+def cell_dtype(metrics: int) -> np.dtype[np.void]:
+    """One cache line, for one metric."""
+    return np.dtype([("row", row_dtype(metrics)), ("stamp", "<u8")])
+
+
+def _cells_of(reports: Reports) -> Cells:
+    """Malformed rows are left out. Release 0.5.1 could store them, and pass them on."""
+    size, count = cell_dtype(reports.metrics).itemsize, len(reports.array)
+    words = np.empty((count, size // 8), np.uint64)
+    words[:, :-1] = np.frombuffer(reports.rows, np.uint64).reshape(count, -1)
+    words[:, -1] = np.frombuffer(reports.stamps, np.uint64) if reports.stamps else 0
+    cells: Cells = words.view((np.void, size))[:, 0]
+    return np.delete(cells, bad) if (bad := malformed(reports.rows, reports.metrics, True)) else cells
+
+
+class Tables:
+    """A job's `handle` indexes `count`, `wake_at_count`, `changed_at` and `edits`."""
+
+    def __init__(self, metrics: int, names: Names | None = None) -> None:
+        self.metrics, self.dtype, self.names = metrics, row_dtype(metrics), names or Names()
+        self.cell_dtype = cell_dtype(metrics)
+        cells = FIRST_CELLS if metrics == 1 else FIRST_WIDE_CELLS
+        self._cells = Column(np.dtype((np.void, self.cell_dtype.itemsize)), cells, huge_pages=True)
+        self._seen = Column(np.dtype(bool), cells, huge_pages=True)
+        self._duplicates: list[bytes] = []  # cells whose shard already had a report
+        self._duplicate_bases: list[int] = []  # of each one's table
+        self._with_duplicates: set[int] = set()  # the handles of those tables
+        self.to_thin: set[int] = set()  # the keys of tables that may have too many outranked reports
+        self._large: dict[int, Table] = {}  # by key: those that have a `Shortfall`
+        self._floors = Column(np.dtype("<u4"), cells)  # the least generation that is not void
+        self._free = [(0, cells)]
+        self._closed: list[tuple[int, int]] = []  # cells that are yet to be freed
+        self._edit = 0
+        self.keys: list[int] = []  # ascending, as the first of `_gates` are
+        self._keys = np.zeros(FIRST_JOBS, np.uint64)
+        self._gates = np.zeros(FIRST_JOBS, gate_dtype(metrics))
+        self._spare_handles: list[int] = []
+        self.by_handle: dict[int, Table] = {}
+        self.count, self.edits = np.zeros(FIRST_JOBS, np.int64), np.zeros(FIRST_JOBS, np.int64)
+        self.wake_at_count = np.full(FIRST_JOBS, NEVER)
+        self.changed_at = np.zeros(FIRST_JOBS)
+        self._asleep_at = np.zeros(FIRST_JOBS, np.int64)  # the edit at which `wake_at_count` was set
+        self._swept = np.zeros(FIRST_JOBS, np.int64)  # the edit that `paused` last gave
+
+    def open(
+        self,
+        key: int,
+        shards: int,
+        kind: int,
+        ranges: list[tuple[float, float]],
+        headline: int,
+        now: float,
+        owner: int = 0,
+        first: int = 0,
+        planned: int | None = None,
+    ) -> "Table":
+        base = self._allocate(shards)
+        if not self._spare_handles:
+            self._add_handle()
+        handle = self._spare_handles.pop()
+        self._cells.use_small_pages(base, base + shards)
+        self._cells.touch(base, base + shards)
+        at, jobs = bisect.bisect(self.keys, key), len(self.keys)
+        self.keys.insert(at, key)
+        self._shift(at, jobs, at + 1)
+        self._keys[at] = key
+        self._gates[at] = key, base, shards, 0, kind, NEVER, headline, handle, owner, ranges
+        self.changed_at[handle], table = now, Table(self, key, handle, base, shards, planned)
+        self.by_handle[handle] = table
+        if shards * self.dtype.itemsize > values.SLICE_BYTES:
+            self._large[key], table._shortfall = table, Shortfall(shards, self.metrics, first, planned)
+        return table
+
+    def close(self, table: "Table") -> None:
+        table._settle()
+        at, handle, start = bisect.bisect_left(self.keys, table.key), table.handle, table.base
+        self._shift(at + 1, len(self.keys), at)
+        del self.keys[at]
+        self.count[handle], self.wake_at_count[handle], self.edits[handle] = 0, NEVER, 0
+        del self.by_handle[handle]
+        self._large.pop(table.key, None)
+        self.to_thin.discard(table.key)
+        self._spare_handles.append(handle)
+        self._seen.clear(start, start + table.shards)
+        if table.generation:
+            self._floors.clear(start, start + table.shards)
+        self._closed.append((start, start + table.shards))
+        self.free_some()
+
+    def free_some(self) -> None:
+        """Call now and then. The kernel takes 0.1 s to free the largest table, so that goes in pieces."""
+        if self._closed:
+            start, end = self._closed.pop()
+            if (stop := start + FREED_BYTES // self.cell_dtype.itemsize) < end:
+                self._closed.append((stop, end))
+            self._cells.clear(start, min(stop, end), needs_zeros=False)
+            self._release(start, min(stop, end))
+
+    def _shift(self, start: int, end: int, to: int) -> None:
+        for array in self._keys, self._gates:
+            raw, size = array.view(np.uint8).data, array.itemsize
+            raw[to * size : (to + end - start) * size] = raw[start * size : end * size]
+
+    def _add_handle(self) -> None:
+        handle = len(self.by_handle)
+        if handle == len(self.count):
+            self._keys, self._gates, self._swept = map(_doubled, (self._keys, self._gates, self._swept))
+            self.count, self.edits, self.changed_at = map(_doubled, (self.count, self.edits, self.changed_at))
+            self._asleep_at = _doubled(self._asleep_at)
+            self.wake_at_count = np.concatenate([self.wake_at_count, np.full(handle, NEVER)])
+        self._spare_handles.append(handle)
+
+    def make_room(self, shards: int) -> None:
+        """Raises `OSError` if the system has no memory to map for such a table."""
+        start = self._allocate(shards)
+        self._release(start, start + shards)
+
+    def _allocate(self, shards: int) -> int:
+        while True:
+            for at, (start, end) in enumerate(self._free):
+                if end - start >= shards:
+                    self._free[at : at + 1] = [(start + shards, end)] if end - start > shards else []
+                    return start
+            if self._closed:
+                self.free_some()
+                continue
+            cells = len(self._seen.array)
+            for column in self._cells, self._floors, self._seen:  # if one fails, `_seen` keeps the old size
+                column.grow(2 * cells)
+            self._release(cells, 2 * cells)
+
+    def _release(self, start: int, end: int) -> None:
+        free = self._free
+        first = last = bisect.bisect(free, (start, end))
+        if first and free[first - 1][1] == start:
+            first -= 1
+            start = free[first][0]
+        if last < len(free) and free[last][0] == end:
+            end, last = free[last][1], last + 1
+        free[first:last] = [(start, end)]
+
+    def gate(self, key: int) -> np.void:
+        """Writable, until the next job opens or closes."""
+        gate: np.void = self._gates[bisect.bisect_left(self.keys, key)]
+        return gate
+
+    def open_from(self, versions: dict[int, int]) -> None:
+        """`Table.open_from` for all at once, by key. Those that it does not name take no frames."""
+        self._gates["open_from"][: len(self.keys)] = [versions.get(key, NEVER) for key in self.keys]
+
+    def place(
+        self,
+        rows: bytes,
+        workers: bytes,
+        stamp: int,
+        wanted: tuple[int, int, int],
+        now: float,
+        teams: bytes = b"",
+    ) -> tuple[list[int], list[int]]:
+        """Merge the packed reports that match their job's gate.
+
+        Gives the indexes of the others, and of those that differ from the report that their shard had.
+        `wanted` is the gate's kind, the bits of that which do not matter, and the frame's map version.
+        """
+        self._edit += 1
+        arrays = (
+            self._cells.array,
+            self._seen.array,
+            self._floors.array,
+            self.count,
+            self.edits,
+            self.changed_at,
+        )
+        gates = self.metrics, self._keys[: len(self.keys)], self._gates.view(np.uint8)
+        left, duplicates, conflicting = place(
+            *gates, *arrays, rows, workers, teams, stamp, *wanted, self._edit, now
+        )
+        if self._large:
+            offered = np.frombuffer(rows, self.dtype)  # each has its job's key in place of its worker's
+            short = offered.compress(
+                _are_short(offered, max(one.planned or 0 for one in self._large.values()))
+            )
+            for key in self._large.keys() & distinct(short["worker"]).tolist():
+                self._large[key]._weigh(short.compress(short["worker"] == key))
+        size, tail = self.dtype.itemsize, stamp.to_bytes(8, "little")
+        for at, handle in zip(duplicates[::2], duplicates[1::2], strict=True):
+            self._duplicates.append(
+                workers[8 * at : 8 * at + 8] + rows[size * at + 8 : size * at + size] + tail
+            )
+            self._duplicate_bases.append(self.by_handle[handle].base)
+            self._with_duplicates.add(handle)
+        if len(self._duplicates) > MAX_DUPLICATES:
+            self._settle()
+        return left, conflicting
+
+    def _settle(self) -> None:
+        """Resolve all jobs' duplicates at once. That is put off until a table with one is read."""
+        duplicates = np.frombuffer(b"".join(self._duplicates), self._cells.array.dtype)
+        bases = np.array(self._duplicate_bases)
+        tables = [self.by_handle[handle] for handle in self._with_duplicates]
+        self._duplicates, self._duplicate_bases, self._with_duplicates = [], [], set()
+        cells = self._cells.array
+        outranked, places = resolve(
+            cells, self.cell_dtype, duplicates, bases, [one.outdated for one in tables]
+        )
+        spans = places.searchsorted([(one.base, one.base + one.shards) for one in tables]).tolist()
+        for table, (start, end) in zip(tables, spans, strict=True):
+            if table._shortfall:
+                table._weigh(duplicates.compress(bases == table.base).view(self.cell_dtype)["row"])
+            if start < end:
+                table.outranked.add(outranked[start:end], table._own(self._cells), table.outdated)
+                self.to_thin.add(table.key)
+
+    def woken(self) -> list[int]:
+        """The keys of the jobs that have changed and reached their `wake_at_count`, which is then cleared."""
+        handles = ((self.count >= self.wake_at_count) & (self.edits > self._asleep_at)).nonzero()[0]
+        if not len(handles):
+            return []
+        self.wake_at_count[handles] = NEVER
+        return [self.by_handle[handle].key for handle in handles.tolist()]
+
+    def paused(self, since: float, sweep: int) -> list[int]:
+        """The keys of the changed jobs that have been quiet since `since`, and of busy ones every few
+        sweeps."""
+        is_turn = (np.arange(len(self.count)) + sweep) % BUSY_SWEEPS == 0
+        handles = ((self.edits > self._swept) & ((self.changed_at < since) | is_turn)).nonzero()[0]
+        self._swept[handles] = self.edits[handles]
+        return [self.by_handle[handle].key for handle in handles.tolist()]
+
+
+def _are_short(rows: Rows, planned: int | None) -> NDArray[np.bool_]:
+    return are_short(rows["values"][:, :, 2], rows["unscored"], planned)
+
+
+def _doubled(array: NDArray[Any]) -> NDArray[Any]:
+    return np.concatenate([array, np.zeros_like(array)])
+
+
+class Table:
+    """One job's cells. It hands out copies, since the cells may move."""
+
+    __slots__ = (
+        "_packed",
+        "_shortfall",
+        "_snapshot",
+        "_summed",
+        "base",
+        "generation",
+        "handle",
+        "key",
+        "outdated",
+        "outranked",
+        "planned",
+        "shards",
+        "tables",
+    )
+
+    def __init__(
+        self, tables: Tables, key: int, handle: int, base: int, shards: int, planned: int | None
+    ) -> None:
+        self.tables, self.key, self.handle, self.base, self.shards = tables, key, handle, base, shards
+        self.generation, self.planned = 0, planned
+        self.outdated = Outdated({}, tables.names.get, base, base + shards)
+        self.outranked = Outranked(tables.cell_dtype, min(shards, self._slice_shards))
+        self._shortfall: Shortfall | None = None
+        # Caches, each tagged with its `edit`.
+        self._snapshot, self._summed, self._packed = _NO_SNAPSHOT, (-1, b""), _NOT_PACKED
+
+    @property
+    def count(self) -> int:
+        return self.tables.count.item(self.handle)
+
+    @property
+    def changed_at(self) -> float:
+        return self.tables.changed_at.item(self.handle)
+
+    @property
+    def edit(self) -> int:
+        return self.tables.edits.item(self.handle)
+
+    def wake_at(self, count: int) -> None:
+        """At its next change that leaves it with so many reports. One that replaces another is a change."""
+        self.tables.wake_at_count[self.handle], self.tables._asleep_at[self.handle] = count, self.edit
+
+    def open_from(self, version: int) -> None:
+        self.tables.gate(self.key)["open_from"] = version
+
+    @property
+    def required_column(self) -> int:
+        return int(self.tables.gate(self.key)["headline"])
+
+    def _own(self, column: Column) -> NDArray[Any]:
+        return column.array[self.base : self.base + self.shards]
+
+    def seen(self) -> NDArray[np.bool_]:
+        return self._own(self.tables._seen).copy()
+
+    def short(self, part: slice = WHOLE) -> NDArray[np.bool_]:
+        """By shard: whether it is in `part`, and its report lacks some rollout's score for some metric."""
+        self._settle()
+        rows = self._own(self.tables._cells).view(self.tables.cell_dtype)["row"][part]
+        short = np.zeros(self.shards, bool)
+        short[part] = _are_short(rows, self.planned)
+        short &= self._own(self.tables._seen)
+        return short
+
+    def has_short(self) -> bool:
+        """For a job that is about to close if it has none."""
+        if self._shortfall:
+            self._settle()
+            return self._shortfall.count > 0
+        if self._is_small:
+            if not np.count_nonzero(
+                _are_short(np.frombuffer(self._pack()[0], self.tables.dtype), self.planned)
+            ):
+                return False
+            self._packed = _NOT_PACKED
+        return bool(self.short().any())
+
+    def rough_coverage(self) -> float | None:
+        """A large table's, as in `Shortfall`."""
+        self._settle()
+        return self._shortfall.coverage(self.count) if self._shortfall else None
+
+    def _weigh(self, offered: Rows) -> None:
+        """Call once these reports have been merged, whether or not they won."""
+        if self._shortfall and (self._shortfall.count or _are_short(offered, self.planned).any()):
+            shards = distinct(offered["shard"][offered["shard"] < self.shards])
+            cells = self._own(self.tables._cells).take(shards[self._own(self.tables._seen)[shards]])
+            self._shortfall.hold(cells.view(self.tables.cell_dtype)["row"])
+
+    def has(self, shard: int) -> bool:
+        return bool(self.tables._seen.array.item(self.base + shard))
+
+    def count_unstamped(self) -> int:
+        stamps = self._own(self.tables._cells).view(self.tables.cell_dtype)["stamp"]
+        return int(np.count_nonzero((stamps == 0) & self._own(self.tables._seen)))
+
+    def outdate(self, more: Outdated) -> None:
+        """Call after a decision's redos. An outranked report takes its shard back from an outdated one."""
+        self._settle()
+        self.outdated.generations.update(more.generations)
+        self.outranked.drop_void(self._own(self.tables._floors))
+        more = more.knowing(self.outdated.source_of)
+        for cells in self.outranked.take_challengers(self._own(self.tables._cells), self.outdated, more):
+            self._resolve(cells)
+
+    def _resolve(self, duplicates: Cells) -> None:
+        tables = self.tables
+        outranked, _ = resolve(tables._cells.array, tables.cell_dtype, duplicates, self.base, [self.outdated])
+        self.outranked.add(outranked, self._own(tables._cells), self.outdated, may_have=True)
+        tables.to_thin.add(self.key)
+        self._weigh(duplicates.view(tables.cell_dtype)["row"])
+
+    def bars(self, start: int, winners: Sequence[Reports], earlier: bytes = b"") -> bytes:
+        """As in `Outranked`."""
+        for one in winners:
+            self.tables.names.add(one.names)
+        none = self._own(self.tables._cells)[:0]
+        return self.outranked.bars(
+            start, [_cells_of(one) if one.rows else none for one in winners], self.outdated, earlier
+        )
+
+    def thin(self, start: int, bars: bytes) -> Iterator[Step]:
+        """As in `Outranked`. Go on only while its job `may_thin`."""
+        self._settle()
+        yield from self.outranked.thin(start, bars, lambda: self._own(self.tables._cells), self.outdated)
+
+    def floor(self, shard: int) -> int:
+        return int(self.tables._floors.array.item(self.base + shard))
+
+    def floors(self, shards: NDArray[np.uint32]) -> NDArray[np.uint32] | int:
+        return self._own(self.tables._floors).take(shards, mode="clip") if self.generation else 0
+
+    def column(self, name: str, part: slice = WHOLE) -> NDArray[Any]:
+        """One field of its reports, in shard order."""
+        self._settle()
+        column = self._own(self.tables._cells).view(self.tables.cell_dtype)["row"][name]
+        return column[part].compress(self._own(self.tables._seen)[part], axis=0)
+
+    def workers(self) -> NDArray[np.uint64]:
+        """Of its reports, outranked ones too."""
+        workers = self.column("worker")
+        if self.outranked:
+            return np.append(workers, self.outranked.within(range(self.shards))["row"]["worker"])
+        return workers
+
+    def has_heard_from(self, workers: Iterable[str]) -> bool:
+        keys = self.tables.names.keys_of(workers)
+        return bool(np.isin(self.column("worker"), keys).any()) or not self.outranked.workers.isdisjoint(
+            keys.tolist()
+        )
+
+    def sources_with(self, workers: Iterable[str]) -> list[Source]:
+        """The sources of its reports in which one of these workers ran some rollouts."""
+        names = self.tables.names
+        keys = names.keys_of(workers)
+        return [names.by_key[key] for key in keys[np.isin(keys, self.column("worker"))].tolist()]
+
+    def merge(self, reports: Reports, now: float) -> None:
+        """Rows with no stamps were taken over from an earlier job, and come before all others."""
+        if not reports.rows:
+            return
+        self._settle()  # a tie goes to the first to arrive, which a replay of the log has to reproduce
+        tables, cells = self.tables, _cells_of(reports)
+        rows, seen = cells.view(tables.cell_dtype)["row"], self._own(tables._seen)
+        shards = rows["shard"]
+        if self.generation:
+            is_valid = rows["generation"] >= self._own(tables._floors)[shards]
+            cells, shards = cells[is_valid], shards[is_valid]
+        is_duplicate = seen[shards]
+        if (shards[1:] <= shards[:-1]).any():  # a shard may come twice
+            is_duplicate[np.setdiff1d(np.arange(len(shards)), np.unique(shards, return_index=True)[1])] = True
+        is_new = ~is_duplicate
+        seen[shards[is_new]], self._own(tables._cells)[shards[is_new]] = True, cells[is_new]
+        if self._shortfall:
+            self._weigh(cells[is_new].view(tables.cell_dtype)["row"])
+        duplicates = cells.compress(is_duplicate)
+        if len(
+            duplicates := duplicates.compress(
+                duplicates != self._own(tables._cells).take(shards[is_duplicate])
+            )
+        ):  # few cells differ, if any
+            self._resolve(duplicates)
+        tables._edit += 1
+        tables.count[self.handle] += np.count_nonzero(is_new)
+        tables.edits[self.handle], tables.changed_at[self.handle] = tables._edit, now
+
+    def _settle(self) -> None:
+        """Call before reading or emptying a cell."""
+        if self.handle in self.tables._with_duplicates:
+            self.tables._settle()
+
+    def redo(self, shards: ShardSet, now: float) -> None:
+        tables = self.tables
+        self._settle()
+        self.outranked.before_redo(shards, self._own(tables._cells), self.outdated)
+        self.generation += 1
+        paint(self._own(tables._floors), shards, self.generation)
+        paint(seen := self._own(tables._seen), shards, False)
+        if self._shortfall:
+            self._shortfall.keep_only(seen)
+        tables._edit += 1
+        tables.gate(self.key)["generation"] = self.generation
+        tables.count[self.handle], tables.edits[self.handle] = np.count_nonzero(seen), tables._edit
+        tables.changed_at[self.handle] = now
+
+    def _rows(self, wanted: NDArray[np.bool_] | None = None, part: slice = WHOLE) -> Rows:
+        self._settle()
+        cells, seen = self._own(self.tables._cells)[part], self._own(self.tables._seen)[part]
+        return np.frombuffer(
+            gather(cells, seen if wanted is None else seen & wanted[part]), self.tables.dtype
+        )
+
+    @property
+    def _is_small(self) -> bool:
+        return self.count * self.tables.dtype.itemsize <= values.SLICE_BYTES
+
+    def _pack(self) -> tuple[bytes, NDArray[np.uint64]]:
+        """Its rows, and their distinct workers, found while they are warm. One copy serves a whole close."""
+        if self._packed[0] != self.edit:
+            self._settle()
+            rows = gather(self._own(self.tables._cells), self._own(self.tables._seen))
+            self._packed = self.edit, rows, distinct(np.frombuffer(rows, self.tables.dtype)["worker"])
+        return self._packed[1:]
+
+    @property
+    def _slice_shards(self) -> int:
+        return max(values.SLICE_BYTES // self.tables.dtype.itemsize, 1)
+
+    def slices(self) -> list[slice]:
+        """Its shards, in slices of about `SLICE_BYTES`."""
+        step = self._slice_shards
+        return [slice(start, start + step) for start in range(0, self.shards, step)]
+
+    def row_bytes(self) -> int:
+        """The mean size of its reports with their provenance, from an evenly spaced sample."""
+        names, size = self.tables.names, self.tables.dtype.itemsize
+        if not names.has_extras or not self.count:
+            return size
+        shards = self._own(self.tables._seen).nonzero()[0][:: self.count // values.SAMPLED_SOURCES + 1]
+        keys = self._own(self.tables._cells).take(shards).view(self.tables.cell_dtype)["row"]["worker"]
+        return size + sum(extra_bytes(names.by_key[key]) for key in keys.tolist()) // len(keys)
+
+    def slices_to_copy(self, start: int = 0) -> list[slice]:
+        """Its shards from `start` on, in slices of about `SLICE_BYTES` with their provenance."""
+        step = max(values.SLICE_BYTES // self.row_bytes(), 1)
+        return [slice(at, at + step) for at in range(start, self.shards, step)]
+
+    def copy(
+        self,
+        names: Names,
+        wanted: NDArray[np.bool_] | None = None,
+        part: slice = WHOLE,
+        *,
+        with_outranked: bool = False,
+    ) -> Reports:
+        """Its reports with their stamps, for another replica to merge. The outranked ones come last."""
+        rows = self._rows(wanted, part)
+        stamps = self._own(self.tables._cells).view(self.tables.cell_dtype)["stamp"][rows["shard"]]
+        if with_outranked and self.outranked:
+            outranked = self.outranked.within(range(self.shards)[part])
+            rows = np.frombuffer(rows.tobytes() + outranked["row"].tobytes(), rows.dtype)
+            stamps = np.append(stamps, outranked["stamp"])
+        return reports_of(rows, names, stamps.tobytes())
+
+    def words(self, wanted: NDArray[np.bool_], part: slice = WHOLE) -> NDArray[np.uint64]:
+        """Those shards' reports without their stamps, a row of words for each."""
+        return self._rows(wanted, part).view(np.uint64).reshape(-1, self.tables.dtype.itemsize // 8)
+
+    def checksum(self, wanted: NDArray[np.bool_] | None = None) -> bytes:
+        """A checksum of those shards' reports, to compare with another replica's. It is never stored."""
+        if wanted is not None and not (self._own(self.tables._seen) > wanted).any():
+            wanted = None
+        if wanted is None and self._summed[0] == self.edit:
+            return self._summed[1]
+        total = xxhash.xxh3_128()
+        if wanted is None and self._packed[0] == self.edit:
+            total.update(self._packed[1])
+        else:
+            first, end = 0, self.shards
+            if wanted is not None:  # a recovery asks for one slice at a time
+                first, end = int(wanted.argmax()), wanted.tobytes().rfind(1) + 1
+            for part in self.slices():
+                if first < part.stop and part.start < end:
+                    total.update(self._rows(wanted, part).view(np.uint8).data)
+        if wanted is None:
+            self._summed = self.edit, total.digest()
+        return total.digest()
+
+    @property
+    def has_quick_checksum(self) -> bool:
+        size = self.count * self.tables.dtype.itemsize
+        return size <= SUMMED_SLICES * values.SLICE_BYTES or self._summed[0] == self.edit
+
+    def checksum_in_slices(self) -> Iterator[None]:
+        """Compute `checksum` ahead, yielding now and then. Gives up if the table changes."""
+        edit, total = self.edit, xxhash.xxh3_128()
+        for number, part in enumerate(self.slices()):
+            if not number % SUMMED_SLICES:
+                yield
+                if self.edit != edit:
+                    return
+            total.update(self._rows(None, part).view(np.uint8).data)
+        self._summed = edit, total.digest()
+
+    @property
+    def has_quick_snapshot(self) -> bool:
+        return self._snapshot[0] == self.edit or self._is_small
+
+    def snapshot(self, names: Names, digest: bytes = b"") -> tuple[Reports, bytes]:
+        """The reports that a result would count now, and their digest, which the caller may supply."""
+        if self._snapshot[0] != self.edit:
+            rows, workers = self._pack()
+            reports = Reports(rows, names.of(workers), self.tables.metrics)
+            self._snapshot = self.edit, reports, digest or reports.digest()
+        return self._snapshot[1:]
+
+    def still_has(self, checksum: bytes) -> bool:
+        """Whether that was its last checksum, and it has not changed since."""
+        return self._summed == (self.edit, checksum)
+
+    def snapshot_in_slices(self, names: Names) -> Iterator[None]:
+        """Compute `snapshot` ahead, yielding after each slice. Gives up if the table changes."""
+        self._snapshot, self._packed = _NO_SNAPSHOT, _NOT_PACKED
+        edit, digest, workers = self.edit, hashlib.sha256(), []
+        packed = io.BytesIO(bytes(self.count * self.tables.dtype.itemsize))  # `getvalue` will not copy it
+        for part in self.slices():
+            rows = self._rows(None, part)
+            packed.write(raw := rows.view(np.uint8).data)
+            digest.update(raw)
+            workers.append(distinct(rows["worker"]))
+            yield
+            if self.edit != edit:
+                return
+        keys, named = distinct(np.concatenate(workers)), dict[int, Source]()
+        for start in range(0, len(keys), NAMED_WORKERS):
+            if start:
+                yield
+                if self.edit != edit:
+                    return
+            named |= names.of(keys[start : start + NAMED_WORKERS].copy())
+        reports = Reports(packed.getvalue(), named, self.tables.metrics)
+        self._snapshot = edit, reports, digest.digest()
+
+
+def reports_of(rows: Rows, names: Names, stamps: bytes = b"") -> Reports:
+    packed = rows.base if isinstance(rows.base, bytes) and len(rows.base) == rows.nbytes else rows.tobytes()
+    return Reports(packed, names.of(distinct(rows["worker"])), rows.dtype["values"].shape[0], stamps)
+
+
+def merged(sets: Sequence[Reports], redos: Sequence[RedoDecision] = ()) -> Reports | None:
+    """The sets, merged as a table would. Between reports with no stamps, the earlier set's wins."""
+    by_content = {(one.rows, one.stamps): one for one in sets if one.rows}  # replicas mostly agree
+    if len(sets := list(by_content.values())) < 2:
+        return sets[0] if sets else None
+    dtype, cells = cell_dtype(sets[0].metrics), np.concatenate(list(map(_cells_of, sets)))
+    shards = cells.view(dtype)["row"]["shard"]
+    _, firsts, places = np.unique(shards, return_index=True, return_inverse=True)
+    held, names = cells.take(firsts), {0: ""} | {key: name for one in sets for key, name in one.names.items()}
+    if (differs := cells != held.take(places)).any():
+        bases = (places - shards).compress(differs)
+        resolve(held, dtype, cells.compress(differs), bases, [Outdated.by(redos).knowing(names.get)])
+    rows, stamps = held.view(dtype)["row"], held.view(dtype)["stamp"].tobytes()
+    return Reports(rows.tobytes(), names_of(rows["worker"], names), sets[0].metrics, stamps)

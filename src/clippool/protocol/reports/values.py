@@ -1,0 +1,200 @@
+"""What a job's registers decide, and its reports as replicas hold them. These are stored as they are sent.
+
+Each is a map of named fields, so a later release can add some.
+"""
+
+import hashlib
+from collections.abc import Iterator
+from functools import cache, cached_property
+from itertools import islice
+
+import msgspec
+import numpy as np
+
+from clippool.model.codec import decode_extra
+from clippool.model.job import Job, JobSummary
+from clippool.model.provenance import Source, extra_bytes
+from clippool.model.rows import Rows, report_dtype
+from clippool.model.shardset import ShardSet
+from clippool.model.spec import FORMAT, PLAN_FORMAT, Spec, StoredSpec
+from clippool.protocol.reports.names import names_of
+
+CONFLICTING = 1 << 31  # set in `attempt` once reports of the shard have differed
+SLICE_BYTES = 2**20  # of reports. More are copied, logged and sent in slices, so that no other job waits long
+SAMPLED_SOURCES = 32  # to estimate the size of a set's provenance, which may be a million records
+
+
+@cache
+def row_dtype(metrics: int) -> np.dtype[np.void]:
+    """A packed report, with its source's key in place of its job's."""
+    packed = report_dtype(metrics)
+    return np.dtype([("worker" if name == "job" else name, packed[name]) for name in packed.names or ()])
+
+
+class Reports(msgspec.Struct, frozen=True, gc=False):
+    """At most one report for each shard, in shard order."""
+
+    rows: bytes = b""  # as `row_dtype(metrics)`
+    names: dict[int, Source] = {}  # its rows' sources by key, and perhaps a few others
+    metrics: int = 1
+    stamps: bytes = b""  # uint64, to choose between reports of one attempt; absent once the set is chosen
+
+    @property
+    def array(self) -> Rows:
+        return np.frombuffer(self.rows, row_dtype(self.metrics))
+
+    def digest(self) -> bytes:
+        return hashlib.sha256(self.rows).digest()
+
+    @property
+    def size_bytes(self) -> int:
+        """Of its rows, and by estimate of its provenance."""
+        sampled = sum(map(extra_bytes, islice(self.names.values(), SAMPLED_SOURCES)))
+        return len(self.rows) + sampled * max(len(self.names), SAMPLED_SOURCES) // SAMPLED_SOURCES
+
+    def rows_in(self, size_bytes: int) -> int:
+        """How many of its rows take about so many bytes, with their provenance. At least one."""
+        return max(size_bytes * len(self.array) // (self.size_bytes or 1), 1)
+
+    def piece(self, start: int) -> "Reports":
+        """A slice of its rows from that byte on, with the sources of the rows that end in the slice."""
+        size, is_plain = row_dtype(self.metrics).itemsize, self.size_bytes == len(self.rows)
+        end = start + (SLICE_BYTES if is_plain else self.rows_in(SLICE_BYTES) * size)
+        names = names_of(self.array["worker"][start // size : end // size], self.names)
+        return Reports(self.rows[start:end], names, self.metrics)
+
+    def slices(self) -> "Iterator[Reports]":
+        """Its rows, about `SLICE_BYTES` at a time, with no names or stamps."""
+        size = row_dtype(self.metrics).itemsize
+        for start in range(0, len(self.rows), step := max(SLICE_BYTES // size, 1) * size):
+            yield Reports(self.rows[start : start + step], {}, self.metrics)
+
+
+NO_REPORTS = Reports().digest()
+
+
+class Entry(msgspec.Struct, frozen=True, tag=1):
+    """An accepted job."""
+
+    id: str
+    stored: StoredSpec
+    accepted_ms: int
+    nonce: int  # tells a submitter its own submit from another with the same id
+    owner: str | None = None
+    digest: bytes = NO_REPORTS  # of the reports that it takes over from an earlier job
+    task_code: dict[str, list[str]] = {}  # what the workers of those reports ran
+    taken_over: int = 0  # how many those reports are. 0 before format 4
+    asked_ms: int = 0  # by the `SharedClock`, when its caller was last known to wait. 0 before format 5
+    failed: bytes = b""  # the packed `reruns.FailedShards` of its `from_job`, from format 8 on
+    doubted: tuple[str, ...] = ()  # the workers whose reports were in doubt when it took them over
+
+    @property
+    def spec(self) -> Spec:
+        return self.stored.spec
+
+    @property
+    def stamp_ms(self) -> int:
+        """What orders its submit with the refusals of its id."""
+        return self.asked_ms or self.accepted_ms
+
+
+class RedoDecision(msgspec.Struct, frozen=True, tag=2):
+    """Starts the next generation. With no `request`, it only lifts a seal that proved needless."""
+
+    request: str = ""
+    shards: list[tuple[int, int]] = []  # inclusive ranges, whose reports so far are void
+    workers: list[str] = []  # whose reports those were
+    then: "list[RedoDecision]" = []  # decided with it. Each takes a step of its own, which has no register
+    without: list[str] = []  # the workers that the request named. The job is dealt to them no more
+    kept: int | None = None  # how many reports the job has left. None before format 4
+    packed: bytes = b""  # in place of many `shards`. See `redone`
+    outdates: bool = False  # the earlier reports of `without`. See `duplicates.Outdated`
+    asked_ms: int = 0  # the request's
+    keeps_close: bool = False  # the service asked for it in a held job, which only its team can close
+
+
+class _WithSpec(msgspec.Struct):
+    spec: Spec
+
+
+class Closed(msgspec.Struct, frozen=True, tag=3, dict=True):
+    """A closed job. `body` is served as it is, so later releases never change it."""
+
+    body: bytes  # `Job`, as JSON
+    summary_json: bytes  # `JobSummary`, as JSON
+    digest: bytes  # of the counted reports
+    accepted_ms: int
+    closed_ms: int
+    nonce: int
+    workers: bytes = b""  # for a job with a task: the keys of its counted workers, as ascending uint64
+    format: int = FORMAT  # of the release that accepted it
+    redo_requests: list[str] = []  # of each of the result's `redone`, so that a repeat gets the same answer
+    only_task_code: str = ""  # if all its workers ran the same, which the result then does not show
+    fence_ns: int = 0  # no frame that was sent by then adds a late report to it. See `fences`
+    late_before_ns: int = 0  # it came from a backup, which has a late report with an earlier stamp
+    outdated: dict[
+        int, int
+    ] = {}  # the `generations` of `duplicates.Outdated`, which rank its late reports too
+    is_restored: bool = False  # it came from a backup, so it may have had other late reports
+    failed: bytes | None = None  # see `reruns.failed_at_close`
+
+    @property
+    def job(self) -> Job:
+        return msgspec.json.decode(self.body, type=Job, dec_hook=decode_extra)
+
+    @cached_property
+    def summary(self) -> JobSummary:
+        return msgspec.json.decode(self.summary_json, type=JobSummary)
+
+    @cached_property
+    def spec(self) -> Spec:
+        spec = msgspec.json.decode(self.body, type=_WithSpec).spec
+        return spec if self.format >= PLAN_FORMAT else spec.as_before_plans()
+
+    @property
+    def is_from_backup(self) -> bool:
+        """Release 0.8 marked only the jobs that came with late reports."""
+        return self.is_restored or bool(self.late_before_ns)
+
+    def is_result_of(self, entry: Entry) -> bool:
+        return (self.nonce, self.accepted_ms) == (entry.nonce, entry.accepted_ms)
+
+    @property
+    def counted(self) -> ShardSet:
+        return result.counted if (result := self.job.result) else ShardSet()
+
+
+Decision = Entry | RedoDecision | Closed
+
+
+class Reader(msgspec.Struct, frozen=True):
+    """A token that may not read every job."""
+
+    teams: tuple[str, ...]
+    # By (accepted_ms, key): whether a job is shared with it, whatever its spec says. None if that is unknown.
+    changed: dict[tuple[int, int], bool] | None = None
+
+
+class Search(msgspec.Struct, frozen=True):
+    """Jobs that match every field that is set, newest first by (accepted_ms, key)."""
+
+    limit: int
+    before: tuple[int, int] | None = None  # only those after this (accepted_ms, key) in that order
+    labels: dict[str, str] = {}
+    status: str | None = None
+    since_ms: int | None = None  # of acceptance, inclusive
+    until_ms: int | None = None  # exclusive
+    text: str | None = None  # part of the id, in either case
+    owner: str | None = None
+    worker: int | None = None  # the key of a worker whose reports the job counted
+    reader: Reader | None = None
+
+
+class Listed(msgspec.Struct, frozen=True, array_like=True):
+    accepted_ms: int
+    key: int
+    summary_json: bytes
+
+
+class Unreadable(Exception):
+    """The archive cannot read a job now. The replica abstains on that job until it is repaired."""
