@@ -1,8 +1,6 @@
 """Open bugs in the rule that each rollout's first draw counts, or is shown as lost."""
 
-import asyncio
 import math
-import signal
 
 import pytest
 
@@ -16,7 +14,6 @@ from tests.reducer.staging import run, submit
 from tests.reducer.test_provenance import drawn, send
 from tests.scheduler.agents import AgentFleet, losses_of
 from tests.scheduler.test_first_draws import except_first, redo_worker
-from tests.worker.test_notices import watching
 
 STALE = known("starts are stored only every second or two")
 AGES_S = [5, pytest.param(0.3, marks=STALE)]
@@ -83,14 +80,3 @@ def test_a_generators_shard_counts_though_one_rollout_always_gets_the_declared_s
     fleet = AgentFleet([1] * 3, "generator", lambda _, given, at: (1.0, 9 if given.shard == at == 2 else 1))
     job = fleet.submit(shards=3, rollouts_per_shard=4, rollout_timeout_s=5, score_on_timeout=0)
     assert fleet.run(until=100) and 2 in job.reports
-
-
-@known("asyncio takes both the handler and the wakeup socket")
-def test_a_sigterm_is_noticed_though_the_task_handles_it_on_its_event_loop():
-    async def rollout():
-        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, lambda: None)
-        signal.raise_signal(signal.SIGTERM)
-
-    with watching() as notices:
-        asyncio.run(rollout())
-        assert notices.take()

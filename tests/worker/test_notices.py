@@ -1,5 +1,6 @@
 """A SIGTERM in the task's process is seen before the next score, whoever handles it."""
 
+import asyncio
 import os
 import signal
 from contextlib import contextmanager
@@ -13,12 +14,14 @@ from clippool.worker.notice import Notices
 @contextmanager
 def watching():
     handler, wakeup_fd = signal.getsignal(signal.SIGTERM), signal.set_wakeup_fd(-1)
+    set_handler = signal.signal
     with patch.object(os, "register_at_fork"):
         notices = Notices(lambda: None)
     with notices._reader, notices._writer:
         try:
             yield notices
         finally:
+            signal.signal = set_handler
             signal.signal(signal.SIGTERM, handler)
             signal.set_wakeup_fd(wakeup_fd)
 
@@ -33,3 +36,15 @@ def test_a_sigterm_is_noticed(team_takes):
         assert not notices.take()
         signal.raise_signal(signal.SIGTERM)
         assert notices.take() and not notices.take()
+
+
+def test_a_sigterm_is_noticed_though_the_task_handles_it_on_its_event_loop():
+    async def rollout():
+        handled = asyncio.Event()
+        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, handled.set)
+        signal.raise_signal(signal.SIGTERM)
+        assert notices.take()
+        await handled.wait()
+
+    with watching() as notices:
+        asyncio.run(rollout())

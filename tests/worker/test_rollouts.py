@@ -22,6 +22,8 @@ TASKS_MEET, THREADS_MEET = asyncio.Barrier(AT_ONCE), threading.Barrier(50)
 @clippool.rollout
 def echoes(rollout):
     assert (rollout.job, rollout.name, rollout.params) == ("j", "task-a", {"x": 1})
+    if rollout.index == 2:
+        rollout.set_uri(Path("logs", "2.json"))
     return {"index": rollout.index, "seed": rollout.seed} if rollout.index != 3 else None
 
 
@@ -66,6 +68,7 @@ def test_a_rollout_function_runs_just_its_range(concurrency):
         assert (await slot.outcome(id)).error == ""
         seeds = rollout_seeds(1, 0, 8)
         assert [draw.scores for draw in slot.draws(id)] == [(seeds[2], 2), (None, None), (seeds[4], 4)]
+        assert [draw.uri for draw in slot.draws(id)] == ["logs/2.json", "", ""]
 
     with_slot(f"{__name__}:echoes", scenario, concurrency)
 

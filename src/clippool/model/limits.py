@@ -5,6 +5,7 @@ MAX_DEADLINE_S = 366 * 86_400
 MAX_ESTIMATE = 1e50
 MAX_ATTEMPT = 2**31 - 1
 MAX_WORKER_CHARS = 128
+MAX_URI_CHARS = 2048  # of a rollout's transcript
 MAX_OTHER_WORKERS = 5_000  # of one report
 MAX_PROVENANCE_BYTES = 1024 * 1024  # of one report: about 85,000 timed draws of one metric, or 21,000 lost
 MAX_JOB_DRAWS_BYTES = 256 * 1024 * 1024  # of all its draws' lengths and scores: 22 million of one metric

@@ -2,9 +2,12 @@
 
 import functools
 import inspect
+import os
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, TypeVar, cast
+
+from clippool.model.uri import checked_uri
 
 Function = TypeVar("Function", bound=Callable[..., Any])
 
@@ -37,6 +40,11 @@ class Rollout:
     seed: int
     params: Any
     attempt: int = 0
+    uri: str = field(default="", init=False, compare=False)
+
+    def set_uri(self, uri: str | os.PathLike[str] | None) -> None:
+        """Say where this run's transcript is. The last one given is saved with the scores."""
+        object.__setattr__(self, "uri", checked_uri(uri))
 
 
 def rollout(function: Function) -> Function:

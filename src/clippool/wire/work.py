@@ -82,11 +82,15 @@ class Assignment(Struct, omit_defaults=True, gc=False):
 
 
 class Draw(Struct, frozen=True, omit_defaults=True, gc=False):
-    """One finished run of one rollout. `scores` are in the order of the assignment's `metrics`."""
+    """One finished run of one rollout. `scores` are in the order of the assignment's `metrics`.
+
+    `uri` is the team's text for where the run's transcript is, or empty.
+    """
 
     rollout: Count
     seconds: Seconds
     scores: Annotated[tuple[float | None, ...], Meta(max_length=limits.MAX_METRICS)]
+    uri: Annotated[str, Meta(max_length=limits.MAX_URI_CHARS)] = ""
 
 
 class Record(Struct, frozen=True, omit_defaults=True, gc=False):

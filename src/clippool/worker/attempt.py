@@ -1,5 +1,6 @@
 """An attempt as its worker knows it, from its assignment until the scheduler needs it no more."""
 
+import itertools
 import math
 from typing import Literal
 
@@ -21,6 +22,20 @@ UNSTARTED = Outcome(error="no slot was free")
 PREEMPTED = Outcome(error="the worker was told to stop", cause="preempted")
 
 _NO_PARAMS = msgspec.Raw(b"null")
+_DRAW_BYTES = 128  # about the most that a draw with no `uri` takes
+
+
+def room_for(draw: Draw) -> int:
+    """How many plain draws' room it takes in a message."""
+    return 1 + len(draw.uri.encode()) // _DRAW_BYTES
+
+
+def _first_of(draws: list[Draw], room: int) -> list[Draw]:
+    """Those that fill the room. The last may overflow it, so that a message never goes empty."""
+    for count, taken in enumerate(itertools.accumulate(map(room_for, draws)), 1):
+        if taken >= room:
+            return draws[:count]
+    return draws
 
 
 class Attempt:
@@ -68,8 +83,8 @@ class Attempt:
         started = self.given.rollouts if self.started is None else self.started
         return self.stepped_at + self.given.timeout_s * max(started - self.steps, 1)
 
-    def news(self, now: float, have: int, most_draws: int) -> News:
-        """The attempt's status, with its draws from rollout `have` on."""
+    def news(self, now: float, have: int, room: int) -> News:
+        """The attempt's status, with its draws from rollout `have` on, as far as there is `room`."""
         given, outcome, until = self.given, self.outcome, min(now, self.stopped_at)
         news = News(
             *self.key,
@@ -77,7 +92,7 @@ class Attempt:
             "running",
             self.steps,
             round(until - self.began_at, 6),
-            draws=self.draws[have - given.first : have - given.first + most_draws],
+            draws=_first_of(self.draws[have - given.first : have - given.first + room], room),
             started=self.started,
             age_s=round(until - self.stepped_at, 6),
             first=given.first,

@@ -56,11 +56,11 @@ class Cursor:
         self._is_in_step &= self._seeds_read <= self.position + 1
         return None if self._started == before else self.progress()
 
-    def add(self, scores: Scores, now: float) -> Progress | None:
+    def add(self, scores: Scores, now: float, uri: str = "") -> Progress | None:
         """Take the next rollout's scores. Unless `is_done`, that starts the one after it."""
         if self.position >= MAX_ROLLOUTS:
             raise Invalid(f"a shard may have at most {MAX_ROLLOUTS:,} scores")
-        draw = Draw(self.position, round(now - self._since, 6), scores)
+        draw = Draw(self.position, round(now - self._since, 6), scores, uri)
         self._scores.append(scores)
         self.position, self._since = self.position + 1, now
         self._is_in_step &= self._seeds_read == self.position

@@ -48,6 +48,7 @@ class Run:
         self._params = (_shared_params if self.form == "rollout" else json.loads)(bytes(self._given.params))
         self._given.params = type(self._given.params)()
         self.cursor = Cursor(start, self.form, time.monotonic())
+        self._rollout: Rollout | None = None  # that a rollout function is running
         self.lock = threading.RLock()
         self.is_stopped = self._has_ended = False
         self.interrupt: Callable[[], object] | None = None  # set while the team's code runs
@@ -57,7 +58,10 @@ class Run:
         while not (self.cursor.is_done or self.is_stopped):
             index = self.cursor.position
             [seed] = rollout_seeds(given.seed, given.shard, given.rollouts, [index])
-            yield Rollout(given.job, given.shard, index, given.name, seed, self._params, given.attempt)
+            self._rollout = Rollout(
+                given.job, given.shard, index, given.name, seed, self._params, given.attempt
+            )
+            yield self._rollout
 
     def shard(self) -> Shard:
         given = self._given
@@ -67,7 +71,8 @@ class Run:
 
     def add(self, score: Any) -> None:
         if not self.is_stopped:
-            self._tell(self.cursor.add, scores_of(score, self._given.metrics), time.monotonic())
+            uri = self._rollout.uri if self._rollout else ""
+            self._tell(self.cursor.add, scores_of(score, self._given.metrics), time.monotonic(), uri)
 
     def trim(self, end: int) -> None:
         self._tell(self.cursor.trim, end)

@@ -6,7 +6,7 @@ import math
 from collections.abc import Iterator
 
 from clippool.wire.work import MAX_BEAT_S, Fragment, Mailbox, News, Order, Tell, WorkerInfo
-from clippool.worker.attempt import Attempt
+from clippool.worker.attempt import Attempt, room_for
 
 RESEND_S = 0.25
 GATHER_S = 0.005  # news waits this long, so that a request for work can carry it
@@ -86,11 +86,11 @@ class Uplink:
 
     def tell(self, now: float, wants: int, free: int, is_leaving: bool) -> Tell:
         self.told, room = [], MAX_DRAWS
-        while self._next_due() <= now + EARLY_S and len(self.told) < MAX_NEWS and room:
+        while self._next_due() <= now + EARLY_S and len(self.told) < MAX_NEWS and room > 0:
             attempt = self.attempts[heapq.heappop(self._due)[1]]
             attempt.due_at, attempt.told_at = math.inf, now
             self.told.append((attempt, news := attempt.news(now, attempt.have, room)))
-            room -= len(news.draws)
+            room -= sum(map(room_for, news.draws))
         fragments, self._fragments, self._fragment_bytes = self._fragments, [], 0
         self._beat_at = now + MAX_BEAT_S * (1 if self.attempts or wants else 2)
         self.unanswered_since = min(self.unanswered_since, now)
@@ -164,8 +164,9 @@ class ParityGroup:
         for attempt in self.attempts.values():
             if attempt.share_at <= now and attempt.given.parity:
                 start = max(attempt.shared, attempt.have)
-                yield attempt.news(now, start, self.MAX_DRAWS), attempt.given.parity
-                if start + self.MAX_DRAWS < attempt.drawn:
-                    attempt.shared = start + self.MAX_DRAWS
+                news = attempt.news(now, start, self.MAX_DRAWS)
+                yield news, attempt.given.parity
+                if start + len(news.draws) < attempt.drawn:
+                    attempt.shared = start + len(news.draws)
                 else:
                     attempt.shared, attempt.share_at = attempt.given.first, now + MAX_BEAT_S - RESEND_S
