@@ -56,7 +56,7 @@ RETRIED = LostDraw(EVERY_ROLLOUT, "retried")
 class Provenance(msgspec.Struct, frozen=True, omit_defaults=True, gc=False, cache_hash=True):
     """What a stored report's `worker` key stands for, when that is more than one worker's name."""
 
-    worker: str  # the shard was dealt to this one, and the estimator charges the report to it
+    worker: str  # the shard was dealt to this one, or it ran the lowest-numbered rollout that counts
     others: tuple[str, ...] = ()  # ran some of its rollouts, so a redo of any of them voids the report too
     token: str = ""  # the name of the token that sent it
     # In the order of their starts. None if the sender did not say, and empty if it says that none was lost.
@@ -65,6 +65,10 @@ class Provenance(msgspec.Struct, frozen=True, omit_defaults=True, gc=False, cach
     scores: bytes = b""  # a little-endian float64 for each rollout and metric, by sorted name, or NaN
     # The team of `worker` and of each of `others`, or "" for a shared worker. Only a scheduler may say.
     teams: tuple[str, ...] = ()
+    # A little-endian uint32 for each rollout of `scores`: its worker's index in `(worker, *others)`, or 0 if
+    # it has none. Empty if `worker` ran them all, or if the sender did not say who ran which.
+    ran_by: bytes = b""
+    uri: str = ""  # of a single rollout's transcript. It is the user's text, and is never opened
 
 
 # What a stored report's `worker` key stands for. A plain name is a worker's, and "" is an anonymous one.
@@ -136,7 +140,7 @@ def extra_bytes(source: Source) -> int:
     """About how much room it takes beyond the names of its worker and token, which many reports share."""
     if isinstance(source, str):
         return 0
-    size = len(source.seconds) + len(source.scores)
+    size = len(source.seconds) + len(source.scores) + len(source.ran_by) + len(source.uri)
     if source.lost:
         size += _LOST_DRAW_BYTES * len(source.lost)
     if source.others:
@@ -148,12 +152,13 @@ def fitted(source: S, shards: int = 1) -> S:
     """The source within the limits for a job of so many shards. It may widen an interval, but hides no loss.
 
     The job's limit ignores `lost`, so that losses do not decide whether a shard's lengths are kept.
+    A report that is folded from stored rollouts needs no fitting, since the limit on those bounds its size.
     """
     if isinstance(source, str):
         return source
     is_over_share = len(source.seconds) + len(source.scores) > limits.MAX_JOB_DRAWS_BYTES // shards
     if is_over_share or extra_bytes(source) > limits.MAX_PROVENANCE_BYTES:
-        source = replace(source, seconds=b"", scores=b"")
+        source = replace(source, seconds=b"", scores=b"", ran_by=b"")
     if source.lost and extra_bytes(source) > limits.MAX_PROVENANCE_BYTES:
         source = replace(source, lost=(RETRIED,))
     return source
@@ -165,6 +170,8 @@ def check_provenance(provenance: Provenance, metrics: int = 1) -> None:
         raise Invalid(f"a worker's name may have {limits.MAX_WORKER_CHARS} characters")
     if len(provenance.others) > limits.MAX_OTHER_WORKERS:
         raise Invalid(f"others may name {limits.MAX_OTHER_WORKERS:,} workers")
+    if len(provenance.uri) > limits.MAX_URI_CHARS:
+        raise Invalid(f"a uri may have {limits.MAX_URI_CHARS:,} characters")
     for draw in provenance.lost or ():
         if not EVERY_ROLLOUT <= draw.rollout <= limits.MAX_UNSCORED:
             raise Invalid(
@@ -181,6 +188,25 @@ def check_provenance(provenance: Provenance, metrics: int = 1) -> None:
         raise Invalid(f"seconds must say how long each draw ran, not {bad[0]}")
     if bad := [score for score in scores if abs(score) >= limits.MAX_ESTIMATE]:
         raise Invalid(f"scores must be finite and under 1e50 in size, not {bad[0]}")
+    if provenance.ran_by and (
+        len(provenance.ran_by) * metrics != 4 * len(scores)
+        or max(unpack_ran_by(provenance.ran_by)) > len(provenance.others)
+    ):
+        raise Invalid("ran_by must give the index of one of the report's workers for each of its scores")
+
+
+def pack_ran_by(indexes: Iterable[int]) -> bytes:
+    """Packs `Provenance.ran_by`.
+
+    >>> unpack_ran_by(pack_ran_by([0, 2, 1])), pack_ran_by([0, 0, 0])
+    ((0, 2, 1), b'')
+    """
+    packed = array("I", indexes)
+    return packed.tobytes() if any(packed) else b""
+
+
+def unpack_ran_by(ran_by: bytes) -> tuple[int, ...]:
+    return tuple(array("I", ran_by))
 
 
 def pack_seconds(seconds: Iterable[float | None]) -> bytes:

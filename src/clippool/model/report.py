@@ -10,7 +10,15 @@ import msgspec
 
 from clippool.model import limits
 from clippool.model.errors import Invalid
-from clippool.model.provenance import LostDraw, Numbers, Provenance, RolloutScores, pack_scores, pack_seconds
+from clippool.model.provenance import (
+    LostDraw,
+    Numbers,
+    Provenance,
+    RolloutScores,
+    pack_ran_by,
+    pack_scores,
+    pack_seconds,
+)
 
 # Version 1: job key, shard, attempt, estimate, precision (inf: no spread), n
 PACKED = struct.Struct("<QIIddd")
@@ -71,6 +79,7 @@ class CountedReport(msgspec.Struct, frozen=True, omit_defaults=True):
     lost: tuple[LostDraw, ...] | None = None
     seconds: Numbers | None = None
     scores: RolloutScores | None = None
+    ran_by: tuple[int, ...] = ()  # for each rollout, its worker's index in `(worker, *others)`
 
     @property
     def provenance(self) -> Provenance | None:
@@ -78,7 +87,8 @@ class CountedReport(msgspec.Struct, frozen=True, omit_defaults=True):
         if self.lost is None and not (self.others or self.token or self.seconds or self.scores):
             return None
         seconds, scores = pack_seconds(self.seconds or ()), pack_scores(self.scores or ())
-        return Provenance(self.worker, self.others, self.token, self.lost, seconds, scores)
+        ran_by = pack_ran_by(self.ran_by)
+        return Provenance(self.worker, self.others, self.token, self.lost, seconds, scores, ran_by=ran_by)
 
 
 class CountedReports(msgspec.Struct, frozen=True):

@@ -6,7 +6,14 @@ from collections.abc import Iterator
 from typing import Any, Literal
 
 from clippool.model.job import Failure, Job, Result
-from clippool.model.provenance import EVERY_ROLLOUT, Source, unpack_scores, unpack_seconds, worker_of
+from clippool.model.provenance import (
+    EVERY_ROLLOUT,
+    Source,
+    unpack_ran_by,
+    unpack_scores,
+    unpack_seconds,
+    worker_of,
+)
 from clippool.model.report import CountedReport, Measure
 from clippool.model.result import GroupResult, MetricResult, Redone
 from clippool.model.spec import Spec
@@ -45,7 +52,7 @@ def _provenance_fields(source: Source, metrics: tuple[str, ...]) -> tuple[Any, .
         return ()
     seconds = unpack_seconds(source.seconds) if source.seconds else None
     scores = unpack_scores(source.scores, metrics) if source.scores else None
-    return source.others, source.token, source.lost, seconds, scores
+    return source.others, source.token, source.lost, seconds, scores, unpack_ran_by(source.ran_by)
 
 
 def _measure(estimate: float, precision: float, n: float) -> Measure:
