@@ -13,6 +13,7 @@ from clippool.dispatch.verdicts import Verdicts
 from clippool.model.note import Note
 from clippool.model.provenance import Source
 from clippool.model.report import Refusal
+from clippool.model.rollouts import ReportedRollout
 from clippool.model.rows import Rows
 from clippool.model.spec import Spec
 from clippool.record.doubts import Doubts
@@ -26,10 +27,14 @@ class OpenJob(msgspec.Struct, frozen=True):
     generation: int = 0
     taken_over: int = 0  # reports, from an earlier job
     doubted: tuple[str, ...] = ()  # the workers of those reports that were in doubt
+    takes_rollouts: bool = False  # singly. If not, its shards are saved whole
 
 
 class SoFar(NamedTuple):
-    """A quorum's view of an open job: every saved report that is not void, by its shard and its worker."""
+    """A quorum's view of an open job: every saved report that is not void, by its shard and its worker.
+
+    A shard whose rollouts were all saved singly is there too, folded into a report, unless none has a score.
+    """
 
     generation: int
     shards: Sequence[int]
@@ -38,6 +43,8 @@ class SoFar(NamedTuple):
     without: Sequence[str] = ()  # the workers that the job's team named in a redo
     rows: Rows | None = None  # each one's `worker` is the key of its name in `workers`
     sources: Sequence[Source] = ()
+    # Those saved singly for the other shards, in order, each with all its lost draws. Some are only pending.
+    rollouts: Sequence[ReportedRollout] = ()
 
 
 class FleetView(msgspec.Struct, frozen=True):
@@ -104,6 +111,12 @@ class SchedulingPort(Protocol):
 
         Rows are packed in version 2, with all of the job's metrics. `unavailable` is raised, never returned,
         and only once the other reports are settled.
+        """
+
+    async def save_rollouts(self, rollouts: Sequence[ReportedRollout]) -> list[Refusal]:
+        """Save single rollouts of any jobs that take them. Each is on a quorum, unless it is refused.
+
+        One job's trouble holds up no other, so `unavailable` may be returned. Send those rollouts again.
         """
 
     async def note(self, job: str, note: Note) -> None:

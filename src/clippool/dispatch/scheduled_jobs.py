@@ -20,6 +20,7 @@ from clippool.model.note import Note
 from clippool.model.provenance import Source, fitted, worker_of
 from clippool.model.ranges import ranges_of
 from clippool.model.report import Refusal, packed
+from clippool.model.rollouts import ReportedRollout
 from clippool.model.spec import Spec, key_of
 from clippool.protocol.job.comparing import from_bitmap
 from clippool.protocol.job.outcome import redone
@@ -252,6 +253,9 @@ class ScheduledJobs:
             if refusal.code == "unavailable":
                 raise Unavailable(refusal.detail)
         return sorted(refused, key=lambda refusal: refusal.index)
+
+    async def save_rollouts(self, rollouts: Sequence[ReportedRollout]) -> list[Refusal]:
+        raise Unavailable("no job takes single rollouts yet")
 
     async def note(self, job: str, note: Note) -> None:
         found = await self._jobs.find(job)
