@@ -34,6 +34,7 @@ def init(
     nodes: Nodes = None,
     port: Annotated[int, typer.Option(help=PORT_HELP)] = 7400,
     hosts: Annotated[str | None, typer.Option(help="Names or IP addresses, comma-separated.")] = None,
+    zones: Annotated[str | None, typer.Option(help="Each node's zone, such as a,a,b,b,c,c.")] = None,
     reducers: Reducers = None,
     ledger_members: Annotated[int, typer.Option(help="And replicas: 3 outlast one lost node, 5 two.")] = 3,
     as_json: AsJson = False,
@@ -41,8 +42,16 @@ def init(
     """Write a new cluster's config, tokens and certificates."""
     from clippool.node import config
 
+    listed = None if zones is None else [zone.strip() for zone in zones.split(",")]
+    if listed and nodes is None and hosts is None:
+        nodes = max(len(listed), config.MIN_NODES)
     made = config.create(
-        folder, _hosts(nodes, hosts), port=port, reducers=reducers, ledger_members=ledger_members
+        folder,
+        _hosts(nodes, hosts),
+        port=port,
+        reducers=reducers,
+        ledger_members=ledger_members,
+        zones=listed,
     )
     if as_json:
         print(json.dumps(_summary(made)))

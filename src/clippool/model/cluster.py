@@ -26,6 +26,7 @@ class Node(msgspec.Struct, frozen=True, kw_only=True):
     reducers: int
     ledger: bool
     draining: bool = False
+    zone: str = ""  # the nodes of a zone may fail together. Empty in a cluster without zones
 
     @property
     def ledger_client_port(self) -> int:

@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Literal, TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
 from clippool.model.cluster import (
     MAX_REDUCERS_PER_NODE,
@@ -22,6 +23,7 @@ from clippool.model.cluster import (
 )
 from clippool.model.errors import Conflict, Invalid, NotFound
 from clippool.model.files import make_folder, write_whole
+from clippool.protocol.placement.zones import spread, why_no_room
 
 DEFAULT_PORT = 7400
 MIN_NODES = 3
@@ -30,6 +32,7 @@ MAX_DEFAULT_REDUCERS = 4
 LEDGER_SIZES = (3, 5)
 
 _NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9_-]{0,31}")
+_ZONE = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,62}")
 _HOST_NAME = re.compile(r"[A-Za-z0-9_][A-Za-z0-9._-]{0,252}")
 
 T = TypeVar("T")
@@ -137,8 +140,13 @@ def create(
     reducers: int | None = None,
     ledger_members: int = 3,
     tuning: Tuning | None = None,
+    zones: Sequence[str] | None = None,
 ) -> Config:
-    """One node for each entry of `hosts`. Nodes that share a host take consecutive blocks of ports."""
+    """One node for each entry of `hosts`, and of `zones` if given.
+
+    Nodes that share a host take consecutive blocks of ports. The ledger's members are the earliest nodes that
+    keep the rule on zones.
+    """
     from clippool.node import certificates
 
     folder = folder.resolve()
@@ -148,17 +156,24 @@ def create(
         raise Invalid(f"a cluster needs at least {MIN_NODES} nodes, not {len(hosts)}")
     if ledger_members not in LEDGER_SIZES or ledger_members > len(hosts):
         raise Invalid(f"the ledger has 3 or 5 members, each on its own node, not {ledger_members}")
+    if zones is not None and len(zones) != len(hosts):
+        raise Invalid(f"give one zone for each of the {len(hosts)} nodes, not {len(zones)}")
+    for zone in zones or ():
+        check_zone(zone)
     tls = not all(map(is_loopback, hosts))
     if reducers is None:
         reducers = default_reducers(max(map(hosts.count, hosts)))
     nodes: list[Node] = []
     for at, host in enumerate(hosts):
         first_port = port + PORTS_PER_NODE * hosts[:at].count(host)
-        node = Node(
-            name=f"n{at + 1}", host=host, port=first_port, reducers=reducers, ledger=at < ledger_members
-        )
+        zone = zones[at] if zones else ""
+        node = Node(name=f"n{at + 1}", host=host, port=first_port, reducers=reducers, ledger=False, zone=zone)
         check_node(node, nodes, tls)
         nodes.append(node)
+    if reason := why_no_room(nodes, ledger_members):
+        raise Invalid(reason)
+    members = spread(nodes, ledger_members)
+    nodes = [replace(node, ledger=node in members) for node in nodes]
     settings = Settings(id=secrets.token_hex(8), tls=tls, nodes=nodes, tuning=tuning or Tuning())
     tokens = {role: f"{role}-{secrets.token_urlsafe(24)}" for role in UNNAMED_ROLES}
     config = Config(folder, settings, Secrets(secret=secrets.token_urlsafe(32), tokens=tokens))
@@ -173,11 +188,18 @@ def create(
         raise Invalid(f"cannot write to {folder}: {error.strerror}") from None
 
 
+def check_zone(zone: str) -> None:
+    if not _ZONE.fullmatch(zone):
+        raise Invalid(f"a zone's name is 1 to 63 letters, digits, dots, - and _, not {zone!r}")
+
+
 def check_node(node: Node, others: Sequence[Node], tls: bool) -> None:
     if not _NAME.fullmatch(node.name):
         raise Invalid(f"a node's name is 1 to 32 letters, digits, - and _, not {node.name!r}")
     if not (_HOST_NAME.fullmatch(node.host) or _address(node.host)) or node.host in ("0.0.0.0", "::"):
         raise Invalid(f"{node.host!r} is not a machine's name or IP address (give no scheme or port)")
+    if node.zone:
+        check_zone(node.zone)
     if not tls and not is_loopback(node.host):
         raise Invalid(f"{node.host} is not a loopback address, and this cluster serves clients without TLS")
     if not 1 <= node.reducers <= MAX_REDUCERS_PER_NODE:

@@ -35,6 +35,8 @@ class LocalCluster:
     A folder that already holds a cluster is reused. `hosts` replaces `nodes`; `prefix(name)` goes before that
     node's command, such as `ip netns exec ...`, and must exec it. A node logs to `log_path(name)`, and stops
     when the thread that started it ends, so start nodes from a thread that lasts.
+
+    `zones` has one name for each node, and replaces `nodes` too: "aabbcc" makes six nodes in three zones.
     """
 
     def __init__(
@@ -47,6 +49,7 @@ class LocalCluster:
         hosts: Sequence[str] | None = None,
         prefix: Callable[[str], Sequence[str]] = lambda name: (),
         ledger_members: int = 3,
+        zones: Sequence[str] | None = None,
     ) -> None:
         self.dir = Path(dir).resolve()
         self._prefix = prefix
@@ -56,9 +59,15 @@ class LocalCluster:
             self._reservation = reserve_block_of(self.config.nodes[0].port)
         else:
             port, self._reservation = reserve_free_block()
-            hosts = hosts or [LOOPBACK] * nodes
+            hosts = hosts or [LOOPBACK] * (len(zones) if zones else nodes)
             config.create(
-                self.dir, hosts, port=port, reducers=reducers, ledger_members=ledger_members, tuning=tuning
+                self.dir,
+                hosts,
+                port=port,
+                reducers=reducers,
+                ledger_members=ledger_members,
+                tuning=tuning,
+                zones=zones,
             )
 
     def __enter__(self) -> Self:
@@ -104,6 +113,9 @@ class LocalCluster:
     def tokens(self) -> dict[str, str]:
         """By role."""
         return {str(role): token for role, token in self.config.secrets.tokens.items()}
+
+    def names_in(self, zone: str) -> list[str]:
+        return [node.name for node in self.config.nodes if node.zone == zone]
 
     def url(self, name: str) -> str:
         return self.config.url(self.config.node(name))
