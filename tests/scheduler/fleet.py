@@ -15,6 +15,7 @@ from clippool.model.note import Note
 from clippool.model.provenance import workers_of
 from clippool.model.report import Refusal
 from clippool.model.spec import Spec, key_of
+from clippool.scheduler.jobs import saving
 from clippool.scheduler.jobs.outbox import Read, RedoShards, RedoWorkers, Save
 from clippool.scheduler.messages import FIRST_TRIAL
 from clippool.scheduler.task import LISTEN_S, TaskScheduler
@@ -237,16 +238,16 @@ class Fleet:
         if replicas.closed_at is not None:
             pass
         elif now < replicas.down_until:
-            scheduler.failed(job, step, now)
+            job.outbox.failed(step, now)
         elif isinstance(step, Save):
             if step.note:
                 replicas.rollouts_run = max([replicas.rollouts_run, *step.note.rollouts_run.values()])
-            scheduler.saved(job, step, replicas.save(step.reports), now)
+            saving.saved(job, step, replicas.save(step.reports), now)
         elif isinstance(step, Read):
             sources = [report.source for report in replicas.reports.values()]
             rows = replicas.rows()
             age_s = now - replicas.accepted_at - replicas.outage_s
-            scheduler.read(job, replicas.generation, list(replicas.reports), sources, age_s, now, rows)
+            saving.read(job, replicas.generation, list(replicas.reports), sources, age_s, now, rows)
         else:
             if isinstance(step, RedoWorkers):
                 names = set(step.workers)
@@ -266,7 +267,8 @@ class Fleet:
                 replicas.unvouched.update(step.unvouched_workers)
             else:
                 replicas.map_ended = True
-            scheduler.done(job, now)
+            job.outbox.done()
+        scheduler.stepped(job, now)
         needed = replicas.spec.min_shards if replicas.map_ended else replicas.spec.shards
         if replicas.closed_at is None and len(replicas.reports) >= needed:
             replicas.closed_at = now

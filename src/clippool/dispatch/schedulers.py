@@ -6,12 +6,10 @@ import math
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
-from itertools import chain
 from random import Random
 
-from msgspec.structs import replace
-
 from clippool.dispatch.port import FleetView, OpenJob, SchedulingPort
+from clippool.dispatch.saving import take_step
 from clippool.dispatch.verdicts import Verdicts
 from clippool.model.errors import (
     ClippoolError,
@@ -23,15 +21,11 @@ from clippool.model.errors import (
     Unavailable,
 )
 from clippool.model.fleet import WorkerStatus
-from clippool.model.note import Note
-from clippool.model.report import packed
 from clippool.model.spec import key_of
-from clippool.protocol.job.verdicts import OWN_REDO, redo_request
-from clippool.protocol.reports.reruns import FailedShards
 from clippool.scheduler import tickets
 from clippool.scheduler.identities import subject_of
 from clippool.scheduler.jobs.job import TaskJob
-from clippool.scheduler.jobs.outbox import EndMap, Read, RedoShards, RedoWorkers, Save, Step
+from clippool.scheduler.jobs.outbox import Step
 from clippool.scheduler.messages import Eligibility
 from clippool.scheduler.task import LISTEN_S, TICK_S, TaskScheduler
 from clippool.wire.work import Assignment, Mailbox, Order, Tell, WorkerInfo
@@ -207,40 +201,10 @@ class Schedulers:
         self._is_ticking = False
 
     async def _take_step(self, task: _Task, job: TaskJob, step: Step) -> None:
-        port, scheduler = self._port, task.scheduler
         try:
             async with self._steps_at_once:
-                if isinstance(step, Save):
-                    saving = port.save(job.id, [each.source for each in step.reports], _rows(job, step))
-                    if step.note:
-                        _, refused = await asyncio.gather(
-                            port.note(job.id, _with_begun(step.note, job)), saving
-                        )
-                    else:
-                        refused = await saving
-                    if any(refusal.code in ("closed", "unknown_job") for refusal in refused):
-                        raise Conflict("it has closed")
-                    scheduler.saved(job, step, refused, port.now())
-                elif isinstance(step, Read):
-                    seen = await port.so_far(job.id)
-                    job.keep_out(seen.without)
-                    scheduler.read(
-                        job, seen.generation, seen.shards, seen.sources, seen.age_s, port.now(), seen.rows
-                    )
-                elif isinstance(step, RedoShards):
-                    await port.redo(job.id, [], f"{OWN_REDO}not seeded {job.generation}", step.shards)
-                    scheduler.done(job, port.now())
-                elif isinstance(step, RedoWorkers):
-                    await port.redo(
-                        job.id, step.workers, redo_request(job.generation, is_verdict=step.is_verdict)
-                    )
-                    scheduler.done(job, port.now())
-                else:
-                    ended = Note(map_ended=True, generation=job.generation)
-                    await port.note(job.id, ended if isinstance(step, EndMap) else _with_begun(step, job))
-                    scheduler.done(job, port.now())
-        except Unavailable:
-            scheduler.failed(job, step, port.now())
+                await take_step(self._port, job, step)
+            task.scheduler.stepped(job, self._port.now())
         except (Conflict, NotFound):
             self.on_closed(job.id)
         self._act_soon(task)
@@ -353,23 +317,3 @@ def _records_key(task: _Task) -> str:
 
 def _roll_key(task: _Task) -> str:
     return f"roll/{key_of(task.name):016x}"
-
-
-def _with_begun(note: Note, job: TaskJob) -> Note:
-    """A count of rollouts goes with the shards that have begun and have no report yet.
-
-    If the job closes without one of them, its draws are lost, and a `from_job`'s rerun stands in for them.
-    """
-    if not note.rollouts_run:
-        return note
-    begun, shards = FailedShards(), chain(job.shards.open.values(), job.shards.spent.values())
-    begun.add(shard.index for shard in shards if shard.attempts or shard.earlier_losses)
-    return replace(note, failed=begun.packed)
-
-
-def _rows(job: TaskJob, save: Save) -> bytes:
-    pack = packed(max(len(job.metrics), 1)).pack
-    return b"".join(
-        pack(job.key, each.shard, each.attempt, each.generation, each.unscored, 0, *each.values)
-        for each in save.reports
-    )

@@ -2,15 +2,11 @@
 
 import math
 from collections import OrderedDict
-from collections.abc import Hashable, Iterable, Iterator, Sequence
+from collections.abc import Hashable, Iterable, Iterator
 from functools import cache
 from random import Random
 
-from clippool.model import limits
 from clippool.model.fleet import Exhibit, Verdict
-from clippool.model.provenance import Source
-from clippool.model.report import Refusal
-from clippool.model.rows import Rows
 from clippool.model.spec import Spec
 from clippool.model.tokens import may_report
 from clippool.record.doubts import Doubts
@@ -21,7 +17,7 @@ from clippool.scheduler.identities import id_of
 from clippool.scheduler.jobs.dealing import Dealt
 from clippool.scheduler.jobs.hearing import RESEND_S, Reply, hear
 from clippool.scheduler.jobs.job import TaskJob
-from clippool.scheduler.jobs.outbox import Save, Step
+from clippool.scheduler.jobs.outbox import Step
 from clippool.scheduler.jobs.parity import Assemblies
 from clippool.scheduler.jobs.state import why_unfit
 from clippool.scheduler.messages import (
@@ -48,7 +44,6 @@ FLUSH_S = 0.1  # no slot waits for a save, and a batch costs about as much as on
 MATCH_S = 0.1
 FIRST_RECHECK_S, MAX_RECHECK_S = 2.0, 60.0
 MAX_HOLD_SHARDS = 300  # for each worker of the fleet
-MAX_HOLD = 0.5  # of the deadline
 ROLL_S = 30.0  # by then every open job has been announced
 BACKLOG_JOBS = 3
 MAX_CLOSED_JOBS = 10_000
@@ -475,7 +470,7 @@ class TaskScheduler:
                     self._changed(job, now)
 
     def steps(self, now: float) -> list[tuple[TaskJob, Step]]:
-        """What to ask of jobs' replicas now. Answer each with `done`, `saved`, `read` or `failed`."""
+        """What to ask of jobs' replicas now. Call `stepped` after each."""
         self._follow_up(now)
         if now >= self._flush_at:
             self._flush_at, owing = now + FLUSH_S, list(self._owing.values())
@@ -486,45 +481,10 @@ class TaskScheduler:
             del self._owing[job.id]
         return [(job, step) for job in owing if (step := job.outbox.next_step(now)) is not None]
 
-    def done(self, job: TaskJob, now: float) -> None:
-        job.outbox.done()
+    def stepped(self, job: TaskJob, now: float) -> None:
+        """The job has been told how its step ended."""
         if self.jobs.get(job.id) is job:
             self._changed(job, now)
-
-    def failed(self, job: TaskJob, step: Step, now: float) -> None:
-        job.outbox.failed(step, now)
-        if self.jobs.get(job.id) is job:
-            self._changed(job, now)
-
-    def saved(self, job: TaskJob, step: Save, refused: Sequence[Refusal], now: float) -> None:
-        for report in step.reports:
-            if job.outbox.unsaved.get(report.shard) is report:
-                del job.outbox.unsaved[report.shard]
-        for refusal in refused:
-            if refusal.code == "void":
-                job.outbox.must_read = True
-            else:
-                job.give_up(step.reports[refusal.index], refusal.detail[: limits.MAX_FAILURE_CHARS], now)
-        self.done(job, now)
-
-    def read(
-        self,
-        job: TaskJob,
-        generation: int,
-        shards: Sequence[int],
-        sources: Sequence[Source],
-        age_s: float,
-        now: float,
-        rows: Rows | None = None,
-    ) -> None:
-        """`age_s` is the replicas', which close the job. It leaves out the time that they were down."""
-        if self.jobs.get(job.id) is job:
-            job.deadline_at = now - age_s + job.spec.deadline_s
-            if not job.shards.deck:
-                job.hold_until = now - age_s + MAX_HOLD * job.spec.deadline_s
-            job.reconcile(generation, shards, sources, rows, now)
-            job.drop_kept_out(now)
-        self.done(job, now)
 
     def validate(self) -> None:
         """Raises if an invariant is broken. Tests call it after every event."""
