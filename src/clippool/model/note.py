@@ -6,6 +6,9 @@ from clippool.model import limits
 from clippool.model.job import Failure
 from clippool.model.ranges import Ranges
 
+# By shard: a version, and what its scheduler would have a successor know. See `protocol.job.checkpoints`.
+Checkpoints = dict[int, tuple[int, bytes]]
+
 
 class RedoRequest(msgspec.Struct, frozen=True):
     request: str
@@ -28,6 +31,7 @@ class Note(msgspec.Struct, frozen=True, omit_defaults=True):
     unvouched_workers: list[str] = []
     rollouts_run: dict[int, int] = {}  # a running count by each scheduler that the job has had
     failed: bytes = b""  # packed `reruns.FailedShards`. A scheduler adds the shards that it has begun
+    checkpoints: Checkpoints = {}  # from format 8 on
 
 
 def keep_end(text: str, chars: int = limits.MAX_FAILURE_CHARS) -> str:

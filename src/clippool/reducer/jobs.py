@@ -16,7 +16,7 @@ from clippool.model import limits
 from clippool.model.cluster import Tuning
 from clippool.model.errors import Conflict, Expired, Invalid, NotFound, Overloaded, Unavailable
 from clippool.model.job import Failure, Job
-from clippool.model.note import Note, RedoRequest, keep_end
+from clippool.model.note import Checkpoints, Note, RedoRequest, keep_end
 from clippool.model.presence import PRESENT, Presence
 from clippool.model.provenance import PROVENANCE_FORMAT
 from clippool.model.ranges import Ranges, shard_set
@@ -241,11 +241,15 @@ class Jobs:
             spec = replace(spec, seed=self._random.getrandbits(53))
         check_goal(spec)
         check_rollout_rules(spec)
-        failed = FailedShards()
+        failed, checkpoints = FailedShards(), Checkpoints()
         if spec.from_job:
             old = await self.decoded(closed := await self._closed(spec.from_job, "from_job"))
             spec = replace(spec, earlier_results=earlier_results(spec, old))
             failed.merge(closed.failed)
+            if spec.task:
+                checkpoints = closed.checkpoints
+            elif closed.checkpoints and old.result:  # no scheduler will say which draws those shards lost
+                failed.add(closed.checkpoints.keys() - set(old.result.counted))
             doubted = taken.workers & doubted.union(old.result.doubted_workers if old.result else ())
             if old.result and closed.format < PROVENANCE_FORMAT:
                 failed.add(one.shard for one in old.result.failures)
@@ -257,8 +261,10 @@ class Jobs:
         stored = StoredSpec.of(spec, min(FORMAT, self._maps.current.known_format))
         count, now_ms = taken.shards, self._clock.wall_ns() // 10**6
         entry = Entry(job_id, stored, now_ms, nonce, owner, taken.digest, task_code, count)
-        if (failed.packed or doubted) and stored.format >= PROVENANCE_FORMAT:
-            entry = replace(entry, failed=failed.packed, doubted=tuple(sorted(doubted)))
+        if (failed.packed or doubted or checkpoints) and stored.format >= PROVENANCE_FORMAT:
+            entry = replace(
+                entry, failed=failed.packed, doubted=tuple(sorted(doubted)), checkpoints=checkpoints
+            )
         return Proposal(entry, taken.reports, list(taken.packed))
 
     async def _closed(self, job_id: str, field: str) -> Closed:

@@ -343,7 +343,9 @@ class Replica:
                 was_voided = any(not named.isdisjoint(redo.workers) for redo in job.redos)
                 state.knows_workers = was_voided or table.has_heard_from(named)
             if look.detail in ("progress", "reports"):
-                state.seen, state.note = to_bitmap(table.seen()), job.note(look.shard)
+                is_whole = look.detail == "reports" and look.shard is None
+                state.seen = to_bitmap(table.seen())
+                state.note = job.note(look.shard, with_checkpoints=is_whole)
                 state.job_error = job.job_errors.describe()
             if look.detail not in ("entry", "count"):
                 row_bytes, part, end = table.tables.dtype.itemsize, WHOLE, table.shards

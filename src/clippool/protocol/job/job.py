@@ -94,8 +94,10 @@ class JobReplica:
         self._covered: tuple[int, bool] = -1, False
         self.job_errors = JobErrors(entry.id)
         self.looks = Looks(self.spec, table, self.job_errors) if self.spec.stop else None
-        if entry.task_code or entry.failed:
-            self.notes.add(Note(task_code=entry.task_code, failed=entry.failed))
+        if entry.task_code or entry.failed or entry.checkpoints:
+            self.notes.add(
+                Note(task_code=entry.task_code, failed=entry.failed, checkpoints=entry.checkpoints)
+            )
         self._next_step()
         self.start_map(now)
 
@@ -223,8 +225,8 @@ class JobReplica:
         waiting = self.notes.failures.waiting_in(range(self.spec.shards)[part])
         return [one for one in waiting if not self.table.has(one.shard)]
 
-    def note(self, shard: int | None = None) -> Note:
-        total, ending = self.notes.total(self.failures(shard)), self.ending
+    def note(self, shard: int | None = None, *, with_checkpoints: bool = True) -> Note:
+        total, ending = self.notes.total(self.failures(shard), with_checkpoints=with_checkpoints), self.ending
         if ending.ended_at is None:
             return total
         return replace(total, map_ended=True, expect=ending.expect, generation=self.table.generation)
@@ -261,7 +263,7 @@ class JobReplica:
         """A checksum of its note and its reports."""
         table = self.table
         if self._fingerprint[0] != table.edit:
-            note = self.note()
+            note = self.note(with_checkpoints=False)
             facts = (
                 replace(note, failures=[], expect=None, rollouts_run={}, failed=b""),
                 [(f.shard, f.attempt) for f in note.failures],

@@ -5,7 +5,8 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from clippool.model.job import Failure
-from clippool.model.note import Note, RedoRequest
+from clippool.model.note import Checkpoints, Note, RedoRequest
+from clippool.protocol.job.checkpoints import merge_into
 from clippool.protocol.job.failures import Failures
 from clippool.protocol.reports.reruns import FailedShards
 from clippool.protocol.reports.values import RedoDecision
@@ -24,6 +25,7 @@ class Notes:
         self.cancelled = False
         self.redos: dict[str, RedoRequest] = {}
         self.failures, self.failed = Failures(), FailedShards()
+        self.checkpoints: Checkpoints = {}
         self._task_code: dict[str, set[str]] = {}
         self._convicted: set[str] = set()
         self._unvouched: set[str] = set()
@@ -37,6 +39,7 @@ class Notes:
         for failure in note.failures:
             self.failures.add(failure)
         self.failed.merge(note.failed)
+        merge_into(self.checkpoints, note.checkpoints)
         for fingerprint, workers in note.task_code.items():
             self._task_code.setdefault(fingerprint, set()).update(workers)
         self._convicted.update(note.convicted_workers)
@@ -51,11 +54,10 @@ class Notes:
             waiting = (one for one in self.redos.values() if one.request not in done)
             self.redos = {one.request: one for one in waiting if not 0 < one.asked_ms < latest_ms}
 
-    def total(self, failures: list[Failure]) -> Note:
-        workers = self._task_code or self._convicted or self._unvouched
-        if not (
-            failures or self.failed.packed or self.cancelled or self.redos or workers or self._rollouts_run
-        ):
+    def total(self, failures: list[Failure], *, with_checkpoints: bool = True) -> Note:
+        checkpoints = dict(self.checkpoints) if with_checkpoints else {}
+        scheduled = self._task_code or self._convicted or self._unvouched or self._rollouts_run or checkpoints
+        if not (failures or self.failed.packed or self.cancelled or self.redos or scheduled):
             return _NO_NOTE
         return Note(
             cancelled=self.cancelled,
@@ -66,6 +68,7 @@ class Notes:
             unvouched_workers=sorted(self._unvouched),
             rollouts_run=dict(sorted(self._rollouts_run.items())),
             failed=self.failed.packed,
+            checkpoints=checkpoints,
         )
 
 

@@ -15,6 +15,7 @@ from clippool.model.result import MetricResult, Redone
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec
 from clippool.pooling import arguments_of, pool_counted
+from clippool.protocol.job.checkpoints import left_at_close
 from clippool.protocol.job.failures import untimed
 from clippool.protocol.job.job import counts_of, headline_column
 from clippool.protocol.job.looks import GoalUnmet
@@ -160,6 +161,7 @@ def conclude(sealed: Sealed, closed_ms: int) -> Closed | GoalUnmet:
         [redo.request for redo in sealed.redos if redo.request],
         next(iter(note.task_code)) if len(note.task_code) == 1 else "",
         failed=failed,
+        checkpoints=left_at_close(entry.spec, note.checkpoints, reports),
     )
     if closed.job.id != closed.summary.id:  # decoding raises for a figure that is not a number
         raise RuntimeError(f"the result of job {entry.id} does not read back")

@@ -13,6 +13,7 @@ import numpy as np
 
 from clippool.model.codec import decode_extra
 from clippool.model.job import Job, JobSummary
+from clippool.model.note import Checkpoints
 from clippool.model.provenance import Source, extra_bytes
 from clippool.model.rows import Rows, report_dtype
 from clippool.model.shardset import ShardSet
@@ -87,6 +88,7 @@ class Entry(msgspec.Struct, frozen=True, tag=1):
     asked_ms: int = 0  # by the `SharedClock`, when its caller was last known to wait. 0 before format 5
     failed: bytes = b""  # the packed `reruns.FailedShards` of its `from_job`, from format 8 on
     doubted: tuple[str, ...] = ()  # the workers whose reports were in doubt when it took them over
+    checkpoints: Checkpoints = {}  # that its `from_job` left
 
     @property
     def spec(self) -> Spec:
@@ -137,6 +139,7 @@ class Closed(msgspec.Struct, frozen=True, tag=3, dict=True):
     ] = {}  # the `generations` of `duplicates.Outdated`, which rank its late reports too
     is_restored: bool = False  # it came from a backup, so it may have had other late reports
     failed: bytes | None = None  # see `reruns.failed_at_close`
+    checkpoints: Checkpoints = {}  # see `checkpoints.left_at_close`
 
     @property
     def job(self) -> Job:

@@ -1,0 +1,38 @@
+"""A scheduler's checkpoints, as a job's replicas keep them. Only a scheduler reads what is in one.
+
+A checkpoint describes a shard that is under way: its attempts, and the draws that it has lost. It is saved
+before any of those attempts starts, so a later scheduler, or a later job, knows of every start.
+"""
+
+import numpy as np
+
+from clippool.model.note import Checkpoints
+from clippool.model.spec import Spec
+from clippool.protocol.reports.values import Reports
+
+
+def merge_into(held: Checkpoints, more: Checkpoints) -> None:
+    """Each shard keeps its highest version, and an empty checkpoint deletes it.
+
+    A replica that missed a deletion may bring the checkpoint back. That can only widen an interval.
+
+    >>> held = {1: (5, b"a"), 2: (5, b"b")}
+    >>> merge_into(held, {1: (4, b"old"), 2: (6, b""), 3: (1, b"c")})
+    >>> held
+    {1: (5, b'a'), 3: (1, b'c')}
+    """
+    for shard, checkpoint in more.items():
+        if checkpoint >= held.get(shard, checkpoint):
+            if checkpoint[1]:
+                held[shard] = checkpoint
+            else:
+                held.pop(shard, None)
+
+
+def left_at_close(spec: Spec, checkpoints: Checkpoints, counted: Reports) -> Checkpoints:
+    """The checkpoints of the shards that lack some of their scores, for a job that resumes this one."""
+    if not checkpoints:
+        return {}
+    rows, is_whole = counted.array, np.zeros(spec.shards, bool)
+    is_whole[rows["shard"]] = rows["values"][:, :, 2].max(1) >= (spec.planned_rollouts or 0)
+    return {shard: checkpoints[shard] for shard in sorted(checkpoints) if not is_whole[shard]}
