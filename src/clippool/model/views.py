@@ -9,6 +9,8 @@ from clippool.model import limits
 from clippool.model.ranges import Ranges
 from clippool.model.report import CountedReport
 from clippool.model.result import Failure
+from clippool.model.rollouts import CountedRollout
+from clippool.model.shardset import ShardSet
 
 Generation = Annotated[int, Meta(ge=0, le=limits.MAX_ATTEMPT)]
 WorkerName = Annotated[str, Meta(max_length=limits.MAX_WORKER_CHARS)]
@@ -79,10 +81,27 @@ class Wanted(msgspec.Struct, frozen=True, kw_only=True):
     avoid: list[str] = []  # doubted workers, which should run none of these shards
 
 
+class WantedRollouts(msgspec.Struct, frozen=True):
+    """The rollouts that an open job lacks, by number: the shard times `per_shard`, plus the index."""
+
+    rollouts: ShardSet
+    per_shard: int
+    generation: int  # which their reports must carry
+
+
 class DoubtedWorkers(msgspec.Struct, frozen=True):
     """The workers that the record of a job's owner doubts now. A result has those of when it closed."""
 
     workers: list[str]
+
+
+class RunningRollout(msgspec.Struct, frozen=True):
+    """A draw that has run for `seconds` so far. `rollout` is None if it is of the whole shard."""
+
+    rollout: int | None
+    worker: str
+    attempt: int
+    seconds: float
 
 
 class Explanation(msgspec.Struct, frozen=True, kw_only=True):
@@ -96,4 +115,6 @@ class Explanation(msgspec.Struct, frozen=True, kw_only=True):
     report: CountedReport | None = None
     flags: list[str] = []
     failures: list[Failure] = []
+    rollouts: list[CountedRollout] = []  # among its first 1,000
+    running: list[RunningRollout] = []  # on `clippool worker`
     text: str
