@@ -11,6 +11,7 @@ from clippool.cli.options import EXIT_ERROR, AsJson
 from clippool.cli.render import print_json, say
 from clippool.cli.simulation_capacity import capacity, surge
 from clippool.cli.simulation_faults import chaos, check, record, trials
+from clippool.cli.simulation_lab import judge_lab, lab
 from clippool.model.errors import Invalid
 
 WORKLOADS = {
@@ -32,6 +33,8 @@ def register(app: typer.Typer) -> None:
         group.command()(verb)
     group.command()(stragglers)
     group.command()(agents)
+    group.command()(lab)
+    group.command()(judge_lab)
     group.command()(combine)
     app.add_typer(group, name="simulate")
 

@@ -3,7 +3,9 @@
 import contextlib
 import os
 import re
+from collections.abc import Callable
 from pathlib import Path
+from typing import TypeVar
 
 import psutil
 
@@ -11,13 +13,16 @@ from clippool.node.local import LocalCluster
 
 RESET_PEAK = "5"
 
+T = TypeVar("T")
+
 
 class Meter:
     """Counts from when it is made. A process that dies keeps the processor time of its last sample."""
 
     def __init__(self, cluster: LocalCluster) -> None:
         self._cluster = cluster
-        self._reducers: set[int] = set()
+        self._reducers: dict[int, str] = {}  # the node of each
+        self._peak_bytes: dict[int, int] = {}
         self._processes: dict[int, psutil.Process] = {}
         self._cpu_s: dict[int, float] = {}
         self._written_bytes: dict[int, int] = {}
@@ -31,7 +36,7 @@ class Meter:
     def find_processes(self) -> None:
         """Costs milliseconds, so it is kept out of the timed part."""
         for name in self._cluster.names:
-            self._reducers.update(self._cluster.reducer_pids(name))
+            self._reducers.update(dict.fromkeys(self._cluster.reducer_pids(name), name))
             for pid in self._cluster.pids(name):
                 with contextlib.suppress(psutil.Error):
                     self._processes.setdefault(pid, psutil.Process(pid))
@@ -57,10 +62,23 @@ class Meter:
             beside = max(rss - tables[pid], peak - max(before, tables[pid]))
             self.peak_beside_tables_bytes = max(self.peak_beside_tables_bytes, beside)
         self.peak_reducer_rss_bytes = max(self.peak_reducer_rss_bytes, peak)
+        self._peak_bytes[pid] = max(self._peak_bytes.get(pid, 0), peak)
 
     def cpu_s(self, *, reducers_only: bool = False) -> float:
-        pids = self._reducers & self._cpu_s.keys() if reducers_only else self._cpu_s
+        pids = self._reducers.keys() & self._cpu_s.keys() if reducers_only else self._cpu_s
         return sum(self._cpu_s[pid] - self._cpu_before_s.get(pid, 0) for pid in pids)
+
+    def cpu_s_by_reducer(self) -> dict[str, list[float]]:
+        return self._by_node(lambda pid: self._cpu_s.get(pid, 0) - self._cpu_before_s.get(pid, 0))
+
+    def peak_bytes_by_reducer(self) -> dict[str, list[int]]:
+        return self._by_node(lambda pid: self._peak_bytes.get(pid, 0))
+
+    def _by_node(self, value_of: Callable[[int], T]) -> dict[str, list[T]]:
+        values: dict[str, list[T]] = {}
+        for pid, node in self._reducers.items():
+            values.setdefault(node, []).append(value_of(pid))
+        return values
 
     def written_bytes(self) -> int:
         """That all of its processes sent to their disks."""

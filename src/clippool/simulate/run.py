@@ -119,15 +119,26 @@ def pointing_at(cluster: LocalCluster) -> Iterator[None]:
 
 @contextlib.contextmanager
 def own_cluster(
-    nodes: int = 3, reducers: int | None = None, *, older: str | None = None, cpus: str | None = None
+    nodes: int = 3,
+    reducers: int | None = None,
+    *,
+    older: str | None = None,
+    cpus: str | None = None,
+    zones: Sequence[str] | None = None,
 ) -> Iterator[LocalCluster]:
     """`older` is the PYTHONPATH of another release to run. `cpus` lists cores, as `taskset` takes them."""
     allow_many_connections()
     prefix = [*(["taskset", "-c", cpus] if cpus else []), *(["env", f"PYTHONPATH={older}"] if older else [])]
     with tempfile.TemporaryDirectory(prefix="clippool-") as folder:
         if prefix:
-            found(Path(folder), prefix, "--nodes", nodes, *(["--reducers", reducers] if reducers else []))
-        with LocalCluster(folder, nodes, reducers, prefix=lambda _: prefix) as cluster, pointing_at(cluster):
+            options = ["--reducers", reducers] * bool(reducers) + ["--zones", ",".join(zones or ())] * bool(
+                zones
+            )
+            found(Path(folder), prefix, "--nodes", nodes, *options)
+        with (
+            LocalCluster(folder, nodes, reducers, prefix=lambda _: prefix, zones=zones) as cluster,
+            pointing_at(cluster),
+        ):
             yield cluster
 
 

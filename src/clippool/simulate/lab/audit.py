@@ -1,0 +1,191 @@
+"""Holds each job's result against the load's own log of draws."""
+
+import math
+from collections import Counter
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from multiprocessing.connection import Connection
+from pathlib import Path
+
+import numpy as np
+from numpy.typing import NDArray
+
+from clippool.client import AsyncClient
+from clippool.model.errors import ClippoolError
+from clippool.model.job import Job, Result
+from clippool.model.provenance import EVERY_ROLLOUT
+from clippool.model.report import CountedReport
+from clippool.pooling import pool
+from clippool.simulate.gates import why_not_pooled
+from clippool.simulate.lab.draws import DRAW, INTERRUPTED, SCORED, Draws, read_draws
+from clippool.simulate.lab.ideal import Planned
+from clippool.simulate.lab.shape import Lab
+from clippool.simulate.lab.tasks import overdue_after_s, tasks_of
+from clippool.simulate.lab.teams import Seen
+from clippool.simulate.rollouts import summarize_each
+from clippool.simulate.team import digest_of
+
+INTERVALS = "interval", "interval_these_tasks"
+
+
+class Wrong(Exception):
+    """A result is not what the draws allow."""
+
+
+@dataclass
+class Audit:
+    """One job. The fields after `wrong` are known only if it is final, and right."""
+
+    seen: Seen
+    draws: Counter[str]
+    running_s: float  # the time for which its draws ran during the hold, trials aside
+    wrong: str | None = None
+    latency_s: float = math.inf
+    shift_se: float | None = None  # from the fault-free estimate
+    covers: dict[str, bool] = field(default_factory=dict)  # for each of `INTERVALS`
+    widths: dict[str, float] = field(default_factory=dict)  # over the fault-free ones
+    redrawn: dict[str, int] = field(default_factory=dict)
+    convicted: Sequence[str] = ()
+
+
+async def audit_jobs(
+    _: Connection, lab: Lab, seen: list[Seen], files: list[Path], tokens: Sequence[str], share: slice
+) -> list[Audit]:
+    """Of this share of the jobs, which are in order."""
+    logged, audits = read_draws(files, share.start, share.step), []
+    clients = [AsyncClient(token=token) for token in tokens] or [AsyncClient()]
+    for one in seen[share]:
+        draws = logged.get(one.job.number, np.empty(0, DRAW))
+        audits.append(found := tally(lab, one, draws))
+        if one.status == "final":
+            handle = clients[one.job.team % len(clients)].job(lab.job_id(one.job.number))
+            try:
+                check(lab, found, await handle.status(), await handle.reports(), draws)
+            except (Wrong, ClippoolError) as error:
+                found.wrong = f"{handle.id}: {error}"
+    for client in clients:
+        await client.close()
+    return audits
+
+
+def tally(lab: Lab, seen: Seen, draws: Draws) -> Audit:
+    real, (start, end) = draws[~draws["is_trial"]], lab.hold
+    scored_at = real["ends_at"][real["fate"] == SCORED]
+    counts = Counter(
+        planned=seen.job.size,
+        started=len(draws),
+        interrupted=int((draws["fate"] == INTERRUPTED).sum()),
+        trials=len(draws) - len(real),
+        scored_in_hold=int(((start <= scored_at) & (scored_at < end)).sum()),
+    )
+    running_s = real["ends_at"].clip(start, end) - real["starts_at"].clip(start, end)
+    return Audit(seen, counts, float(running_s.sum()))
+
+
+def check(lab: Lab, audit: Audit, read: Job, reports: list[CountedReport], draws: Draws) -> None:
+    """Fill in the audit of a final job, or raise `Wrong`."""
+    job, result = audit.seen.job, read.result
+    if result is None or digest_of(read) != audit.seen.digest:
+        raise Wrong("it reads differently the second time")
+    if why := why_not_pooled(result, read.spec, reports):
+        raise Wrong(why)
+    draws = draws[~draws["is_trial"]]
+    draws = draws[np.lexsort((draws["starts_at"], _places(job, draws)))]
+    is_first = np.diff(_places(job, draws), prepend=-1) > 0
+    counted = _find_counted(lab, job, reports, draws)
+    reruns = draws[counted[~is_first[counted]]]
+    is_redone = np.isin(reruns["shard"], _redone_shards(lab, result, draws))
+    _check_stand_ins(job, result, reports, reruns[~is_redone])
+    audit.draws.update(
+        counted=len(counted),
+        given_up=job.size - len(counted),
+        stand_ins=int((~is_redone).sum()),
+        redone=int(is_redone.sum()),
+        false_scores=int((draws["score"] != draws["passes"])[counted].sum()),
+    )
+    audit.latency_s = max(audit.seen.at - map_end(job, draws, draws[counted]), 0)
+    audit.redrawn, audit.convicted = result.redrawn, result.convicted_workers
+    _compare(audit, result, draws[is_first])
+
+
+def map_end(job: Planned, draws: Draws, counted: Draws) -> float:
+    """When the last counted draw ended or, if later, the last one that was given up became overdue."""
+    is_given_up = ~np.isin(_places(job, draws), _places(job, counted))
+    overdue_at = draws["starts_at"][is_given_up] + overdue_after_s(counted["seconds"])
+    return float(overdue_at.max(initial=counted["ends_at"].max()))
+
+
+def _places(job: Planned, draws: Draws) -> NDArray[np.int64]:
+    """Of the draws' rollouts among the job's."""
+    places: NDArray[np.int64] = draws["shard"].astype(np.int64) * job.rollouts + draws["rollout"]
+    return places
+
+
+def _named(job: Planned, place: int) -> str:
+    return f"rollout {place % job.rollouts} of shard {place // job.rollouts}"
+
+
+def _ran_by(lab: Lab, draws: Draws) -> set[tuple[int, str]]:
+    """Each shard of these draws, with each of its workers."""
+    each = set(draws[["shard", "machine", "life"]].tolist())
+    return {(shard, lab.worker_name(machine, life)) for shard, machine, life in each}
+
+
+def _find_counted(lab: Lab, job: Planned, reports: list[CountedReport], draws: Draws) -> NDArray[np.intp]:
+    """The index of the draw behind each counted score: the one with that score and that very length."""
+    scores, seconds = np.full((2, job.shards, job.rollouts), np.nan)
+    for report in reports:
+        listed, lengths = report.scores, report.seconds or ()
+        if not isinstance(listed, list) or not len(listed) == len(lengths) == job.rollouts:
+            raise Wrong(f"the report of shard {report.shard} does not list its rollouts")
+        given = [score for score in listed if score is not None]
+        if report.n != len(given) or not math.isclose(report.estimate * report.n, sum(given)):
+            raise Wrong(f"the report of shard {report.shard} is not the mean of its scores")
+        scores[report.shard], seconds[report.shard] = listed, lengths
+    scores, seconds, places = scores.ravel(), seconds.ravel().astype(np.float32), _places(job, draws)
+    fits = (
+        (draws["fate"] == SCORED) & (draws["score"] == scores[places]) & (draws["seconds"] == seconds[places])
+    )
+    found, first = np.unique(places[fits], return_index=True)
+    if len(made_up := np.setdiff1d(np.flatnonzero(~np.isnan(scores)), found)):
+        raise Wrong(f"nobody drew the counted score of {_named(job, made_up[0])}")
+    counted = np.flatnonzero(fits)[first]
+    named = {(report.shard, worker) for report in reports for worker in (report.worker, *report.others)}
+    if unnamed := _ran_by(lab, draws[counted]) - named:
+        raise Wrong("the report of shard {} does not name {}, which ran some of it".format(*min(unnamed)))
+    return counted
+
+
+def _redone_shards(lab: Lab, result: Result, draws: Draws) -> list[int]:
+    """A conviction voids every report that names the worker. Those shards start afresh."""
+    convicted = set(result.convicted_workers)
+    voided = [shard for shard, worker in _ran_by(lab, draws) if worker in convicted] if convicted else []
+    return voided + [shard for redone in result.redone for shard in redone.shards]
+
+
+def _check_stand_ins(job: Planned, result: Result, reports: list[CountedReport], stand_ins: Draws) -> None:
+    is_declared = np.zeros((job.shards, job.rollouts), bool)
+    for report in reports:
+        for lost in report.lost or ():
+            is_declared[report.shard, slice(None) if lost.rollout == EVERY_ROLLOUT else lost.rollout] = True
+    places = _places(job, stand_ins)
+    if len(hidden := places[~is_declared.ravel()[places]]):
+        raise Wrong(f"{len(hidden)} reruns count as first draws, such as {_named(job, hidden[0])}")
+    if (redrawn := sum(result.redrawn.values())) < len(places):
+        raise Wrong(f"{len(places)} reruns count, but redrawn has only {redrawn}")
+
+
+def _compare(audit: Audit, result: Result, firsts: Draws) -> None:
+    """With the truth, and with the fault-free run, in which each first draw ends on a sound worker."""
+    job, tasks = audit.seen.job, tasks_of(audit.seen.job.seed)
+    rates = tasks.task(np.arange(job.shards, dtype=np.uint64))[0]
+    scores = 1.0 * (np.random.default_rng(job.seed).random((job.shards, job.rollouts)) < rates[:, None])
+    scores[firsts["shard"], firsts["rollout"]] = firsts["passes"]  # any others never started
+    base = pool(*summarize_each(scores), job.rollouts, rollouts_per_shard=job.rollouts, value_range=(0, 1))
+    if result.estimate is not None and base.estimate is not None and base.stderr:
+        audit.shift_se = (result.estimate - base.estimate) / base.stderr
+    for name, truth in zip(INTERVALS, (tasks.truth, float(rates.mean())), strict=True):
+        if fault_free := getattr(base, name):
+            low, high = getattr(result, name) or result.interval or (math.inf, math.inf)
+            audit.covers[name] = low <= truth <= high
+            audit.widths[name] = (high - low) / (fault_free[1] - fault_free[0])
