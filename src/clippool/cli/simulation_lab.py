@@ -27,7 +27,7 @@ def lab(
     drain_s: Annotated[
         float | None, Option(min=0, help="How long jobs may take after it.", show_default="ample")
     ] = None,
-    rollout_s: Annotated[float, Option(help="A rollout's mean seconds.")] = 17,
+    rollout_s: Annotated[float, Option(help="A rollout's mean seconds.")] = 20,
     slow: Annotated[float, Option(help="The share of workers that are 20 times slow.")] = 0.01,
     broken: Annotated[
         float, Option(help="The share of workers that come to score passes as failures.")

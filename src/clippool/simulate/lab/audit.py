@@ -19,6 +19,7 @@ from clippool.pooling import pool
 from clippool.simulate.gates import why_not_pooled
 from clippool.simulate.lab.draws import DRAW, INTERRUPTED, SCORED, Draws, read_draws
 from clippool.simulate.lab.ideal import Planned
+from clippool.simulate.lab.machines import machines_of
 from clippool.simulate.lab.shape import Lab
 from clippool.simulate.lab.tasks import overdue_after_s, tasks_of
 from clippool.simulate.lab.teams import Seen
@@ -26,6 +27,7 @@ from clippool.simulate.rollouts import summarize_each
 from clippool.simulate.team import digest_of
 
 INTERVALS = "interval", "interval_these_tasks"
+UNTOLD_S = 1.0  # a worker that dies this soon after it starts a draw may not have told anyone of it
 
 
 class Wrong(Exception):
@@ -34,7 +36,7 @@ class Wrong(Exception):
 
 @dataclass
 class Audit:
-    """One job. The fields after `wrong` are known only if it is final, and right."""
+    """One job. The fields after `wrong` are known only if it is final, with scores that were drawn."""
 
     seen: Seen
     draws: Counter[str]
@@ -95,7 +97,6 @@ def check(lab: Lab, audit: Audit, read: Job, reports: list[CountedReport], draws
     counted = _find_counted(lab, job, reports, draws)
     reruns = draws[counted[~is_first[counted]]]
     is_redone = np.isin(reruns["shard"], _redone_shards(lab, result, draws))
-    _check_stand_ins(job, result, reports, reruns[~is_redone])
     audit.draws.update(
         counted=len(counted),
         given_up=job.size - len(counted),
@@ -106,6 +107,8 @@ def check(lab: Lab, audit: Audit, read: Job, reports: list[CountedReport], draws
     audit.latency_s = max(audit.seen.at - map_end(job, draws, draws[counted]), 0)
     audit.redrawn, audit.convicted = result.redrawn, result.convicted_workers
     _compare(audit, result, draws[is_first])
+    replaced = draws[np.searchsorted(_places(job, draws), _places(job, reruns[~is_redone]))]
+    _check_losses(lab, audit, reports, replaced)
 
 
 def map_end(job: Planned, draws: Draws, counted: Draws) -> float:
@@ -163,16 +166,26 @@ def _redone_shards(lab: Lab, result: Result, draws: Draws) -> list[int]:
     return voided + [shard for redone in result.redone for shard in redone.shards]
 
 
-def _check_stand_ins(job: Planned, result: Result, reports: list[CountedReport], stand_ins: Draws) -> None:
+def _check_losses(lab: Lab, audit: Audit, reports: list[CountedReport], replaced: Draws) -> None:
+    """The result must own up to each of these first draws, in whose place a rerun counts."""
+    job = audit.seen.job
     is_declared = np.zeros((job.shards, job.rollouts), bool)
     for report in reports:
         for lost in report.lost or ():
             is_declared[report.shard, slice(None) if lost.rollout == EVERY_ROLLOUT else lost.rollout] = True
-    places = _places(job, stand_ins)
-    if len(hidden := places[~is_declared.ravel()[places]]):
-        raise Wrong(f"{len(hidden)} reruns count as first draws, such as {_named(job, hidden[0])}")
-    if (redrawn := sum(result.redrawn.values())) < len(places):
-        raise Wrong(f"{len(places)} reruns count, but redrawn has only {redrawn}")
+    undeclared, machines = replaced[~is_declared[replaced["shard"], replaced["rollout"]]], machines_of(lab)
+    deaths = [
+        machines[machine].lives[life].dies_at for machine, life in undeclared[["machine", "life"]].tolist()
+    ]
+    hidden = undeclared[undeclared["starts_at"] + UNTOLD_S < np.array(deaths)]
+    audit.draws.update(untold=len(undeclared) - len(hidden), hidden=len(hidden))
+    if len(hidden):
+        raise Wrong(
+            f"{len(hidden)} reruns count as first draws, such as {_named(job, _places(job, hidden)[0])}, "
+            f"whose first draw ran from {hidden[0]['starts_at']:.3f} to {hidden[0]['ends_at']:.3f} s"
+        )
+    if (redrawn := sum(audit.redrawn.values())) < (declared := len(replaced) - len(undeclared)):
+        raise Wrong(f"{declared} reruns count, but redrawn has only {redrawn}")
 
 
 def _compare(audit: Audit, result: Result, firsts: Draws) -> None:

@@ -40,6 +40,11 @@ def read_draws(files: Iterable[Path], first: int = 0, step: int = 1) -> dict[int
     return by_job(np.concatenate(own))
 
 
+def joined(parts: list[Draws]) -> Draws:
+    """`np.concatenate` would compare the fields of every part."""
+    return np.frombuffer(bytearray().join(part.tobytes() for part in parts), DRAW)
+
+
 def by_job(draws: Draws) -> dict[int, Draws]:
     draws = draws.take(np.argsort(draws["job"], kind="stable"))
     jobs, starts = np.unique(draws["job"], return_index=True)

@@ -19,7 +19,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from clippool.simulate.lab.draws import DRAW, INTERRUPTED, SCORED, STOPPED, Draws, by_job
+from clippool.simulate.lab.draws import DRAW, INTERRUPTED, SCORED, STOPPED, Draws, by_job, joined
 from clippool.simulate.lab.machines import Machine, machines_of
 from clippool.simulate.lab.shape import SMALLEST_JOB, TEAMS, Lab
 from clippool.simulate.lab.tasks import Tasks, overdue_after_s
@@ -129,7 +129,7 @@ class _Fleet:
                     changes[end] -= machine.slots
                     lost[end] += machine.slots * (ends_at == life.dies_at)
         self._slots, lost = changes.cumsum()[:-1], lost[:-1]
-        survives = np.where(lost > 0, self._slots / np.maximum(self._slots + lost, 1), 1)
+        survives = 1 - lost / np.maximum(np.r_[0, self._slots[:-1]], 1)
         self._hazard = -np.log(survives.clip(1e-12)).cumsum()  # summed up to each tick
 
     def slots_at(self, tick: int) -> int:
@@ -155,7 +155,7 @@ class _Fleet:
             draws["fate"] = np.where(is_lost, INTERRUPTED, SCORED)
             rounds.append(draws)
             draws, seeds, ticks = draws[is_lost], seeds[is_lost], dies[is_lost]
-        return _joined(rounds)
+        return joined(rounds)
 
 
 def ideal_schedule(
@@ -189,14 +189,9 @@ def ideal_schedule(
         for number, own in by_job(draws).items():
             (waiting := queue.jobs[number]).draws.append(own.copy())
             if not waiting.left:
-                own = _joined(queue.jobs.pop(number).draws)
+                own = joined(queue.jobs.pop(number).draws)
                 heapq.heappush(ends, ends_at := _close(own))
                 yield waiting.job._replace(ends_at=ends_at), own
-
-
-def _joined(parts: list[Draws]) -> Draws:
-    """`np.concatenate` would compare the fields of every part."""
-    return np.frombuffer(bytearray().join(part.tobytes() for part in parts), DRAW)
 
 
 def _close(draws: Draws) -> float:

@@ -6,8 +6,6 @@ from collections.abc import Coroutine, Iterable
 from multiprocessing.connection import Connection
 from typing import Any, NamedTuple
 
-from clippool.client import AsyncClient
-from clippool.client.transport.address import Access
 from clippool.simulate.processes import receive
 from clippool.simulate.strain import BusyMeter, histogram, percentiles_in
 
@@ -57,16 +55,6 @@ class Clock:
                 if at <= end_at:
                     self._cpu_s[end] = time.process_time()
             at += PROBE_EVERY_S
-
-
-def urls_for(number: int) -> list[str]:
-    """The environment's URLs. Clients take turns in which they prefer."""
-    urls = list(Access.of(None, None, None)[0])
-    return urls[number % len(urls) :] + urls[: number % len(urls)]
-
-
-def client_for(number: int, token: str | None = None) -> AsyncClient:
-    return AsyncClient(urls_for(number), token)
 
 
 async def first_of(*work: Coroutine[Any, Any, Any]) -> None:

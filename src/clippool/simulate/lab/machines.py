@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterator
+from functools import lru_cache
 from random import Random
 from typing import NamedTuple
 
@@ -35,6 +36,7 @@ class Machine(NamedTuple):
     lost_passes: float = 0
 
 
+@lru_cache(maxsize=1)
 def machines_of(lab: Lab) -> list[Machine]:
     """Half of the preemptions come with notice, and half in waves without.
 

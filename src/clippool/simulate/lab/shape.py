@@ -13,7 +13,7 @@ OPEN_JOBS, WORKERS, RUNNING, SCORES_PER_S = 2_000, 5_000, 400_000, 20_000  # at 
 SMALLEST_JOB, LARGEST_JOB = 400, 1_000_000  # rollouts
 MIN_SCALE, MAX_SCALE = 0.001, 10
 TEAMS, ZONES = 8, 3
-ROLLOUT_S = 17.0  # with a tenth of the draws preempted, `RUNNING` of these give just over `SCORES_PER_S`
+ROLLOUT_S = RUNNING / SCORES_PER_S
 WARM_UP = 3  # mean rollouts. The workers and the first jobs arrive during the first of them
 
 

@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 from clippool.client import AsyncClient
 from clippool.model.errors import ClippoolError
 from clippool.simulate.lab.ideal import Planned
-from clippool.simulate.lab.load import Clock, Strain, client_for
+from clippool.simulate.lab.load import Clock, Strain
 from clippool.simulate.lab.shape import TEAMS, Lab
 from clippool.simulate.processes import wait_for_start
 from clippool.simulate.team import digest_of
@@ -53,7 +53,7 @@ async def run_teams(
             await asyncio.to_thread(parent.send, await unsent.get())
 
     async with contextlib.AsyncExitStack() as stack:
-        clients = [client_for(team, tokens[team % len(tokens)] if tokens else None) for team in range(TEAMS)]
+        clients = [AsyncClient(token=tokens[team % len(tokens)] if tokens else None) for team in range(TEAMS)]
         for client in clients:
             await (await stack.enter_async_context(client)).connect()
         clock, unsent = Clock(await wait_for_start(parent), lab.hold), asyncio.Queue[Seen]()

@@ -8,9 +8,10 @@ from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import Any, BinaryIO
 
+from clippool.client import AsyncClient
 from clippool.scheduler.messages import FIRST_TRIAL
 from clippool.simulate.lab.draws import INTERRUPTED, SCORED, STOPPED, pack_draw
-from clippool.simulate.lab.load import Clock, Strain, client_for, first_of, until_told
+from clippool.simulate.lab.load import Clock, Strain, first_of, until_told
 from clippool.simulate.lab.machines import Life, Machine, machines_of
 from clippool.simulate.lab.shape import Lab, job_index, zone_name
 from clippool.simulate.lab.tasks import tasks_of
@@ -98,7 +99,7 @@ async def _live(lab: Lab, machine: int, number: int, life: Life, runner: Logging
             worker.drain()
         await clock.until(life.dies_at)
 
-    async with client_for(machine) as client:
+    async with AsyncClient() as client:
         name, peers = lab.worker_name(machine, number), await ParityPeers.listen("127.0.0.1")
         worker = Worker(client, name, [lab.name], zone_name(life.zone), runner, peers)
         await first_of(worker.run(), end())
