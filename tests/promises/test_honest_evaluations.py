@@ -27,7 +27,8 @@ def send(api, job, **spec):
             }
             for shard in counted[job.workers[counted] == worker].tolist()
         ]
-        assert api.post(batch, f"w{worker}")["saved"] == len(batch)
+        # Other tests share the cluster, and its record of each name.
+        assert api.post(batch, f"{name}-w{worker}")["saved"] == len(batch)
     api("POST", f"/v1/jobs/{name}/close")
     return name
 
@@ -75,7 +76,7 @@ def test_rollouts_with_no_score_count_against_coverage_and_widen_the_interval(ap
 def test_a_worker_that_fails_fast_on_most_of_the_job_is_cut_and_named(api):
     job = drawn("one of 16 workers fails 60% of the shards, pass 50%")
     result = api.closed(send(api, job))["result"]
-    assert result["suspect_workers"] == ["w0"] and holds(result, job.reports.truth)
+    assert [name[-3:] for name in result["suspect_workers"]] == ["-w0"] and holds(result, job.reports.truth)
     assert result["estimate"] == pytest.approx(job.reports.truth, abs=3 * result["stderr"])
 
 

@@ -100,7 +100,7 @@ def test_jobs_never_get_each_others_reports_as_cells_are_reused_and_the_array_gr
     ("module", "tests"),
     [
         ("protocol._place", "protocol/test_intake.py"),
-        ("protocol._place", "protocol/test_judging.py"),
+        ("protocol._place", "protocol/test_validation.py"),
         ("storage._sparse", "storage/test_sparse.py"),
     ],
 )
