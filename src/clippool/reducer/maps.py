@@ -13,6 +13,7 @@ from clippool.model.errors import Unavailable
 from clippool.protocol.messages import GetMap, Map
 from clippool.protocol.placement.layout import plan, replicas_for
 from clippool.protocol.placement.partitions import PartitionMap
+from clippool.protocol.placement.zones import zones_by_node
 from clippool.protocol.timing import FAILURE_TIMEOUT_S, RETRY_S, SLOW_TICK_S
 from clippool.reducer.peers import Peers
 from clippool.reducer.ports import Ports
@@ -97,7 +98,7 @@ class Maps:
             if known.version:
                 seed = known.renewed(known.version + self._random.randrange(10**6, 10**9))
             else:
-                seed = PartitionMap.first(plan(nodes, replicas_for(nodes)))
+                seed = PartitionMap.first(plan(nodes, replicas_for(nodes)), zones_by_node(nodes))
             stored = await swap_map(self._store, stored, seed)
         return found, stored
 

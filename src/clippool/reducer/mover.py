@@ -8,6 +8,8 @@ from clippool.protocol.messages import Heartbeat
 from clippool.protocol.placement.layout import next_step, plan, reducers_of, replicas_for, settle
 from clippool.protocol.placement.partitions import PARTITIONS, PartitionMap, Placement, node_of
 from clippool.protocol.placement.recovery import DiskHistory
+from clippool.protocol.placement.roster import Roster
+from clippool.protocol.placement.zones import room_in, zones_by_node
 from clippool.reducer.archiver import Archiver
 from clippool.reducer.catchup import CatchUp
 from clippool.reducer.driver import Driver
@@ -32,7 +34,11 @@ class Mover:
     ) -> None:
         self._driver, self._replica, self._name, self._history = driver, driver.replica, peers.name, history
         self._archiver, self._catch_up, self._maps, self._peers = archiver, catch_up, maps, peers
-        self._archive, self._tuning = ports.archive, tuning
+        self._archive, self._now, self._roster = (
+            ports.archive,
+            ports.clock.now,
+            Roster(tuning.replace_after_s),
+        )
         self._may_have = set(ports.archive.partitions())  # the partitions of which the archive may have jobs
         self._dropped_for = 0
 
@@ -52,6 +58,7 @@ class Mover:
             version,
             lambda name: self._peers.is_able(name, partition),
             partition_map.given_up,
+            partition_map.zones,
         )
 
     async def move(self) -> None:
@@ -136,33 +143,35 @@ class Mover:
 
     # The layout
 
-    def _wanted_nodes(self, partition_map: PartitionMap) -> tuple[list[Node], int]:
-        """The nodes to hold partitions. Draining and long-silent ones are left out, if there are enough
-        others."""
+    def _observe(self) -> None:
         nodes, peers = self._maps.membership.nodes, self._peers
-        planned = set(map(node_of, partition_map.planned_for))
-        replicas = min(replicas_for(nodes, len(partition_map.placements[0].target)), len(nodes))
+        reducers = {node.name: reducers_of([node]).keys() for node in nodes}
+        started = {node for node, names in reducers.items() if all(map(peers.is_started, names))}
+        # One that others hear is behind a cut link. Its end may plan too, and the two must agree.
+        heard = peers.links.broken | peers.links.doubtful
+        silent_s = {
+            node: max(map(peers.silent_for_s, names - heard), default=0) for node, names in reducers.items()
+        }
+        given_up = set(map(node_of, self._replica.map.given_up))
+        self._roster.observe(nodes, started, silent_s, given_up, self._now())
 
-        def trouble(node: Node) -> int:
-            if node.draining:
-                return 3 + (node.name not in planned)
-            names = list(reducers_of([node]))
-            if node.name not in planned:
-                return 0 if all(map(peers.is_started, names)) else 2
-            # One that others hear is behind a cut link. Its end may plan too, and the two must agree.
-            unheard = set(names) - peers.links.broken - peers.links.doubtful
-            return int(max(map(peers.silent_for_s, unheard), default=0) >= self._tuning.replace_after_s)
-
-        ranked = sorted(nodes, key=trouble)
-        wanted = ranked[: max(replicas, sum(not trouble(node) for node in nodes))]
-        return [node for node in nodes if node in wanted], replicas
+    def _wanted(self, latest: PartitionMap) -> tuple[list[Node], int] | None:
+        """The nodes and the number of replicas to plan for, or None if the map is planned for them."""
+        self._observe()
+        nodes, before = self._maps.membership.nodes, len(latest.placements[0].target)
+        replicas = min(replicas_for(nodes, before), len(nodes))
+        wanted = self._roster.wanted(nodes, set(map(node_of, latest.planned_for)), replicas)
+        is_planned = (sorted(reducers_of(wanted)), replicas) == (latest.planned_for, before) and all(
+            node.zone == latest.zones.get(node.name, "") for node in wanted
+        )
+        return None if is_planned or room_in(wanted, replicas) < replicas else (wanted, replicas)
 
     def _planned(self, latest: PartitionMap) -> PartitionMap | None:
-        nodes, replicas = self._wanted_nodes(latest)
-        if sorted(reducers_of(nodes)) == latest.planned_for and replicas == len(latest.placements[0].target):
+        if not (wanted := self._wanted(latest)):
             return None
-        logger.info("spreading the partitions over %s", ", ".join(node.name for node in nodes))
-        return latest.aim_at(plan(nodes, replicas, [latest.placement(p).target for p in range(PARTITIONS)]))
+        logger.info("spreading the partitions over %s", ", ".join(node.name for node in wanted[0]))
+        targets = plan(*wanted, [latest.placement(p).target for p in range(PARTITIONS)])
+        return latest.aim_at(targets, zones_by_node(self._maps.membership.nodes))
 
     def _excused(self, latest: PartitionMap) -> PartitionMap | None:
         return latest.excuse_all_but(reducers_of(self._maps.membership.nodes))
@@ -177,8 +186,11 @@ class Mover:
         alive = [
             n for n in peers.everyone if peers.is_started(n) or not (peers.is_live(n) or peers.is_lost(n))
         ]
-        for change in (self._planned, self._excused) if alive[:1] == [self._name] else ():
-            if change(self._replica.map):
+        if alive[:1] != [self._name]:
+            self._observe()  # so that it knows of an outage if its turn comes
+            return
+        for is_due, change in (self._wanted, self._planned), (self._excused, self._excused):
+            if is_due(self._replica.map):
                 await self._maps.latest()  # so that the membership is no older than the map
                 await self._maps.hear_ledger()
                 await self._maps.change(change)

@@ -1,19 +1,26 @@
 """Where partitions should live, and the steps that take them there, one slot at a time.
 
 Reducers stand in a ring, and each is first in one replica set, with its nearest followers on other nodes. So
-a reducer shares partitions with only a few others, however large the cluster is.
+a reducer shares partitions with only a few others, however large the cluster is. With zones, the ring
+takes the zones in turn, and a follower is passed over if its zone has no room left in the set.
 """
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from types import MappingProxyType
 
 from msgspec.structs import replace
 
 from clippool.model.cluster import Node
+from clippool.protocol.placement.balance import Target, balanced, most_siblings
 from clippool.protocol.placement.partitions import PARTITIONS, Placement, Slot, node_of
+from clippool.protocol.placement.zones import most_in_a_zone, zone_of, zones_by_node
 
-Target = tuple[str, ...]
+# With zones, a change mends the layout, unless a new ring moves at most this many times the slots,
+MOVES_FOR_A_RING = 1.5
+# or mending would leave a reducer with this many times the siblings that it has in an even ring.
+SIBLINGS_FOR_A_RING = 4
 
 
 def reducers_of(nodes: Iterable[Node]) -> dict[str, tuple[Node, int]]:
@@ -27,7 +34,14 @@ def replicas_for(nodes: Sequence[Node], current: int = 3) -> int:
 
 
 def ring_of(nodes: Iterable[Node]) -> list[str]:
-    places = {name: (index + 0.5) / node.reducers for name, (node, index) in reducers_of(nodes).items()}
+    zones: dict[str, list[list[str]]] = defaultdict(list)
+    for node in nodes:
+        zones[zone_of(node)].append(list(reducers_of([node])))
+    return _interleaved(map(_interleaved, zones.values()))
+
+
+def _interleaved(groups: Iterable[Sequence[str]]) -> list[str]:
+    places = {name: (at + 0.5) / len(group) for group in groups for at, name in enumerate(group)}
     return sorted(places, key=places.__getitem__)
 
 
@@ -38,11 +52,15 @@ def arcs_of(ring: Sequence[str]) -> list[Sequence[str]]:
 
 
 def replica_sets(nodes: Sequence[Node], replicas: int) -> list[Target]:
-    ring, sets = ring_of(nodes), []
+    ring, homes, sets = ring_of(nodes), reducers_of(nodes), []
     for at in range(len(ring)):
         by_node: dict[str, str] = {}
+        held = Counter[str]()
         for reducer in ring[at:] + ring[:at]:
-            by_node.setdefault(node_of(reducer), reducer)
+            node = homes[reducer][0]
+            if node.name not in by_node and held[zone_of(node)] < most_in_a_zone(replicas):
+                by_node[node.name] = reducer
+                held[zone_of(node)] += 1
             if len(by_node) == replicas:
                 break
         sets.append(tuple(by_node.values()))
@@ -50,18 +68,40 @@ def replica_sets(nodes: Sequence[Node], replicas: int) -> list[Target]:
 
 
 def plan(nodes: Sequence[Node], replicas: int, current: Sequence[Target] = ()) -> list[Target]:
-    """A target for each partition: equal shares, as near to `current` as they allow."""
+    """A target for each partition: shares as equal as the zones allow, and as near to `current` as those do.
+
+    The nodes must have room for that many replicas. One node more or less shifts its whole zone along the
+    ring, and so changes most replica sets. With zones, it is therefore often cheaper to mend `current`.
+    """
     sets = replica_sets(nodes, replicas)
     # Neighbouring sets share reducers, so spread the leftover partitions over sets that are far apart.
     each, spare = divmod(PARTITIONS, len(sets))
     dealt = sets * each + [sets[at * len(sets) // spare] for at in range(spare)]
+    if not zones_by_node(nodes):
+        return _nearest(dealt, current)
+    zones = {name: zone_of(node) for name, (node, _) in reducers_of(nodes).items()}
+    ring = _nearest(balanced(dealt, zones, replicas), current)
+    if not current:
+        return ring
+    mended = balanced(current, zones, replicas)
+    is_tangled = most_siblings(mended) > max(SIBLINGS_FOR_A_RING * 2 * (replicas - 1), most_siblings(ring))
+    return ring if is_tangled or moves(current, ring) <= MOVES_FOR_A_RING * moves(current, mended) else mended
+
+
+def moves(before: Sequence[Target], after: Sequence[Target]) -> int:
+    """How many slots change hands."""
+    return sum(len(set(new).difference(old)) for old, new in zip(before, after, strict=True))
+
+
+def _nearest(dealt: list[Target], current: Sequence[Target]) -> list[Target]:
+    """The same targets, given to the partitions that already have most of their reducers."""
     if not current:
         return dealt
     room = Counter(dealt)
     waiting: dict[Target, list[int]] = defaultdict(list)
     for partition, held in enumerate(current):
         waiting[held].append(partition)
-    pairs = [(held, target) for held in waiting for target in sets]
+    pairs = [(held, target) for held in waiting for target in room]
     pairs.sort(key=lambda pair: (-len({*pair[0]}.intersection(pair[1])), pair[0][0] != pair[1][0]))
     targets = list(current)
     for held, target in pairs:
@@ -77,21 +117,30 @@ def next_step(
     version: int,
     can_vote: Callable[[str], bool],
     given_up: Collection[str] = (),
+    zones: Mapping[str, str] = MappingProxyType({}),
 ) -> Placement | None:
     """What this reducer should change, in the map of that version, to bring a partition nearer its target.
 
     A slot that changes hands cannot vote for a while. So no slot changes while another is unsettled, or
     cannot vote and has not been given up. An unwanted slot in that state is therefore replaced first. That
     costs no vote, so it is enough for a quorum of the others to vote.
+
+    `zones` has each node's zone. No step gives a zone a majority of the slots.
     """
     slots, target = placement.slots, placement.target
     if reducer not in target:
         return None
+    zone = {name: zones.get(node_of(name), node_of(name)) for name in (*placement.reducers, reducer)}
+    held = Counter(zone.values())  # as if this reducer had a slot already
     unwanted = [slot for slot in slots if slot.reducer not in target]
-    unwanted.sort(key=lambda slot: (slot.settled, can_vote(slot.reducer)))
+    unwanted.sort(key=lambda slot: (slot.settled, can_vote(slot.reducer), -held[zone[slot.reducer]]))
     has_all = set(target).issubset(placement.reducers)
     leaving = None
-    if len(slots) > len(target) and (not can_vote(unwanted[0].reducer) or (has_all and reducer == target[0])):
+    if (
+        len(slots) > len(target)
+        and (not can_vote(unwanted[0].reducer) or (has_all and reducer == target[0]))
+        and (has_all or _is_spread([zone[slot.reducer] for slot in slots if slot is not unwanted[0]]))
+    ):
         is_able = [can_vote(slot.reducer) for slot in slots if slot is not unwanted[0]]
         if can_vote(unwanted[0].reducer) and not all(
             is_able
@@ -101,7 +150,13 @@ def next_step(
         changed = [replace(slot, renewed=version, settled=False) for slot in slots if slot is not leaving]
     elif reducer not in placement.reducers:
         leaving = next((slot for slot in slots if node_of(slot.reducer) == node_of(reducer)), None)
-        if not leaving and len(slots) >= len(target):
+        is_added = len(slots) < len(target) and all(can_vote(slot.reducer) for slot in unwanted)
+        if not leaving and held[zone[reducer]] > most_in_a_zone(len(slots) + is_added):
+            if not (
+                leaving := next((slot for slot in unwanted if zone[slot.reducer] == zone[reducer]), None)
+            ):
+                return None  # until a reducer of another zone has replaced the slot that cannot vote
+        elif not leaving and not is_added:
             leaving = unwanted[0]
         if leaving:
             if not leaving.settled and can_vote(leaving.reducer):
@@ -128,6 +183,10 @@ def next_step(
     if not all(slot.settled for slot in staying) or not (is_free or absent.issubset(given_up)):
         return None
     return Placement(tuple(changed), target)
+
+
+def _is_spread(zones: Sequence[str]) -> bool:
+    return max(Counter(zones).values()) <= most_in_a_zone(len(zones))
 
 
 def settle(placement: Placement, reducer: str) -> Placement:

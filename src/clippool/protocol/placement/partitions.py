@@ -108,12 +108,14 @@ class PartitionMap(msgspec.Struct, frozen=True, dict=True):
     # Every node's reducers have this format, so its specs, messages and records may be used. It never falls,
     # since the ledger then shuts earlier releases out. Maps of release 0.4 lack the field.
     known_format: int = 2
+    zones: dict[str, str] = {}  # from format 8: each node's zone when the targets were planned
 
     @classmethod
-    def first(cls, targets: Sequence[tuple[str, ...]]) -> "PartitionMap":
+    def first(cls, targets: Sequence[tuple[str, ...]], zones: dict[str, str] | None = None) -> "PartitionMap":
         placed = {target: Placement(tuple(map(Slot, target)), target) for target in dict.fromkeys(targets)}
         planned_for = sorted({reducer for target in placed for reducer in target})
-        return cls(1, *_shared(placed[target] for target in targets), planned_for, known_format=FORMAT)
+        placements, index = _shared(placed[target] for target in targets)
+        return cls(1, placements, index, planned_for, known_format=FORMAT, zones=zones or {})
 
     def placement(self, partition: int) -> Placement:
         return self.placements[self.index[partition]]
@@ -202,9 +204,9 @@ class PartitionMap(msgspec.Struct, frozen=True, dict=True):
         placements, index = _shared(changes.get(p) or self.placement(p) for p in range(PARTITIONS))
         return self._next(placements=placements, index=index)
 
-    def aim_at(self, targets: Sequence[tuple[str, ...]]) -> "PartitionMap":
+    def aim_at(self, targets: Sequence[tuple[str, ...]], zones: dict[str, str]) -> "PartitionMap":
         changes = {p: Placement(self.placement(p).slots, target) for p, target in enumerate(targets)}
-        return replace(self, planned_for=sorted(set().union(*targets))).place(changes)
+        return replace(self, planned_for=sorted(set().union(*targets)), zones=zones).place(changes)
 
 
 def _shared(by_partition: Iterable[Placement]) -> tuple[list[Placement], list[int]]:

@@ -5,13 +5,18 @@ a cluster has one, or none has. In a cluster without zones, each node counts as 
 """
 
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
 from clippool.model.cluster import Node
 
 
 def zone_of(node: Node) -> str:
     return node.zone or node.name
+
+
+def zones_by_node(nodes: Iterable[Node]) -> dict[str, str]:
+    """Empty for a cluster without zones."""
+    return {node.name: node.zone for node in nodes if node.zone}
 
 
 def most_in_a_zone(count: int) -> int:
@@ -46,6 +51,27 @@ def ledger_successors(nodes: Sequence[Node], leaver: str) -> list[Node]:
     spares = (node for node in nodes if not (node.ledger or node.draining or node.name == leaver))
     allowed = (node for node in spares if held[zone_of(node)] < most_in_a_zone(held.total() + 1))
     return sorted(allowed, key=lambda node: held[zone_of(node)])
+
+
+def ledger_steps(members: Sequence[Node], wanted: Sequence[Node]) -> Iterator[list[Node]]:
+    """The ledger's members after each step towards `wanted`. A step adds one, drops one, or both."""
+    members = list(members)
+
+    def share(node: Node) -> int:
+        return sum(zone_of(member) == zone_of(node) for member in members)
+
+    def less_one() -> list[Node]:
+        leaver = max((node for node in members if node not in wanted), key=share)
+        return [node for node in members if node != leaver]
+
+    while newcomers := [node for node in wanted if node not in members]:
+        if len(members) <= len(wanted) or crowded_zone(less_one()):
+            members = [*members, min(newcomers, key=share)]
+        if len(members) > len(wanted):
+            members = less_one()
+        yield members
+    while len(members) > len(wanted):
+        yield (members := less_one())
 
 
 def why_no_room(nodes: Sequence[Node], replicas: int) -> str | None:
