@@ -5,17 +5,8 @@ import math
 import pytest
 
 from tests.known_issues.test_workers import known
-from tests.scheduler.agents import AgentFleet, losses_of
+from tests.scheduler.agents import AgentFleet
 from tests.scheduler.labs import Lab
-
-
-@known("an open shard's scores and losses are held only by its scheduler and its workers")
-def test_a_preempted_workers_draws_outlast_a_move_of_the_scheduler():
-    fleet = AgentFleet([2] * 3, "rollout", lambda *_: (1.0, 10))
-    job = fleet.submit(shards=6, rollouts_per_shard=4)
-    fleet.at(35, lambda: [fleet.kill(worker) for worker in range(3)])
-    fleet.at(45, fleet.move_scheduler)
-    assert fleet.run() and losses_of(job) == {"preempted": 6}
 
 
 @pytest.mark.slow

@@ -65,20 +65,32 @@ class AgentFleet(Fleet):
         def answer(value):
             clock.call_at(self.now + self.round_trip_s, partial(reply, value))
 
+        def answer_when_listed(dealt, without):
+            self.scheduler.when_listed(filter(None, dealt), lambda failed: answer(without(failed)))
+            if any(dealt):
+                self.at(self.now, self._act)
+
+        def give(given):
+            answer_when_listed([given], lambda failed: None if failed else given)
+
         def wait_for_work(worker):
-            answer((yield))
+            give((yield))
             yield math.inf
 
         if number in self.cut_off:
             answer(LOST)
         elif isinstance(message, Tell):
-            answer(self.scheduler.tell(message, self.now))
+            orders = self.scheduler.tell(message, self.now)
+            answer_when_listed(
+                [each.start for each in orders],
+                lambda failed: [each for each in orders if not (each.start and each.job in failed)],
+            )
         elif not isinstance(message, Take):
             answer([])
         elif given := self.scheduler.park(
             key := wait_for_work(number), message.worker, self.now, message.number
         ):
-            answer(given)
+            give(given)
         else:
             next(key)
             self._parked.add(key)

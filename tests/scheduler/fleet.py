@@ -4,22 +4,16 @@ import heapq
 import math
 from bisect import bisect_right
 from collections import Counter
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from itertools import count
 from random import Random
 from typing import NamedTuple
 
-import numpy as np
-
-from clippool.model.note import Note
-from clippool.model.provenance import workers_of
-from clippool.model.report import Refusal
-from clippool.model.spec import Spec, key_of
-from clippool.scheduler.jobs import saving
-from clippool.scheduler.jobs.outbox import Read, RedoShards, RedoWorkers, Save
+from clippool.model.spec import Spec
 from clippool.scheduler.messages import FIRST_TRIAL
 from clippool.scheduler.task import LISTEN_S, TaskScheduler
 from clippool.wire.work import MAX_BEAT_S, Draw, News, Record, Tell, WorkerInfo
+from tests.scheduler.replicas import Replicas
 
 ROUND_TRIP_S = 0.002
 SAVE_S = 0.01
@@ -48,70 +42,12 @@ class Machine:
     is_elsewhere: bool = False  # it is live, and never has a free slot
 
 
-@dataclass
-class Replicas:
-    """One job, as the reducers hold it."""
-
-    id: str
-    spec: Spec
-    owner: str | None
-    accepted_at: float
-    reports: dict = field(default_factory=dict)
-    void_before: dict = field(default_factory=dict)
-    generation: int = 0
-    failures: dict = field(default_factory=dict)
-    convicted: set = field(default_factory=set)
-    unvouched: set = field(default_factory=set)
-    map_ended: bool = False
-    rollouts_run: int = 0
-    closed_at: float | None = None
-    down_until: float = -math.inf
-    outage_s: float = 0  # of every node, which does not count toward the deadline
-
-    @property
-    def wins(self):
-        return Counter(int(report.source.worker) for report in self.reports.values())
-
-    def rows(self):
-        rows = np.zeros(
-            len(self.reports),
-            [
-                ("shard", "u4"),
-                ("values", "f8", (len(self.spec.metric_names) or 1, 3)),
-                ("worker", "u8"),
-                ("unscored", "u4"),
-            ],
-        )
-        for at, report in enumerate(self.reports.values()):
-            rows[at] = (
-                report.shard,
-                np.reshape(report.values, (-1, 3)),
-                key_of(report.source.worker),
-                report.unscored,
-            )
-        return rows
-
-    def save(self, reports):
-        refused = []
-        for index, report in enumerate(reports):
-            if report.generation < self.void_before.get(report.shard, 0):
-                refused.append(Refusal(index, "void", ""))
-            else:
-                self.reports.setdefault(report.shard, report._replace(draws=None))
-        return refused
-
-    def redo(self, shards):
-        self.generation += 1
-        for shard in shards:
-            self.reports.pop(shard, None)
-            self.void_before[shard] = self.generation
-
-
 class Fleet:
     """`plan(worker, job, shard)` scripts each attempt. A worker's name is its number."""
 
     FORM = "record"
     CHECK_COST = 10
+    SAVES_SINGLY = True
 
     def __init__(self, machines, plan, seed=0):
         self.machines, self.plan, self.random = machines, plan, Random(seed)
@@ -149,7 +85,9 @@ class Fleet:
     def submit(self, at=0.0, owner=None, **spec):
         spec = {"shards": 100, "deadline_s": 3600, "rollouts_per_shard": 20, "min_coverage": 1.0} | spec
         id = f"job{len(self.jobs):04}"
-        job = self.jobs[id] = Replicas(id, Spec(**{"task": "t", "seed": len(self.jobs)} | spec), owner, at)
+        job = self.jobs[id] = Replicas(
+            id, Spec(**{"task": "t", "seed": len(self.jobs)} | spec), owner, at, self.SAVES_SINGLY
+        )
         self._open_jobs += 1
         self.at(at, lambda: self.announce(job))
         return job
@@ -160,13 +98,11 @@ class Fleet:
         self._act()
 
     def move_scheduler(self):
-        """All is lost but the stored verdicts and records."""
+        """All is lost but the stored verdicts and records, and what the jobs' replicas hold."""
+        for job in self.scheduler.jobs.values():
+            job.outbox.checkpoints.abandon()
         records, parked, self._parked = self.scheduler.standings.records(), self._parked, set()
-        roll, self.scheduler = (
-            self.scheduler.encoded_roll(),
-            TaskScheduler("t", "secret", self.random, self.now),
-        )
-        self.scheduler.roll.restore(roll)
+        self.scheduler = TaskScheduler("t", "secret", self.random, self.now)
         self.scheduler.standings.restore(records)
         self.scheduler.set_verdicts(self.verdicts.values(), self.now)
         for job in self.jobs.values():
@@ -235,39 +171,8 @@ class Fleet:
 
     def _take_step(self, scheduler, job, step):
         replicas, now = self.jobs[job.id], self.now
-        if replicas.closed_at is not None:
-            pass
-        elif now < replicas.down_until:
-            job.outbox.failed(step, now)
-        elif isinstance(step, Save):
-            if step.note:
-                replicas.rollouts_run = max([replicas.rollouts_run, *step.note.rollouts_run.values()])
-            saving.saved(job, step, replicas.save(step.reports), now)
-        elif isinstance(step, Read):
-            sources = [report.source for report in replicas.reports.values()]
-            rows = replicas.rows()
-            age_s = now - replicas.accepted_at - replicas.outage_s
-            saving.read(job, replicas.generation, list(replicas.reports), sources, age_s, now, rows)
-        else:
-            if isinstance(step, RedoWorkers):
-                names = set(step.workers)
-                replicas.redo(
-                    [
-                        shard
-                        for shard, report in replicas.reports.items()
-                        if names.intersection(workers_of(report.source))
-                    ]
-                )
-            elif isinstance(step, RedoShards):
-                replicas.redo(step.shards)
-            elif isinstance(step, Note):
-                replicas.failures |= {failure.shard: failure for failure in step.failures}
-                replicas.rollouts_run = max([replicas.rollouts_run, *step.rollouts_run.values()])
-                replicas.convicted.update(step.convicted_workers)
-                replicas.unvouched.update(step.unvouched_workers)
-            else:
-                replicas.map_ended = True
-            job.outbox.done()
+        if replicas.closed_at is None:
+            replicas.take_step(job, step, now)
         scheduler.stepped(job, now)
         needed = replicas.spec.min_shards if replicas.map_ended else replicas.spec.shards
         if replicas.closed_at is None and len(replicas.reports) >= needed:

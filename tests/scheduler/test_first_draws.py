@@ -6,7 +6,7 @@ from random import Random
 
 import pytest
 
-from clippool.model.provenance import EVERY_ROLLOUT, unpack_scores, workers_of
+from clippool.model.provenance import EVERY_ROLLOUT, unpack_scores
 from tests.scheduler.agents import AgentFleet, World, losses_of, mean_of, result_of
 from tests.scheduler.fleet import Fleet, Machine, Plan
 from tests.scheduler.waves import RECORDS
@@ -202,16 +202,18 @@ def test_losses_that_await_a_rerun_outlast_their_scheduler():
     for at in 12, 14:
         fleet.at(at, fleet.move_scheduler)
     fleet.at(20, lambda: fleet.join(6))
-    assert fleet.run() and losses_of(job) == {"unaccounted": 6}
+    assert fleet.run() and losses_of(job) == {"preempted": 6}
 
 
-@pytest.mark.parametrize("moves_at", [5, 15])
-def test_every_lost_draw_of_a_shard_that_ran_all_at_once_outlasts_its_scheduler(moves_at):
+@pytest.mark.parametrize(
+    ("moves_at", "causes"), [(5, {"unaccounted": 40}), (15, {"crashed": 1, "preempted": 39})]
+)
+def test_every_lost_draw_of_a_shard_that_ran_all_at_once_outlasts_its_scheduler(moves_at, causes):
     fleet = AgentFleet([40], "rollout", lambda *_: (1.0, 20))
     job = fleet.submit(shards=2, rollouts_per_shard=20)
     fleet.at(4.9, lambda: fleet.kill(0))
     fleet.at(moves_at, fleet.move_scheduler)
-    assert fleet.run() and losses_of(job) == {"unaccounted": 40}
+    assert fleet.run() and losses_of(job) == causes
 
 
 def test_unaccounted_draws_widen_their_own_group():
@@ -260,8 +262,8 @@ def test_a_new_scheduler_hears_of_first_attempts_before_it_counts_their_copies(c
 
 
 def redo_worker(fleet, job, worker):
-    fleet.scheduler.jobs[job.id].keep_out([worker])
-    job.redo([shard for shard, report in job.reports.items() if worker in workers_of(report.source)])
+    job.without.append(worker)
+    job.redo_workers([worker])
     fleet.announce(job)
 
 
@@ -277,9 +279,18 @@ def test_a_sound_workers_lost_draw_outlasts_the_redo_of_its_stand_in(moves):
 
 
 @pytest.mark.parametrize("dies", [False, True])
-def test_draws_whose_report_was_never_saved_are_unknown_if_their_worker_goes_with_the_scheduler(dies):
+@pytest.mark.parametrize(("singly", "unknown"), [(False, 6), (True, 2)])
+def test_draws_that_were_never_saved_are_unknown_if_their_worker_goes_with_the_scheduler(
+    dies, singly, unknown
+):
+    """Saved singly, a shard's later draws are dropped because of its first, whatever their own outcomes."""
     fleet = AgentFleet([2], "generator", lambda *_: (1.0, 1))
     job = fleet.submit(shards=2, rollouts_per_shard=3)
+    job.takes_rollouts = singly
     fleet.at(1, lambda: setattr(job, "down_until", 10))
     fleet.at(9, lambda: (dies and fleet.kill(0), fleet.move_scheduler()))
-    assert fleet.run() and job.closed_at and losses_of(job) == Counter(unaccounted=6 * dies)
+    assert (
+        fleet.run()
+        and job.closed_at
+        and Counter(result_of(job).redrawn) == Counter(unaccounted=unknown * dies)
+    )

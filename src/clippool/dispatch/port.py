@@ -4,7 +4,7 @@ Any call that waits may raise `Unavailable`, and is then safe to repeat. A call 
 raises `Conflict`, and one about a job that never was raises `NotFound`.
 """
 
-from collections.abc import Coroutine, Sequence
+from collections.abc import Coroutine, Mapping, Sequence
 from typing import Any, NamedTuple, Protocol
 
 import msgspec
@@ -27,7 +27,6 @@ class OpenJob(msgspec.Struct, frozen=True):
     generation: int = 0
     taken_over: int = 0  # reports, from an earlier job
     doubted: tuple[str, ...] = ()  # the workers of those reports that were in doubt
-    takes_rollouts: bool = False  # singly. If not, its shards are saved whole
 
 
 class SoFar(NamedTuple):
@@ -43,8 +42,10 @@ class SoFar(NamedTuple):
     without: Sequence[str] = ()  # the workers that the job's team named in a redo
     rows: Rows | None = None  # each one's `worker` is the key of its name in `workers`
     sources: Sequence[Source] = ()
-    # Those saved singly for the other shards, in order, each with all its lost draws. Some are only pending.
-    rollouts: Sequence[ReportedRollout] = ()
+    # Those saved singly, by each other shard that has any, with all their lost draws. Some are only pending.
+    rollouts: Mapping[int, Sequence[ReportedRollout]] = {}
+    checkpoints: Mapping[int, tuple[int, bytes]] = {}
+    takes_rollouts: bool = False  # singly. If not, its shards are saved whole
 
 
 class FleetView(msgspec.Struct, frozen=True):

@@ -1,18 +1,18 @@
 """Saves what a scheduled job owes its replicas, and loads what they hold."""
 
 import asyncio
-from itertools import chain
 
 from msgspec.structs import replace
 
 from clippool.dispatch.port import SchedulingPort
 from clippool.model.errors import Conflict, Unavailable
 from clippool.model.note import Note
-from clippool.model.report import packed
+from clippool.model.report import Refusal, packed
 from clippool.protocol.job.verdicts import OWN_REDO, redo_request
-from clippool.protocol.reports.reruns import FailedShards
 from clippool.scheduler.jobs import saving
+from clippool.scheduler.jobs.checkpoints import WriteCheckpoints
 from clippool.scheduler.jobs.job import TaskJob
+from clippool.scheduler.jobs.loading import Saved
 from clippool.scheduler.jobs.outbox import EndMap, Read, RedoShards, RedoWorkers, Save, Step
 
 
@@ -26,40 +26,41 @@ async def take_step(port: SchedulingPort, job: TaskJob, step: Step) -> None:
 
 async def _take_step(port: SchedulingPort, job: TaskJob, step: Step) -> None:
     if isinstance(step, Save):
-        sending = port.save(job.id, [each.source for each in step.reports], _rows(job, step))
         if step.note:
-            _, refused = await asyncio.gather(port.note(job.id, _with_begun(step.note, job)), sending)
+            _, refused = await asyncio.gather(port.note(job.id, step.note), _save(port, job, step))
         else:
-            refused = await sending
-        if any(refusal.code in ("closed", "unknown_job") for refusal in refused):
-            raise Conflict("it has closed")
+            refused = await _save(port, job, step)
         saving.saved(job, step, refused, port.now())
     elif isinstance(step, Read):
         seen = await port.so_far(job.id)
         job.keep_out(seen.without)
-        saving.read(job, seen.generation, seen.shards, seen.sources, seen.age_s, port.now(), seen.rows)
-    elif isinstance(step, RedoShards):
-        await port.redo(job.id, [], f"{OWN_REDO}not seeded {job.generation}", step.shards)
-        job.outbox.done()
-    elif isinstance(step, RedoWorkers):
-        await port.redo(job.id, step.workers, redo_request(job.generation, is_verdict=step.is_verdict))
-        job.outbox.done()
+        saving.read(job, Saved(*(getattr(seen, name) for name in Saved._fields)), port.now())
     else:
-        ended = Note(map_ended=True, generation=job.generation)
-        await port.note(job.id, ended if isinstance(step, EndMap) else _with_begun(step, job))
-        job.outbox.done()
+        if isinstance(step, RedoShards):
+            await port.redo(job.id, [], f"{OWN_REDO}not seeded {job.generation}", step.shards)
+        elif isinstance(step, RedoWorkers):
+            await port.redo(job.id, step.workers, redo_request(job.generation, is_verdict=step.is_verdict))
+        elif isinstance(step, WriteCheckpoints):
+            await port.note(job.id, Note(checkpoints=step.checkpoints))
+        elif isinstance(step, EndMap):
+            await port.note(job.id, Note(map_ended=True, generation=job.generation))
+        else:
+            await port.note(job.id, step)
+        job.outbox.done(step, port.now())
 
 
-def _with_begun(note: Note, job: TaskJob) -> Note:
-    """A count of rollouts goes with the shards that have begun and have no report yet.
-
-    If the job closes without one of them, its draws are lost, and a `from_job`'s rerun stands in for them.
-    """
-    if not note.rollouts_run:
-        return note
-    begun, shards = FailedShards(), chain(job.shards.open.values(), job.shards.spent.values())
-    begun.add(shard.index for shard in shards if shard.attempts or shard.earlier_losses)
-    return replace(note, failed=begun.packed)
+async def _save(port: SchedulingPort, job: TaskJob, step: Save) -> list[Refusal]:
+    """Whole reports go first, since one may overrule single rollouts of its shard."""
+    refused = []
+    if step.reports:
+        refused += await port.save(job.id, [each.source for each in step.reports], _rows(job, step))
+    for refusal in await port.save_rollouts(step.rollouts) if step.rollouts else ():
+        if refusal.code == "unavailable":
+            raise Unavailable(refusal.detail)
+        refused.append(replace(refusal, index=len(step.reports) + refusal.index))
+    if any(refusal.code in ("closed", "unknown_job") for refusal in refused):
+        raise Conflict("it has closed")
+    return refused
 
 
 def _rows(job: TaskJob, save: Save) -> bytes:

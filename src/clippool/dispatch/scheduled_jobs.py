@@ -23,6 +23,7 @@ from clippool.model.report import Refusal, packed
 from clippool.model.rollouts import ReportedRollout
 from clippool.model.spec import Spec, key_of
 from clippool.protocol.job.comparing import from_bitmap
+from clippool.protocol.job.notes import add_up
 from clippool.protocol.job.outcome import redone
 from clippool.protocol.job.verdicts import kept_out
 from clippool.protocol.messages import Reconcile
@@ -225,7 +226,14 @@ class ScheduledJobs:
         rows, workers = for_pooling(spec, reports).rows[is_sure], list(map(worker_of, sources))
         redos, age_s = answer[0].redos, max(one.age_s for one in answer)
         return SoFar(
-            len(redone(redos)), rows["shard"].tolist(), workers, age_s, kept_out(redos), rows, sources
+            len(redone(redos)),
+            rows["shard"].tolist(),
+            workers,
+            age_s,
+            kept_out(redos),
+            rows,
+            sources,
+            checkpoints=add_up([Note(checkpoints=one.note.checkpoints) for one in answer]).checkpoints,
         )
 
     async def save(self, job: str, sources: Sequence[Source], rows: bytes) -> list[Refusal]:

@@ -6,6 +6,7 @@ import math
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from random import Random
 
 from clippool.dispatch.port import FleetView, OpenJob, SchedulingPort
@@ -22,6 +23,7 @@ from clippool.model.errors import (
 )
 from clippool.model.fleet import WorkerStatus
 from clippool.model.spec import key_of
+from clippool.reducer.tasks import resolve
 from clippool.scheduler import tickets
 from clippool.scheduler.identities import subject_of
 from clippool.scheduler.jobs.job import TaskJob
@@ -34,7 +36,6 @@ UPKEEP_S = 0.1
 RETIRE_AFTER_S = 60.0
 MAX_AWAY_S = 3.0  # a task often comes straight back to a busy reducer, and rebuilding would add to its load
 RECORDS_EVERY_S, RECORDS_A_SECOND = 1.0, 50
-ROLL_BYTES_A_SECOND = 10_000
 MAX_WAITERS = 100_000
 MAX_STEPS_AT_ONCE = 256
 MAX_LISTED_SLOW_WORKERS = 1_000
@@ -50,8 +51,6 @@ class _Task:
     records_at: float = math.inf  # until the stored ones have been read
     away_since: float | None = None
     stored_shards: int = 0
-    roll_at: float = math.inf
-    stored_roll: bytes = b""
 
 
 class Schedulers:
@@ -116,7 +115,7 @@ class Schedulers:
         self._act_soon(task)
         return task
 
-    def tell(self, tell: Tell) -> list[Order]:
+    def tell(self, tell: Tell) -> "asyncio.Future[list[Order]]":
         name = tell.worker.name
         for news in tell.news:
             attempt = key_of(news.job), news.shard, news.attempt, name, tickets.generation_of(news.ticket)
@@ -127,21 +126,30 @@ class Schedulers:
             tells_of_draws = tell.worker.form != "record" and not news.record
             if (news.state == "finished") != (news.record is not None) and not tells_of_draws:
                 raise Invalid("record: it must be given exactly when state is 'finished'")
-        return self._task(tell.worker.task).scheduler.tell(tell, self._port.now())
+        scheduler = self._task(tell.worker.task).scheduler
+        orders, answer = scheduler.tell(tell, self._port.now()), self._loop.create_future()
+        scheduler.when_listed(
+            [order.start for order in orders if order.start],
+            lambda failed: resolve(
+                answer, [each for each in orders if not (each.start and each.job in failed)]
+            ),
+        )
+        return answer
 
     async def take(self, worker: WorkerInfo, number: int) -> Assignment | None:
         if self._waiters >= MAX_WAITERS:
             raise Overloaded("too many workers are waiting for shards")
         scheduler = self._task(worker.task).scheduler
         answer: asyncio.Future[Assignment | None] = self._loop.create_future()
-        if given := scheduler.park(answer, worker, self._port.now(), number):
-            return given
         self._waiters += 1
         try:
-            return await answer
+            given = scheduler.park(answer, worker, self._port.now(), number) or await answer
         finally:
             self._waiters -= 1
             scheduler.unpark(answer)
+        failed: asyncio.Future[set[str]] = self._loop.create_future()
+        scheduler.when_listed([given] if given else [], partial(resolve, failed))
+        return None if await failed else given
 
     def parity_peers(self, worker: WorkerInfo) -> list[Mailbox]:
         return self._task(worker.task).scheduler.fleet.parity_peers(worker)
@@ -234,12 +242,9 @@ class Schedulers:
         while self._tasks.get(task.name) is task:
             with suppress(Unavailable):
                 stored = await self._port.stored(_records_key(task))
-                for roll in (await self._port.stored(_roll_key(task))).values():
-                    task.scheduler.roll.restore(roll)
-                    task.stored_roll = roll
                 for records in stored.values():
                     task.scheduler.standings.restore(records)
-                task.records_at = task.roll_at = self._port.now() + RECORDS_EVERY_S
+                task.records_at = self._port.now() + RECORDS_EVERY_S
                 return
             await asyncio.sleep(RECORDS_EVERY_S)
 
@@ -250,13 +255,6 @@ class Schedulers:
         if shards != task.stored_shards:
             self._port.spawn(self._port.store(_records_key(task), task.scheduler.standings.records()))
 
-    async def _store_roll(self, task: _Task) -> None:
-        if (roll := task.scheduler.encoded_roll()) != task.stored_roll:
-            with suppress(Unavailable):
-                await self._port.store(_roll_key(task), roll)
-                task.stored_roll = roll
-        task.roll_at = self._port.now() + max(RECORDS_EVERY_S, len(roll) / ROLL_BYTES_A_SECOND)
-
     async def _keep_up(self) -> None:
         while True:
             now = self._port.now()
@@ -264,9 +262,6 @@ class Schedulers:
             for task in list(self._tasks.values()):
                 if now >= task.records_at and task.away_since is None:
                     self._store_records(task, now)
-                if now >= task.roll_at and task.away_since is None:
-                    task.roll_at = math.inf
-                    self._port.spawn(self._store_roll(task))
                 if now - task.busy_at > RETIRE_AFTER_S and not task.scheduler.jobs:
                     self._retire(task)
             for name, since in list(self._away_since.items()):
@@ -301,6 +296,8 @@ class Schedulers:
 
 
 def _release_takes(task: _Task) -> None:
+    for job in task.scheduler.jobs.values():
+        job.outbox.checkpoints.abandon()
     for answer in task.scheduler.parked:
         task.scheduler.unpark(answer)
         _answer(answer, None)
@@ -313,7 +310,3 @@ def _answer(answer: object, given: Assignment | None) -> None:
 
 def _records_key(task: _Task) -> str:
     return f"records/{key_of(task.name):016x}"
-
-
-def _roll_key(task: _Task) -> str:
-    return f"roll/{key_of(task.name):016x}"

@@ -138,13 +138,13 @@ class Scheduling:
             if self._port.now() > turn_ends_at:  # or this reducer's heartbeats would be late
                 await asyncio.sleep(0)
                 turn_ends_at = self._port.now() + MAX_TURN_S
-        return answers
+        return [each if isinstance(each, _Answer) else _Answer(encode(await each)) for each in answers]
 
-    def _hear(self, body: bytes, team: str | None, token: str) -> _Answer:
+    def _hear(self, body: bytes, team: str | None, token: str) -> "_Answer | asyncio.Future[list[Order]]":
         try:
             tell = from_json(body, Tell)
             tell.worker = replace(tell.worker, team=team, token=token)
-            return _Answer(encode(self._schedulers.tell(tell)))
+            return self._schedulers.tell(tell)
         except ClippoolError as error:
             return _Answer(b"", error.code, str(error))
 

@@ -30,8 +30,8 @@ class Note(msgspec.Struct, frozen=True, omit_defaults=True):
     convicted_workers: list[str] = []
     unvouched_workers: list[str] = []
     rollouts_run: dict[int, int] = {}  # a running count by each scheduler that the job has had
-    failed: bytes = b""  # packed `reruns.FailedShards`. A scheduler adds the shards that it has begun
-    checkpoints: Checkpoints = {}  # from format 8 on
+    failed: bytes = b""  # packed `reruns.FailedShards`
+    checkpoints: Checkpoints = {}  # a node of an earlier format than 8 ignores them
 
 
 def keep_end(text: str, chars: int = limits.MAX_FAILURE_CHARS) -> str:

@@ -2,8 +2,8 @@
 
 import math
 from collections import OrderedDict
-from collections.abc import Hashable, Iterable, Iterator
-from functools import cache
+from collections.abc import Callable, Hashable, Iterable, Iterator
+from functools import cache, partial
 from random import Random
 
 from clippool.model.fleet import Exhibit, Verdict
@@ -11,7 +11,6 @@ from clippool.model.spec import Spec
 from clippool.model.tokens import may_report
 from clippool.record.doubts import Doubts
 from clippool.scheduler.homes.fleet import Fleet, Worker
-from clippool.scheduler.homes.roll import Roll
 from clippool.scheduler.homes.standing import RECORD_SHARDS, Standings
 from clippool.scheduler.identities import id_of
 from clippool.scheduler.jobs.dealing import Dealt
@@ -23,7 +22,6 @@ from clippool.scheduler.jobs.state import why_unfit
 from clippool.scheduler.messages import (
     FIRST_REPLAY,
     FIRST_TRIAL,
-    LEASE_S,
     Busy,
     Census,
     Eligibility,
@@ -44,7 +42,6 @@ FLUSH_S = 0.1  # no slot waits for a save, and a batch costs about as much as on
 MATCH_S = 0.1
 FIRST_RECHECK_S, MAX_RECHECK_S = 2.0, 60.0
 MAX_HOLD_SHARDS = 300  # for each worker of the fleet
-ROLL_S = 30.0  # by then every open job has been announced
 BACKLOG_JOBS = 3
 MAX_CLOSED_JOBS = 10_000
 
@@ -54,7 +51,6 @@ class TaskScheduler:
         self.jobs: dict[str, TaskJob] = {}
         self.fleet = Fleet()
         self.standings = Standings(task, self.fleet, random)
-        self.roll = Roll(self.fleet)
         self.doubts = Doubts()  # the reducer's, which it keeps current
         self.unknown_jobs: dict[str, float] = {}  # that workers speak of, with when one last did
         self._secret = secret
@@ -72,7 +68,7 @@ class TaskScheduler:
         self._exhibited: dict[str, TaskJob | None] = {}  # to deal replays of. None: no such job is stored
         self._parked: dict[Hashable, tuple[WorkerInfo, int, float]] = {}  # with its number, and its end
         self._opens_at, self._ticked_at, self._review_at, self._match_at = now + LISTEN_S, now, now, now
-        self._began_at, self._flush_at, self._full_pass_at, self._deals = now, now, now, 0
+        self._flush_at, self._full_pass_at, self._deals = now, now, 0
 
     @property
     def is_idle(self) -> bool:
@@ -87,9 +83,6 @@ class TaskScheduler:
     def wanted_specs(self) -> set[str]:
         """Jobs that may have closed. Answer each with `recall`."""
         return self.standings.probation.exhibited_jobs() - self._exhibited.keys()
-
-    def encoded_roll(self) -> bytes:
-        return self.roll.encode({id: job.held_draws() for id, job in self.jobs.items()})
 
     # Jobs
 
@@ -114,8 +107,6 @@ class TaskScheduler:
             return
         job = self.jobs[id] = TaskJob(id, spec, accepted_ms, owner, self._random, self._run_id, now)
         job.opens_at = self.unknown_jobs.pop(id, -math.inf) + LISTEN_S
-        job.unaccounted.update(self.roll.changes.pop(id, ()))
-        job.roll_ends_at = self._began_at + LEASE_S
         job.bar(self.standings.barred_from(owner))
         if doubted and job.adviser:
             job.adviser.inherit_doubts(doubted)
@@ -184,7 +175,12 @@ class TaskScheduler:
         self._active[job.id] = self._owing[job.id] = job
         job.review(self._census(job, now), now)
         self._deliver(job, now)
-        if job.shards.is_settled or job.outbox.must_read or job.policy.kind == "parity":
+        if (
+            job.shards.is_settled
+            or job.outbox.must_read
+            or job.outbox.checkpoints.is_awaited
+            or job.policy.kind == "parity"
+        ):
             self._urgent[job.id] = job
         if job.shards.is_settled:
             self._recheck.setdefault(job.id, (now, now + FIRST_RECHECK_S))
@@ -200,10 +196,6 @@ class TaskScheduler:
 
     def _follow_up(self, now: float) -> None:
         """Spread to other jobs what one has learned of a worker."""
-        for id in [id for id in self.roll.changes if id in self.jobs or id in self._closed]:
-            change = self.roll.changes.pop(id)
-            if job := self.jobs.get(id):
-                job.unaccounted.update(change)
         while self.standings.has_changed:
             self.standings.has_changed, self.fleet.has_grown = False, True
             barred_from = cache(self.standings.barred_from)
@@ -226,7 +218,6 @@ class TaskScheduler:
         self.fleet.greet(worker, info, now)
         if is_news:
             self.standings.apply_to(worker)
-            self.roll.note_present(worker.id, info.run_id)
         return worker
 
     def tell(self, tell: Tell, now: float) -> list[Order]:
@@ -238,7 +229,6 @@ class TaskScheduler:
         if tell.leaving:
             self.standings.apply_to(worker)
             self.fleet.leave(worker, now)
-            self.roll.note_present(worker.id, info.run_id)
         if tell.leaving and was_live:
             self._parked = {
                 key: (who, number, until * (self._worker(who) is not worker))
@@ -278,6 +268,21 @@ class TaskScheduler:
             return None
         worker.repeats.note(info, number, dealt)
         return dealt
+
+    def when_listed(self, dealt: Iterable[Assignment], then: Callable[[set[str]], None]) -> None:
+        """Call back once these may go to their worker, with the jobs whose checkpoints could not be saved."""
+        awaited, failed = {each.job for each in dealt if each.job in self.jobs}, set[str]()
+
+        def note(id: str, is_saved: bool) -> None:
+            awaited.remove(id)
+            failed.update(() if is_saved else [id])
+            if not awaited:
+                then(failed)
+
+        if not awaited:
+            then(failed)
+        for id in sorted(awaited):
+            self.jobs[id].outbox.checkpoints.after_saved(partial(note, id))
 
     def park(self, key: Hashable, info: WorkerInfo, now: float, number: int = 0) -> Assignment | None:
         """A `Take`. If there is no shard for it now, `match` answers it later."""
@@ -329,6 +334,7 @@ class TaskScheduler:
         self._deals += 1
         self._order.note_deal(job)
         probation.note_deal()
+        self._urgent[job.id] = job  # the slot waits for its checkpoint
         self._changed(job, now)
         return job.assignment(dealt, worker.name, self._secret)
 
@@ -432,7 +438,7 @@ class TaskScheduler:
                 self._changed(job, now)
                 if len(job.shards.wanting) > wanting:
                     self._match_at = now
-                if not (job.has_timers or now < job.deals_at):
+                if not (job.has_timers or now < job.opens_at):
                     del self._active[job.id]
         self._follow_up(now)
 
@@ -444,8 +450,6 @@ class TaskScheduler:
                 adviser.doubt(self.doubts.in_job(job.owner, adviser.sources, adviser.inherited))
                 if adviser.is_stale:
                     self._changed(job, now)
-        if now > self._opens_at + ROLL_S:
-            self.roll.keep_only(set(self.jobs))
         for id in self._exhibited.keys() - self.standings.probation.exhibited_jobs():
             del self._exhibited[id]
         was_in_doubt = self.standings.is_in_doubt
@@ -479,7 +483,7 @@ class TaskScheduler:
         self._urgent = {}
         for job in owing:
             del self._owing[job.id]
-        return [(job, step) for job in owing if (step := job.outbox.next_step(now)) is not None]
+        return [(job, step) for job in owing for step in iter(partial(job.outbox.next_step, now), None)]
 
     def stepped(self, job: TaskJob, now: float) -> None:
         """The job has been told how its step ended."""

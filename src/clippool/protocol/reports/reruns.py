@@ -70,11 +70,14 @@ def failed_before(entry: Entry, note: Note) -> Failed:
 
 
 def failed_at_close(entry: Entry, note: Note, counted: Reports) -> Failed:
-    """As `failed_before`, with the shards that our scheduler began and left for a later job to run again."""
+    """As `failed_before`, with the failed shards that are left for a later job to run again.
+
+    A shard with a checkpoint is not among them, since that says which of its draws were lost.
+    """
     if not entry.spec.task or not note.failed or entry.stored.format < PROVENANCE_FORMAT:
         return failed_before(entry, note)
     are_left = have_failed(note.failed, entry.spec.shards)
-    are_left[counted.array["shard"]] = False
+    are_left[counted.array["shard"]] = are_left[list(note.checkpoints)] = False
     return _compressed(np.packbits(are_left | have_failed(entry.failed, entry.spec.shards)).tobytes())
 
 

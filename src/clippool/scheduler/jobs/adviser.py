@@ -6,11 +6,11 @@ from collections.abc import Collection, Iterable, Sequence
 
 import numpy as np
 
+from clippool.model.folding import Folded
 from clippool.model.provenance import Provenance, Source
 from clippool.model.rows import Rows
 from clippool.model.spec import Spec, key_of
 from clippool.pooling.draws import column_of
-from clippool.scheduler.jobs.outbox import ShardReport
 from clippool.stopping import ROW_COLUMNS, Advice, Rule, Scores, waiting
 
 # The pause between two calls of the stopping rule, which blocks the event loop while it pools.
@@ -50,10 +50,10 @@ class Adviser:
         if workers is not self._rule.doubted and workers != self._rule.doubted:
             self._rule.doubted, self.is_stale = workers, True
 
-    def add(self, report: ShardReport) -> None:
-        worker = key_of(report.source.worker)
-        self._provenance[report.shard] = report.source
-        self._rows[report.shard] = np.reshape(report.values, (-1, 3)), worker, report.unscored
+    def add(self, shard: int, report: Folded) -> None:
+        worker = key_of(report.provenance.worker)
+        self._provenance[shard] = report.provenance
+        self._rows[shard] = np.reshape(report.values, (-1, 3)), worker, report.unscored
         self.is_stale = True
 
     def add_saved(self, rows: Rows, sources: Sequence[Source]) -> None:

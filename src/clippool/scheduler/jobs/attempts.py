@@ -1,11 +1,16 @@
 """An attempt: a range of one shard's rollouts, which one slot runs in order."""
 
 from dataclasses import dataclass, field
+from functools import lru_cache
 from typing import Literal
 
+import msgspec
+
 from clippool.model.provenance import LostDraw
+from clippool.model.rollouts import ReportedRollout
+from clippool.scheduler.identities import id_of, subject_of
 from clippool.scheduler.messages import Profile
-from clippool.wire.work import Draw, News, Record
+from clippool.wire.work import Draw, News, Record, WorkerInfo
 
 AttemptId = tuple[int, int, str]  # number, generation, worker's name. After a redo the numbers repeat
 OPEN_END = 2**31 - 1  # as the end of a range: wherever the shard ends
@@ -30,6 +35,27 @@ TRANSITIONS: dict[State, dict[Event, State]] = {
     "void": {"void": "void"},
 }
 LIVE: frozenset[State] = frozenset({"dealt", "running"})
+
+
+class Listed(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """An attempt as a checkpoint lists it. It may have drawn the rollouts from `first` up to `end`."""
+
+    number: int
+    generation: int
+    worker: str  # its id
+    run_id: str | None
+    first: int
+    end: int
+    may_be_batch: bool
+    has_started: bool  # or else its assignment may never have arrived
+    lost: tuple[LostDraw, ...]
+
+
+@lru_cache(maxsize=16_384)
+def _unheard(id: str, run_id: str | None, token: str = "") -> Profile:
+    """A worker that this scheduler knows only from what is saved."""
+    name, team = subject_of(id)
+    return Profile(id, WorkerInfo(name, "", name, team=team, run_id=run_id, form="rollout", token=token))
 
 
 @dataclass(slots=True, eq=False)
@@ -58,6 +84,28 @@ class Attempt:
     is_batch: bool = False  # its rollouts all start together
     begun: int = 1  # its rollouts that the job has counted as run
     is_noted: bool = False  # the team has been told that it may be hung
+    may_be_batch: bool = False  # so all of its rollouts may have started, for all that a checkpoint can say
+    listed: Listed | None = None  # an earlier scheduler dealt it, and its worker has yet to tell of it
+    is_trimmed: bool = False
+    returned: tuple[int, float] | None = None  # after it was given up: its first unstarted rollout, and when
+    is_recalled: bool = False  # it only stands for one saved rollout
+
+    @classmethod
+    def restored(cls, shard: int, listed: Listed, now: float) -> "Attempt":
+        worker, first = _unheard(listed.worker, listed.run_id), listed.first
+        attempt = cls(shard, listed.number, listed.generation, worker, first, listed.end, now, now, first)
+        attempt.inherited, attempt.listed = OPEN_END, listed
+        return attempt
+
+    @classmethod
+    def recalled(cls, saved: ReportedRollout, metrics: int) -> "Attempt":
+        """A finished attempt with just this draw, which started before any other."""
+        worker, at = _unheard(id_of(saved.worker, saved.team), None, saved.token), saved.rollout
+        scores = saved.scores if isinstance(saved.scores, tuple) else (None,) * max(metrics, 1)
+        draws, start = [Draw(at, saved.seconds or 0, scores)], 2 * _BEFORE_THIS_SCHEDULER
+        attempt = cls(saved.shard, saved.attempt, saved.generation, worker, at, at + 1, start, start, at + 1)
+        attempt.state, attempt.draws, attempt.starts, attempt.is_recalled = "finished", draws, [start], True
+        return attempt
 
     @property
     def id(self) -> AttemptId:
@@ -81,7 +129,11 @@ class Attempt:
         dealt_at = self.dealt_at + 1e-6 * self.number  # copies may be dealt at one instant
         if self.is_batch:
             return dealt_at
-        return dealt_at + (self.drawn_s if rollout <= self.steps else self.drawn_s + self.age_s)
+        start = dealt_at + (self.drawn_s if rollout <= self.steps else self.drawn_s + self.age_s)
+        if self.returned and rollout >= self.returned[0]:
+            # Others were dealt these meanwhile. Their quick draws have counted, so their slow ones must too.
+            return max(start, self.returned[1])
+        return start
 
     def add(self, draw: Draw) -> None:
         self.starts.append(self.start_of(draw.rollout))

@@ -8,6 +8,7 @@ import numpy as np
 from clippool.model.rows import Rows
 from clippool.model.spec import Spec
 
+PASS_FAIL = frozenset({0, 1, None})
 OVERDUE = 2  # times the 99th percentile of the group's finished draws
 MIN_OVERDUE_S = 1.0
 MAX_SHIFT = 0.25  # standard errors

@@ -92,7 +92,10 @@ class Dealer:
                 shards.deck.draw(4 * max(fleet.slots - worker.info.slots, 0) + 1, job.random)
             )
             shards.file(shard)
-            rollouts = 0, shard.size
+            if not shard.gaps:  # all of its rollouts are saved, and none has a score
+                shards.touch(shard)
+                return None
+            rollouts = shard.gaps[0]
             member.taken, member.copies = member.taken + 1, 0
             job.blocks.note_dealt(shard.index, worker.id, fleet.workers)
             if shards.undealt <= keep_last:
@@ -151,6 +154,7 @@ class Dealer:
         )
         if worker.info.form == "record" or (worker.info.form == "shard" and job.starts_in_batches):
             attempt.is_batch, attempt.started = True, job.shards.rollouts
+        attempt.may_be_batch = attempt.is_batch or (worker.info.form == "shard" and not job.has_heard_draws)
         job.outbox.rollouts += 1
         if member.first_dealt_at is None:
             member.first_dealt_at = now

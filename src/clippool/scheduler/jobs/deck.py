@@ -13,7 +13,7 @@ from clippool.stopping import looks_of, order_of
 
 
 class Deck:
-    def __init__(self, spec: Spec, undealt: NDArray[np.bool_], is_taken_over: bool) -> None:
+    def __init__(self, spec: Spec, undealt: NDArray[np.bool_]) -> None:
         self.deal_to = spec.shards  # the size of a look. Shards past it are kept back
         self._looks = looks_of(spec)
         self._holds = bytearray(undealt.tobytes())
@@ -22,8 +22,6 @@ class Deck:
         for look, shards in enumerate(np.split(order_of(spec), self._looks[:-1])):
             look_of[shards] = look
             pile = shards[undealt[shards]]
-            if is_taken_over:  # start midway: the first shards may be running on workers not yet heard from
-                pile = np.roll(pile, len(pile) // 2)
             self._piles.append(array("I", pile[::-1].astype(np.uint32).tobytes()))
         self._look_of = look_of.tobytes()
         self._sizes = [len(pile) for pile in self._piles]

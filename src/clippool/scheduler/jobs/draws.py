@@ -1,9 +1,13 @@
 """One open shard's draws, and the rule that picks those that count: each rollout's first to start."""
 
+import math
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
+from clippool.model import limits
 from clippool.model.folding import CountedDraw, Folded, fold
 from clippool.model.provenance import (
     CENSORING_CAUSES,
@@ -13,8 +17,9 @@ from clippool.model.provenance import (
     Provenance,
     pack_seconds,
 )
+from clippool.model.rollouts import ReportedRollout
 from clippool.scheduler.identities import subject_of
-from clippool.scheduler.jobs.attempts import OPEN_END, Attempt, AttemptId
+from clippool.scheduler.jobs.attempts import OPEN_END, Attempt, AttemptId, Listed
 from clippool.wire.work import Draw
 
 Range = tuple[int, int]
@@ -45,6 +50,12 @@ class OpenShard:
     attempts: dict[AttemptId, Attempt] = field(default_factory=dict)
     live: list[Attempt] = field(default_factory=list)
     earliest: dict[int, Earliest] = field(default_factory=dict)  # by rollout, of its draws that have ended
+    uncounted: set[int] = field(default_factory=set)  # the rollouts in `earliest` that are not in `counted`
+    counted: dict[int, ReportedRollout] = field(default_factory=dict)  # saved singly, or on their way
+    recalled: list[Attempt] = field(default_factory=list)  # for those of them that no valid attempt here drew
+    least_generation: int = 0  # to save with, since the redos up to it left its valid attempts standing
+    awaits_redo: bool = False  # of a worker that ran some of it. Until then nothing more is dealt or counted
+    is_saved_whole: bool = False
     whole: Attempt | None = None  # the earliest attempt that gave a record
     earlier_losses: list[LostDraw] = field(default_factory=list)  # of attempts that are no longer kept
     gaps: list[Range] = field(default_factory=list)  # the rollouts that need an attempt now
@@ -61,7 +72,8 @@ class OpenShard:
         """Consider an attempt's results, from its draw number `since` on."""
         for start, draw in zip(attempt.starts[since:], attempt.draws[since:], strict=True):
             rival = self.earliest.get(draw.rollout)
-            if not rival or start < rival.start:
+            if not rival or (start < rival.start and draw.rollout not in self.counted):
+                self.uncounted.add(draw.rollout)
                 self.earliest[draw.rollout] = Earliest(start, draw, attempt)
         if attempt.record:
             if not self.whole or attempt.start_of(0) < self.whole.start_of(0):
@@ -69,31 +81,60 @@ class OpenShard:
         elif attempt.state == "finished" and attempt.end == OPEN_END:
             self.size = max(attempt.steps, max(self.earliest, default=-1) + 1)
 
-    def take_all_again(self) -> None:
-        """After some attempts have become void."""
-        self.earliest, self.whole, self.size = {}, None, self.most
+    def recall(self, saved: ReportedRollout, metrics: int) -> None:
+        """Count a rollout that the replicas hold."""
+        self.recalled.append(attempt := Attempt.recalled(saved, metrics))
+        attempt.lost = [
+            (attempt.starts[0], replace(each, rollout=saved.rollout)) for each in saved.lost or ()
+        ]
+        self.earliest[saved.rollout] = Earliest(attempt.starts[0], attempt.draws[0], attempt)
+        self.counted[saved.rollout] = saved
+        self.uncounted.discard(saved.rollout)
+
+    def take_all_again(self, metrics: int) -> None:
+        """After some attempts have become void. Their counted rollouts stay, until a redo voids those too."""
+        before = self.earliest
+        self.earliest, self.uncounted = {rollout: before[rollout] for rollout in self.counted}, set()
+        self.whole, self.size = None, self.most
+        self.recalled = [each for each in self.recalled if each.state != "void"]
+        for rollout, saved in self.counted.items():
+            if (attempt := before[rollout].attempt).state == "void":
+                self.recall(saved, metrics)
+                if not attempt.is_recalled:  # the attempts that had its losses are still here
+                    self.recalled[-1].lost = []
         for attempt in self.valid():
             self.take(attempt)
 
     def valid(self) -> list[Attempt]:
         return [attempt for attempt in self.attempts.values() if attempt.state != "void"]
 
-    def lose(self, attempt: Attempt, cause: LossCause, age_s: float) -> None:
-        """Record that the attempt's running draws will give no score."""
+    def running_as_lost(self, attempt: Attempt, cause: LossCause, age_s: float) -> list[LostDraw]:
         rollouts: Sequence[int] = range(attempt.steps, attempt.started)
         if len(rollouts) == self.size > 1:
             rollouts = [EVERY_ROLLOUT]
-        start = attempt.start_of(attempt.steps)
-        attempt.lost = [(start, LostDraw(rollout, cause, max(age_s, MIN_AGE_S))) for rollout in rollouts]
+        return [LostDraw(rollout, cause, max(age_s, MIN_AGE_S)) for rollout in rollouts]
+
+    def unseen(self, listed: Listed, cause: LossCause, is_saved_singly: bool) -> list[LostDraw]:
+        """The losses of an attempt that nobody is left to tell of.
+
+        If its scores were saved as they came, it lost the draw after each run of saved ones. Any that it
+        started after that one are dropped whatever their own outcomes, so their reruns are fair draws.
+        """
+        rollouts: Sequence[int] = range(listed.first, min(listed.end, self.size))
+        if is_saved_singly and not listed.may_be_batch:
+            rollouts = [each for each in rollouts if each == listed.first or each - 1 in self.counted]
+        elif rollouts and (self.size == OPEN_END or (len(rollouts) == self.size > 1 and not self.counted)):
+            rollouts = [EVERY_ROLLOUT]
+        return [LostDraw(rollout, cause) for rollout in rollouts if rollout not in self.counted]
 
     def unstarted(self, attempt: Attempt) -> int:
         return 0 if self.size == OPEN_END else max(min(attempt.end, self.size) - attempt.started, 0)
 
     def find_gaps(self) -> list[Range]:
         """The rollouts that have no score, that no live attempt holds, and that may be tried now."""
-        if self.whole or EVERY_ROLLOUT in self.given_up or EVERY_ROLLOUT in self.retry_at:
+        if self.whole or self.awaits_redo or EVERY_ROLLOUT in self.given_up or EVERY_ROLLOUT in self.retry_at:
             return []
-        covered = [(each.first, each.steps) for each in self.valid()]
+        covered = [(each.first, each.steps) for each in (*self.valid(), *self.recalled)]
         covered += [(each.first, each.end) for each in self.live]
         covered += [(rollout, rollout + 1) for rollout in (*self.given_up, *self.retry_at)]
         gaps, at = [], 0
@@ -110,8 +151,19 @@ class OpenShard:
             return
         for rollout in range(attempt.steps, min(attempt.end, self.size)):
             rival = self.earliest.get(rollout)
-            if not rival or attempt.start_of(rollout) < rival.start:
+            if not rival or (rollout not in self.counted and attempt.start_of(rollout) < rival.start):
                 yield rollout
+
+    def is_first(self, rollout: int) -> bool:
+        """Whether the rollout's earliest finished draw counts: no draw that started before it is awaited."""
+        start = self.earliest[rollout].start
+        return not any(
+            each.steps <= rollout < each.end and each.start_of(rollout) < start for each in self.live
+        )
+
+    @property
+    def has_score(self) -> bool:
+        return any(score is not None for each in self.earliest.values() for score in each.draw.scores)
 
     @property
     def has_all_scores(self) -> bool:
@@ -124,7 +176,7 @@ class OpenShard:
     @property
     def is_decided(self) -> bool:
         """A function that gave the last score is awaited too: it may be cleaning up, or have more."""
-        if not self.has_all_scores or (EVERY_ROLLOUT in self.retry_at and self._unaccounted()):
+        if not self.has_all_scores or self.awaits_redo:
             return False
         last = self.earliest.get(self.size - 1)
         return not any(
@@ -133,29 +185,47 @@ class OpenShard:
         )
 
     def counted_attempts(self) -> list[Attempt]:
-        """In the order of dealing."""
+        """In the order of dealing, with those that are only recalled last."""
         if self.whole:
             return [self.whole]
-        return sorted({each.attempt for each in self.earliest.values()}, key=lambda each: each.id)
+        return sorted(
+            {each.attempt for each in self.earliest.values()}, key=lambda each: (each.is_recalled, each.id)
+        )
 
-    def named_attempts(self) -> list[Attempt]:
-        """Those whose workers the report names. The first answers for it in the estimator's tests.
+    def charged(self) -> Attempt:
+        """The attempt whose worker answers for the report in the estimator's tests.
 
         That is the first to be dealt, even if it was preempted before it had a score. Otherwise it would be
         judged on its quick outcomes alone, and the worker that ran the rest again on the slow ones.
         """
-        counted = self.counted_attempts()
-        censored = [a for a in self.valid() if any(loss.cause in CENSORING_CAUSES for _, loss in a.lost)]
-        first = min([*counted, *censored], key=lambda each: each.id, default=None)
-        return [first, *counted] if first and counted and first is not counted[0] else counted
+        return (
+            self._dealt_first(0, self.whole)
+            if self.whole
+            else self._dealt_first(at := min(self.earliest), self.earliest[at].attempt)
+        )
+
+    def _dealt_first(self, rollout: int, counted: Attempt) -> Attempt:
+        censored = (
+            attempt
+            for attempt in self.valid()
+            for _, loss in attempt.lost
+            if loss.cause in CENSORING_CAUSES and (self.whole or loss.rollout in (rollout, EVERY_ROLLOUT))
+        )
+        return min([counted, *censored], key=lambda each: each.id)
+
+    def _attempts_losses(self) -> list[tuple[float, LostDraw]]:
+        lost = [
+            each for one in self.attempts.values() if one.lost and one.state != "void" for each in one.lost
+        ]
+        return sorted(lost, key=lambda each: each[0]) if lost else lost
 
     def losses(self) -> list[LostDraw]:
-        """The lost draws that started before the draws that count, in the order of their starts."""
-        lost = sorted((each for attempt in self.valid() for each in attempt.lost), key=lambda each: each[0])
-        found = [*self.earlier_losses, *self._unaccounted()]
+        """The lost draws that started before the draws that count. Each rollout's are in order."""
+        lost, found = self._attempts_losses(), [*self.earlier_losses]
         if self.whole:
             found += [loss for start, loss in dict(lost).items() if start < self.whole.start_of(0)]
-            if not found and any(each.attempt.number < self.whole.number for each in self.earliest.values()):
+            found += [loss for attempt in self.recalled for _, loss in attempt.lost]
+            if not found and any(each.draws and each.number < self.whole.number for each in self.valid()):
                 found.append(LostDraw(EVERY_ROLLOUT, "retried"))  # the record replaces earlier scores
             is_one_draw = not self.earliest  # or else the age of a single rollout is not the record's
             return [LostDraw(EVERY_ROLLOUT, loss.cause, loss.age_s * is_one_draw) for loss in found]
@@ -163,43 +233,65 @@ class OpenShard:
             counted = self.earliest.get(self.size - 1 if loss.rollout == EVERY_ROLLOUT else loss.rollout)
             if loss.rollout < self.size and (not counted or start < counted.start):
                 found.append(loss)
-        return found
+        if not self.counted:
+            return found
+        rest = [rollout for rollout in range(self.size) if rollout not in self.counted] if found else []
+        found = [
+            replace(loss, rollout=rollout)
+            for loss in found
+            for rollout in (rest if loss.rollout == EVERY_ROLLOUT else [loss.rollout])
+            if rollout not in self.counted
+        ]
+        return [
+            replace(loss, rollout=at) for at, one in self.counted.items() for loss in one.lost or ()
+        ] + found
+
+    def single(self, job: str, rollout: int, slowness: Callable[[str], float]) -> ReportedRollout:
+        """A decided rollout, to be saved by itself. One with no finished draw is unscored."""
+        if earliest := self.earliest.get(rollout):
+            start, draw, by = earliest
+        else:
+            start, draw, by = (
+                math.inf,
+                None,
+                max(
+                    self.attempts.values(),
+                    key=lambda each: (each.state != "void", each.generation, bool(each.draws)),
+                    default=None,
+                )
+                or self.recalled[0],
+            )
+        lost = [*self.earlier_losses, *(loss for at, loss in self._attempts_losses() if at < start)]
+        lost = [replace(each, rollout=rollout) for each in lost if each.rollout in (rollout, EVERY_ROLLOUT)]
+        if len(lost) > limits.MAX_LOST_DRAWS:
+            lost = [LostDraw(rollout, "retried")]
+        info = by.worker.info
+        return ReportedRollout(
+            job,
+            self.index,
+            rollout,
+            draw.scores if draw else None,
+            by.number,
+            max(by.generation, self.least_generation),
+            info.name,
+            draw.seconds / slowness(by.worker.id) if draw else None,
+            draw.uri if draw else "",
+            tuple(lost),
+            team=info.team or "",
+            token=info.token,
+        )
 
     def with_workers(self, lost: Sequence[LostDraw]) -> list[tuple[LostDraw, str | None]]:
         """Each of its `losses`, with the id of the worker that lost it, if that is known."""
         workers = {loss: attempt.worker.id for attempt in self.valid() for _, loss in attempt.lost}
         return [(loss, workers.get(loss)) for loss in lost]
 
-    def _unaccounted(self) -> list[LostDraw]:
-        """Attempts are numbered in turn, so a missing number is one that ended under an earlier scheduler."""
-        inherited = {each.number: each for each in self.attempts.values() if each.inherited}
-        if not inherited:
-            return []
-        last = inherited[max(inherited)]
-        missing = last.number + 1 - last.generation - sum(number >= last.generation for number in inherited)
-        return [LostDraw(rollout, "unaccounted") for rollout, _ in self._newest_first()[: max(missing, 0)]]
-
-    def new_draws_as_lost(self, most: int) -> list[LostDraw]:
-        """Losses for up to so many draws that this scheduler dealt, and that stand in for no known one."""
-        if most <= 0:
-            return []
-        known = {loss.rollout for loss in self.losses() if loss.cause != "unaccounted"}
-        new = [rollout for rollout, by in self._newest_first() if not by.inherited and rollout not in known]
-        return [LostDraw(rollout, "unaccounted") for rollout in new[:most]]
-
-    def _newest_first(self) -> list[tuple[int, Attempt]]:
-        """The rollout and the attempt of each draw that counts. The newest are the likeliest to be reruns."""
-        if self.whole:
-            return [(EVERY_ROLLOUT, self.whole)]
-        counted = ((rollout, each.attempt) for rollout, each in self.earliest.items())
-        return sorted(counted, key=lambda each: (-each[1].number, each[0]))
-
     def fold(
-        self, metrics: tuple[str, ...], lost: Sequence[LostDraw], slowness: Callable[[str], float]
+        self, metrics: tuple[str, ...], slowness: Callable[[str], float], *, with_losses: bool = True
     ) -> Folded:
         """Its report. Lengths are divided by each worker's `slowness`, as the ages of lost draws are."""
-        first = self.counted_attempts()[0]
-        info = (self.named_attempts()[0] if lost else first).worker.info
+        first, lost = self.counted_attempts()[0], self.losses() if with_losses else []
+        info = (self.charged() if with_losses else first).worker.info
         if record := first.record:
             seconds = pack_seconds([first.elapsed_s / slowness(first.worker.id)])
             named = dict.fromkeys((each.name, each.team or "") for each in (info, first.worker.info))

@@ -2,11 +2,12 @@
 
 from typing import NamedTuple
 
-from clippool.model.provenance import EVERY_ROLLOUT, LossCause
+from clippool.model.provenance import LossCause
 from clippool.model.spec import Spec
 from clippool.scheduler import tickets
 from clippool.scheduler.jobs import hangs, retries
 from clippool.scheduler.jobs.attempts import OPEN_END, TRANSITIONS, Attempt
+from clippool.scheduler.jobs.closing import PASS_FAIL
 from clippool.scheduler.jobs.draws import OpenShard
 from clippool.scheduler.jobs.lengths import MIN_SLOW_S, SLOW
 from clippool.scheduler.jobs.state import JobState, why_unfit
@@ -15,9 +16,8 @@ from clippool.scheduler.messages import FIRST_TRIAL, PATIENCE, Ended, Profile, R
 from clippool.wire.work import MAX_BEAT_S, Draw, News
 
 MIN_BEAT_S = 0.05
-RESEND_S = 0.25  # scores whose report is being saved
+RESEND_S = 0.25  # scores and losses that are being saved
 QUICK_TRIALS = 3  # in a row, for a slow worker to return
-_PASS_FAIL = frozenset({0, 1, None})
 
 
 class Reply(NamedTuple):
@@ -39,23 +39,35 @@ def hear(job: JobState, worker: Profile, news: News, now: float) -> Reply:
         return _reply_once_done(job, news)
     shard = job.shards.opened(news.shard)
     attempt = shard.attempts.get((news.attempt, generation, worker.info.name))
-    attempt = attempt or _inherit(job, shard, worker, news, generation, now)
+    if not attempt or (attempt.listed and "hear" in TRANSITIONS[attempt.state]):
+        attempt = _inherit(job, shard, attempt, worker, news, now)
     if "hear" in TRANSITIONS[attempt.state]:
         _hear_progress(job, shard, attempt, news, now)
         if news.state != "running" and not _has_more_draws(attempt, news):
             _hear_end(job, shard, attempt, news, now)
+        job.count(shard)
         job.settle(now)
     if shard.index in job.shards.done:
         return _reply_once_done(job, news)
     if attempt.state == "running":
         is_urgent = attempt.asked_end is not None or news.state != "running"
         return Reply(MIN_BEAT_S if is_urgent else job.beat_s, attempt.steps, attempt.asked_end)
-    # Until the report is saved, only the worker could tell a new scheduler of these scores and losses.
-    is_needed = attempt.draws or attempt.record or (attempt.lost and attempt.number + 1 == shard.next_attempt)
-    is_kept = (
-        is_needed and news.state != "running" and attempt.state != "void" and shard.index in job.shards.open
-    )
-    return Reply(MAX_BEAT_S, attempt.steps) if is_kept else Reply()
+    return _reply_once_ended(job, shard, attempt, news)
+
+
+def _reply_once_ended(job: JobState, shard: OpenShard, attempt: Attempt, news: News) -> Reply:
+    """Until they are saved, only the worker could tell a new scheduler of the attempt's scores and losses."""
+    is_as_listed = attempt.state == "finished" and not attempt.is_trimmed
+    if not is_as_listed and job.outbox.checkpoints.is_behind(shard.index):
+        return _reply_while_saving(job, attempt.steps)
+    if news.state == "running" or attempt.state == "void":
+        return Reply()
+    drawn, unsaved = range(attempt.first, attempt.steps), job.outbox.unsaved_rollouts.get(shard.index, ())
+    if shard.index in job.shards.open and (
+        attempt.record or any(each not in shard.counted for each in drawn)
+    ):
+        return Reply(MAX_BEAT_S, attempt.steps)
+    return _reply_while_saving(job, attempt.steps) if any(each in unsaved for each in drawn) else Reply()
 
 
 def _has_more_draws(attempt: Attempt, news: News) -> bool:
@@ -66,30 +78,37 @@ def _has_more_draws(attempt: Attempt, news: News) -> bool:
 
 
 def _reply_once_done(job: JobState, news: News) -> Reply:
-    if news.state == "running" or news.shard not in job.outbox.unsaved:
-        return Reply()
+    outbox = job.outbox
+    if outbox.holds(news.shard) and (news.state != "running" or outbox.checkpoints.is_behind(news.shard)):
+        return _reply_while_saving(job, news.steps)
+    return Reply()
+
+
+def _reply_while_saving(job: JobState, have: int) -> Reply:
     if job.outbox.is_failing:
-        return Reply(MAX_BEAT_S, news.steps)
+        return Reply(MAX_BEAT_S, have)
     # Parity peers pass scores on unless they soon hear that those are saved.
-    return Reply(MIN_BEAT_S if job.policy.kind == "parity" else RESEND_S, news.steps)
+    return Reply(MIN_BEAT_S if job.policy.kind == "parity" else RESEND_S, have)
 
 
 def _inherit(
-    job: JobState, shard: OpenShard, worker: Profile, news: News, generation: int, now: float
+    job: JobState, shard: OpenShard, attempt: Attempt | None, worker: Profile, news: News, now: float
 ) -> Attempt:
-    """Take up an attempt that an earlier scheduler dealt."""
-    first, dealt_at = news.first, now - news.elapsed_s
-    attempt = Attempt(shard.index, news.attempt, generation, worker, first, OPEN_END, dealt_at, now, first)
+    """Take up an attempt that an earlier scheduler dealt. A checkpoint may have told of it already."""
+    first, dealt_at, member = news.first, now - news.elapsed_s, job.members[worker.id]
+    if not attempt:
+        generation = tickets.generation_of(news.ticket)
+        attempt = Attempt(shard.index, news.attempt, generation, worker, first, OPEN_END, now, now, first)
+        member.taken += not shard.attempts
+        job.shards.start(shard, attempt)
+    attempt.worker, attempt.listed = worker._replace(id=attempt.worker.id), None
+    attempt.dealt_at, attempt.end, attempt.asked_end = dealt_at, OPEN_END, None
     attempt.inherited = OPEN_END if news.started is None else max(news.started, news.steps, first + 1)
     attempt.begun = _begun(job, news)
-    member = job.members[worker.id]
-    member.taken += not shard.attempts
+    job.shards.touch(shard)
     if member.first_dealt_at is None:
         member.first_dealt_at = dealt_at
     job.shares.note_change(member, now)
-    job.shards.start(shard, attempt)
-    if news.attempt > generation and now < job.roll_ends_at:  # an earlier attempt may yet be heard of
-        job.shards.delay(shard, EVERY_ROLLOUT, job.roll_ends_at)
     return attempt
 
 
@@ -104,25 +123,32 @@ def _begun(job: JobState, news: News) -> int:
 def _hear_progress(job: JobState, shard: OpenShard, attempt: Attempt, news: News, now: float) -> None:
     worker, had, end = attempt.worker.id, len(attempt.draws), attempt.end
     if attempt.state == "silent":
-        attempt.lost = []
+        attempt.lost, attempt.returned = [], (max(attempt.started, attempt.inherited), now)
         if worker in shard.died_on:
             shard.died_on.remove(worker)
     job.shards.move(shard, attempt, "hear")
     attempt.hear(news, shard.most, len(job.metrics) or 1, now, job.starts_in_batches)
+    if attempt.may_be_batch != attempt.is_batch:
+        attempt.may_be_batch = attempt.is_batch
+        job.outbox.checkpoints.note_change(shard)
     if (begun := _begun(job, news)) > attempt.begun:
         job.outbox.rollouts += begun - attempt.begun
         attempt.begun = begun
     if new := attempt.draws[had:]:
         for draw in new:
-            if not _PASS_FAIL.issuperset(draw.scores):
+            if not PASS_FAIL.issuperset(draw.scores):
                 job.closing.is_pass_fail = False
             if rival := shard.earliest.get(draw.rollout):
                 job.compare_copies(shard.index, rival.draw.scores, draw.scores)
         job.note_speed(shard.index, worker, [draw.seconds for draw in new], 1, now)
+        job.has_heard_draws = True
         shard.take(attempt, had)
     if attempt.asked_end is not None and (attempt.end < end or not shard.unstarted(attempt)):
         attempt.asked_end = None
-    if attempt.end < end or shard.has_all_scores:
+    if attempt.end < end:
+        attempt.is_trimmed = True
+        job.shards.note_change(shard)
+    elif shard.has_all_scores:
         job.shards.touch(shard)
 
 
@@ -137,7 +163,9 @@ def _hear_end(job: JobState, shard: OpenShard, attempt: Attempt, news: News, now
         job.note_failure(attempt, news.error)
     elif news.state == "released" or news.cause == "preempted":
         if news.started is not None or news.elapsed_s > MIN_BEAT_S:  # or else it found no free slot
-            shard.lose(attempt, "preempted", attempt.age_s / job.members[attempt.worker.id].slowness)
+            job.shards.lose(
+                shard, attempt, "preempted", attempt.age_s / job.members[attempt.worker.id].slowness
+            )
     else:
         fail(job, shard, attempt, news.cause or "error", news.error or "its scores did not arrive", now)
 
@@ -146,7 +174,7 @@ def _finish(job: JobState, shard: OpenShard, attempt: Attempt, news: News, now: 
     worker = attempt.worker.id
     if (record := news.record) and not 0 < news.steps <= attempt.steps:
         attempt.record, attempt.is_batch = record, True
-        job.closing.is_pass_fail &= record.n == 1 and _PASS_FAIL.issuperset(record.values(job.metrics)[::3])
+        job.closing.is_pass_fail &= record.n == 1 and PASS_FAIL.issuperset(record.values(job.metrics)[::3])
         job.note_speed(shard.index, worker, [news.elapsed_s], job.shards.rollouts, now)
         if shard.whole and shard.whole.record:
             job.compare_copies(
@@ -195,7 +223,7 @@ def fail(job: JobState, shard: OpenShard, attempt: Attempt, cause: LossCause, er
             job.retries.strike(shard, attempt, now)
         job.note_failure(attempt, error)
         return
-    shard.lose(attempt, cause, attempt.age_s)
+    job.shards.lose(shard, attempt, cause, attempt.age_s)
     shard.crashed += [rollout] * (cause == "crashed")
     if not is_replay or attempt.worker.info.form != "rollout":
         job.retries.strike(shard, attempt, now)

@@ -1,7 +1,7 @@
 """What the scheduler owes a job's replicas. It goes one step at a time, so that no two steps race.
 
 A job closes with its last report. So facts go before reports, and so does a redo, which must also come after
-every report that it is meant to void.
+every report that it is meant to void. Only checkpoints go beside the other steps, since slots wait for them.
 """
 
 import math
@@ -15,6 +15,8 @@ from clippool.model.codec import to_json
 from clippool.model.job import Failure
 from clippool.model.note import Note, keep_end
 from clippool.model.provenance import Provenance, affects_result
+from clippool.model.rollouts import ReportedRollout
+from clippool.scheduler.jobs.checkpoints import Checkpointer, WriteCheckpoints
 from clippool.scheduler.jobs.draws import OpenShard
 
 MAX_BATCH_REPORTS = 2_000
@@ -58,21 +60,24 @@ class Save(NamedTuple):
 
     reports: list[ShardReport]
     note: Note | None = None
+    rollouts: Sequence[ReportedRollout] = ()
 
 
 class EndMap(NamedTuple):
     pass
 
 
-Step = Note | RedoWorkers | RedoShards | Read | Save | EndMap
+Step = Note | RedoWorkers | RedoShards | Read | Save | EndMap | WriteCheckpoints
 
 
 class JobOutbox:
-    def __init__(self, run_id: int = 0) -> None:
+    def __init__(self, run_id: int = 0, job_key: int = 0) -> None:
         """`run_id` tells this scheduler's count of rollouts from those of earlier ones."""
         self.rollouts = 0  # begun in this scheduler's time, whether or not they count
         self.may_close = False  # the next save may be the job's last
         self.unsaved: dict[int, ShardReport] = {}  # by shard, until the replicas have answered
+        self.unsaved_rollouts: dict[int, dict[int, ReportedRollout]] = {}  # likewise, and by rollout
+        self.checkpoints = Checkpointer(job_key)
         self.to_redo: dict[str, bool] = {}  # by worker: whether for a verdict
         self.to_amend: list[int] = []  # shards
         self.must_read = True
@@ -93,6 +98,16 @@ class JobOutbox:
     def note(self) -> Note:
         self._note = self._note or Note()  # its lists fill until it is sent
         return self._note
+
+    def holds(self, shard: int) -> bool:
+        """Whether some of the shard's counted scores are not saved yet."""
+        return shard in self.unsaved or shard in self.unsaved_rollouts
+
+    def drop_rollout(self, rollout: ReportedRollout) -> None:
+        if (own := self.unsaved_rollouts.get(rollout.shard)) and own.get(rollout.rollout) is rollout:
+            del own[rollout.rollout]
+            if not own:
+                del self.unsaved_rollouts[rollout.shard]
 
     def note_failure(self, failure: Failure, generation: int = 0) -> None:
         failure = replace(failure, error=keep_end(failure.error))
@@ -115,7 +130,9 @@ class JobOutbox:
             self.note.convicted_workers.append(worker)
 
     def next_step(self, now: float) -> Step | None:
-        """Call `done` or `failed` before asking again."""
+        """Ask until there is none, and answer each with `done` or `failed`."""
+        if write := self.checkpoints.next_write(self.unsaved_rollouts, now):
+            return write
         if self._is_busy or now < self.retry_at:
             return None
         if not self.unsaved and (count := self._count_to_note(now, self.must_end_map)):
@@ -156,8 +173,10 @@ class JobOutbox:
         due = (
             one for one in self.unsaved.values() if now >= self._plain_until or not affects_result(one.source)
         )
-        if reports := list(islice(due, MAX_BATCH_REPORTS)):
-            return Save(reports)
+        reports = list(islice(due, MAX_BATCH_REPORTS))
+        singles = (one for own in self.unsaved_rollouts.values() for one in own.values())
+        if (rollouts := tuple(islice(singles, MAX_BATCH_REPORTS))) or reports:
+            return Save(reports, None, rollouts)
         if note:
             return self._take_note()
         if self.must_end_map:
@@ -170,12 +189,18 @@ class JobOutbox:
         self._note, self._failures, self._failure_bytes = None, {}, 0
         return note
 
-    def done(self) -> None:
+    def done(self, step: Step, now: float) -> None:
+        if isinstance(step, WriteCheckpoints):
+            self.checkpoints.written(step, True, now)
+            return
         self._is_busy = self.is_failing = False
         self._retry_s = FIRST_RETRY_S
 
     def failed(self, step: Step, now: float) -> None:
         """During an upgrade, reports that need their provenance cannot be saved. They hold up no other."""
+        if isinstance(step, WriteCheckpoints):
+            self.checkpoints.written(step, False, now)
+            return
         self._is_busy = False
         retry_at, self._retry_s = now + self._retry_s, min(2 * self._retry_s, MAX_RETRY_S)
         if isinstance(step, Save) and any(affects_result(report.source) for report in step.reports):

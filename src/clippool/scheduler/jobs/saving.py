@@ -1,42 +1,49 @@
 """What the replicas' answers mean for a job."""
 
+import logging
 from collections.abc import Sequence
 
 from clippool.model import limits
-from clippool.model.provenance import Source
 from clippool.model.report import Refusal
-from clippool.model.rows import Rows
 from clippool.scheduler.jobs.job import TaskJob
-from clippool.scheduler.jobs.outbox import Save
+from clippool.scheduler.jobs.loading import Saved, load
+from clippool.scheduler.jobs.outbox import Read, Save
 
 MAX_HOLD = 0.5  # of the deadline
 
+logger = logging.getLogger(__name__)
+
 
 def saved(job: TaskJob, step: Save, refused: Sequence[Refusal], now: float) -> None:
+    """A refusal's index counts through the step's reports, and then its rollouts."""
+    outbox = job.outbox
     for report in step.reports:
-        if job.outbox.unsaved.get(report.shard) is report:
-            del job.outbox.unsaved[report.shard]
+        if outbox.unsaved.get(report.shard) is report:
+            del outbox.unsaved[report.shard]
+    for rollout in step.rollouts:
+        outbox.drop_rollout(rollout)
+    shards = [each.shard for each in step.reports] + [each.shard for each in step.rollouts]
+    for index in set(shards).difference(shards[refusal.index] for refusal in refused):
+        if index in job.shards.done and not outbox.holds(index):
+            outbox.checkpoints.delete(index)
     for refusal in refused:
         if refusal.code == "void":
-            job.outbox.must_read = True
-        else:
+            outbox.must_read = True
+        elif refusal.index < len(step.reports):
             job.give_up(step.reports[refusal.index], refusal.detail[: limits.MAX_FAILURE_CHARS], now)
-    job.outbox.done()
+        elif job.shards.saves_singly:
+            logger.warning(
+                "job %s goes on with whole shards, as a rollout was refused: %s", job.id, refusal.detail
+            )
+            job.shards.saves_singly, outbox.must_read = False, True
+    outbox.done(step, now)
 
 
-def read(
-    job: TaskJob,
-    generation: int,
-    shards: Sequence[int],
-    sources: Sequence[Source],
-    age_s: float,
-    now: float,
-    rows: Rows | None = None,
-) -> None:
-    """`age_s` is the replicas', which close the job. It leaves out the time that they were down."""
-    job.deadline_at = now - age_s + job.spec.deadline_s
+def read(job: TaskJob, saved: Saved, now: float) -> None:
+    job.deadline_at = now - saved.age_s + job.spec.deadline_s
     if not job.shards.deck:
-        job.hold_until = now - age_s + MAX_HOLD * job.spec.deadline_s
-    job.reconcile(generation, shards, sources, rows, now)
+        job.hold_until = now - saved.age_s + MAX_HOLD * job.spec.deadline_s
+    load(job, saved, now)
     job.drop_kept_out(now)
-    job.outbox.done()
+    job.settle(now)
+    job.outbox.done(Read(), now)

@@ -5,14 +5,17 @@ Every change of an attempt's state goes through `Shards.move`.
 
 import heapq
 from collections import OrderedDict
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from functools import cached_property
 
 import numpy as np
+from msgspec.structs import replace
 
-from clippool.model.provenance import EVERY_ROLLOUT, LossCause, LostDraw
+from clippool.model.provenance import EVERY_ROLLOUT, LossCause
+from clippool.model.rollouts import ReportedRollout
 from clippool.model.spec import Spec
 from clippool.scheduler.jobs.attempts import LIVE, OPEN_END, Attempt, Event
+from clippool.scheduler.jobs.checkpoints import Checkpointer
 from clippool.scheduler.jobs.deck import Deck
 from clippool.scheduler.jobs.draws import OpenShard
 from clippool.scheduler.messages import LEASE_S, Busy, Stopping, ToHome
@@ -22,7 +25,8 @@ from clippool.wire.work import DEFAULT_CLEANUP_S
 class Shards:
     """Attempts may be taken up before `reconcile` has first said what is saved. None are dealt until then."""
 
-    def __init__(self, spec: Spec, mail: list[ToHome]) -> None:
+    def __init__(self, spec: Spec, mail: list[ToHome], checkpoints: Checkpointer) -> None:
+        self.saves_singly = False  # each counted rollout, as it comes. If not, each shard once it is decided
         self.deck: Deck | None = None
         self.open: dict[int, OpenShard] = {}
         self.spent: dict[int, OpenShard] = {}
@@ -30,13 +34,14 @@ class Shards:
         self.wanting: dict[int, OpenShard] = {}  # the open shards that want another attempt, oldest first
         self.touched: dict[int, OpenShard] = {}  # those that may have become decided
         self.void_before: dict[int, int] = {}  # by shard: a generation
-        self.redone_losses: dict[int, list[LostDraw]] = {}  # by shard in the deck: those of its void report
+        self.partial: Mapping[int, Sequence[ReportedRollout]] = {}  # by incomplete shard, as last read
         self.live: OrderedDict[Attempt, OpenShard] = OrderedDict()  # the longest silent first
         self.stopped: dict[tuple[int, int], int] = {}  # `begun`, by shard and attempt, until its last news
         self.rollouts = spec.most_rollouts or 1  # of one shard
         self._gap_rollouts = 0
         self._stopping: dict[str, list[OpenShard]] = {}  # by worker
         self._spec, self._mail, self._runs_once = spec, mail, spec.policy.kind == "none"
+        self._checkpoints = checkpoints
         self._retries: list[tuple[float, int, int]] = []  # when, shard, rollout
 
     @cached_property
@@ -71,7 +76,13 @@ class Shards:
         if not (shard := self.get(index)):
             most = self._spec.most_rollouts or OPEN_END
             shard = OpenShard(index, self.group_of[index], most, most, self.void_before.get(index, 0))
-            shard.earlier_losses = self.redone_losses.pop(index, [])
+            for saved in self.partial.get(index, ()):
+                if saved.is_pending:
+                    shard.earlier_losses += [
+                        replace(each, rollout=saved.rollout) for each in saved.lost or ()
+                    ]
+                else:
+                    shard.recall(saved, len(self._spec.metrics or ()))
             self.open[index] = shard
             if self.deck:
                 self.deck.remove(index)
@@ -81,10 +92,14 @@ class Shards:
         shard.attempts[attempt.id] = attempt
         shard.next_attempt = max(shard.next_attempt, attempt.number + 1)
         self._set_live(shard, attempt, True)
+        if not attempt.listed:
+            self._checkpoints.note_change(shard)
 
     def move(self, shard: OpenShard, attempt: Attempt, event: Event) -> None:
         was_live = attempt.state in LIVE
         attempt.apply(event)
+        if not (was_live and event in ("hear", "finish")):  # its checkpoint allows for any progress
+            self._checkpoints.note_change(shard)
         if event == "stop":
             self.stopped[shard.index, attempt.number] = attempt.begun
         if was_live != (attempt.state in LIVE):
@@ -102,11 +117,19 @@ class Shards:
         self._mail.append(Busy(attempt.worker.id, 1 if is_live else -1))
         self.touch(shard)
 
+    def lose(self, shard: OpenShard, attempt: Attempt, cause: LossCause, age_s: float) -> None:
+        """Record that the attempt's running draws will give no score."""
+        if listed := attempt.listed:
+            lost = [*listed.lost, *shard.unseen(listed, "unaccounted", self.saves_singly)]
+        else:
+            lost = shard.running_as_lost(attempt, cause, age_s)
+        attempt.lost = [(attempt.start_of(attempt.steps), loss) for loss in lost]
+
     def stop(self, attempt: Attempt, cause: LossCause | None, now: float, slowness: float = 1) -> None:
         """Stop a live attempt. Under `none`, its rollouts wait until its worker has heard and cleaned up."""
         shard = self.live[attempt]
         if cause:
-            shard.lose(attempt, cause, attempt.age_at(now) / slowness)
+            self.lose(shard, attempt, cause, attempt.age_at(now) / slowness)
         self.move(shard, attempt, "stop")
         if self._runs_once:
             self.delay(shard, EVERY_ROLLOUT, now + LEASE_S + (self._spec.cleanup_s or DEFAULT_CLEANUP_S))
@@ -123,6 +146,14 @@ class Shards:
         shard.retry_at[rollout] = until = max(until, shard.retry_at.get(rollout, until))
         heapq.heappush(self._retries, (until, shard.index, rollout))
 
+    def await_redo(self, shard: OpenShard, rollouts: Sequence[int]) -> None:
+        """These counted rollouts are void. Their reruns wait for the redo, or they would be void as well."""
+        for rollout in rollouts:
+            del shard.counted[rollout]
+            if (attempt := shard.earliest[rollout].attempt).is_recalled:
+                shard.earlier_losses += [loss for _, loss in attempt.lost]
+        shard.awaits_redo = True
+
     def release_retries(self, now: float) -> None:
         while self._retries and self._retries[0][0] <= now:
             at, index, rollout = heapq.heappop(self._retries)
@@ -132,6 +163,11 @@ class Shards:
 
     def touch(self, shard: OpenShard) -> None:
         self.touched[shard.index] = shard
+
+    def note_change(self, shard: OpenShard) -> None:
+        """As `touch`, for a change that its checkpoint must show."""
+        self._checkpoints.note_change(shard)
+        self.touch(shard)
 
     def file(self, shard: OpenShard) -> None:
         """Work out what an undecided shard needs, after any change to it."""
@@ -172,11 +208,11 @@ class Shards:
     def reopen(self, shard: OpenShard) -> None:
         """Take back a shard whose report was never saved."""
         self.done.discard(shard.index)
-        self.open[shard.index] = shard
+        self.open[shard.index], shard.is_saved_whole = shard, False
         self.touch(shard)
 
-    def reconcile(self, done: set[int], generation: int) -> None:
-        """Exactly these shards have a report. Any other that had one has been voided."""
+    def reconcile(self, done: set[int], generation: int) -> list[int]:
+        """Exactly these shards are complete. Returns the others that were, and so have been redone."""
         for index in done - self.done:
             self.finish(index)
         voided = sorted(self.done - done)
@@ -185,7 +221,8 @@ class Shards:
         if not self.deck:
             undealt = np.ones(self._spec.shards, bool)
             undealt[[*done, *self.open, *self.spent]] = False
-            self.deck = Deck(self._spec, undealt, is_taken_over=not undealt.all())
+            self.deck = Deck(self._spec, undealt)
+        return voided
 
     def retry_spent(self) -> None:
         """They get new tries, and keep their scores and their lost draws."""
@@ -206,12 +243,17 @@ class Shards:
             and live == {attempt: shard for shard in self.open.values() for attempt in shard.live},
             "an attempt keeps to its range": all(a.first <= a.steps <= a.end for a, _ in attempts),
             "a live attempt has lost nothing": not any(attempt.lost for attempt in live),
-            "no decided shard stays open": not any(shard.is_decided for shard in self.open.values()),
+            "no decided shard stays open": not self.deck
+            or not any(shard.is_decided for shard in self.open.values()),
+            "a counted rollout keeps its draw": all(
+                shard.counted.keys() == shard.earliest.keys() - shard.uncounted for shard in shards
+            ),
             "every rollout that nobody holds is on offer": all(
                 shard.gaps == shard.find_gaps() and (not shard.gaps or shard.index in self.wanting)
                 for shard in shards
             ),
-            "every open shard can go on": all(s.live or s.gaps or s.retry_at for s in self.open.values()),
+            "every open shard can go on": not self.deck
+            or all(s.live or s.gaps or s.retry_at or s.awaits_redo for s in self.open.values()),
         }
         if broken := [name for name, holds in invariants.items() if not holds]:
             raise AssertionError(f"broken invariants: {broken}")

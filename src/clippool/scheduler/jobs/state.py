@@ -1,18 +1,23 @@
 """The state of one job, which `dealing`, `hearing` and `timing` act on."""
 
 import logging
-from collections import Counter, defaultdict
+import math
+from collections import defaultdict
 from collections.abc import Sequence
 from functools import cached_property
 from random import Random
 
 from msgspec import UNSET, UnsetType
+from msgspec.structs import replace
 
+from clippool.model import limits
 from clippool.model.errors import Invalid
+from clippool.model.folding import Folded
 from clippool.model.job import Failure
 from clippool.model.provenance import EVERY_ROLLOUT, LostDraw
 from clippool.model.report import why_invalid
-from clippool.model.spec import Spec
+from clippool.model.rollouts import ReportedRollout
+from clippool.model.spec import Spec, key_of
 from clippool.scheduler.identities import subject_of
 from clippool.scheduler.jobs.adviser import Adviser
 from clippool.scheduler.jobs.attempts import Attempt
@@ -51,22 +56,23 @@ class JobState:
         self.policy, self.metrics = spec.policy, tuple(spec.metrics or ())
         self.generation = 0
         self.mail: list[ToHome] = []
-        self.shards = Shards(spec, self.mail)
+        self.key = key_of(id)
+        self.outbox = JobOutbox(run_id, self.key)
+        self.shards = Shards(spec, self.mail, self.outbox.checkpoints)
         self.members = defaultdict[str, Member](Member)
         self.lengths = Lengths()
         self.shares = Shares(id, spec, self.shards, self.members)
         self.retries = Retries(spec, self.shards)
         self.seeding = Seeding(spec)
-        self.outbox = JobOutbox(run_id)
-        self.waived: dict[int, ShardReport] = {}  # a seeded job's reports, with the losses that they left out
+        self.waived: dict[int, OpenShard] = {}  # a seeded job's shards that were saved without their losses
         self.reported_losses: dict[int, list[tuple[LostDraw, str | None]]] = {}  # by shard, with workers
         self.trials: dict[str, Trial] = {}  # by worker
         self.contributors: set[tuple[str, str | None]] = set()  # the name and team of each that a report has
-        self.unaccounted = Counter[int]()  # by group: an earlier scheduler's draws that no worker has told of
-        self.deadline_at, self.roll_ends_at = float("inf"), float("-inf")
+        self.deadline_at = float("inf")
         self.beat_s = MAX_BEAT_S / 4
         self.longest_attempt_s = 0.0
         self.starts_in_batches = False  # as the task's function has been seen to
+        self.has_heard_draws = False  # so the task's function tells of them singly
 
     @cached_property
     def blocks(self) -> Blocks:
@@ -83,6 +89,18 @@ class JobState:
     @cached_property
     def group_names(self) -> list[str | UnsetType]:
         return [*(self.spec.groups or [UNSET])]
+
+    @cached_property
+    def _ranges(self) -> list[tuple[float, float]]:
+        """Of each metric's scores, in the declared order."""
+        most = math.nextafter(limits.MAX_ESTIMATE, 0)
+        declared = [each.value_range for each in (self.spec.metrics or {}).values()] or [
+            self.spec.value_range
+        ]
+        return [each or (-most, most) for each in declared]
+
+    def slowness(self, worker: str) -> float:
+        return self.members[worker].slowness
 
     def width(self, attempt: Attempt) -> int:
         """How many rollouts one of the attempt's draws has."""
@@ -122,72 +140,120 @@ class JobState:
             if attempt in self.shards.live:
                 self.shards.stop(attempt, None, now)
             self.shards.move(shard, attempt, "void")
-        shard.take_all_again()
+        shard.take_all_again(len(self.metrics))
         self.shards.touch(shard)
 
     def settle(self, now: float) -> None:
-        """End each event: report the shards that it has decided, and file the others that it has changed."""
+        """End each event: save what it has decided, and file the other shards that it has changed.
+
+        Nothing is decided before the job has been read, since a checkpoint may list an earlier attempt.
+        """
         shards = self.shards
         while shards.touched:
             shard = shards.touched.pop(next(iter(shards.touched)))
-            if not shard.is_decided:
+            self.count(shard)
+            if not (shards.deck and shard.is_decided):
                 shards.file(shard)
                 if shard.index in shards.spent:
                     self.blocks.note_outcome(shard.index)
             elif reason := self._report(shard):
                 self._reject(shard, reason, now)
 
+    def count(self, shard: OpenShard) -> None:
+        """Save each of the shard's finished draws that is now sure to count.
+
+        A shard with no score yet, and a score that is out of range, may still make the shard fail as a whole.
+        """
+        if (
+            shard.whole
+            or shard.awaits_redo
+            or not (shard.uncounted and self.shards.saves_singly and shard.has_score)
+        ):
+            return
+        for rollout in sorted(shard.uncounted):
+            scores = zip(shard.earliest[rollout].draw.scores, self._ranges, strict=True)
+            if shard.is_first(rollout) and all(
+                each is None or low <= each <= high for each, (low, high) in scores
+            ):
+                self._note_contributor(shard.earliest[rollout].attempt)
+                self.queue_rollout(shard, shard.single(self.id, rollout, self.slowness))
+
+    def _note_contributor(self, attempt: Attempt) -> None:
+        info = attempt.worker.info
+        self.contributors.add(subject_of(attempt.worker.id))
+        if info.code:
+            self.outbox.note_code(info.code, info.name)
+
+    def queue_rollout(self, shard: OpenShard, rollout: ReportedRollout) -> None:
+        shard.counted[rollout.rollout] = rollout
+        shard.uncounted.discard(rollout.rollout)
+        if rollout.lost and self.seeding.holds:
+            self.waived[shard.index], rollout = shard, replace(rollout, lost=())
+        self.outbox.unsaved_rollouts.setdefault(shard.index, {})[rollout.rollout] = rollout
+
+    def queue_report(self, shard: OpenShard, folded: Folded) -> None:
+        counted = shard.counted_attempts()
+        generation = min(
+            (each.generation for each in counted if not each.is_recalled), default=self.generation
+        )
+        shard.is_saved_whole = True
+        self.contributors.add(subject_of(shard.charged().worker.id))
+        for attempt in counted:
+            self._note_contributor(attempt)
+        self.outbox.unsaved[shard.index] = ShardReport(
+            shard.index,
+            counted[0].number,
+            max(generation, shard.least_generation),
+            folded.unscored,
+            folded.values,
+            folded.provenance,
+            shard,
+        )
+
     def _report(self, shard: OpenShard) -> str | None:
-        """Queue a decided shard's report, or return why its draws make none."""
+        """Queue what is left to save of a decided shard, or return why its draws make no report."""
         if not (counted := shard.counted_attempts()):
             return "no rollout has a score"
-        first, lost = counted[0], shard.losses()
-        # Which shards the unaccounted draws had is not known, so their group's next new ones answer for them.
-        unaccounted = shard.new_draws_as_lost(self.unaccounted[shard.group])
-        if unaccounted:
-            lost = list(dict.fromkeys([*unaccounted, *lost]))
         try:
-            values, unscored, source = shard.fold(self.metrics, lost, lambda id: self.members[id].slowness)
+            folded = shard.fold(self.metrics, self.slowness)
         except Invalid as error:
             return str(error)
-        if reason := why_unfit(self.spec, values):
+        if reason := why_unfit(self.spec, folded.values):
             return reason
-        if unaccounted:
-            self.unaccounted[shard.group] -= len(unaccounted)
-        generation = min(attempt.generation for attempt in counted)
-        report = ShardReport(shard.index, first.number, generation, unscored, values, source, shard)
-        self.waived.pop(shard.index, None)
         self.reported_losses.pop(shard.index, None)
-        if lost:
+        if lost := folded.provenance.lost:
             self.reported_losses[shard.index] = shard.with_workers(lost)
-        if lost and self.seeding.holds:
-            self.waived[shard.index] = report
-            source = shard.fold(self.metrics, [], lambda id: self.members[id].slowness).provenance
-            report = report._replace(source=source)
-        for info in (attempt.worker.info for attempt in counted):
-            if info.code:
-                self.outbox.note_code(info.code, info.name)
-        self.contributors.update(subject_of(each.worker.id) for each in shard.named_attempts())
-        self.members[first.worker.id].note_estimate(values[0])
-        self.mail.append(
-            Ended(first.worker.id, shards=1, is_failing=self.members[first.worker.id].is_failing)
-        )
-        self.blocks.note_outcome(shard.index, first.worker.id, values)
-        self.closing.add(shard.index, values, unscored)
-        self.seeding.plan_check(shard, values)
-        self.shards.finish(shard.index)
-        self.outbox.unsaved[shard.index] = report
-        if self.adviser:
-            self.adviser.add(report)
+            if self.seeding.holds:
+                self.waived[shard.index] = shard
+                folded = shard.fold(self.metrics, self.slowness, with_losses=False)
+        if shard.whole or shard.uncounted or shard.size != shard.most or not self.shards.saves_singly:
+            self.queue_report(shard, folded)
+        else:
+            for rollout in sorted(shard.given_up - shard.counted.keys() - {EVERY_ROLLOUT}):
+                self.queue_rollout(shard, shard.single(self.id, rollout, self.slowness))
+        self._finish(shard, counted[0].worker.id, folded)
         return None
+
+    def _finish(self, shard: OpenShard, worker: str, folded: Folded) -> None:
+        self.members[worker].note_estimate(folded.values[0])
+        self.mail.append(Ended(worker, shards=1, is_failing=self.members[worker].is_failing))
+        self.blocks.note_outcome(shard.index, worker, folded.values)
+        self.closing.add(shard.index, folded.values, folded.unscored)
+        self.seeding.plan_check(shard, folded.values)
+        self.shards.finish(shard.index)
+        if not self.outbox.holds(shard.index):
+            self.outbox.checkpoints.delete(shard.index)
+        if self.adviser:
+            self.adviser.add(shard.index, folded)
 
     def _reject(self, shard: OpenShard, reason: str, now: float) -> None:
         """A shard whose draws make no valid report has failed as a whole."""
-        if shard.given_up and not shard.counted_attempts():
+        drawn = [each for each in shard.counted_attempts() if not each.is_recalled]
+        if not drawn and (shard.given_up or not shard.valid()):
             shard.given_up = {EVERY_ROLLOUT}
             self.void(shard, [each for each in shard.valid() if each.state == "finished"], now)
             return
-        last = (shard.counted_attempts() or shard.valid())[-1]
+        last = (drawn or shard.valid())[-1]
         shard.earlier_losses.append(LostDraw(EVERY_ROLLOUT, "error"))
         shard.given_up &= {EVERY_ROLLOUT}
         self.void(shard, shard.valid(), now)

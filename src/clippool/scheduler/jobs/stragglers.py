@@ -7,7 +7,7 @@ some rollouts first or stand in later, and gives up draws openly, as lost.
 import math
 import statistics
 from collections import Counter
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 
 from clippool.model.provenance import EVERY_ROLLOUT
 from clippool.model.spec import Spec
@@ -33,11 +33,8 @@ def _chance_of(own_long: int, own: int, long: int, others: int) -> float:
     return ways / math.comb(own + others, long)
 
 
-def _is_slow_at_once(shard: OpenShard, worker: str) -> bool:
-    """Whether a worker's many draws of one shard are far longer than other workers' draws of it.
-
-    Its running draws are evidence too. They are the ones to be stopped, so chance must be far smaller.
-    """
+def _long_draws(shard: OpenShard, worker: str) -> tuple[int, float] | None:
+    """How many of a worker's draws of a shard are far longer than other workers', and the chance of that."""
     own, others, unfinished = list[float](), list[float](), 0
     for attempt in shard.valid():
         is_own = attempt.worker.id == worker
@@ -46,11 +43,26 @@ def _is_slow_at_once(shard: OpenShard, worker: str) -> bool:
             own += [attempt.age_s] * is_own
             unfinished += not is_own
     if not others:
-        return False
-    long_s = max(SLOW * statistics.geometric_mean(others), MIN_SLOW_S)
-    own_long, others_long = (sum(seconds > long_s for seconds in each) for each in (own, others))
-    chance = _chance_of(own_long, len(own), own_long + others_long + unfinished, len(others) + unfinished)
-    return own_long >= MIN_AT_ONCE and chance < CHANCE_AT_ONCE
+        return None
+    long_s, chances = max(SLOW * statistics.geometric_mean(others), MIN_SLOW_S), []
+    for cut_s in long_s, max(long_s, *others):  # a slow outcome of theirs may be past the first
+        own_long, others_long = (sum(seconds > cut_s for seconds in each) for each in (own, others))
+        chances.append(
+            _chance_of(own_long, len(own), own_long + others_long + unfinished, len(others) + unfinished)
+        )
+    return sum(seconds > long_s for seconds in own), min(2 * min(chances), 1)
+
+
+def _is_slow_at_once(shards: Iterable[OpenShard], worker: str) -> bool:
+    """Whether a worker's draws of these shards are far longer than other workers' draws of them.
+
+    Its running draws are evidence too. They are the ones to be stopped, so chance must be far smaller. The
+    shards' chances are combined by Fisher's method.
+    """
+    found = [each for shard in shards if (each := _long_draws(shard, worker))]
+    surprise = max(-sum(math.log(max(chance, 1e-300)) for _, chance in found), 1e-9)
+    terms = (math.exp(k * math.log(surprise) - surprise - math.lgamma(k + 1)) for k in range(len(found)))
+    return sum(count for count, _ in found) >= MIN_AT_ONCE and sum(terms) < CHANCE_AT_ONCE
 
 
 class Stragglers:
@@ -75,8 +87,11 @@ class Stragglers:
             return
         if self._policy != "none" and fleet.sound:
             far = {worker: slowness for worker, slowness in self._lengths.lagging.items() if slowness > SLOW}
-            held = {(shard, each.worker.id) for each, shard in shards.live.items() if each.worker.id in far}
-            shown = {worker: far[worker] for shard, worker in held if _is_slow_at_once(shard, worker)}
+            held: dict[str, dict[OpenShard, None]] = {worker: {} for worker in far}
+            for attempt, shard in shards.live.items() if far else ():
+                if attempt.worker.id in far:
+                    held[attempt.worker.id][shard] = None
+            shown = {worker: far[worker] for worker in far if _is_slow_at_once(held[worker], worker)}
             for attempt, shard in list(shards.live.items()):
                 if (slowness := shown.get(attempt.worker.id) or self._slowness(shard, attempt)) > 1:
                     age_s = attempt.age_s / self._width(attempt)

@@ -80,12 +80,16 @@ class Timer:
     def _find_silent(self, now: float) -> None:
         self._silent = {}
         for attempt in takewhile(lambda each: now - each.heard_at > self._lease_s, self._job.shards.live):
-            self._silent.setdefault(attempt.worker.id, []).append(attempt)
+            own = self._silent.setdefault(attempt.worker.id, [])
+            if not own or attempt.worker.info.run_id == own[0].worker.info.run_id:  # one process at a time
+                own.append(attempt)
         for worker, (attempt, *_) in self._silent.items():
             self._job.mail.append(Silent(worker, attempt.worker.info.run_id, attempt.heard_at))
         if self._silent:  # a death takes the worker's other attempts too, though they were heard of later
             for attempt in self._job.shards.live:
-                if (own := self._silent.get(attempt.worker.id)) and now - attempt.heard_at <= self._lease_s:
+                if (
+                    own := self._silent.get(attempt.worker.id, [])
+                ) and now - attempt.heard_at <= self._lease_s:
                     own += [attempt] * (attempt.worker.info.run_id == own[0].worker.info.run_id)
 
     def lose(self, fate: Fate, now: float) -> None:
@@ -98,6 +102,12 @@ class Timer:
         attempts = [each for each in self._silent.pop(fate.worker, ()) if each in live]
         if fate.kind == "alive":
             attempts = [each for each in attempts if now - each.heard_at > self._lease_s]
+        for attempt in attempts:
+            if listed := attempt.listed:  # this scheduler never heard of it, so it cannot say how it ended
+                if fate.kind != "alive" or listed.has_started:
+                    job.shards.lose(live[attempt], attempt, "unaccounted", 0)
+                job.shards.move(live[attempt], attempt, "fall_silent")
+        attempts = [each for each in attempts if not each.listed]
         counting = [each for each in attempts if next(live[each].awaited(each), math.inf) < each.started]
         blamed = min(counting, key=lambda each: each.age_s, default=None) if fate.kind == "died" else None
         for shard in {live[each]: None for each in attempts if fate.kind == "died"}:
@@ -109,7 +119,7 @@ class Timer:
             if fate.kind != "alive" or attempt.state != "dealt":  # or else the assignment never arrived
                 cause: LossCause = "crashed" if attempt is blamed or fate.kind == "alive" else "preempted"
                 age_s = attempt.age_at(fate.watched_until - fate.round_trip_s * (attempt.state == "dealt"))
-                shard.lose(attempt, cause, age_s / job.members[fate.worker].slowness)
+                job.shards.lose(shard, attempt, cause, age_s / job.members[fate.worker].slowness)
                 job.note_failure(attempt, f"the worker was not heard from for {LEASE_S:.0f} s")
                 if fate.kind == "alive":
                     job.retries.note_death(shard, fate.worker)

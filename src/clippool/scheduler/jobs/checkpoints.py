@@ -1,0 +1,144 @@
+"""Checkpoints: what a later scheduler must know of each open shard, kept by the job's replicas.
+
+A checkpoint lists the shard's attempts that may have a draw which is not saved, and the draws that it has
+lost. It is a write-ahead log. A worker is told to start an attempt only once a saved checkpoint lists it,
+and to forget one only once its end is saved. So no rollout can run again without a trace.
+"""
+
+from collections.abc import Callable, Collection, Mapping
+from typing import NamedTuple
+
+import msgspec
+
+from clippool.model.note import Checkpoints
+from clippool.model.provenance import LostDraw
+from clippool.scheduler.jobs.attempts import LIVE, Attempt, Listed
+from clippool.scheduler.jobs.draws import OpenShard
+
+RETRY_S = 0.25
+VERSIONS_A_SECOND = 10**6  # of a job's age. A scheduler writes fewer, so its successor's versions are higher
+
+
+class Checkpoint(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    job_key: int  # a job with a `from_job` starts with that job's checkpoints
+    next_attempt: int
+    attempts: list[Listed]
+    losses: list[LostDraw]  # of attempts that are no longer listed
+
+
+class WriteCheckpoints(NamedTuple):
+    checkpoints: Checkpoints
+
+
+_encode = msgspec.msgpack.Encoder().encode
+decode = msgspec.msgpack.Decoder(Checkpoint).decode
+
+
+def _listed(shard: OpenShard, attempt: Attempt, unsaved: Collection[int]) -> Listed | None:
+    """None if the attempt has ended, and the saved rollouts say all that there is to say of it."""
+    if attempt.listed and attempt.state in LIVE:
+        return attempt.listed
+
+    def is_open(rollout: int) -> bool:
+        return rollout not in shard.counted or rollout in unsaved
+
+    end = min(attempt.end, shard.size) if attempt.state in LIVE or attempt.record else attempt.steps
+    lost = tuple(loss for _, loss in attempt.lost if is_open(loss.rollout))
+    if not (lost or any(map(is_open, range(attempt.first, end)))):
+        return None
+    worker = attempt.worker
+    return Listed(
+        attempt.number,
+        attempt.generation,
+        worker.id,
+        worker.info.run_id,
+        attempt.first,
+        end,
+        attempt.may_be_batch,
+        attempt.state != "dealt",
+        lost,
+    )
+
+
+class Checkpointer:
+    """Writes one job's checkpoints. One write is in flight, and the next takes all changes since."""
+
+    def __init__(self, job_key: int) -> None:
+        self.is_failing = False
+        self._job_key = job_key
+        self._version: int | None = None  # until the job has been read
+        self._changed: dict[int, OpenShard] = {}
+        self._writing: dict[int, OpenShard] | None = None
+        self._needless: set[int] = set()  # shards. The next write deletes their checkpoints
+        self._await_next: list[Callable[[bool], None]] = []
+        self._await_this: list[Callable[[bool], None]] = []
+        self._retry_at = float("-inf")
+
+    @property
+    def has_changes(self) -> bool:
+        return bool(self._changed or self._await_next)
+
+    @property
+    def is_awaited(self) -> bool:
+        return bool(self._await_next)
+
+    def follow(self, saved: Mapping[int, tuple[int, bytes]], age_s: float) -> None:
+        """Write higher versions than these, and than any that only a replica which did not answer holds."""
+        versions = (version for version, _ in saved.values())
+        self._version = max(self._version or 0, int(age_s * VERSIONS_A_SECOND), *versions)
+
+    def note_change(self, shard: OpenShard) -> None:
+        self._changed[shard.index] = shard
+        self._needless.discard(shard.index)
+
+    def delete(self, index: int) -> None:
+        """All of the shard is saved."""
+        self._changed.pop(index, None)
+        self._needless.add(index)
+
+    def is_behind(self, index: int) -> bool:
+        return index in self._changed or index in (self._writing or ())
+
+    def after_saved(self, callback: Callable[[bool], None]) -> None:
+        """Call back with True once every change so far is saved, perhaps now. False means a failure."""
+        if self._changed:
+            self._await_next.append(callback)
+        elif self._writing is not None:
+            self._await_this.append(callback)
+        else:
+            callback(True)
+
+    def abandon(self) -> None:
+        """The job has closed, or its scheduler is moving."""
+        waiting, self._await_this, self._await_next = self._await_this + self._await_next, [], []
+        for callback in waiting:
+            callback(False)
+
+    def next_write(self, unsaved: Mapping[int, Collection[int]], now: float) -> WriteCheckpoints | None:
+        """`unsaved` has the counted rollouts that are still on their way, by shard. Answer with `written`."""
+        if not self.has_changes or self._writing is not None or self._version is None or now < self._retry_at:
+            return None
+        self._version += 1
+        checkpoints = dict.fromkeys(self._needless, (self._version, b""))
+        for index, shard in self._changed.items():
+            checkpoints[index] = self._version, self._encoded(shard, unsaved.get(index, ()))
+        self._writing, self._changed, self._needless = self._changed, {}, set()
+        self._await_this, self._await_next = self._await_next, []
+        return WriteCheckpoints(checkpoints)
+
+    def _encoded(self, shard: OpenShard, unsaved: Collection[int]) -> bytes:
+        listed = (_listed(shard, each, unsaved) for each in shard.attempts.values() if each.state != "void")
+        attempts = [each for each in listed if each]
+        return _encode(Checkpoint(self._job_key, shard.next_attempt, attempts, shard.earlier_losses))
+
+    def written(self, write: WriteCheckpoints, is_saved: bool, now: float) -> None:
+        writing, waiting = self._writing or {}, self._await_this
+        self._writing, self._await_this, self.is_failing = None, [], not is_saved
+        if not is_saved:
+            self._retry_at = now + RETRY_S
+            self._changed = {
+                at: each for at, each in writing.items() if at not in self._needless
+            } | self._changed
+            self._needless |= write.checkpoints.keys() - self._changed.keys()
+        for callback in waiting:
+            callback(is_saved)

@@ -1,0 +1,188 @@
+"""Brings a job into line with what its replicas hold: when a scheduler takes it up, and after each redo."""
+
+from collections import ChainMap
+from collections.abc import Mapping, Sequence
+from itertools import islice, zip_longest
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from clippool.model.fleet import Subject
+from clippool.model.provenance import Source, unpack_scores, unpack_seconds, workers_of
+from clippool.model.rollouts import ReportedRollout
+from clippool.model.rows import Rows
+from clippool.scheduler.identities import id_of, subject_of
+from clippool.scheduler.jobs import checkpoints
+from clippool.scheduler.jobs.attempts import Attempt
+from clippool.scheduler.jobs.closing import PASS_FAIL
+from clippool.scheduler.jobs.draws import OpenShard
+from clippool.scheduler.jobs.job import ANY_TEAM, TaskJob
+
+MAX_RECALLED_DRAWS = 4096
+
+
+class Saved(NamedTuple):
+    """What the replicas hold of an open job, less what is void."""
+
+    generation: int
+    shards: Sequence[int]  # the complete ones
+    sources: Sequence[Source]  # of their reports
+    age_s: float  # by the replicas, which close the job. It leaves out the time that they were down
+    rows: Rows | None = None
+    rollouts: Mapping[int, Sequence[ReportedRollout]] = {}  # by each other shard that has any
+    checkpoints: Mapping[int, tuple[int, bytes]] = {}  # by shard, each with its version
+    takes_rollouts: bool = False
+
+
+def load(job: TaskJob, saved: Saved, now: float) -> None:
+    shards, outbox, is_first = job.shards, job.outbox, not job.shards.deck
+    if saved.rows is not None:
+        job.closing.add_saved(saved.rows)
+        if job.adviser:
+            job.adviser.add_saved(saved.rows, saved.sources)
+    if is_first:
+        shards.saves_singly = saved.takes_rollouts
+        _learn_from(job, saved, now)
+    if saved.generation > job.generation:
+        shards.retry_spent()
+    job.generation = max(saved.generation, job.generation)
+    job.contributors.update(subject for source in saved.sources for subject in _subjects(source))
+    _amend(job)
+    queued = _with_unsaved(job, saved)
+    done = {*saved.shards, *outbox.unsaved, *(at for at in queued if len(queued[at]) == shards.rollouts)}
+    shards.partial = ChainMap(queued, saved.rollouts)  # type: ignore[arg-type]
+    redone = shards.reconcile(done, job.generation)
+    for shard in [*shards.open.values(), *shards.spent.values()]:
+        _match(job, shard, now)
+        if is_first:
+            shards.touch(shard)
+    _keep_losses(job, saved, redone)
+    outbox.checkpoints.follow(saved.checkpoints, saved.age_s)
+    for index, (_, encoded) in sorted(saved.checkpoints.items()):
+        if index not in done:
+            _restore(job, index, checkpoints.decode(encoded), is_first, now)
+        elif not outbox.holds(index):
+            outbox.checkpoints.delete(index)
+
+
+def _subjects(source: Source) -> list[Subject]:
+    names = workers_of(source)
+    teams = () if isinstance(source, str) else source.teams
+    return [
+        (name, team or None) for name, team in zip_longest(names, teams[: len(names)], fillvalue=ANY_TEAM)
+    ]
+
+
+def _learn_from(job: TaskJob, saved: Saved, now: float) -> None:
+    """Recover from the saved reports what an earlier scheduler knew: shares, speeds and lengths."""
+    rollouts = job.shards.rollouts
+    step = max(len(saved.shards) * rollouts // MAX_RECALLED_DRAWS, 1)
+    job.closing.is_pass_fail &= all(
+        isinstance(one.scores, tuple) and PASS_FAIL.issuperset(one.scores)
+        for shard in islice(saved.rollouts, MAX_RECALLED_DRAWS // rollouts + 1)
+        for one in saved.rollouts[shard]
+        if one.scores is not None
+    )
+    for at, (shard, source) in enumerate(zip(saved.shards, saved.sources, strict=True)):
+        name, team = _subjects(source)[0]
+        member = job.members[worker := id_of(name, None if team == ANY_TEAM else team)]
+        member.taken += not job.spec.from_job
+        if at % step or isinstance(source, str):
+            continue
+        job.closing.is_pass_fail &= bool(source.scores) and PASS_FAIL.issuperset(unpack_scores(source.scores))
+        if job.spec.from_job:  # they may be another fleet's
+            continue
+        if saved.rows is not None:
+            member.note_estimate(float(saved.rows["values"][at, 0, 0]))
+        width = 1 if source.scores else rollouts
+        if seconds := [each for each in unpack_seconds(source.seconds) if each is not None]:
+            member.first_dealt_at = member.first_dealt_at or now
+            job.note_speed(shard, worker, seconds, width, now)
+
+
+def _amend(job: TaskJob) -> None:
+    """Once `seeded` is withdrawn and the shards that relied on it are redone, they go again in full."""
+    if job.seeding.holds or job.outbox.to_amend:
+        return
+    waived, job.waived = job.waived, {}
+    for shard in waived.values():
+        shard.least_generation = job.generation
+        if shard.is_saved_whole:
+            job.queue_report(shard, shard.fold(job.metrics, job.slowness))
+        else:
+            for rollout in list(shard.counted.values()):
+                job.queue_rollout(shard, replace(rollout, generation=job.generation))
+        if job.adviser and shard.index in job.shards.done:
+            job.adviser.add(shard.index, shard.fold(job.metrics, job.slowness))
+
+
+def _with_unsaved(job: TaskJob, saved: Saved) -> dict[int, Sequence[ReportedRollout]]:
+    """The counted rollouts of each shard that has some which are still on their way."""
+    found: dict[int, Sequence[ReportedRollout]] = {}
+    for index, unsaved in job.outbox.unsaved_rollouts.items():
+        held = {one.rollout: one for one in saved.rollouts.get(index, ()) if not one.is_pending}
+        found[index] = list((unsaved | held).values())
+    return found
+
+
+def _match(job: TaskJob, shard: OpenShard, now: float) -> None:
+    """Make an open shard's counted rollouts the saved ones. The attempt of one that was redone is void."""
+    excludes = job.eligibility.excludes
+    saved = {one.rollout: one for one in job.shards.partial.get(shard.index, ()) if not one.is_pending}
+    if shard.awaits_redo and not job.outbox.to_redo:
+        shard.awaits_redo, shard.least_generation = False, job.generation
+        job.shards.touch(shard)
+    if gone := [shard.counted.pop(rollout) for rollout in sorted(shard.counted.keys() - saved.keys())]:
+        if all(excludes(one.worker, one.team or None) for one in gone):
+            shard.least_generation = job.generation  # other workers' copies of them may count
+        attempts = list({shard.earliest[one.rollout].attempt: None for one in gone})
+        for attempt in attempts:
+            if attempt.is_recalled or not excludes(*subject_of(attempt.worker.id)):
+                shard.earlier_losses += [loss for _, loss in attempt.lost]
+        job.void(shard, attempts, now)
+    for rollout in sorted(saved.keys() - shard.counted.keys()):
+        shard.recall(saved[rollout], len(job.metrics))
+        job.shards.touch(shard)
+
+
+def _keep_losses(job: TaskJob, saved: Saved, redone: Sequence[int]) -> None:
+    """A redone shard's lost draws are still lost, but for those of a worker that is kept out."""
+    excludes = job.eligibility.excludes
+    for index in redone:
+        job.waived.pop(index, None)
+        lost = job.reported_losses.pop(index, ())
+        if losses := [loss for loss, id in lost if id is None or not excludes(*subject_of(id))]:
+            (shard := job.shards.opened(index)).earlier_losses = losses
+            job.shards.note_change(shard)
+    for index, source in zip(saved.shards, saved.sources, strict=True):
+        if not isinstance(source, str) and source.lost:
+            job.reported_losses.setdefault(index, [(loss, None) for loss in source.lost])
+
+
+def _restore(
+    job: TaskJob, index: int, checkpoint: checkpoints.Checkpoint, is_first: bool, now: float
+) -> None:
+    """Take up another scheduler's attempts. Their workers have a lease in which to tell of them."""
+    shards, is_own = job.shards, checkpoint.job_key == job.key
+    oldest = shards.void_before.get(index, 0)
+    listed = [each for each in checkpoint.attempts if each.generation >= oldest]
+    if not (is_first or is_own) or not (listed or (checkpoint.losses and not oldest)):
+        return
+    shard = shards.opened(index)
+    shard.earlier_losses = shard.earlier_losses or checkpoint.losses
+    shards.touch(shard)
+    if not is_own:  # its attempts ended with their job
+        for each in listed:
+            if not job.eligibility.excludes(*subject_of(each.worker)):
+                shard.earlier_losses += [*each.lost, *shard.unseen(each, "retried", shards.saves_singly)]
+        return
+    shard.next_attempt = max(shard.next_attempt, checkpoint.next_attempt)
+    for each in listed:
+        restored = Attempt.restored(index, each, now)
+        if not (attempt := shard.attempts.get(restored.id)):
+            job.members[each.worker].taken += not shard.attempts
+            shards.start(shard, attempt := restored)
+        has_ended = bool(each.lost) and all(at in shard.counted for at in range(each.first, each.end))
+        if has_ended and attempt.state == "dealt":
+            attempt.lost = [(attempt.start_of(attempt.first), loss) for loss in each.lost]
+            shards.move(shard, attempt, "fall_silent")

@@ -1,0 +1,159 @@
+"""A stand-in for a job's replicas, which answers the scheduler's steps."""
+
+import math
+from collections import Counter
+from dataclasses import dataclass, field
+
+import numpy as np
+from msgspec.structs import replace
+
+from clippool.model.folding import CountedDraw, fold
+from clippool.model.note import Note
+from clippool.model.provenance import workers_of
+from clippool.model.report import Refusal
+from clippool.model.rollouts import Packer, why_no_single_rollouts
+from clippool.model.spec import Spec, key_of
+from clippool.protocol.job.checkpoints import merge_into
+from clippool.scheduler.jobs import saving
+from clippool.scheduler.jobs.checkpoints import WriteCheckpoints
+from clippool.scheduler.jobs.loading import Saved
+from clippool.scheduler.jobs.outbox import Read, RedoShards, RedoWorkers, Save, ShardReport
+
+
+@dataclass
+class Replicas:
+    """One job, as the reducers hold it."""
+
+    id: str
+    spec: Spec
+    owner: str | None
+    accepted_at: float
+    takes_rollouts: bool = True  # unless its spec rules that out
+    reports: dict = field(default_factory=dict)  # whole, or folded from all of a shard's rollouts
+    rollouts: dict = field(default_factory=dict)  # by shard and rollout
+    checkpoints: dict = field(default_factory=dict)
+    without: list = field(default_factory=list)
+    void_before: dict = field(default_factory=dict)  # by shard, or by shard and rollout
+    generation: int = 0
+    failures: dict = field(default_factory=dict)
+    convicted: set = field(default_factory=set)
+    unvouched: set = field(default_factory=set)
+    map_ended: bool = False
+    rollouts_run: int = 0
+    closed_at: float | None = None
+    down_until: float = -math.inf
+    outage_s: float = 0  # of every node, which does not count toward the deadline
+
+    @property
+    def wins(self):
+        return Counter(int(report.source.worker) for report in self.reports.values())
+
+    def rows(self):
+        rows = np.zeros(
+            len(self.reports),
+            [
+                ("shard", "u4"),
+                ("values", "f8", (len(self.spec.metric_names) or 1, 3)),
+                ("worker", "u8"),
+                ("unscored", "u4"),
+            ],
+        )
+        for at, report in enumerate(self.reports.values()):
+            rows[at] = (
+                report.shard,
+                np.reshape(report.values, (-1, 3)),
+                key_of(report.source.worker),
+                report.unscored,
+            )
+        return rows
+
+    def save(self, reports, rollouts):
+        refused, packer = [], Packer(0, self.spec)
+        for index, report in enumerate(reports):
+            if report.generation < self.void_before.get(report.shard, 0):
+                refused.append(Refusal(index, "void", ""))
+            elif report.shard not in self.reports:
+                self.reports[report.shard] = report._replace(draws=None)
+                self.rollouts.pop(report.shard, None)
+        for index, one in enumerate(rollouts, len(reports)):
+            packer.pack(one)
+            if any(
+                one.generation < self.void_before.get(key, 0) for key in (one.shard, (one.shard, one.rollout))
+            ):
+                refused.append(Refusal(index, "void", ""))
+            elif one.shard not in self.reports:
+                own = self.rollouts.setdefault(one.shard, {})
+                own.setdefault(one.rollout, one)
+                if len(own) == self.spec.most_rollouts:
+                    self.reports[one.shard] = self._folded([own[at] for at in sorted(own)])
+        return refused
+
+    def _folded(self, own):
+        draws = {
+            one.rollout: CountedDraw((one.worker, one.team or None), one.seconds, one.scores)
+            for one in own
+            if one.scores
+        }
+        lost, first = [replace(loss, rollout=one.rollout) for one in own for loss in one.lost], own[0]
+        name, team = getattr(first, "dealt_to", None) or (first.worker, first.team)
+        values, unscored, source = fold(
+            draws, lost, len(own), tuple(self.spec.metrics or ()), (name, team or None), first.token
+        )
+        generation = max(one.generation for one in own)
+        return ShardReport(first.shard, first.attempt, generation, unscored, values, source, None)
+
+    def redo(self, shards):
+        self.generation += 1
+        for shard in shards:
+            self.reports.pop(shard, None)
+            self.rollouts.pop(shard, None)
+            self.void_before[shard] = self.generation
+
+    def redo_workers(self, names):
+        whole = [each for each in self.reports.values() if each.shard not in self.rollouts]
+        self.redo([each.shard for each in whole if set(names).intersection(workers_of(each.source))])
+        for one in [one for own in self.rollouts.values() for one in own.values() if one.worker in names]:
+            del self.rollouts[one.shard][one.rollout]
+            self.reports.pop(one.shard, None)
+            self.void_before[one.shard, one.rollout] = self.generation
+
+    def read(self, now):
+        return Saved(
+            self.generation,
+            list(self.reports),
+            [report.source for report in self.reports.values()],
+            now - self.accepted_at - self.outage_s,
+            self.rows(),
+            {shard: list(own.values()) for shard, own in self.rollouts.items() if shard not in self.reports},
+            dict(self.checkpoints),
+            self.takes_rollouts and not why_no_single_rollouts(self.spec),
+        )
+
+    def take_step(self, job, step, now):
+        if now < self.down_until:
+            job.outbox.failed(step, now)
+        elif isinstance(step, Save):
+            if step.note:
+                self._note(step.note)
+            saving.saved(job, step, self.save(step.reports, step.rollouts), now)
+        elif isinstance(step, Read):
+            job.keep_out(self.without)
+            saving.read(job, self.read(now), now)
+        else:
+            if isinstance(step, RedoWorkers):
+                self.redo_workers(step.workers)
+            elif isinstance(step, RedoShards):
+                self.redo(step.shards)
+            elif isinstance(step, WriteCheckpoints):
+                merge_into(self.checkpoints, step.checkpoints)
+            elif isinstance(step, Note):
+                self._note(step)
+            else:
+                self.map_ended = True
+            job.outbox.done(step, now)
+
+    def _note(self, note):
+        self.failures |= {failure.shard: failure for failure in note.failures}
+        self.rollouts_run = max([self.rollouts_run, *note.rollouts_run.values()])
+        self.convicted.update(note.convicted_workers)
+        self.unvouched.update(note.unvouched_workers)

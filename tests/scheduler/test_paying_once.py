@@ -1,0 +1,159 @@
+"""No saved rollout runs again, and no start is forgotten, whatever becomes of workers and schedulers."""
+
+import math
+from collections import Counter
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from clippool.model.fleet import Verdict
+from clippool.model.provenance import unpack_scores
+from tests.scheduler.agents import AgentFleet, losses_of
+from tests.scheduler.test_first_draws import except_first, redo_worker
+
+SINGLY = pytest.mark.parametrize("singly", [True, False])
+
+
+def saved_of(job):
+    return {(shard, at): one for shard, own in job.rollouts.items() for at, one in own.items()}
+
+
+def resume(fleet, old, **changes):
+    """Cancel a job, and submit one that takes over what it saved."""
+    old.closed_at = fleet.now
+    fleet._open_jobs -= 1
+    fleet.scheduler.close(old.id)
+    size = {"shards": old.spec.shards, "rollouts_per_shard": old.spec.rollouts_per_shard}
+    job = fleet.submit(at=fleet.now, **size | changes)
+    job.checkpoints = dict(old.checkpoints)
+    job.save([], [replace(one, job=job.id) for one in saved_of(old).values()])
+    return job
+
+
+def test_a_preempted_workers_draws_outlast_a_move_of_the_scheduler():
+    fleet = AgentFleet([2] * 3, "rollout", lambda *_: (1.0, 10))
+    job = fleet.submit(shards=6, rollouts_per_shard=4)
+    fleet.at(35, lambda: [fleet.kill(worker) for worker in range(3)])
+    fleet.at(45, fleet.move_scheduler)
+    assert fleet.run().rollouts == 24 + 6 and losses_of(job) == {"preempted": 6}
+
+
+def late_starter(singly):
+    """One worker starts a shard at once, and a second starts the other shard at 0.5 s."""
+    fleet = AgentFleet([1], "rollout", lambda *_: (1.0, 10))
+    fleet.SAVES_SINGLY = singly
+    fleet.at(0.5, lambda: fleet.join(1))
+    return fleet, fleet.submit(shards=2, rollouts_per_shard=1)
+
+
+@SINGLY
+@pytest.mark.parametrize("age_s", [5, 0.3, 0.02, 0.005, -0.1])
+def test_a_start_outlasts_its_scheduler_and_its_worker(age_s, singly):
+    fleet, job = late_starter(singly)
+    started = fleet.run(until=0.5 + age_s).rollouts
+    fleet.kill(0)
+    if age_s > 0:
+        fleet.kill(1)
+    fleet.move_scheduler()
+    was_being_dealt = age_s == 0.005
+    assert fleet.run() and losses_of(job).total() == started + was_being_dealt
+
+
+@SINGLY
+@pytest.mark.parametrize("age_s", [5, 0.3, 0.02, -0.1])
+def test_a_job_that_resumes_a_cancelled_one_knows_which_rollouts_had_begun(age_s, singly):
+    fleet, old = late_starter(singly)
+    started = fleet.run(until=0.5 + age_s).rollouts
+    job = resume(fleet, old)
+    assert fleet.run() and losses_of(job) == {"retried": started}
+
+
+def test_nothing_starts_while_its_start_cannot_be_saved():
+    fleet = AgentFleet([2], "rollout", lambda *_: (1.0, 2))
+    job = fleet.submit(shards=8, rollouts_per_shard=1)
+    fleet.at(1, lambda: setattr(job, "down_until", 30))
+    assert fleet.run(until=29).rollouts == 2
+    assert fleet.run().rollouts == 8 and job.closed_at and not losses_of(job)
+
+
+def test_an_assignment_that_died_with_its_scheduler_is_no_loss_if_its_worker_lives():
+    fleet, job = late_starter(True)
+    fleet.run(until=0.505).move_scheduler()
+    assert fleet.run().rollouts == 2 and not losses_of(job)
+
+
+@pytest.mark.parametrize(("notice", "causes"), [("drain", {}), ("abandon", {"preempted": 4})])
+def test_a_job_whose_workers_all_got_a_sigterm_resumes_with_nothing_unknown(notice, causes):
+    fleet = AgentFleet([2] * 2, "rollout", lambda *_: (1.0, 10))
+    old = fleet.submit(shards=8, rollouts_per_shard=4)
+    fleet.at(25, lambda: [each.feed(getattr(each.machine, notice)) for each in fleet.workers])
+    fleet.run(until=32).join(4)
+    job = resume(fleet, old)
+    assert fleet.run().rollouts == 32 + sum(causes.values()) and losses_of(job) == causes
+
+
+@pytest.mark.parametrize(("function", "replayed"), [("rollout", 0), ("generator", 24)])
+def test_a_job_that_adds_rollouts_runs_only_those_unless_it_must_replay(function, replayed):
+    random = Random(0)
+    fleet = AgentFleet([2] * 3, function, lambda *_: (random.random(), 1))
+    old = fleet.submit(shards=6, rollouts_per_shard=4)
+    fleet.run()._open_jobs += 1
+    job = resume(fleet, old, rollouts_per_shard=7)
+    assert fleet.run().rollouts == 42 + replayed and not losses_of(job)
+    assert all(saved_of(job)[at].scores == one.scores for at, one in saved_of(old).items())
+
+
+@pytest.mark.parametrize("moves", [False, True])
+@pytest.mark.parametrize("how", ["redo", "ban"])
+def test_a_sound_workers_slow_draw_outlasts_the_redo_of_a_worker_that_helped_with_its_shard(how, moves):
+    usual = except_first([(0, 0)], (0.0, 8), lambda *_: (1.0, 1))
+    fleet = AgentFleet([1] * 4, "rollout", except_first([(1, 0)], (1.0, 50), usual))
+    job = fleet.submit(shards=4, rollouts_per_shard=4)
+    if moves:
+        fleet.at(15, fleet.move_scheduler)
+    bad = fleet.run(until=20) and job.reports[0].source.others[0]
+    if how == "redo":
+        redo_worker(fleet, job, bad)
+    else:
+        fleet.scheduler.set_verdicts([Verdict(worker=bad, kind="banned", reason="")], fleet.now)
+    assert fleet.run().rollouts == 16 + sum(worker == int(bad) for *_, worker in fleet.given)
+    assert unpack_scores(job.reports[0].source.scores)[0] == 0 and not losses_of(job)
+    assert job.closed_at and all(one.worker != bad for one in saved_of(job).values())
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", range(60))
+def test_under_any_faults_no_saved_rollout_runs_again_and_no_attempt_is_dropped_unseen(seed):
+    random, runs, again = Random(seed), [], []
+    function, singly = random.choice(["rollout", "rollout", "generator"]), random.random() < 0.8
+
+    def draw(worker, given, rollout):
+        score = random.random()
+        runs.append((given.shard, rollout, given.attempt, str(worker), score))
+        if given.attempt < 2**30 and rollout in job.rollouts.get(given.shard, ()):
+            again.append((given.shard, rollout))
+        return None if random.random() < 0.02 else score, 0.2 + 8 * score**3
+
+    fleet = AgentFleet([random.choice([1, 2, 5]) for _ in range(5)], function, draw, seed)
+    fleet.SAVES_SINGLY = singly
+    size = {"shards": random.randint(2, 16), "rollouts_per_shard": random.choice([1, 3, 8])}
+    job = fleet.submit(**size, redundancy=random.choice(["none", "hedge"]), max_attempts=9, deadline_s=10**5)
+    for worker in range(3):
+        fleet.at(at := random.uniform(0, 30), lambda worker=worker: fleet.kill(worker))
+        fleet.at(at + random.choice([0, 0.05, 3, 5.2, 8, math.inf]), fleet.move_scheduler)
+    fleet.at(random.uniform(0, 30), lambda: setattr(job, "down_until", fleet.now + 2))
+    fleet.at(random.uniform(0, 60), lambda: redo_worker(fleet, job, "3"))
+    assert fleet.run(until=20_000) and job.closed_at
+    assert not again or function == "generator" or job.spec.redundancy == "hedge"
+
+    firsts, unlisted = {}, Counter()
+    for shard, rollout, attempt, worker, score in runs:
+        firsts.setdefault((shard, rollout), (attempt, worker, score))
+    for (shard, rollout), (attempt, worker, score) in sorted(firsts.items()):
+        source = job.reports[shard].source
+        assert not set(job.without) & {source.worker, *source.others}
+        if worker not in job.without and unpack_scores(source.scores)[rollout] != score:
+            # Nobody may have heard of the draws that an attempt started after its first unsaved one.
+            assert unlisted[shard, attempt, worker] or {rollout, -1} & {each.rollout for each in source.lost}
+            unlisted[shard, attempt, worker] += 1
