@@ -45,7 +45,10 @@ class Team:
 
 
 def scenario(test):
-    return lambda: run(test)
+    def as_test():  # pytest would take a lambda for a mark's argument, and skip the test
+        run(test)
+
+    return as_test
 
 
 @pytest.mark.slow

@@ -14,12 +14,13 @@ from functools import partial
 from tests.seeded.loop import Violation
 from tests.seeded.planted import BUGS, plant
 from tests.seeded.schedule import run_schedule
+from tests.seeded.singles import SinglesSchedule
 
 
-def attempt(bug, goals, seed):
+def attempt(bug, goals, kind, seed):
     try:
         with plant(bug):
-            return run_schedule(seed, goals=goals)
+            return run_schedule(seed, goals=goals, kind=kind)
     except Violation as violation:
         return str(violation)[:300]
 
@@ -32,15 +33,17 @@ def main():
     parser.add_argument("--replay", type=int, metavar="SEED", help="print every event of one schedule")
     parser.add_argument("--plant", choices=BUGS, metavar="BUG", help=f"one of {', '.join(BUGS)}")
     parser.add_argument("--goals", action="store_true", help="most jobs may stop early")
+    parser.add_argument("--singles", action="store_true", help="teams report single rollouts")
     args = parser.parse_args()
+    kind = SinglesSchedule if args.singles else None
     if args.replay is not None:
         with plant(args.plant):
-            run_schedule(args.replay, print, args.goals)
+            run_schedule(args.replay, print, args.goals, kind)
         return 0
     seeds, totals, failures = range(args.first, args.first + args.count), Counter(), 0
     with ProcessPoolExecutor(args.processes) as pool:
         for seed, outcome in zip(
-            seeds, pool.map(partial(attempt, args.plant, args.goals), seeds, chunksize=2), strict=True
+            seeds, pool.map(partial(attempt, args.plant, args.goals, kind), seeds, chunksize=2), strict=True
         ):
             if isinstance(outcome, str):
                 failures += 1

@@ -37,7 +37,7 @@ def _raise_job_error(_job_errors, step, error, _now):
     raise Violation(f"a job's {step} raised {error!r}") from error
 
 
-def run_schedule(seed, on_trace=None, goals=False):
+def run_schedule(seed, on_trace=None, goals=False, kind=None):
     """Raises `Violation` if a promise is broken. Returns counts of what happened."""
     world = World(seed, on_trace)
     world.costs = Costs.drawn(seed)
@@ -51,7 +51,7 @@ def run_schedule(seed, on_trace=None, goals=False):
             patch.object(JobErrors, "add", _raise_job_error),
             world.costs.charged(world),
         ):
-            world.scheduler.run(world.loop.create_task(Schedule(world, goals).run()), MAX_STEPS)
+            world.scheduler.run(world.loop.create_task((kind or Schedule)(world, goals).run()), MAX_STEPS)
     finally:
         gc.enable()
         logging.disable(logging.NOTSET)

@@ -15,7 +15,7 @@ import pytest
 from clippool.model.errors import Invalid, RetryLater
 from clippool.model.spec import Spec
 from clippool.model.submission import Submission
-from clippool.model.takeover import check_rollouts, spec_taking_over
+from clippool.model.takeover import adds_rollouts, spec_taking_over
 from clippool.worker.commands import Trim
 from tests.worker.test_slots import in_the_repository, with_slot  # noqa: F401
 
@@ -205,7 +205,7 @@ def test_a_from_job_gives_no_seed_to_two_rollouts():
 
     def taken_over(**more):
         spec = spec_taking_over(Submission.of(Spec(100, 60, task="t:f", from_job="old", **more)), old, [])
-        check_rollouts(spec, old, [])
+        adds_rollouts(spec, old, [])
         return spec
 
     assert taken_over().rollouts_per_shard == 20

@@ -1,7 +1,7 @@
 """Check a result against its counted reports. Loads numpy."""
 
 import math
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from typing import Any
 
 import msgspec
@@ -36,6 +36,7 @@ _HISTORY = {
     "unvouched_workers",
     "rollouts_run",
     "earlier_results",
+    "partial",
 }
 # A job that is not final publishes no figure but these.
 _COUNTS = ("coverage", "counted", "missing")
@@ -87,7 +88,9 @@ def verify(job: Job, reports: Sequence[CountedReport], baseline: Counted | None 
         return verify(msgspec.structs.replace(job, spec=job.spec.as_before_plans()), reports, baseline)
     has_formulas = version in (None, ESTIMATOR_VERSION)
     to_goal = has_formulas and job.status != "cancelled"
-    pooled = pool_reports(job.spec, reports, to_goal=to_goal, doubted=job.result.doubted_workers)
+    pooled = pool_reports(
+        job.spec, reports, to_goal=to_goal, doubted=job.result.doubted_workers, partial=job.result.partial
+    )
     pooled = with_unused(pooled, job.result.unused)
     if job.status == "final" and has_formulas:
         stored, recomputed = dict(_fields(job.result)), dict(_fields(pooled))
@@ -249,12 +252,17 @@ def scores_and_names(spec: Spec, reports: Sequence[CountedReport]) -> tuple[Scor
 
 
 def pool_reports(
-    spec: Spec, reports: Sequence[CountedReport], *, to_goal: bool = True, doubted: Iterable[str] = ()
+    spec: Spec,
+    reports: Sequence[CountedReport],
+    *,
+    to_goal: bool = True,
+    doubted: Iterable[str] = (),
+    partial: Collection[int] = (),
 ) -> Result:
     """What a job with this spec makes of these reports. Of a repeated shard, the first counts."""
     scores, name_of = scores_and_names(spec, reports)
     if spec.stop and to_goal and reports:
-        return pool_to_goal(spec, scores, name_of, frozenset(doubted))
+        return pool_to_goal(spec, scores, name_of, frozenset(doubted), partial)
     shards, values, keys, unscored, provenance = scores
     return pool_counted(
         shards,

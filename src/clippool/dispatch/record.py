@@ -20,6 +20,7 @@ from clippool.model.errors import Unavailable
 from clippool.model.provenance import source_key, token_of, worker_of
 from clippool.model.rows import Rows
 from clippool.protocol.job.job import headline_column
+from clippool.protocol.reports.fold import folded
 from clippool.protocol.reports.values import Closed, Decision, Reports
 from clippool.protocol.timing import SLOW_TICK_S
 from clippool.record.doubts import UNOWNED, Findings
@@ -132,6 +133,7 @@ class Record:
         """
         if closed.summary.status != "final" or (spec := closed.spec).own_scores or spec.from_job:
             return
+        reports = folded(spec, reports, only_complete=True)
         rows, owner, column = reports.array, closed.summary.owner, headline_column(spec)
         at = rows["values"][:, column, 2].nonzero()[0]
         if len(at) > MAX_REPORTS:

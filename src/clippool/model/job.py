@@ -30,6 +30,7 @@ class Progress(msgspec.Struct, frozen=True, kw_only=True):
     metric_coverage: dict[str, float] = {}  # each named metric's `rollout_coverage`
     void: ShardSet = msgspec.field(default_factory=ShardSet)  # missing, since a redo voided their reports
     ever_failed: ShardSet = msgspec.field(default_factory=ShardSet)  # also in a `from_job`, or before a redo
+    partial: ShardSet = msgspec.field(default_factory=ShardSet)  # missing, with some of their single rollouts
 
 
 class Job(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):

@@ -69,6 +69,9 @@ class Provenance(msgspec.Struct, frozen=True, omit_defaults=True, gc=False, cach
     # it has none. Empty if `worker` ran them all, or if the sender did not say who ran which.
     ran_by: bytes = b""
     uri: str = ""  # of a single rollout's transcript. It is the user's text, and is never opened
+    # Of a single rollout: the name and team of the worker that lost its first draw through no fault of the
+    # draw's. A shard is charged to that of its lowest rollout, since it was the one chosen at random.
+    dealt_to: tuple[str, str] | None = None
 
 
 # What a stored report's `worker` key stands for. A plain name is a worker's, and "" is an anonymous one.
@@ -123,7 +126,8 @@ def stamped(source: Source, token: str) -> Source:
     """
     if isinstance(source, str):
         return _with_token(source, token) if token else source
-    return replace(source, token=token, teams=()) if source.teams or source.token != token else source
+    is_true = source.token == token and not source.teams and not source.dealt_to
+    return source if is_true else replace(source, token=token, teams=(), dealt_to=None)
 
 
 @lru_cache(maxsize=16_384)

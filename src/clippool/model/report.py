@@ -127,5 +127,5 @@ def summarize(scores: Iterable[float]) -> tuple[float, float, int]:
             raise Invalid(f"scores must be finite and under 1e50 in size, not {value}")
     n, low, high = len(values), min(values), max(values)
     mean = min(max(math.fsum(values) / n, low), high)  # rounding must not leave the scores' range
-    squares = math.fsum((value - mean) ** 2 for value in values)
+    squares = math.fsum((value - mean) * (value - mean) for value in values)
     return mean, n * (n - 1) / squares if squares else math.inf, n

@@ -43,6 +43,8 @@ class Redone(msgspec.Struct, frozen=True):
     generation: int
     shards: ShardSet
     workers: list[str] = []
+    # Single rollouts of other shards, each as its shard times `rollouts_per_shard`, plus its index.
+    rollouts: ShardSet = msgspec.field(default_factory=ShardSet)
 
 
 class Doubt(msgspec.Struct, frozen=True):
@@ -130,6 +132,8 @@ class Result(msgspec.Struct, frozen=True, kw_only=True):
     skipped: ShardSet = msgspec.field(default_factory=ShardSet)  # past the stop, and never reported
     unused: ShardSet = msgspec.field(default_factory=ShardSet)  # past the stop, and kept for `from_job`
     earlier_results: int = 0  # as in the spec. Each is one more chance of 5% that some interval missed
+    # Had only some of their single rollouts. They count as `short`, unless the job stopped early.
+    partial: ShardSet = msgspec.field(default_factory=ShardSet)
     redrawn: dict[str, int] = {}  # rollouts for which a rerun stands in, by the first draw's `LossCause`
     age_correction: float = 0.0  # the part of `estimate` that makes up for preempted draws
     unknown_draws: int = 0  # the lost draws that `interval` allows any score in `missing_range`

@@ -46,6 +46,7 @@ class ReportedRollout(msgspec.Struct, frozen=True, omit_defaults=True, gc=False)
     sample: int = 0  # `key_of` the name of its shard's task
     team: str | None = None  # its worker's, or "" for a shared worker. Only a scheduler may say
     token: str = ""  # the name of the token that sent it. Only a scheduler may say
+    dealt_to: tuple[str, str] | None = None  # as in `Provenance`. Only a scheduler may say
 
 
 class CountedRollout(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):

@@ -119,6 +119,7 @@ class _Fields(msgspec.Struct, frozen=True, omit_defaults=True):
     score_on_error: float | dict[Name, float] | None = None
     cleanup_s: Seconds | None = None  # between asking an attempt to stop and killing it
     shared_with: Teams | None = None  # the other teams that may read the job
+    top_ups: int = 0  # the service counts the times that a `from_job` has added rollouts to its shards
 
 
 _NAMES = _Fields.__struct_fields__
@@ -192,6 +193,11 @@ class Spec(_Fields, frozen=True):
     def most_rollouts(self) -> int | None:
         """The most that a shard can have. A report that claims more is not believed."""
         return self.max_rollouts_per_shard or self.rollouts_per_shard
+
+    @property
+    def rollout_seed(self) -> int:
+        """What its rollouts' seeds derive from. A top-up numbers them anew, so it needs another."""
+        return key_of(f"{self.seed} {self.top_ups}") >> 11 if self.top_ups else self.seed or 0
 
     def as_before_plans(self) -> "Spec":
         """The spec with the meaning that it had before `PLAN_FORMAT`: its shards may be smaller."""

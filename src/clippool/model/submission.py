@@ -49,8 +49,9 @@ class Submission(NamedTuple):
     @classmethod
     def parse(cls, body: bytes) -> "Submission":
         given = from_json(body, dict[str, Any])
-        # A copied spec has earlier_results and a baseline's facts, but only the service may set them.
+        # A copied spec has its two counts and a baseline's facts, but only the service may set them.
         given.pop("earlier_results", None)
+        given.pop("top_ups", None)
         if isinstance(given.get("stop"), dict):
             given["stop"].pop("baseline_scores", None)
             given["stop"].pop("baseline_doubted", None)
@@ -90,7 +91,9 @@ class Submission(NamedTuple):
     def check_same(self, job_id: str, known: Spec, accepted_in_format: int = FORMAT) -> None:
         """Raises `Conflict` unless this is the known job's spec, under the defaults of the format that
         accepted it."""
-        asked = msgspec.structs.replace(self.completed_from(known), earlier_results=known.earlier_results)
+        asked = msgspec.structs.replace(
+            self.completed_from(known), earlier_results=known.earlier_results, top_ups=known.top_ups
+        )
         if accepted_in_format == 1 and self.given.get("close") is None:
             asked = msgspec.structs.replace(asked, close="auto")
         if accepted_in_format < PLAN_FORMAT and asked.most_rollouts == known.most_rollouts:

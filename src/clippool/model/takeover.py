@@ -8,8 +8,9 @@ from numpy.typing import NDArray
 from clippool.model.errors import Invalid
 from clippool.model.provenance import Source, source_key, workers_of
 from clippool.model.ranges import ids_in
+from clippool.model.rollouts import why_no_single_rollouts
 from clippool.model.rows import Rows
-from clippool.model.spec import Spec
+from clippool.model.spec import FORMAT, Spec
 from clippool.model.submission import DECLARED_SCORES, SHARED_WITH_FROM_JOB, Submission, differences
 
 
@@ -38,10 +39,10 @@ def spec_taking_over(submission: Submission, old: Spec, old_workers: Collection[
     return spec
 
 
-def check_rollouts(spec: Spec, old: Spec, reports: Sequence[Rows]) -> None:
-    """Refuses a larger `rollouts_per_shard`: no shard is topped up, so the job would close on too few.
+def adds_rollouts(spec: Spec, old: Spec, reports: Sequence[Rows], format: int = FORMAT) -> bool:
+    """Whether the job tops up the shards that it takes over. It is refused if it cannot keep single rollouts.
 
-    With a task it refuses a smaller one too, since that number decides which seeds each shard has.
+    With a task, a smaller `rollouts_per_shard` is refused, since that number decides each shard's seeds.
     """
     had, most = old.most_rollouts or (1 if old.task else None), spec.most_rollouts
     if had and old.task and (most or 1) < had:
@@ -50,20 +51,23 @@ def check_rollouts(spec: Spec, old: Spec, reports: Sequence[Rows]) -> None:
             f"{most or 1:,}, other shards would run the same seeds again. Leave it out"
         )
     if not spec.rollouts_per_shard and not spec.task:  # its new shards may well be larger
-        return
+        return False
     if not had:
         sizes = [(rows["values"][..., 2].max(1) + rows["unscored"]).max() for rows in reports if len(rows)]
         had = int(max(sizes, default=0))
-    if had and (most or 0) > had:
+    if not had or (most or 0) <= had:
+        return False
+    if why := why_no_single_rollouts(spec, format):
         raise Invalid(
             f"from_job: job {spec.from_job} ran {had:,} rollouts a shard, and none can be added to reach a "
-            f"rollouts_per_shard of {most:,}. Submit it without from_job"
+            f"rollouts_per_shard of {most:,}: {why}. Submit it without from_job"
         )
+    return True
 
 
 def are_taken_over(
     spec: Spec,
-    shard: NDArray[np.uint32],
+    shard: NDArray[np.integer],
     worker: NDArray[np.uint64],
     sources: Mapping[int, Source] | None = None,
 ) -> NDArray[np.bool_]:

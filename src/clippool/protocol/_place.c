@@ -12,6 +12,10 @@
 #define BLOCK 64 /* rows whose cells are fetched from memory together */
 #define MAX_ESTIMATE 1e50 /* both as in `model.limits` */
 #define MAX_ATTEMPT INT32_MAX
+#define SCORED -0x1p64 /* these three as in `model.rollouts` */
+#define UNSCORED -0x1p65
+#define AVERAGED -0x1p66
+#define MAY_BE_SHORT (1u << 31) /* as in `tables` */
 
 /* Packed, since a frame may start at any address. Each is followed by its doubles, for each metric. */
 typedef struct __attribute__((packed)) {
@@ -27,10 +31,11 @@ typedef struct {
     uint32_t shards, generation;
     int64_t kind, open_from, headline, handle;
     uint64_t owner;
+    uint32_t cells, per_shard;
     struct { double low, high; } range[];
 } Gate;
 
-enum { KEYS, GATES, CELLS, SEEN, FLOORS, COUNT, EDITS, CHANGED_AT, ROWS, WORKERS, TEAMS, BUFFERS };
+enum { KEYS, GATES, CELLS, SEEN, FLOORS, FILLED, COUNT, EDITS, CHANGED_AT, ROWS, WORKERS, TEAMS, BUFFERS };
 
 /* Binary searches side by side, since each step of one waits for the step before. */
 static void find(const uint64_t *keys, Py_ssize_t size, const uint64_t *wanted, Py_ssize_t *found, Py_ssize_t count) {
@@ -55,9 +60,30 @@ static int is_well_formed(const Row *row, int metrics, int is_stored) {
     return fits && scored;
 }
 
+static int is_rollout(const Row *row, int metrics, int is_stored) {
+    int fits = is_stored || row->attempt <= MAX_ATTEMPT;
+    for (int at = 0; fits && at < metrics; at++) {
+        double n = row->values[at].n;
+        fits = (n == SCORED || n == UNSCORED || n == AVERAGED) && fabs(row->values[at].estimate) < MAX_ESTIMATE &&
+               row->values[at].precision >= 0;
+    }
+    return fits;
+}
+
+static int lacks_a_score(const Row *row, int metrics) {
+    for (int at = 0; at < metrics; at++)
+        if (row->values[at].n == UNSCORED)
+            return 1;
+    return 0;
+}
+
+/* A single rollout's scores were checked against its job's spec when it was packed. */
 static int matches(const Row *row, const Gate *gate, int metrics, int64_t kind, int64_t spare, int64_t version) {
-    int fits = gate->key == row->job && row->shard < gate->shards && row->generation <= gate->generation &&
-               (gate->kind | spare) == kind && gate->open_from <= version && is_well_formed(row, metrics, 0);
+    int fits = gate->key == row->job && row->generation <= gate->generation && (gate->kind | spare) == kind &&
+               gate->open_from <= version;
+    if (row->shard >= gate->shards)
+        return fits && row->shard < gate->cells && is_rollout(row, metrics, 0);
+    fits = fits && is_well_formed(row, metrics, 0);
     int scored = 0;
     for (int at = 0; fits && at < metrics; at++) {
         double estimate = row->values[at].estimate;
@@ -74,8 +100,9 @@ static int is_allowed(const Gate *gate, const Py_buffer *teams, Py_ssize_t at) {
     return !team || !gate->owner || team == gate->owner;
 }
 
+/* A single rollout has its length in `unscored`, and only its scores can conflict. */
 static int differs(const Row *row, const Row *held, int metrics) {
-    return row->unscored != held->unscored || memcmp(row + 1, held + 1, 24 * metrics);
+    return (row->unscored != held->unscored && row->values[0].n >= 0) || memcmp(row + 1, held + 1, 24 * metrics);
 }
 
 /* A plain repeat, which came after the report that it repeats. Merging it would leave the cell as it is. */
@@ -100,9 +127,9 @@ static PyObject *place(PyObject *module, PyObject *args) {
     double now;
     int metrics;
     /* No nested tuples: CPython sizes its list of buffers to release by the top-level arguments alone. */
-    if (!PyArg_ParseTuple(args, "iy*y*w*w*y*w*w*w*y*y*y*KLLLLd", &metrics, b + KEYS, b + GATES, b + CELLS,
-                          b + SEEN, b + FLOORS, b + COUNT, b + EDITS, b + CHANGED_AT, b + ROWS, b + WORKERS,
-                          b + TEAMS, &stamp, &kind, &spare, &version, &edit, &now))
+    if (!PyArg_ParseTuple(args, "iy*y*w*w*y*w*w*w*w*y*y*y*KLLLLd", &metrics, b + KEYS, b + GATES, b + CELLS,
+                          b + SEEN, b + FLOORS, b + FILLED, b + COUNT, b + EDITS, b + CHANGED_AT, b + ROWS,
+                          b + WORKERS, b + TEAMS, &stamp, &kind, &spare, &version, &edit, &now))
         return NULL;
     Py_ssize_t row_size = sizeof(Row) + 24 * metrics, gate_size = sizeof(Gate) + 16 * metrics;
     Py_ssize_t rows = b[WORKERS].len / 8, jobs = b[KEYS].len / 8;
@@ -148,6 +175,13 @@ static PyObject *place(PyObject *module, PyObject *args) {
             ((int64_t *)b[EDITS].buf)[gate->handle] = edit;
             ((double *)b[CHANGED_AT].buf)[gate->handle] = now;
             char *cell = cells + where * (row_size + 8);
+            if (row->shard >= gate->shards) {
+                uint32_t shard = (row->shard - gate->shards) / gate->per_shard;
+                if (shard < gate->shards) { /* or else the row only has lost draws */
+                    uint32_t *filled = (uint32_t *)b[FILLED].buf + gate->base + shard;
+                    *filled = (*filled + !seen[where]) | (lacks_a_score(row, metrics) ? MAY_BE_SHORT : 0);
+                }
+            }
             if (seen[where]) {
                 int is_own = !memcmp(cell, (char *)b[WORKERS].buf + (start + at) * 8, 8);
                 if (is_own && repeats(row, stamp, (const Row *)cell, metrics))
@@ -274,17 +308,21 @@ static PyObject *gather(PyObject *module, PyObject *args) {
     return rows;
 }
 
-/* The places of the rows that are not well formed. */
+/* The places of the rows that are not well formed. Single rollouts are, if they are stored or expected. */
 static PyObject *malformed(PyObject *module, PyObject *args) {
     const char *rows;
     Py_ssize_t size;
-    int metrics, is_stored = 0;
-    if (!PyArg_ParseTuple(args, "y#i|p", &rows, &size, &metrics, &is_stored))
+    int metrics, is_stored = 0, are_rollouts = 0;
+    if (!PyArg_ParseTuple(args, "y#i|pp", &rows, &size, &metrics, &is_stored, &are_rollouts))
         return NULL;
     PyObject *places = PyList_New(0);
-    for (Py_ssize_t step = sizeof(Row) + 24 * metrics, at = 0; places && (at + 1) * step <= size; at++)
-        if (!is_well_formed((const Row *)(rows + at * step), metrics, is_stored) && append(places, at))
+    for (Py_ssize_t step = sizeof(Row) + 24 * metrics, at = 0; places && (at + 1) * step <= size; at++) {
+        const Row *row = (const Row *)(rows + at * step);
+        int fits = is_well_formed(row, metrics, is_stored) ||
+                   ((is_stored || are_rollouts) && is_rollout(row, metrics, is_stored));
+        if (!fits && append(places, at))
             Py_CLEAR(places);
+    }
     return places;
 }
 

@@ -253,6 +253,7 @@ class ReadJob(Message, tag=13):
     start: int | None = None  # one slice of the reports, from this shard on
     refused_ms: int = 0  # a submit of that time was refused, so if the job is unknown, fence its id
     workers: list[str] = []  # for `knows_workers`
+    rollouts: tuple[int, int] | None = None  # with "reports": only the cells of `Layout.parts` for these
 
 
 class JobState(Message, tag=14):

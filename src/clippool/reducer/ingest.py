@@ -8,7 +8,7 @@ import math
 from collections import deque
 from dataclasses import dataclass, field
 from functools import partial
-from itertools import islice
+from itertools import groupby, islice
 
 from clippool.model.errors import Overloaded, Unavailable
 from clippool.model.presence import Presence
@@ -21,6 +21,7 @@ from clippool.protocol.ingest.tally import Part
 from clippool.protocol.messages import Ack, Forward, Nothing, Vote
 from clippool.protocol.placement.partitions import PartitionMap
 from clippool.protocol.reports import crowding
+from clippool.protocol.reports.singles import starts_with_rollout
 from clippool.protocol.timing import FAILURE_TIMEOUT_S, TICK_S, backoff_s
 from clippool.reducer.peers import Peers, Reply
 from clippool.reducer.ports import Clock
@@ -37,6 +38,7 @@ RELAY_WAIT_SHARE = 0.2  # of a round, at most, for the other reducers' frames
 NEEDS_UPGRADE = "a report with lost draws or other workers needs every node to be upgraded"
 
 Kind = tuple[tuple[str, ...], bool]  # the reports' metrics, and whether they were assigned
+Lane = tuple[tuple[str, ...], bool, bool]  # the same, and whether they are single rollouts
 
 
 @dataclass(slots=True)
@@ -74,8 +76,8 @@ class Ingest:
         self._map: PartitionMap | None = None
         self._routes: Routes | None = None
         self._are_routes_stale = self.takes_provenance = False
-        self._gathered: dict[Kind, Gathered] = {}
-        self._forwarded: dict[Kind, Gathered] = {}
+        self._gathered: dict[Lane, Gathered] = {}
+        self._forwarded: dict[Lane, Gathered] = {}
         self._batches: dict[Batch, Gathered] = {}
         self._queued: deque[tuple[Batch, Gathered]] = deque()
         self._window: dict[Batch, float] = {}  # batches that a live replica has yet to answer, and since when
@@ -133,13 +135,13 @@ class Ingest:
         if len(rows) > NEVER_WIDE_BYTES and is_wide(rows, len(metrics) or 1):
             if not has_room:
                 self.check_room()
-            self._start_in_parts((metrics, assigned), worker, rows, done, team, stamp)
+            self._start_in_parts((metrics, assigned, False), worker, rows, done, team, stamp)
             return
         if stamp:
             alone = Gathered([rows], [worker], teams=[team], callbacks=[done], extra_bytes=extra, stamp=stamp)
-            self._start((metrics, assigned), alone)
+            self._start((metrics, assigned, False), alone)
             return
-        if not (gathered := self._gathered.get(kind := (metrics, assigned))):
+        if not (gathered := self._gathered.get(kind := (metrics, assigned, False))):
             if not has_room:
                 self.check_room()
             gathered = self._gathered[kind] = Gathered()
@@ -151,6 +153,28 @@ class Ingest:
         gathered.callbacks.append(done)
         gathered.size_bytes += len(rows) + extra
         gathered.extra_bytes += extra
+        if gathered.size_bytes > MAX_BATCH_BYTES:
+            self._start(kind, self._gathered.pop(kind))
+
+    def submit_rollouts(
+        self, sources: list[Source], rows: bytes, metrics: tuple[str, ...], done: Done, assigned: bool
+    ) -> None:
+        """As `submit`, for at most `wide.MAX_JOBS` packed rollouts, each with its source.
+
+        The caller has checked that there is room, and that their sender may report to their jobs.
+        """
+        if not (gathered := self._gathered.get(kind := (metrics, assigned, True))):
+            gathered = self._gathered[kind] = Gathered()
+            if not self._is_gathering:
+                self._gather()
+        runs = [(source, len(list(run))) for source, run in groupby(sources)]
+        gathered.chunks.append(rows)
+        gathered.names += [source for source, _ in runs]
+        gathered.name_counts += [count for _, count in runs]
+        gathered.teams += [0] * len(runs)
+        gathered.callbacks.append(done)
+        gathered.extra_bytes += (extra := sum(map(extra_bytes, set(sources))))
+        gathered.size_bytes += len(rows) + extra
         if gathered.size_bytes > MAX_BATCH_BYTES:
             self._start(kind, self._gathered.pop(kind))
 
@@ -251,7 +275,8 @@ class Ingest:
         except (Overloaded, Unavailable):
             reply(Nothing())
             return
-        if not (gathered := self._forwarded.get(kind := (frame.metrics, frame.assigned))):
+        kind = frame.metrics, frame.assigned, starts_with_rollout(frame.rows)
+        if not (gathered := self._forwarded.get(kind)):
             gathered = self._forwarded[kind] = Gathered(is_forwarded=True)
         gathered.sent_ns = min(filter(None, (gathered.sent_ns, frame.sent_ns)), default=0)
         gathered.chunks.append(frame.rows)
@@ -285,11 +310,11 @@ class Ingest:
         self._stamp = first + count - 1
         return first
 
-    def _batch_of(self, kind: Kind, gathered: Gathered) -> Batch:
+    def _batch_of(self, kind: Lane, gathered: Gathered) -> Batch:
         stamp = gathered.stamp or self._take_stamps()
         chunks, gathered.chunks = gathered.chunks, []
         batch = Batch(
-            *kind,
+            *kind[:2],
             chunks,
             gathered.names,
             stamp,
@@ -297,6 +322,7 @@ class Ingest:
             gathered.name_counts,
             gathered.teams,
             gathered.extra_bytes,
+            kind[2],
         )
         if self._crowded:
             batch.refuse_for_full_shards(self._crowded)
@@ -306,7 +332,7 @@ class Ingest:
         return batch
 
     def _start_in_parts(
-        self, kind: Kind, worker: Source, rows: bytes, done: Done, team: int, stamp: int
+        self, kind: Lane, worker: Source, rows: bytes, done: Done, team: int, stamp: int
     ) -> None:
         if earlier := self._gathered.pop(kind, None):  # so that its stamp is earlier too
             self._start(kind, earlier)
@@ -329,7 +355,7 @@ class Ingest:
         self._queued.append(self._parts[0])
         self._loop.call_soon(self._fill_window)
 
-    def _start(self, kind: Kind, gathered: Gathered, relays: Routes | None = None) -> Batch:
+    def _start(self, kind: Lane, gathered: Gathered, relays: Routes | None = None) -> Batch:
         batch = self._batch_of(kind, gathered)
         if relays:  # it counts against the relay's window, not ours
             self._batches[batch] = gathered

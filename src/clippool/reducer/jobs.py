@@ -21,9 +21,10 @@ from clippool.model.presence import PRESENT, Presence
 from clippool.model.provenance import PROVENANCE_FORMAT
 from clippool.model.ranges import Ranges, shard_set
 from clippool.model.result import Redone
+from clippool.model.rollouts import Layout
 from clippool.model.spec import FORMAT, Spec, StoredSpec, check_job_id, key_of
 from clippool.model.submission import Submission, check_goal, check_rollout_rules
-from clippool.model.takeover import check_rollouts, spec_taking_over
+from clippool.model.takeover import adds_rollouts, spec_taking_over
 from clippool.protocol.consensus.state import State
 from clippool.protocol.consensus.taking_over import TakenOver, taken_over
 from clippool.protocol.ingest.validation import out_of_range
@@ -47,8 +48,10 @@ from clippool.protocol.messages import (
 from clippool.protocol.register import Proposal
 from clippool.protocol.reports import values
 from clippool.protocol.reports.duplicates import Outdated
+from clippool.protocol.reports.fold import folded
 from clippool.protocol.reports.redone import fields_of
 from clippool.protocol.reports.reruns import FailedShards
+from clippool.protocol.reports.singles import has_singles
 from clippool.protocol.reports.sources import for_pooling, sources_in, workers_in
 from clippool.protocol.reports.values import NO_REPORTS, SLICE_BYTES, Closed, Entry, Reports, Unreadable
 from clippool.protocol.timing import (
@@ -72,6 +75,7 @@ from clippool.stopping import Scores, check_baseline, earlier_results, with_base
 
 MAX_CACHED_ENTRY_BYTES, ENTRY_OVERHEAD_BYTES = 16 * 2**20, 1000
 MAX_OFFERS = 4
+MAX_INLINE_FOLD_BYTES = 2**17
 _ITEM_BYTES = 8  # of a range's end, as JSON. A long name takes no longer to decode
 
 
@@ -96,6 +100,15 @@ def id_of(job: Entry | Closed) -> str:
 
 def owner_of(job: Entry | Closed) -> str | None:
     return job.summary.owner if isinstance(job, Closed) else job.owner
+
+
+def format_of(job: Entry | Closed) -> int:
+    """Of the release that accepted it."""
+    return job.format if isinstance(job, Closed) else job.stored.format
+
+
+def _transfer_s(spec: Spec) -> float:
+    return (spec.shards + Layout.of(spec).rollouts) * TRANSFER_S_PER_SHARD
 
 
 class Jobs:
@@ -224,9 +237,7 @@ class Jobs:
                 raise Conflict(
                     f"job id {job_id} has the same 64-bit hash as job {id_of(found)}; choose another id"
                 )
-            asked.check_same(
-                job_id, found.spec, found.format if isinstance(found, Closed) else found.stored.format
-            )
+            asked.check_same(job_id, found.spec, format_of(found))
         return found.nonce == nonce, found
 
     async def restore(self, closed: Closed, reports: Reports | None) -> Entry | Closed:
@@ -259,12 +270,14 @@ class Jobs:
             spec = await self._with_baseline(spec, spec.stop.baseline)
         # While older nodes remain, the job takes only the reports that they can pool too.
         stored = StoredSpec.of(spec, min(FORMAT, self._maps.current.known_format))
-        count, now_ms = taken.shards, self._clock.wall_ns() // 10**6
+        count, now_ms = int(taken.shards), self._clock.wall_ns() // 10**6
         entry = Entry(job_id, stored, now_ms, nonce, owner, taken.digest, task_code, count)
         if (failed.packed or doubted or checkpoints) and stored.format >= PROVENANCE_FORMAT:
             entry = replace(
                 entry, failed=failed.packed, doubted=tuple(sorted(doubted)), checkpoints=checkpoints
             )
+        if taken.shards != count:
+            entry = replace(entry, arrived=taken.shards)
         return Proposal(entry, taken.reports, list(taken.packed))
 
     async def _closed(self, job_id: str, field: str) -> Closed:
@@ -291,13 +304,15 @@ class Jobs:
         if not isinstance(old, Closed):
             why = "is still running; cancel it first" if old[0].step else "does not exist"
             raise Invalid(f"from_job: job {old_id} {why}")
-        counted, late = await self.counted(old), await self.late(old)
+        counted, late = await self.stored(old), await self.late(old)
+        known_format = self._maps.current.known_format
 
         def take() -> tuple[Spec, TakenOver, dict[str, list[str]]]:
             on_offer = workers_in(counted) | workers_in(late) if asked.spec.without_workers else set()
             spec = spec_taking_over(asked, old.spec, on_offer)
-            check_rollouts(spec, old.spec, [counted.array, late.array])
-            taken = taken_over(spec, counted, late, Outdated(old.outdated))
+            tops_up = adds_rollouts(spec, old.spec, [counted.array, late.array], known_format)
+            spec = replace(spec, top_ups=old.spec.top_ups + tops_up)
+            taken = taken_over(spec, counted, late, Outdated(old.outdated), old.spec)
             return spec, taken, task_code_of(old, taken.workers)
 
         return *await self._offload(take), self._state.doubts.in_job(old.summary.owner, sources_in(counted))
@@ -431,12 +446,10 @@ class Jobs:
         return await self._note_in(key_of(job_id), Note(failures=[failure]), generation, presence)
 
     async def cancel(self, job_id: str, presence: Presence = PRESENT) -> Closed:
-        key, shards = key_of(job_id), (await self.find(job_id)).spec.shards
+        key, spec = key_of(job_id), (await self.find(job_id)).spec
         await presence.confirm()
         closed = await self.note(key, Note(cancelled=True))
-        if closed := closed or await self._quorum.wait_closed(
-            key, CALL_TIMEOUT_S + shards * TRANSFER_S_PER_SHARD
-        ):
+        if closed := closed or await self._quorum.wait_closed(key, CALL_TIMEOUT_S + _transfer_s(spec)):
             return closed
         raise self._quorum.unavailable(key)
 
@@ -488,7 +501,7 @@ class Jobs:
             return await self.look(key, "count")
 
         answer: Closed | list[JobState] | None = await ask()
-        give_up_at = self._clock.now() + CALL_TIMEOUT_S + spec.shards * TRANSFER_S_PER_SHARD
+        give_up_at = self._clock.now() + CALL_TIMEOUT_S + _transfer_s(spec)
         while not isinstance(answer, Closed):
             redos = answer[0].redos if answer else []
             for generation, redo in enumerate((one for one in redos if one.request), 1):
@@ -515,6 +528,14 @@ class Jobs:
             raise Expired(f"the counted reports of job {job_id} are past the cluster's keep_reports_s")
 
     async def counted(self, closed: Closed) -> Reports:
+        """The reports that its result was pooled from, with those past its stop."""
+        if not has_singles(reports := await self.stored(closed), closed.summary.shards):
+            return reports
+        work = partial(folded, closed.spec, reports, only_complete=closed.summary.stopped_at is not None)
+        return await self._offload(work) if reports.size_bytes > MAX_INLINE_FOLD_BYTES else work()
+
+    async def stored(self, closed: Closed) -> Reports:
+        """The rows that it was sealed with: whole reports, and single rollouts."""
         job_id, key = closed.summary.id, key_of(closed.summary.id)
         if closed.digest == NO_REPORTS:
             return Reports()
@@ -566,6 +587,6 @@ class Jobs:
         return await self._late.read(key_of(job_id), closed, shard)
 
     async def _fetch(self, holder: str, closed: Closed, fetch: Fetch) -> Fetched | None:
-        timeout_s = CALL_TIMEOUT_S + closed.summary.shards * TRANSFER_S_PER_SHARD
+        timeout_s = CALL_TIMEOUT_S + _transfer_s(closed.spec)
         answer = await self._peers.call(holder, fetch, timeout_s)
         return answer if isinstance(answer, Fetched) else None

@@ -11,6 +11,7 @@ from contextlib import suppress
 from functools import partial
 
 from clippool.model.errors import Expired, Unavailable
+from clippool.model.rollouts import Layout
 from clippool.protocol.consensus.replica import Replica
 from clippool.protocol.messages import Fetch, Fetched
 from clippool.protocol.reports import values
@@ -63,8 +64,13 @@ class LateReads:
 
     async def _read_asked(self, key: int) -> Fetched | None:
         asked = self._asked.pop(key)
-        shards = [shard for shard in asked if shard is not None]
-        return await self._read_own(key, None if None in asked else shards)
+        if None in asked:
+            return await self._read_own(key, None)
+        cells = [shard for shard in asked if shard is not None]
+        if facts := self._state.facts_cache.get(key):
+            layout = Layout.of(facts.spec)
+            cells = [cell for shard in cells for part in layout.parts_of_shard(shard) for cell in part]
+        return await self._read_own(key, cells)
 
     async def _read_own(self, key: int, shards: Collection[int] | None) -> Fetched | None:
         recent = [of_shards(reports, shards) for _, _, reports in by_job(self._state.late, key)]

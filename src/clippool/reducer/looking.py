@@ -4,10 +4,14 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from clippool.model.note import Note
 from clippool.model.provenance import Source
+from clippool.protocol.job.notes import add_up
 from clippool.protocol.messages import Detail, JobState, ReadJob
+from clippool.protocol.reports.reruns import Failed, failed_before
+from clippool.protocol.reports.singles import padded
 from clippool.protocol.reports.tables import merged
-from clippool.protocol.reports.values import Closed, RedoDecision, Reports
+from clippool.protocol.reports.values import Closed, Entry, RedoDecision, Reports
 from clippool.reducer.handover import contents_of, room_for
 from clippool.reducer.quorum import Quorum
 
@@ -30,13 +34,13 @@ async def look(quorum: Quorum, key: int, detail: Detail, shard: int | None) -> C
         if not any(one.next for one in first):
             return first
         # Shards that come meanwhile are left out, so that the reports agree with the rest of the answer.
-        seen = np.unpackbits(np.bitwise_or.reduce([np.frombuffer(one.seen, np.uint8) for one in first]))
+        seen = _times_held(first) > 0
         row_bytes = max(one.reports.array.itemsize for one in first if one.reports)
         with room_for(int(np.count_nonzero(seen)) * row_bytes) as rows:
             names, page = dict[int, Source](), first
             while page[0].step == first[0].step:  # after a redo, it starts again
-                end = min((one.next for one in page if one.next), default=len(seen))
-                part = _merged_before(page, end, seen.view(bool), first[0].redos)
+                end = min(len(seen), *(one.next or len(seen) for one in page))
+                part = _merged_before(page, end, seen, first[0].redos)
                 rows.write(part.rows)
                 names |= part.names
                 if end == len(seen):
@@ -51,13 +55,28 @@ async def look(quorum: Quorum, key: int, detail: Detail, shard: int | None) -> C
                 page = more
 
 
+async def look_at_rollouts(quorum: Quorum, key: int, first: int, end: int) -> Closed | list[JobState]:
+    """With the rows that bear on the rollouts with these numbers, which must be few."""
+    return await quorum.ask(
+        key, lambda version: ReadJob(version, key, "reports", rollouts=(first, end)), _step_of
+    )
+
+
+def _times_held(states: list[JobState]) -> NDArray[np.uint8]:
+    """By cell: how many of these replicas have a row."""
+    held = np.zeros(8 * max(len(one.seen) for one in states), np.uint8)
+    for one in states:
+        held[: 8 * len(one.seen)] += np.unpackbits(np.frombuffer(one.seen, np.uint8))
+    return held
+
+
 def _is_disputed(page: list[JobState], first: list[JobState]) -> bool:
     """Whether a shard's report may be short on one replica, and whole on another."""
     shorts = [one.reports.array["shard"] for one in page if one.reports]
     if not any(map(len, shorts)):
         return False
     shards, short_on = np.unique(np.concatenate(shorts), return_counts=True)
-    held_on = sum(np.unpackbits(np.frombuffer(one.seen, np.uint8))[shards] for one in first)
+    held_on = padded(_times_held(first), int(shards[-1]) + 1)[shards]
     end = min((one.next for one in page if one.next), default=np.inf)
     return bool(((short_on < held_on) & (shards < end)).any())
 
@@ -72,12 +91,16 @@ def _merged_before(
     sets: list[Reports] = []
     for reports in (one.reports for one in page if one.reports):
         shards = reports.array["shard"]
-        if not (wanted := seen[shards] & (shards < end)).all():
+        if not (wanted := seen.take(shards, mode="clip") & (shards < end)).all():
             stamps = np.frombuffer(reports.stamps, np.uint64)[wanted].tobytes()
             reports = replace(reports, rows=reports.array.compress(wanted).tobytes(), stamps=stamps)
         if not sets or reports.rows != sets[0].rows:
             sets.append(reports)
     return merged(sets, redos) or sets[0]
+
+
+def failed_in(entry: Entry, states: list[JobState]) -> Failed:
+    return failed_before(entry, add_up([Note(failed=one.note.failed) for one in states]))
 
 
 def reports_in(states: list[JobState]) -> Reports:

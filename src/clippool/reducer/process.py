@@ -46,6 +46,7 @@ from clippool.reducer.peers import HEARD_WITHIN_S, Peers
 from clippool.reducer.ports import Ports
 from clippool.reducer.quorum import WATCH_AGAIN_S, Quorum
 from clippool.reducer.rejoin import Rejoin
+from clippool.reducer.rollouts import Rollouts
 from clippool.reducer.status import Status
 from clippool.reducer.tasks import Tasks, sweep
 from clippool.reducer.thinning import Thinning
@@ -94,6 +95,7 @@ class Reducer:
         self.ingest, self.lobby = Ingest(peers, ports.clock), Lobby(peers)
         late = LateReads(self.replica, self.quorum, peers, ports)
         self.jobs = Jobs(state, self.quorum, late, maps, peers, ports, tuning)
+        self.rollouts = Rollouts(self.jobs, self.ingest, self.quorum, ports)
         self.listing = JobLister(self.jobs, maps, peers)
         self._answers = Answers(driver, self.admission, late, peers, ports)
         driver.on_uncounted = LateLimit(state, archiver, ports, tasks).answer
@@ -303,6 +305,7 @@ class Reducer:
             for key in tables.paused(self._now() - SLOW_TICK_S / 4, self._sweeps):
                 if (job := self.state.jobs[key]).entry and job.infers_end:
                     job.arrivals()
+                self.state.reweigh(job)
 
     async def _compare(self) -> None:
         self.quorum.watch_again()

@@ -10,25 +10,26 @@ from msgspec.structs import replace
 from clippool.model.coverage import are_short, metric_coverages
 from clippool.model.errors import Conflict, Expired, NotFound
 from clippool.model.job import Job, Progress
-from clippool.model.note import Note
+from clippool.model.rollouts import Layout
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec, key_of
 from clippool.model.views import DoubtedWorkers, Explanation, Peek, Wanted
 from clippool.protocol.job import costs
-from clippool.protocol.job.comparing import from_bitmap
 from clippool.protocol.job.failures import untimed
 from clippool.protocol.job.job import counts_of, headline_column
 from clippool.protocol.job.notes import add_up
 from clippool.protocol.job.outcome import pool_reports, redone, running
 from clippool.protocol.messages import JobState
 from clippool.protocol.reports.duplicates import Outdated
+from clippool.protocol.reports.fold import folded, late_as_reports
 from clippool.protocol.reports.reruns import Failed, failed_before, have_failed
+from clippool.protocol.reports.singles import are_complete, are_partial, seen_in, tally
 from clippool.protocol.reports.sources import sources_in
 from clippool.protocol.reports.values import Closed, Entry, Reports
 from clippool.protocol.timing import TICK_S
 from clippool.reducer.jobs import check_shard, owner_of
 from clippool.reducer.late import LateLost
-from clippool.reducer.looking import reports_in
+from clippool.reducer.looking import failed_in, reports_in
 from clippool.reducer.process import Reducer
 from clippool.server import explaining
 from clippool.server.look_times import Cursor, LookTimes, guess_longest_s
@@ -58,7 +59,8 @@ class JobReader:
         if not answer[0].step:
             raise NotFound(f"no job has the id {job_id}")
         work = partial(with_progress, found, answer, fleet)
-        is_large = found.spec.shards > MAX_INLINE_SHARDS or len(answer[0].note.failures) > MAX_INLINE_FAILURES
+        cells = max(8 * len(one.seen) - 7 for one in answer)
+        is_large = cells > MAX_INLINE_SHARDS or len(answer[0].note.failures) > MAX_INLINE_FAILURES
         return await self._offload(work) if is_large else work()
 
     async def with_reports(self, job_id: str) -> Closed:
@@ -145,13 +147,14 @@ class JobReader:
                 raise
             except Expired:
                 reports = None
+            reports = reports and late_as_reports(spec, reports)
             return explaining.explain_closed(job, shard, reports, Outdated(answer.outdated), answer.failed)
         failures = list(map(untimed, add_up([one.note for one in answer]).failures))
         return explaining.explain_open(
             job_id,
             spec,
             shard,
-            reports_in(answer),
+            folded(spec, reports_in(answer)),
             failures,
             redone(answer[0].redos),
             _failed_before(found, answer),
@@ -159,9 +162,7 @@ class JobReader:
 
 
 def _failed_before(found: Entry | Closed, states: list[JobState]) -> Failed:
-    if isinstance(found, Closed):
-        return found.failed
-    return failed_before(found, add_up([Note(failed=one.note.failed) for one in states]))
+    return found.failed if isinstance(found, Closed) else failed_in(found, states)
 
 
 def _peek(
@@ -178,19 +179,33 @@ def _peek(
 
 def with_progress(entry: Entry, states: list[JobState], fleet: Fleet = (None, [])) -> Job:
     """The running job, from the `states` of a quorum of its replicas, or from none if it is new."""
-    spec, counted, short, void = entry.spec, ShardSet(), ShardSet(), ShardSet()
+    spec, counted, short, void, begun = entry.spec, ShardSet(), ShardSet(), ShardSet(), ShardSet()
     redos = redone(states[0].redos) if states else []
     note, first = add_up([one.note for one in states]), headline_column(spec)
     lost = [0.0] * (len(spec.metric_names) or 1)  # by metric: the share of the job that `short` lacks
     if states:
-        seen = np.logical_or.reduce([from_bitmap(one.seen, spec.shards) for one in states])
-        counted, rows = ShardSet.of_sorted(seen.nonzero()[0]), reports_in(states).array
+        seen, stored = (
+            seen_in(layout := Layout.of(spec), [one.seen for one in states]),
+            reports_in(states).array,
+        )
+        complete, rows = are_complete(layout, seen), stored[stored["shard"] < spec.shards]
+        counted = ShardSet.of_sorted(complete.nonzero()[0])
         if redos:
-            void = ShardSet.of_sorted((are_redone(spec, redos) & ~seen).nonzero()[0])
+            void = ShardSet.of_sorted((are_redone(spec, redos) & ~complete).nonzero()[0])
         if len(rows := rows[are_short(*counts_of(spec, rows))]):
             short = ShardSet.of_sorted(rows["shard"])
             scored = metric_coverages(*counts_of(spec, rows), spec.shards, first)
             lost = [len(rows) / spec.shards - share for share in scored]
+        if len(seen) > spec.shards:
+            shards, n, unscored = tally(spec, seen, stored, first)
+            singly = int(np.count_nonzero(complete & ~seen[: spec.shards])) / spec.shards
+            scored = metric_coverages(n, unscored, spec.shards, first)
+            lost = [whole + singly - share for whole, share in zip(lost, scored, strict=True)]
+            is_short = complete & ~seen[: spec.shards]
+            is_short[shards[~are_short(n, unscored)]], is_short[rows["shard"]] = False, True
+            short, begun = (
+                ShardSet.of_sorted(one.nonzero()[0]) for one in (is_short, are_partial(layout, seen))
+            )
     count, failed = len(counted), failed_before(entry, note) or entry.failed
     shares = [count / spec.shards - share for share in lost]
     progress = Progress(
@@ -206,6 +221,7 @@ def with_progress(entry: Entry, states: list[JobState], fleet: Fleet = (None, []
         generation=len(redos),
         metric_coverage=dict(zip(spec.metric_names, shares, strict=False)),
         void=void,
+        partial=begun,
         ever_failed=ShardSet.of_sorted(have_failed(failed, spec.shards).nonzero()[0])
         if failed
         else ShardSet(),

@@ -8,14 +8,17 @@ from numpy.typing import NDArray
 from clippool.model import limits
 from clippool.model.errors import Invalid
 from clippool.model.result import Redone
+from clippool.model.rollouts import Layout
+from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec
 from clippool.model.views import Wanted
-from clippool.protocol.job.comparing import from_bitmap
 from clippool.protocol.job.notes import add_up
 from clippool.protocol.job.outcome import redone
 from clippool.protocol.messages import JobState
+from clippool.protocol.reports.fold import folded
 from clippool.protocol.reports.redone import paint
 from clippool.protocol.reports.reruns import Failed
+from clippool.protocol.reports.singles import are_complete, seen_in
 from clippool.protocol.reports.sources import for_pooling
 from clippool.reducer.looking import reports_in
 from clippool.stopping import Advice, Rule, Scores, waiting
@@ -72,6 +75,8 @@ def are_redone(spec: Spec, redos: list[Redone]) -> NDArray[np.bool_]:
     found = np.zeros(spec.shards, bool)
     for redo in redos:
         paint(found, redo.shards, True)
+        if redo.rollouts:
+            paint(found, ShardSet.of_edges(redo.rollouts.edges // Layout.of(spec).per_shard), True)
     return found
 
 
@@ -90,7 +95,7 @@ def wanted(
     A met goal waits for its look's redone shards, until they have been handed out and are overdue.
     """
     rule, redos, start = Rule(spec, doubted), redone(states[0].redos), loop.start
-    seen = np.logical_or.reduce([from_bitmap(one.seen, spec.shards) for one in states])
+    seen = are_complete(layout := Layout.of(spec), seen_in(layout, [one.seen for one in states]))
     failures = [one for one in add_up([one.note for one in states]).failures if not seen[one.shard]]
     if not start:
         loop = loop._replace(failed_by=max((one.at_ms or 0 for one in failures), default=0))
@@ -136,7 +141,7 @@ def _advise(
 
     A look's last few are not waited for if they are overdue, or if the caller is past that look already.
     """
-    spec, reports = rule.spec, reports_in(states)
+    spec, reports = rule.spec, folded(rule.spec, reports_in(states), only_complete=True)
     age_s = max(one.age_s for one in states)
     for size in reversed([size for size in rule.looks if size < start] + [start] * delays.is_overdue):
         if waiting.are_few(len(stragglers := awaited[awaited < size]), size):

@@ -34,6 +34,7 @@ MAX_QUOTED_CHARS = 100
 HISTORY = (
     "closed_by",
     "earlier_results",
+    "partial",
     "closed_at",
     "failures",
     "redone",
@@ -143,7 +144,9 @@ def why_not_pooled(result: Result, spec: Spec, reports: list[CountedReport]) -> 
         return "its reports are not one for each counted shard"
     if not _can_pool(result):
         return None
-    expected = with_unused(pool_reports(spec, reports, doubted=result.doubted_workers), result.unused)
+    expected = with_unused(
+        pool_reports(spec, reports, doubted=result.doubted_workers, partial=result.partial), result.unused
+    )
     # Only the service knows how the job closed, and of the reports that did not count.
     flags = expected.flags | {"conflicting": result.flags.get("conflicting", expected.flags["conflicting"])}
     found, wanted = msgspec.structs.asdict(result) | result.flags, msgspec.structs.asdict(expected) | flags

@@ -1,6 +1,6 @@
 """The result of a job that has a goal, and the spec that it starts from."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from typing import TypeVar
 
 import numpy as np
@@ -48,15 +48,23 @@ def earlier_results(spec: Spec, old: Job) -> int:
 
 
 def pool_to_goal(
-    spec: Spec, scores: Scores, name_of: Callable[[int], str], doubted: frozenset[str] = frozenset()
+    spec: Spec,
+    scores: Scores,
+    name_of: Callable[[int], str],
+    doubted: frozenset[str] = frozenset(),
+    partial: Collection[int] = (),
 ) -> Result:
     """At the first look that meets the goal, with `closed_by` "stopped", or else over the whole job.
 
     Reports past that look decide nothing but `unused`, so the result is the same whatever was in flight.
+    Only the last look reads the `partial` shards, which have just their quicker rollouts.
     """
-    rule, looks = Rule(spec, doubted), []
+    rule, looks, with_partial = Rule(spec, doubted), [], scores
+    if partial:
+        scores = scores.where(~np.isin(scores.shard, list(partial)))
     for size in (*rule.readable(rule.place[scores.shard], spare=1), spec.shards):
-        looks.append(look := rule.look(rule.order[:size], scores, name_of))
+        read = scores if size < spec.shards else with_partial
+        looks.append(look := rule.look(rule.order[:size], read, name_of))
         if look.is_met:
             break
     is_early, paired = size < spec.shards, look.difference

@@ -55,6 +55,7 @@ def _leeway(by_owner: Mapping[str | None, float], owner: str | None) -> float:
 class Admission:
     def __init__(self, state: State, tuning: Tuning, cores: float) -> None:
         self._state, self._tuning, self.capacity = state, tuning, Capacity(cores)
+        state.most_cells = (1 + 2 * RESERVE) * tuning.max_open_shards_per_reducer
         self._share = self._led_share = 1.0
         self._peak_tokens, self._own_tokens, self._own_rate, self._owed = self._depth, 0.0, 0.0, 0.0
         self._is_outrun = self._are_others_outrun = False

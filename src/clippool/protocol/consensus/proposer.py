@@ -415,7 +415,7 @@ def _stall_s(job: JobReplica) -> float:
 
 def _timeout_s(job: JobReplica, replica: Replica, queue_s: float) -> float:
     """How long to wait for a peer. It grows with its queue, so that a busy one is not taken for dead."""
-    size_s = job.spec.shards * TRANSFER_S_PER_SHARD if job.entry else 0
+    size_s = max(job.spec.shards, job.table.count) * TRANSFER_S_PER_SHARD if job.entry else 0
     return TAKEOVER_S + size_s + _stall_s(job) + 3 * queue_s
 
 

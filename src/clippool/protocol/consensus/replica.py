@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from clippool.model.note import Note
+from clippool.model.shardset import ShardSet
 from clippool.protocol.consensus.state import State
 from clippool.protocol.job.comparing import agreeing, from_bitmap, overlap, to_bitmap
 from clippool.protocol.job.job import JobReplica
@@ -39,6 +40,7 @@ from clippool.protocol.register import NO_BALLOT, Proposal
 from clippool.protocol.reports import values
 from clippool.protocol.reports.late import LateRows
 from clippool.protocol.reports.redone import paint
+from clippool.protocol.reports.singles import spread
 from clippool.protocol.reports.tables import NEVER, WHOLE
 from clippool.protocol.reports.values import CONFLICTING, Closed, Decision, Entry, Reports, Unreadable
 
@@ -214,7 +216,7 @@ class Replica:
         if job.entry:
             if job.table.checksum() != prepare.checksum:
                 have = agreeing(job.table, prepare.have, prepare.hints)
-                promise.reports = job.table.copy(names, ~from_bitmap(have, job.table.shards))
+                promise.reports = job.table.copy(names, ~from_bitmap(have, job.table.cells))
                 promise.overlap = overlap(job.table, have)
             promise.note = job.note()
             promise.rulings = self.rulings.unless_same(prepare.rulings) if job.spec.task else []
@@ -269,8 +271,11 @@ class Replica:
         closed, own = restored.value, job.table.copy(self.state.names)
         assert isinstance(closed, Closed)
         rows, floors = own.array.copy(), np.zeros(job.spec.shards, np.uint32)
+        of_rollouts = np.zeros(job.table.layout.cells, np.uint32)
         for redo in result.redone if (result := closed.job.result) else []:
             paint(floors, redo.shards, redo.generation)
+            paint(of_rollouts, redo.rollouts or ShardSet(), redo.generation, -job.spec.shards)
+        floors = np.maximum(spread(job.table.layout, floors, len(of_rollouts)), of_rollouts)
         whole = np.dtype((np.void, rows.itemsize))
         is_late = ~np.isin(rows.view(whole), np.frombuffer(restored.reports.rows, whole))
         is_late &= rows["generation"] >= floors[rows["shard"]]
@@ -337,28 +342,30 @@ class Replica:
             table = job.table
             entry = job.entry if look.detail == "entry" else None
             redos = [] if look.detail.startswith("more") else job.redos[:]  # the first slice had them
-            state = JobState(job.step, entry, redos, table.count, job.age_s(now))
+            state = JobState(job.step, entry, redos, table.extent.complete, job.age_s(now))
             state.is_sealed = job.is_sealed
             if named := set(look.workers):
                 was_voided = any(not named.isdisjoint(redo.workers) for redo in job.redos)
                 state.knows_workers = was_voided or table.has_heard_from(named)
             if look.detail in ("progress", "reports"):
-                is_whole = look.detail == "reports" and look.shard is None
+                is_whole = look.detail == "reports" and look.shard is None and not look.rollouts
                 state.seen = to_bitmap(table.seen())
                 state.note = job.note(look.shard, with_checkpoints=is_whole)
                 state.job_error = job.job_errors.describe()
-            if look.detail not in ("entry", "count"):
-                row_bytes, part, end = table.tables.dtype.itemsize, WHOLE, table.shards
+            if look.rollouts:
+                state.reports = table.copy_parts(self.state.names, table.layout.parts(*look.rollouts))
+            elif look.shard is not None:
+                state.reports = table.copy_parts(self.state.names, table.layout.parts_of_shard(look.shard))
+            elif look.detail not in ("entry", "count"):
+                row_bytes, part, end = table.tables.dtype.itemsize, WHOLE, table.cells
                 if not look.detail.endswith(("progress", "short")):
                     wanted = table.seen()
                 else:
                     if look.start is not None:
                         end = min(look.start + max(SCANNED_SLICES * values.SLICE_BYTES // row_bytes, 1), end)
                     wanted = table.short(slice(look.start, end))
-                if look.shard is not None:
-                    part = slice(look.shard, look.shard + 1)
-                elif look.start is not None:
-                    state.next = next_slice(wanted, look.start, table.row_bytes()) or end % table.shards
+                if look.start is not None:
+                    state.next = next_slice(wanted, look.start, table.row_bytes()) or end % table.cells
                     part = slice(look.start, state.next or None)
                 state.reports = table.copy(self.state.names, wanted, part)
             return state

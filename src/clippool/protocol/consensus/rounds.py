@@ -193,7 +193,7 @@ class Round:
 
         It is like this replica's own, but may have an earlier stamp, with which it would beat the rival.
         """
-        job, shards = self.job, self.job.table.shards
+        job, shards = self.job, self.job.table.cells
         have, disputed = from_bitmap(self._have, shards), np.zeros(shards, bool)
         for reports in (one.reports for one in self._promises.values() if one.reports):
             disputed[reports.array["shard"]] = True
@@ -211,7 +211,8 @@ class Round:
         """Call before the promise's reports are merged. One with none matched the `Prepare`'s checksum."""
         if self._prepared_holders and promise.reports:
             table = self.job.table
-            shared = from_bitmap(promise.overlap.shards if promise.overlap else b"", table.shards)
+            table.grow_to(int(promise.reports.array["shard"].max(initial=0)))
+            shared = from_bitmap(promise.overlap.shards if promise.overlap else b"", table.cells)
             self._holders[name] = Holders.of_peer(table, shared, promise.reports)
         elif self._prepared_holders:
             self._holders[name] = self._prepared_holders
@@ -221,7 +222,7 @@ class Round:
         prepare = Prepare(self._replica.map.version, job.key, job.step, self.ballot)
         if name not in self._hinted:
             self._hinted.add(name)
-            prepare.have, prepare.hints = shared, hints(job.table, from_bitmap(shared, job.table.shards))
+            prepare.have, prepare.hints = shared, hints(job.table, from_bitmap(shared, job.table.cells))
         self._out.messages.append((name, prepare))
 
     def _on_late_promise(self, sender: str, promise: Promise) -> None:
@@ -375,7 +376,9 @@ def _cause(job: JobReplica, reason: Reason | None, end_in_s: float, now: float) 
     if due_at <= now and why != "redo" and (why != "inferred" or end_in_s <= MAX_END_GAP_S):
         return why
     # A promise may have brought an `expect` that this replica had missed.
-    may_close = job.is_covered() and not job.ending.awaits_expected(job.table.count, job.table.seen, now)
+    may_close = job.is_covered() and not job.ending.awaits_expected(
+        job.table.extent.complete, job.table.are_complete, now
+    )
     if may_close and (reason == "map_ended" or (reason == "inferred" and end_in_s <= MAX_END_GAP_S)):
         return reason
     return "deadline" if now >= job.opened_at + job.spec.deadline_s else None

@@ -12,12 +12,13 @@ from msgspec.structs import replace
 
 from clippool.model import limits
 from clippool.model.coverage import required_column
+from clippool.model.rollouts import Layout
 from clippool.model.spec import Spec, key_of
 from clippool.model.tokens import team_key
 from clippool.protocol.consensus.blobs import Blobs
 from clippool.protocol.job.closed_facts import FactsCache
 from clippool.protocol.job.job import Disturbance, JobReplica, headline_column
-from clippool.protocol.job.work import LARGE_CELLS, OPENING_WORK, cells_of, work_of
+from clippool.protocol.job.work import LARGE_CELLS, OPENING_WORK, cells_in_use, cells_of, work_of
 from clippool.protocol.messages import Accept, Copy, Decide, Prepare
 from clippool.protocol.register import Proposal, Register
 from clippool.protocol.reports import values
@@ -52,7 +53,7 @@ def _rules(spec: Spec, format: int) -> tuple[int, list[tuple[float, float]], int
 
 def _closed_gate(spec: Spec, format: int, owner: str | None) -> bytes:
     kind, ranges, headline = _rules(spec, format)
-    gate = 0, 0, spec.shards, 0, kind, 0, headline, 0, team_key(owner), ranges
+    gate = 0, 0, spec.shards, 0, kind, 0, headline, 0, team_key(owner), spec.shards, 0, ranges
     return np.array(gate, gate_dtype(len(ranges))).tobytes()
 
 
@@ -117,6 +118,7 @@ class State:
         self.late_segment: float = math.inf
         self.segment = 0  # of the log: where a record appended now lands, or before that
         self.open_cells = self.large_cells = self._closed_work = 0
+        self.most_cells = math.inf  # past this, a job's first single rollouts wait for other jobs to close
         self.jobs_by_owner: Counter[str | None] = Counter()  # of open jobs
         self.cells_by_owner: Counter[str | None] = Counter()
         self.expected, self.blobs = Expected(), Blobs()
@@ -220,7 +222,7 @@ class State:
             self.unarchived[job.key] = Unarchived(value, self._reports_for(job, value.digest), job.segment)
             if job.entry:
                 self._closed_work += work_of(job.spec, job.table.count)
-            may_get_more = job.entry and job.table.count < job.spec.shards
+            may_get_more = job.entry and job.table.extent.complete < job.spec.shards
             self.drop(job)
             self._cache(job.key, value)
             if may_get_more and len(value.body) < MAX_EAGER_FACTS_BYTES:
@@ -259,6 +261,7 @@ class State:
                 team_key(entry.owner),
                 headline_column(spec),
                 spec.planned_rollouts,
+                Layout.of(spec).per_shard,
             )
             filling = self._fillings[job.key] = Filling(entry, table, named.slices() if named else iter(()))
         return filling
@@ -291,7 +294,8 @@ class State:
         filling.table.tables.changed_at[filling.table.handle] = now
         job.open(entry, filling.table, self.disturbance, self.doubts, now)
         self.expected.discard(job.key)
-        self._weigh(entry, 1)
+        self.jobs_by_owner[entry.owner] += 1
+        self.weigh(job)
 
     def _keep_taken_over(self, table: Table, entry: Entry, first_register: Register, now: float) -> None:
         """Merge the reports from the job's `from_job`. The vote for its entry may hold their last copy."""
@@ -333,14 +337,39 @@ class State:
         self._stop_filling(job.key)
         if job.entry:
             job.table.tables.close(job.table)
-            self._weigh(job.entry, -1)
+            self.jobs_by_owner[job.entry.owner] -= 1
+            self._charge(job, job.entry.owner, 0)
 
-    def _weigh(self, entry: Entry, sign: int) -> None:
-        cells = cells_of(entry.stored)
-        self.open_cells += sign * cells
-        self.large_cells += sign * cells * (cells > LARGE_CELLS)
-        self.jobs_by_owner[entry.owner] += sign
-        self.cells_by_owner[entry.owner] += sign * cells
+    def grow(self, key: int, cell: int, *, is_logged: bool) -> None:
+        """Make room for a job's single rollouts, if the memory allows. A job with a task has paid for it."""
+        if not (job := self.jobs.get(key)) or not job.entry:
+            return
+        if is_logged:
+            job.table.grow_to(cell)
+        elif job.spec.task or job.table.has_singles or self.open_cells <= self.most_cells:
+            with suppress(OSError):
+                job.table.grow_to(cell)
+        self.weigh(job)
+
+    def reweigh(self, job: JobReplica) -> None:
+        """Call now and then for a changed job. It is weighed once its rows have grown by an eighth."""
+        if job.entry and self.names.has_extras and job.table.count > job.weighed_count * 9 // 8:
+            self.weigh(job)
+
+    def weigh(self, job: JobReplica) -> None:
+        """Count the memory that an open job takes now, if that is more than it was admitted with."""
+        if entry := job.entry:
+            table, cells, job.weighed_count = job.table, cells_of(entry.stored), job.table.count
+            extra_bytes = table.row_bytes() - table.tables.dtype.itemsize
+            if extra_bytes or table.has_singles:
+                cells = max(cells, cells_in_use(job.spec, table.cells, table.count, extra_bytes))
+            self._charge(job, entry.owner, cells)
+
+    def _charge(self, job: JobReplica, owner: str | None, cells: int) -> None:
+        before, job.charged_cells = job.charged_cells, cells
+        self.open_cells += cells - before
+        self.large_cells += cells * (cells > LARGE_CELLS) - before * (before > LARGE_CELLS)
+        self.cells_by_owner[owner] += cells - before
 
     def work_done(self) -> int:
         """So far: all the work of the jobs that have closed, and what the open ones have had."""
@@ -356,6 +385,8 @@ class State:
             job.take_redos(copy.redos[len(job.redos) :], now)
             self.names.add(copy.reports.names)
             job.table.merge(copy.reports, now)
+            if job.table.cells > job.charged_cells:
+                self.weigh(job)
             job.table.outranked.workers.update(memoryview(copy.outranked_workers).cast("Q"))
             job.take_age(copy.age_s, now)
             if is_new:

@@ -3,21 +3,24 @@
 import hashlib
 import io
 from collections import ChainMap
-from collections.abc import Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from clippool.model.provenance import workers_of
+from clippool.model.provenance import Source, workers_of
+from clippool.model.rollouts import UNSCORED, Layout
 from clippool.model.rows import Rows
 from clippool.model.spec import Spec
 from clippool.model.takeover import are_taken_over
+from clippool.protocol.consensus.carrying_on import in_new_cells
 from clippool.protocol.consensus.state import column_ranges
 from clippool.protocol.reports import values
 from clippool.protocol.reports.duplicates import Outdated, differ
 from clippool.protocol.reports.names import Introductions
 from clippool.protocol.reports.packing import pack_slice
+from clippool.protocol.reports.singles import are_complete, arrived_in, seen_of, shards_of_cells
 from clippool.protocol.reports.values import NO_REPORTS, Reports
 
 
@@ -27,21 +30,29 @@ class TakenOver(NamedTuple):
     reports: Reports = Reports()
     packed: Sequence[bytes] = ()
     digest: bytes = NO_REPORTS
-    shards: int = 0
+    shards: float = 0  # with a single rollout as its share of one
     workers: frozenset[str] = frozenset()
 
 
-def taken_over(spec: Spec, counted: Reports, late: Reports, outdated: Outdated | None = None) -> TakenOver:
-    """For each shard its counted report, or else its best late one, of those that `spec` allows.
+def taken_over(
+    spec: Spec, counted: Reports, late: Reports, outdated: Outdated | None = None, old: Spec | None = None
+) -> TakenOver:
+    """For each cell of the `old` job its counted row, or else its best late one, of those that `spec` allows.
 
     `late` is `ranked`. A shard whose allowed late reports differ is flagged, as in an open job.
     """
     if not (arrays := [one.array for one in (counted, late) if one.rows]):
         return TakenOver()
     shards = np.concatenate([array["shard"] for array in arrays])
-    allowed = np.concatenate([_are_allowed(spec, one) for one in (counted, late) if one.rows]).nonzero()[0]
+    before = Layout.of(old := old or spec)
+    allowed = np.concatenate(
+        [_are_allowed(spec, before, one) for one in (counted, late) if one.rows]
+    ).nonzero()[0]
     first, last, dtype = arrays[0], arrays[-1], arrays[0].dtype
     late_from = len(shards) - len(late.array)
+    if has_singles := bool(shards.max() >= before.shards):
+        attempts = np.concatenate([array["attempt"] for array in arrays])
+        allowed = _without_spent(before, shards, attempts, allowed, late_from)
     best_first = allowed
     if late.rows and outdated and outdated.generations:
         is_last = np.append(
@@ -50,17 +61,52 @@ def taken_over(spec: Spec, counted: Reports, late: Reports, outdated: Outdated |
         best_first = np.append(allowed[~is_last], allowed[is_last])
     places = best_first.take(np.unique(shards.take(best_first), return_index=True)[1])
     disputed = _disputed(late.array, allowed[allowed >= late_from] - late_from)
-    names, metrics = Introductions(ChainMap(counted.names, late.names, {0: ""})), dtype["values"].shape[0]
-    row_bytes = (counted.size_bytes + late.size_bytes) // len(shards)
-    step, digest, packed = max(values.SLICE_BYTES // row_bytes, 1), hashlib.sha256(), []
-    is_packed = len(places) > step
-    plain = io.BytesIO(bytes(0 if is_packed else len(places) * dtype.itemsize))  # `getvalue` will not copy it
-    for start in range(0, len(places), step):
+    known, metrics = ChainMap[int, Source](counted.names, late.names, {0: ""}), dtype["values"].shape[0]
+    step = max(values.SLICE_BYTES // ((counted.size_bytes + late.size_bytes) // len(shards)), 1)
+
+    def rows_from(start: int) -> Rows:
         some = places[start : start + step]
         rows, is_late = first.take(some, mode="clip"), some >= late_from
         rows[is_late] = last.take(some[is_late] - late_from)
         rows["generation"] = 0
         rows["attempt"][is_late & np.isin(rows["shard"], disputed)] |= values.CONFLICTING
+        return rows
+
+    slices = map(rows_from, range(0, len(places), step))
+    adds_rollouts = spec.top_ups > old.top_ups
+    if not len(places) or not (has_singles or adds_rollouts):
+        return _gathered(slices, known, metrics, len(places), len(places) > step)
+    chosen = Reports(b"".join([rows.tobytes() for rows in slices]), dict(known), metrics)
+    moved, layout = in_new_cells(spec, old, chosen, adds_rollouts=adds_rollouts), Layout.of(spec)
+    rows, step = moved.array, moved.rows_in(values.SLICE_BYTES)
+    arrived = arrived_in(layout, seen_of(layout, rows["shard"])) if layout.per_shard else len(rows)
+    moved_slices = (rows[start : start + step] for start in range(0, len(rows), step))
+    return _gathered(moved_slices, moved.names, metrics, arrived, len(rows) > step)
+
+
+def _without_spent(
+    layout: Layout,
+    cells: NDArray[np.uint32],
+    attempts: NDArray[np.uint32],
+    allowed: NDArray[np.intp],
+    late_from: int,
+) -> NDArray[np.intp]:
+    """The `allowed` places, less the late rows of complete shards, and the shorter lists of losses."""
+    cells, attempts, is_late = cells.take(allowed), attempts.take(allowed), allowed >= late_from
+    were_complete = are_complete(layout, seen_of(layout, cells[~is_late]))
+    is_spent = is_late & were_complete[shards_of_cells(layout, cells)]
+    losses = ((cells >= layout.losses_from) & ~is_spent).nonzero()[0]
+    losses = losses[np.lexsort((attempts[losses], cells[losses]))]
+    is_spent[losses[1:][cells[losses[1:]] == cells[losses[:-1]]]] = True
+    kept: NDArray[np.intp] = allowed[~is_spent]
+    return kept
+
+
+def _gathered(
+    slices: Iterable[Rows], known: Mapping[int, Source], metrics: int, shards: float, is_packed: bool
+) -> TakenOver:
+    names, digest, packed, plain = Introductions(known), hashlib.sha256(), [], io.BytesIO()
+    for rows in slices:
         digest.update(part := rows.tobytes())
         named = names.for_next(rows["worker"])
         if is_packed:
@@ -69,16 +115,18 @@ def taken_over(spec: Spec, counted: Reports, late: Reports, outdated: Outdated |
             plain.write(part)
     reports = Reports() if is_packed else Reports(plain.getvalue(), names.given, metrics)
     workers = frozenset(name for source in names.given.values() for name in workers_of(source))
-    return TakenOver(reports, packed, digest.digest(), len(places), workers)
+    return TakenOver(reports, packed, digest.digest(), shards, workers)
 
 
-def _are_allowed(spec: Spec, reports: Reports) -> NDArray[np.bool_]:
+def _are_allowed(spec: Spec, layout: Layout, reports: Reports) -> NDArray[np.bool_]:
     rows = reports.array
-    allowed = are_taken_over(spec, rows["shard"], rows["worker"], reports.names)
+    allowed = are_taken_over(spec, shards_of_cells(layout, rows["shard"]), rows["worker"], reports.names)
     for column, value_range in enumerate(column_ranges(spec)):
         estimate, _, n = rows["values"][:, column].T
         if value_range:
-            allowed &= ((estimate >= value_range[0]) & (estimate <= value_range[1])) | (n == 0)
+            allowed &= (
+                ((estimate >= value_range[0]) & (estimate <= value_range[1])) | (n == 0) | (n == UNSCORED)
+            )
     return allowed
 
 

@@ -123,7 +123,9 @@ class Batch:
         name_counts: Sequence[int] = (),
         teams: Sequence[int] = (),
         extra_bytes: int = 0,
+        are_rollouts: bool = False,
     ) -> None:
+        self._are_rollouts = are_rollouts
         self._metrics, self._assigned, self._names, self._stamp = metrics, assigned, names, stamp
         self.started_at, self.tries, self._sent_ns = now, 0, 0
         self.awaited: set[str] = set()  # kept by the sender, for its flow control
@@ -186,7 +188,9 @@ class Batch:
     def _well_formed(self, places: Places) -> Places:
         """The other rows are refused."""
         metrics = len(self._metrics) or 1
-        if (bad := malformed(self._bytes, metrics)) and len(places) < len(self.rows):
+        if (bad := malformed(self._bytes, metrics, False, self._are_rollouts)) and len(places) < len(
+            self.rows
+        ):
             bad = np.intersect1d(bad, places).tolist()
         if not bad:
             return places

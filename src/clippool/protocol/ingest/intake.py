@@ -12,6 +12,7 @@ import numpy as np
 from msgspec.structs import astuple, replace
 from numpy.typing import NDArray
 
+from clippool.model.rollouts import Layout
 from clippool.model.rows import Rows, report_dtype
 from clippool.protocol._place import without
 from clippool.protocol.consensus.replica import Replica
@@ -31,6 +32,7 @@ from clippool.protocol.messages import Ack, Append, Nothing, Vote
 from clippool.protocol.reports.duplicates import differ
 from clippool.protocol.reports.late import LateRows
 from clippool.protocol.reports.names import distinct
+from clippool.protocol.reports.singles import shards_of_cells, starts_with_rollout
 from clippool.protocol.reports.tables import NEVER
 from clippool.protocol.reports.values import CONFLICTING, Reports, Unreadable, row_dtype
 
@@ -44,6 +46,9 @@ def merge_frame(state: State, frame: Append, now: float, *, replaying: bool) -> 
     state.names.learn(frame.names)
     if not (tables := state.tables.get(len(frame.metrics) or 1)):
         return list(range(len(frame.workers) // 8)), []
+    if starts_with_rollout(frame.rows):
+        for key, cell in tables.too_small_for(frame.rows).items():
+            state.grow(key, cell, is_logged=replaying)
     # A logged row was already accepted, so a seal must not stop its replay.
     version = NEVER if replaying else frame.version
     wanted = kind_of(frame.metrics, frame.assigned), int(frame.assigned), version
@@ -168,7 +173,8 @@ def take_rivals(
 ) -> None:
     """Settle one job's `COUNTED` votes, which are at `numbers` in `ack`, by the reports that it counted.
 
-    A row is kept as late unless it is known to be the counted one.
+    A row is kept as late unless it is known to be the counted one. A single rollout is
+    refused as late unless the job counted another for it, or a whole report for its shard.
     """
     facts = None
     with suppress(Unreadable):
@@ -179,10 +185,14 @@ def take_rivals(
         return
     places, metrics = np.take(ack.rows, numbers), facts.spec.metric_names if facts.spec.metrics else ()
     rows = _as_kept(frame, places, metrics)[1].view(row_dtype(len(metrics) or 1))
-    is_new = np.ones(len(rows), bool)
+    is_new, was_missing = np.ones(len(rows), bool), rows["shard"] >= facts.spec.shards
     if counted and counted.rows:
         held = counted.array
         held = held.take(_positions(held["shard"], rows["shard"]), mode="clip")
+        if was_missing.any():
+            cells, shards = counted.array["shard"], shards_of_cells(Layout.of(facts.spec), rows["shard"])
+            whole = cells[: bisect_left(cells, facts.spec.shards)]
+            was_missing &= (rows["shard"] != held["shard"]) & ~np.isin(shards, whole)
         differs = differ(rows, held) & (rows["shard"] == held["shard"])
         ack.conflicting = sorted([*ack.conflicting, *places[differs].tolist()])
         is_new = differs | (rows["attempt"] != held["attempt"] & (CONFLICTING - 1))
@@ -198,11 +208,13 @@ def take_rivals(
         _keep_late(replica, frame, keys, times, rows[is_new].tobytes(), len(metrics) or 1)
         for at in compress(numbers, is_new):
             ack.votes[at] = Vote.RIVAL
+        for at in compress(numbers, was_missing):
+            ack.votes[at], ack.details[at] = _LATE, f"job {facts.id} closed without this rollout"
 
 
 def _positions(ascending: NDArray[np.uint32], wanted: NDArray[np.uint32]) -> Places:
     """numpy's search would first copy the whole column, which may have a million shards."""
-    if len(wanted) < FEW_ROWS:
+    if len(wanted) < max(FEW_ROWS, len(ascending) // 1000):
         return [bisect_left(ascending, shard) for shard in wanted.tolist()]
     return ascending.searchsorted(wanted)
 

@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 
 from clippool.model.coverage import required_column
 from clippool.model.report import packed, why_invalid
+from clippool.model.rollouts import Layout
 from clippool.model.rows import Rows, report_dtype
 from clippool.model.spec import Spec
 from clippool.model.tokens import team_key, why_not_theirs
@@ -24,6 +25,7 @@ from clippool.protocol.consensus.state import column_ranges
 from clippool.protocol.job.closed_facts import ClosedFacts
 from clippool.protocol.job.job import JobReplica
 from clippool.protocol.messages import Append, Vote
+from clippool.protocol.reports.singles import starts_with_rollout
 from clippool.protocol.reports.values import Unreadable
 from clippool.protocol.reports.wellformed import FIRST_VALUE, Row, malformed, why_malformed
 
@@ -58,6 +60,7 @@ class Judge:
         self._replica, self._frame = replica, frame
         self._layout, self._teams = packed(len(frame.metrics) or 1), memoryview(frame.teams).cast("Q")
         self._jobs: dict[int, Job | RowVotes] = {}
+        self._has_rollouts = starts_with_rollout(frame.rows)
 
     def verdicts(self, places: list[int]) -> tuple[list[RowVotes], Numbers | None]:
         """The distinct verdicts, and which one each row has. None if each has its own."""
@@ -104,7 +107,10 @@ class Judge:
         if spec.task and not frame.assigned:
             detail = f"ticket: job {named.id} has a task, so it takes only the reports of assigned shards"
             return RowVotes(Vote.NOT_ASSIGNED, detail)
-        if detail := why_malformed(row, frame.metrics) or _why_unfit(job, frame.metrics, row):
+        if self._has_rollouts:
+            if not self._is_rollout_of(spec, place):
+                return RowVotes(Vote.INVALID, "the rollout was packed for another job with this id")
+        elif detail := why_malformed(row, frame.metrics) or _why_unfit(job, frame.metrics, row):
             return RowVotes(Vote.INVALID, detail)
         if isinstance(job, ClosedFacts):
             if job.redone and generation < (floor := job.floor(shard)):
@@ -117,9 +123,21 @@ class Judge:
                 return _RETRY
             self._replica.out.wanted.add(job.key)
             return RowVotes(Vote.AHEAD, f"generation must be 0 or one that redo returned, not {generation}")
+        if shard >= job.table.cells:  # it has no memory for the job's rollouts yet
+            return _RETRY
         if generation < (floor := job.table.floor(shard)):
             return _void(named.id, floor)
         return RowVotes(Vote.SAVED, "", job) if job.takes_reports else _RETRY
+
+    def _is_rollout_of(self, spec: Spec, place: int) -> bool:
+        frame, size = self._frame, self._layout.size
+        row = frame.rows[place * size : (place + 1) * size]
+        return (
+            frame.metrics == spec.metric_names
+            and spec.shards <= self._row(place)[_SHARD] < Layout.of(spec).cells
+            and starts_with_rollout(row)
+            and not malformed(row, len(frame.metrics) or 1, False, True)
+        )
 
     def _job(self, key: int) -> Job | RowVotes:
         """The job, or else the verdict on any row of it."""
@@ -166,10 +184,10 @@ class Judge:
                         states[start:end] += 2 * job.floors(shards[start:end])
                 elif end - start > 1 and isinstance(job, JobReplica):
                     states[start:end] = job.table.floors(shards[start:end])
-            sizes = np.array([0 if isinstance(job, RowVotes) else job.spec.shards for job in jobs])
+            sizes = np.array(list(map(self._cells_of, jobs)))
             states[shards >= sizes.repeat(counts)] = -1
             columns += states, rows["generation"][by_job], self._checks(jobs, counts, rows["values"][by_job])
-            if bad := malformed(rows.tobytes(), len(frame.metrics) or 1):
+            if bad := malformed(rows.tobytes(), len(frame.metrics) or 1, False, self._has_rollouts):
                 columns.append(np.isin(by_job, bad))
             if frame.teams:
                 columns.append(np.frombuffer(frame.teams, np.uint64).take(places.take(by_job)))
@@ -182,6 +200,13 @@ class Judge:
         for column in columns:
             is_first[1:] |= column[1:] != column[:-1]
         return by_job, is_first
+
+    def _cells_of(self, job: Job | RowVotes) -> int:
+        if isinstance(job, RowVotes):
+            return 0
+        if not self._has_rollouts:
+            return job.spec.shards
+        return Layout.of(job.spec).cells if isinstance(job, ClosedFacts) else job.table.cells
 
     def _checks(self, jobs: list[Job | RowVotes], counts: Numbers, values: NDArray[np.float64]) -> Numbers:
         """Two bits for each metric: whether it has no score, and whether its estimate is out of range."""

@@ -12,12 +12,14 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from clippool.model.rollouts import Layout
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Metric, Spec
 from clippool.protocol._place import take_late
 from clippool.protocol.messages import Append
 from clippool.protocol.placement.partitions import PARTITION_SHIFT
 from clippool.protocol.reports.redone import paint
+from clippool.protocol.reports.singles import shards_of_cells
 from clippool.protocol.reports.values import Closed
 
 MAX_BYTES, BYTES_EACH = 48 * 2**20, 600
@@ -31,11 +33,14 @@ class _Rules(msgspec.Struct):
     value_range: tuple[float, float] | None = None
     metrics: dict[str, Metric] | None = None
     task: str | None = None
+    rollouts_per_shard: int | None = None
+    max_rollouts_per_shard: int | None = None
 
 
 class _Redone(msgspec.Struct):
     generation: int
     shards: msgspec.Raw
+    rollouts: msgspec.Raw = msgspec.Raw(b"[]")
 
 
 class _Fates(msgspec.Struct):
@@ -73,15 +78,23 @@ def _are_within(edges: bytes | memoryview, shards: NDArray[np.uint32]) -> NDArra
     return np.frombuffer(edges, np.uint32).searchsorted(shards, "right") & 1
 
 
-def _floors_of(redone: list[_Redone], shards: int) -> bytes:
-    """Where each run of shards with one floor starts, and then those floors. The shards bound its size."""
+def _floors_of(redone: list[tuple[int, msgspec.Raw]], ids: int) -> bytes:
+    """Where each run of ids with one floor starts, and then those floors. The ids bound its size."""
     if not redone:
         return b""
-    floors = np.zeros(shards + 1, np.uint32)
-    for one in redone:
-        paint(floors, ShardSet.of_edges(_ranges_in(one.shards)), one.generation)
+    floors = np.zeros(ids + 1, np.uint32)
+    for generation, ranges in redone:
+        paint(floors, ShardSet.of_edges(_ranges_in(ranges)), generation)
     starts = np.flatnonzero(np.diff(floors, prepend=-1))
     return np.array([starts, floors[starts]], np.uint32).tobytes()
+
+
+def _floors_at(packed: bytes, ids: NDArray[np.int64]) -> NDArray[np.int64]:
+    starts, floors = np.frombuffer(packed, np.uint32).reshape(2, -1)
+    found: NDArray[np.int64] = floors[starts.searchsorted(ids.astype(np.uint32), "right") - 1].astype(
+        np.int64
+    )
+    return found
 
 
 class ClosedFacts(msgspec.Struct, frozen=True, gc=False):
@@ -91,6 +104,7 @@ class ClosedFacts(msgspec.Struct, frozen=True, gc=False):
     gate: bytes  # and then its `edges`
     edges_at: int
     redone: bytes  # as `_floors_of` gives it
+    redone_rollouts: bytes  # the same, by their numbers
     owner: str | None
     format: int
     fence_ns: int
@@ -118,15 +132,18 @@ class ClosedFacts(msgspec.Struct, frozen=True, gc=False):
         """The least generation that is not void."""
         return int(self.floors(np.array([shard], np.uint32))[0]) if self.redone else 0
 
-    def floors(self, shards: NDArray[np.uint32]) -> NDArray[np.int64]:
+    def floors(self, cells: NDArray[np.uint32]) -> NDArray[np.int64]:
         """Only for a job that had a redo."""
-        starts, floors = np.frombuffer(self.redone, np.uint32).reshape(2, -1)
-        found: NDArray[np.int64] = floors[starts.searchsorted(shards, "right") - 1].astype(np.int64)
-        return found
+        layout = Layout.of(self.spec)
+        floors = _floors_at(self.redone, shards_of_cells(layout, cells))
+        if self.redone_rollouts:
+            numbers = np.where(cells < layout.shards, layout.rollouts, cells.astype(np.int64) - layout.shards)
+            floors = np.maximum(floors, _floors_at(self.redone_rollouts, numbers))
+        return floors
 
     @property
     def size_bytes(self) -> int:
-        return BYTES_EACH + len(self.gate) + len(self.redone)
+        return BYTES_EACH + len(self.gate) + len(self.redone) + len(self.redone_rollouts)
 
 
 class FactsCache:
@@ -147,13 +164,16 @@ class FactsCache:
         body = _decode(closed.body)
         spec, rules = self._rules_of(body, closed.format)
         head = _GATE_HEAD.pack(key, closed.closed_ms) + rules
+        redone = body.result.redone
+        singly = [(one.generation, one.rollouts) for one in redone if len(one.rollouts) > len(b"[]")]
         facts = self._facts_cache[key] = ClosedFacts(
             body.id,
             closed.closed_ms,
             spec,
             head + _edges_of(body.result),
             len(head),
-            _floors_of(body.result.redone, spec.shards),
+            _floors_of([(one.generation, one.shards) for one in redone], spec.shards),
+            _floors_of(singly, Layout.of(spec).rollouts) if singly else b"",
             body.owner,
             closed.format,
             closed.fence_ns,

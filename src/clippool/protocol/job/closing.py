@@ -14,6 +14,8 @@ once enough shards have followed it, or while too many are missing for straggler
 Two signs suggest that more shards will come after the time-out: a recorded failure, which a second pass
 may mend, and a fleet that fell silent at full speed with much left to do. Either extends the wait by
 `EXTENSION_S`, once.
+
+A single rollout arrives as its share of a shard.
 """
 
 import math
@@ -73,12 +75,12 @@ class Arrivals:
         "has_failures",
     )
 
-    def __init__(self, shards: int, now: float, min_shards: int = 0) -> None:
+    def __init__(self, shards: float, now: float, min_shards: float = 0) -> None:
         self.has_failures = False  # a missing shard has a recorded failure
         self._shards, self._min_shards = shards, min_shards
         self._extended_until: float | None = None
         self._latest_s = 0.0  # like `_recent_s`, but with every gap counted in full
-        self._counted = 0
+        self._counted = 0.0
         self._before_gap = -math.inf, 0.0, 0.0, 0.0
         self._arrived_at = self._last_at = now
         self._silent_since = math.inf  # before the latest shard, if that came alone
@@ -87,7 +89,7 @@ class Arrivals:
         self._elapsed_s = self._lead_in_s = self._recent_s = self._pause_s = self._long_gap_s = 0.0
         self._pause_until_count = self._long_gap_until_count = 0.0
 
-    def add(self, now: float, new_shards: int) -> None:
+    def add(self, now: float, new_shards: float) -> None:
         """Note that `new_shards` shards got their first report."""
         if new_shards <= 0:
             return
@@ -157,7 +159,7 @@ class Arrivals:
             self._pause_s = max(self._pause_s, gap_s)
             self._pause_until_count = self._counted + self._shards / 2
 
-    def resume(self, now: float, counted: int, age_s: float) -> None:
+    def resume(self, now: float, counted: float, age_s: float) -> None:
         """Start from shards whose arrival times are lost, as after a restart, using the job's age."""
         self._last_at = now - age_s
         if counted:

@@ -10,6 +10,7 @@ from clippool.model.spec import Spec
 # Measured costs of `conclude`, to within a factor of three.
 METRIC_S, VALUE_S, GROUP_S = 1e-3, 5e-7, 5e-5
 DRAW_S, MAX_DRAWS = 1.5e-7, 20_000_000
+FOLD_S = 4e-7  # for each score of a single rollout
 LOOKS = 10  # a job with a goal pools each look up to its stop, and its differences from the baseline
 MAX_LIGHT_S, MIN_HEAVY_S = 0.01, 0.2
 
@@ -24,14 +25,16 @@ def weight(spec: Spec, reports: int, size_bytes: int) -> int:
     """How many plain reports take as long to pool. With no task, only their size shows their draws."""
     metrics = len(spec.metrics or ()) or 1
     draws = 0 if spec.task else max(size_bytes - reports * packed(metrics).size, 0) / (4 + 8 * metrics)
-    return reports + int(draws * DRAW_S / VALUE_S)
+    singles = max(reports - spec.shards, 0)  # at least so many of them are single rollouts
+    folding_s = singles * FOLD_S / (LOOKS if spec.stop else 1)
+    return reports - singles + int((draws * DRAW_S + folding_s) / VALUE_S)
 
 
 def pooling_s(spec: Spec, reports: int) -> float:
     """`reports` is their `weight`, here and below."""
     once_s = METRIC_S + reports * VALUE_S + len(spec.groups or ()) * GROUP_S
     if spec.task:  # its reports list their draws
-        once_s += min(reports * (spec.most_rollouts or 1), MAX_DRAWS) * DRAW_S
+        once_s += min(min(reports, spec.shards) * (spec.most_rollouts or 1), MAX_DRAWS) * DRAW_S
     return (len(spec.metrics or ()) or 1) * once_s * (LOOKS if spec.stop else 1)
 
 

@@ -44,7 +44,7 @@ class Failures:
             if self._has_failed is None:
                 self._has_failed = np.zeros(table.shards, bool)
                 self._has_failed[list(self.by_shard)] = True
-            self._remove((self._has_failed & table.seen()).nonzero()[0].tolist())
+            self._remove((self._has_failed & table.are_complete()).nonzero()[0].tolist())
             self._swept_edit = table.edit
 
     def move_up(self, table: Table) -> bool:
@@ -54,7 +54,7 @@ class Failures:
         if not self._waiting or not (room := MAX_FAILED_SHARDS - len(self.by_shard)):
             return False
         shards = np.fromiter(self._waiting, np.int64)
-        missing = np.sort(shards[~table.seen()[shards]])
+        missing = np.sort(shards[~table.are_complete()[shards]])
         for shard in missing[:room].tolist():
             self.add(self._waiting.pop(shard))
         if len(missing) <= room:

@@ -27,9 +27,10 @@ from clippool.protocol.register import Proposal, Register
 from clippool.protocol.reports.duplicates import Outdated
 from clippool.protocol.reports.names import Names, distinct
 from clippool.protocol.reports.outranked import THINNING_FORMAT
-from clippool.protocol.reports.redone import shards_of
+from clippool.protocol.reports.redone import shards_of, unpack_ranges
 from clippool.protocol.reports.reruns import failed_before
 from clippool.protocol.reports.shortfall import MAX_ERROR
+from clippool.protocol.reports.singles import tally
 from clippool.protocol.reports.tables import WHOLE, Table
 from clippool.protocol.reports.values import NO_REPORTS, Entry, RedoDecision, Reports
 from clippool.protocol.timing import TAKEOVER_S
@@ -64,6 +65,7 @@ class JobReplica:
         self.first_vote_in = 0  # the map version of this replica's first vote on the job, if that is known
         self.notes, self.noted_at = Notes(), -math.inf
         self.is_backed_up = False  # with outranked reports that it cannot drop yet
+        self.charged_cells = self.weighed_count = 0  # its memory for admission, and its rows by then
         self.segment: float = math.inf  # the oldest log segment that it needs
 
     @property
@@ -111,7 +113,7 @@ class JobReplica:
             self.redos.append(one)
             self._next_step()
             if one.request:
-                self.table.redo(shards_of(one), now)
+                self.table.redo(shards_of(one), now, unpack_ranges(one.rollouts))
                 self._closes_from = self._closes_from if one.keeps_close else self.table.generation
         if self.looks and redos:
             self.looks.on_unsealed()
@@ -139,8 +141,8 @@ class JobReplica:
         self._arrivals = Arrivals(max(self.spec.shards - held, 1), now, self.min_shards - held)
         self._infers_from, self._disputes = -math.inf, 0
 
-    def _held_at_start(self) -> int:
-        """How many reports this map phase began with. Only those beyond them count as its arrivals.
+    def _held_at_start(self) -> float:
+        """How many shards this map phase began with. Only those beyond them count as its arrivals.
 
         The decision that began it says, so every replica agrees, however it came by its reports.
         Before format 4 it did not, and the reports themselves must tell.
@@ -152,15 +154,15 @@ class JobReplica:
             )
         if not self.entry or self.entry.digest == NO_REPORTS:
             return 0
-        return self.entry.taken_over or table.count_unstamped()
+        return self.entry.arrived or self.entry.taken_over or table.count_unstamped()
 
     def resume(self, now: float) -> None:
         """After recovery, when the times of the arrivals so far are lost."""
         if self.stopped_at is not None:
             self.opened_at, self.stopped_at = now - self.age_s(now), None
         self._watch_arrivals(now)
-        self._arrivals.resume(now, max(self.table.count - self._noticed, 0), now - self.opened_at)
-        self._noticed = max(self._noticed, self.table.count)
+        self._arrivals.resume(now, max(self.table.extent.arrived - self._noticed, 0), now - self.opened_at)
+        self._noticed = max(self._noticed, self.table.extent.arrived)
 
     def put_off_inference(self, end_in_s: float, now: float) -> None:
         """Another replica does not see the end yet. Each seal that shows this adds a decision, so wait."""
@@ -173,7 +175,11 @@ class JobReplica:
 
     def arrivals(self) -> Arrivals:
         """The shards that came since the last call are noted as if they had come together."""
-        count, changed_at, disturbed_at = self.table.count, self.table.changed_at, self._disturbance.at
+        count, changed_at, disturbed_at = (
+            self.table.extent.arrived,
+            self.table.changed_at,
+            self._disturbance.at,
+        )
         if self._disturbed_at < disturbed_at < changed_at:
             self._arrivals.disturb(disturbed_at)
         self._arrivals.add(changed_at, count - self._noticed)
@@ -219,7 +225,7 @@ class JobReplica:
         if not (failures := self.notes.failures.by_shard):
             return []
         shards = np.sort(np.fromiter(failures if shard is None else failures.keys() & {shard}, np.int64))
-        return [failures[one] for one in shards[~self.table.seen()[shards]].tolist()]
+        return [failures[one] for one in shards[~self.table.are_complete()[shards]].tolist()]
 
     def _waiting_failures(self, part: slice) -> list[Failure]:
         waiting = self.notes.failures.waiting_in(range(self.spec.shards)[part])
@@ -249,7 +255,7 @@ class JobReplica:
         register = replace(self.register) if whole else None
         if not self.entry:
             return Copy(self.key, None, [], Reports(), Note(), 0, register)
-        wanted = ~from_bitmap(but, self.spec.shards) if but else None
+        wanted = ~from_bitmap(but, self.table.cells) if but else None
         reports = self.table.copy(names, wanted, part, with_outranked=with_outranked)
         note = Note() if part.start else self.note()
         if with_outranked and (waiting := self._waiting_failures(part)):
@@ -292,14 +298,38 @@ class JobReplica:
     def is_covered(self) -> bool:
         """Whether it would close as final."""
         table = self.table
-        if table.count < self.min_shards:
+        if self._lacking() > 0:
             return False
         if self._covered[0] != table.edit:
             self._covered = table.edit, self._rollout_coverage() >= self.spec.min_coverage
         return self._covered[1]
 
+    def _lacking(self) -> int:
+        """It needs at least so many more reports or rollouts to be covered."""
+        if not self.table.has_singles:
+            return self.min_shards - self.table.count
+        _, arrived, begun = self.table.extent
+        needed = (self.spec.min_coverage - MAX_ERROR) * self.spec.shards if self.spec.planned_rollouts else 0
+        return max(self.min_shards - begun, math.ceil(needed - arrived))
+
+    def _coverage_with_singles(self) -> float:
+        spec, seen, short = self.spec, self.table.seen(), self.table.short_rows()
+        n, unscored = counts_of(spec, short[short["shard"] < spec.shards])
+        full = int(np.count_nonzero(seen[: spec.shards])) - len(n)
+        singles = tally(spec, seen, short, headline_column(spec))
+        n = np.concatenate([n, singles.n, np.ones((full, n.shape[1]))])
+        unscored = np.concatenate([unscored, singles.unscored, np.zeros(full)])
+        return min(metric_coverages(n, unscored, spec.shards, headline_column(spec)))
+
     def _rollout_coverage(self) -> float:
         """Exact, unless it is clearly on one side of `min_coverage`."""
+        if self.table.has_singles:
+            sure = self.table.count_full_singles() / self.spec.shards
+            return (
+                sure
+                if sure == 1 or sure > self.spec.min_coverage + MAX_ERROR
+                else self._coverage_with_singles()
+            )
         if not self.table.has_short():
             return self.table.count / self.spec.shards
         rough = self.table.rough_coverage()
@@ -331,12 +361,12 @@ class JobReplica:
     def _due_with_no_goal(self, now: float) -> tuple[float, Reason]:
         table = self.table
         deadline: tuple[float, Reason] = self.opened_at + self.spec.deadline_s, "deadline"
-        if table.count < self.min_shards:
+        if self._lacking() > 0:
             if self.ending.expect is not None:
                 self.arrivals()  # to tell a straggler from a stream of reports
             return deadline
         ending: tuple[float, Reason] = table.changed_at, "all_shards"
-        if table.count < self.spec.shards:
+        if (complete := table.extent.complete) < self.spec.shards:
             if self.ending.ended_at is None and not self.infers_end:
                 return deadline
             arrivals = self.arrivals()
@@ -344,7 +374,7 @@ class JobReplica:
                 return deadline
             failures = self.notes.failures
             arrivals.has_failures = not all(map(table.has, failures.by_shard)) or failures.move_up(table)
-            ending = self.ending.due(arrivals, table.changed_at, table.count, table.seen)
+            ending = self.ending.due(arrivals, table.changed_at, complete, table.are_complete)
             if ending[1] == "inferred":
                 ending = max(ending[0], self._infers_from), "inferred"
         if ending[0] <= now and not self.is_covered():
@@ -360,6 +390,10 @@ class JobReplica:
         count, expect = self.table.count, self.ending.expect
         if self.looks:
             return count
+        if self.table.has_singles:
+            is_ending = self.ending.ended_at is not None or self.infers_end
+            lacking = self._lacking() if is_ending else self.spec.shards - self.table.extent.complete
+            return count + max(lacking - (expect is not None), 0)
         if count < self.min_shards:
             return self.min_shards if expect is None else max(count + 1, self.min_shards - 1)
         if isinstance(expect, int) and count < expect and self.is_covered():

@@ -8,13 +8,19 @@ import math
 from collections.abc import Iterator
 from typing import NamedTuple
 
+import numpy as np
+from numpy.typing import NDArray
+
 from clippool.model.spec import Spec
 from clippool.protocol.job import costs
 from clippool.protocol.job.costs import pooling_s
 from clippool.protocol.job.job_errors import JobErrors
+from clippool.protocol.reports.fold import folded
 from clippool.protocol.reports.reruns import Failed
+from clippool.protocol.reports.singles import spread
 from clippool.protocol.reports.sources import for_pooling
 from clippool.protocol.reports.tables import Table
+from clippool.protocol.reports.values import Reports
 from clippool.stopping import Rule, Scores
 
 SOON_S = 0.05  # between readings, once a look has more reports
@@ -88,11 +94,12 @@ class Looks:
         self._record_error(now)
         if self.rule and not self.is_current:
             early = self.rule.order[: max(self.rule.looks[:-1], default=0)]  # no early look reads the rest
-            places = self._table.seen()[early].nonzero()[0]
+            places = self._table.are_complete()[early].nonzero()[0]
             if not (readable := self.rule.readable(places)):
                 return math.inf
             count = int((places < readable[-1]).sum())
-            weight = costs.weight(self.rule.spec, count, count * self._table.row_bytes())
+            rows = count * self._table.layout.per_shard if self._table.has_singles else count
+            weight = costs.weight(self.rule.spec, rows, rows * self._table.row_bytes())
             is_costly = costs.pooling_s(self.rule.spec, weight) > costs.LOOKS * costs.MAX_LIGHT_S
             if is_costly and self._is_met:
                 return -math.inf
@@ -141,10 +148,22 @@ class Looks:
             self._error = None
 
     def _slices(self, rule: Rule, shards: int, failed: Failed) -> Iterator[Scores]:
-        table, wanted = self._table, rule.place < shards
-        for part in table.slices_to_copy():
-            rows, _, provenance = for_pooling(rule.spec, table.copy(table.tables.names, wanted, part), failed)
+        for part in self._copies(rule.place < shards):
+            rows, _, provenance = for_pooling(rule.spec, folded(rule.spec, part, only_complete=True), failed)
             yield Scores.of_rows(rule.spec, rows, provenance)
+
+    def _copies(self, wanted: NDArray[np.bool_]) -> Iterator[Reports]:
+        """Of these shards, each with all its cells. The table may get its first rollout between two."""
+        table, layout = self._table, self._table.layout
+        if not table.has_singles:
+            for part in table.slices_to_copy():
+                yield table.copy(table.tables.names, wanted, slice(part.start, min(part.stop, table.shards)))
+            return
+        wanted = spread(layout, wanted, layout.cells)
+        step = max(table.slices_to_copy()[0].stop // layout.per_shard, 1) * layout.per_shard
+        for first in range(0, layout.rollouts, step):
+            parts = layout.parts(first, min(first + step, layout.rollouts))
+            yield table.copy_parts(table.tables.names, parts, wanted)
 
 
 def _rest_s(spec: Spec, reports: int) -> float:

@@ -20,8 +20,10 @@ from clippool.protocol.job.failures import untimed
 from clippool.protocol.job.job import counts_of, headline_column
 from clippool.protocol.job.looks import GoalUnmet
 from clippool.protocol.job.verdicts import redone_for_verdicts
-from clippool.protocol.reports.redone import shards_of
+from clippool.protocol.reports.fold import folded
+from clippool.protocol.reports.redone import shards_of, unpack_ranges
 from clippool.protocol.reports.reruns import Failed, failed_at_close
+from clippool.protocol.reports.singles import partial_shards
 from clippool.protocol.reports.sources import for_pooling, worker_keys
 from clippool.protocol.reports.values import CONFLICTING, Closed, Entry, RedoDecision, Reports
 from clippool.stopping import Scores, pool_to_goal
@@ -49,7 +51,10 @@ def iso_time(at_ms: int) -> str:
 
 def redone(redos: list[RedoDecision]) -> list[Redone]:
     asked_for = [redo for redo in redos if redo.request]
-    return [Redone(at + 1, shards_of(r), r.workers) for at, r in enumerate(asked_for)]
+    return [
+        Redone(generation, shards_of(one), one.workers, unpack_ranges(one.rollouts))
+        for generation, one in enumerate(asked_for, 1)
+    ]
 
 
 def pool_reports(
@@ -57,7 +62,7 @@ def pool_reports(
 ) -> Result:
     if not reports.rows:
         reports = Reports(metrics=len(spec.metric_names) or 1)
-    rows, name_of, provenance = for_pooling(spec, reports, failed)
+    rows, name_of, provenance = for_pooling(spec, reports := folded(spec, reports), failed)
     values = rows["values"]
     if spec.metrics:
         values = values[:, [spec.metric_names.index(name) for name in spec.metrics]]
@@ -74,13 +79,13 @@ def pool_reports(
     )
 
 
-def _final_result(sealed: Sealed, failed: Failed) -> Result | None:
+def _final_result(sealed: Sealed, failed: Failed, partial: ShardSet) -> Result | None:
     """A goal that these reports meet stops the job, whatever sealed it."""
     spec, reports, is_covered = sealed.entry.spec, sealed.reports, sealed.is_covered
     if not spec.stop or not reports.rows:
         return pool_reports(spec, reports, failed, sealed.doubted) if is_covered else None
     rows, name_of, provenance = for_pooling(spec, reports, failed)
-    result = pool_to_goal(spec, Scores.of_rows(spec, rows, provenance), name_of, sealed.doubted)
+    result = pool_to_goal(spec, Scores.of_rows(spec, rows, provenance), name_of, sealed.doubted, partial)
     conflicting = ShardSet.of(_conflicting(reports) & result.counted)
     is_final = is_covered or result.closed_by == "stopped"
     return replace(result, flags=result.flags | {"conflicting": conflicting}) if is_final else None
@@ -124,9 +129,10 @@ def _rollouts_run(sealed: Sealed) -> int | None:
 
 
 def conclude(sealed: Sealed, closed_ms: int) -> Closed | GoalUnmet:
-    entry, note, reports = sealed.entry, sealed.note, sealed.reports
+    entry, note, partial = sealed.entry, sealed.note, partial_shards(sealed.entry.spec, sealed.reports)
+    sealed = sealed._replace(reports=(reports := folded(entry.spec, sealed.reports)))
     failed = failed_at_close(entry, note, reports)
-    pooled = None if sealed.cause == "cancelled" else _final_result(sealed, failed)
+    pooled = None if sealed.cause == "cancelled" else _final_result(sealed, failed, partial)
     if sealed.cause == "stopped" and not (pooled and pooled.closed_by == "stopped"):
         return GoalUnmet(f"job {entry.id} was sealed as stopped without meeting its goal")
     if pooled and pooled.estimate is None:  # every score for the first metric was cut
@@ -142,6 +148,7 @@ def conclude(sealed: Sealed, closed_ms: int) -> Closed | GoalUnmet:
         earlier_results=entry.spec.earlier_results,
         closed_at=iso_time(closed_ms),
         redone=redone(sealed.redos),
+        partial=partial,
         task_code=note.task_code if len(note.task_code) > 1 else {},
         convicted_workers=sorted({*note.convicted_workers, *redone_for_verdicts(sealed.redos)}),
         unvouched_workers=note.unvouched_workers,

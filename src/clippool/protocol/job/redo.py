@@ -1,4 +1,8 @@
-"""Which shards a redo makes void."""
+"""Which shards a redo makes void.
+
+A redo of a worker voids its single rollouts, and leaves the other workers' rollouts of those shards. A shard
+that is named, or whose whole report is voided, loses all of its rollouts and pending losses too.
+"""
 
 from typing import NamedTuple
 
@@ -7,12 +11,14 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from clippool.model.provenance import workers_of
+from clippool.model.rollouts import Layout
 from clippool.model.shardset import ShardSet
 from clippool.protocol.job.job import JobReplica
 from clippool.protocol.job.verdicts import OWN_REDO, Rulings
 from clippool.protocol.register import Proposal
 from clippool.protocol.reports.names import Names, distinct
-from clippool.protocol.reports.redone import fields_of, paint, shards_of
+from clippool.protocol.reports.redone import fields_of, pack_ranges, paint, shards_of
+from clippool.protocol.reports.singles import arrived_in, by_rollout, padded
 from clippool.protocol.reports.tables import Table
 from clippool.protocol.reports.values import CONFLICTING, RedoDecision, Reports
 
@@ -21,14 +27,14 @@ MAX_BATCH_WORK, REDO_WORK, RANGE_WORK = 50_000_000, 50_000, 500
 
 
 class Holders(NamedTuple):
-    """By shard: whether a replica has a report, and whose."""
+    """By cell: whether a replica has a report, and whose."""
 
     has: NDArray[np.bool_]
     worker: NDArray[np.uint64]
 
     @classmethod
     def of(cls, table: Table) -> "Holders":
-        has, worker = table.seen(), np.zeros(table.shards, np.uint64)
+        has, worker = table.seen(), np.zeros(table.cells, np.uint64)
         worker[has] = table.column("worker")
         return cls(has, worker)
 
@@ -49,42 +55,59 @@ def decide_redos(job: JobReplica, names: Names, promised: list[Holders], rulings
     """
     is_held = job.spec.close == "hold"
     left, worker = Holders.of(job.table)  # `left` loses each redo's shards
-    is_unsure, count = None, job.table.count
+    is_unsure, count, layout = None, job.table.count, job.table.layout
+    has_singles = job.table.has_singles
     decisions, work = list[RedoDecision](), 0
     for asked in sorted(job.notes.redos.values(), key=lambda one: (one.asked_ms, one.request)):
         request = rulings.in_force(asked, job.entry.owner if job.entry else None)
         named = shards_of(request)
-        first, end = (0, job.spec.shards) if request.workers or not named else _span(named)
+        first, end = (0, len(left)) if request.workers or not named or has_singles else _span(named)
         void = np.zeros(end - first, bool)
         if request.workers:
             is_unsure = _unsure_winners(job.table, worker, promised) if is_unsure is None else is_unsure
             keys = names.keys_of(request.workers)
             void = left & np.isin(worker, keys)
         paint(void, named, True, first)
-        lost = worker[first:end].compress(void & left[first:end])
+        rollouts = _void_singles(layout, void) if has_singles else ShardSet()
+        lost = worker[first:end].compress((void & left[first:end])[: layout.losses_from])
         left[first:end] &= ~void
         count -= len(lost)
-        ranges, packed = fields_of(shards := ShardSet.of_sorted(first + void.nonzero()[0]))
+        ranges, packed = fields_of(shards := ShardSet.of_sorted(first + void[: layout.shards].nonzero()[0]))
         decisions.append(
             RedoDecision(
                 request.request,
                 ranges,
                 sorted({name for key in distinct(lost).tolist() for name in workers_of(names.by_key[key])}),
                 without=request.workers,
-                kept=count,
+                kept=arrived_in(layout, left) if has_singles else count,
                 packed=packed,
                 outdates=True,
                 asked_ms=request.asked_ms,
                 keeps_close=is_held and request.request.startswith(OWN_REDO),
+                rollouts=pack_ranges(rollouts),
             )
         )
-        work += REDO_WORK + end - first + RANGE_WORK * (shards.range_count + len(request.workers))
+        work += (
+            REDO_WORK
+            + end
+            - first
+            + RANGE_WORK * (shards.range_count + rollouts.range_count + len(request.workers))
+        )
         if work >= MAX_BATCH_WORK:
             break
     decision = replace(decisions[0], then=decisions[1:])
     if is_unsure is None or not (carried := is_unsure & left).any():
         return Proposal(decision)
     return Proposal(decision, job.table.copy(names, carried))
+
+
+def _void_singles(layout: Layout, void: NDArray[np.bool_]) -> ShardSet:
+    """Add all the cells of the void shards, and give the numbers of the other void rollouts."""
+    shards, singles = void[: layout.shards, None], by_rollout(layout, void)
+    rollouts = ShardSet.of_sorted(np.flatnonzero(singles[0] & ~shards))
+    singles[1:] = False
+    singles |= shards
+    return rollouts
 
 
 def _span(shards: ShardSet) -> tuple[int, int]:
@@ -97,8 +120,9 @@ def _unsure_winners(table: Table, worker: NDArray[np.uint64], promised: list[Hol
 
     A rival with the same scores leaves no mark, and `outranked` reports may have been dropped on its account.
     """
-    seen, is_unsure, had_rival = table.seen(), np.zeros(table.shards, bool), np.zeros(table.shards, bool)
+    seen, is_unsure, had_rival = table.seen(), np.zeros(table.cells, bool), np.zeros(table.cells, bool)
     had_rival[seen] = table.outranked.asks_quorum or table.column("attempt") >= CONFLICTING
     for theirs in promised:
-        is_unsure |= np.where(theirs.has, theirs.worker != worker, had_rival)
+        has, their_worker = (padded(column, table.cells) for column in theirs)
+        is_unsure |= np.where(has, their_worker != worker, had_rival)
     return is_unsure & seen

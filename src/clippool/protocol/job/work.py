@@ -1,22 +1,47 @@
 """What a job costs each of its replicas: memory in cells, and work in reports."""
 
+from clippool.model import limits
+from clippool.model.rollouts import Layout
 from clippool.model.spec import Spec, StoredSpec
 
 LARGE_CELLS = 100_000
 OPENING_WORK, CLOSING_WORK = 200, 600  # of any job
 VALUES_PER_REPORT = 4  # pooling and packing so many values is as much work as saving one report
 FREE_SPEC_BYTES, SPEC_BYTES_PER_CELL = 1024, 16  # a spec is held both packed and decoded
+CELL_BYTES = 64
+PROVENANCE_OBJECT_BYTES = 350  # of one that is a row's own, besides its `extra_bytes`
 
 
 def cells_of(stored: StoredSpec) -> int:
-    """A cell holds a shard with one metric, and two more metrics take as much again."""
+    """A cell holds a shard or a rollout with one metric, and two more metrics take as much again.
+
+    A job with a task is sure to get single rollouts, or else reports that list their draws. What any other
+    job's reports bring is counted as it comes, by `cells_in_use`.
+    """
     spec, spec_cells = stored.spec, max(len(stored.packed) - FREE_SPEC_BYTES, 0) // SPEC_BYTES_PER_CELL
-    return spec.shards * (len(spec.metrics or ()) // 2 + 1) + spec_cells
+    if not spec.task:
+        return cells_in_use(spec, spec.shards) + spec_cells
+    if singles := Layout.of(spec).rollouts:
+        return cells_in_use(spec, spec.shards + singles) + spec_cells
+    listed = (spec.most_rollouts or 1) * (4 + 8 * (len(spec.metrics or ()) or 1))
+    is_kept = listed * spec.shards <= limits.MAX_JOB_DRAWS_BYTES
+    return cells_in_use(spec, spec.shards, spec.shards, listed * is_kept) + spec_cells
+
+
+def cells_in_use(spec: Spec, cells: int, rows: int = 0, extra_bytes: int = 0) -> int:
+    """For a table of so many cells and rows, whose provenance has so many `extra_bytes` for each row.
+
+    A small mean shows that few rows have a provenance of their own.
+    """
+    held_bytes = extra_bytes + min(PROVENANCE_OBJECT_BYTES, 4 * extra_bytes)
+    return cells * (len(spec.metrics or ()) // 2 + 1) + rows * held_bytes // CELL_BYTES
 
 
 def work_of(spec: Spec, reports: int | None = None) -> int:
     """From its submit to its archive, with that many reports, or all."""
-    reports, metrics = spec.shards if reports is None else reports, len(spec.metrics or ()) or 1
+    if reports is None:
+        reports = (spec.task and Layout.of(spec).rollouts) or spec.shards
+    metrics = len(spec.metrics or ()) or 1
     return (
         OPENING_WORK
         + CLOSING_WORK

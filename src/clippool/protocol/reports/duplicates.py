@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from clippool.model.provenance import Provenance, Source, source_key, workers_of
 from clippool.protocol.reports.names import distinct
+from clippool.protocol.reports.singles import are_rollouts
 from clippool.protocol.reports.values import CONFLICTING, RedoDecision
 
 Cells = NDArray[np.void]  # with no fields, since numpy copies such items far faster
@@ -57,7 +58,9 @@ class Outdated(NamedTuple):
 def differ(ones: Cells, others: Cells) -> NDArray[np.bool_]:
     """For each pair of reports, whether they conflict."""
     differs: NDArray[np.bool_] = (ones["values"] != others["values"]).any(axis=(1, 2))
-    differs |= ones["unscored"] != others["unscored"]
+    differs |= (ones["unscored"] != others["unscored"]) & ~are_rollouts(
+        ones
+    )  # which have their lengths there
     return differs
 
 

@@ -46,6 +46,16 @@ class Outranked:
         self.asks_quorum = False  # before it drops any
         self.workers: set[int] = set()  # of all that it has ever had
 
+    def widen(self, slice_shards: int) -> None:
+        """For a table that has grown. Its slices were narrower only if it had just one."""
+        self._slice_shards, self._room = slice_shards, max(slice_shards, MIN_ROOM)
+
+    def _unpacked(self, bars: bytes) -> Ranks:
+        """Bars from before the table grew let nothing go from its new cells."""
+        ranks, known = np.full((2, self._slice_shards), 2**64 - 1, np.uint64), len(bars) // 16
+        ranks[:, :known] = np.frombuffer(bars, np.uint64).reshape(2, -1)[:, : self._slice_shards]
+        return ranks
+
     def _cells(self, packed: bytes | bytearray) -> Cells:
         return np.frombuffer(bytes(packed), (np.void, self._dtype.itemsize))
 
@@ -93,7 +103,7 @@ class Outranked:
             ranks[:, self._rows(cells)["shard"] - start] = self._ranks(cells, outdated)
             bars = np.where(_are_better(bars, ranks), ranks, bars)
         if earlier:
-            ranks = np.frombuffer(earlier, np.uint64).reshape(2, -1)
+            ranks = self._unpacked(earlier)
             bars = np.where(_are_better(ranks, bars), ranks, bars)
         return bars.tobytes()
 
@@ -106,7 +116,7 @@ class Outranked:
     def thin(self, start: int, bars: bytes, held: Callable[[], Cells], outdated: Outdated) -> Iterator[Step]:
         """Trim a slice by a quorum's `bars`, a step at a time."""
         packed, size = self._by_slice.get(start // self._slice_shards, bytearray()), self._dtype.itemsize
-        ranks, room = np.frombuffer(bars, np.uint64).reshape(2, -1), self._room * size
+        ranks, room = self._unpacked(bars), self._room * size
         first, step = 0, THINNED_BYTES // size * size
         for left in reversed(range(len(range(room, len(packed), step)) or 1)):
             part = packed[first : first + room + step]

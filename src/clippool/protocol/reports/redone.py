@@ -26,13 +26,21 @@ def fields_of(shards: ShardSet) -> tuple[list[tuple[int, int]], bytes]:
     """A `Redo`'s `shards` and `packed`."""
     if shards.range_count <= MAX_PLAIN_RANGES:
         return [(first, last) for first, last in shards.ranges], b""
-    return [], zlib.compress(np.diff(shards.edges.ravel(), prepend=0).astype("<u4").tobytes(), 1)
+    return [], pack_ranges(shards)
 
 
 def shards_of(redo: Redo) -> ShardSet:
-    if not redo.packed:
-        return ShardSet(map(list, redo.shards))
-    steps = np.frombuffer(zlib.decompress(redo.packed), "<u4")
+    return unpack_ranges(redo.packed) if redo.packed else ShardSet(map(list, redo.shards))
+
+
+def pack_ranges(ids: ShardSet) -> bytes:
+    return zlib.compress(np.diff(ids.edges.ravel(), prepend=0).astype("<u4").tobytes(), 1) if ids else b""
+
+
+def unpack_ranges(packed: bytes) -> ShardSet:
+    if not packed:
+        return ShardSet()
+    steps = np.frombuffer(zlib.decompress(packed), "<u4")
     return ShardSet.of_edges(steps.cumsum(dtype=np.int64).reshape(-1, 2))
 
 

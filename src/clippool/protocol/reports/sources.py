@@ -9,6 +9,7 @@ from clippool.model.provenance import Provenance, Source, source_key, worker_of,
 from clippool.model.rows import Rows
 from clippool.model.spec import Spec
 from clippool.pooling.draws import Provenances, column_of
+from clippool.protocol.reports.fold import folded
 from clippool.protocol.reports.names import distinct
 from clippool.protocol.reports.reruns import Failed, with_reruns
 from clippool.protocol.reports.values import Reports
@@ -22,7 +23,7 @@ class ForPooling(NamedTuple):
 
 def for_pooling(spec: Spec, reports: Reports, failed: Failed = None) -> ForPooling:
     """`failed` is the job's `reruns.failed_before`."""
-    reports = with_reruns(spec, reports, failed)
+    reports = with_reruns(spec, folded(spec, reports), failed)
     rows, sources = reports.array, reports.names
     if _are_plain(sources.values()):
         return ForPooling(rows, lambda key: worker_of(sources[key]), None)

@@ -3,13 +3,16 @@
 So a frame costs a few array operations, whatever its number of jobs. In a cell, the report with the lowest
 attempt counts, then the one with the earliest stamp. Merging is commutative and idempotent: replicas that
 have seen the same reports hold the same bytes, unless two of a shard's reports have one attempt and stamp.
+
+At its first single rollout, a job's table grows by the other cells of its `model.rollouts.Layout`. Replicas
+merge, compare and copy those like any others, and where this package says "shard" it then means any cell.
 """
 
 import bisect
 import hashlib
 import io
 from collections.abc import Iterable, Iterator, Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 import xxhash
@@ -17,16 +20,18 @@ from numpy.typing import NDArray
 
 from clippool.model.coverage import are_short
 from clippool.model.provenance import Source, extra_bytes
+from clippool.model.rollouts import UNSCORED, Layout
 from clippool.model.rows import Rows
 from clippool.model.shardset import ShardSet
 from clippool.protocol._place import gather, malformed, place
 from clippool.protocol.reports import values
-from clippool.protocol.reports.columns import Column
+from clippool.protocol.reports.columns import SMALL_PAGES_FROM_BYTES, Column
 from clippool.protocol.reports.duplicates import Cells, Outdated, resolve
 from clippool.protocol.reports.names import Names, distinct, names_of
 from clippool.protocol.reports.outranked import Outranked, Step
 from clippool.protocol.reports.redone import paint
 from clippool.protocol.reports.shortfall import Shortfall
+from clippool.protocol.reports.singles import by_rollout, starts_with_rollout
 from clippool.protocol.reports.values import RedoDecision, Reports, row_dtype
 
 NEVER = 2**62
@@ -37,6 +42,7 @@ BUSY_SWEEPS = 5
 SUMMED_SLICES = 6  # in one step of a checksum
 NAMED_WORKERS = 20_000  # in one step of a snapshot
 FREED_BYTES = 2**24  # in one step
+MAY_BE_SHORT = 1 << 31  # above a shard's count of single rollouts: one was offered that lacks some score
 FIRST_CELLS, FIRST_JOBS = 2**22, 64
 FIRST_WIDE_CELLS = 2**16  # for each number of metrics over one, since address space may have a limit
 
@@ -54,6 +60,8 @@ def gate_dtype(metrics: int) -> np.dtype[np.void]:
             ("headline", "<i8"),  # the column that must have a score, or -1 if any will do
             ("handle", "<i8"),
             ("owner", "<u8"),  # the key of its owner's name, or 0
+            ("cells", "<u4"),
+            ("per_shard", "<u4"),  # as in its `Layout`
             ("range", "<f8", (metrics, 2)),
         ]
     )
@@ -74,6 +82,14 @@ def _cells_of(reports: Reports) -> Cells:
     return np.delete(cells, bad) if (bad := malformed(reports.rows, reports.metrics, True)) else cells
 
 
+class Extent(NamedTuple):
+    """How far a job has got, in shards. Without single rollouts, all three are its count of reports."""
+
+    complete: int
+    arrived: float  # with each of the others as the share of its rollouts that it has
+    begun: int
+
+
 class Tables:
     """A job's `handle` indexes `count`, `wake_at_count`, `changed_at` and `edits`."""
 
@@ -89,6 +105,7 @@ class Tables:
         self.to_thin: set[int] = set()  # the keys of tables that may have too many outranked reports
         self._large: dict[int, Table] = {}  # by key: those that have a `Shortfall`
         self._floors = Column(np.dtype("<u4"), cells)  # the least generation that is not void
+        self._filled = Column(np.dtype("<u4"), cells)  # in a shard's own cell: its count of single rollouts
         self._free = [(0, cells)]
         self._closed: list[tuple[int, int]] = []  # cells that are yet to be freed
         self._edit = 0
@@ -114,6 +131,7 @@ class Tables:
         owner: int = 0,
         first: int = 0,
         planned: int | None = None,
+        per_shard: int = 0,
     ) -> "Table":
         base = self._allocate(shards)
         if not self._spare_handles:
@@ -125,8 +143,24 @@ class Tables:
         self.keys.insert(at, key)
         self._shift(at, jobs, at + 1)
         self._keys[at] = key
-        self._gates[at] = key, base, shards, 0, kind, NEVER, headline, handle, owner, ranges
-        self.changed_at[handle], table = now, Table(self, key, handle, base, shards, planned)
+        self._gates[at] = (
+            key,
+            base,
+            shards,
+            0,
+            kind,
+            NEVER,
+            headline,
+            handle,
+            owner,
+            shards,
+            per_shard,
+            ranges,
+        )
+        self.changed_at[handle], table = (
+            now,
+            Table(self, key, handle, base, Layout(shards, per_shard), planned),
+        )
         self.by_handle[handle] = table
         if shards * self.dtype.itemsize > values.SLICE_BYTES:
             self._large[key], table._shortfall = table, Shortfall(shards, self.metrics, first, planned)
@@ -134,7 +168,7 @@ class Tables:
 
     def close(self, table: "Table") -> None:
         table._settle()
-        at, handle, start = bisect.bisect_left(self.keys, table.key), table.handle, table.base
+        at, handle = bisect.bisect_left(self.keys, table.key), table.handle
         self._shift(at + 1, len(self.keys), at)
         del self.keys[at]
         self.count[handle], self.wake_at_count[handle], self.edits[handle] = 0, NEVER, 0
@@ -142,11 +176,41 @@ class Tables:
         self._large.pop(table.key, None)
         self.to_thin.discard(table.key)
         self._spare_handles.append(handle)
-        self._seen.clear(start, start + table.shards)
+        self._vacate(table)
+
+    def _vacate(self, table: "Table") -> None:
+        start = table.base
+        self._seen.clear(start, start + table.cells)
         if table.generation:
-            self._floors.clear(start, start + table.shards)
-        self._closed.append((start, start + table.shards))
+            self._floors.clear(start, start + table.cells)
+        if table.has_singles:
+            self._filled.clear(start, start + table.shards)
+        self._closed.append((start, start + table.room))
         self.free_some()
+
+    def _move(self, table: "Table", room: int) -> None:
+        base, held = self._allocate(room), table._own(self._seen).nonzero()[0]
+        self._cells.use_small_pages(base, base + room)
+        for column in self._cells, self._seen:
+            column.array[base + held] = column.array[table.base + held]
+        for column, is_used in (self._floors, table.generation), (self._filled, table.has_singles):
+            if is_used:
+                column.array[base : base + table.cells] = table._own(column)
+        self._vacate(table)
+        table.base, table.room, self.gate(table.key)["base"] = base, room, base
+        table.outdated = table.outdated._replace(start=base, end=base + room)
+
+    def too_small_for(self, rows: bytes) -> dict[int, int]:
+        """By key, the last cell that these packed rollouts need, for the tables that lack it."""
+        if not self.keys:
+            return {}
+        offered, keys = np.frombuffer(rows, self.dtype), self._keys[: len(self.keys)]
+        jobs, cells = offered["worker"], offered["shard"]  # each has its job's key in place of its worker's
+        at = keys.searchsorted(jobs).clip(max=len(keys) - 1)
+        if not len(beyond := ((cells >= self._gates["cells"][at]) & (keys[at] == jobs)).nonzero()[0]):
+            return {}
+        beyond = beyond[cells[beyond].argsort()]
+        return dict(zip(jobs[beyond].tolist(), cells[beyond].tolist(), strict=True))
 
     def free_some(self) -> None:
         """Call now and then. The kernel takes 0.1 s to free the largest table, so that goes in pieces."""
@@ -228,6 +292,7 @@ class Tables:
             self._cells.array,
             self._seen.array,
             self._floors.array,
+            self._filled.array,
             self.count,
             self.edits,
             self.changed_at,
@@ -236,7 +301,7 @@ class Tables:
         left, duplicates, conflicting = place(
             *gates, *arrays, rows, workers, teams, stamp, *wanted, self._edit, now
         )
-        if self._large:
+        if self._large and not starts_with_rollout(rows):
             offered = np.frombuffer(rows, self.dtype)  # each has its job's key in place of its worker's
             short = offered.compress(
                 _are_short(offered, max(one.planned or 0 for one in self._large.values()))
@@ -264,7 +329,7 @@ class Tables:
         outranked, places = resolve(
             cells, self.cell_dtype, duplicates, bases, [one.outdated for one in tables]
         )
-        spans = places.searchsorted([(one.base, one.base + one.shards) for one in tables]).tolist()
+        spans = places.searchsorted([(one.base, one.base + one.cells) for one in tables]).tolist()
         for table, (start, end) in zip(tables, spans, strict=True):
             if table._shortfall:
                 table._weigh(duplicates.compress(bases == table.base).view(self.cell_dtype)["row"])
@@ -301,31 +366,84 @@ class Table:
     """One job's cells. It hands out copies, since the cells may move."""
 
     __slots__ = (
+        "_extent",
         "_packed",
         "_shortfall",
         "_snapshot",
         "_summed",
         "base",
+        "cells",
         "generation",
         "handle",
         "key",
+        "layout",
         "outdated",
         "outranked",
         "planned",
+        "room",
         "shards",
         "tables",
     )
 
     def __init__(
-        self, tables: Tables, key: int, handle: int, base: int, shards: int, planned: int | None
+        self, tables: Tables, key: int, handle: int, base: int, layout: Layout, planned: int | None
     ) -> None:
-        self.tables, self.key, self.handle, self.base, self.shards = tables, key, handle, base, shards
+        self.tables, self.key, self.handle, self.base, self.layout = tables, key, handle, base, layout
+        self.shards = self.cells = self.room = shards = layout.shards  # it has room for more than are in use
         self.generation, self.planned = 0, planned
         self.outdated = Outdated({}, tables.names.get, base, base + shards)
         self.outranked = Outranked(tables.cell_dtype, min(shards, self._slice_shards))
         self._shortfall: Shortfall | None = None
         # Caches, each tagged with its `edit`.
         self._snapshot, self._summed, self._packed = _NO_SNAPSHOT, (-1, b""), _NOT_PACKED
+        self._extent: tuple[int, Extent] | None = None
+
+    @property
+    def has_singles(self) -> bool:
+        return self.cells > self.shards
+
+    def grow_to(self, cell: int) -> None:
+        """Add the ranges up to the one that has this cell. Raises `OSError` if there is no memory to map.
+
+        A large table gets room for all of them at once, so that its rollouts never have to be moved.
+        """
+        layout, tables, before = self.layout, self.tables, self.cells
+        if not before <= cell < layout.cells:
+            return
+        self._settle()
+        if (cells := layout.losses_from if cell < layout.losses_from else layout.cells) > self.room:
+            is_large = cells * tables.cell_dtype.itemsize >= SMALL_PAGES_FROM_BYTES
+            tables._move(self, layout.cells if is_large else cells)
+        self.cells = tables.gate(self.key)["cells"] = cells
+        self.outranked.widen(min(cells, self._slice_shards))
+        if self.generation:
+            floors = self._own(tables._floors)
+            floors[before:].reshape(-1, self.shards, layout.per_shard)[:] = floors[: self.shards, None]
+
+    def _counts(self) -> NDArray[np.uint32]:
+        """Of each shard's rollouts. A whole report counts as all of them."""
+        counts: NDArray[np.uint32] = self._own(self.tables._filled)[: self.shards] & (MAY_BE_SHORT - 1)
+        np.putmask(counts, self._own(self.tables._seen)[: self.shards], self.layout.per_shard)
+        return counts
+
+    @property
+    def extent(self) -> Extent:
+        if not self.has_singles:
+            return Extent(count := self.count, count, count)
+        if not self._extent or self._extent[0] != self.edit:
+            counts, per_shard = self._counts(), self.layout.per_shard
+            complete, begun = int(np.count_nonzero(counts == per_shard)), int(np.count_nonzero(counts))
+            self._extent = self.edit, Extent(complete, int(counts.sum()) / per_shard, begun)
+        return self._extent[1]
+
+    def count_full_singles(self) -> int:
+        """Of the shards that count by their single rollouts: those that surely have every score."""
+        filled, seen = (self._own(one)[: self.shards] for one in (self.tables._filled, self.tables._seen))
+        return int(np.count_nonzero((filled == self.layout.per_shard) & ~seen))
+
+    def are_complete(self) -> NDArray[np.bool_]:
+        """By shard: whether it has a whole report, or all of its rollouts."""
+        return self._counts() == self.layout.per_shard if self.has_singles else self.seen()
 
     @property
     def count(self) -> int:
@@ -351,18 +469,25 @@ class Table:
         return int(self.tables.gate(self.key)["headline"])
 
     def _own(self, column: Column) -> NDArray[Any]:
-        return column.array[self.base : self.base + self.shards]
+        return column.array[self.base : self.base + self.cells]
 
     def seen(self) -> NDArray[np.bool_]:
+        """By cell: whether it has a row."""
         return self._own(self.tables._seen).copy()
 
     def short(self, part: slice = WHOLE) -> NDArray[np.bool_]:
-        """By shard: whether it is in `part`, and its report lacks some rollout's score for some metric."""
+        """By cell: whether it is in `part`, and its row lacks some rollout's score for some metric."""
         self._settle()
-        rows = self._own(self.tables._cells).view(self.tables.cell_dtype)["row"][part]
-        short = np.zeros(self.shards, bool)
-        short[part] = _are_short(rows, self.planned)
-        short &= self._own(self.tables._seen)
+        rows = self._own(self.tables._cells).view(self.tables.cell_dtype)["row"]
+        short, seen, span = np.zeros(self.cells, bool), self._own(self.tables._seen), range(self.cells)[part]
+        whole = slice(span.start, min(span.stop, self.shards))
+        short[whole] = _are_short(rows[whole], self.planned) & seen[whole]
+        if self.has_singles:
+            per_shard = self.layout.per_shard
+            shards = (self._own(self.tables._filled)[: self.shards] >= MAY_BE_SHORT).nonzero()[0]
+            cells = (self.shards + per_shard * shards[:, None] + np.arange(per_shard)).ravel()
+            cells = cells[(cells >= span.start) & (cells < span.stop) & seen[cells]]
+            short[cells] = (rows["values"][cells, :, 2] == UNSCORED).any(axis=1)
         return short
 
     def has_short(self) -> bool:
@@ -391,7 +516,11 @@ class Table:
             self._shortfall.hold(cells.view(self.tables.cell_dtype)["row"])
 
     def has(self, shard: int) -> bool:
-        return bool(self.tables._seen.array.item(self.base + shard))
+        """Whether that shard is complete."""
+        tables, at = self.tables, self.base + shard
+        return bool(tables._seen.array.item(at)) or (
+            self.has_singles and tables._filled.array.item(at) % MAY_BE_SHORT == self.layout.per_shard
+        )
 
     def count_unstamped(self) -> int:
         stamps = self._own(self.tables._cells).view(self.tables.cell_dtype)["stamp"]
@@ -443,7 +572,7 @@ class Table:
         """Of its reports, outranked ones too."""
         workers = self.column("worker")
         if self.outranked:
-            return np.append(workers, self.outranked.within(range(self.shards))["row"]["worker"])
+            return np.append(workers, self.outranked.within(range(self.cells))["row"]["worker"])
         return workers
 
     def has_heard_from(self, workers: Iterable[str]) -> bool:
@@ -464,8 +593,10 @@ class Table:
             return
         self._settle()  # a tie goes to the first to arrive, which a replay of the log has to reproduce
         tables, cells = self.tables, _cells_of(reports)
-        rows, seen = cells.view(tables.cell_dtype)["row"], self._own(tables._seen)
-        shards = rows["shard"]
+        shards = (rows := cells.view(tables.cell_dtype)["row"])["shard"]
+        if self.layout.per_shard:
+            self.grow_to(int(shards.max(initial=0)))
+        seen = self._own(tables._seen)
         if self.generation:
             is_valid = rows["generation"] >= self._own(tables._floors)[shards]
             cells, shards = cells[is_valid], shards[is_valid]
@@ -476,6 +607,8 @@ class Table:
         seen[shards[is_new]], self._own(tables._cells)[shards[is_new]] = True, cells[is_new]
         if self._shortfall:
             self._weigh(cells[is_new].view(tables.cell_dtype)["row"])
+        if self.has_singles:
+            self._count_singles(cells.view(tables.cell_dtype)["row"], is_new)
         duplicates = cells.compress(is_duplicate)
         if len(
             duplicates := duplicates.compress(
@@ -487,30 +620,52 @@ class Table:
         tables.count[self.handle] += np.count_nonzero(is_new)
         tables.edits[self.handle], tables.changed_at[self.handle] = tables._edit, now
 
+    def _count_singles(self, offered: Rows, is_new: NDArray[np.bool_]) -> None:
+        """As `place` does."""
+        shards = (offered["shard"].astype(np.int64) - self.shards) // self.layout.per_shard
+        has_scores, filled = (shards >= 0) & (shards < self.shards), self._own(self.tables._filled)
+        np.add.at(filled, shards[has_scores & is_new], np.uint32(1))
+        filled[shards[has_scores & (offered["values"][:, :, 2] == UNSCORED).any(axis=1)]] |= MAY_BE_SHORT
+
     def _settle(self) -> None:
         """Call before reading or emptying a cell."""
         if self.handle in self.tables._with_duplicates:
             self.tables._settle()
 
-    def redo(self, shards: ShardSet, now: float) -> None:
+    def redo(self, shards: ShardSet, now: float, rollouts: ShardSet | None = None) -> None:
+        """Void all the cells of these shards, and the scores of the rollouts with these numbers."""
         tables = self.tables
         self._settle()
+        if rollouts:
+            self.grow_to(self.shards)
+        if self.has_singles:
+            shards = self._cells_in(shards, rollouts or ShardSet())
         self.outranked.before_redo(shards, self._own(tables._cells), self.outdated)
         self.generation += 1
         paint(self._own(tables._floors), shards, self.generation)
         paint(seen := self._own(tables._seen), shards, False)
         if self._shortfall:
-            self._shortfall.keep_only(seen)
+            self._shortfall.keep_only(seen[: self.shards])
+        if self.has_singles:
+            filled = self._own(tables._filled)[: self.shards]
+            filled &= MAY_BE_SHORT
+            filled += by_rollout(self.layout, seen)[0].sum(axis=1, dtype=np.uint32)
         tables._edit += 1
         tables.gate(self.key)["generation"] = self.generation
         tables.count[self.handle], tables.edits[self.handle] = np.count_nonzero(seen), tables._edit
         tables.changed_at[self.handle] = now
 
+    def _cells_in(self, shards: ShardSet, rollouts: ShardSet) -> ShardSet:
+        layout = self.layout
+        numbers = shards.edges * layout.per_shard + (0, layout.per_shard - 1)
+        ranges = (numbers + start for start in range(self.shards, self.cells, layout.rollouts))
+        return ShardSet.of_edges(np.concatenate([shards.edges, rollouts.edges + self.shards, *ranges]))
+
     def _rows(self, wanted: NDArray[np.bool_] | None = None, part: slice = WHOLE) -> Rows:
         self._settle()
         cells, seen = self._own(self.tables._cells)[part], self._own(self.tables._seen)[part]
         return np.frombuffer(
-            gather(cells, seen if wanted is None else seen & wanted[part]), self.tables.dtype
+            gather(cells, seen if wanted is None else seen & wanted[: self.cells][part]), self.tables.dtype
         )
 
     @property
@@ -532,7 +687,7 @@ class Table:
     def slices(self) -> list[slice]:
         """Its shards, in slices of about `SLICE_BYTES`."""
         step = self._slice_shards
-        return [slice(start, start + step) for start in range(0, self.shards, step)]
+        return [slice(start, start + step) for start in range(0, self.cells, step)]
 
     def row_bytes(self) -> int:
         """The mean size of its reports with their provenance, from an evenly spaced sample."""
@@ -546,7 +701,7 @@ class Table:
     def slices_to_copy(self, start: int = 0) -> list[slice]:
         """Its shards from `start` on, in slices of about `SLICE_BYTES` with their provenance."""
         step = max(values.SLICE_BYTES // self.row_bytes(), 1)
-        return [slice(at, at + step) for at in range(start, self.shards, step)]
+        return [slice(at, at + step) for at in range(start, self.cells, step)]
 
     def copy(
         self,
@@ -560,10 +715,21 @@ class Table:
         rows = self._rows(wanted, part)
         stamps = self._own(self.tables._cells).view(self.tables.cell_dtype)["stamp"][rows["shard"]]
         if with_outranked and self.outranked:
-            outranked = self.outranked.within(range(self.shards)[part])
+            outranked = self.outranked.within(range(self.cells)[part])
             rows = np.frombuffer(rows.tobytes() + outranked["row"].tobytes(), rows.dtype)
             stamps = np.append(stamps, outranked["stamp"])
         return reports_of(rows, names, stamps.tobytes())
+
+    def copy_parts(
+        self, names: Names, parts: Iterable[range], wanted: NDArray[np.bool_] | None = None
+    ) -> Reports:
+        """As `copy`, of several runs of cells."""
+        rows = np.concatenate([self._rows(wanted, slice(part.start, part.stop)) for part in parts])
+        stamps = self._own(self.tables._cells).view(self.tables.cell_dtype)["stamp"][rows["shard"]]
+        return reports_of(rows, names, stamps.tobytes())
+
+    def short_rows(self) -> Rows:
+        return self._rows(self.short())
 
     def words(self, wanted: NDArray[np.bool_], part: slice = WHOLE) -> NDArray[np.uint64]:
         """Those shards' reports without their stamps, a row of words for each."""
@@ -579,7 +745,7 @@ class Table:
         if wanted is None and self._packed[0] == self.edit:
             total.update(self._packed[1])
         else:
-            first, end = 0, self.shards
+            first, end = 0, self.cells
             if wanted is not None:  # a recovery asks for one slice at a time
                 first, end = int(wanted.argmax()), wanted.tobytes().rfind(1) + 1
             for part in self.slices():

@@ -33,7 +33,7 @@ def row_dtype(metrics: int) -> np.dtype[np.void]:
 
 
 class Reports(msgspec.Struct, frozen=True, gc=False):
-    """At most one report for each shard, in shard order."""
+    """At most one row for each cell, in order. `fold.folded` makes reports of the single rollouts."""
 
     rows: bytes = b""  # as `row_dtype(metrics)`
     names: dict[int, Source] = {}  # its rows' sources by key, and perhaps a few others
@@ -84,11 +84,12 @@ class Entry(msgspec.Struct, frozen=True, tag=1):
     owner: str | None = None
     digest: bytes = NO_REPORTS  # of the reports that it takes over from an earlier job
     task_code: dict[str, list[str]] = {}  # what the workers of those reports ran
-    taken_over: int = 0  # how many those reports are. 0 before format 4
+    taken_over: int = 0  # how many shards those make, rounded down. 0 before format 4
     asked_ms: int = 0  # by the `SharedClock`, when its caller was last known to wait. 0 before format 5
     failed: bytes = b""  # the packed `reruns.FailedShards` of its `from_job`, from format 8 on
     doubted: tuple[str, ...] = ()  # the workers whose reports were in doubt when it took them over
     checkpoints: Checkpoints = {}  # that its `from_job` left
+    arrived: float = 0  # `taken_over` unrounded, if single rollouts make it a fraction
 
     @property
     def spec(self) -> Spec:
@@ -108,11 +109,12 @@ class RedoDecision(msgspec.Struct, frozen=True, tag=2):
     workers: list[str] = []  # whose reports those were
     then: "list[RedoDecision]" = []  # decided with it. Each takes a step of its own, which has no register
     without: list[str] = []  # the workers that the request named. The job is dealt to them no more
-    kept: int | None = None  # how many reports the job has left. None before format 4
+    kept: int | float | None = None  # how many shards the job has left. None before format 4
     packed: bytes = b""  # in place of many `shards`. See `redone`
     outdates: bool = False  # the earlier reports of `without`. See `duplicates.Outdated`
     asked_ms: int = 0  # the request's
     keeps_close: bool = False  # the service asked for it in a held job, which only its team can close
+    rollouts: bytes = b""  # the numbers of the void single rollouts of other shards. See `redone.pack_ranges`
 
 
 class _WithSpec(msgspec.Struct):

@@ -13,6 +13,7 @@ from clippool.protocol.job.job import JobReplica
 from clippool.protocol.messages import Copy, Decide, Fingerprints, Prepare, Pull, Reconcile
 from clippool.protocol.placement.partitions import partition_of
 from clippool.protocol.reports import values
+from clippool.protocol.reports.singles import padded
 from clippool.protocol.reports.values import Unreadable
 from clippool.protocol.timing import FAILURE_TIMEOUT_S, TRANSFER_S_PER_SHARD
 
@@ -105,9 +106,10 @@ class Gaps:
             return 0
         table = job.table
         most = MAX_FILLED_SLICES * values.SLICE_BYTES // table.row_bytes()
-        if table.shards - table.count <= most:
+        cells = max(table.cells, 8 * len(prepare.have))
+        if cells - table.count <= most:
             return 0
-        if (lacking := int((from_bitmap(prepare.have, table.shards) > table.seen()).sum())) <= most:
+        if (lacking := int((from_bitmap(prepare.have, cells) > padded(table.seen(), cells)).sum())) <= most:
             return 0
         self._pull({job.key: (sender,)}, now, with_rows=True)
         return lacking
@@ -123,7 +125,7 @@ class Gaps:
             if self._replica.abstains >> partition_of(key) & 1 and (with_rows or not job or not job.entry):
                 continue
             have, size = (
-                (to_bitmap(job.table.seen()), job.spec.shards)
+                (to_bitmap(job.table.seen()), job.table.cells)
                 if with_rows and job and job.entry
                 else (b"", 0)
             )
@@ -145,7 +147,7 @@ class Gaps:
                 self._tell_result(sender, key)
             elif job.entry and job.step >= step + (not have):
                 have = agreeing(job.table, have, pull.hints.get(key, b"")) if job.step == step else b""
-                wanted = job.table.seen() > from_bitmap(have, job.spec.shards)
+                wanted = job.table.seen() > from_bitmap(have, job.table.cells)
                 part = slice(0, next_slice(wanted, 0, job.table.row_bytes()) or None)
                 self._out.messages.append((sender, job.copy(self._state.names, now, but=have, part=part)))
 

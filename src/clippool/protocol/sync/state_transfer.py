@@ -55,7 +55,7 @@ def donate(state: State, recover: Recover, after: int, donation: Donation, now: 
             size += sum(FAILURE_BYTES + len(one.error) + len(one.worker) for one in copy.note.failures)
             size += len(encode(copy.redos)) if copy.redos else 0
             if job.entry:
-                compared = min(part.stop, job.spec.shards) - part.start
+                compared = min(part.stop, job.table.cells) - part.start
                 size += (
                     copy.reports.size_bytes + len(job.entry.stored.packed) + COMPARED_SHARD_BYTES * compared
                 )
@@ -100,7 +100,7 @@ class Receiver:
             job = self._state.jobs.get(key)
             if job and job.entry and job.table.count and key not in self._differing:
                 recover.have[key] = to_bitmap(job.table.seen())
-                size += job.spec.shards
+                size += job.table.cells
         return recover
 
     def take(self, donation: Donation, now: float) -> None:

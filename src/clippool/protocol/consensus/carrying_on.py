@@ -1,0 +1,57 @@
+"""Puts the rows that a `from_job` takes into the new job's cells, which differ with its shards or rollouts.
+
+If the new job has more rollouts in a shard, whole reports become single rollouts, so that only the new ones
+are lacking. If it takes no single rollouts, those that there are become their folded reports.
+"""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from clippool.model.errors import Invalid
+from clippool.model.rollouts import Layout
+from clippool.model.rows import Rows
+from clippool.model.spec import Spec
+from clippool.protocol.reports.fold import folded, with_own_keys
+from clippool.protocol.reports.singles import Ranges, shards_of_cells
+from clippool.protocol.reports.unfold import sizes_of_reports, unfolded
+from clippool.protocol.reports.values import Reports
+
+
+def in_new_cells(spec: Spec, old: Spec, taken: Reports, *, adds_rollouts: bool) -> Reports:
+    """`taken` has at most one row for each of the old job's cells, in order."""
+    layout, before = Layout.of(spec), Layout.of(old)
+    if not layout.per_shard:
+        return with_own_keys(folded(old, taken))
+    whole, singles, names = taken.array, list[Rows](), taken.names
+    if before.per_shard:
+        whole, scores, losses = Ranges.of(before, taken.array)
+        for rows, start in (scores, layout.shards), (losses, layout.losses_from):
+            are_beaten = np.isin(shards_of_cells(before, rows["shard"]), whole["shard"])
+            if rows is scores and are_beaten.any():  # they go, but not the flags that they cause
+                reports = folded(old, taken).array
+                whole = reports[np.isin(reports["shard"], whole["shard"])]
+            singles.append(_moved(_kept(rows, ~are_beaten), before, spec, start))
+    if adds_rollouts and (are_smaller := (sizes := sizes_of_reports(old, whole)) < layout.per_shard).any():
+        apart = unfolded(layout, whole[are_smaller], sizes[are_smaller], names)
+        whole, names = whole[~are_smaller], names | apart.names
+        singles.append(apart.array)
+    items = np.concatenate([rows.view((np.void, rows.itemsize)) for rows in (whole, *singles)])
+    order = items.view(whole.dtype)["shard"].argsort(kind="stable")
+    return Reports(items.take(order).tobytes(), names, taken.metrics)
+
+
+def _kept(rows: Rows, stays: NDArray[np.bool_]) -> Rows:
+    """numpy copies items with no fields far faster."""
+    return rows.view((np.void, rows.itemsize)).compress(stays).view(rows.dtype)
+
+
+def _moved(rows: Rows, before: Layout, spec: Spec, start: int) -> Rows:
+    numbers, per_shard = (rows["shard"] - before.shards) % before.rollouts, Layout.of(spec).per_shard
+    shards, rollouts = np.divmod(numbers, before.per_shard)
+    if rollouts.max(initial=0) >= per_shard:
+        raise Invalid(
+            f"from_job: job {spec.from_job} has rollouts up to number {rollouts.max()} of a shard, which a "
+            f"rollouts_per_shard of {per_shard:,} would drop"
+        )
+    rows["shard"] = start + shards * per_shard + rollouts
+    return rows

@@ -1,0 +1,182 @@
+"""Single rollouts among a job's stored rows and cells. `model.rollouts` has their layout."""
+
+from bisect import bisect_left
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from clippool.model.provenance import LostDraw, Provenance, Source
+from clippool.model.report import packed
+from clippool.model.rollouts import AVERAGED, SCORED, UNSCORED, Layout
+from clippool.model.rows import Rows
+from clippool.model.shardset import ShardSet
+from clippool.model.spec import Spec
+from clippool.protocol.reports.values import CONFLICTING, Reports
+
+Ints = NDArray[np.int64]
+Flags = NDArray[np.bool_]
+
+_MARKS = frozenset({SCORED, UNSCORED, AVERAGED})
+
+
+def starts_with_rollout(rows: bytes) -> bool:
+    """Whether the first of these packed rows is a single rollout. No frame mixes them with reports."""
+    return bool(rows) and packed().unpack_from(rows)[-1] in _MARKS
+
+
+def are_rollouts(rows: Rows) -> Flags:
+    """For well-formed rows."""
+    found: Flags = rows["values"][:, 0, 2] < 0
+    return found
+
+
+def has_singles(reports: Reports, shards: int) -> bool:
+    """For rows in the order of their cells."""
+    return bool(reports.rows) and int(reports.array["shard"][-1]) >= shards
+
+
+def shards_of_cells(layout: Layout, cells: NDArray[Any]) -> Ints:
+    cells = cells.astype(np.int64)
+    if not layout.per_shard:
+        return cells
+    own = (cells - layout.shards) % layout.rollouts // layout.per_shard
+    return np.where(cells < layout.shards, cells, own)
+
+
+def spread(layout: Layout, by_shard: NDArray[Any], cells: int) -> NDArray[Any]:
+    """For each of a job's first so many cells, its shard's value."""
+    ranges = (cells - layout.shards) // layout.rollouts if cells > layout.shards else 0
+    return np.concatenate([by_shard, *[by_shard.repeat(layout.per_shard)] * ranges]) if ranges else by_shard
+
+
+def padded(by_cell: NDArray[Any], cells: int) -> NDArray[Any]:
+    """With zeros for the cells that another replica's table has, and this one's has yet to get."""
+    return np.pad(by_cell, (0, cells - len(by_cell))) if len(by_cell) < cells else by_cell
+
+
+def by_rollout(layout: Layout, by_cell: NDArray[Any]) -> NDArray[Any]:
+    """A view, by range, shard and rollout, of the ranges after the first."""
+    if len(by_cell) <= layout.shards:
+        return by_cell[:0].reshape(0, layout.shards, layout.per_shard)
+    return by_cell[layout.shards :].reshape(-1, layout.shards, layout.per_shard)
+
+
+def seen_in(layout: Layout, bitmaps: list[bytes], by_all: bool = False) -> Flags:
+    """By cell: whether any of these replicas has a row, or all have. Ranges that none has are left out."""
+    bits = [np.unpackbits(np.frombuffer(one, np.uint8)).view(bool) for one in bitmaps]
+    ends = layout.shards, layout.losses_from, layout.cells
+    cells = next(end for end in ends if not any(one[end:].any() for one in bits))
+    seen: Flags = (np.logical_and if by_all else np.logical_or).reduce(
+        [padded(one, cells)[:cells] for one in bits]
+    )
+    return seen
+
+
+def are_complete(layout: Layout, seen: Flags) -> Flags:
+    """By shard: whether it has a whole report, or all of its rollouts."""
+    complete: Flags = seen[: layout.shards]
+    return complete | by_rollout(layout, seen)[0].all(axis=1) if len(seen) > layout.shards else complete
+
+
+def are_partial(layout: Layout, seen: Flags) -> Flags:
+    """By shard: whether it has only some of its rollouts, and no whole report."""
+    partial: Flags = by_rollout(layout, seen)[:1].any(axis=(0, 2)) & ~are_complete(layout, seen)
+    return partial
+
+
+def seen_of(layout: Layout, cells: NDArray[Any]) -> Flags:
+    seen = np.zeros(layout.cells, bool)
+    seen[cells] = True
+    return seen
+
+
+def partial_shards(spec: Spec, reports: Reports) -> ShardSet:
+    if not has_singles(reports, spec.shards):
+        return ShardSet()
+    layout = Layout.of(spec)
+    return ShardSet.of_sorted(are_partial(layout, seen_of(layout, reports.array["shard"])).nonzero()[0])
+
+
+def arrived_in(layout: Layout, seen: Flags) -> float:
+    """As `tables.Extent.arrived`, for a table with single rollouts."""
+    counts = np.where(seen[: layout.shards], layout.per_shard, by_rollout(layout, seen)[0].sum(axis=1))
+    return int(counts.sum()) / layout.per_shard
+
+
+def sizes_of(spec: Spec, are_known: Flags) -> Ints:
+    """Each shard's rollouts: those of the plan, or else all up to the last one that anything is known of."""
+    if spec.planned_rollouts:
+        return np.full(len(are_known), spec.planned_rollouts)
+    sizes: Ints = are_known.shape[1] - are_known[:, ::-1].argmax(axis=1)
+    return sizes
+
+
+class Tally(NamedTuple):
+    """The shards that count by their single rollouts, with `n` and `unscored` as their folds would have."""
+
+    shards: Ints
+    n: NDArray[np.float64]
+    unscored: Ints
+
+
+def tally(spec: Spec, seen: Flags, short: Rows, first: int) -> Tally:
+    """`short` has at least the rollouts that lack a score, and `first` is the column of the first metric."""
+    layout, metrics = Layout.of(spec), len(spec.metrics or ()) or 1
+    known = by_rollout(layout, seen)
+    n = np.repeat(known[0].sum(axis=1, dtype=np.float64)[:, None], metrics, axis=1)
+    short = short[(short["shard"] >= layout.shards) & (short["shard"] < layout.losses_from)]
+    at, columns = (short["values"][:, :, 2] == UNSCORED).nonzero()
+    np.subtract.at(n, (shards_of_cells(layout, short["shard"][at]), columns), 1)
+    shards = (n.any(axis=1) & ~seen[: layout.shards]).nonzero()[0]
+    sizes = sizes_of(spec, known[0] if spec.planned_rollouts else np.logical_or.reduce(known))[shards]
+    return Tally(shards, n[shards], sizes - n[shards, first].astype(np.int64))
+
+
+class Ranges(NamedTuple):
+    """Stored rows, by the range that their cells are in."""
+
+    whole: Rows
+    scores: Rows
+    losses: Rows
+
+    @classmethod
+    def of(cls, layout: Layout, rows: Rows, first: int = 0, end: int | None = None) -> "Ranges":
+        """Views of those that bear on the rollouts with these numbers. `rows` is in the order of cells."""
+        cells, parts = rows["shard"], layout.parts(first, layout.rollouts if end is None else end)
+        return cls(*(rows[bisect_left(cells, one.start) : bisect_left(cells, one.stop)] for one in parts))
+
+
+class Losses(NamedTuple):
+    by_number: dict[int, tuple[LostDraw, ...]]  # of the rollouts that have any, in order
+    are_told: Flags  # for each row of scores: whether its lost draws were reported, even if as none
+    are_implied: Flags  # or else its attempt shows that it is a rerun
+
+
+def losses_of(spec: Spec, ranges: Ranges, names: dict[int, Source], keys: list[int], places: Ints) -> Losses:
+    """A rollout's own list of lost draws is believed. Without one, the last that was pending applies.
+
+    `keys` are the distinct sources of `ranges.scores`, and `places` has each row's place among them. As with
+    reports, a `seeded` job with no task loses nothing by a rerun, unless the scores differ.
+    """
+    layout, rows = Layout.of(spec), ranges.scores
+    numbers, is_exempt = rows["shard"].astype(np.int64) - layout.shards, spec.seeded and not spec.task
+    lists = [None if isinstance(one, str) else one.lost for one in map(names.__getitem__, keys)]
+    if is_exempt:
+        lists = [None if one else one for one in lists]
+    lengths = np.array([-1 if one is None else len(one) for one in lists], np.int64).take(places)
+    are_told, at = lengths >= 0, (lengths > 0).nonzero()[0]
+    found = dict(zip(numbers[at].tolist(), (lists[one] or () for one in places[at].tolist()), strict=True))
+    if len(ranges.losses) and not is_exempt:
+        pending = ranges.losses["shard"].astype(np.int64) - layout.losses_from
+        applies = ~np.isin(pending, numbers[are_told])
+        sources = map(names.__getitem__, ranges.losses["worker"][applies].tolist())
+        for number, source in zip(pending[applies].tolist(), sources, strict=True):
+            found[number] = (isinstance(source, Provenance) and source.lost) or ()
+        are_told = are_told | np.isin(numbers, pending)
+    are_implied = ~are_told & (rows["attempt"] % CONFLICTING > 0)
+    if spec.seeded:
+        are_implied &= rows["attempt"] >= CONFLICTING
+    for number in numbers[are_implied].tolist():
+        found[number] = (LostDraw(number % layout.per_shard, "retried"),)
+    return Losses(dict(sorted(found.items())), are_told, are_implied)

@@ -1,0 +1,234 @@
+"""Saves single rollouts, and reads them back, from any reducer.
+
+The reducer that receives a rollout checks it against its job's spec, and packs it for its cell. From there on
+it goes the way of a report.
+"""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Sequence
+from functools import lru_cache, partial
+from typing import NamedTuple
+
+from clippool.model import limits
+from clippool.model.errors import ClippoolError, Invalid
+from clippool.model.provenance import LostDraw, Provenance, Source, stamped
+from clippool.model.report import Receipt, Refusal, RefusalCode
+from clippool.model.rollouts import (
+    CountedRollout,
+    CountedRollouts,
+    Layout,
+    Packer,
+    ReportedRollout,
+    why_no_single_rollouts,
+)
+from clippool.model.spec import check_job_id, key_of
+from clippool.model.tokens import Caller, may_report, why_not_theirs
+from clippool.protocol.ingest.validation import NO_SUCH_JOB
+from clippool.protocol.reports import values
+from clippool.protocol.reports.listing import Listing, listing_of
+from clippool.protocol.reports.values import Closed, Entry, Reports
+from clippool.reducer.ingest import Ingest
+from clippool.reducer.jobs import Jobs, check_shard, format_of, id_of, owner_of
+from clippool.reducer.looking import failed_in, look_at_rollouts, reports_in
+from clippool.reducer.ports import Ports
+from clippool.reducer.quorum import Quorum
+from clippool.reducer.tasks import resolve
+from clippool.reducer.wide import MAX_JOBS
+
+MAX_PACKERS = 30_000
+KEEP_READ_S = 3.0  # for a closed job's next page
+
+Why = tuple[RefusalCode, str]
+
+
+class _Target(NamedTuple):
+    """What packing needs of a job."""
+
+    accepted: tuple[int, int]  # tells it from another job that had its id
+    packer: Packer
+    metrics: tuple[str, ...]
+
+
+class Rollouts:
+    def __init__(self, jobs: Jobs, ingest: Ingest, quorum: Quorum, ports: Ports) -> None:
+        self._jobs, self._ingest, self._quorum, self._offload = jobs, ingest, quorum, ports.offload
+        self._targets: dict[int, _Target] = {}
+        self._last_read: dict[bytes, tuple[Reports, asyncio.TimerHandle]] = {}  # by digest. At most one
+
+    # Saving
+
+    async def save(
+        self, rollouts: Sequence[ReportedRollout], caller: Caller | None = None, assigned: bool = False
+    ) -> Receipt:
+        """Each is on a quorum, unless it is refused. With no `caller`, they are a scheduler's."""
+        self._ingest.check_room()
+        refused, conflicting, waits = list[Refusal](), list[int](), list[asyncio.Future[None]]()
+        targets: dict[str, _Target | Why] = {}
+
+        def done(
+            indexes: Sequence[int], wait: asyncio.Future[None], some: list[Refusal], differ: list[int]
+        ) -> None:
+            refused.extend(Refusal(indexes[one.index], one.code, one.detail) for one in some)
+            conflicting.extend(map(indexes.__getitem__, differ))
+            resolve(wait)
+
+        for start in range(0, len(rollouts), MAX_JOBS):
+            if start:
+                await asyncio.sleep(0)
+            part = rollouts[start : start + MAX_JOBS]
+            await self._add_targets(targets, sorted({one.job for one in part} - targets.keys()), caller)
+            for metrics, packed in _packed(part, start, targets, caller, refused).items():
+                indexes, rows, sources = zip(*packed, strict=True)
+                waits.append(asyncio.get_running_loop().create_future())
+                answer = partial(done, indexes, waits[-1])
+                self._ingest.submit_rollouts(list(sources), b"".join(rows), metrics, answer, assigned)
+        for wait in waits:
+            await wait
+        refused.sort(key=lambda one: one.index)
+        return Receipt(len(rollouts) - len(refused), refused, sorted(conflicting))
+
+    async def _add_targets(
+        self, targets: dict[str, _Target | Why], ids: list[str], caller: Caller | None
+    ) -> None:
+        async def look_up(job_id: str) -> None:
+            try:
+                found = await self._jobs.with_key(key_of(check_job_id(job_id)))
+                targets[job_id] = self._target(job_id, found, caller)
+            except ClippoolError as error:
+                targets[job_id] = "invalid" if isinstance(error, Invalid) else "unavailable", str(error)
+
+        for job_id in ids:
+            if job_id.isascii() and (known := self._jobs.known(key_of(job_id))):
+                targets[job_id] = self._target(job_id, known, caller)
+        if unknown := [job_id for job_id in ids if job_id not in targets]:
+            await asyncio.gather(*map(look_up, unknown))
+
+    def _target(self, job_id: str, job: Entry | Closed | None, caller: Caller | None) -> _Target | Why:
+        if caller and caller.grant and caller.grant.job != job_id:
+            return "not_assigned", caller.grant.why_not
+        if not job or id_of(job) != job_id:
+            return "unknown_job", NO_SUCH_JOB
+        if caller and not may_report(caller.team, owner_of(job)):
+            return "not_assigned", why_not_theirs(job_id)
+        key, accepted = key_of(job_id), (job.accepted_ms, job.nonce)
+        if (target := self._targets.get(key)) and target.accepted == accepted:
+            return target
+        if why := why_no_single_rollouts(job.spec, format_of(job)):
+            return "invalid", why
+        if len(self._targets) >= MAX_PACKERS:
+            self._targets.clear()
+        target = self._targets[key] = _Target(accepted, Packer(key, job.spec), job.spec.metric_names)
+        return target
+
+    # Reading
+
+    async def page(
+        self, job_id: str, start: int = 0, limit: int = limits.MAX_PAGE_ROLLOUTS
+    ) -> CountedRollouts:
+        """The counted rollouts among the `limit` planned ones from the number `start` on."""
+        planned = (await self._layout(job_id)).rollouts
+        if (end := min(start + limit, planned)) <= start:
+            return CountedRollouts([])
+        return CountedRollouts(await self._counted(job_id, start, end), end if end < planned else None)
+
+    async def of_shard(self, job_id: str, shard: int) -> list[CountedRollout]:
+        """Empty for a job that takes no single rollouts."""
+        check_shard(spec := (await self._jobs.find(job_id)).spec, shard)
+        per_shard = Layout.of(spec).per_shard
+        return await self._counted(job_id, shard * per_shard, (shard + 1) * per_shard) if per_shard else []
+
+    async def _counted(self, job_id: str, first: int, end: int) -> list[CountedRollout]:
+        listing = await self.listing(job_id, first, end)
+        return await self._offload(listing.counted) if len(listing.rows) > MAX_JOBS else listing.counted()
+
+    async def listing(self, job_id: str, first: int = 0, end: int | None = None) -> Listing:
+        """The counted rollouts with these numbers, or all, as columns. The job may be open or closed."""
+        planned, found = (await self._layout(job_id)).rollouts, await self._jobs.find(job_id)
+        key, end = key_of(job_id), planned if end is None else min(end, planned)
+        if isinstance(found, Entry):
+            is_part = end - first <= limits.MAX_PAGE_ROLLOUTS and not why_no_single_rollouts(
+                found.spec, format_of(found)
+            )
+            states = await (
+                look_at_rollouts(self._quorum, key, first, end)
+                if is_part
+                else self._jobs.look(key, "reports")
+            )
+            if isinstance(states, Closed):
+                found = states
+            else:
+                reports, failed = reports_in(states), failed_in(found, states)
+        if isinstance(found, Closed):
+            reports, failed = await self._stored(found), found.failed
+        work = partial(listing_of, found.spec, reports, failed, first, end)
+        return await self._offload(work) if end - first > MAX_JOBS else work()
+
+    async def _layout(self, job_id: str) -> Layout:
+        if why := why_no_single_rollouts(spec := (await self._jobs.find(job_id)).spec):
+            raise Invalid(why)
+        return Layout.of(spec)
+
+    async def _stored(self, closed: Closed) -> Reports:
+        """The last large job to be read is kept for a moment, so that all its pages take one read."""
+        self._jobs.check_kept(closed)
+        last = self._last_read.get(closed.digest)
+        reports = last[0] if last else await self._jobs.stored(closed)
+        if reports.size_bytes > values.SLICE_BYTES:
+            for _, timer in self._last_read.values():
+                timer.cancel()
+            self._last_read.clear()
+            timer = asyncio.get_running_loop().call_later(KEEP_READ_S, self._last_read.clear)
+            self._last_read[closed.digest] = reports, timer
+        return reports
+
+
+def _packed(
+    rollouts: Sequence[ReportedRollout],
+    start: int,
+    targets: dict[str, _Target | Why],
+    caller: Caller | None,
+    refused: list[Refusal],
+) -> dict[tuple[str, ...], list[tuple[int, bytes, Source]]]:
+    """By their jobs' metrics: each one's index, row and source. The others are added to `refused`."""
+    packed: dict[tuple[str, ...], list[tuple[int, bytes, Source]]] = defaultdict(list)
+    grant = caller.grant if caller else None
+    for index, one in enumerate(rollouts, start):
+        if not isinstance(target := targets[one.job], _Target):
+            refused.append(Refusal(index, *target))
+        elif grant and not grant.covers(key_of(one.job), one.shard):
+            refused.append(Refusal(index, "not_assigned", grant.why_not))
+        else:
+            try:
+                row = target.packer.pack(one)
+            except Invalid as error:
+                refused.append(Refusal(index, "invalid", str(error)))
+            else:
+                packed[target.metrics].append((index, row, _source(one, caller)))
+    return packed
+
+
+def _source(one: ReportedRollout, caller: Caller | None) -> Source:
+    """Pending losses are nobody's, so that no worker's redo hides them."""
+    lost = one.lost and tuple(LostDraw(one.rollout, draw.cause, draw.age_s) for draw in one.lost)
+    if one.is_pending:
+        return Provenance("", lost=lost)
+    worker, team, token, dealt_to = one.worker, one.team, one.token, one.dealt_to
+    if caller:
+        worker, team, token, dealt_to = (
+            caller.grant.worker if caller.grant else worker,
+            None,
+            caller.stamp,
+            None,
+        )
+    if not (lost or one.uri or dealt_to):
+        return _shared_source(worker, team, token, lost is not None)
+    teams = () if team is None else (team,)
+    return Provenance(worker, (), token, lost, teams=teams, uri=one.uri, dealt_to=dealt_to)
+
+
+@lru_cache(maxsize=65_536)
+def _shared_source(worker: str, team: str | None, token: str, lost_none: bool) -> Source:
+    if team is None and not lost_none:
+        return stamped(worker, token)
+    return Provenance(worker, (), token, () if lost_none else None, teams=() if team is None else (team,))
