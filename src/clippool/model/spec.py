@@ -11,6 +11,7 @@ from msgspec import Meta
 
 from clippool.model import limits
 from clippool.model.errors import Invalid
+from clippool.model.named_limits import MAX_JOB_LIMITS, MAX_RUNNING, LimitName
 from clippool.model.ranges import Ranges, ids_in
 from clippool.model.sharing import Teams
 from clippool.model.stop import Goal
@@ -119,6 +120,8 @@ class _Fields(msgspec.Struct, frozen=True, omit_defaults=True):
     score_on_error: float | dict[Name, float] | None = None
     cleanup_s: Seconds | None = None  # between asking an attempt to stop and killing it
     shared_with: Teams | None = None  # the other teams that may read the job
+    max_running: Annotated[int, Meta(ge=1, le=MAX_RUNNING)] | None = None  # rollouts at once
+    limits: Annotated[tuple[LimitName, ...], Meta(min_length=1, max_length=MAX_JOB_LIMITS)] | None = None
     top_ups: int = 0  # the service counts the times that a `from_job` has added rollouts to its shards
 
 

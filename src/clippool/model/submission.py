@@ -17,7 +17,7 @@ from clippool.model.stop import Goal
 # These fields define what a report measures, so a job must share them with its `from_job`.
 SHARED_WITH_FROM_JOB = ("task", "task_version", "params", "seed", "metrics")
 DECLARED_SCORES = ("score_on_timeout", "score_on_error")
-_WORKER_FIELDS = (*DECLARED_SCORES, "rollout_timeout_s", "cleanup_s")
+_WORKER_FIELDS = (*DECLARED_SCORES, "rollout_timeout_s", "cleanup_s", "max_running", "limits")
 _ROLLOUT_FIELDS = ("rollouts_per_shard", "max_rollouts_per_shard")
 
 
@@ -125,7 +125,7 @@ def _meaning(spec: Spec, field: str) -> object:
         return msgspec.structs.replace(value, baseline_scores=None, baseline_doubted=())
     if field == "without_shards":
         return shard_set(value or [], spec.shards, field)
-    return set(value or ()) if field == "without_workers" else value
+    return set(value or ()) if field in ("without_workers", "limits") else value
 
 
 def _with_booleans_apart(value: Any) -> Any:

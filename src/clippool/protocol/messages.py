@@ -432,6 +432,12 @@ class Extension(Message, tag=29):
     body: bytes
 
 
+class Letters(Message, tag=220):
+    """From one reducer's parts of schedulers to another's. Format 8."""
+
+    frame: bytes
+
+
 class Done(Message, tag=30):
     generation: int = 0  # for `AddNote`: the job's
 
@@ -485,7 +491,7 @@ Sent = (
     Append | Ack | AddNote | Prepare | Promise | Accept | Accepted | Reject | Decide | Submit | Busy
     | ReadJob | JobState | Watch | Fetch | Fetched | Find | Found | Copy | Fingerprints | Reconcile | Pull
     | Recover | Donation | Heartbeat | GetMap | Map | Extension | Done | Nothing | Forward | Working
-    | WithBlob | GetPiece | Piece | Fenced | Coming
+    | WithBlob | GetPiece | Piece | Fenced | Coming | Letters
 )  # fmt: skip
 
 encode = msgspec.msgpack.Encoder().encode
