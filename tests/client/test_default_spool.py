@@ -41,7 +41,7 @@ async def main():
     os._exit(0)
 asyncio.run(main())
 """
-NO_WAIT = "from clippool.client import process; process.CHILDS_WAIT_S = 0"
+NO_WAIT = "from clippool.client.api import process; process.CHILDS_WAIT_S = 0"
 PROGRAMS = {
     "killed": (KILLED, "", 2),
     "closed in vain": (ALONE + "client.close(0)", "", 2),

@@ -20,7 +20,7 @@ from clippool.protocol.messages import Append, Copy, Vote
 from clippool.protocol.reports.values import Reports
 from clippool.protocol.reports.wellformed import malformed, why_malformed
 from clippool.protocol.sync.replay import replay
-from clippool.server.reports import check_records
+from clippool.server.packed import check_records
 from clippool.wire.stream import Records
 from tests.protocol.cluster import KEY, NAMES, A, Cluster, entry_of, first_map
 

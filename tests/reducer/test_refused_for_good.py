@@ -174,5 +174,5 @@ def test_a_resend_of_the_counted_report_is_not_conflicting_by_a_replica_that_is_
 
 
 def test_a_503_lists_the_saved_reports_that_conflict():
-    answer = reports._answer(Receipt(1, [Refusal(0, "unavailable", "")], [1]))
+    answer = reports.answer_with(Receipt(1, [Refusal(0, "unavailable", "")], [1]))
     assert (answer.status, json.loads(answer.body)["conflicting"]) == (503, [1])

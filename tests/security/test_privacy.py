@@ -192,3 +192,14 @@ def test_shares_hold_for_archived_jobs_after_a_restart(lab, tokens, red, tmp_pat
     lab.wait_healthy()
     eventually(lambda: lab.statuses(tokens["blue"]) == {200})
     assert [reads(lab, tokens["blue"], job) for job in jobs] == [False, True, True, False]
+
+
+def test_only_its_own_team_sends_a_jobs_rollouts_and_each_names_its_token(lab, tokens, red):
+    job = red.submit(new_id(), **SPEC, rollouts_per_shard=2)
+    one = {"job": job.id, "shard": 0, "rollout": 0, "scores": 1}
+    for guess in one, one | {"rollout": 99}:
+        assert_problem(lab.call(tokens["blue"], "POST", "/v1/rollouts", guess), 422, "not_assigned")
+    with pytest.raises(clippool.Undelivered, match="not_assigned"), lab.client(tokens["blue"]) as blue:
+        blue.reporter().report_rollout(**one)
+    assert lab.call(tokens["crimson"], "POST", "/v1/rollouts", one | {"rollout": 1}).status == 200
+    assert [(each.rollout, each.token) for each in job.rollouts()] == [(1, "crimson")]

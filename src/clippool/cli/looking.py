@@ -1,6 +1,7 @@
 """The verbs that look without changing anything: peek, wanted, explain and jobs."""
 
 import json
+import re
 from contextlib import suppress
 from typing import Annotated, Any
 
@@ -14,6 +15,7 @@ from clippool.model import limits
 from clippool.model.errors import Forbidden
 from clippool.model.job import JobPage
 from clippool.model.report import CountedReport, Measure
+from clippool.model.rollouts import CountedRollout
 from clippool.model.views import Peek, Provisional
 
 
@@ -85,12 +87,14 @@ def wanted(
 
 def explain(
     job_id: JobId,
-    shard: Annotated[int, typer.Argument(metavar="SHARD", min=0, help="The shard's id.")],
+    shard: Annotated[str, typer.Argument(metavar="SHARD", help="The shard's id, or its task's name.")],
+    by_name: Annotated[bool, typer.Option("--name", help="SHARD is a name, though it is a number.")] = False,
     as_json: AsJson = False,
 ) -> None:
-    """Say what became of one shard."""
+    """Say what became of one shard, and show its rollouts."""
+    is_id = re.fullmatch(r"[0-9]{1,9}", shard) and not by_name
     with clippool.Client() as client:
-        explanation = client.job(job_id).explain(shard)
+        explanation = client.job(job_id).explain(int(shard) if is_id else shard)
     if as_json:
         render.print_json(explanation)
         return
@@ -111,7 +115,23 @@ def explain(
         first, *rest = failure.error.splitlines() or [""]
         on = f" on {failure.worker}" if failure.worker else ""
         fields += [("failed", f"attempt {failure.attempt}{on}: {first}"), *(("", line) for line in rest)]
+    for one in explanation.running:
+        what = "the whole shard" if one.rollout is None else f"rollout {one.rollout}"
+        fields.append(("running", f"{what} on {one.worker} for {_duration(one.seconds)}"))
     render.print_fields(f"{explanation.job} shard {explanation.shard}: {explanation.state}", fields)
+    if explanation.rollouts:
+        print()
+        header = "ROLLOUT", "SCORES", "SECONDS", "WORKER", "NOTE", "URI"
+        render.print_table(header, map(_rollout_row, explanation.rollouts))
+
+
+def _rollout_row(one: CountedRollout) -> tuple[object, ...]:
+    named = one.scores if isinstance(one.scores, dict) else {"": one.scores}
+    scores = ", ".join(f"{name} {score:.6g}".lstrip() for name, score in named.items() if score is not None)
+    notes = [f"redrawn ({one.lost[0].cause})"] if one.lost else []
+    notes += ["conflicting"] * one.conflicting + ["averaged"] * one.averaged
+    seconds = "-" if one.seconds is None else f"{one.seconds:,.1f}"
+    return one.rollout, scores or "none", seconds, one.worker or "-", ", ".join(notes) or "-", one.uri or "-"
 
 
 def _values(one: Measure | CountedReport) -> str:

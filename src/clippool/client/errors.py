@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from functools import cached_property
 from http import HTTPStatus
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
 
@@ -34,6 +34,7 @@ class Unsaved(NamedTuple):
     """A report that the service did not save. `code` is a refusal's code, or "unsent".
 
     `metrics` has each metric's (estimate, precision, n). The first also fills the fields of those names.
+    A single rollout has its `rollout` and `scores`, and an `n` of 1. Its `estimate` and `precision` are NaN.
     """
 
     job: str
@@ -47,9 +48,15 @@ class Unsaved(NamedTuple):
     unscored: int = 0
     generation: int = 0
     metrics: dict[str, tuple[float, ...]] | None = None
+    rollout: int | None = None
+    scores: Any = None
+
+    @property
+    def place(self) -> str:
+        return f"{self.job} shard {self.shard}" + ("" if self.rollout is None else f" rollout {self.rollout}")
 
     def __str__(self) -> str:
-        return f"{self.job} shard {self.shard} ({self.code}: {self.detail})"
+        return f"{self.place} ({self.code}: {self.detail})"
 
 
 class Undelivered(ClippoolError):

@@ -1,7 +1,8 @@
 """Packed reports as the client queues and sends them: `model.report.packed`, with their metrics' names.
 
 A record is a packed report, and then its encoded `Provenance`, if it has one. That is padded to one of a few
-sizes, so that the records of a batch are all alike in size.
+sizes, so that the records of a batch are all alike in size. A single rollout's record is the same, but
+begins as `wire.rollouts.packed_outcome`. Both begin with the job's key, shard, attempt and generation.
 """
 
 import struct
@@ -11,8 +12,12 @@ from typing import NamedTuple, TypeVar
 
 import msgspec
 
+from clippool.client.names import job_name
 from clippool.model.provenance import Provenance
 from clippool.model.report import PACKED, packed
+from clippool.model.rollouts import ReportedRollout
+from clippool.wire.rollouts import unpack
+from clippool.wire.stream import Records, Rollouts
 
 T = TypeVar("T")
 
@@ -20,7 +25,7 @@ Metrics = tuple[str, ...]  # sorted, or empty for the one unnamed metric
 
 _PLAIN = packed(1)
 _IDS_BYTES = 16  # job, shard and attempt lead both layouts
-_METRIC_BYTES = 24
+_METRIC_BYTES, _SCORE_BYTES = 24, 8
 _HEAD_BYTES = _PLAIN.size - _METRIC_BYTES
 _MIN_PROVENANCE_BYTES = 256
 _END = b"\1"  # of a provenance, before the zeros that pad it
@@ -36,10 +41,12 @@ class Source(NamedTuple):
     unscored_of: str = ""  # as in `wire.stream.Records`
     are_moved: bool = False  # the same. In a spool, only the name of a file of refused reports has it
     provenance_bytes: int = 0  # at the end of each record
+    are_rollouts: bool = False
 
     @property
     def record_bytes(self) -> int:
-        return _HEAD_BYTES + _METRIC_BYTES * (len(self.metrics) or 1) + self.provenance_bytes
+        each = _SCORE_BYTES if self.are_rollouts else _METRIC_BYTES
+        return _HEAD_BYTES + each * (len(self.metrics) or 1) + self.provenance_bytes
 
 
 def record_bytes(metrics: Metrics) -> int:
@@ -47,14 +54,18 @@ def record_bytes(metrics: Metrics) -> int:
     return Source("", metrics).record_bytes
 
 
+def padded(provenance: Provenance) -> bytes:
+    encoded = msgspec.msgpack.encode(provenance) + _END
+    return encoded.ljust(max(1 << (len(encoded) - 1).bit_length(), _MIN_PROVENANCE_BYTES), b"\0")
+
+
 def with_provenance(records: bytes, source: Source, provenance: Provenance | None) -> tuple[bytes, Source]:
     """Records that have none, each with this provenance."""
     if provenance is None:
         return records, source
-    encoded = msgspec.msgpack.encode(provenance) + _END
-    padded = encoded.ljust(max(1 << (len(encoded) - 1).bit_length(), _MIN_PROVENANCE_BYTES), b"\0")
-    joined = b"".join([record + padded for record in each_record(records, source)])
-    return joined, source._replace(provenance_bytes=len(padded))
+    tail = padded(provenance)
+    joined = b"".join([record + tail for record in each_record(records, source)])
+    return joined, source._replace(provenance_bytes=len(tail))
 
 
 def without_provenance(records: bytes, source: Source) -> bytes:
@@ -66,6 +77,16 @@ def without_provenance(records: bytes, source: Source) -> bytes:
 def provenances_in(records: bytes, source: Source) -> list[Provenance]:
     padded = (record[-source.provenance_bytes :] for record in each_record(records, source))
     return [_decode_provenance(one.rpartition(_END)[0]) for one in padded]
+
+
+def message_of(records: bytes, source: Source) -> Records:
+    worker = provenances_in(records, source) if source.provenance_bytes else source.worker
+    kind, rows = Rollouts if source.are_rollouts else Records, without_provenance(records, source)
+    return kind(0, worker, rows, source.metrics, source.unscored_of, source.are_moved)
+
+
+def rollouts_in(records: bytes, source: Source) -> list[ReportedRollout]:
+    return unpack(message_of(records, source), job_name)
 
 
 def pick(records: bytes, source: Source, indexes: Iterable[int]) -> bytes:
@@ -109,7 +130,7 @@ def by_job(records: bytes, source: Source) -> dict[int, bytearray]:
 
 def readdressed(records: bytes, source: Source, key: int | None, generation: int | None) -> bytes:
     """The same reports for another job, or of another generation. None leaves each its own."""
-    layout = struct.Struct(f"{packed(len(source.metrics) or 1).format}{source.provenance_bytes}s")
+    layout = struct.Struct(f"<QIII{source.record_bytes - _IDS_BYTES - 4}s")
     return b"".join(
         layout.pack(key or job, shard, attempt, own if generation is None else generation, *rest)
         for job, shard, attempt, own, *rest in layout.iter_unpack(records)

@@ -26,7 +26,7 @@ from clippool.reducer.jobs import owner_of
 from clippool.reducer.listing import page_json
 from clippool.reducer.process import Reducer
 from clippool.reducer.sharing import SharedReads
-from clippool.server import rendering
+from clippool.server import rendering, rollout_reads
 from clippool.server.access import Access
 from clippool.server.auth import REPORTERS
 from clippool.server.bodies import Body, LargeBody, Turns
@@ -216,8 +216,19 @@ def routes(reducer: Reducer, reading: JobReader, access: Access) -> list[Route]:
     async def explain(request: Request) -> Response:
         if not re.fullmatch(r"[0-9]{1,9}", shard := request.params["shard"]):
             raise Invalid(f"shard must be a shard's id, not {shard[:40]!r}")
+        return await explained(request, int(shard))
+
+    async def explain_task(request: Request) -> Response:
+        names = (await jobs.find(job_id := request.params["id"])).spec.shard_names or []
+        if (name := request.query.get("name", "")) not in names:
+            why = f"no task named {name[:200]!r}" if names else "no shard_names, so give the shard's id"
+            raise Invalid(f"job {job_id} has {why}")
+        return await explained(request, names.index(name))
+
+    async def explained(request: Request, shard: int) -> Response:
         async with await turn_for(request):
-            return Response(to_json(await reading.explain(request.params["id"], int(shard))))
+            explanation = await reading.explain(request.params["id"], shard)
+            return Response(to_json(await rollout_reads.with_rollouts(reducer, explanation)))
 
     async def page(request: Request) -> Response:
         return Response(await page_json(await access.page(request.caller, _search(request))))
@@ -240,6 +251,8 @@ def routes(reducer: Reducer, reading: JobReader, access: Access) -> list[Route]:
         ),
         Route("GET", "/v1/jobs/{id}/doubted", ("read", "submit"), doubted),
         Route("GET", "/v1/jobs/{id}/shards/{shard}", ("read", "submit"), explain, bulky=True),
+        Route("GET", "/v1/jobs/{id}/shards", ("read", "submit"), explain_task, bulky=True, query=("name",)),
+        *rollout_reads.routes(reducer, reading),
         Route("GET", "/v1/jobs", "read", page, bulky=True, query=_FILTERS),
         *access.routes(),
     ]

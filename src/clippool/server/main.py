@@ -36,7 +36,9 @@ from clippool.server import (
     jobs,
     metrics,
     openapi,
+    packed,
     reports,
+    rollouts,
     supervised,
     workers,
 )
@@ -97,7 +99,9 @@ def _on_loop_error(_loop: asyncio.AbstractEventLoop, context: dict[str, Any]) ->
 def _router(reducer: Reducer, settings: ReducerSettings) -> Router:
     router, scheduled = Router(Auth(settings.tokens, secret=settings.secret)), ScheduledJobs(reducer)
     access = Access(reducer)
-    router.add(reports.routes(reducer, settings.secret))
+    router.add(
+        [*reports.routes(reducer, settings.secret), *rollouts.routes(reducer), *packed.routes(reducer)]
+    )
     router.add(jobs.routes(reducer, JobReader(reducer, scheduled.fleet), access))
     router.add(job_tokens.routes(reducer, settings.secret))
     router.add(health.routes(reducer, Path(settings.data_dir).parent, router))

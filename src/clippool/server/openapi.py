@@ -17,14 +17,26 @@ from clippool.model.grants import JobTokens, TokenRequests
 from clippool.model.job import Job, JobPage, Status
 from clippool.model.report import CountedReports, Receipt
 from clippool.model.result import Redone
+from clippool.model.rollouts import CountedRollouts
 from clippool.model.shardset import ShardSet
 from clippool.model.sharing import Shared
 from clippool.model.spec import JOB_ID
 from clippool.model.submission import SpecRequest
-from clippool.model.views import Close, DoubtedWorkers, Explanation, FailedAttempt, Noted, Peek, Redo, Wanted
+from clippool.model.views import (
+    Close,
+    DoubtedWorkers,
+    Explanation,
+    FailedAttempt,
+    Noted,
+    Peek,
+    Redo,
+    Wanted,
+    WantedRollouts,
+)
 from clippool.server.auth import any_of
 from clippool.server.health import Health
 from clippool.server.reports import Batch, Report, Unsaved
+from clippool.server.rollouts import RolloutBatch, RolloutRequest
 from clippool.server.routing import Problem, Request, Response, Route, Router
 from clippool.wire.work import Assignment, Mailbox, Order, Take, Tell, WorkerInfo
 
@@ -37,7 +49,7 @@ class Operation(NamedTuple):
     name: str
     summary: str
     answers: Mapping[int, Any]
-    body: Any = None
+    body: Any = None  # a tuple if it has several forms
     errors: Mapping[int, str] = {}
 
 
@@ -74,6 +86,24 @@ OPERATIONS = {
     "GET /v1/jobs/{id}/shards/{shard}": Operation(
         "explainShard", "Say what became of one shard", {200: Explanation}, errors=_NO_JOB
     ),
+    "GET /v1/jobs/{id}/shards": Operation(
+        "explainTask", "Say what became of the shard with this name", {200: Explanation}, errors=_NO_JOB
+    ),
+    "GET /v1/jobs/{id}/rollouts": Operation(
+        "getRollouts",
+        "Read a page of the rollouts of a job, open or closed",
+        {200: CountedRollouts},
+        errors=_NO_JOB | {410: "The rollouts have expired"},
+    ),
+    "GET /v1/jobs/{id}/rollouts/packed": Operation(
+        "getPackedRollouts",
+        "For the SDK: read a page of rollouts as packed rows",
+        {200: "application/msgpack"},
+        errors=_NO_JOB | {410: "The rollouts have expired"},
+    ),
+    "GET /v1/jobs/{id}/rollouts/wanted": Operation(
+        "getWantedRollouts", "Say which rollouts are still to run", {200: WantedRollouts}, errors=_NO_JOB
+    ),
     "POST /v1/jobs/{id}/failures": Operation(
         "reportFailure", "Record why an attempt gave no report", {202: Noted}, FailedAttempt, _NO_JOB
     ),
@@ -107,6 +137,12 @@ OPERATIONS = {
         "Save reports of any jobs; a bad one is refused alone",
         {200: Receipt, 503: Unsaved},
         Batch[Report],
+    ),
+    "POST /v1/rollouts": Operation(
+        "saveRollouts",
+        "Save one rollout, or a batch of any jobs' in which a bad one is refused alone",
+        {200: Receipt, 422: Unsaved, 503: Unsaved},
+        (RolloutRequest, RolloutBatch),
     ),
     "POST /v1/records": Operation(
         "saveRecords", "For the SDK: save packed reports", {200: "application/msgpack"}, "application/msgpack"
@@ -158,6 +194,7 @@ _PARAMETERS: dict[str, Json] = {
     "start": {"type": "integer", "minimum": 0, "description": "The `next` of the last answer."},
     "generation": {"type": "integer", "minimum": 0, "description": "The `generation` of the last answer."},
     "failed_by": {"type": "integer", "minimum": 0, "description": "The `failed_by` of the last answer."},
+    "size": {"type": "integer", "minimum": 1, "maximum": limits.MAX_PAGE_ROLLOUTS},
     "count": {"type": "integer", "minimum": 1, "maximum": limits.MAX_WANTED_SHARDS},
     "label": {"type": "array", "items": {"type": "string"}, "description": "NAME=VALUE. All must match."},
     "status": {"enum": list(get_args(Status))},
@@ -189,6 +226,8 @@ def _schema_of_ours(kind: type) -> Json:
 def _content(kind: Any, schemas: dict[Any, Json]) -> Json:
     if isinstance(kind, str):
         return {kind: {"schema": {"type": "string"}}}
+    if isinstance(kind, tuple):
+        return {"application/json": {"schema": {"anyOf": [schemas[one] for one in kind]}}}
     return {
         "application/problem+json" if kind in (Problem, Unsaved) else "application/json": {
             "schema": schemas[kind]
@@ -235,7 +274,8 @@ def _describe(route: Route, operation: Operation, schemas: dict[Any, Json]) -> J
 def document(served: Iterable[Route]) -> Json:
     """Raises `KeyError` for a route that `OPERATIONS` lacks."""
     used = (kind for one in OPERATIONS.values() for kind in (one.body, *one.answers.values(), Problem))
-    kinds = list(dict.fromkeys(kind for kind in used if kind and not isinstance(kind, str)))
+    forms = (form for kind in used for form in (kind if isinstance(kind, tuple) else [kind]))
+    kinds = list(dict.fromkeys(kind for kind in forms if kind and not isinstance(kind, str)))
     references, components = msgspec.json.schema_components(
         kinds, schema_hook=_schema_of_ours, ref_template="#/components/schemas/{name}"
     )

@@ -27,7 +27,7 @@ from clippool.server.routing import Response, Router
 MAX_HEAD_BYTES, MAX_FIELDS = 2048, 64
 CHECK_EVERY_S = 5  # for a connection that is idle, or stuck in a request
 
-_HEAD = re.compile(rb"POST (/v1/reports|/v1/records) HTTP/1\.1((?:\r\n[A-Za-z0-9-]+:[ -~]*)+)")
+_HEAD = re.compile(rb"POST (/v1/reports|/v1/records|/v1/rollouts) HTTP/1\.1((?:\r\n[A-Za-z0-9-]+:[ -~]*)+)")
 _NOT_PLAIN = {
     "transfer-encoding",
     "content-encoding",

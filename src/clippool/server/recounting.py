@@ -19,6 +19,7 @@ from clippool.model.spec import Spec
 from clippool.model.takeover import are_taken_over
 from clippool.model.tokens import Caller
 from clippool.protocol.ingest.validation import NO_SUCH_JOB
+from clippool.protocol.reports.values import Closed, Entry
 from clippool.reducer.ingest import NEEDS_UPGRADE
 from clippool.reducer.process import Reducer
 from clippool.server import screening
@@ -36,14 +37,15 @@ async def save_recounted(reducer: Reducer, records: Records, caller: Caller, ass
     )
     barred = await screening.refusals(reducer.jobs, caller, rows)
     keys = np.unique(np.delete(rows["job"], list(barred))).tolist() if records.needs_specs else []
-    specs = await asyncio.gather(*(_spec_or_refusal(reducer, key) for key in keys))
+    jobs = await asyncio.gather(*(job_or_refusal(reducer, key) for key in keys))
     n = dict(zip(records.metrics, rows["values"][:, :, 2].T, strict=False))
     refused = dict(barred)
-    for key, spec in zip(keys, specs, strict=True):
+    for key, job in zip(keys, jobs, strict=True):
         own = (rows["job"] == np.uint64(key)).nonzero()[0]
-        if not isinstance(spec, Spec):  # if they went on, the job might be found in time to save them wrongly
-            refused |= dict.fromkeys(own.tolist(), spec)
+        if isinstance(job, tuple):  # if they went on, the job might be found in time to save them wrongly
+            refused |= dict.fromkeys(own.tolist(), job)
             continue
+        spec = job.spec
         for index in () if isinstance(records.worker, str) else own.tolist():
             if index % SOURCES_AT_ONCE == SOURCES_AT_ONCE - 1:
                 await asyncio.sleep(0)
@@ -107,9 +109,9 @@ def _for_job(source: Source, metrics: tuple[str, ...], spec: Spec) -> Source:
     return fitted(source, spec.shards)
 
 
-async def _spec_or_refusal(reducer: Reducer, key: int) -> Spec | tuple[RefusalCode, str]:
+async def job_or_refusal(reducer: Reducer, key: int) -> Entry | Closed | tuple[RefusalCode, str]:
     try:
         found = await reducer.jobs.with_key(key)
     except ClippoolError as error:
         return "unavailable", str(error)
-    return found.spec if found else ("unknown_job", NO_SUCH_JOB)
+    return found or ("unknown_job", NO_SUCH_JOB)

@@ -1,4 +1,4 @@
-"""Reports over HTTP, as JSON or packed. A bad report is refused alone."""
+"""Reports over HTTP, as JSON. A bad report is refused alone."""
 
 import json
 import math
@@ -6,6 +6,7 @@ import struct
 from collections import defaultdict
 from collections.abc import Callable
 from functools import partial
+from http import HTTPStatus
 from typing import Annotated, Any, Generic, TypeVar
 
 import msgspec
@@ -27,7 +28,7 @@ from clippool.server.auth import REPORTERS
 from clippool.server.offload import work_on
 from clippool.server.recounting import save_recounted
 from clippool.server.routing import Problem, Request, Response, Route
-from clippool.wire.stream import Records, Saved, encode
+from clippool.wire.stream import Records, Saved
 
 R = TypeVar("R")
 # Packed reports, by the names of their metrics and whether they have a good ticket; then by index.
@@ -69,7 +70,7 @@ class Report(msgspec.Struct, gc=False, kw_only=True):
 
 
 class Unsaved(Problem):
-    """The 503 of a batch of which some reports are `unavailable`. The others are settled."""
+    """The 503 of a batch of which some reports are `unavailable`, or the 422 of a refused lone rollout."""
 
     saved: int = 0
     refused: list[Refusal] = msgspec.field(default_factory=list)
@@ -89,27 +90,12 @@ def check_count(reports: int) -> None:
         raise TooLarge(f"reports: a batch may have {limits.MAX_BATCH_REPORTS}, and this one has {reports}")
 
 
-def check_packed(worker: str | list[Provenance], rows: bytes, row_bytes: int) -> None:
-    count, spare_bytes = divmod(len(rows), row_bytes)
-    check_count(count)
-    if spare_bytes:
-        raise Invalid(f"rows must be a whole number of {row_bytes}-byte reports")
-    if not isinstance(worker, str):
-        if len(worker) != count:
-            raise Invalid("worker must be a name, or a provenance for each report")
-    elif len(worker) > limits.MAX_WORKER_CHARS:
-        raise Invalid(f"worker may have {limits.MAX_WORKER_CHARS} characters")
-
-
-def check_records(records: Records) -> None:
-    names = records.metrics
-    if names and (len(names) > limits.MAX_METRICS or list(names) != sorted(set(names))):
-        raise Invalid(f"metrics must be up to {limits.MAX_METRICS} different names, sorted")
-    if not all(0 < len(name) <= limits.MAX_NAME_CHARS for name in names):
-        raise Invalid(f"a metric's name must have 1 to {limits.MAX_NAME_CHARS} characters")
-    if records.unscored_of and records.unscored_of not in names:
-        raise Invalid("unscored_of must be one of the metrics")
-    check_packed(records.worker, records.rows, packed(len(names) or 1).size)
+def lenient_json(body: bytes) -> Any:
+    """This parser takes NaN and Infinity, which many encoders write, so they cost only their own report."""
+    try:
+        return json.loads(body)
+    except (ValueError, RecursionError) as error:
+        raise Malformed(f"the body is not valid JSON: {error}") from None
 
 
 def _decode(body: bytes) -> Batch[Any]:
@@ -118,8 +104,9 @@ def _decode(body: bytes) -> Batch[Any]:
         return _decode_flawless(body)
     except (ValueError, msgspec.DecodeError, RecursionError):
         pass
-    try:  # this parser takes NaN and Infinity, which many encoders write, so they cost only their own report
-        batch = msgspec.convert(json.loads(body), Batch[Any])
+    given = lenient_json(body)
+    try:
+        batch = msgspec.convert(given, Batch[Any])
         batch.worker.encode()
     except msgspec.ValidationError as error:
         raise Invalid(str(error)) from None
@@ -213,14 +200,18 @@ def _sorted_out(batch: Batch[Any], secret: str) -> tuple[list[Refusal], Alike, d
     return refused, alike, provenances
 
 
-def _answer(receipt: Receipt) -> Response:
-    """Answers 503 if any report is `unavailable`, so that a simple client does not take that as final."""
+def answer_with(receipt: Receipt, is_alone: bool = False) -> Response:
+    """Answers 503 if any report is `unavailable`, so that a simple client does not take that as final.
+
+    A lone rollout gets 422 if it is refused, so that `curl --fail` notices. A late one is no error.
+    """
     for refusal in receipt.refused:
-        if refusal.code == "unavailable":
-            document = Unsaved("about:blank", "Service Unavailable", 503, refusal.code, refusal.detail)
+        if (may_retry := refusal.code == "unavailable") or (is_alone and refusal.code != "closed"):
+            status = 503 if may_retry else 422
+            document = Unsaved("about:blank", HTTPStatus(status).phrase, status, refusal.code, refusal.detail)
             document.saved, document.refused = receipt.saved, receipt.refused
             document.conflicting = receipt.conflicting
-            return Response(to_json(document), 503, "application/problem+json", retry_after_s=1)
+            return Response(to_json(document), status, "application/problem+json", 1 if may_retry else None)
     return Response(to_json(receipt))
 
 
@@ -228,7 +219,7 @@ def submit_plain(ingest: Ingest, body: bytes, caller: Caller, respond: Callable[
     """Submit the usual batch without starting a task. Returns False, having done nothing, for others."""
 
     def done(refused: list[Refusal], conflicting: list[int]) -> None:
-        respond(_answer(Receipt(len(batch.reports) - len(refused), refused, conflicting)))
+        respond(answer_with(Receipt(len(batch.reports) - len(refused), refused, conflicting)))
 
     try:
         batch = _decode_flawless(body)
@@ -250,7 +241,7 @@ def routes(reducer: Reducer, secret: str) -> list[Route]:
         plain = await work_on(request.body, partial(_pack_plain, batch.reports))
         if plain and screening.passes(reducer.jobs, request.caller, plain):
             await lobby.confirm(request.presence, [((), plain)])
-            return _answer(await ingest.save(source, plain, (), team=team))
+            return answer_with(await ingest.save(source, plain, (), team=team))
         refused, alike, provenances = await work_on(request.body, partial(_sorted_out, batch, secret))
         kinds = {kind: b"".join(rows.values()) for kind, rows in alike.items()}
         await lobby.confirm(request.presence, ((metrics, rows) for (metrics, _), rows in kinds.items()))
@@ -273,19 +264,6 @@ def routes(reducer: Reducer, secret: str) -> list[Route]:
             refused += (Refusal(indexes[one.index], one.code, one.detail) for one in receipt.refused)
             conflicting += map(indexes.__getitem__, receipt.conflicting)
         refused.sort(key=lambda refusal: refusal.index)
-        return _answer(Receipt(len(batch.reports) - len(refused), refused, sorted(conflicting)))
+        return answer_with(Receipt(len(batch.reports) - len(refused), refused, sorted(conflicting)))
 
-    async def save_records(request: Request) -> Response:
-        try:
-            records = msgspec.msgpack.decode(request.body, type=Records)
-        except (ValueError, RecursionError) as error:
-            raise Malformed(f"the body is not a Records message: {error}") from None
-        check_records(records)
-        await lobby.confirm(request.presence, [(records.metrics, records.rows)])
-        saved = await save_recounted(reducer, records, request.caller)
-        return Response(encode(saved), content_type="application/msgpack")
-
-    return [
-        Route("POST", "/v1/reports", REPORTERS, save),
-        Route("POST", "/v1/records", REPORTERS, save_records),
-    ]
+    return [Route("POST", "/v1/reports", REPORTERS, save)]

@@ -20,10 +20,9 @@ from clippool.server.auth import REPORTERS
 from clippool.server.bodies import SLICE_BYTES, Body, slices
 from clippool.server.calls import no_room
 from clippool.server.descriptors import Room
+from clippool.server.packed import check_records, save_records
 from clippool.server.polling import READ_BYTES, Poller
 from clippool.server.presence import OnStream
-from clippool.server.recounting import save_recounted
-from clippool.server.reports import check_records
 from clippool.server.routing import Response, Router, problem
 from clippool.wire.frames import LENGTH, Framed
 from clippool.wire.stream import (
@@ -187,7 +186,7 @@ class Stream(Framed):
                         and not screening.passes(self._reducer.jobs, caller, request.rows, request.metrics)
                     )
                 ):
-                    self._start_call("POST", self._save_recounted, request, caller, len(frame))
+                    self._start_call("POST", self._save_with_specs, request, caller, len(frame))
                     return
                 source, done = caller.source(request.worker), partial(self._saved, request.id)
                 self._reducer.ingest.submit(source, request.rows, request.metrics, done, False, team)
@@ -213,10 +212,10 @@ class Stream(Framed):
         self._calls.add(task := asyncio.create_task(serve(*arguments)))
         task.add_done_callback(self._calls.discard)
 
-    async def _save_recounted(self, records: Records, caller: Caller, size: int) -> None:
+    async def _save_with_specs(self, records: Records, caller: Caller, size: int) -> None:
         try:
             with self._router.calls.holding(caller, size):
-                self.send_frame(encode(await save_recounted(self._reducer, records, caller)))
+                self.send_frame(encode(await save_records(self._reducer, records, caller)))
         except ClippoolError as error:
             self._answer(records.id, problem(error))
 

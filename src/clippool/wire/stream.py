@@ -48,6 +48,17 @@ class Records(msgspec.Struct, array_like=True, tag=6, gc=False):
         return bool(self.unscored_of) or self.are_moved or not isinstance(self.worker, str)
 
 
+class Rollouts(Records, tag=7):
+    """Single rollouts, packed as `wire.rollouts.packed_outcome`. Nodes before 0.10 hang up at one.
+
+    Of a row's provenance, only the worker, `uri` and lost draws are read.
+    """
+
+    @property
+    def needs_specs(self) -> bool:
+        return True
+
+
 NONCE_HEADER = "Clippool-Nonce"  # carries `Call.nonce` over plain HTTP
 ANY_ANSWER = b"HTTP/1."  # begins with this, which a node may send before it acts
 
@@ -84,7 +95,7 @@ class Answer(msgspec.Struct, array_like=True, tag=5, gc=False):
 
 
 encode = msgspec.msgpack.Encoder().encode
-decode_request = msgspec.msgpack.Decoder(Records | Call | Ping).decode
+decode_request = msgspec.msgpack.Decoder(Records | Rollouts | Call | Ping).decode
 decode_answer = msgspec.msgpack.Decoder(Saved | Answer).decode
 PROMPT = encode(Saved(-1, []))  # answers no request, so every SDK ignores it
 

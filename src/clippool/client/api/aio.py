@@ -5,7 +5,6 @@ import logging
 import math
 import os
 import time
-import uuid
 from collections import OrderedDict
 from collections.abc import AsyncIterator, Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
@@ -15,6 +14,7 @@ from numbers import Real
 from typing import TYPE_CHECKING, Any, Literal
 from urllib.parse import urlencode
 
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from clippool import program
@@ -31,7 +31,7 @@ from clippool.client.api.arguments import (
 )
 from clippool.client.api.submits import check_is_open
 from clippool.client.api.tables import ReportList
-from clippool.client.api.wanted import FIRST_POLL_S, MAX_POLL_S, Batch
+from clippool.client.api.wanted import FIRST_POLL_S, MAX_POLL_S, Batch, RolloutBatch
 from clippool.client.errors import StillRunning, body_of, raise_together
 from clippool.client.names import job_key, plain
 from clippool.client.records import Metrics, rows_of_records
@@ -39,7 +39,7 @@ from clippool.client.reporting import children
 from clippool.client.reporting.blocks import AsyncClosesOnExit
 from clippool.client.reporting.outbox import Outbox
 from clippool.client.reporting.reporter import AsyncReporter, worker_name
-from clippool.client.reporting.sender import OnRecords, Sender
+from clippool.client.reporting.sender import OnRecords, OnRollouts, Sender
 from clippool.client.spool import leftovers
 from clippool.client.spool.default_spool import ReporterLog
 from clippool.client.spool.locks import HAS_LOCKS
@@ -58,11 +58,13 @@ from clippool.model.no_result import Cancelled, Incomplete
 from clippool.model.report import CountedReports, Refusal
 from clippool.model.result import Redone, Result
 from clippool.model.sharing import Shared
-from clippool.model.views import Close, DoubtedWorkers, Explanation, Peek, Redo, Wanted
+from clippool.model.views import Close, DoubtedWorkers, Explanation, Peek, Redo, Wanted, WantedRollouts
+from clippool.wire.rollouts import PackedPage
 from clippool.wire.stream import Answer, Call, Ping
 
 if TYPE_CHECKING:
     from clippool.analysis.compare import Comparison
+    from clippool.client.api.rollout_table import RolloutTable
 
 DEFAULT_TIMEOUT_S = 30.0
 LAST_ANSWER_S = 2  # how long past a wait's end its answer may come
@@ -158,7 +160,7 @@ class AsyncClient(AsyncClosesOnExit):
         if spec.get("from_job") is not None:
             inherited = inherited_from(await self.job(spec["from_job"]).status(), spec)
             spec = inherited | spec
-        call = _call("PUT", handle._path, to_json(spec), uuid.uuid4().hex[:16])
+        call = _call("PUT", handle._path, to_json(spec), os.urandom(8).hex())
         answer = await self._ask(Request(call, self._deadline(timeout)))
         body = body_of(answer)
         if answer.status != HTTPStatus.CREATED and not exist_ok:
@@ -236,7 +238,7 @@ class AsyncClient(AsyncClosesOnExit):
 
     async def _rule(self, verb: str, worker: str) -> None:
         """The nonce keeps a try that was held up on some node from undoing a later call."""
-        call = _call("POST", f"/v1/workers/{verb}", to_json({"worker": worker}), uuid.uuid4().hex)
+        call = _call("POST", f"/v1/workers/{verb}", to_json({"worker": worker}), os.urandom(16).hex())
         body_of(await self._ask(Request(call, self._deadline(None))))
 
     def reporter(
@@ -247,6 +249,7 @@ class AsyncClient(AsyncClosesOnExit):
         wait_for_job_s: float | None = None,
         on_receipt: OnReceipt | None = None,
         on_records: OnRecords | None = None,
+        on_rollouts: OnRollouts | None = None,
     ) -> AsyncReporter:
         """A reporter that sends as `worker`, by default the host's name and the process id.
 
@@ -255,9 +258,9 @@ class AsyncClient(AsyncClosesOnExit):
         A report to an unknown job is sent again for `wait_for_job_s`, by default half of `timeout`.
         `on_records(records, metrics, refused)` gets reports once they are saved or refused for good, packed
         as `report_records` takes them, with the refusals that index them. `on_receipt(rows, refused)` is the
-        same for the rows of `report_rows`.
+        same for the rows of `report_rows`. Single rollouts go only to `on_rollouts(rollouts, refused)`.
         """
-        sender = self._new_sender(worker, spool, wait_for_job_s, on_receipt, on_records)
+        sender = self._new_sender(worker, spool, wait_for_job_s, on_receipt, on_records, on_rollouts)
         if sender.outbox.pending:
             sender.send_next()
         return AsyncReporter(sender)
@@ -269,6 +272,7 @@ class AsyncClient(AsyncClosesOnExit):
         wait_for_job_s: float | None,
         on_receipt: OnReceipt | None,
         on_records: OnRecords | None,
+        on_rollouts: OnRollouts | None = None,
         *,
         identity: Identity | None = None,
     ) -> Sender:
@@ -282,6 +286,7 @@ class AsyncClient(AsyncClosesOnExit):
             _as_rows(on_receipt) if on_receipt else on_records,
             self.timeout,
             self.timeout / 2 if wait_for_job_s is None else wait_for_job_s,
+            on_rollouts,
         )
         # A driver may have a reporter for each worker, and rerun one's failed shard on another.
         self._next_attempts.update(sender.failures.next_attempts)
@@ -410,7 +415,7 @@ class AsyncJobHandle:
     async def make_void(self, shards: Shards = (), workers: Iterable[str] = ()) -> Redone:
         """As `redo`, but it also returns which shards those are."""
         # The id lets the service tell this call's resends from another redo.
-        redo = Redo(as_ranges("shards", shards), as_names("workers", workers), uuid.uuid4().hex)
+        redo = Redo(as_ranges("shards", shards), as_names("workers", workers), os.urandom(16).hex())
         return from_json(
             body_of(await self._client.call("POST", f"{self._path}/redo", to_json(redo))), Redone
         )
@@ -449,9 +454,27 @@ class AsyncJobHandle:
                     return
                 await asyncio.sleep(poll_s := min(1.5 * poll_s, MAX_POLL_S))
 
-    async def explain(self, shard: int) -> Explanation:
-        """Why that shard counted, was clipped, or is missing."""
-        target = f"{self._path}/shards/{as_id('shard', shard)}"
+    async def wanted_rollouts(self, shards: Iterable[int] | None = None) -> RolloutBatch:
+        """The rollouts that the job still lacks, so that a resumed run repeats none. A closed job lacks none.
+
+        With `shards`, such as a batch of `wanted`, it has only theirs, in that order.
+        """
+        answer = await self._client.call("GET", f"{self._path}/rollouts/wanted")
+        wanted = from_json(body_of(answer), WantedRollouts)
+        numbers: Iterable[int] = wanted.rollouts
+        if shards is not None:
+            firsts = [as_id("shards", shard) * wanted.per_shard for shard in shards]
+            numbers = (
+                n for first in firsts for n in range(first, first + wanted.per_shard) if n in wanted.rollouts
+            )
+        return RolloutBatch((divmod(number, wanted.per_shard) for number in numbers), wanted.generation)
+
+    async def explain(self, shard: int | str) -> Explanation:
+        """Why a shard counted, was clipped, or is missing, with its rollouts. Text is its task's name."""
+        which = (
+            f"?{urlencode({'name': plain(shard)})}" if isinstance(shard, str) else f"/{as_id('shard', shard)}"
+        )
+        target = f"{self._path}/shards{which}"
         return from_json(body_of(await self._client.call("GET", target)), Explanation)
 
     async def share(self, *teams: str) -> list[str]:
@@ -495,3 +518,13 @@ class AsyncJobHandle:
         """The reports that a closed job counted."""
         answer = await self._client.call("GET", f"{self._path}/reports")
         return ReportList(from_json(body_of(answer), CountedReports).reports)
+
+    async def rollouts(self) -> "RolloutTable":
+        """The job's rollouts. A running job's include all that were saved before this call. Loads numpy."""
+        from clippool.client.api.rollout_table import RolloutTable
+
+        spec, pages = (await self.status()).spec, list[PackedPage]()
+        while (start := pages[-1].next if pages else 0) is not None:
+            answer = await self._client.call("GET", f"{self._path}/rollouts/packed?start={start}")
+            pages.append(msgpack.decode(body_of(answer), type=PackedPage))
+        return RolloutTable(spec, pages)

@@ -32,7 +32,7 @@ clients: "WeakValueDictionary[int, ClientInProcess]" = WeakValueDictionary()
 reporters: "dict[int, ReporterInProcess]" = {}  # open ones, which must outlive the caller's last reference
 _by_number: "WeakValueDictionary[int, ReporterInProcess]" = WeakValueDictionary()  # inherited ones too
 
-_has_exit_hook = _is_stuck = False
+_has_exit_hook = _has_finalizer = _is_stuck = False
 
 
 def _disconnect(client: AsyncClient, pid: int, loop: Any) -> None:
@@ -172,14 +172,16 @@ def is_exiting() -> bool:
 
 
 def flush_at_exit() -> None:
-    global _has_exit_hook
-    if not _has_exit_hook:
+    global _has_exit_hook, _has_finalizer
+    _has_exit_hook = True
+    # A process that has not loaded `multiprocessing` is no child of it, and `at_exit` looks again.
+    if not _has_finalizer and "multiprocessing" in sys.modules:
         # Unlike atexit, this also runs when a multiprocessing child ends. Below 0, it follows the children.
         from multiprocessing.util import Finalize, register_after_fork
 
         Finalize(None, _at_exit, exitpriority=-1)
         register_after_fork(_at_exit, _renew_exit_hook)
-        _has_exit_hook = True
+        _has_finalizer = True
 
 
 def _renew_exit_hook(_: object) -> None:
@@ -256,8 +258,9 @@ children.counterpart = _counterparts_sender
 
 
 def _forget_parent() -> None:
-    global _lock, _has_exit_hook, _is_stuck
-    _lock, _has_exit_hook, _is_stuck = threading.RLock(), False, False
+    global _lock, _has_exit_hook, _has_finalizer, _is_stuck
+    _lock = threading.RLock()
+    _has_exit_hook = _has_finalizer = _is_stuck = False
     for reporter in reporters.values():
         keep_untouched(reporter._started)
         reporter._started = None

@@ -15,11 +15,11 @@ from clippool.client.api.aio import DEFAULT_TIMEOUT_S, AsyncJobHandle, OnReceipt
 from clippool.client.api.arguments import Moment, Shards
 from clippool.client.api.sync_reporter import Reporter
 from clippool.client.api.tables import ReportList
-from clippool.client.api.wanted import Batch
+from clippool.client.api.wanted import Batch, RolloutBatch
 from clippool.client.background import Stuck
 from clippool.client.errors import raise_together
 from clippool.client.reporting.blocks import ClosesOnExit
-from clippool.client.reporting.sender import OnRecords
+from clippool.client.reporting.sender import OnRecords, OnRollouts
 from clippool.client.transport.address import Access
 from clippool.model import limits
 from clippool.model.cluster import ClusterView
@@ -31,6 +31,7 @@ from clippool.wire.stream import Answer
 
 if TYPE_CHECKING:
     from clippool.analysis.compare import Comparison
+    from clippool.client.api.rollout_table import RolloutTable
 
 T = TypeVar("T")
 
@@ -116,11 +117,12 @@ class Client(process.ClientInProcess, ClosesOnExit):
         wait_for_job_s: float | None = None,
         on_receipt: OnReceipt | None = None,
         on_records: OnRecords | None = None,
+        on_rollouts: OnRollouts | None = None,
     ) -> "Reporter":
         spool = (
             spool if spool is None or spool is False else Path(spool).absolute()
         )  # a child may work elsewhere
-        return Reporter(self, worker, spool, wait_for_job_s, on_receipt, on_records)
+        return Reporter(self, worker, spool, wait_for_job_s, on_receipt, on_records, on_rollouts)
 
     def close(self, timeout: float | None = None) -> None:
         client = self._start()
@@ -183,7 +185,10 @@ class JobHandle:
         while batch := self._client._run(next_batch()):
             yield batch
 
-    def explain(self, shard: int) -> Explanation:
+    def wanted_rollouts(self, shards: Iterable[int] | None = None) -> RolloutBatch:
+        return self._run(self._handle().wanted_rollouts(shards))
+
+    def explain(self, shard: int | str) -> Explanation:
         return self._run(self._handle().explain(shard))
 
     def share(self, *teams: str) -> list[str]:
@@ -206,3 +211,6 @@ class JobHandle:
 
     def reports(self) -> ReportList:
         return self._client._run(self._handle().reports())
+
+    def rollouts(self) -> "RolloutTable":
+        return self._run(self._handle().rollouts())

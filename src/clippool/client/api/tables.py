@@ -1,6 +1,7 @@
 """A job's counted reports, as a list that can also be a table."""
 
 import math
+from importlib import import_module
 from typing import Any
 
 from clippool.model.errors import ClippoolError
@@ -16,10 +17,7 @@ class ReportList(list[CountedReport]):
 
         No spread is a precision of inf, since pandas would make NaN of None, and that means no score.
         """
-        try:
-            import pandas
-        except ImportError:
-            raise ClippoolError("to_pandas needs pandas: pip install pandas") from None
+        pandas = library("pandas", "to_pandas")
         columns = {name: [getattr(report, name) for report in self] for name in _COLUMNS}
         for metric in dict.fromkeys(name for report in self for name in report.metrics or ()):
             measures = [(report.metrics or {}).get(metric, _NO_SCORE) for report in self]
@@ -29,3 +27,10 @@ class ReportList(list[CountedReport]):
             if name.rpartition(".")[2] == "precision":
                 column[:] = [math.inf if value is None else value for value in column]
         return pandas.DataFrame(columns)
+
+
+def library(name: str, user: str) -> Any:
+    try:
+        return import_module(name)
+    except ImportError:
+        raise ClippoolError(f"{user} needs {name}: pip install {name}") from None

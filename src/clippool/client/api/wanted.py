@@ -1,4 +1,4 @@
-"""What `job.wanted()` yields."""
+"""What `job.wanted()` yields, and `job.wanted_rollouts()` returns."""
 
 from collections.abc import Iterable
 
@@ -14,3 +14,11 @@ class Batch(list[int]):
     def __init__(self, shards: Iterable[int], generation: int, avoid: Iterable[str] = ()) -> None:
         super().__init__(shards)
         self.generation, self.avoid = generation, frozenset(avoid)
+
+
+class RolloutBatch(list[tuple[int, int]]):
+    """Rollouts to run, each as (shard, rollout). After a redo, their reports must carry this `generation`."""
+
+    def __init__(self, rollouts: Iterable[tuple[int, int]], generation: int) -> None:
+        super().__init__(rollouts)
+        self.generation = generation

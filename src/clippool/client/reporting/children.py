@@ -15,10 +15,11 @@ import os
 import time
 from collections.abc import Callable, Iterator
 from contextlib import suppress
-from dataclasses import dataclass, field
 from functools import partial
 from io import FileIO
 from pathlib import Path
+
+import msgspec
 
 from clippool import program
 from clippool.client.background import background, keep_untouched
@@ -96,8 +97,7 @@ class _Log:
                 del self.reporters[number]
 
 
-@dataclass(eq=False)
-class ChildsReporter:
+class ChildsReporter(msgspec.Struct, eq=False):
     """What this process has done about one reporter of a descendant."""
 
     file: _Log
@@ -105,10 +105,10 @@ class ChildsReporter:
     saved: int = 0  # as far as the counterpart has been told
     noted: int = 0  # how many of the account's refusals have been looked at
     # Refusals that are yet to be raised here, each with its place among the account's, if it has one.
-    refused: dict[tuple[Source, bytes], tuple[float, Unsaved]] = field(default_factory=dict)
+    refused: dict[tuple[Source, bytes], tuple[float, Unsaved]] = {}
     # Reports of a living child whose copies have had an answer here, and whether that was "saved".
-    copied: dict[tuple[Source, bytes], bool] = field(default_factory=dict)
-    requests: dict[Source, tuple[Channel, Request]] = field(default_factory=dict)
+    copied: dict[tuple[Source, bytes], bool] = {}
+    requests: dict[Source, tuple[Channel, Request]] = {}
     failures: Failures | None = None
     error: ClippoolError | None = None  # why the last try failed
     is_given_up: bool = False  # this and the next hold until the child reports more

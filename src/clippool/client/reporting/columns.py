@@ -16,7 +16,7 @@ def _floats(name: str, values: ArrayLike | None, none_is: float = np.nan) -> NDA
     return floats(name, values, none_is, "biufOSU")
 
 
-def _ids(name: str, values: ArrayLike, most: int) -> NDArray[Any]:
+def ids_in(name: str, values: ArrayLike, most: int) -> NDArray[Any]:
     array = _floats(name, values)
     bad = ~((array >= 0) & (array <= most) & (array == np.floor(array)))
     if bad.any():
@@ -36,29 +36,43 @@ def pack_columns(
     generation: ArrayLike,
     least_attempts: Mapping[tuple[int, int], int],
 ) -> bytes:
-    ids = _ids("shards", shards, limits.MAX_SHARDS - 1)
+    rows = with_ids(report_dtype(1), key, shards, attempts, generation, least_attempts)
+    values = rows["values"][:, 0]
+    fill(values[:, 0], "estimates", _floats("estimates", estimates))
+    fill(values[:, 1], "precisions", _floats("precisions", precisions, none_is=np.inf))
+    fill(values[:, 2], "ns", _floats("ns", ns))
+    fill(rows["unscored"], "unscored", ids_in("unscored", unscored, limits.MAX_UNSCORED))
+    return rows.tobytes()
+
+
+def with_ids(
+    layout: np.dtype[np.void],
+    key: int,
+    shards: ArrayLike,
+    attempts: ArrayLike,
+    generation: ArrayLike,
+    least_attempts: Mapping[tuple[int, int], int],
+) -> Rows:
+    """A row for each of `shards`, with the fields that reports and single rollouts share."""
+    ids = ids_in("shards", shards, limits.MAX_SHARDS - 1)
     if np.asarray(shards).dtype == bool:  # it would pass for shards 0 and 1
         raise Invalid("shards must be ids, not a mask: use np.flatnonzero(mask)")
     if ids.ndim != 1:
         raise Invalid(f"shards must be a flat list, not of shape {ids.shape}")
-    rows = np.zeros(len(ids), report_dtype(1))
+    rows = np.zeros(len(ids), layout)
     rows["job"], rows["shard"] = key, ids
-    values = rows["values"][:, 0]
-    for name, target, column in (
-        ("estimates", values[:, 0], _floats("estimates", estimates)),
-        ("precisions", values[:, 1], _floats("precisions", precisions, none_is=np.inf)),
-        ("ns", values[:, 2], _floats("ns", ns)),
-        ("attempts", rows["attempt"], _ids("attempts", attempts, limits.MAX_ATTEMPT)),
-        ("unscored", rows["unscored"], _ids("unscored", unscored, limits.MAX_UNSCORED)),
-        ("generation", rows["generation"], _ids("generation", generation, limits.MAX_GENERATION)),
-    ):
-        if column.shape not in ((), ids.shape):
-            raise Invalid(f"{name} has shape {column.shape}, but there are {len(ids)} shards")
-        target[:] = column
+    fill(rows["attempt"], "attempts", ids_in("attempts", attempts, limits.MAX_ATTEMPT))
+    fill(rows["generation"], "generation", ids_in("generation", generation, limits.MAX_GENERATION))
     if least_attempts:
         least = [least_attempts.get((key, shard), 0) for shard in rows["shard"].tolist()]
         rows["attempt"] = np.maximum(rows["attempt"], least)
-    return rows.tobytes()
+    return rows
+
+
+def fill(target: NDArray[Any], name: str, column: NDArray[Any]) -> None:
+    if column.shape not in ((), target.shape):
+        raise Invalid(f"{name} has shape {column.shape}, but there are {len(target)} shards")
+    target[:] = column
 
 
 def bytes_of_rows(rows: Rows) -> bytes:

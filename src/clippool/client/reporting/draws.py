@@ -17,8 +17,10 @@ from clippool.model.provenance import (
     pack_scores,
     pack_seconds,
 )
+from clippool.model.uri import checked_uri
 
 Lost = Iterable[LostDraw | Mapping[str, Any] | Sequence[Any]]
+RolloutsLost = Iterable[LostDraw | Mapping[str, Any] | Sequence[Any] | LossCause]
 Length = float | timedelta
 Seconds = Length | Iterable[Length | None]  # of the whole shard, or of each rollout
 
@@ -56,6 +58,27 @@ def provenance_of(
     return fitted(provenance)
 
 
+def rollouts_provenance(
+    worker: str, rollout: int, uri: object, lost: RolloutsLost | None
+) -> Provenance | None:
+    """The same for a single rollout, whose lost draws need not name it."""
+    draws = None if lost is None else tuple(_own_draw(rollout, one) for one in _items("lost", lost))
+    text = checked_uri(uri)
+    return Provenance(worker, lost=draws, uri=text) if text or draws is not None else None
+
+
+def _own_draw(rollout: int, given: Any) -> LostDraw:
+    if isinstance(given, str):
+        given = rollout, given
+    elif isinstance(given, Mapping):
+        given = {"rollout": rollout, **given}
+    elif isinstance(given, Sequence) and given and isinstance(given[0], str):
+        given = rollout, *given
+    if (draw := _lost_draw(given)).rollout not in (rollout, EVERY_ROLLOUT):
+        raise Invalid(f"lost names rollout {draw.rollout}, and this is rollout {rollout}")
+    return draw
+
+
 def _items(name: str, given: Any) -> list[Any]:
     if isinstance(given, str | bytes | Mapping) or not isinstance(given, Iterable):
         raise Invalid(f"{name} must be a list, not {given!r:.200}")
@@ -67,7 +90,7 @@ def _lost_draw(given: Any) -> LostDraw:
         draw = given
         if not isinstance(given, LostDraw):
             draw = LostDraw(**given) if isinstance(given, Mapping) else LostDraw(*given)
-        rollout, age_s = operator.index(draw.rollout), _in_seconds(draw.age_s)
+        rollout, age_s = operator.index(draw.rollout), in_seconds(draw.age_s)
     except (TypeError, ValueError, OverflowError):
         raise Invalid(f"each of lost must be a LostDraw(rollout, cause, age_s), not {given!r:.200}") from None
     if draw.cause not in (causes := get_args(LossCause)):
@@ -75,7 +98,7 @@ def _lost_draw(given: Any) -> LostDraw:
     return LostDraw(rollout, causes[causes.index(draw.cause)], age_s)
 
 
-def _in_seconds(length: Any) -> float:
+def in_seconds(length: Any) -> float:
     return length.total_seconds() if isinstance(length, timedelta) else float(length)
 
 
@@ -85,6 +108,6 @@ def _lengths(seconds: Any) -> list[float | None]:
     is_one = not isinstance(seconds, Iterable) or getattr(seconds, "ndim", 1) == 0
     given = [seconds] if is_one else _items("seconds", seconds)
     try:
-        return [None if length is None else _in_seconds(length) for length in given]
+        return [None if length is None else in_seconds(length) for length in given]
     except (TypeError, ValueError, OverflowError) as error:
         raise Invalid(f"seconds must be numbers: {error}") from None

@@ -3,9 +3,10 @@
 import os
 import threading
 from collections import Counter, deque
-from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
+
+import msgspec
 
 from clippool.client.names import job_id_of, job_key, plain
 from clippool.client.records import Source, by_job, record_bytes, take_one
@@ -23,8 +24,7 @@ WAKE_EVERY = 4096  # arrivals, which take more memory than the same reports in a
 _MAX_PENDING_BYTES = MAX_PENDING_REPORTS * record_bytes(())
 
 
-@dataclass(slots=True, eq=False)
-class Batch:
+class Batch(msgspec.Struct, eq=False):
     """`start` is the outbox's position before the oldest of these reports was added."""
 
     source: Source

@@ -7,6 +7,7 @@ import socket
 import weakref
 from asyncio import get_running_loop
 from collections.abc import Iterable, Mapping, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -21,7 +22,15 @@ from clippool.client.records import (
     with_provenance,
 )
 from clippool.client.reporting.blocks import AsyncClosesOnExit
-from clippool.client.reporting.draws import Lost, Seconds, provenance_of
+from clippool.client.reporting.draws import (
+    Length,
+    Lost,
+    RolloutsLost,
+    Seconds,
+    in_seconds,
+    provenance_of,
+    rollouts_provenance,
+)
 from clippool.client.reporting.outbox import Outbox
 from clippool.client.reporting.sender import Sender, log
 from clippool.model import limits
@@ -29,6 +38,7 @@ from clippool.model.errors import ClippoolError, Invalid
 from clippool.model.job import Failure
 from clippool.model.report import PACKED, packed, why_invalid
 from clippool.model.scores import NO_SCORE, Score, read_rollouts, summary_of
+from clippool.wire.rollouts import ABSENT, packed_outcome
 
 if TYPE_CHECKING:
     from numpy.typing import ArrayLike
@@ -95,6 +105,23 @@ def _values_of_metric(name: str, given: Values | None) -> tuple[float, float, fl
         raise Invalid(f"metric {name!r}: {error}") from None
 
 
+def _score(name: str, value: Any) -> float:
+    if value is None:
+        return ABSENT
+    if not abs(score := _number(name, value)) < limits.MAX_ESTIMATE:
+        raise Invalid(f"{name} must be finite and under 1e50 in size, or None for no score, not {score}")
+    return score
+
+
+def _length(seconds: Any) -> float:
+    if seconds is None:
+        return ABSENT
+    with suppress(TypeError, ValueError, OverflowError):
+        if 0 <= (length := in_seconds(seconds)) <= limits.MAX_DEADLINE_S:
+            return length
+    raise Invalid(f"seconds must say how long the rollout ran, not {seconds!r:.80}")
+
+
 def _checked_names(names: Iterable[str]) -> Metrics:
     """Check metric names here, since the service would refuse the whole batch at every try."""
     metrics = tuple(names)
@@ -139,7 +166,7 @@ class Reporting:
 
     @property
     def saved(self) -> int:
-        """How many reports the service has saved."""
+        """How many reports the service has saved. Here and below, a single rollout counts as a report."""
         return self._sender.saved
 
     @property
@@ -236,6 +263,71 @@ class Reporting:
             provenance = provenance_of(self.worker, lost, seconds, others, rollouts, names)
             record, source = with_provenance(record, source or Source(self.worker, ()), provenance)
         self._queue(job, record, source)
+
+    def report_rollout(
+        self,
+        job: str,
+        shard: int,
+        rollout: int,
+        scores: Score,
+        uri: str | os.PathLike[str] | None = None,
+        seconds: Length | None = None,
+        *,
+        attempt: int = 0,
+        generation: int = 0,
+        lost: RolloutsLost | None = None,
+    ) -> None:
+        """Queue the outcome of one of a shard's rollouts. The service folds those into the shard's report.
+
+        `scores` is a number, a dict of numbers by metric, or None if the rollout has no score. `uri` says
+        where its transcript is, and `seconds` how long it ran. `attempt` and `lost` are as in
+        `report_scores`, and a lost draw may also be just its cause, or (cause, age_s).
+        Raises `Invalid` at once for what no job could accept. Other refusals come from `flush`.
+        """
+        key = job_key(job)
+        try:
+            ids = self._ids(key, shard, attempt, generation, 0)[:3]
+            index = _whole("rollout", rollout, limits.MAX_UNSCORED)
+            names: Metrics = ()
+            given: Any = scores if type(scores) in (float, int, bool) else read_rollouts([scores])[0]
+            if not isinstance(given, dict):
+                values = [_score("scores", given)]
+            else:
+                names = tuple(sorted(_checked_names(given)))
+                values = [_score(f"metric {name!r}", given[name]) for name in names] or [ABSENT]
+            record = packed_outcome(len(values)).pack(key, *ids, index, _length(seconds), *values)
+            source = Source(self.worker, names, are_rollouts=True)
+            provenance = rollouts_provenance(source.worker, index, uri, lost)
+        except Invalid as error:
+            raise Invalid(f"{job} shard {shard} rollout {rollout}: {error}") from None
+        self._queue(job, *with_provenance(record, source, provenance))
+
+    def report_rollouts(
+        self,
+        job: str,
+        shards: "ArrayLike",
+        rollouts: "ArrayLike",
+        scores: "ArrayLike | Mapping[str, ArrayLike] | Iterable[Score]",
+        uris: Iterable[str | os.PathLike[str] | None] | None = None,
+        seconds: "ArrayLike | Sequence[Length | None] | None" = None,
+        *,
+        attempts: "ArrayLike" = 0,
+        generation: "ArrayLike" = 0,
+        lost: Iterable[RolloutsLost | None] | None = None,
+    ) -> None:
+        """As `report_rollout`, from columns. A number fills its column. A bad score is refused alone.
+
+        `scores` has an item for each rollout, or is a dict or data frame with a column for each metric.
+        """
+        from clippool.client.reporting.rollout_columns import pack_rollouts, score_columns  # loads numpy
+
+        by_metric = score_columns(scores)
+        names = () if list(by_metric) == [None] else tuple(sorted(_checked_names(by_metric)))
+        columns = [by_metric[name] for name in names] or [by_metric[None]]
+        ids = job_key(job), shards, attempts, generation, self._sender.failures.next_attempts
+        source = Source(self.worker, names, are_rollouts=True)
+        for alike, records in pack_rollouts(ids, rollouts, columns, seconds, uris, lost, source).items():
+            self._queue(job, records, alike)
 
     def report_many(
         self,

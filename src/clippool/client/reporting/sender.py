@@ -20,7 +20,7 @@ from clippool import program
 from clippool.client.background import as_the_program
 from clippool.client.errors import Undelivered, Unsaved, error_of, name_some
 from clippool.client.names import job_key
-from clippool.client.records import Metrics, Source, by_job, pick, provenances_in, without_provenance
+from clippool.client.records import Metrics, Source, by_job, message_of, pick, rollouts_in, without_provenance
 from clippool.client.reporting.failures import Failures
 from clippool.client.reporting.outbox import Batch, Outbox
 from clippool.client.reporting.unsent import Unsent, refused_in, unsaved_at
@@ -30,7 +30,8 @@ from clippool.client.transport.plain import SLOWEST_BYTES_PER_S
 from clippool.model.errors import ClippoolError, Invalid, Unauthorized, Unavailable
 from clippool.model.report import Refusal
 from clippool.model.result import Failure
-from clippool.wire.stream import Answer, Records, Saved
+from clippool.model.rollouts import ReportedRollout
+from clippool.wire.stream import Answer, Saved
 
 MAX_BATCHES_IN_FLIGHT = 64
 # A busy node saves in rounds, and answers early in one. A small batch sent at once would only wait there for
@@ -43,6 +44,7 @@ MAX_RETRY_S = 1
 LOG_GAP_S = 30
 
 OnRecords = Callable[[bytes, Metrics, list[Refusal]], object]
+OnRollouts = Callable[[list[ReportedRollout], list[Refusal]], object]
 
 log = logging.getLogger("clippool.reporter")
 
@@ -50,9 +52,7 @@ log = logging.getLogger("clippool.reporter")
 def request_for(batch: Batch) -> Request:
     # A batch is never given up. The deadline only brings it back to its sender, to be logged.
     deadline = time.monotonic() + LOG_GAP_S + len(batch.records) / SLOWEST_BYTES_PER_S
-    source, rows = batch.source, without_provenance(batch.records, batch.source)
-    worker = provenances_in(batch.records, source) if source.provenance_bytes else source.worker
-    return Request(Records(0, worker, rows, source.metrics, source.unscored_of, source.are_moved), deadline)
+    return Request(message_of(batch.records, batch.source), deadline)
 
 
 def without(batch: Batch, refusals: list[Refusal], indexes: Container[int]) -> tuple[bytes, list[Refusal]]:
@@ -70,6 +70,7 @@ class Sender:
         on_records: OnRecords | None,
         timeout_s: float,
         wait_for_job_s: float,
+        on_rollouts: OnRollouts | None = None,
     ) -> None:
         self.outbox = outbox
         self.saved = self.conflicting = 0
@@ -77,7 +78,7 @@ class Sender:
         self.keeps_rivals_of: int | None = None  # a job's key. The spool keeps them as it does late reports
         self.on_close: Callable[[Sender], object] = lambda _: None
         self._channel = channel
-        self._on_records = on_records
+        self._on_records, self._on_rollouts = on_records, on_rollouts
         self.timeout_s = timeout_s
         self.wait_for_job_s = wait_for_job_s
         self._requests: dict[Batch, Request] = {}
@@ -171,13 +172,13 @@ class Sender:
             records, refused = self._settle_in_part(batch, request, refused)
         else:
             self.saved += self.outbox.settle(batch)
-        if not self._on_records:
+        if not (has_receipt := self._on_rollouts if batch.source.are_rollouts else self._on_records):
             self._log_settled(batch.source, records, refused)
         if self._error and not self._retry_timer and not self._requests:
             self._forget_error()
         self.send_next()
         self._wake()
-        if self._on_records:
+        if has_receipt:
             self.give_receipt(batch.source, records, refused)
             self._log_settled(
                 batch.source, records, refused
@@ -189,7 +190,11 @@ class Sender:
 
     def give_receipt(self, source: Source, records: bytes, refused: list[Refusal]) -> None:
         try:
-            if self._on_records and records:
+            if source.are_rollouts:
+                if self._on_rollouts and records:
+                    with as_the_program():
+                        self._on_rollouts(rollouts_in(records, source), refused)
+            elif self._on_records and records:
                 with as_the_program():
                     self._on_records(without_provenance(records, source), source.metrics, refused)
         except Exception:
@@ -268,7 +273,7 @@ class Sender:
         indexes = set(outcome.conflicting).difference(one.index for one in outcome.refused)
         if indexes and not self.conflicting:
             first = unsaved_at(batch, min(indexes), "", "")
-            log.warning("%s shard %d already had another report, and only one counts", first.job, first.shard)
+            log.warning("%s already had another report, and only one counts", first.place)
         self.conflicting += len(indexes)
         if (key := self.keeps_rivals_of) is not None and self.outbox.spool:
             conflicting = pick(batch.records, batch.source, sorted(indexes))

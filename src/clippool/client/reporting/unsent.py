@@ -1,5 +1,6 @@
 """Packed reports, as the `Unsaved` that a caller sees."""
 
+import math
 from bisect import bisect_right
 from collections.abc import Sequence
 from itertools import accumulate
@@ -7,11 +8,16 @@ from typing import Any
 
 from clippool.client.errors import Unsaved
 from clippool.client.names import job_name
+from clippool.client.records import pick, rollouts_in
 from clippool.client.reporting.outbox import Batch
 from clippool.model.report import Refusal, packed
 
 
 def unsaved_at(batch: Batch, index: int, code: str, detail: str) -> Unsaved:
+    if batch.source.are_rollouts:
+        [one] = rollouts_in(pick(batch.records, batch.source, [index]), batch.source)
+        unsaved = Unsaved(one.job, one.shard, one.attempt, math.nan, math.nan, 1, code, detail)
+        return unsaved._replace(generation=one.generation, rollout=one.rollout, scores=one.scores)
     metrics = batch.source.metrics
     key, shard, attempt, generation, unscored, _, *values = packed(len(metrics) or 1).unpack_from(
         batch.records, index * batch.source.record_bytes
@@ -44,5 +50,5 @@ class Unsent(Sequence[Unsaved]):
         return unsaved_at(self._batches[at], place - self._starts[at], "unsent", self._why)
 
     def summary(self, where_kept: str) -> str:
-        start = f"from {self[0].job} shard {self[0].shard} on"
+        start = f"from {self[0].place} on"
         return f"{len(self):,} report(s) are not saved, {start}: {self._why}{where_kept}"

@@ -11,7 +11,6 @@ import os
 import struct
 import zlib
 from collections.abc import Iterator
-from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import msgspec
@@ -166,14 +165,13 @@ def _remove(held: bytearray, records: bytes, source: Source) -> int:
     return len(found)
 
 
-@dataclass(eq=False, slots=True)
-class Account:
+class Account(msgspec.Struct, eq=False):
     """What a log says of one reporter."""
 
     opened: Opened
-    unsettled: dict[Source, bytearray] = field(default_factory=dict)
-    failures: dict[int, Failed] = field(default_factory=dict)
-    refused: list[Settled] = field(default_factory=list)  # each has only refused reports
+    unsettled: dict[Source, bytearray] = {}
+    failures: dict[int, Failed] = {}
+    refused: list[Settled] = []  # each has only refused reports
     raised: int = 0  # how many of `refused` the reporter's caller has heard of
     saved: int = 0
     additions: int = 0  # counts of entries, by which a reader sees a change

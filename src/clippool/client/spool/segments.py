@@ -2,7 +2,7 @@
 
 A file is `MAGIC`, then entries: the length and CRC-32 of a payload, as two little-endian 32-bit numbers, then
 the payload, a msgpack `Entry`. Version 1 had no `metrics`, and held reports as `model.report.PACKED`.
-Version 2 had no `unscored_of`, and version 3 no `provenance_bytes`.
+Version 2 had no `unscored_of`, and version 3 no `provenance_bytes` or `are_rollouts`.
 """
 
 import struct
@@ -19,7 +19,7 @@ MAGIC = b"clippool spool 4\n"
 OLDER_MAGICS = b"clippool spool 1\n", b"clippool spool 2\n", b"clippool spool 3\n"
 
 _HEAD = struct.Struct("<II")
-_STARTS = (b"\x93", b"\x94", b"\x95", b"\x96")  # of each version's payload: in msgpack, an array of 3 to 6
+_STARTS = (b"\x93", b"\x94", b"\x95", b"\x97")  # of each version's payload: in msgpack, an array of 3 to 7
 
 
 class Entry(msgspec.Struct, array_like=True, gc=False):
@@ -31,16 +31,18 @@ class Entry(msgspec.Struct, array_like=True, gc=False):
     metrics: Metrics = ()
     unscored_of: str = ""
     provenance_bytes: int = 0
+    are_rollouts: bool = False
 
     @property
     def source(self) -> Source:
-        return Source(self.worker, self.metrics, self.unscored_of, provenance_bytes=self.provenance_bytes)
+        return Source(
+            self.worker, self.metrics, self.unscored_of, False, self.provenance_bytes, self.are_rollouts
+        )
 
 
 def pack_entry(source: Source, job: str, records: bytes) -> bytes:
-    payload = msgspec.msgpack.encode(
-        Entry(source.worker, job, records, source.metrics, source.unscored_of, source.provenance_bytes)
-    )
+    layout = source.metrics, source.unscored_of, source.provenance_bytes, source.are_rollouts
+    payload = msgspec.msgpack.encode(Entry(source.worker, job, records, *layout))
     return _HEAD.pack(len(payload), zlib.crc32(payload)) + payload
 
 

@@ -15,10 +15,11 @@ import time
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
-from dataclasses import dataclass
 from io import FileIO
 from pathlib import Path
 from weakref import WeakValueDictionary
+
+import msgspec
 
 from clippool.client.records import Source
 from clippool.client.spool import failed, refused
@@ -39,8 +40,7 @@ _NO_ROOM = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG, errno.EMFILE, errno.ENFILE)
 log = logging.getLogger("clippool.reporter")
 
 
-@dataclass(eq=False)
-class Segment:
+class Segment(msgspec.Struct, eq=False, weakref=True):
     path: Path
     file: FileIO | None
     size: int = 0

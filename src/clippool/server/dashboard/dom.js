@@ -28,6 +28,9 @@ export const button = (label, onclick, attributes = {}) =>
   html("button", { type: "button", onclick, ...attributes }, label);
 export const withCode = (sentence) => sentence.split("`").map((part, at) => (at % 2 ? html("code", {}, part) : part));
 export const jobLink = (id) => html("a", { href: `#/jobs/${id}` }, id);
+// A `uri` is a user's text. Only a web address becomes a link, since one such as `javascript:` would run.
+export const uriLink = (uri) =>
+  /^https?:\/\//i.test(uri) ? html("a", { href: uri, target: "_blank", rel: "noopener noreferrer" }, uri) : uri;
 const labelFilter = (name, value) => (name.includes("=") ? JSON.stringify({ [name]: value }) : `${name}=${value}`);
 export const labelBadges = (labels) =>
   Object.entries(labels ?? {}).map(([name, value]) =>

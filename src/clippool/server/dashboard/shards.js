@@ -2,12 +2,13 @@
 
 import { get } from "./api.js";
 import { badge, card, count, html, idsIn, inParts, listRanges, quiet, shardLabel, sizeOf } from "./dom.js";
-import { MAX_ROWS, table, whole } from "./dom.js";
+import { MAX_ROWS, duration, short, table, uriLink, whole } from "./dom.js";
 import { coverageStrip } from "./plots.js";
 
 const FIRST_RANGES = 60;
 const FIRST_NAMES = 12;
 const FIRST_FAILURES = 10;
+const FIRST_ROLLOUTS = 50;
 
 const verbatim = (text) => html("span", { class: "verbatim" }, text);
 
@@ -33,19 +34,37 @@ function failuresCard(view, spec, failures) {
   return failures.length && card("Failures", inParts(view, "failures", failures, FIRST_FAILURES, draw, { most: MAX_ROWS }));
 }
 
+function scoresText(scores) {
+  const named = Object.entries(typeof scores === "number" ? { "": scores } : (scores ?? {}));
+  const texts = named.filter(([, score]) => score !== null).map(([name, score]) => `${name} ${short(score, 6)}`.trim());
+  return texts.join(", ") || "none";
+}
+
+function rolloutRow({ rollout, scores, seconds, worker, lost, conflicting, averaged, uri }) {
+  const notes = [lost?.length && `redrawn (${lost[0].cause})`, conflicting && "conflicting", averaged && "averaged"];
+  const length = seconds === undefined ? "" : `${short(seconds)} s`;
+  return [`${rollout}`, scoresText(scores), length, worker, notes.filter(Boolean).join(", "), uri && verbatim(uriLink(uri))];
+}
+
+function rolloutsCard(view, spec, { shard, rollouts = [], running = [] }) {
+  const runningRow = ({ rollout, worker, seconds }) => [`${rollout ?? "all"}`, "", duration(seconds), worker, "running", ""];
+  const rows = [...running.map(runningRow), ...rollouts.map(rolloutRow)];
+  const draw = (some) => table(["Rollout", "Scores", "Time", "Worker", "Note", "Transcript"], some);
+  const title = `Rollouts of shard ${shardLabel(spec, shard)}`;
+  return rows.length && card(title, inParts(view, title, rows, FIRST_ROLLOUTS, draw, { most: MAX_ROWS }));
+}
+
 // While the job runs, the page asks again at each refresh about the shard that the reader last named.
 export function shardsPart(id) {
-  let [asked, answer] = [[], ""];
+  let [asked, answer, explained] = [[], "", []];
 
   async function refreshAnswer() {
     const shards = asked;
-    const explain = (shard) =>
-      get(`jobs/${id}/shards/${shard}`).then(
-        ({ text }) => text,
-        ({ message }) => message,
-      );
-    const texts = await Promise.all(shards.map(explain));
-    if (shards === asked && texts.length) answer = texts.join("\n");
+    const explain = (shard) => get(`jobs/${id}/shards/${shard}`).catch(({ message }) => ({ shard, text: message }));
+    const found = await Promise.all(shards.map(explain));
+    if (shards !== asked) return;
+    explained = found;
+    if (found.length) answer = found.map(({ text }) => text).join("\n");
   }
 
   function askForm(view, { shard_names, shards }) {
@@ -88,7 +107,7 @@ export function shardsPart(id) {
       ),
       askForm(view, spec),
     );
-    return [shards, failuresCard(view, spec, failures)];
+    return [shards, ...explained.map((one) => rolloutsCard(view, spec, one)), failuresCard(view, spec, failures)];
   }
   return { shardCards, refreshAnswer };
 }

@@ -15,9 +15,11 @@ from clippool.model.errors import ClippoolError, Unavailable
 from clippool.node.local import LocalCluster
 from clippool.node.parent_death import CLIPPOOL
 from clippool.simulate.chaos import damage
+from clippool.simulate.checker.history import SINGLY
 from clippool.simulate.checker.recorder import digest_of
 
-# The digests of each closed job's body, and of its counted reports if they are served.
+# The digests of each closed job's body, and of its counted reports if they are served. For a
+# job that got single rollouts, the second goes on with the digest of those.
 Held = dict[str, tuple[str, str | None]]
 
 COPY_WITHIN_S = 25  # for a closed job to reach its last replica
@@ -42,6 +44,7 @@ def held_by(cluster: LocalCluster, node: str | None = None) -> Held:
         while cursor is not None:
             page = json.loads((await client.call("GET", f"/v1/jobs?limit=500&cursor={cursor}")).body)
             todo.extend(job["id"] for job in page["jobs"] if job["status"] != "running")
+            sent_singly.update(job["id"] for job in page["jobs"] if job.get("labels") == SINGLY)
             cursor = page.get("next")
         await asyncio.gather(*(read(client) for _ in range(READS_AT_ONCE)))
 
@@ -56,14 +59,17 @@ def held_by(cluster: LocalCluster, node: str | None = None) -> Held:
     async def read(client: AsyncClient) -> None:
         while todo:
             if result := await digest(client, target := f"/v1/jobs/{(job := todo.pop())}"):
-                held[job] = result, await digest(client, f"{target}/reports")
+                counted = await digest(client, f"{target}/reports")
+                if counted and job in sent_singly:
+                    counted += await digest(client, f"{target}/rollouts") or ""
+                held[job] = result, counted
 
     async def run() -> None:
         urls, ca = cluster.url(node) if node else cluster.urls, cluster.env().get("CLIPPOOL_CA")
         async with AsyncClient(urls, cluster.token, ca=ca, timeout=READ_TIMEOUT_S) as client:
             await read_all(client)
 
-    todo, held = list[str](), Held()
+    todo, held, sent_singly = list[str](), Held(), set[str]()
     asyncio.run(run())
     return held
 

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from clippool.model.errors import Invalid
 from clippool.simulate.checker import forgeries, rules
-from clippool.simulate.checker.history import History, Json, read_calls
+from clippool.simulate.checker.history import BATCHES, History, Json, read_calls
 
 MAX_PROCESSES = 8
 
@@ -36,10 +36,10 @@ def timeline_of(folder: Path, job: str) -> Iterator[str]:
             )
         elif call.job == job:
             lines.append((call.t0, f"{call}{f' for {call.sent}' if call.sent else ''}: {call.text}"))
-        elif call.op == "report" and any(report["job"] == job for report in call.sent["reports"]):
+        elif call.op in BATCHES and any(report["job"] == job for report in call.sent[BATCHES[call.op]]):
+            own = History([call]).jobs[job]
             lines += [
-                (call.t0, f"{call}: {one.fate}: {one.worker} {one.report}")
-                for one in History([call]).jobs[job].sent
+                (call.t0, f"{call}: {one.fate}: {one.worker} {one.report}") for one in own.sent + own.singles
             ]
     yield from (line for _, line in sorted(lines + faults, key=lambda pair: pair[0]))
 
@@ -69,6 +69,7 @@ def _describe(history: History) -> Json:
         "run by workers": sum(bool(job.spec["task"]) for job in closed),
         "redone": sum(bool(job.redone) for job in closed),
         "taken over": sum(bool(job.spec["from_job"]) for job in closed),
+        "sent singly": sum(job.is_sent_singly for job in closed),
         "whole listings": sum(not walk.sent["partial"] for walk in history.noted("walk")),
         "partial listings": sum(walk.sent["partial"] for walk in history.noted("walk")),
         "backups": sum(backup.sent["held"] is None for backup in history.noted("backup")),

@@ -7,6 +7,7 @@ from typing import Any
 
 from clippool.simulate.checker import rules
 from clippool.simulate.checker.history import NO_ANSWER, Call, History, JobHistory, Json, runs_of, shards_of
+from clippool.simulate.checker.recorder import digest_of
 from clippool.simulate.checker.rules.figures import ABSURD_PRECISION
 
 LATER_S = 10**6
@@ -105,6 +106,11 @@ def _backup(jobs: int, held: Callable[[str], Json | None]) -> Forge:
     return _noted("backup", lambda job: {"told": told, "code": 0, "held": held(job.id)})
 
 
+def _restored_without_rollouts(calls: list[Call], job: JobHistory) -> list[Call]:
+    digests = digest_of(job.closed.text), digest_of(job.of("counted", 200)[0].text)
+    return _backup(9, lambda id: {id: digests})(calls, job)
+
+
 def _sweep(jobs: list[str]) -> Json:
     return {"nodes": ["a", "b", "c"], "jobs": jobs, "listed": [], "partial": False}
 
@@ -187,6 +193,26 @@ def _stop(**fields: Any) -> Forge:
 
 def _void_shard(job: JobHistory) -> int:
     return shards_of(job.redone[0]["shards"])[0]
+
+
+def _singly(job: JobHistory) -> Any:
+    return job.is_sent_singly and job.status == "final" and not job.is_stopped
+
+
+def _singly_and(fits: Callable[[JobHistory], Any]) -> Callable[[JobHistory], Any]:
+    return lambda job: job.is_sent_singly and fits(job)
+
+
+def _rollouts(**fields: Any) -> Forge:
+    return _edit("rollouts", lambda body, _: [rollout.update(fields) for rollout in body["rollouts"]])
+
+
+def _without_rollout(index: int) -> Forge:
+    return _edit("rollouts", lambda body, _: body["rollouts"].pop(index))
+
+
+def _wanting(ranges: list[list[int]]) -> Forge:
+    return _edit("wanted_rollouts", lambda body, _: body.update(rollouts=ranges))
 
 
 # The rule that must notice, the jobs that fit, and the forgery.
@@ -309,6 +335,42 @@ FORGERIES: list[tuple[str, Callable[[JobHistory], Any], Forge]] = [
         _edit("put", lambda body, _: body["spec"]["stop"].pop("baseline_scores"), running=True),
     ),
     ("carrying_on_is_said", lambda job: job.result.get("earlier_results"), _result(earlier_results=0)),
+    ("counted_rollouts_were_sent", _singly, _rollouts(scores=0.123)),
+    ("counted_rollouts_were_sent", _singly, _rollouts(uri="another")),
+    ("counted_rollouts_were_sent", _singly_and(_heir), _rollouts(worker="broken")),
+    (
+        "counted_rollouts_were_sent",
+        _singly,
+        _edit("rollouts", lambda b, _: b["rollouts"].extend(b["rollouts"])),
+    ),
+    ("saved_rollouts_count", _singly, _without_rollout(0)),
+    ("saved_rollouts_count", _singly_and(_heir), _without_rollout(-1)),
+    ("saved_rollouts_count", _singly_and(_redone), _without_rollout(0)),
+    ("wanted_rollouts_are_the_rest", _singly_and(_heir), _wanting([[0, 159]])),
+    ("wanted_rollouts_are_the_rest", _singly_and(_redone), _wanting([[79, 79]])),
+    ("void_rollouts_stay_void", _singly_and(_redone), _rollouts(generation=0)),
+    ("void_rollouts_stay_void", _singly_and(_redone), _rollouts(worker="broken")),
+    (
+        "redo_spares_other_workers_rollouts",
+        _singly_and(_redone),
+        _edit("redo", lambda body, _: body.update(shards=[[0, 19]])),
+    ),
+    (
+        "rollouts_refusals_are_right",
+        _singly,
+        lambda calls, _: [replace(c, text=c.text.replace('"invalid"', '"void"')) for c in calls],
+    ),
+    ("lowest_attempt_of_a_rollout_counts", _singly, _rollouts(attempt=9)),
+    ("lowest_attempt_of_a_rollout_counts", _singly, _unflag("conflicting")),
+    ("lowest_attempt_of_a_rollout_counts", _singly, _result(flags={"conflicting": [[0, 19]]})),
+    ("reports_sum_up_their_rollouts", _singly, _counted(estimate=0.123)),
+    ("reports_sum_up_their_rollouts", _singly, _counted(others=[])),
+    ("reports_sum_up_their_rollouts", _singly_and(lambda job: job.is_stopped), _counted(n=1)),
+    ("reports_sum_up_their_rollouts", _singly_and(lambda job: job.spec.get("metrics")), _counted(lost=[])),
+    ("reports_sum_up_their_rollouts", _singly, _drop(range(3))),
+    ("figures_follow_from_reports", _singly_and(lambda job: job.spec.get("groups")), _result(estimate=0.123)),
+    ("same_bytes", _singly, _also(lambda job: _later(job.rollouts_once_closed[0], text='{"rollouts":[]}'))),
+    ("backup_is_whole", _singly, _restored_without_rollouts),
     ("answers_are_documented", _final, _again(status=500)),
     ("answers_are_documented", _final, _again(status=503)),
     ("receipts_add_up", _final, _also(lambda job: _answered(job, "", 2))),
@@ -333,7 +395,7 @@ FORGERIES: list[tuple[str, Callable[[JobHistory], Any], Forge]] = [
 
 
 def _calls_of(job: JobHistory) -> list[Call]:
-    return job.calls + list({id(sent.call): sent.call for sent in job.sent}.values())
+    return job.calls + list({id(sent.call): sent.call for sent in job.sent + job.singles}.values())
 
 
 def _is_caught(history: History, name: str, fits: Callable[[JobHistory], Any], forge: Forge) -> bool:

@@ -21,6 +21,11 @@ Json = dict[str, Any]
 Ranges = list[list[int]]
 
 NO_ANSWER = 0
+SINGLY = {"sent": "singly"}  # the labels of a job that gets single rollouts, and no whole reports
+BATCHES = {
+    "report": "reports",
+    "singles": "rollouts",
+}  # the calls with a receipt, and the list that it indexes
 
 
 @dataclass
@@ -46,7 +51,7 @@ class Call:
     def receipt(self) -> Json | None:
         """A 503 may carry one too, when only some of its reports are `unavailable`."""
         carries = self.status == 200 or (self.status == 503 and '"refused"' in self.text)
-        return self.json if self.op == "report" and carries and self.json.get("refused") is not None else None
+        return self.json if self.op in BATCHES and carries and self.json.get("refused") is not None else None
 
     def __str__(self) -> str:
         return f"{self.op} on {self.node} at {self.t0:.3f}..{self.t1:.3f} gave {self.status}"
@@ -70,6 +75,7 @@ class JobHistory:
     id: str
     calls: list[Call] = field(default_factory=list)
     sent: list[Sent] = field(default_factory=list)
+    singles: list[Sent] = field(default_factory=list)  # each `report` is one rollout
     listings: list[tuple[Call, Json]] = field(default_factory=list)
 
     def of(self, op: str, *statuses: int) -> list[Call]:
@@ -124,6 +130,18 @@ class JobHistory:
     def counted_reports(self) -> list[Json]:
         return next((call.json["reports"] for call in self.of("counted", 200)), [])
 
+    @property
+    def is_sent_singly(self) -> bool:
+        return bool(self.spec["labels"] == SINGLY)
+
+    @cached_property
+    def rollouts_once_closed(self) -> list[Call]:
+        return [call for call in self.of("rollouts", 200) if call.t0 > self.closed.t1]
+
+    @property
+    def counted_rollouts(self) -> list[Json]:
+        return next((call.json["rollouts"] for call in self.rollouts_once_closed), [])
+
     @cached_property
     def redone(self) -> list[Json]:
         """As its result lists them; until there is one, as its team was told."""
@@ -169,12 +187,15 @@ class History:
         for call in calls:
             if call.wrong:
                 continue
-            if call.op == "report":
+            if call.op in BATCHES:
                 receipt = call.receipt
                 codes = {one["index"]: one["code"] for one in receipt["refused"]} if receipt else {}
-                for index, report in enumerate(call.sent["reports"]):
+                for index, report in enumerate(call.sent[BATCHES[call.op]]):
                     fate = codes.get(index, "saved") if receipt else None
-                    self._job(report["job"]).sent.append(Sent(report, call.sent["worker"], call, fate))
+                    if call.op == "report":
+                        self._job(report["job"]).sent.append(Sent(report, call.sent["worker"], call, fate))
+                    else:
+                        self._job(report["job"]).singles.append(Sent(report, report["worker"], call, fate))
             elif call.op == "list" and call.status == 200:
                 for row in call.json["jobs"]:
                     self._job(row["id"]).listings.append((call, row))

@@ -16,9 +16,19 @@ from typing import Any
 from clippool import __version__
 from clippool.client.transport.address import Access
 from clippool.model.errors import Invalid
-from clippool.simulate.checker import crowd, draws, mending, reruns, sandboxes, scenarios, spools, stops
+from clippool.simulate.checker import (
+    crowd,
+    draws,
+    mending,
+    reruns,
+    sandboxes,
+    scenarios,
+    singles,
+    spools,
+    stops,
+)
 from clippool.simulate.checker.fleet import PROCESSES, TASK_WORKERS, Fleet
-from clippool.simulate.checker.history import NO_ANSWER, Call
+from clippool.simulate.checker.history import NO_ANSWER, SINGLY, Call
 from clippool.simulate.checker.recorder import REPEAT_CALL_S, Recorder
 from clippool.simulate.checker.samples import draw
 from clippool.simulate.checker.steady import Steady
@@ -64,6 +74,11 @@ MIX: dict[Scenario, tuple[float, str]] = {
     stops.stopped_then_carried_on: (2, "half_width"),
     stops.stopped_at_a_width: (2, "half_width"),
     stops.stopped_on_a_verdict: (2, "half_width"),
+    singles.with_rivals_and_a_close: (2, "saveRollouts"),
+    singles.redone: (2, "saveRollouts"),
+    singles.topped_up: (2, "saveRollouts"),
+    singles.with_groups_and_metrics: (1, "saveRollouts"),
+    singles.stopped_then_carried_on: (1, "saveRollouts"),
 }
 
 
@@ -213,8 +228,10 @@ async def sweep(rec: Recorder, jobs: list[str]) -> None:
         while todo and len(failures) < MAX_SWEEP_FAILURES:
             job = todo.pop()
             for node in nodes:
-                if (await insist(node, "get", job)).status == 200:
+                if (view := await insist(node, "get", job)).status == 200:
                     await insist(node, "counted", job)
+                    if view.json["spec"]["labels"] == SINGLY:
+                        await insist(node, "rollouts", job)
 
     await asyncio.gather(*(read() for _ in range(SWEEP_LANES)))
     for node in nodes:

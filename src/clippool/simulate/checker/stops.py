@@ -14,7 +14,7 @@ from clippool.stopping import order_of
 SHARDS = 300  # looks at 100, 150, 225 and 300
 
 
-def _order(spec: Json) -> list[int]:
+def order_in(spec: Json) -> list[int]:
     return list(order_of(msgspec.convert(spec, Spec)).tolist())
 
 
@@ -25,7 +25,7 @@ def _spec(**fields: object) -> Json:
 async def stopped_then_carried_on(team: Team) -> None:
     """Its first look meets the goal, and nothing else would ever close it."""
     spec = _spec(stop={"half_width": 0.25})
-    job, order = await team.submit(spec), _order(spec)
+    job, order = await team.submit(spec), order_in(spec)
     await team.send_all(job, order[-10:], 0.1)
     await asyncio.gather(
         team.send_all(job, order[:100], 1),
@@ -52,7 +52,7 @@ async def stopped_on_a_verdict(team: Team) -> None:
 async def _race(team: Team, goal: Json) -> None:
     """It may stop at any look, or at none, while its deadline or a cancel comes."""
     spec = _spec(stop=goal, deadline_s=random.choice([2, 30, 30]))
-    job, order = await team.submit(spec), _order(spec)
+    job, order = await team.submit(spec), order_in(spec)
     if random.random() < 0.15:
         team.spawn(_cancel(team, job))
     for start in range(0, SHARDS, 75):

@@ -14,6 +14,7 @@ from clippool.simulate.checker.rules import (
     mending,
     reruns,
     sandboxes,
+    singles,
     stopping,
     stored,
 )
@@ -31,12 +32,21 @@ __all__ = [
     "mending",
     "reruns",
     "sandboxes",
+    "singles",
     "stopping",
     "stored",
     "violations",
 ]
 
 NAMES = [rule.__name__ for rule in (*FOR_HISTORY, *FOR_JOBS, *FOR_CLOSED_JOBS)]
+# These compare a job with the whole reports that it was sent. `singles` has their like for single rollouts.
+_OF_WHOLE_REPORTS = {
+    counting.counted_was_sent,
+    counting.conflicts_are_flagged,
+    reruns.redo_takes_the_right_shards,
+    reruns.void_stays_void,
+    reruns.heir_has_the_counted_reports,
+}
 
 
 class Violation(NamedTuple):
@@ -55,6 +65,8 @@ def violations(history: History, part: int = 0, parts: int = 1, only: str = "") 
         yield from (Violation(whole.__name__, "", detail) for detail in whole(history))
     for job in list(history.jobs.values())[part::parts]:
         for rule in _chosen(FOR_JOBS * bool(job.views) + FOR_CLOSED_JOBS * bool(job.closed_views), only):
+            if job.is_sent_singly and rule in _OF_WHOLE_REPORTS:
+                continue
             try:
                 detail = next(rule(job, history), None)
             except Exception as error:  # an answer so wrong that the rule cannot read it

@@ -1,6 +1,6 @@
 """Every answer is one that the documents name."""
 
-from clippool.simulate.checker.history import NO_ANSWER, History
+from clippool.simulate.checker.history import BATCHES, NO_ANSWER, History
 from clippool.simulate.checker.rules.registry import Findings, for_history
 
 EXPECTED = {
@@ -14,6 +14,7 @@ EXPECTED = {
     "peek": (200, 404, 409),
     "explain": (200, 404),
     "report": (200, 429),
+    "singles": (200, 429),
 }
 # `job_tokens_keep_to_their_scope` judges each 200 that a misused job token gets.
 REFUSED_AS = {"none": (401,), "spec": (409, 422, 429), "scope": (200, 429), "time": (200, 401)}
@@ -30,7 +31,7 @@ def answers_are_documented(history: History) -> Findings:
             yield f"{call.job}: {call}: {call.text[:200]}"
         elif call.op == "health" and call.status == 503 and not call.json.get("waiting_for"):
             yield f"{call} with no reason"
-        elif call.op == "report" and call.status == 200 and not call.receipt:
+        elif call.op in BATCHES and call.status == 200 and not call.receipt:
             yield f"{call} with no receipt"
 
 
@@ -39,7 +40,7 @@ def receipts_add_up(history: History) -> Findings:
     """A client that knows nothing of `unavailable` must not take it for saved, so it comes with a 503."""
     for call in history.calls:
         if receipt := call.receipt:
-            indexes, size = {one["index"] for one in receipt["refused"]}, len(call.sent["reports"])
+            indexes, size = {one["index"] for one in receipt["refused"]}, len(call.sent[BATCHES[call.op]])
             if receipt["saved"] + len(receipt["refused"]) != size or len(indexes) < len(receipt["refused"]):
                 yield f"{call}, and its counts do not add up"
             if any(one["code"] == "unavailable" for one in receipt["refused"]) != (call.status == 503):

@@ -13,7 +13,7 @@ MIN_NODES = 3
 
 @for_closed_jobs
 def same_bytes(job: JobHistory, _: History) -> Findings:
-    for first, *others in job.closed_views, job.of("counted", 200) or [job.closed]:
+    for first, *others in filter(None, [job.closed_views, job.of("counted", 200), job.rollouts_once_closed]):
         for call in others:
             if call.text != first.text:
                 yield f"{call} with other bytes than {first}"

@@ -15,7 +15,8 @@ def _lacking(history: History, when: float, held: Json) -> tuple[set[str], set[s
         result, counted = held.get(job.id, (None, None))
         if result != digest_of(job.closed.text):
             results.add(job.id)
-        if any(counted != digest_of(call.text) for call in job.of("counted", 200)[:1]):
+        rollouts = "".join(digest_of(call.text) for call in job.rollouts_once_closed[:1])
+        if any(counted != digest_of(call.text) + rollouts for call in job.of("counted", 200)[:1]):
             reports.add(job.id)
     return results, reports
 

@@ -1,0 +1,86 @@
+"""Packs single rollouts that come as columns. It is apart from the reporter because it loads numpy."""
+
+from collections.abc import Iterable, Mapping
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from clippool.client.records import Source, each_record, padded
+from clippool.client.reporting.columns import fill, ids_in, with_ids
+from clippool.client.reporting.draws import in_seconds, rollouts_provenance
+from clippool.model import limits
+from clippool.model.errors import Invalid
+from clippool.model.scores import is_score
+from clippool.wire.rollouts import ABSENT
+
+
+def score_columns(scores: Any) -> dict[Any, Any]:
+    """A column for each metric, under None for the one unnamed metric."""
+    if isinstance(scores, Mapping) or hasattr(scores, "columns"):
+        return {name: scores[name] for name in getattr(scores, "columns", scores)} or {None: None}
+    if not isinstance(scores, Iterable) or getattr(scores, "dtype", "O") != "O":
+        return {None: scores}
+    scores = list(scores)
+    if not any(issubclass(kind, Mapping) for kind in set(map(type, scores))):
+        return {None: scores}
+    if odd := [one for one in scores if not isinstance(one, Mapping) and is_score(one)]:
+        raise Invalid(f"scores must be all numbers or all dicts, and {odd[0]!r:.80} is among dicts")
+    dicts = [one if isinstance(one, Mapping) else {} for one in scores]
+    return {name: [one.get(name) for one in dicts] for name in set().union(*dicts)} or {None: None}
+
+
+def _numbers(name: str, column: Any) -> NDArray[np.float64]:
+    """What is no number becomes NaN, so that the service refuses that rollout alone."""
+
+    def number(value: Any) -> float:
+        try:
+            return in_seconds(value) if is_score(value) else ABSENT
+        except (TypeError, ValueError, OverflowError):
+            return np.nan
+
+    try:
+        is_nullable = not isinstance(getattr(column, "dtype", np.dtype(float)), np.dtype)  # as in pandas
+        array = np.asarray(column, object if is_nullable else None)
+    except ValueError as error:
+        raise Invalid(f"{name} must be a flat list of numbers: {error}") from None
+    if array.dtype.kind == "m":
+        array = np.where(np.isnat(array), ABSENT, array / np.timedelta64(1, "s"))
+    elif array.dtype.kind not in "biuf":
+        array = np.array(list(map(number, array.flat))).reshape(array.shape)
+    mask = getattr(column, "mask", False) if isinstance(column, np.ndarray) else False
+    return np.where(mask, ABSENT, array.astype(np.float64, copy=False))
+
+
+def pack_rollouts(
+    ids: tuple[Any, ...], rollouts: Any, scores: list[Any], seconds: Any, uris: Any, lost: Any, source: Source
+) -> dict[Source, bytes]:
+    """The records by source. `ids` has the arguments of `with_ids`, and `scores` each metric's column."""
+    counts = [(name, "<u4") for name in ("shard", "attempt", "generation", "rollout")]
+    layout = np.dtype([("job", "<u8"), *counts, ("seconds", "<f8"), ("scores", "<f8", (len(scores),))])
+    rows = with_ids(layout, *ids)
+    fill(rows["rollout"], "rollouts", ids_in("rollouts", rollouts, limits.MAX_UNSCORED))
+    fill(rows["seconds"], "seconds", _numbers("seconds", seconds))
+    for target, column in zip(rows["scores"].T, scores, strict=True):
+        fill(target, "scores", _numbers("scores", column))
+    if uris is None and lost is None:
+        return {source: rows.tobytes()}
+    by_size: dict[int, list[bytes]] = {}
+    told = _listed("uris", uris, len(rows)), _listed("lost", lost, len(rows)), rows["rollout"].tolist()
+    for record, uri, draws, rollout in zip(each_record(rows.tobytes(), source), *told, strict=True):
+        provenance = rollouts_provenance(source.worker, rollout, uri, draws)
+        tail = padded(provenance) if provenance else b""
+        by_size.setdefault(len(tail), []).append(record + tail)
+    return {source._replace(provenance_bytes=size): b"".join(some) for size, some in by_size.items()}
+
+
+def _listed(name: str, column: Any, count: int) -> list[Any]:
+    """With None for each gap, where a data frame has NaN or NA."""
+    if column is None:
+        return [None] * count
+    items = [] if isinstance(column, str) or not isinstance(column, Iterable) else list(column)
+    if len(items) != count:
+        raise Invalid(f"{name} must be a list with one item for each of the {count:,} rollouts")
+    return [
+        one if type(one) is str or (is_score(one) and not isinstance(one, float)) else None for one in items
+    ]

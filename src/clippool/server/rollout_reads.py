@@ -1,0 +1,103 @@
+"""What a team can read of a job's rollouts: those that count, those still wanted, and one shard's."""
+
+from functools import partial
+from operator import attrgetter
+
+import numpy as np
+from msgspec.structs import replace
+
+from clippool.model import limits
+from clippool.model.codec import to_json
+from clippool.model.errors import Expired, Invalid
+from clippool.model.job import Job
+from clippool.model.provenance import Provenance
+from clippool.model.rollouts import Layout, why_no_single_rollouts
+from clippool.model.shardset import ShardSet
+from clippool.model.views import Explanation, WantedRollouts
+from clippool.protocol.reports.listing import Listing
+from clippool.protocol.reports.redone import paint
+from clippool.protocol.reports.values import CONFLICTING
+from clippool.reducer.process import Reducer
+from clippool.server.reading import JobReader
+from clippool.server.routing import Request, Response, Route
+from clippool.wire.rollouts import PackedPage, counted_layout
+from clippool.wire.stream import encode
+
+MAX_EXPLAINED_ROLLOUTS = 1_000
+MAX_INLINE_ROLLOUTS = 2_000  # more are packed beside the event loop
+
+
+def _packed(listing: Listing, end: int) -> bytes:
+    spec, stored = listing.spec, listing.rows
+    rows = np.empty(len(stored), counted_layout(len(spec.metric_names) or 1))
+    rows["number"], rows["seconds"], rows["generation"] = (
+        listing.numbers,
+        listing.seconds,
+        stored["generation"],
+    )
+    rows["scores"] = listing.scores[:, list(map(spec.metric_names.index, spec.metrics or ())) or [0]]
+    rows["conflicting"], rows["attempt"] = np.divmod(stored["attempt"], CONFLICTING)
+    rows["averaged"] = listing.are_averaged
+    keys, rows["uri"] = np.unique(stored["worker"], return_inverse=True)
+    sources = [Provenance(one) if type(one) is str else one for one in map(listing.names.get, keys.tolist())]
+    senders: dict[tuple[str, str], int] = {}
+    places = [senders.setdefault(one, len(senders)) for one in map(attrgetter("worker", "token"), sources)]
+    rows["sender"] = np.array(places, np.uint32)[rows["uri"]]
+    uris = [uri or None for uri in map(attrgetter("uri"), sources)]
+    following = end if end < Layout.of(spec).rollouts else None
+    return encode(PackedPage(rows.tobytes(), list(senders), uris, listing.lost, following))
+
+
+async def _wanted(reducer: Reducer, reading: JobReader, job_id: str) -> WantedRollouts:
+    job = await reading.read(job_id)
+    if why := why_no_single_rollouts(job.spec):
+        raise Invalid(why)
+    shards, per_shard = Layout.of(job.spec)
+    if not (progress := job.progress if isinstance(job, Job) else None):
+        return WantedRollouts(ShardSet(), per_shard, 0)
+    is_missing = np.zeros(shards, bool)
+    paint(is_missing, progress.missing, True)
+    is_wanted, end = is_missing.repeat(per_shard), 0
+    for first, last in progress.partial.ranges:
+        while (start := max(end, first * per_shard)) < (last + 1) * per_shard:
+            saved = await reducer.rollouts.listing(job_id, start, end := start + limits.MAX_PAGE_ROLLOUTS)
+            is_wanted[saved.numbers] = False
+    return WantedRollouts(ShardSet.of_sorted(np.flatnonzero(is_wanted)), per_shard, progress.generation)
+
+
+async def with_rollouts(reducer: Reducer, explanation: Explanation) -> Explanation:
+    """The explanation with its shard's first rollouts, if the job has them."""
+    per_shard = Layout.of((await reducer.jobs.find(explanation.job)).spec).per_shard
+    try:
+        most = min(per_shard, MAX_EXPLAINED_ROLLOUTS)
+        page = await reducer.rollouts.page(explanation.job, explanation.shard * per_shard, most)
+    except (Invalid, Expired):
+        return explanation
+    text = explanation.text
+    if page.rollouts and not explanation.report and most == per_shard:
+        text += f" Of its {per_shard:,} rollouts, {len(page.rollouts):,} came in."
+    return replace(explanation, rollouts=page.rollouts, text=text)
+
+
+def routes(reducer: Reducer, reading: JobReader) -> list[Route]:
+    async def page(request: Request) -> Response:
+        start = int(request.number("start", 0, 0, limits.MAX_SINGLE_ROLLOUTS))
+        size = int(request.number("size", limits.MAX_PAGE_ROLLOUTS, 1, limits.MAX_PAGE_ROLLOUTS))
+        return Response(to_json(await reducer.rollouts.page(request.params["id"], start, size)))
+
+    async def packed_page(request: Request) -> Response:
+        layout = Layout.of((await reducer.jobs.find(job_id := request.params["id"])).spec)
+        start = int(request.number("start", 0, 0, max(layout.rollouts - 1, 0)))
+        listing = await reducer.rollouts.listing(job_id, start, end := start + limits.MAX_PAGE_ROLLOUTS)
+        pack = partial(_packed, listing, end)
+        body = await reducer.ports.offload(pack) if len(listing.rows) > MAX_INLINE_ROLLOUTS else pack()
+        return Response(body, content_type="application/msgpack")
+
+    async def wanted(request: Request) -> Response:
+        return Response(to_json(await _wanted(reducer, reading, request.params["id"])))
+
+    return [
+        Route("GET", "/v1/jobs/{id}/rollouts", "read", page, bulky=True, query=("start", "size")),
+        Route("GET", "/v1/jobs/{id}/rollouts/packed", "read", packed_page, bulky=True, query=("start",)),
+        Route("GET", "/v1/jobs/{id}/rollouts/wanted", ("read", "submit"), wanted, bulky=True),
+    ]

@@ -1,0 +1,61 @@
+"""The packed forms in which the SDK sends single rollouts, and reads them back."""
+
+import struct
+from collections.abc import Callable
+from functools import cache
+from itertools import repeat
+from typing import Any
+
+import msgspec
+
+from clippool.model.provenance import LostDraw, Provenance
+from clippool.model.rollouts import ReportedRollout
+from clippool.wire.stream import Records
+
+ABSENT = -(2.0**1000)  # in place of a score or a length. NaN would hide a team's own NaN, which is refused
+
+
+@cache
+def packed_outcome(metrics: int = 1) -> struct.Struct:
+    """Job key, shard, attempt and generation, as in a packed report. Then rollout, seconds and each score."""
+    return struct.Struct("<QIIIId" + "d" * metrics)
+
+
+def unpack(message: Records, id_of: Callable[[int], str]) -> list[ReportedRollout]:
+    """The rollouts of a `Rollouts` message. `id_of` gives a job's id from its key."""
+    names, worker, found = message.metrics, message.worker, []
+    rows = packed_outcome(len(names) or 1).iter_unpack(message.rows)
+    sources = repeat(Provenance(worker)) if isinstance(worker, str) else worker
+    for (key, shard, attempt, generation, rollout, seconds, *values), by in zip(rows, sources, strict=False):
+        if ABSENT in values:
+            values = [None if value == ABSENT else value for value in values]
+        scores: Any = dict(zip(names, values, strict=True)) if names else values[0]
+        found.append(
+            ReportedRollout(
+                id_of(key), shard, rollout, scores, attempt, generation,
+                by.worker, None if seconds == ABSENT else seconds, by.uri, by.lost,
+            )
+        )  # fmt: skip
+    return found
+
+
+def counted_layout(metrics: int) -> list[Any]:
+    """A counted rollout, as numpy takes a layout. `scores` are in the declared order, and NaN is a gap."""
+    counts = [(name, "<u4") for name in ("number", "attempt", "generation", "sender", "uri")]
+    return [
+        ("scores", "<f8", (metrics,)),
+        ("seconds", "<f4"),
+        *counts,
+        ("conflicting", "?"),
+        ("averaged", "?"),
+    ]
+
+
+class PackedPage(msgspec.Struct, gc=False):
+    """`CountedRollouts` with its rows in `counted_layout`. A row's `sender` and `uri` index these lists."""
+
+    rows: bytes
+    senders: list[tuple[str, str]]  # a worker, and the token that sent its rollouts
+    uris: list[str | None]
+    lost: dict[int, tuple[LostDraw, ...]]  # by number
+    next: int | None
