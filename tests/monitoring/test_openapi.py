@@ -110,6 +110,15 @@ def test_real_answers_of_every_route_fit_it(cluster, fetch, document):
     call("GET /v1/jobs/{id}", 200, query="?wait=30")
     call("GET /v1/jobs/{id}/reports", 200)
     call("PUT /v1/jobs/{id}", 201, spec | {"task": worker["task"], "params": {"k": [1]}}, job="api-doc-task")
+    planned = {"rollouts_per_shard": 2, "shard_names": list("abcde")}
+    call("PUT /v1/jobs/{id}", 201, spec | planned, job="api-doc-singly")
+    rollout = {"job": "api-doc-singly", "shard": 0, "rollout": 1, "scores": 1, "lost": [{"cause": "error"}]}
+    call("POST /v1/rollouts", 200, rollout)
+    call("POST /v1/rollouts", 200, {"rollouts": [rollout | {"rollout": 0, "uri": "log", "seconds": 2}]})
+    call("POST /v1/rollouts", 422, rollout | {"rollout": 2})
+    for path in "rollouts", "rollouts/wanted", "rollouts/packed":
+        call(f"GET /v1/jobs/{{id}}/{path}", 200, job="api-doc-singly")
+    call("GET /v1/jobs/{id}/shards", 200, job="api-doc-singly", query="?name=a")
     call("POST /v1/work/take", 200, {"worker": worker})
     call("POST /v1/work/mates", 200, worker)
     call("POST /v1/work/tell", 200, {"worker": worker, "leaving": True})

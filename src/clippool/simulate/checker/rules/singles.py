@@ -5,7 +5,7 @@ from math import inf
 from typing import Any
 
 from clippool.model.report import summarize
-from clippool.simulate.checker.history import History, JobHistory, Json, Sent, generation_of, shards_of
+from clippool.simulate.checker.history import Call, History, JobHistory, Json, Sent, generation_of, shards_of
 from clippool.simulate.checker.rules.counting import conflicting, is_taken, source_of
 from clippool.simulate.checker.rules.registry import Findings, for_closed_jobs, for_jobs, some
 
@@ -31,17 +31,18 @@ def _is_valid(rollout: Json, job: JobHistory) -> bool:
     return is_planned and all(low <= score <= high for score in _scores(rollout).values())
 
 
-def _is_void(rollout: Json, redos: list[Json]) -> bool:
-    """The load's redone workers send nothing new once their redo has begun."""
-    return any(
-        generation_of(rollout) < redo["generation"]
-        and (rollout["worker"] in redo["workers"] or rollout["shard"] in shards_of(redo["shards"]))
+def _is_void(rollout: Json, redos: list[Call]) -> bool:
+    """These are tries of a job's one redo. The workers that it names send nothing new once it has begun."""
+    return not generation_of(rollout) and any(
+        rollout["worker"] in redo.sent["workers"] or rollout["shard"] in shards_of(redo.sent["shards"])
         for redo in redos
     )
 
 
 def _standing(job: JobHistory) -> list[Sent]:
-    return [one for one in job.singles if _is_valid(one.report, job) and not _is_void(one.report, job.redone)]
+    return [
+        one for one in job.singles if _is_valid(one.report, job) and not _is_void(one.report, job.of("redo"))
+    ]
 
 
 def _saved_by(job: JobHistory, when: float, fate: str = "saved") -> list[Json]:
@@ -94,7 +95,7 @@ def wanted_rollouts_are_the_rest(job: JobHistory, history: History) -> Findings:
         wanted = {divmod(number, job.most_rollouts) for number in shards_of(call.json["rollouts"])}
         if again := wanted & _owed(job, history, call.t0):
             yield f"{call} with the saved rollouts {some(again)}"
-        redos = [redo.json for redo in job.of("redo", 200) if redo.t1 < call.t0]
+        redos = [redo for redo in job.of("redo", 200) if redo.t1 < call.t0]
         had = {_place(one) for one in _on_offer(job, history, call.t1) if not _is_void(one, redos)}
         if len(wanted | had) != job.spec["shards"] * job.most_rollouts:
             yield f"{call} without some rollouts that the job lacked"
@@ -104,10 +105,10 @@ def wanted_rollouts_are_the_rest(job: JobHistory, history: History) -> Findings:
 def void_rollouts_stay_void(job: JobHistory, _: History) -> Findings:
     for redo in job.of("redo", 200):
         for call in (call for call in job.of("rollouts", 200) if call.t0 > redo.t1):
-            if void := [_place(one) for one in call.json["rollouts"] if _is_void(one, [redo.json])]:
+            if void := [_place(one) for one in call.json["rollouts"] if _is_void(one, [redo])]:
                 yield f"{call} with the void rollouts {some(void)}, after {redo}"
         for sent in job.singles:
-            if sent.call.t0 > redo.t1 and sent.fate == "saved" and _is_void(sent.report, [redo.json]):
+            if sent.call.t0 > redo.t1 and sent.fate == "saved" and _is_void(sent.report, [redo]):
                 yield f"{sent.report} was saved ({sent.call}), after {redo} and made it void"
 
 
@@ -120,7 +121,7 @@ def redo_spares_other_workers_rollouts(job: JobHistory, _: History) -> Findings:
             for sent in job.singles
             if sent.call.t1 < call.t0 and sent.fate == "saved" and sent.worker not in call.sent["workers"]
         }
-        if named - void or (void - named) & shared or call.json["workers"] != call.sent["workers"]:
+        if named - void or (void - named) & shared or {*call.sent["workers"]} - {*call.json["workers"]}:
             yield f"{call} with {call.json} for {call.sent}"
 
 
@@ -128,7 +129,7 @@ def redo_spares_other_workers_rollouts(job: JobHistory, _: History) -> Findings:
 def rollouts_refusals_are_right(job: JobHistory, _: History) -> Findings:
     for sent in job.singles:
         allowed = [None, "closed", "unavailable", "saved" if _is_valid(sent.report, job) else "invalid"]
-        if sent.fate not in allowed and not (sent.fate == "void" and _is_void(sent.report, job.redone)):
+        if sent.fate not in allowed and not (sent.fate == "void" and _is_void(sent.report, job.of("redo"))):
             yield f"{sent.report} was {sent.fate} ({sent.call})"
 
 
@@ -144,7 +145,7 @@ def lowest_attempt_of_a_rollout_counts(job: JobHistory, history: History) -> Fin
                 yield f"{winner} counts, but {rival} was saved"
             if _scores(winner) != _scores(rival) and rival["shard"] in job.counted - flagged:
                 yield f"{winner} and {rival} differ, and their shard is not flagged"
-    rivals = (one for one in _on_offer(job, history, inf) if not _is_void(one, job.redone))
+    rivals = (one for one in _on_offer(job, history, inf) if not _is_void(one, job.of("redo")))
     differing = {one["shard"] for one in rivals if _scores(one) != _scores(counted.get(_place(one), one))}
     if wrong := flagged - differing:
         yield f"shards {some(wrong)} are flagged, but their rollouts' scores did not differ"
