@@ -1,0 +1,118 @@
+/*
+ * One shard that gets both single rollouts and a whole report, while it or a worker is redone.
+ *
+ * Its three cells are the bits of a mask: the whole report, the bad worker's rollout, and a sound worker's. Each has
+ * one row, of generation 0. That a step has one decision is taken from partition.pml, and rivals.pml has the choice
+ * within a cell.
+ */
+
+#define SLOTS 3
+#ifndef REDOS
+#define REDOS 1
+#endif
+
+#define WHOLE 1
+#define BAD 2
+#define SOUND 4
+#define EVERY 7
+#ifdef BAD_WHOLE
+#define THEIRS (WHOLE | BAD)
+#else
+#define THEIRS BAD
+#endif
+
+#define BIT(n) (1 << (n))
+#define IS_QUORUM(set) ((set) == 3 || (set) > 4)
+#define COUNTED(set) ((set) & WHOLE -> WHOLE : (set))
+
+byte held[SLOTS], floors[SLOTS], step[SLOTS]; /* `floors` has the cells in which generation 0 is void */
+byte grown, sealed;                           /* sets of replicas. One that has grown has cells for rollouts */
+byte votes[3], saved;
+byte steps, voided[REDOS + 1];
+byte promised, offered; /* at the latest step */
+byte condemned;         /* the bad worker's rows that were saved before its redo */
+bool is_over;
+hidden byte saved_rollout_counts, void_never_counts, redone_worker_never_counts, redo_spares_others;
+
+/* A redo of the shard may come before the table has its rollouts' cells. */
+inline grow(n) {
+#ifndef BUG_GROWN_WITHOUT_FLOORS
+    floors[n] = (!(grown & BIT(n)) && floors[n] -> EVERY : floors[n]);
+#endif
+    grown = grown | BIT(n)
+}
+
+inline take(n, rows) {
+    if :: rows & ~WHOLE -> grow(n) :: else fi;
+    held[n] = held[n] | (rows & ~floors[n]);
+#ifdef BUG_BEATEN_ROLLOUTS_DROPPED
+    held[n] = COUNTED(held[n])
+#endif
+}
+
+inline confirm(n, cell) {
+    take(n, BIT(cell));
+    votes[cell] = votes[cell] | (floors[n] & BIT(cell) -> 0 : BIT(n));
+    if :: IS_QUORUM(votes[cell]) -> votes[cell] = 7; saved = saved | BIT(cell) :: else fi
+}
+
+inline learn(n, at) {
+    if
+    :: at > step[n] ->
+        step[n] = at; sealed = sealed & ~BIT(n);
+        if :: voided[step[n]] && !(voided[step[n]] & WHOLE) -> grow(n) :: else fi;
+        floors[n] = floors[n] | (voided[step[n]] & (grown & BIT(n) -> EVERY : WHOLE));
+        held[n] = held[n] & ~floors[n]
+    :: else
+    fi
+}
+
+/* A shard whose whole report is void loses all of its cells. */
+inline redo(cells) {
+    voided[steps + 1] = voided[steps] | (cells & WHOLE -> EVERY : cells);
+    steps++; promised = 0; offered = 0
+}
+
+inline redo_worker() {
+    condemned = condemned | (saved & THEIRS);
+#if defined(BUG_BEATEN_ROLLOUTS_SPARED)
+    redo((COUNTED(offered) & THEIRS));
+#elif defined(BUG_WORKER_VOIDS_SHARD)
+    redo((offered & THEIRS -> WHOLE : 0));
+#else
+    redo((offered & THEIRS));
+#endif
+    redo_spares_others = (THEIRS & WHOLE) || !((voided[steps] ^ voided[steps - 1]) & ~BAD);
+    assert(redo_spares_others)
+}
+
+inline close() {
+    is_over = true;
+    saved_rollout_counts = (offered & WHOLE) || !(saved & ~voided[steps] & ~offered);
+    void_never_counts = !(offered & voided[steps]);
+    redone_worker_never_counts = !(COUNTED(offered) & condemned);
+    assert(saved_rollout_counts); assert(void_never_counts); assert(redone_worker_never_counts)
+}
+
+#define ON_ROW(cell) d_step { !is_over && !(sealed & BIT(_pid)) -> confirm(_pid, cell) }
+#define ON_COPY(m) d_step { !is_over -> learn(_pid, step[m]); take(_pid, held[m]) }
+
+active [SLOTS] proctype replica() {
+end:
+    do
+    :: ON_ROW(0) :: ON_ROW(1) :: ON_ROW(2)
+    :: ON_COPY(0) :: ON_COPY(1) :: ON_COPY(2)
+    :: d_step { !is_over && step[_pid] < steps -> learn(_pid, step[_pid] + 1) }
+    :: d_step { !is_over && step[_pid] == steps ->
+        sealed = sealed | BIT(_pid); promised = promised | BIT(_pid); offered = offered | held[_pid] }
+    od
+}
+
+active proctype proposer() {
+end:
+    do
+    :: d_step { !is_over && steps < REDOS && IS_QUORUM(promised) -> redo(WHOLE) }
+    :: d_step { !is_over && steps < REDOS && IS_QUORUM(promised) -> redo_worker() }
+    :: d_step { !is_over && IS_QUORUM(promised) -> close() }
+    od
+}
