@@ -6,6 +6,7 @@ import random
 import pytest
 from msgspec.structs import replace
 
+from clippool.dispatch.scheduled_jobs import ScheduledJobs
 from clippool.model.errors import Invalid
 from clippool.model.provenance import LostDraw
 from clippool.model.report import packed, summarize
@@ -256,6 +257,21 @@ async def test_a_from_job_adds_rollouts_to_each_shard_and_wants_only_those(world
     assert result.interval == pytest.approx(expected.interval, rel=1e-9)
     fewer = Submission.of(Spec(10, 60, rollouts_per_shard=3, from_job="old"))
     assert isinstance(await Team(world, "fewer").call("submit", fewer), Invalid)
+
+
+@scenario
+async def test_a_new_scheduler_learns_every_saved_score_and_loss(world):
+    team = await Team(world).submit()
+    await team.send([*pairs([0]), (1, 0)], seconds=2, team="", lost=())
+    await team.send_whole([2])
+    for count in 2, 1:
+        await team.send([(1, 3)], scores=None, lost=(LOSS,) * count, is_pending=True)
+    so_far = await team.ask(lambda reducer: ScheduledJobs(reducer).so_far("job"))
+    assert (list(so_far.shards), list(so_far.rollouts)) == ([0, 2], [1])
+    assert so_far.rollouts[1] == [
+        ReportedRollout("job", 1, 0, (score(1, 0),), worker="w", seconds=2, lost=(), team=""),
+        ReportedRollout("job", 1, 3, lost=(LostDraw(3, "preempted", 3),) * 2, is_pending=True),
+    ]
 
 
 @scenario

@@ -8,31 +8,26 @@ from itertools import islice
 from typing import Any
 
 import msgspec
-import numpy as np
 from msgspec.structs import replace
 
 from clippool.dispatch.port import Listener, OpenJob, SoFar
+from clippool.dispatch.so_far import so_far_of
 from clippool.dispatch.verdicts import Verdicts
 from clippool.ledger.store import PAST_ALL, Txn
 from clippool.model import limits
 from clippool.model.errors import Conflict, Unavailable
 from clippool.model.note import Note
-from clippool.model.provenance import Source, fitted, worker_of
+from clippool.model.provenance import Source, fitted
 from clippool.model.ranges import ranges_of
 from clippool.model.report import Refusal, packed
 from clippool.model.rollouts import ReportedRollout
 from clippool.model.spec import Spec, key_of
-from clippool.protocol.job.comparing import from_bitmap
-from clippool.protocol.job.notes import add_up
 from clippool.protocol.job.outcome import redone
-from clippool.protocol.job.verdicts import kept_out
 from clippool.protocol.messages import Reconcile
 from clippool.protocol.reports import values
-from clippool.protocol.reports.sources import for_pooling
 from clippool.protocol.reports.values import Closed, Decision, Entry, Search
 from clippool.protocol.timing import FAILURE_TIMEOUT_S, TICK_S
-from clippool.reducer.jobs import owner_of
-from clippool.reducer.looking import reports_in
+from clippool.reducer.jobs import MAX_INLINE_FOLD_BYTES, owner_of
 from clippool.reducer.process import Reducer
 
 STORE_PREFIX = "scheduling/"
@@ -208,33 +203,23 @@ class ScheduledJobs:
         One on a single disk may yet be lost. One that a replica copied from another after it had sealed may
         be left out of the result.
         """
-        key, spec = key_of(job), (await self._jobs.find(job)).spec
+        key, entry = key_of(job), await self._jobs.find(job)
+        if isinstance(entry, Closed):
+            raise Conflict(f"job {job} is closed")
         for tries_left in reversed(range(MAX_READS)):
             if isinstance(found := await self._jobs.look(key, "reports"), Closed):
                 raise Conflict(f"job {job} is closed")
             answer = found
             if any(one.is_sealed for one in answer):
                 raise Unavailable(f"job {job} is being closed or redone")
-            if not tries_left or len({one.seen for one in answer}) == 1:
+            if not tries_left or len({one.seen.rstrip(b"\0") for one in answer}) == 1:
                 break
             for name in self._reducer.maps.current.placement_of(key).reducers:
                 self._peers.tell(name, Reconcile([key]))
             await asyncio.sleep(TICK_S)
-        reports, seen = reports_in(answer), [from_bitmap(one.seen, spec.shards) for one in answer]
-        is_sure = np.logical_and.reduce(seen)[reports.array["shard"]]
-        sources = list(map(reports.names.__getitem__, reports.array["worker"][is_sure].tolist()))
-        rows, workers = for_pooling(spec, reports).rows[is_sure], list(map(worker_of, sources))
-        redos, age_s = answer[0].redos, max(one.age_s for one in answer)
-        return SoFar(
-            len(redone(redos)),
-            rows["shard"].tolist(),
-            workers,
-            age_s,
-            kept_out(redos),
-            rows,
-            sources,
-            checkpoints=add_up([Note(checkpoints=one.note.checkpoints) for one in answer]).checkpoints,
-        )
+        work = partial(so_far_of, entry, answer)
+        is_large = any(one.reports and one.reports.size_bytes > MAX_INLINE_FOLD_BYTES for one in answer)
+        return await self._reducer.ports.offload(work) if is_large else work()
 
     async def save(self, job: str, sources: Sequence[Source], rows: bytes) -> list[Refusal]:
         metrics = (spec := (await self._jobs.find(job)).spec).metric_names
@@ -263,7 +248,7 @@ class ScheduledJobs:
         return sorted(refused, key=lambda refusal: refusal.index)
 
     async def save_rollouts(self, rollouts: Sequence[ReportedRollout]) -> list[Refusal]:
-        raise Unavailable("no job takes single rollouts yet")
+        return (await self._reducer.rollouts.save(rollouts, assigned=True)).refused
 
     async def note(self, job: str, note: Note) -> None:
         found = await self._jobs.find(job)

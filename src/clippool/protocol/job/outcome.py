@@ -12,6 +12,7 @@ from clippool.model.coverage import are_short, metric_coverages, rollouts_run, t
 from clippool.model.job import Cause, Job, JobSummary, Result, Status
 from clippool.model.note import Note
 from clippool.model.result import MetricResult, Redone
+from clippool.model.rollouts import ROLLOUTS_FORMAT
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec
 from clippool.pooling import arguments_of, pool_counted
@@ -168,7 +169,9 @@ def conclude(sealed: Sealed, closed_ms: int) -> Closed | GoalUnmet:
         [redo.request for redo in sealed.redos if redo.request],
         next(iter(note.task_code)) if len(note.task_code) == 1 else "",
         failed=failed,
-        checkpoints=left_at_close(entry.spec, note.checkpoints, reports),
+        checkpoints=left_at_close(entry.spec, note.checkpoints, reports)
+        if entry.stored.format >= ROLLOUTS_FORMAT
+        else {},
     )
     if closed.job.id != closed.summary.id:  # decoding raises for a figure that is not a number
         raise RuntimeError(f"the result of job {entry.id} does not read back")
