@@ -59,7 +59,6 @@ class _Run:
     def __init__(self, lab, seed):
         self.lab, self.random, self.faults = lab, Random(seed), Random(-seed - 1)
         self.fleet = fleet = AgentFleet(lab.slots, lab.function, self._draw, seed, lab.round_trip_s)
-        fleet.SAVES_SINGLY = False
         self.machines = list(range(len(lab.slots)))  # the worker that each now has
         self.hazard = lab.preempted / (1 - lab.preempted)
         self.tasks, self.firsts = {}, {}

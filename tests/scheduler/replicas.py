@@ -31,6 +31,7 @@ class Replicas:
     takes_rollouts: bool = True  # unless its spec rules that out
     reports: dict = field(default_factory=dict)  # whole, or folded from all of a shard's rollouts
     rollouts: dict = field(default_factory=dict)  # by shard and rollout
+    pending: dict = field(default_factory=dict)  # likewise: those that have only lost draws
     checkpoints: dict = field(default_factory=dict)
     without: list = field(default_factory=list)
     void_before: dict = field(default_factory=dict)  # by shard, or by shard and rollout
@@ -81,6 +82,8 @@ class Replicas:
                 one.generation < self.void_before.get(key, 0) for key in (one.shard, (one.shard, one.rollout))
             ):
                 refused.append(Refusal(index, "void", ""))
+            elif one.is_pending:
+                self.pending.setdefault(one.shard, {})[one.rollout] = one
             elif one.shard not in self.reports:
                 own = self.rollouts.setdefault(one.shard, {})
                 own.setdefault(one.rollout, one)
@@ -95,7 +98,7 @@ class Replicas:
             if one.scores
         }
         lost, first = [replace(loss, rollout=one.rollout) for one in own for loss in one.lost], own[0]
-        name, team = getattr(first, "dealt_to", None) or (first.worker, first.team)
+        name, team = first.dealt_to or (first.worker, first.team)
         values, unscored, source = fold(
             draws, lost, len(own), tuple(self.spec.metrics or ()), (name, team or None), first.token
         )
@@ -107,6 +110,7 @@ class Replicas:
         for shard in shards:
             self.reports.pop(shard, None)
             self.rollouts.pop(shard, None)
+            self.pending.pop(shard, None)
             self.void_before[shard] = self.generation
 
     def redo_workers(self, names):
@@ -124,7 +128,11 @@ class Replicas:
             [report.source for report in self.reports.values()],
             now - self.accepted_at - self.outage_s,
             self.rows(),
-            {shard: list(own.values()) for shard, own in self.rollouts.items() if shard not in self.reports},
+            {
+                shard: list((self.pending.get(shard, {}) | own).values())
+                for shard, own in self.rollouts.items()
+                if shard not in self.reports
+            },
             dict(self.checkpoints),
             self.takes_rollouts and not why_no_single_rollouts(self.spec),
         )

@@ -294,3 +294,19 @@ def test_draws_that_were_never_saved_are_unknown_if_their_worker_goes_with_the_s
         and job.closed_at
         and Counter(result_of(job).redrawn) == Counter(unaccounted=unknown * dies)
     )
+
+
+@pytest.mark.parametrize(("declared", "scores"), [(0, [1, 1, 0]), (None, [1, 1])])
+def test_a_generators_scores_and_losses_are_saved_though_one_rollout_always_times_out(declared, scores):
+    fleet = AgentFleet([1] * 3, "generator", lambda _, given, at: (1.0, 9 if given.shard == at == 2 else 1))
+    job = fleet.submit(shards=3, rollouts_per_shard=4, rollout_timeout_s=5, score_on_timeout=declared)
+    assert fleet.run(until=100) and [one.scores[0] for one in job.rollouts[2].values()] == scores
+    lost = {(at, loss.cause) for at, one in job.pending.get(2, {}).items() for loss in one.lost}
+    assert job.map_ended and lost == ({(2, "timeout")} if declared is None else set())
+
+
+def test_a_draw_that_the_deadline_cuts_off_is_lost_if_its_shards_other_scores_count():
+    fleet = AgentFleet([8], "rollout", lambda _, given, at: (7.0, 1000 if given.shard == at == 1 else 40))
+    job = fleet.submit(shards=4, rollouts_per_shard=2, deadline_s=100, min_coverage=0.5, redundancy="none")
+    fleet.run(until=99.9)
+    assert list(job.rollouts[1]) == [0] and [loss.cause for loss in job.pending[1][1].lost] == ["overdue"]

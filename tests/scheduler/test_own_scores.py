@@ -271,3 +271,18 @@ def test_a_first_retry_that_can_run_is_scored_though_the_job_may_stop_first():
     blocks.note_outcome(0, workers[1], [1, 1, 1])
     [block] = blocks.to_score(0)
     assert [entry.shard for entry in block.entries if not entry.reporter] == [1]
+
+
+def test_the_only_able_worker_is_not_convicted_though_a_quarter_of_the_shards_fail_everywhere():
+    def plan(worker, job, shard):
+        draw = Random(f"{job.spec.seed} {job.id} {shard}")
+        if draw.random() < 0.25:
+            return Plan(0.1, None)
+        if draw.random() > 0.15:
+            return Plan(0.1, RECORDS[draw.randint(13, 19)])
+        return Plan(0.1, None if worker else RECORDS[draw.randint(0, 4)])
+
+    for seed in range(20):
+        fleet = Fleet([Machine(2) for _ in range(8)], plan, seed)
+        fleet.submit(shards=4000, max_attempts=1, min_coverage=0.3, seed=seed)
+        assert not fleet.run().convictions, seed

@@ -42,6 +42,7 @@ FINDINGS = [
 BETS = len(FINDINGS)
 MAX_METRICS = 64
 MAX_UNEVEN = 1e4  # what a bet on a worker's given-up shards may have won. The cap lets old wins fade
+RECENT_SHARDS = 2_000  # of a worker, over which its given-up shards are compared with the others'
 
 HONEST_TAIL = 8  # measured: an honest worker's doubt is above x for about this / x of the time, or less
 ALARM_LEVELS = (300, 3_000, 30_000)
@@ -95,12 +96,15 @@ def log_payoffs(values: Floats) -> Floats:
 
 
 def _least_winnings(
-    values: Floats, whose: NDArray[np.int64], lost: list[int], is_uneven: NDArray[np.bool_]
+    values: Floats, whose: NDArray[np.int64], lost: list[int], is_uneven: NDArray[np.bool_], unlike: Floats
 ) -> Floats:
     """Each worker's log e for each bet. `lost` has the worker of each shard that was given up.
 
     Some machines may fail just the hard shards. So against a worker whose losses are uneven, a bet wins only
     what it would if those had scored lowest, or highest, or had not been dealt.
+
+    Uneven losses take long to prove. Meanwhile a share `unlike` of a worker's reports may be of shards that
+    only it can run, and a bet gives back the most that so many reports could win.
     """
     readings = [(values, whose)]
     for end in (-math.inf, math.inf) if lost else ():
@@ -108,8 +112,17 @@ def _least_winnings(
     logs = np.zeros((len(readings), len(is_uneven), BETS))
     for own, (scores, charged) in zip(logs, readings, strict=True):
         np.add.at(own, charged, log_payoffs(scores))
-    least: Floats = np.where(is_uneven[:, None], logs.min(0), logs[0])
+    best_odds = np.expm1(log_payoffs(values).max(0)) if unlike.any() else 0
+    explained = np.bincount(whose, minlength=len(unlike))[:, None] * np.log1p(unlike[:, None] * best_odds)
+    least: Floats = np.where(is_uneven[:, None], logs.min(0), np.maximum(logs[0] - explained, logs.min(0)))
     return least
+
+
+def _unlike(tallies: Floats) -> Floats:
+    """By worker: how many more or fewer of its shards were given up than its part, over its reports."""
+    dealt, lost, expected = tallies.T
+    shares: Floats = np.minimum(abs(lost - expected) / np.maximum(dealt - lost, 1), 1)
+    return shares
 
 
 class Reputation:
@@ -119,6 +132,9 @@ class Reputation:
         self._capacity = 0
         self._sums: dict[str, Floats] = {}  # by metric: by row, R and then C for each bet
         self._losses = np.zeros((0, len(LOSS_ODDS)))  # by row: C for each bet on its losses
+        self._tallies = np.zeros(
+            (0, 3)
+        )  # by row: its recent shards, those given up, and its part of all such
         self._judged: set[str] = set()  # stored records may have other metrics too, and those do not count
 
     def judge_on(self, metrics: Iterable[str]) -> None:
@@ -136,6 +152,7 @@ class Reputation:
                 self._free_rows = list(range(self._capacity, self._capacity + more))
                 self._capacity += more
                 self._losses = np.vstack([self._losses, np.zeros((more, len(LOSS_ODDS)))])
+                self._tallies = np.vstack([self._tallies, np.zeros((more, 3))])
                 for metric, sums in self._sums.items():
                     self._sums[metric] = np.vstack([sums, np.zeros((more, 2 * BETS))])
             self._rows[worker] = self._free_rows.pop()
@@ -152,7 +169,7 @@ class Reputation:
     def forget(self, worker: str) -> None:
         if (row := self._rows.pop(worker, None)) is not None:
             self._free_rows.append(row)
-            for sums in self._losses, *self._sums.values():
+            for sums in self._losses, self._tallies, *self._sums.values():
                 sums[row] = 0
 
     def _losses_after(self, rows: NDArray[np.int64], dealt: list[int], lost: list[int]) -> Floats:
@@ -165,6 +182,14 @@ class Reputation:
             payoffs = loss_payoffs(np.bincount(lost, minlength=len(rows)), np.bincount(dealt))
             losses = np.minimum(np.maximum(losses, 1) * payoffs, MAX_UNEVEN)
         return losses
+
+    def _tallies_after(self, rows: NDArray[np.int64], dealt: list[int], lost: list[int]) -> Floats:
+        counts = np.bincount(dealt)
+        new = counts, np.bincount(np.array(lost, int), minlength=len(rows)), counts * len(lost) / len(dealt)
+        tallies: Floats = self._tallies[rows] * np.exp(-counts / RECENT_SHARDS)[:, None] + np.column_stack(
+            new
+        )
+        return tallies
 
     def score(
         self, entries: Sequence[Scored], metrics: Mapping[str, int], is_out: Callable[[str], bool]
@@ -184,11 +209,12 @@ class Reputation:
             lost = [places[each.charged] for each in entries if not each.reporter and each.charged in places]
             losses = self._losses_after(rows, dealt, lost)
             is_uneven = losses.max(1) > UNEVEN
+            unlike = _unlike(tallies := self._tallies_after(rows, dealt, lost))
             updated = {}
             for metric, column in metrics.items():
                 is_scored = values[:, 3 * column + 2] > 0
                 if len(np.unique(whose := charged[is_scored])) >= MIN_WORKERS:
-                    logs = _least_winnings(values[is_scored, 3 * column], whose, lost, is_uneven)
+                    logs = _least_winnings(values[is_scored, 3 * column], whose, lost, is_uneven, unlike)
                     stakes = np.bincount(whose, minlength=len(rows))[:, None] / len(metrics)
                     sums, e = self._sums_of(metric)[rows], np.exp(np.minimum(logs, 100))
                     grown = np.hstack([(sums[:, :BETS] + stakes) * e, np.maximum(sums[:, BETS:], 1) * e])
@@ -203,7 +229,7 @@ class Reputation:
                     continue
             for metric, sums in updated.items():
                 self._sums_of(metric)[rows] = sums
-            self._losses[rows] = losses
+            self._losses[rows], self._tallies[rows] = losses, tallies
             return
 
     def doubts(self, workers: Sequence[str]) -> Floats:

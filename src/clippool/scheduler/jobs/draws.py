@@ -265,7 +265,7 @@ class OpenShard:
         lost = [replace(each, rollout=rollout) for each in lost if each.rollout in (rollout, EVERY_ROLLOUT)]
         if len(lost) > limits.MAX_LOST_DRAWS:
             lost = [LostDraw(rollout, "retried")]
-        info = by.worker.info
+        info, first = by.worker.info, (self._dealt_first(rollout, by) if lost and draw else by).worker
         return ReportedRollout(
             job,
             self.index,
@@ -279,6 +279,7 @@ class OpenShard:
             tuple(lost),
             team=info.team or "",
             token=info.token,
+            dealt_to=None if first.id == by.worker.id else (first.info.name, first.info.team or ""),
         )
 
     def with_workers(self, lost: Sequence[LostDraw]) -> list[tuple[LostDraw, str | None]]:

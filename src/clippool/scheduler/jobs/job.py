@@ -117,7 +117,7 @@ class TaskJob(JobState):
             shard=dealt.shard,
             attempt=dealt.attempt,
             ticket=tickets.sign(secret, self.key, dealt.shard, dealt.attempt, worker, self.generation),
-            seed=spec.seed or 0,
+            seed=spec.rollout_seed,
             rollouts=self.shards.rollouts,
             params=self.params,
             beat_s=self.beat_s,

@@ -120,8 +120,8 @@ def _with_unsaved(job: TaskJob, saved: Saved) -> dict[int, Sequence[ReportedRoll
     """The counted rollouts of each shard that has some which are still on their way."""
     found: dict[int, Sequence[ReportedRollout]] = {}
     for index, unsaved in job.outbox.unsaved_rollouts.items():
-        held = {one.rollout: one for one in saved.rollouts.get(index, ()) if not one.is_pending}
-        found[index] = list((unsaved | held).values())
+        both = *unsaved.values(), *saved.rollouts.get(index, ())
+        found[index] = list({one.rollout: one for one in both if not one.is_pending}.values())
     return found
 
 
@@ -169,7 +169,8 @@ def _restore(
     if not (is_first or is_own) or not (listed or (checkpoint.losses and not oldest)):
         return
     shard = shards.opened(index)
-    shard.earlier_losses = shard.earlier_losses or checkpoint.losses
+    if is_first or not shard.earlier_losses:  # the checkpoint also has any that were saved as pending
+        shard.earlier_losses = checkpoint.losses
     shards.touch(shard)
     if not is_own:  # its attempts ended with their job
         for each in listed:

@@ -156,8 +156,23 @@ class JobState:
                 shards.file(shard)
                 if shard.index in shards.spent:
                     self.blocks.note_outcome(shard.index)
+                    self.save_losses(shard, shard.losses())
             elif reason := self._report(shard):
                 self._reject(shard, reason, now)
+
+    def save_losses(self, shard: OpenShard, lost: Sequence[LostDraw]) -> None:
+        """The job may close with only some of this shard's scores, and must then allow for these draws."""
+        if not shard.counted or self.seeding.holds:
+            return
+        by_rollout = defaultdict[int, list[LostDraw]](list)
+        for loss in lost:
+            for rollout in range(shard.size) if loss.rollout == EVERY_ROLLOUT else [loss.rollout]:
+                by_rollout[rollout].append(loss)
+        for rollout in sorted(by_rollout.keys() - shard.counted.keys()):
+            own = tuple(by_rollout[rollout][: limits.MAX_LOST_DRAWS])
+            self.outbox.unsaved_rollouts.setdefault(shard.index, {})[rollout] = ReportedRollout(
+                self.id, shard.index, rollout, generation=self.generation, lost=own, is_pending=True
+            )
 
     def count(self, shard: OpenShard) -> None:
         """Save each of the shard's finished draws that is now sure to count.
@@ -188,7 +203,7 @@ class JobState:
         shard.counted[rollout.rollout] = rollout
         shard.uncounted.discard(rollout.rollout)
         if rollout.lost and self.seeding.holds:
-            self.waived[shard.index], rollout = shard, replace(rollout, lost=())
+            self.waived[shard.index], rollout = shard, replace(rollout, lost=(), dealt_to=None)
         self.outbox.unsaved_rollouts.setdefault(shard.index, {})[rollout.rollout] = rollout
 
     def queue_report(self, shard: OpenShard, folded: Folded) -> None:

@@ -6,7 +6,7 @@ the cost of each.
 
 import math
 from collections import Counter
-from itertools import takewhile
+from itertools import chain, takewhile
 
 from clippool.model.provenance import LossCause
 from clippool.scheduler.jobs import hangs, hearing, retries
@@ -49,6 +49,7 @@ class Timer:
         is_last_call = now >= last_call_at
         if is_last_call:
             self._report_short(now)
+            self._save_running_as_lost(now)
         if shards.deck and not shards.undealt:
             if job.seeding.allows_races or is_last_call:
                 self._take_stand_ins(now)
@@ -203,6 +204,12 @@ class Timer:
             if attempt.steps < attempt.started:
                 self._job.shards.stop(attempt, "overdue", now)
         self._job.settle(now)
+
+    def _save_running_as_lost(self, now: float) -> None:
+        """The saved scores of open shards count at the deadline. They are the quick ones."""
+        for shard in self._job.shards.open.values():
+            running = (shard.running_as_lost(each, "overdue", each.age_at(now)) for each in shard.live)
+            self._job.save_losses(shard, [*shard.losses(), *chain.from_iterable(running)])
 
     def _report_short(self, now: float) -> None:
         """At the deadline, report the open shards' scores so far, if only that reaches `min_coverage`."""
