@@ -12,7 +12,7 @@ from clippool.cli.render import count, print_json, print_table, say, some
 from clippool.model.errors import ClippoolError, Invalid
 
 if TYPE_CHECKING:
-    from clippool.model.cluster import ClusterView, Node
+    from clippool.model.cluster import ClusterView, Node, PartitionCounts
     from clippool.node.admin.operations import Operator
     from clippool.node.backup.copying import Summary
 
@@ -25,6 +25,9 @@ Host = Annotated[str | None, typer.Option(help="The new machine. A loopback clus
 NewName = Annotated[str | None, typer.Option("--name", help="The new node's name.", show_default="the next")]
 Port = Annotated[int | None, typer.Option(help="The first of its 16 ports.", show_default="like the others")]
 Reducers = Annotated[int | None, typer.Option(help="Its reducer processes.", show_default="like the others")]
+Zone = Annotated[
+    str | None, typer.Option(help="Its zone, if the cluster has zones. `replace` keeps the old.")
+]
 Timeout = Annotated[float, typer.Option("--timeout", help="Seconds to wait.", min=0)]
 Backup = Annotated[Path, typer.Argument(metavar="FILE", help="The backup.")]
 
@@ -48,8 +51,11 @@ def status(as_json: AsJson = False) -> None:
     if as_json:
         print_json(view)
         return
-    header = ["node", "address", "ledger", "reducers", "open jobs", "state"]
+    zone = ["zone"] if any(node.zone for node in view.nodes) else []
+    header = ["node", "address", *zone, "release", "ledger", "reducers", "open jobs", "state"]
     print_table(header, (_row(view, node) for node in view.nodes))
+    if view.partitions:
+        print(_about_partitions(view.partitions))
     print(f"{count(view.open_jobs, 'open job')}.")
 
 
@@ -60,13 +66,14 @@ def add(
     name: NewName = None,
     port: Port = None,
     reducers: Reducers = None,
+    zone: Zone = None,
     as_json: AsJson = False,
 ) -> None:
     """Add a node. It takes its share of the jobs once it is started."""
     from clippool.node import config
     from clippool.node.admin.newcomer import Newcomer
 
-    new = _run(folder, lambda operator: operator.add(Newcomer(host, name, port, reducers)))
+    new = _run(folder, lambda operator: operator.add(Newcomer(host, name, port, reducers, zone=zone)))
     if as_json:
         print_json(config.load(folder).describe(new))
     else:
@@ -100,6 +107,7 @@ def replace(
     name: NewName = None,
     port: Port = None,
     reducers: Reducers = None,
+    zone: Zone = None,
     timeout_s: Timeout = TIMEOUT_S,
 ) -> None:
     """Add a node, wait for you to start it, then remove the old one. It is safe to repeat."""
@@ -107,7 +115,7 @@ def replace(
     from clippool.node.admin.operations import find
 
     async def steps(operator: "Operator") -> "Node":
-        newcomer = Newcomer(host, name, port, reducers, replaces=old)
+        newcomer = Newcomer(host, name, port, reducers, replaces=old, zone=zone)
         if await operator.has_removed(old) and (successor := await operator.added_as(newcomer)):
             return successor
         find(await operator.nodes(), old)
@@ -135,6 +143,24 @@ def ledger(
 
     _run(folder, steps, timeout_s)
     print(f"The ledger's members are {', '.join(members)}.")
+
+
+@verbs.command()
+def zones(
+    folder: Folder,
+    pairs: Annotated[str, typer.Argument(metavar="NODE=ZONE,...", help="Such as n1=a,n2=b,n3=c.")],
+    timeout_s: Timeout = TIMEOUT_S,
+) -> None:
+    """Give nodes their zones, and move replicas and ledger members until no zone holds a majority."""
+    given: dict[str, str] = {}
+    for pair in _split(pairs) or [pairs]:
+        name, equals, zone = (part.strip() for part in pair.partition("="))
+        if not equals:
+            raise Invalid(f"give each node's zone as NODE=ZONE, such as n1=a,n2=b,n3=c, not {pair!r}")
+        if given.setdefault(name, zone) != zone:
+            raise Invalid(f"{name} is given two zones")
+    _run(folder, lambda operator: operator.set_zones(given), timeout_s)
+    print("No zone holds a majority of any job's replicas, or of the ledger.")
 
 
 @verbs.command()
@@ -302,11 +328,20 @@ def _row(view: "ClusterView", node: "Node") -> list[object]:
     return [
         node.name,
         node.address(node.port),
+        *([node.zone] if node.zone else []),
+        ",".join(sorted({reducer.release for reducer in reducers if reducer.release})) or "?",
         "yes" if node.ledger else "no",
         f"{live}/{node.reducers}",
         jobs,
         state,
     ]
+
+
+def _about_partitions(counts: "PartitionCounts") -> str:
+    states = [f"{counts.unavailable:,} unavailable", f"{counts.under_replicated:,} short of a replica"]
+    states += [f"{counts.crowded:,} with most replicas in one zone"] if counts.crowded else []
+    states += [f"{counts.moving:,} moving"] if counts.moving else []
+    return f"{count(counts.total, 'partition')}: {', '.join(states)}."
 
 
 def _how_to_start(folder: Path, node: "Node") -> str:

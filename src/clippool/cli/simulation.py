@@ -10,7 +10,7 @@ from clippool.cli import simulation_options as shared
 from clippool.cli.options import EXIT_ERROR, AsJson
 from clippool.cli.render import print_json, say
 from clippool.cli.simulation_capacity import capacity, surge
-from clippool.cli.simulation_faults import chaos, check, record, trials
+from clippool.cli.simulation_faults import chaos, check, record, trials, zone_loss
 from clippool.cli.simulation_lab import judge_lab, lab
 from clippool.model.errors import Invalid
 
@@ -29,7 +29,7 @@ def register(app: typer.Typer) -> None:
     group = typer.Typer(rich_markup_mode=None, invoke_without_command=True, callback=_by_default)
     for name, shape in WORKLOADS.items():
         group.command(name, help=shape)(load)
-    for verb in (capacity, surge, chaos, record, check, trials):
+    for verb in (capacity, surge, chaos, zone_loss, record, check, trials):
         group.command()(verb)
     group.command()(stragglers)
     group.command()(agents)

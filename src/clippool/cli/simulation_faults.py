@@ -22,6 +22,13 @@ class Upgrade(StrEnum):
     and_back = "and-back"
 
 
+class Loss(StrEnum):
+    kill = "kill"
+    cut = "cut"
+    wipe = "wipe"
+
+
+ZONES_HELP = "Each node's zone, comma-separated."
 Light = Annotated[bool, Option("--light", help="No crowds, floods, spools or copies, for a small machine.")]
 Teams = Annotated[int | None, Option(min=1, max=64, help="Processes that play teams.", show_default="2")]
 Forge = Annotated[bool, Option("--forge", help="Also forge calls, to show that every rule can fail.")]
@@ -46,6 +53,7 @@ def chaos(
     close: shared.Closing = shared.Close.team,
     transport: shared.Sending = shared.Transport.stream,
     nodes: shared.Nodes = None,
+    zones: Annotated[str | None, Option(help=ZONES_HELP + " Whole zones then fail too.")] = None,
     reducers: shared.Reducers = None,
     processes: shared.Processes = None,
     teams: Teams = None,
@@ -69,14 +77,18 @@ def chaos(
 
     seed = shared.or_fresh(seed)
     given: dict[str, Any] = {"shards": shards, "workers": workers, "rate": rate}
+    listed = None if zones is None else _zones_in(zones)
+    if listed and older:
+        raise Invalid("--zones does not go with --older, since older releases have no zones")
+    nodes = nodes or (len(listed) if listed else 3)
     say(f"chaos, seed {seed}")
     if faults:
         if jobs or rounds > 1 or slow_share or (close, transport) != ("team", "stream"):
             raise Invalid("--faults has a load of its own, which takes only --shards, --workers and --rate")
-        options = {"seed": seed, "tuning": runs.MIXED_TUNING, "old": older}
+        options: dict[str, Any] = {"seed": seed, "tuning": runs.MIXED_TUNING, "old": older, "zones": listed}
         with (
             stage.new_folder(keep) as folder,
-            runs.staged(folder, nodes or 3, reducers, fault, say, **options) as (cluster, kinds),
+            runs.staged(folder, nodes, reducers, fault, say, **options) as (cluster, kinds),
         ):
             shape, teams = steady.shape_of(seed, **given), teams or (1 if light else 2)
             plan = load.Plan(folder=folder, steady=shape, tokens={}, teams=teams, light=light, release=older)
@@ -92,13 +104,54 @@ def chaos(
     where = run.Placement(processes=processes, teams=teams)
     with (
         stage.new_folder(keep) as folder,
-        runs.staged(folder, nodes or 3, reducers, fault or ["kill-node"], say, seed=seed) as (
+        runs.staged(folder, nodes, reducers, fault or ["kill-node"], say, seed=seed, zones=listed) as (
             cluster,
             kinds,
         ),
         cluster.running(),
     ):
         shared.finish([runs.run_timed(cluster, kinds[0], one, where, say) for one in loads], per_job, as_json)
+
+
+def zone_loss(
+    by: Annotated[
+        Loss, Option(help="Kill its nodes, cut them off, or kill them and wipe their disks.")
+    ] = Loss.kill,
+    zones: Annotated[str, Option(help=ZONES_HELP)] = "a,a,a,b,b,b,c,c,c",
+    round_trip_ms: Annotated[float, Option(min=0, max=100, help="Added between zones.")] = 2,
+    down_s: Annotated[float, Option(min=0, max=3600, help="Seconds until the zone returns.")] = 40,
+    jobs: shared.Jobs = None,
+    shards: shared.Shards = None,
+    workers: shared.Workers = None,
+    rate: shared.Rate = None,
+    linger_s: Annotated[float | None, Option(min=0, max=60, help="Between a worker's batches.")] = None,
+    reducers: shared.Reducers = None,
+    processes: shared.Processes = None,
+    keep: Keep = None,
+    seed: shared.Seed = None,
+    per_job: shared.PerJob = False,
+    as_json: AsJson = False,
+) -> None:
+    """Lose a whole zone at the peak of staggered, and bring it back. Exits 1 if a job is wrong or slow.
+
+    It starts its own cluster. Its network, and so TLS, needs root, iproute2 and nftables.
+    """
+    from clippool.simulate import run
+    from clippool.simulate.chaos import runs, stage, zone_loss
+
+    seed, listed, fault = shared.or_fresh(seed), _zones_in(zones), f"{by}-zone"
+    load = zone_loss.workload(
+        seed, down_s, jobs=jobs, shards=shards, workers=workers, rate=rate, linger_s=linger_s
+    )
+    options: dict[str, Any] = {"seed": seed, "zones": listed, "round_trip_s": round_trip_ms / 1000}
+    say(f"{fault}, seed {seed}")
+    with (
+        stage.new_folder(keep) as folder,
+        runs.staged(folder, len(listed), reducers, [fault], say, **options) as (cluster, _),
+        cluster.running(),
+    ):
+        where = run.Placement(processes=processes)
+        shared.show(zone_loss.run(cluster, fault, down_s, load, where, say, per_job=per_job), as_json)
 
 
 def record(
@@ -174,6 +227,10 @@ def trials(
             print(f"{name}: {f'BROKEN: {broken}' if broken else 'holds'}", flush=True)
             failed |= bool(broken)
     raise typer.Exit(EXIT_ERROR if failed else 0)
+
+
+def _zones_in(text: str) -> list[str]:
+    return [zone.strip() for zone in text.split(",")]
 
 
 def _conclude(title: str, summary: dict[str, Any], as_json: bool) -> None:

@@ -1,4 +1,4 @@
-"""The cluster's `Membership` in the ledger: JSON, whose first field is a checksum of the rest."""
+"""The cluster's `Membership` in the ledger: JSON, which begins with a checksum of the rest."""
 
 import re
 import zlib
@@ -8,13 +8,15 @@ from clippool.model.cluster import Membership
 from clippool.model.codec import from_json, to_json
 from clippool.model.errors import Invalid, Unavailable
 
-_CHECKED = re.compile(rb'\{"crc32":(\d{1,10}),(.*)', re.DOTALL)
+_CHECKED = re.compile(rb'\{(?:"zoned":true,)?"crc32":(\d{1,10}),(.*)', re.DOTALL)
 UNCHECKED = b'{"nodes":'  # as 0.3.0 wrote it
 
 
 def pack_membership(membership: Membership) -> bytes:
+    """With zones, a field comes before the checksum. So 0.9, which would drop them, refuses the list."""
     rest = to_json(membership)[1:]
-    return b'{"crc32":%d,%b' % (zlib.crc32(rest), rest)
+    mark = b'"zoned":true,' if any(node.zone for node in membership.nodes) else b""
+    return b'{%b"crc32":%d,%b' % (mark, zlib.crc32(rest), rest)
 
 
 def unpack_membership(value: bytes) -> Membership:

@@ -117,6 +117,17 @@ class ReducerHealth(msgspec.Struct, frozen=True, kw_only=True):
     waiting_for: str | None  # why it cannot serve, or leave
     open_jobs: int
     short_of: str | None  # why it takes no new jobs
+    release: str | None = None  # as of when it was last heard
+
+
+class PartitionCounts(msgspec.Struct, frozen=True, kw_only=True):
+    """How many partitions are in each state. A partition may count in several."""
+
+    total: int
+    unavailable: int = 0  # fewer than a majority of its replicas can vote, so its jobs wait
+    under_replicated: int = 0  # fewer of its replicas can vote than it should have
+    crowded: int = 0  # one zone holds a majority of its replicas, as just after zones were given
+    moving: int = 0
 
 
 class ClusterView(msgspec.Struct, frozen=True, kw_only=True):
@@ -127,3 +138,4 @@ class ClusterView(msgspec.Struct, frozen=True, kw_only=True):
     open_jobs: int
     open_jobs_by_node: dict[str, int]
     ledger_bytes: int
+    partitions: PartitionCounts | None = None  # None from a node of release 0.9

@@ -200,6 +200,8 @@ def check_node(node: Node, others: Sequence[Node], tls: bool) -> None:
         raise Invalid(f"{node.host!r} is not a machine's name or IP address (give no scheme or port)")
     if node.zone:
         check_zone(node.zone)
+    if any(bool(other.zone) != bool(node.zone) for other in others):
+        raise Invalid(f"either every node has a zone or none has, and {node.name} differs from the others")
     if not tls and not is_loopback(node.host):
         raise Invalid(f"{node.host} is not a loopback address, and this cluster serves clients without TLS")
     if not 1 <= node.reducers <= MAX_REDUCERS_PER_NODE:

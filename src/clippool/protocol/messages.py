@@ -415,6 +415,7 @@ class Heartbeat(Message, tag=26):
     is_slow: bool = False  # this and the next are as its `Slowness` has them
     stays_slow: bool = False
     sheds_schedulers: bool = False
+    release: str = ""  # empty before 0.10.0
 
 
 class GetMap(Message, tag=27):

@@ -156,6 +156,8 @@ class Archiver:
         """The job's slices, for the log. A replay opens the job at the first, so it misses no later
         change."""
         self._driver.flush()
+        if self._state.jobs.get(job.key) is not job:  # it has closed meanwhile, and its table is freed
+            return
         segment, parts = self._log.segment, job.table.slices_to_copy() if job.entry else [WHOLE]
         for part in parts:
             if self._state.jobs.get(job.key) is not job:

@@ -14,6 +14,7 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
+from clippool import __version__
 from clippool.model.cluster import Node
 from clippool.model.errors import Unavailable
 from clippool.model.spec import FORMAT
@@ -289,7 +290,11 @@ class Peers:
         witnesses = [self.heartbeats[name] for name in self.siblings & self._live] if unheard else []
         self.links.review(unheard, witnesses, (3 * turns + 1) * SLOW_TICK_S, now)
         heartbeat = replace(
-            heartbeat, unheard=unheard, broken_links=len(self.links.broken), clock_ms=self.clock.ms()
+            heartbeat,
+            unheard=unheard,
+            broken_links=len(self.links.broken),
+            clock_ms=self.clock.ms(),
+            release=__version__,
         )
         self._on_heartbeat(self.name, heartbeat, _ignore)
         for reducer in self.everyone if to_everyone else self.siblings:

@@ -15,7 +15,7 @@ from clippool.protocol.admission.pacing import Admission, Led
 from clippool.protocol.consensus.replica import Replica
 from clippool.protocol.consensus.state import State
 from clippool.protocol.messages import Copy, Heartbeat, decode_record
-from clippool.protocol.placement.health import needed_among
+from clippool.protocol.placement.health import needed_among, succession
 from clippool.protocol.placement.partitions import (
     OLDEST_PEER_FORMAT,
     PARTITIONS,
@@ -283,11 +283,15 @@ class Reducer:
         led, peers = [], self.peers
         for placement, partitions in self.replica.held():
             needed = needed_among(peers, placement.reducers, partitions[0])
-            able = sorted((name for name in needed if peers.is_able(name, partitions[0])), key=peers.is_slow)
-            if able[:1] == [self.name]:
-                paces = [pace for name in able[1:] if (pace := peers.heartbeats[name].pace)]
-                has_replica_down = not all(map(peers.is_started, placement.reducers))
-                led.append(Led(len(partitions) / PARTITIONS, paces, has_replica_down))
+            voters = {name for name in needed if peers.is_able(name, partitions[0])}
+            for key in range(orders := max(len(placement.slots) - 1, 1)):
+                able = sorted(
+                    (one for one in succession(placement.reducers, key) if one in voters), key=peers.is_slow
+                )
+                if able[:1] == [self.name]:
+                    paces = [pace for name in able[1:] if (pace := peers.heartbeats[name].pace)]
+                    has_replica_down = not all(map(peers.is_started, placement.reducers))
+                    led.append(Led(len(partitions) / PARTITIONS / orders, paces, has_replica_down))
         self.ports.processor.share_with(peers.heartbeats)
         self.admission.capacity.cores = self.ports.processor.cores
         usage = self._meter.usage(self.driver.delay_s + self.ingest.delay_s)

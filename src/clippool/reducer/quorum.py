@@ -6,7 +6,7 @@ from typing import Any
 
 from clippool.model.errors import Unavailable
 from clippool.protocol.messages import Decide, Message, Nothing, Reconcile, Watch
-from clippool.protocol.placement.health import IMPATIENT_TRIES, has_lost_quorum, needed_among
+from clippool.protocol.placement.health import IMPATIENT_TRIES, has_lost_quorum, needed_among, succession
 from clippool.protocol.placement.partitions import Placement, partition_of
 from clippool.protocol.reports.values import Closed
 from clippool.protocol.timing import (
@@ -139,11 +139,12 @@ class Call:
         self._message = self._request(self.version)
         self.poll = self._peers.poll((), self._message)
         if self._in_turn:
-            self.unasked.sort(
+            self.unasked = sorted(
+                succession(reducers, self._key),
                 key=lambda name: (
                     not self._peers.is_able(name, partition_of(self._key)),
                     self._peers.is_slow(name),
-                )
+                ),
             )
             if self._must_give_up():  # fail before sending, so that no half-accepted job is left behind
                 raise self._quorum.unavailable(self._key)

@@ -2,12 +2,13 @@
 
 from collections import Counter
 
-from clippool.model.cluster import ClusterView, ReducerHealth
+from clippool.model.cluster import ClusterView, PartitionCounts, ReducerHealth
 from clippool.model.files import LACK_OF_ROOM
 from clippool.protocol.consensus.replica import Replica
 from clippool.protocol.messages import Heartbeat
-from clippool.protocol.placement.layout import reducers_of
+from clippool.protocol.placement.layout import is_moving, reducers_of
 from clippool.protocol.placement.partitions import PARTITIONS, node_of
+from clippool.protocol.placement.zones import crowded_zone
 from clippool.reducer.archiver import Archiver
 from clippool.reducer.catchup import CatchUp
 from clippool.reducer.driver import MAX_LOG_BACKLOG_BYTES
@@ -16,6 +17,7 @@ from clippool.reducer.peers import Peers
 from clippool.reducer.ports import Log
 from clippool.reducer.rejoin import Rejoin, operator_needed_for
 
+SILENT_RELEASES = {7: "0.9"}  # by format: those that may run beside this one, and do not name themselves
 STOPPING = "its calls to end, since it is stopping"
 SLOW = "its speed to return, since it is far slower than the others"
 
@@ -148,6 +150,7 @@ class Status:
                 waiting_for=heartbeat.waiting_for if live else self._waiting_to_leave(name),
                 open_jobs=heartbeat.open_jobs if live else 0,
                 short_of=heartbeat.short_of if live else None,
+                release=heartbeat.release or SILENT_RELEASES.get(heartbeat.format),
             )
             reducers.append(health)
             by_node[health.node] += health.open_jobs
@@ -157,7 +160,25 @@ class Status:
             open_jobs=self.open_jobs(),
             open_jobs_by_node={node.name: by_node[node.name] for node in self._maps.membership.nodes},
             ledger_bytes=0,
+            partitions=self.partition_counts(),
         )
+
+    def partition_counts(self) -> PartitionCounts:
+        """A replica that this reducer does not hear counts as unable to vote."""
+        homes, grouped = reducers_of(self._maps.membership.nodes), self._maps.current.grouped
+        if not grouped:
+            return PartitionCounts(total=PARTITIONS, unavailable=PARTITIONS, under_replicated=PARTITIONS)
+        counts = Counter[str]()
+        for placement, partitions in grouped:
+            voters = sum(self._peers.is_able(name, partitions[0]) for name in placement.reducers)
+            states = {
+                "unavailable": voters < placement.quorum,
+                "under_replicated": voters < len(placement.target),
+                "crowded": crowded_zone([homes[name][0] for name in placement.reducers if name in homes]),
+                "moving": is_moving(placement),
+            }
+            counts.update({state: len(partitions) for state, holds in states.items() if holds})
+        return PartitionCounts(total=PARTITIONS, **counts)
 
     def open_jobs(self) -> int:
         """The cluster's open jobs, estimated from the live reducers' counts and their share of the slots."""

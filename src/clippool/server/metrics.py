@@ -13,6 +13,7 @@ from prometheus_client import CollectorRegistry, Counter, Histogram, ProcessColl
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
+from clippool import __version__
 from clippool.model.codec import decode_extra
 from clippool.model.errors import Unavailable
 from clippool.model.shardset import ShardSet
@@ -64,7 +65,12 @@ class _State(Collector):
             ("clients_dropped", dropped, "Connections ended to free memory, or refused for lack of files"),
         ):
             yield CounterMetricFamily(f"clippool_{name}", meaning, value)
+        partitions = reducer.status.partition_counts()
         for name, level, meaning in (
+            ("partitions_unavailable", partitions.unavailable, "Partitions with no majority that can vote"),
+            ("partitions_under_replicated", partitions.under_replicated, "Partitions short of a replica"),
+            ("partitions_crowded", partitions.crowded, "Partitions with most of their replicas in one zone"),
+            ("partitions_moving", partitions.moving, "Partitions that are changing replicas"),
             ("reducer_ready", not reducer.status.waiting_for(), "1 if it is caught up and can serve"),
             ("reducer_strained", bool(peers.heartbeats[reducer.name].short_of), "1 if it takes no new jobs"),
             ("reducer_slow", peers.heartbeats[reducer.name].stays_slow, "1 if the others work around it"),
@@ -86,6 +92,10 @@ class _State(Collector):
             ("loop_lag_seconds", capacity.delay_s, "How long work has lately waited for it"),
         ):
             yield GaugeMetricFamily(f"clippool_{name}", meaning, level)
+        zone = next((node.zone for node in peers.nodes if node.name == node_of(reducer.name)), "")
+        about = GaugeMetricFamily("clippool_reducer_info", "Always 1", labels=["zone", "release"])
+        about.add_metric([zone, __version__], 1)
+        yield about
         with suppress(OSError):
             yield GaugeMetricFamily("clippool_disk_free_bytes", "Free space for its log", log.free_bytes())
 

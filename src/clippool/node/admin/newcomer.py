@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from clippool.ledger.store import Store
 from clippool.model.cluster import PORTS_PER_NODE, Node
-from clippool.model.errors import Conflict
+from clippool.model.errors import Conflict, Invalid
 
 ADDED = b"added/"  # followed by a node's name, and holds that of the node which it replaces, if any
 
@@ -29,6 +29,7 @@ class Newcomer(NamedTuple):
     port: int | None = None
     reducers: int | None = None
     replaces: str = ""
+    zone: str | None = None
 
     def among(self, nodes: list[Node], added: Mapping[str, str]) -> Node | None:
         """The node that an earlier run of this command added. `nodes` are in the order of their adding."""
@@ -37,8 +38,8 @@ class Newcomer(NamedTuple):
         for node in reversed(nodes):
             if node.name == self.replaces:  # any before it replaced an earlier node of that name
                 break
-            asked = self.host and self.host.lower(), self.name, self.port, self.reducers
-            has = node.host.lower(), node.name, node.port, node.reducers
+            asked = self.host and self.host.lower(), self.name, self.port, self.reducers, self.zone
+            has = node.host.lower(), node.name, node.port, node.reducers, node.zone
             is_alike = all(one in (None, other) for one, other in zip(asked, has, strict=True))
             if (
                 is_alike
@@ -62,6 +63,13 @@ class Newcomer(NamedTuple):
                 "To add another there all the same, give --name or --port"
                 + (self.replaces and f". To drop {self.replaces} with no new node, use `remove`")
             )
+        if like.zone and not (self.zone or self.replaces):
+            zones = ", ".join(sorted({node.zone for node in nodes}))
+            raise Invalid(f"give the new node's zone with --zone. The cluster's zones are {zones}")
+        if self.zone and not like.zone:
+            raise Invalid(
+                "this cluster has no zones: first give every node one with `clippool cluster zones`"
+            )
         taken = {*used, *(node.name for node in nodes)}
         names = (f"n{number}" for number in itertools.count(len(nodes) + 1))
         ports = [node.port + PORTS_PER_NODE for node in there]
@@ -71,6 +79,7 @@ class Newcomer(NamedTuple):
             port=self.port or max(ports, default=min(node.port for node in nodes)),
             reducers=like.reducers if self.reducers is None else self.reducers,
             ledger=False,
+            zone=self.zone or like.zone,
         )
 
     def _is_local(self, nodes: list[Node]) -> bool:

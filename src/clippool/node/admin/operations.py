@@ -17,10 +17,19 @@ from clippool.model.cluster import ClusterView, Node
 from clippool.model.errors import Conflict, Forbidden, Invalid, NotFound, Unauthorized, Unavailable
 from clippool.node import certificates, guard
 from clippool.node.admin.newcomer import Newcomer, added_key, read_added
-from clippool.node.config import MIN_NODES, Config, check_node, load
+from clippool.node.config import MIN_NODES, Config, check_node, check_zone, load
 from clippool.node.link import ForceStart, Link
-from clippool.protocol.placement.layout import reducers_of, replicas_for
+from clippool.protocol.placement.layout import is_moving, reducers_of, replicas_for
 from clippool.protocol.placement.partitions import PartitionMap, majority, node_of
+from clippool.protocol.placement.zones import (
+    ZONES_FORMAT,
+    crowded_zone,
+    ledger_steps,
+    ledger_successors,
+    spread,
+    why_no_room,
+    zones_by_node,
+)
 
 POLL_EVERY_S = 0.2
 PROPAGATION_S = 2.5  # for every reducer to read a change of membership, and to report its new state
@@ -72,6 +81,10 @@ class Operator:
             def with_new(nodes: list[Node]) -> list[Node]:
                 if new not in nodes:
                     check_node(new, nodes, self.config.settings.tls)
+                    _check_room(
+                        [node for node in (*nodes, new) if node.name != newcomer.replaces],
+                        replicas_for(nodes),
+                    )
                 return nodes if new in nodes else [*nodes, new]
 
             authority = certificates.Authority(folder)
@@ -119,6 +132,7 @@ class Operator:
                     f"each job has {replicas} replicas, so {replicas} nodes must stay: add one first, use "
                     "`replace`, or give the ledger three members with `clippool cluster ledger`"
                 )
+            _check_room(changed, replicas)
             return changed
 
         await self._change_nodes(draining)
@@ -162,11 +176,14 @@ class Operator:
         running = await self.link.reports(nodes)
         sound = _sound_members(running)
         others = [node for node in nodes if node.ledger and node != leaver]
-        spares = [node.name for node in nodes if not node.ledger and not node.draining]
+        spares = [node.name for node in ledger_successors(nodes, name)]
         # etcd takes no new member while it has a dead one. A live one stays until its successor votes.
         changed = nodes if name in sound else _with(nodes, [name], ledger=False)
-        if leaver.ledger and (len(others) < MIN_NODES or (len(others) % 2 == 0 and spares)):
-            ready = sorted(set(spares) & running.keys(), key=lambda spare: (spare != successor, spare))
+        is_needed = len(others) < MIN_NODES or crowded_zone(others) or (len(others) % 2 == 0 and spares)
+        if leaver.ledger and is_needed:
+            ready = sorted(
+                (spare for spare in spares if spare in running), key=lambda spare: spare != successor
+            )
             if not ready:
                 return f"{' or '.join(spares) or 'a new node'} to run, and take {name}'s place in the ledger"
             changed = _with(changed, ready[:1], ledger=True)
@@ -207,12 +224,25 @@ class Operator:
             raise Conflict(
                 f"each job would have {replicas} replicas, which needs as many nodes that are not drained"
             )
+        _check_room(nodes, replicas)
+        if zone := crowded_zone(wanted):
+            raise Conflict(
+                f"zone {zone} would hold most of the ledger's members, so its loss would stop the ledger"
+            )
         running = await self.link.reports(nodes)
         if absent := [node.name for node in wanted if not node.ledger and node.name not in running]:
             raise Unavailable(f"start {', '.join(absent)} first: a node must run before it joins the ledger")
         sound = _sound_members(running)
         if down := _down_if_most(wanted, sound | {node.name for node in wanted if not node.ledger}):
             raise Unavailable(f"start {down} first: most of the ledger's new members must run")
+        # Dead members that are not wanted all leave in the first step.
+        members = [node for node in nodes if node.ledger and (node.name in sound or node in wanted)]
+        for step in list(ledger_steps(members, wanted)) or [wanted]:
+            await self._change_members([node.name for node in step])
+
+    async def _change_members(self, names: list[str]) -> None:
+        nodes = await self.nodes()
+        wanted, sound = [find(nodes, name) for name in names], _sound_members(await self.link.reports(nodes))
 
         def check_undisturbed(latest: list[Node]) -> list[Node]:
             if lost := set(names) - {node.name for node in latest if node.ledger}:
@@ -236,6 +266,48 @@ class Operator:
         await self._change_nodes(lambda latest: keeping(check_undisturbed(latest), ()))
         await self._drop_unmarked_members()
         check_undisturbed(await self.nodes())
+
+    async def set_zones(self, zones: Mapping[str, str]) -> None:
+        """Gives these nodes their zones. Returns once the ledger and every partition keep the rule."""
+        for zone in zones.values():
+            check_zone(zone)
+        if not (latest := await read_map(self.ledger)):
+            raise Unavailable("no reducer has started yet: start the nodes first")
+        if latest.known_format < ZONES_FORMAT:
+            raise Conflict("zones need every node to be upgraded: `clippool cluster` shows their releases")
+        current = len(latest.placements[0].target)
+
+        def zoned(nodes: list[Node]) -> list[Node]:
+            for name, zone in zones.items():
+                nodes = _with(nodes, [name], zone=zone)
+            if reason := why_no_room(nodes, replicas_for(nodes, current)):
+                raise Conflict(reason)
+            _check_room(nodes, replicas_for(nodes, current))
+            return nodes
+
+        await self._change_nodes(zoned)
+        nodes = await self.nodes()
+        members, running = [node for node in nodes if node.ledger], await self.link.reports(nodes)
+        if crowded_zone(members) or len(members) % 2 == 0:  # an even number is left by an interruption
+            ranked = sorted(
+                nodes, key=lambda node: (node.name not in running, not node.ledger, node.draining)
+            )
+            await self.set_members([node.name for node in spread(ranked, replicas_for(nodes, current))])
+
+        async def placed() -> str | None:
+            partition_map, wanted = await read_map(self.ledger) or latest, zones_by_node(await self.nodes())
+            planned = set(map(node_of, partition_map.planned_for))
+            if any(partition_map.zones.get(name) != wanted.get(name) for name in planned):
+                return "a reducer to plan the moves"
+            left = sum(len(some) for one, some in partition_map.grouped if is_moving(one))
+            return (
+                f"{left} partitions to move{_waiting_for(await client.cluster(), partition_map)}"
+                if left
+                else None
+            )
+
+        async with self._client() as client:
+            await self._until(placed)
 
     async def wait_for_replicas(self) -> None:
         """Until each partition has as many as the ledger's size calls for, with all of its jobs."""
@@ -402,9 +474,14 @@ def find(nodes: list[Node], name: str) -> Node:
     raise NotFound(f"the cluster has no node {name!r}, only {', '.join(node.name for node in nodes)}")
 
 
-def _with(nodes: list[Node], names: Collection[str], **changes: bool) -> list[Node]:
+def _with(nodes: list[Node], names: Collection[str], **changes: bool | str) -> list[Node]:
     chosen = [find(nodes, name) for name in names]
     return [replace(node, **changes) if node in chosen else node for node in nodes]
+
+
+def _check_room(nodes: list[Node], replicas: int) -> None:
+    if reason := why_no_room([node for node in nodes if not node.draining], replicas):
+        raise Conflict(reason)
 
 
 def _sound_members(reports: dict[str, guard.MemberReport]) -> set[str]:

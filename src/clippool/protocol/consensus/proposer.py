@@ -366,10 +366,7 @@ class Proposer:
 
     def _succession(self, job: JobReplica, reducers: Sequence[str]) -> Sequence[str]:
         """The order in which replicas propose. All the others share the closes of a first that is down."""
-        if not job.entry:
-            return reducers
-        heir = 1 + job.key % max(len(reducers) - 1, 1)
-        return [reducers[0], *reducers[heir:], *reducers[1:heir]]
+        return succession(reducers, job.key) if job.entry else reducers
 
     def _own_turn_at(self, job: JobReplica, turn: Turn, now: float) -> float:
         """When to propose for a due or sealed job: after the replicas ahead of this one have had time to."""

@@ -32,6 +32,13 @@ class PeerHealth(Protocol):
         """How long a job waits there to be pooled, including `lag_s`."""
 
 
+def succession(reducers: Sequence[str], key: int) -> list[str]:
+    """The order in which a job's replicas take up its work. The job's key chooses the second, so that all the
+    others share the work of a first that is down."""
+    heir = 1 + key % max(len(reducers) - 1, 1)
+    return [reducers[0], *reducers[heir:], *reducers[1:heir]]
+
+
 def has_lost_quorum(health: PeerHealth, reducers: Sequence[str]) -> bool:
     """Whether so many of these replicas are lost that a call to them should fail at once."""
     return sum(not health.is_lost(name) for name in reducers) < majority(len(reducers))

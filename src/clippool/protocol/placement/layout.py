@@ -185,6 +185,12 @@ def next_step(
     return Placement(tuple(changed), target)
 
 
+def is_moving(placement: Placement) -> bool:
+    return set(placement.reducers) != set(placement.target) or not all(
+        slot.settled for slot in placement.slots
+    )
+
+
 def _is_spread(zones: Sequence[str]) -> bool:
     return max(Counter(zones).values()) <= most_in_a_zone(len(zones))
 

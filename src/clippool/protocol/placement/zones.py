@@ -9,6 +9,8 @@ from collections.abc import Iterable, Iterator, Sequence
 
 from clippool.model.cluster import Node
 
+ZONES_FORMAT = 8  # an earlier release would plan and move partitions with no regard to zones
+
 
 def zone_of(node: Node) -> str:
     return node.zone or node.name

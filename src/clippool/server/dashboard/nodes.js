@@ -39,8 +39,9 @@ export function nodesCard(view) {
   const { cluster } = view;
   const rows = cluster.nodes.map((node) => {
     const { state, kind, why } = nodeHealth(node, view);
+    const name = node.zone ? `${node.name} (zone ${node.zone})` : node.name;
     const openJobs = view.isLost ? "" : whole(cluster.open_jobs_by_node[node.name] ?? 0);
-    return { key: node.name, cells: [node.name, addressOf(node), [badge(state, kind), ` ${why}`], openJobs] };
+    return { key: node.name, cells: [name, addressOf(node), [badge(state, kind), ` ${why}`], openJobs] };
   });
   return card(
     "Nodes",

@@ -78,7 +78,8 @@ def _on_stopped_disk(harm: Callable[[Stage, Path], None]) -> Cause:
     @contextmanager
     def cause(stage: Stage, names: list[str]) -> Iterator[None]:
         with _kill(stage, names):
-            harm(stage, stage.cluster.data_dir(names[0]))
+            for name in names:
+                harm(stage, stage.cluster.data_dir(name))
             yield
 
     return cause
@@ -220,6 +221,16 @@ def _cut(*, inward: bool = True, outward: bool = True, clients: bool = False, pe
     return cause
 
 
+@contextmanager
+def _cut_together(stage: Stage, names: list[str]) -> Iterator[None]:
+    """These nodes still hear each other, and nobody else."""
+    far = [*(name for name in stage.names if name not in names), CLIENTS]
+    stage.sandbox.drop(far, names)
+    stage.sandbox.drop(names, far)
+    yield
+    stage.sandbox.heal()
+
+
 FAULTS = {
     "kill-reducer": Fault(_signal("reducer", signal.SIGKILL)),
     "pause-reducer": Fault(_signal("reducer", signal.SIGSTOP)),
@@ -264,6 +275,10 @@ FAULTS = {
     "cut-inward": Fault(_cut(outward=False), needs_sandbox=True),
     "cut-outward": Fault(_cut(inward=False), needs_sandbox=True),
     "cut-link": Fault(_cut(), "two", needs_sandbox=True),
+    "kill-zone": Fault(_kill, "zone"),
+    "pause-zone": Fault(_pause, "zone"),
+    "cut-zone": Fault(_cut_together, "zone", needs_sandbox=True),
+    "wipe-zone": Fault(_wipe, "zone", harms_disk=True, must_copy=True),
     "lossy-peers": Fault(_cut(outward=False, percent=LOSSY_PERCENT), needs_sandbox=True),
     "lossy-link": Fault(_cut(clients=True, percent=LOSSY_PERCENT), needs_sandbox=True),
 }

@@ -36,29 +36,44 @@ Upgrade = Literal["at-once", "rolling", "and-back"]
 
 @contextlib.contextmanager
 def staged(
-    folder: Path, nodes: int, reducers: int | None, named: Sequence[str] | None, tell: Tell, **options: Any
+    folder: Path,
+    nodes: int,
+    reducers: int | None,
+    named: Sequence[str] | None,
+    tell: Tell,
+    *,
+    zones: Sequence[str] | None = None,
+    round_trip_s: float = 0,
+    **options: Any,
 ) -> Iterator[tuple[Stage, list[str]]]:
     """A cluster, not yet started, and the faults for it: those named, or all that this machine allows.
 
-    If they need a sandbox, the calling thread stays in it for good.
+    If they need a sandbox, the calling thread stays in it for good. So it does if `round_trip_s` puts the
+    `zones` apart.
     """
-    faults = list(named or FAULTS)
+    faults = list(named or (name for name, fault in FAULTS.items() if zones or fault.target != "zone"))
     if unknown := [name for name in faults if name not in FAULTS]:
         raise Invalid(f"there is no fault {unknown[0]!r}, only {', '.join(FAULTS)}")
+    if not zones and (zonal := [name for name in faults if FAULTS[name].target == "zone"]):
+        raise Invalid(f"the fault {zonal[0]} needs --zones")
     sandbox = None
-    if any(FAULTS[name].needs_sandbox for name in faults):
+    if round_trip_s or any(FAULTS[name].needs_sandbox for name in faults):
         try:
             sandbox = Sandbox.enter([f"n{index + 1}" for index in range(nodes)])
         except NoSandbox as error:
+            if round_trip_s:
+                raise NoSandbox(f"no delays between zones here: {error}") from None
             if named:
                 raise NoSandbox(f"no cut-offs or full disks here: {error}") from None
             tell(f"leaving out cut-offs and full disks: {error}")
             faults = [name for name in faults if not FAULTS[name].needs_sandbox]
-    stage = Stage(folder / "cluster", nodes, reducers, sandbox=sandbox, **options)
+    stage = Stage(folder / "cluster", nodes, reducers, sandbox=sandbox, zones=zones, **options)
     with contextlib.ExitStack() as stack:
         if sandbox and any(FAULTS[name].target == "small disk" for name in faults):
             sandbox.mount_disk(stage.cluster.data_dir(stage.small_disk))
             stack.callback(sandbox.unmount_disk, stage.cluster.data_dir(stage.small_disk))
+        if sandbox and zones and round_trip_s:
+            stack.enter_context(sandbox.zones_apart(dict(zip(stage.names, zones, strict=True)), round_trip_s))
         yield stage, faults
 
 

@@ -4,20 +4,25 @@
 can reach the machine's own network, and all of it vanishes when the last process ends.
 """
 
+import contextlib
 import ctypes
 import os
 import shutil
+import signal
 import subprocess
 import sys
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 
 from clippool.model.errors import ClippoolError
+from clippool.node.parent_death import ending_with_parent
+from clippool.simulate.chaos import delay_line
 
 CLONE_NEWNS, CLONE_NEWNET = 0x20000, 0x40000000
 TOOLS = ("ip", "nft", "nsenter", "mount")
 CLIENTS = "clients"
 CLIENTS_ADDRESS = "10.99.0.1"
+FAR_MAC = "02:00:00:00:00:01"  # of every node's link to other zones, so that a frame fits any of them
 ROOMY_DISK_BYTES = 8 * 2**30
 
 
@@ -63,6 +68,34 @@ class Sandbox:
             lines = [f"addr add {address}/24 dev eth0", "link set eth0 up", "link set lo up"]
             _run("ip", "-netns", name, "-batch", "-", stdin=lines)
         self.heal()
+
+    @contextlib.contextmanager
+    def zones_apart(self, zones: Mapping[str, str], round_trip_s: float) -> Iterator[None]:
+        """Routes packets between nodes of different zones through a delay line for each zone."""
+        for name, zone in zones.items():
+            lines = [f"link add far-{name} type veth peer name far netns {name}", f"link set far-{name} up"]
+            _run("ip", "-batch", "-", stdin=lines)
+            lines = [f"link set far address {FAR_MAC} arp off up"] + [
+                f"route add {address} dev far src {self.addresses[name]}"
+                for other, address in self.addresses.items()
+                if zones[other] != zone
+            ]
+            _run("ip", "-netns", name, "-batch", "-", stdin=lines)
+        exits = [f"{address}=far-{name}" for name, address in self.addresses.items()]
+        with contextlib.ExitStack() as stack:
+            for zone in set(zones.values()):
+                entrances = ",".join(f"far-{name}" for name in zones if zones[name] == zone)
+                command = [
+                    sys.executable,
+                    "-I",
+                    delay_line.__file__,
+                    str(round_trip_s / 2),
+                    entrances,
+                    *exits,
+                ]
+                line = stack.enter_context(subprocess.Popen(ending_with_parent(command, signal.SIGKILL)))
+                stack.callback(line.kill)
+            yield
 
     def prefix(self, name: str) -> list[str]:
         return ["nsenter", f"--net=/run/netns/{name}"]

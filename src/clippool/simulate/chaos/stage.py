@@ -5,7 +5,7 @@ import json
 import random
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Literal
 
@@ -21,7 +21,7 @@ from clippool.simulate.run import found, pointing_at
 RECOVERY_TIMEOUT_S = 90
 POLL_S = 0.1
 
-Target = Literal["one", "two", "all", "leader", "small disk"]
+Target = Literal["one", "two", "all", "leader", "small disk", "zone"]
 
 
 class Stage:
@@ -40,6 +40,7 @@ class Stage:
         tuning: Tuning | None = None,
         sandbox: Sandbox | None = None,
         old: str | None = None,
+        zones: Sequence[str] | None = None,
     ) -> None:
         self._sandbox, self.draw = sandbox, random.Random(seed)
         self.old = ["env", f"PYTHONPATH={old}"] if old else []
@@ -48,7 +49,9 @@ class Stage:
         if old:
             placed = ["--hosts", ",".join(hosts)] if hosts else ["--nodes", str(nodes)]
             found(folder, self.old, *placed, "--reducers", reducers or 2)
-        self.cluster = LocalCluster(folder, nodes, reducers, tuning, hosts=hosts, prefix=self.prefix)
+        self.cluster = LocalCluster(
+            folder, nodes, reducers, tuning, hosts=hosts, prefix=self.prefix, zones=zones
+        )
         self.small_disk = self.names[-1]
 
     def prefix(self, name: str) -> list[str]:
@@ -70,6 +73,8 @@ class Stage:
     def pick(self, target: Target) -> list[str]:
         if target == "leader":
             return [self.cluster.ledger_leader() or self.names[0]]
+        if target == "zone":  # that of the ledger's leader, which is the worst to lose
+            return self.cluster.names_in(self.cluster.config.node(self.pick("leader")[0]).zone)
         if target == "small disk":
             return [self.small_disk]
         return self.draw.sample(self.names, {"one": 1, "two": 2, "all": len(self.names)}[target])

@@ -1,0 +1,91 @@
+"""An operator gives a running cluster zones, changes its nodes, and loses a zone with its disks."""
+
+import itertools
+import os
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+
+import pytest
+
+from clippool.client import Client
+from clippool.node import config
+from clippool.node.local import LocalCluster
+from tests.node.harness import PATIENCE_S, cli, command, eventually
+
+pytestmark = pytest.mark.integration
+
+
+def members(nodes):
+    return [node.name for node in nodes if node.ledger]
+
+
+def test_init_spreads_the_ledger_and_refuses_zones_that_cannot_keep_the_rule(tmp_path):
+    cli("init", tmp_path / "good", "--zones", "a,a,a,b,b,b,c,c,c")
+    assert members(config.load(tmp_path / "good").nodes) == ["n1", "n4", "n7"]
+    for words, reason in [
+        (["a,a,b,b"], "at most 1 of a job's 3 replicas"),
+        (["a,b,c", "--nodes", 4], "one zone for each of the 4 nodes"),
+        (["a,b,,c"], "a zone's name"),
+    ]:
+        assert reason in cli("init", tmp_path / "bad", "--zones", *words, code=1).stderr
+    assert not (tmp_path / "bad").exists()
+
+
+@contextmanager
+def jobs_running(cluster):
+    """Every job must succeed, and read the same at the end."""
+    results, stop = {}, threading.Event()
+
+    def run():
+        with client.reporter("w") as reporter:
+            for number in itertools.takewhile(lambda _: not stop.wait(0.05), itertools.count()):
+                job = client.submit(f"job-{number}", shards=4, deadline_s=600)
+                reporter.report_many(job.id, range(4), [0.5] * 4, 10, 20)
+                results[job.id] = job.result(timeout=PATIENCE_S)
+
+    with Client(cluster.urls, cluster.token) as client, ThreadPoolExecutor() as pool:
+        running = pool.submit(run)
+        try:
+            yield results
+        finally:
+            stop.set()
+        running.result()
+        assert results == {job: client.job(job).result() for job in results}
+
+
+def test_a_running_cluster_is_given_zones_and_then_outlasts_the_loss_of_one(tmp_path):
+    def operate(verb, *words, code=0):
+        return cli("cluster", verb, own.dir, *words, code=code).stderr
+
+    def shown():
+        return cli("cluster", env=os.environ | own.env()).stdout
+
+    with LocalCluster(tmp_path, nodes=5, reducers=1) as own, jobs_running(own) as results:
+        assert "has no zones" in operate("add", "--zone", "a", code=1)
+        assert "n4, n5 would have none" in operate("zones", "n1=a,n2=b,n3=c", code=1)
+        operate("zones", "n1=a,n2=a,n3=a,n4=b,n5=c")
+        assert members(own.config.nodes) == ["n1", "n4", "n5"]
+
+        assert "room for only 2" in operate("drain", "n4", code=1)
+        assert "room for only 2" in operate("replace", "n4", "--zone", "c", code=1)
+        assert "zone a would hold most" in operate("ledger", "n1,n2,n4", code=1)
+        assert "--zone" in operate("add", code=1)
+        with subprocess.Popen(
+            command("cluster", "replace", own.dir, "n4", "--timeout", PATIENCE_S)
+        ) as replace:
+            eventually(lambda: "n6" in own.names)
+            own.start("n6")
+        assert replace.returncode == 0
+        own.kill("n4")
+        assert members(own.config.nodes) == ["n1", "n5", "n6"] and own.names_in("b") == ["n6"]
+        own.wait_healthy()
+        eventually(lambda: "0 unavailable, 0 short of a replica." in shown())
+
+        for name in own.names_in("a"):
+            own.wipe(name)
+        goal = len(results) + 20
+        eventually(lambda: len(results) > goal and "0 unavailable, 1,024 short of a replica." in shown())
+        own.start(*own.names_in("a"))
+        own.wait_healthy()
