@@ -15,6 +15,7 @@ from tests.seeded.loop import Violation
 from tests.seeded.planted import BUGS, plant
 from tests.seeded.schedule import run_schedule
 from tests.seeded.singles import SinglesSchedule
+from tests.seeded.zones import ZonesSchedule
 
 
 def attempt(bug, goals, kind, seed):
@@ -34,8 +35,9 @@ def main():
     parser.add_argument("--plant", choices=BUGS, metavar="BUG", help=f"one of {', '.join(BUGS)}")
     parser.add_argument("--goals", action="store_true", help="most jobs may stop early")
     parser.add_argument("--singles", action="store_true", help="teams report single rollouts")
+    parser.add_argument("--zones", action="store_true", help="the nodes have zones, which fail whole")
     args = parser.parse_args()
-    kind = SinglesSchedule if args.singles else None
+    kind = SinglesSchedule if args.singles else ZonesSchedule if args.zones else None
     if args.replay is not None:
         with plant(args.plant):
             run_schedule(args.replay, print, args.goals, kind)

@@ -5,6 +5,7 @@ from collections import Counter
 import pytest
 
 from tests.seeded.schedule import run_schedule
+from tests.seeded.zones import ZonesSchedule
 
 SEEDS, SEEDS_PER_TEST = 50, 25
 
@@ -12,6 +13,8 @@ SEEDS, SEEDS_PER_TEST = 50, 25
 @pytest.mark.slow
 @pytest.mark.parametrize("first", range(0, SEEDS, SEEDS_PER_TEST))
 def test_every_promise_and_the_rule_on_zones_hold(first):
-    totals = sum((run_schedule(seed, zones=True) for seed in range(first, first + SEEDS_PER_TEST)), Counter())
+    totals = sum(
+        (run_schedule(seed, kind=ZonesSchedule) for seed in range(first, first + SEEDS_PER_TEST)), Counter()
+    )
     faults = "zone power loss", "zone cut", "zone empty disks", "zones given"
     assert all(totals[f"fault: {kind}"] for kind in faults) and totals["map versions with a move"]

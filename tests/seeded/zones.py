@@ -10,6 +10,7 @@ from clippool.protocol.placement.zones import ledger_successors, room_in, spread
 from tests.seeded.fakes import Disk
 from tests.seeded.faults import MOVES, WATCH_S, Faults
 from tests.seeded.loop import Violation
+from tests.seeded.schedule import Schedule
 from tests.seeded.world import Machine, describe
 
 SHAPES = ("aabbcc", "aabbcc", "aaabbc", "aabc", "aabbcd", "aaabbcc")
@@ -21,6 +22,12 @@ LATE_SHARE = 0.25  # of clusters, which start without zones and are given them l
 def is_crowded(reducers, zones):
     held = [zones.get(node_of(name), name) for name in reducers]
     return max(map(held.count, held)) >= majority(len(held))
+
+
+class ZonesSchedule(Schedule):
+    def __init__(self, world, goals):
+        super().__init__(world, goals)
+        self._faults = ZoneFaults(world, self._oracle)
 
 
 class ZoneFaults(Faults):

@@ -139,8 +139,9 @@ class Call:
         self._message = self._request(self.version)
         self.poll = self._peers.poll((), self._message)
         if self._in_turn:
+            # Not the heir that will close the job, whose seal could overtake its own news of the job.
             self.unasked = sorted(
-                succession(reducers, self._key),
+                succession(reducers, self._key + 1),
                 key=lambda name: (
                     not self._peers.is_able(name, partition_of(self._key)),
                     self._peers.is_slow(name),

@@ -19,7 +19,7 @@ from clippool.protocol.job.job import JobReplica
 from clippool.protocol.job.looks import Ordering, Reading
 from clippool.protocol.job.outcome import Pooled, Sealed
 from clippool.protocol.messages import Accepted, Fenced, Promise, Reject, Withdraw, Working
-from clippool.protocol.placement.health import IMPATIENT_TRIES, PeerHealth, needed_among
+from clippool.protocol.placement.health import IMPATIENT_TRIES, PeerHealth, needed_among, succession
 from clippool.protocol.register import NO_BALLOT, Ballot, Proposal
 from clippool.protocol.reports.tables import NEVER
 from clippool.protocol.timing import RETRY_S, TAKEOVER_S, TRANSFER_S_PER_SHARD, backoff_s
