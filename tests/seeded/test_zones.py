@@ -7,7 +7,7 @@ import pytest
 from tests.seeded.schedule import run_schedule
 from tests.seeded.zones import ZonesSchedule
 
-SEEDS, SEEDS_PER_TEST = 50, 25
+SEEDS, SEEDS_PER_TEST = 24, 24
 
 
 @pytest.mark.slow

@@ -14,7 +14,6 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
-from clippool import __version__
 from clippool.model.cluster import Node
 from clippool.model.errors import Unavailable
 from clippool.model.spec import FORMAT
@@ -62,7 +61,7 @@ class Peers:
     so their failures are noticed sooner."""
 
     def __init__(self, name: str, ports: Ports, tasks: Tasks, on_change: Callable[[str], None]) -> None:
-        self.name = name
+        self.name, self._release = name, ports.release
         self.nodes: Sequence[Node] = ()
         self.everyone: list[str] = []
         self.siblings: set[str] = set()
@@ -294,7 +293,7 @@ class Peers:
             unheard=unheard,
             broken_links=len(self.links.broken),
             clock_ms=self.clock.ms(),
-            release=__version__,
+            release=self._release,
         )
         self._on_heartbeat(self.name, heartbeat, _ignore)
         for reducer in self.everyone if to_everyone else self.siblings:

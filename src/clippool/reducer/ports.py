@@ -108,3 +108,4 @@ class Ports:
     offload: Offload
     random: Random
     processor: Processor = field(default_factory=OwnCore)
+    release: str = ""  # of the program, for heartbeats

@@ -19,6 +19,7 @@ from typing import Any, NoReturn
 import msgspec
 import uvloop
 
+from clippool import __version__
 from clippool.dispatch.record import Record
 from clippool.dispatch.scheduled_jobs import ScheduledJobs
 from clippool.dispatch.scheduling import Scheduling
@@ -133,7 +134,9 @@ async def _serve(settings: ReducerSettings) -> None:
     store = EtcdStore(settings.nodes, settings.ledger_tls, settings.node, TRUST_LEDGER_S)
     network = TcpNetwork(name, settings.secret, settings.tls)
     processor = SystemProcessor(node, settings.nodes)
-    ports = Ports(SystemClock(), network, log, archive, store, offload, random.Random(), processor)
+    ports = Ports(
+        SystemClock(), network, log, archive, store, offload, random.Random(), processor, __version__
+    )
     prepare = partial(_prepare, node, settings)
     reducer = Reducer(name, settings.nodes, settings.tuning, settings.supervision_id, ports, prepare)
     archive.is_reducer_busy = lambda: reducer.admission.is_surge
