@@ -87,7 +87,7 @@ def test_a_right_result_passes_and_its_latency_runs_from_its_last_counted_draw()
     ("field", "value", "why"),
     [
         ("score", 2, "nobody drew the counted score of rollout 1 of shard 2"),
-        ("seconds", 5, "nobody drew"),
+        ("seconds", 0.5, "nobody drew"),
         ("is_trial", True, "nobody drew"),
         ("fate", INTERRUPTED, "nobody drew"),
         ("machine", 7, "does not name lab-0-w7.0"),

@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from clippool.client import AsyncClient
+from clippool.model.codec import to_json
 from clippool.model.errors import ClippoolError
 from clippool.model.job import Job, Result
 from clippool.model.provenance import EVERY_ROLLOUT
@@ -53,7 +54,7 @@ class Audit:
 async def audit_jobs(
     _: Connection, lab: Lab, seen: list[Seen], files: list[Path], tokens: Sequence[str], share: slice
 ) -> list[Audit]:
-    """Of this share of the jobs, which are in order."""
+    """Of this share of the jobs, which are in order. A wrong one is kept beside the logs, with its reports."""
     logged, audits = read_draws(files, share.start, share.step), []
     clients = [AsyncClient(token=token) for token in tokens] or [AsyncClient()]
     for one in seen[share]:
@@ -62,9 +63,13 @@ async def audit_jobs(
         if one.status == "final":
             handle = clients[one.job.team % len(clients)].job(lab.job_id(one.job.number))
             try:
-                check(lab, found, await handle.status(), await handle.reports(), draws)
+                read, reports = await handle.status(), await handle.reports()
+                check(lab, found, read, reports, draws)
             except (Wrong, ClippoolError) as error:
                 found.wrong = f"{handle.id}: {error}"
+                if isinstance(error, Wrong):
+                    evidence = to_json({"why": str(error), "job": read, "reports": list(reports)})
+                    files[0].with_name(f"wrong-{handle.id}.json").write_bytes(evidence)
     for client in clients:
         await client.close()
     return audits
@@ -135,7 +140,10 @@ def _ran_by(lab: Lab, draws: Draws) -> set[tuple[int, str]]:
 
 
 def _find_counted(lab: Lab, job: Planned, reports: list[CountedReport], draws: Draws) -> NDArray[np.intp]:
-    """The index of the draw behind each counted score: the one with that score and that very length."""
+    """The index of the draw behind each counted score: the one with that score and that very length.
+
+    Failing that it is a longer one, since a scheduler scales down the lengths of a worker that it finds slow.
+    """
     scores, seconds = np.full((2, job.shards, job.rollouts), np.nan)
     for report in reports:
         listed, lengths = report.scores, report.seconds or ()
@@ -146,13 +154,13 @@ def _find_counted(lab: Lab, job: Planned, reports: list[CountedReport], draws: D
             raise Wrong(f"the report of shard {report.shard} is not the mean of its scores")
         scores[report.shard], seconds[report.shard] = listed, lengths
     scores, seconds, places = scores.ravel(), seconds.ravel().astype(np.float32), _places(job, draws)
-    fits = (
-        (draws["fate"] == SCORED) & (draws["score"] == scores[places]) & (draws["seconds"] == seconds[places])
-    )
+    has_score = (draws["fate"] == SCORED) & (draws["score"] == scores[places])
+    same, longer = (has_score & test(draws["seconds"], seconds[places]) for test in (np.equal, np.greater))
+    fits = np.r_[np.flatnonzero(same), np.flatnonzero(longer)]
     found, first = np.unique(places[fits], return_index=True)
     if len(made_up := np.setdiff1d(np.flatnonzero(~np.isnan(scores)), found)):
         raise Wrong(f"nobody drew the counted score of {_named(job, made_up[0])}")
-    counted = np.flatnonzero(fits)[first]
+    counted: NDArray[np.intp] = fits[first]
     named = {(report.shard, worker) for report in reports for worker in (report.worker, *report.others)}
     if unnamed := _ran_by(lab, draws[counted]) - named:
         raise Wrong("the report of shard {} does not name {}, which ran some of it".format(*min(unnamed)))
@@ -160,9 +168,16 @@ def _find_counted(lab: Lab, job: Planned, reports: list[CountedReport], draws: D
 
 
 def _redone_shards(lab: Lab, result: Result, draws: Draws) -> list[int]:
-    """A conviction voids every report that names the worker. Those shards start afresh."""
+    """A conviction voids the worker's draws, and every report that has one. Those shards start afresh.
+
+    A result names the worker only if it had a saved report, so the machines that did break are added.
+    """
     convicted = set(result.convicted_workers)
-    voided = [shard for shard, worker in _ran_by(lab, draws) if worker in convicted] if convicted else []
+    broken = [
+        machine.number for machine in machines_of(lab) if machine.lost_passes and lab.senders == "workers"
+    ]
+    voided: list[int] = draws["shard"][np.isin(draws["machine"], broken)].tolist()
+    voided += [shard for shard, worker in _ran_by(lab, draws) if worker in convicted] if convicted else []
     return voided + [shard for redone in result.redone for shard in redone.shards]
 
 
