@@ -84,19 +84,13 @@ def test_a_right_result_passes_and_its_latency_runs_from_its_last_counted_draw()
 
 
 @pytest.mark.parametrize(
-    ("field", "value", "why"),
-    [
-        ("score", 2, "nobody drew the counted score of rollout 1 of shard 2"),
-        ("seconds", 0.5, "nobody drew"),
-        ("is_trial", True, "nobody drew"),
-        ("fate", INTERRUPTED, "nobody drew"),
-        ("machine", 7, "does not name lab-0-w7.0"),
-    ],
+    ("field", "value"),
+    [("score", 2), ("seconds", 0.5), ("is_trial", True), ("fate", INTERRUPTED), ("machine", 7)],
 )
-def test_a_counted_score_must_be_a_finished_draw_of_a_worker_that_its_report_names(field, value, why):
+def test_a_counted_score_must_be_a_finished_draw_of_a_worker_that_its_report_names(field, value):
     reports = reports_of(draws := logged())
     draws[field][9] = value
-    with pytest.raises(Wrong, match=why):
+    with pytest.raises(Wrong, match="drew the counted score of rollout 1 of shard 2"):
         audited(draws, reports)
 
 

@@ -29,3 +29,14 @@ def test_workers_in_two_parts_are_judged_as_one_run(cluster, tmp_path):
         assert "judge-lab" in part.communicate()[1]
     summary, _ = audited(start("simulate", "judge-lab", str(tmp_path), "--json", cluster=cluster))
     assert summary["draws"]["interrupted"] and summary["redrawn"]
+
+
+def test_sandboxes_post_single_rollouts(cluster):
+    summary, _ = audited(start(*TINY, "--senders", "http", "--seed", "6", "--json", cluster=cluster))
+    assert summary["redrawn"]["preempted"] and summary["receipts"]
+
+
+def test_sandboxes_report_through_the_loss_of_a_zone_of_the_runs_own_cluster():
+    summary, said = audited(start(*TINY, "--senders", "sdk", "--seed", "7", "--reducers", "1", "--json"))
+    assert "zone1 is lost: its workers, n2" in said
+    assert summary["teams"] == 8 and list(summary["service"]["cores_by_reducer"]) == ["n1", "n2", "n3"]

@@ -54,7 +54,7 @@ class Audit:
 async def audit_jobs(
     _: Connection, lab: Lab, seen: list[Seen], files: list[Path], tokens: Sequence[str], share: slice
 ) -> list[Audit]:
-    """Of this share of the jobs, which are in order. A wrong one is kept beside the logs, with its reports."""
+    """Of this share of the jobs, which are in order. A wrong one is kept beside the logs."""
     logged, audits = read_draws(files, share.start, share.step), []
     clients = [AsyncClient(token=token) for token in tokens] or [AsyncClient()]
     for one in seen[share]:
@@ -101,7 +101,8 @@ def check(lab: Lab, audit: Audit, read: Job, reports: list[CountedReport], draws
     is_first = np.diff(_places(job, draws), prepend=-1) > 0
     counted = _find_counted(lab, job, reports, draws)
     reruns = draws[counted[~is_first[counted]]]
-    is_redone = np.isin(reruns["shard"], _redone_shards(lab, result, draws))
+    replaced = draws[np.searchsorted(_places(job, draws), _places(job, reruns))]
+    is_redone = _are_void(lab, result, replaced)
     audit.draws.update(
         counted=len(counted),
         given_up=job.size - len(counted),
@@ -112,8 +113,7 @@ def check(lab: Lab, audit: Audit, read: Job, reports: list[CountedReport], draws
     audit.latency_s = max(audit.seen.at - map_end(job, draws, draws[counted]), 0)
     audit.redrawn, audit.convicted = result.redrawn, result.convicted_workers
     _compare(audit, result, draws[is_first])
-    replaced = draws[np.searchsorted(_places(job, draws), _places(job, reruns[~is_redone]))]
-    _check_losses(lab, audit, reports, replaced)
+    _check_losses(lab, audit, reports, replaced[~is_redone])
 
 
 def map_end(job: Planned, draws: Draws, counted: Draws) -> float:
@@ -133,10 +133,10 @@ def _named(job: Planned, place: int) -> str:
     return f"rollout {place % job.rollouts} of shard {place // job.rollouts}"
 
 
-def _ran_by(lab: Lab, draws: Draws) -> set[tuple[int, str]]:
-    """Each shard of these draws, with each of its workers."""
-    each = set(draws[["shard", "machine", "life"]].tolist())
-    return {(shard, lab.worker_name(machine, life)) for shard, machine, life in each}
+def _ran_by(lab: Lab, draws: Draws) -> list[tuple[int, str]]:
+    """Each draw's shard and worker."""
+    each = draws[["shard", "machine", "life"]].tolist()
+    return [(shard, lab.worker_name(machine, life)) for shard, machine, life in each]
 
 
 def _find_counted(lab: Lab, job: Planned, reports: list[CountedReport], draws: Draws) -> NDArray[np.intp]:
@@ -157,28 +157,24 @@ def _find_counted(lab: Lab, job: Planned, reports: list[CountedReport], draws: D
     has_score = (draws["fate"] == SCORED) & (draws["score"] == scores[places])
     same, longer = (has_score & test(draws["seconds"], seconds[places]) for test in (np.equal, np.greater))
     fits = np.r_[np.flatnonzero(same), np.flatnonzero(longer)]
+    named = {(report.shard, worker) for report in reports for worker in (report.worker, *report.others)}
+    fits = fits[np.array([each in named for each in _ran_by(lab, draws[fits])], bool)]
     found, first = np.unique(places[fits], return_index=True)
     if len(made_up := np.setdiff1d(np.flatnonzero(~np.isnan(scores)), found)):
-        raise Wrong(f"nobody drew the counted score of {_named(job, made_up[0])}")
+        raise Wrong(f"none of its report's workers drew the counted score of {_named(job, made_up[0])}")
     counted: NDArray[np.intp] = fits[first]
-    named = {(report.shard, worker) for report in reports for worker in (report.worker, *report.others)}
-    if unnamed := _ran_by(lab, draws[counted]) - named:
-        raise Wrong("the report of shard {} does not name {}, which ran some of it".format(*min(unnamed)))
     return counted
 
 
-def _redone_shards(lab: Lab, result: Result, draws: Draws) -> list[int]:
-    """A conviction voids the worker's draws, and every report that has one. Those shards start afresh.
+def _are_void(lab: Lab, result: Result, draws: Draws) -> NDArray[np.bool_]:
+    """A conviction voids a worker's draws, and their rollouts start afresh.
 
-    A result names the worker only if it had a saved report, so the machines that did break are added.
+    A result names the worker only if it had a saved score, so the machines that did break are added.
     """
-    convicted = set(result.convicted_workers)
-    broken = [
-        machine.number for machine in machines_of(lab) if machine.lost_passes and lab.senders == "workers"
-    ]
-    voided: list[int] = draws["shard"][np.isin(draws["machine"], broken)].tolist()
-    voided += [shard for shard, worker in _ran_by(lab, draws) if worker in convicted] if convicted else []
-    return voided + [shard for redone in result.redone for shard in redone.shards]
+    broken = [one.number for one in machines_of(lab) if one.lost_passes and lab.senders == "workers"]
+    is_convicted = np.array([worker in result.convicted_workers for _, worker in _ran_by(lab, draws)], bool)
+    is_void: NDArray[np.bool_] = np.isin(draws["machine"], broken) | is_convicted
+    return is_void
 
 
 def _check_losses(lab: Lab, audit: Audit, reports: list[CountedReport], replaced: Draws) -> None:

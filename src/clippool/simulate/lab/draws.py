@@ -25,7 +25,8 @@ _FIELDS = {
     "fate": "B",
 }
 DRAW = np.dtype([(name, f"<{kind}") for name, kind in _FIELDS.items()])
-pack_draw = struct.Struct("<" + "".join(_FIELDS.values())).pack
+_PACKED = struct.Struct("<" + "".join(_FIELDS.values()))
+pack_draw, iter_draws = _PACKED.pack, _PACKED.iter_unpack
 
 Draws = NDArray[np.void]
 

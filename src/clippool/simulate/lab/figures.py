@@ -7,13 +7,14 @@ from collections.abc import Iterator, Sequence
 from typing import Literal
 
 import msgspec
+import numpy as np
 
 from clippool.simulate.gates import MAX_SHOWN_FAULTS, MIN_HEALTHY_COUNTED, MIN_NODES, Gate
 from clippool.simulate.lab.audit import INTERVALS, Audit
 from clippool.simulate.lab.machines import machines_of
 from clippool.simulate.lab.record import Record, Usage
 from clippool.simulate.lab.shape import RUNNING, SCORES_PER_S, Lab
-from clippool.simulate.strain import why_starved
+from clippool.simulate.strain import percentiles_in, why_starved
 
 MAX_P99_S, MAX_WORST_S = 0.25, 3
 MAX_BIAS_SE, MIN_COVERED, MAX_WIDTH = 0.25, 0.92, 1.5
@@ -45,6 +46,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     draws: dict[str, int]
     redrawn: dict[str, int]
     convicted: dict[str, int]  # machines that are broken, and others
+    receipts: dict[str, float]  # from the end of a single rollout until it was saved
     service: Usage | None
     valid: bool  # every gate is passed
     met: bool  # and every figure is within its limit
@@ -64,6 +66,10 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
         yield f"draws: {_listed(self.draws)}"
         yield f"redrawn: {_listed(self.redrawn)}"
         yield f"convicted: {_listed(self.convicted)}; {lab.broken_workers} machines were broken"
+        if self.receipts:
+            yield "receipts: p50 {p50_s:.3f} s, p99 {p99_s:.3f} s, worst {max_s:.3f} s".format_map(
+                self.receipts
+            )
         if usage := self.service:
             yield f"service: {usage.cores:.2f} cores in the hold. Each reducer's cores and peak memory:"
             for node, cores in usage.cores_by_reducer.items():
@@ -82,6 +88,7 @@ def summarize(records: list[Record], audits: list[Audit]) -> Summary:
         [*_size(first, audits, draws), *_latency(audits), *_truth(audits), *_cost(lab, audits, draws)]
     )
     gates = list(_gates(records, audits, draws))
+    receipts = [strain.receipts for record in records for strain in record.strains if any(strain.receipts)]
     is_valid = all(gate.passed for gate in gates)
     return Summary(
         lab=lab,
@@ -92,6 +99,7 @@ def summarize(records: list[Record], audits: list[Audit]) -> Summary:
         draws=dict(draws),
         redrawn=dict(sum((Counter(audit.redrawn) for audit in audits), Counter[str]())),
         convicted=_convicted(lab, {worker for audit in audits for worker in audit.convicted}),
+        receipts=percentiles_in(np.sum(receipts, axis=0)) if receipts else {},
         service=first.usage,
         valid=is_valid,
         met=is_valid and all(figure.met for figure in figures.values()),
@@ -170,7 +178,11 @@ def _gates(records: list[Record], audits: list[Audit], draws: Counter[str]) -> I
     share = draws["counted"] / max(draws["counted"] + draws["given_up"], 1)
     yield Gate("coverage", share >= MIN_HEALTHY_COUNTED, f"{share:.3%} of their rollouts are counted")
     yield Gate("replicas", records[0].nodes >= MIN_NODES, f"the cluster has {records[0].nodes} nodes")
-    busy, late_s, cores = zip(*(strain for record in records for strain in record.strains), strict=True)
+    if usage := records[0].usage:
+        yield Gate(
+            "reducers", not usage.restarted, f"{usage.restarted} died by themselves, and were restarted"
+        )
+    busy, late_s, cores, _ = zip(*(strain for record in records for strain in record.strains), strict=True)
     detail = (
         f"{len(cores)} processes used {sum(cores):.2f} cores; the worst was {max(busy):.0%} busy, "
         f"and {max(late_s):.3f} s late at p99"

@@ -198,8 +198,12 @@ def _close(draws: Draws) -> float:
     """When a job with these draws ends. The ones that it gives up are marked as stopped then."""
     last = draws[draws["fate"] == SCORED]
     spared = int(MAX_SHIFT * last["score"].std() * math.sqrt(len(last)))
-    awaited_until = np.minimum(last["ends_at"], last["starts_at"] + overdue_after_s(last["seconds"]))
-    ends_at = float(max(awaited_until.max(), np.sort(last["ends_at"])[-1 - spared]))
+    ends_at, earliest = math.inf, np.sort(last["ends_at"])[-1 - spared]
+    while True:  # a draw that is given up has not finished, which lowers the age at which others are overdue
+        overdue_at = last["starts_at"] + overdue_after_s(last["seconds"][last["ends_at"] <= ends_at])
+        if (sooner := float(max(np.minimum(last["ends_at"], overdue_at).max(), earliest))) >= ends_at:
+            break
+        ends_at = sooner
     is_given_up = draws["ends_at"] > ends_at
     draws["fate"][is_given_up], draws["ends_at"][is_given_up] = STOPPED, ends_at
     return ends_at

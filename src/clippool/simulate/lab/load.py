@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Coroutine, Iterable
+from collections.abc import Coroutine, Iterable, Sequence
 from multiprocessing.connection import Connection
 from typing import Any, NamedTuple
 
@@ -20,6 +20,7 @@ class Strain(NamedTuple):
         float  # the 99th percentile of its timers' lateness, until the hold ended or after, if that is more
     )
     cores: float  # that it used during the hold
+    receipts: Sequence[int] = ()  # a `histogram` of how long its single rollouts took to be saved
 
 
 class Clock:

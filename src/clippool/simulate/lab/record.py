@@ -16,6 +16,7 @@ class Usage(msgspec.Struct, frozen=True):
     cores: float
     cores_by_reducer: dict[str, list[float]]  # by node
     peak_bytes_by_reducer: dict[str, list[int]]
+    restarted: int  # reducers. The figures leave out what those used afterwards
 
 
 class Record(msgspec.Struct, frozen=True, kw_only=True):

@@ -5,6 +5,7 @@ import contextlib
 import math
 import multiprocessing.connection
 import os
+import shutil
 import time
 from collections.abc import Sequence
 from pathlib import Path
@@ -21,6 +22,7 @@ from clippool.simulate.lab.figures import Summary, summarize
 from clippool.simulate.lab.ideal import Planned, plan_of
 from clippool.simulate.lab.load import Strain
 from clippool.simulate.lab.record import Record, Usage, read_records
+from clippool.simulate.lab.sandboxes import run_sandboxes
 from clippool.simulate.lab.shape import ROLLOUT_S, TEAMS, ZONES, Lab, zone_name
 from clippool.simulate.lab.teams import Seen, run_teams
 from clippool.simulate.lab.workers import run_workers
@@ -76,7 +78,7 @@ def run_part(
             raise Conflict(f"this cluster has already run seed {lab.seed}: give another --seed")
         shares = _shares(lab, where)
         logs = [folder / f"part-{where.part}-{number}.draws" for number in range(len(shares))]
-        play = run_workers
+        play = run_workers if lab.senders == "workers" else run_sandboxes
         fleet = [_spawn(stack, play, lab, *each) for each in zip(shares, logs, strict=True)]
         teams = [_spawn(stack, run_teams, lab, jobs, tokens, gives_up_at)] if where.part == 0 else []
         for child in (*fleet, *teams):
@@ -89,6 +91,9 @@ def run_part(
         for child in fleet:
             child.pipe.send("stop")
         strains = watch.strains + [child.receive() for child in fleet]
+    if cluster:
+        for node in cluster.names:
+            shutil.copy(cluster.log_path(node), folder)
     Record(
         lab=lab,
         part=where.part,
@@ -172,6 +177,7 @@ class _Watch:
         ]
         self._steps.sort(key=lambda step: step[0])
         self._shown_at, self._shown_draws, self._shown_cpu_s = 0.0, 0, self._reducers_cpu_s()
+        self._first_reducers = self._reducers()
         self.seen: list[Seen] = []
         self.strains: list[Strain] = []
         self.start = time.monotonic() + (
@@ -206,7 +212,12 @@ class _Watch:
         cores = {
             node: [(b - a) / hold_s for a, b in zip(before[node], after[node], strict=True)] for node in after
         }
-        return Usage((all_after - all_before) / hold_s, cores, self._meter.peak_bytes_by_reducer())
+        restarted = len(self._reducers() - self._first_reducers)
+        return Usage((all_after - all_before) / hold_s, cores, self._meter.peak_bytes_by_reducer(), restarted)
+
+    def _reducers(self) -> set[int]:
+        cluster = self._cluster
+        return {pid for node in cluster.names for pid in cluster.reducer_pids(node)} if cluster else set()
 
     def _mark(self) -> None:
         if self._meter:
