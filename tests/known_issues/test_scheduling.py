@@ -15,12 +15,3 @@ def test_a_queue_of_jobs_on_a_new_fleet_keeps_near_the_ideal_schedule(monkeypatc
     monkeypatch.setattr(AgentFleet, "CHECK_COST", math.inf)
     lab = Lab(jobs=((30, 1),) * 20, slots=(4,) * 12, slow=0, preempted=0, crashed=0)
     assert lab.run(0).mean_time < 1.25
-
-
-@known("each score is a message of its own, unless it comes within 0.2 s of the last")
-def test_a_shard_of_short_rollouts_costs_its_scheduler_few_messages():
-    fleet, heard = AgentFleet([2] * 3, "generator", lambda *_: (1.0, 0.25)), []
-    tell = fleet.scheduler.tell
-    fleet.scheduler.tell = lambda told, now: heard.extend(told.news) or tell(told, now)
-    fleet.submit(shards=24)
-    assert fleet.run() and len(heard) < 10 * 24

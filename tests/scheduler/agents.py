@@ -1,6 +1,5 @@
 """The real scheduler, workers' logic and estimator in virtual time, on rollouts that ignore their seeds."""
 
-import math
 from collections import Counter, defaultdict
 from dataclasses import dataclass
 from functools import partial
@@ -17,6 +16,8 @@ from tests.worker.virtual import LOST, VirtualWorker
 
 class AgentFleet(Fleet):
     """`draw(worker, assignment, rollout)` gives a draw's score, or None for a crash, and its seconds."""
+
+    WRITES_AT_ONCE = False
 
     def __init__(self, slots, function, draw, seed=0, round_trip_s=ROUND_TRIP_S):
         super().__init__([], None, seed)
@@ -65,35 +66,15 @@ class AgentFleet(Fleet):
         def answer(value):
             clock.call_at(self.now + self.round_trip_s, partial(reply, value))
 
-        def answer_when_listed(dealt, without):
-            self.scheduler.when_listed(filter(None, dealt), lambda failed: answer(without(failed)))
-            if any(dealt):
-                self.at(self.now, self._act)
-
-        def give(given):
-            answer_when_listed([given], lambda failed: None if failed else given)
-
-        def wait_for_work(worker):
-            give((yield))
-            yield math.inf
-
         if number in self.cut_off:
             answer(LOST)
         elif isinstance(message, Tell):
-            orders = self.scheduler.tell(message, self.now)
-            answer_when_listed(
-                [each.start for each in orders],
-                lambda failed: [each for each in orders if not (each.start and each.job in failed)],
-            )
-        elif not isinstance(message, Take):
-            answer([])
-        elif given := self.scheduler.park(
-            key := wait_for_work(number), message.worker, self.now, message.number
-        ):
-            give(given)
+            self.scheduler.call(message, lambda orders: answer(LOST if orders is None else orders), self.now)
+        elif isinstance(message, Take):
+            self.scheduler.call(message, answer, self.now)
         else:
-            next(key)
-            self._parked.add(key)
+            answer([])
+        self.act()
 
     def first_mean(self, job):
         return np.mean([score for score, _ in self.first_draws[job.id].values()])

@@ -10,9 +10,9 @@ from random import Random
 from typing import NamedTuple
 
 from clippool.model.spec import Spec
-from clippool.scheduler.messages import FIRST_TRIAL
-from clippool.scheduler.task import LISTEN_S, TaskScheduler
+from clippool.scheduler.messages import FIRST_TRIAL, LISTEN_S
 from clippool.wire.work import MAX_BEAT_S, Draw, News, Record, Tell, WorkerInfo
+from tests.scheduler.parts import TaskScheduler
 from tests.scheduler.replicas import Replicas
 
 ROUND_TRIP_S = 0.002
@@ -48,6 +48,9 @@ class Fleet:
     FORM = "record"
     CHECK_COST = 10
     SAVES_SINGLY = True
+    WRITES_AT_ONCE = True  # its checkpoints, so that a scripted worker need not wait for an answer
+    REDUCERS = 1
+    delay_s = None  # or a function that gives the delay of each copy of a letter that arrives
 
     def __init__(self, machines, plan, seed=0):
         self.machines, self.plan, self.random = machines, plan, Random(seed)
@@ -64,7 +67,7 @@ class Fleet:
         self.finished = Counter()  # by worker
         self.rollouts = self.trials = self.busy_s = self._open_jobs = self._check_credit = 0
         self._ties, self._events, self._parked = count(), [], set()
-        self.scheduler = TaskScheduler("t", "secret", self.random, self.now)
+        self.scheduler = TaskScheduler(self)
         self.spawn(self._tick())
         for number, machine in enumerate(machines):
             actors = [self._stay_known(number)] if machine.is_elsewhere else []
@@ -95,14 +98,13 @@ class Fleet:
     def announce(self, job):
         accepted_ms = round(job.accepted_at * 1000)
         self.scheduler.open(job.id, job.spec, accepted_ms, job.owner, job.generation, self.now)
-        self._act()
+        self.act()
 
     def move_scheduler(self):
         """All is lost but the stored verdicts and records, and what the jobs' replicas hold."""
-        for job in self.scheduler.jobs.values():
-            job.outbox.checkpoints.abandon()
+        self.scheduler.stop(*self.scheduler.reducers)
         records, parked, self._parked = self.scheduler.standings.records(), self._parked, set()
-        self.scheduler = TaskScheduler("t", "secret", self.random, self.now)
+        self.scheduler = TaskScheduler(self)
         self.scheduler.standings.restore(records)
         self.scheduler.set_verdicts(self.verdicts.values(), self.now)
         for job in self.jobs.values():
@@ -148,19 +150,19 @@ class Fleet:
     def _tick(self):
         while True:
             self.scheduler.tick(self.now)
-            for id in self.scheduler.wanted_specs:
+            for id in self.scheduler.replays.wanted_specs:
                 job = self.jobs.get(id)
-                self.scheduler.recall(id, job and job.spec, job and job.owner, self.now)
-            self._act()
+                self.scheduler.replays.recall(id, job and job.spec, job and job.owner, self.now)
+            self.act()
             yield TICK_S
 
-    def _act(self):
+    def act(self):
         scheduler = self.scheduler
+        for job, step in scheduler.steps(self.now):
+            self.spawn(self._take_step(scheduler, job, step), SAVE_S)
         for slot, given in scheduler.match(self.now):
             self._parked.remove(slot)
             self.spawn(slot, 0, given)
-        for job, step in scheduler.steps(self.now):
-            self.spawn(self._take_step(scheduler, job, step), SAVE_S)
         while scheduler.standings.to_store:
             name, verdict = scheduler.standings.to_store.popitem()
             if verdict:
@@ -168,6 +170,7 @@ class Fleet:
                 self.convictions.append((number := int(verdict.worker), self.now, self.finished[number]))
             else:
                 del self.verdicts[name]
+            scheduler.set_verdicts(self.verdicts.values(), self.now)
 
     def _take_step(self, scheduler, job, step):
         replicas, now = self.jobs[job.id], self.now
@@ -179,7 +182,7 @@ class Fleet:
             replicas.closed_at = now
             self._open_jobs -= 1
             self.scheduler.close(job.id)
-        self._act()
+        self.act()
         yield math.inf
 
     def _stay_known(self, worker):

@@ -22,8 +22,8 @@ _decode_outside = msgspec.msgpack.Decoder(tuple[int, int, list[msgspec.Raw]]).de
 
 
 def kind_of(frame):
-    """The name of its message's class. Its tag takes one byte."""
-    return _KINDS[memoryview(_decode_outside(frame)[2][0])[0]]
+    """The name of its message's class."""
+    return _KINDS[msgspec.msgpack.decode(_decode_outside(frame)[2][0])]
 
 
 @dataclass

@@ -132,6 +132,10 @@ def submit(
     score_on_timeout: Annotated[float | None, _option("For a rollout that is stopped so.", "SCORE")] = None,
     score_on_error: Annotated[float | None, _option("For a rollout that raises.", "SCORE")] = None,
     cleanup_s: Annotated[float | None, _option("For a stopped rollout to clean up.", "SECONDS")] = None,
+    max_running: Annotated[int | None, _option("The most rollouts to run at once.", "N")] = None,
+    limit: Annotated[
+        list[str] | None, _option("A named limit to keep to. Repeat it for more.", "NAME")
+    ] = None,
     params: Annotated[str | None, _option("Given to the task as shard.params.", "JSON")] = None,
     redundancy: Annotated[str | None, _option("none, hedge, replicate:R or parity:K+M.", "POLICY")] = None,
     seed: Annotated[int | None, _option("Fixes the rollout seeds.", "N")] = None,
@@ -198,6 +202,8 @@ def submit(
         "score_on_timeout": score_on_timeout,
         "score_on_error": score_on_error,
         "cleanup_s": cleanup_s,
+        "max_running": max_running,
+        "limits": limit or None,
         "without_workers": without_worker or None,
         "without_shards": shards_in(",".join(without_shards), "--without-shards") if without_shards else None,
     }

@@ -6,6 +6,7 @@ from typing import Annotated
 import typer
 
 import clippool
+from clippool.cli import limits
 from clippool.cli.options import AsJson
 from clippool.cli.render import print_json, print_table, printable, say
 from clippool.model.fleet import WorkerStatus
@@ -20,6 +21,7 @@ def register(app: typer.Typer) -> None:
     fleet.command()(ban)
     fleet.command()(clear)
     app.add_typer(fleet, name="workers")
+    limits.register(app)
 
 
 def worker(

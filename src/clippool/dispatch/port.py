@@ -9,6 +9,7 @@ from typing import Any, NamedTuple, Protocol
 
 import msgspec
 
+from clippool.dispatch.places import Places
 from clippool.dispatch.verdicts import Verdicts
 from clippool.model.note import Note
 from clippool.model.provenance import Source
@@ -16,6 +17,7 @@ from clippool.model.report import Refusal
 from clippool.model.rollouts import ReportedRollout
 from clippool.model.rows import Rows
 from clippool.model.spec import Spec
+from clippool.model.views import RunningRollout
 from clippool.record.doubts import Doubts
 
 
@@ -53,24 +55,32 @@ class FleetView(msgspec.Struct, frozen=True):
 
     workers: int | None = None  # the live ones that may run it; None if the scheduler did not answer
     slow_workers: list[str] = []
+    awaited_limit: str | None = None  # the name of a limit that it waits for, or "" for its own `max_running`
+    running: list[RunningRollout] = []  # of the shard that was asked about
 
 
 class Listener(Protocol):
     """Scheduling's side."""
 
     def on_job(self, job: OpenJob) -> None:
-        """An open job has a task that this process schedules. A repeat changes nothing.
+        """An open job has a task, and this process may be its host. A repeat changes nothing.
 
-        Called once any `from_job` reports are in, again after a redo, and again when the task moves here.
-        Scheduling itself drops the tasks that move away.
+        Called once any `from_job` reports are in, again after a redo, and again when the job moves here.
+        Scheduling itself drops the jobs that move away.
         """
 
     def on_closed(self, job: str) -> None: ...
 
+    def on_moved(self) -> None:
+        """The port's `places` have changed."""
+
+    def on_letters(self, sender: str, frame: bytes) -> None:
+        """What another reducer gave to `send`."""
+
     async def on_ask(self, body: bytes) -> bytes:
         """Answer another reducer's `ask`. It may take a few seconds."""
 
-    async def fleet(self, job: str, spec: Spec) -> FleetView:
+    async def fleet(self, job: str, spec: Spec, shard: int | None) -> FleetView:
         """Any reducer may call this, for a job with a task. It never raises."""
 
 
@@ -80,6 +90,7 @@ class SchedulingPort(Protocol):
     name: str
     verdicts: Verdicts
     doubts: Doubts
+    places: Places
 
     def listen(self, listener: Listener) -> None: ...
 
@@ -93,8 +104,11 @@ class SchedulingPort(Protocol):
 
     def live_reducers(self) -> Sequence[str]: ...
 
-    def scheduler_of(self, task: str) -> str | None:
-        """The live reducer that the task hashes to, or None while this process is cut off. Called often."""
+    def note_forgotten(self) -> None:
+        """Scheduling has dropped a job that was announced to it, and may need it again."""
+
+    def send(self, reducer: str, frame: bytes) -> None:
+        """It may be lost."""
 
     async def ask(self, reducer: str, body: bytes, timeout_s: float) -> bytes:
         """Call another reducer's `on_ask`. Raises `Unavailable` as soon as that reducer is taken for dead."""
@@ -134,6 +148,9 @@ class SchedulingPort(Protocol):
 
         Newest first. The search may stop after a thousand jobs or so.
         """
+
+    async def limits(self, *, is_fresh: bool) -> dict[str, int | None]:
+        """The size of each named limit, or None if it has been removed."""
 
     async def stored(self, prefix: str) -> dict[str, bytes]:
         """The small durable store: each key that starts with the prefix, and its value. May be stale."""

@@ -1,4 +1,4 @@
-"""Scheduling's view of the reducers. A job's replicas announce it to the reducer that its task hashes to."""
+"""Scheduling's view of the reducers. A job's replicas announce it to its host."""
 
 import asyncio
 from collections import defaultdict
@@ -10,9 +10,11 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
-from clippool.dispatch.port import Listener, OpenJob, SoFar
+from clippool.dispatch.places import Places
+from clippool.dispatch.port import FleetView, Listener, OpenJob, SoFar
 from clippool.dispatch.so_far import so_far_of
 from clippool.dispatch.verdicts import Verdicts
+from clippool.ledger.limits import read_limits
 from clippool.ledger.store import PAST_ALL, Txn
 from clippool.model import limits
 from clippool.model.errors import Conflict, Unavailable
@@ -23,7 +25,7 @@ from clippool.model.report import Refusal, packed
 from clippool.model.rollouts import ReportedRollout
 from clippool.model.spec import Spec, key_of
 from clippool.protocol.job.outcome import redone
-from clippool.protocol.messages import Reconcile
+from clippool.protocol.messages import Letters, Reconcile
 from clippool.protocol.reports import values
 from clippool.protocol.reports.values import Closed, Decision, Entry, Search
 from clippool.protocol.timing import FAILURE_TIMEOUT_S, TICK_S
@@ -37,14 +39,14 @@ CONFIRM_EVERY_S = 4 * FAILURE_TIMEOUT_S
 
 
 class Announcement(msgspec.Struct):
-    """Answered with the scheduler's term. In a new one it may have dropped jobs, and needs them all."""
+    """Answered with the host's term. In a new one it may have dropped jobs, and needs them all."""
 
     opened: list[tuple[Entry, int]]  # with its generation
     closed: list[str]
 
 
 class _Audience:
-    """What one scheduler has yet to hear."""
+    """What one host has yet to hear."""
 
     def __init__(self) -> None:
         self.term = b""
@@ -59,19 +61,18 @@ class ScheduledJobs:
         self._task_of: dict[int, tuple[str, str]] = {}  # of the open jobs here: key -> (task, id)
         self._audiences: dict[str, _Audience] = defaultdict(_Audience)
         self._heard: list[str] = []
-        self._candidates: list[str] = []
-        self._schedulers: dict[str, str | None] = {}
-        self._term = b""
+        self.places = Places([], None, self.now())
+        self.note_forgotten()
 
-    async def fleet(self, job_id: str, spec: Spec) -> tuple[int | None, list[str]]:
-        found = await self._listener.fleet(job_id, spec)
-        return found.workers, found.slow_workers
+    async def fleet(self, job_id: str, spec: Spec, shard: int | None) -> FleetView:
+        return await self._listener.fleet(job_id, spec, shard)
 
     def listen(self, listener: Listener) -> None:
         reducer, self._listener = self._reducer, listener
         reducer.driver.on_decided.append(self._on_decided)
         self._peers.handle_extension("scheduling", listener.on_ask)
         self._peers.handle_extension("announce", self._on_announcement)
+        self._peers.handle(Letters, lambda sender, letters, _: listener.on_letters(sender, letters.frame))
         for key, job in reducer.state.jobs.items():
             if job.entry:
                 self._on_decided(key, job.entry)
@@ -83,12 +84,10 @@ class ScheduledJobs:
         return self._heard
 
     def scheduler_of(self, task: str) -> str | None:
-        if task not in self._schedulers:
-            if len(self._schedulers) > 10_000:
-                self._schedulers.clear()
-            ranked = ((key_of(f"{task}\0{name}"), name) for name in self._candidates)
-            self._schedulers[task] = max(ranked, default=(0, None))[1]
-        return self._schedulers[task]
+        return self.places.owner_of(task)
+
+    def note_forgotten(self) -> None:
+        self._term = self._reducer.ports.random.randbytes(8)
 
     async def _tick(self) -> None:
         peers, partition_map = self._peers, self._reducer.maps.current
@@ -101,12 +100,15 @@ class ScheduledJobs:
             len({*one.reducers}.intersection(heard)) >= one.quorum for one in partition_map.placements
         )
         self._heard = [] if is_cut_off else heard
-        if (candidates := [] if is_cut_off else self._reached_by_most(heard)) != self._candidates:
-            self._candidates, self._schedulers = candidates, {}
-            self._term = self._reducer.ports.random.randbytes(8)
-            self._audiences.clear()
-            for key in self._task_of:
-                self._queue(key)
+        candidates = [] if is_cut_off else self._reached_by_most(heard)
+        before, self.places = self.places, self.places.after(candidates, partition_map, self.now())
+        if self.places is not before:
+            for name in sorted(self._audiences.keys() - set(candidates)):
+                del self._audiences[name]
+            for key, (task, _) in self._task_of.items():
+                if before.host_of(task, key) != self.places.host_of(task, key):
+                    self._queue(key)
+            self._listener.on_moved()
         for name, audience in self._audiences.items():
             if audience.unheard or self.now() - audience.confirmed_at > CONFIRM_EVERY_S:
                 self._reducer.tasks.once(("announce", name), self._announce, name)
@@ -118,7 +120,7 @@ class ScheduledJobs:
         One that stays far slower than its peers schedules only if no other can, unless that made it slow.
         """
         peers = self._peers
-        kept = [name for name in self._candidates if name in peers.links.doubtful]
+        kept = [name for name in self.places.reducers if name in peers.links.doubtful]
         beats = {name: peers.heartbeats[name] for name in heard}
         faults = {name: (beat.broken_links, beat.sheds_schedulers) for name, beat in beats.items()}
         least = min(faults.values(), default=None)
@@ -132,7 +134,7 @@ class ScheduledJobs:
 
     def _queue(self, key: int) -> str | None:
         task, job_id = self._task_of[key]
-        if name := self.scheduler_of(task):
+        if name := self.places.host_of(task, key):
             self._audiences[name].unheard[key] = job_id
         return name
 
@@ -159,7 +161,7 @@ class ScheduledJobs:
                     self._task_of.pop(key, None)
             if audience.term not in (b"", term):
                 for key, (task, _) in self._task_of.items():
-                    if self.scheduler_of(task) == name:
+                    if self.places.host_of(task, key) == name:
                         self._queue(key)
             audience.term, audience.confirmed_at = term, self.now()
             if not audience.unheard:
@@ -168,11 +170,10 @@ class ScheduledJobs:
     async def _on_announcement(self, body: bytes) -> bytes:
         news = msgspec.msgpack.decode(body, type=Announcement)
         for entry, generation in news.opened:
-            if self.scheduler_of(entry.spec.task or "") == self.name:
-                self._listener.on_job(_open_job(entry, generation))
+            self._listener.on_job(_open_job(entry, generation))
         for job_id in news.closed:
             self._listener.on_closed(job_id)
-        return self._term or b"none"
+        return self._term
 
     # The rest of `SchedulingPort`
 
@@ -184,6 +185,9 @@ class ScheduledJobs:
 
     def spawn(self, work: Coroutine[Any, Any, None]) -> None:
         self._reducer.tasks.spawn(work)
+
+    def send(self, reducer: str, frame: bytes) -> None:
+        self._peers.tell(reducer, Letters(frame))
 
     async def ask(self, reducer: str, body: bytes, timeout_s: float) -> bytes:
         return await self._peers.call_extension(reducer, "scheduling", body, timeout_s)
@@ -266,6 +270,9 @@ class ScheduledJobs:
             search = Search(limits.MAX_PAGE_JOBS, status="final", since_ms=since_ms, worker=key_of(worker))
             found[worker] = [job.id for job in (await self._reducer.listing.page(search)).jobs]
         return found
+
+    async def limits(self, *, is_fresh: bool) -> dict[str, int | None]:
+        return await read_limits(self._reducer.ports.store, is_fresh=is_fresh)
 
     async def stored(self, prefix: str) -> dict[str, bytes]:
         start = (STORE_PREFIX + prefix).encode()

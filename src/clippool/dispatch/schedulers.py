@@ -1,124 +1,66 @@
-"""The shell around the schedulers that this process runs: it gives them time, and carries out their steps."""
+"""This reducer's parts of every task's scheduler. It hands each letter to its part, and gives them time."""
 
 import asyncio
-import logging
-import math
-from collections.abc import Sequence
-from contextlib import suppress
-from dataclasses import dataclass
 from functools import partial
 from random import Random
 
-from clippool.dispatch.port import FleetView, OpenJob, SchedulingPort
-from clippool.dispatch.saving import take_step
-from clippool.dispatch.verdicts import Verdicts
-from clippool.model.errors import (
-    ClippoolError,
-    Conflict,
-    Forbidden,
-    Invalid,
-    NotFound,
-    Overloaded,
-    Unavailable,
-)
-from clippool.model.fleet import WorkerStatus
+from clippool.dispatch.hosts import RETIRE_AFTER_S, Hosts
+from clippool.dispatch.limits import Keepers
+from clippool.dispatch.matchers import Matchers
+from clippool.dispatch.port import SchedulingPort
+from clippool.dispatch.post import PostOffice, TaskPost
+from clippool.model.errors import Forbidden, Invalid, Overloaded, Unavailable
 from clippool.model.spec import key_of
 from clippool.reducer.tasks import resolve
-from clippool.scheduler import tickets
-from clippool.scheduler.identities import subject_of
-from clippool.scheduler.jobs.job import TaskJob
-from clippool.scheduler.jobs.outbox import Step
-from clippool.scheduler.messages import Eligibility
-from clippool.scheduler.task import LISTEN_S, TICK_S, TaskScheduler
-from clippool.wire.work import Assignment, Mailbox, Order, Tell, WorkerInfo
+from clippool.scheduler import letters, tickets
+from clippool.scheduler.home import Home
+from clippool.scheduler.letters import Letter
+from clippool.scheduler.matcher import ToMatcher
+from clippool.wire.work import Assignment, Order, Take, Tell
 
-UPKEEP_S = 0.1
-RETIRE_AFTER_S = 60.0
-MAX_AWAY_S = 3.0  # a task often comes straight back to a busy reducer, and rebuilding would add to its load
-RECORDS_EVERY_S, RECORDS_A_SECOND = 1.0, 50
+TICK_S, UPKEEP_S = 0.025, 0.2
 MAX_WAITERS = 100_000
-MAX_STEPS_AT_ONCE = 256
-MAX_LISTED_SLOW_WORKERS = 1_000
-
-logger = logging.getLogger(__name__)
-
-
-@dataclass
-class _Task:
-    name: str
-    scheduler: TaskScheduler
-    busy_at: float
-    records_at: float = math.inf  # until the stored ones have been read
-    away_since: float | None = None
-    stored_shards: int = 0
 
 
 class Schedulers:
-    """A task has a scheduler only while it has had workers, so jobs that wait for one cost nothing."""
-
-    def __init__(self, port: SchedulingPort, secret: str, verdicts: Verdicts, random: Random) -> None:
-        self._port, self._secret, self._verdicts, self._random = port, secret, verdicts, random
+    def __init__(self, port: SchedulingPort, secret: str, random: Random) -> None:
+        self.office = PostOffice(port, self._deliver, self._act)
+        self.hosts = Hosts(port, self.office, secret, random)
+        self.matchers = Matchers(port, self.office, secret, random)
+        self._keepers = Keepers(port, self.office, random)
+        self._port, self._secret, self._random = port, secret, random
         self._loop = asyncio.get_running_loop()
-        self._jobs: dict[str, dict[str, OpenJob]] = {}  # by task
-        self._task_of: dict[str, str] = {}
-        self._away_since: dict[str, float] = {}
-        self._tasks: dict[str, _Task] = {}
-        self._changed: dict[str, _Task] = {}
-        self._looking_up: set[str] = set()
+        self._homes: dict[str, Home] = {}  # by task
+        self._called_at: dict[str, float] = {}
+        self._changed: dict[Home, None] = {}
         self._waiters = 0
-        self._steps_at_once = asyncio.Semaphore(MAX_STEPS_AT_ONCE)
-        self._reducers: Sequence[str] = ()
-        self._moved_at = -math.inf
         self._is_ticking = False
-        verdicts.on_change = self._on_verdicts
+        port.verdicts.on_change = self._on_verdicts
         port.spawn(self._keep_up())
 
-    def on_job(self, job: OpenJob) -> None:
-        name = self._task_of[job.id] = job.spec.task or ""
-        self._jobs.setdefault(name, {})[job.id] = job
-        if task := self._tasks.get(name):
-            self._open(task, job)
-        elif self._port.scheduler_of(name) != self._port.name:
-            self._away_since.setdefault(name, self._port.now())
+    def _on_verdicts(self) -> None:
+        self.matchers.on_verdicts()
+        self.hosts.on_verdicts()
 
-    def on_closed(self, job: str) -> None:
-        if (name := self._task_of.pop(job, None)) is not None:
-            del self._jobs[name][job]
-            if not self._jobs[name]:
-                del self._jobs[name]
-            if task := self._tasks.get(name):
-                task.scheduler.close(job)
+    def on_moved(self) -> None:
+        now = self._port.now()
+        self.hosts.reroute()
+        self.matchers.reroute(now)
+        self._keepers.reroute(now)
+        for home in self._homes.values():
+            home.reroute(now)
 
-    def _open(self, task: _Task, job: OpenJob) -> None:
-        task.scheduler.open(
-            job.id, job.spec, job.accepted_ms, job.owner, job.generation, self._port.now(), job.doubted
-        )
-        self._act_soon(task)
+    # Workers' calls
 
-    def _task(self, name: str) -> _Task:
-        if self._port.scheduler_of(name) != self._port.name:
-            raise Unavailable(f"the scheduler of task {name} is moving", 0.1)
-        if not (task := self._tasks.get(name)):
-            now = self._port.now()
-            self._notice_moves(now)
-            began_at = self._moved_at if now - self._moved_at < LISTEN_S else now
-            scheduler = TaskScheduler(
-                name, self._secret, self._random, began_at, self._random.getrandbits(63)
-            )
-            task = self._tasks[name] = _Task(name, scheduler, now)
-            scheduler.doubts = self._port.doubts
-            scheduler.set_verdicts(self._verdicts.all, now)
-            for job in self._jobs.get(name, {}).values():
-                self._open(task, job)
-            self._port.spawn(self._restore(task))
-        task.away_since = None
-        self._act_soon(task)
-        return task
-
-    def tell(self, tell: Tell) -> "asyncio.Future[list[Order]]":
-        name = tell.worker.name
+    async def tell(self, tell: Tell) -> list[Order]:
         for news in tell.news:
-            attempt = key_of(news.job), news.shard, news.attempt, name, tickets.generation_of(news.ticket)
+            attempt = (
+                key_of(news.job),
+                news.shard,
+                news.attempt,
+                tell.worker.name,
+                tickets.generation_of(news.ticket),
+            )
             if not tickets.is_genuine(self._secret, news.ticket, *attempt):
                 raise Forbidden(
                     f"ticket: shard {news.shard} of job {news.job} was not assigned to this worker"
@@ -126,187 +68,94 @@ class Schedulers:
             tells_of_draws = tell.worker.form != "record" and not news.record
             if (news.state == "finished") != (news.record is not None) and not tells_of_draws:
                 raise Invalid("record: it must be given exactly when state is 'finished'")
-        scheduler = self._task(tell.worker.task).scheduler
-        orders, answer = scheduler.tell(tell, self._port.now()), self._loop.create_future()
-        scheduler.when_listed(
-            [order.start for order in orders if order.start],
-            lambda failed: resolve(
-                answer, [each for each in orders if not (each.start and each.job in failed)]
-            ),
-        )
-        return answer
+        answer, now = self._loop.create_future(), self._port.now()
+        self._home(tell.worker.task, now).tell(tell, partial(resolve, answer), now)
+        return await self._wait_for(answer)
 
-    async def take(self, worker: WorkerInfo, number: int) -> Assignment | None:
-        if self._waiters >= MAX_WAITERS:
-            raise Overloaded("too many workers are waiting for shards")
-        scheduler = self._task(worker.task).scheduler
-        answer: asyncio.Future[Assignment | None] = self._loop.create_future()
+    async def take(self, take: Take) -> Assignment | None:
+        answer, now = self._loop.create_future(), self._port.now()
+        home = self._home(take.worker.task, now)
+        number = home.take(take, partial(resolve, answer), now)
+        try:
+            return next((order.start for order in await self._wait_for(answer)), None)
+        finally:
+            home.withdraw(number)
+
+    async def _wait_for(self, answer: "asyncio.Future[list[Order] | None]") -> list[Order]:
         self._waiters += 1
         try:
-            given = scheduler.park(answer, worker, self._port.now(), number) or await answer
+            orders = await answer
         finally:
             self._waiters -= 1
-            scheduler.unpark(answer)
-        failed: asyncio.Future[set[str]] = self._loop.create_future()
-        scheduler.when_listed([given] if given else [], partial(resolve, failed))
-        return None if await failed else given
+        if orders is None:
+            raise Unavailable("this reducer cannot reach the others")
+        return orders
 
-    def parity_peers(self, worker: WorkerInfo) -> list[Mailbox]:
-        return self._task(worker.task).scheduler.fleet.parity_peers(worker)
-
-    def fleet(self, name: str, version: str | None, job_id: str) -> FleetView:
-        if not (task := self._tasks.get(name)):
-            return FleetView(0)
-        fleet, job = task.scheduler.fleet, task.scheduler.jobs.get(job_id)
-        slow = sorted(job.slow_workers) if job else []
-        eligibility = job.eligibility if job else Eligibility(version)
-        return FleetView(fleet.census(eligibility, self._port.now()).workers, slow[:MAX_LISTED_SLOW_WORKERS])
-
-    def statuses(self) -> list[WorkerStatus]:
-        return [status for task in self._tasks.values() for status in task.scheduler.standings.statuses()]
-
-    def _on_verdicts(self) -> None:
-        for task in self._tasks.values():
-            task.scheduler.set_verdicts(self._verdicts.all, self._port.now())
-            self._act_soon(task)
-
-    def _act_soon(self, task: _Task) -> None:
-        if not self._changed:
-            self._loop.call_soon(self._act)
-        self._changed[task.name] = task
+    def _home(self, task: str, now: float) -> Home:
+        if not self._port.places.reducers:
+            raise Unavailable("this reducer cannot reach the others")
+        if self._waiters >= MAX_WAITERS:
+            raise Overloaded("too many workers are waiting for their scheduler")
+        if not (home := self._homes.get(task)):
+            home = self._homes[task] = Home(
+                TaskPost(task, self._port, self.office), self._random.getrandbits(62)
+            )
+        self._called_at[task], self._changed[home] = now, None
         if not self._is_ticking:
+            self.office.wake()
+        return home
+
+    # Letters and time
+
+    def _deliver(self, sender: str, task: str, letter: Letter, now: float) -> None:
+        if isinstance(letter, letters.ToHome):
+            if home := self._homes.get(task):
+                home.receive(letter)
+        elif isinstance(letter, ToMatcher):
+            self.matchers.deliver(sender, task, letter, now)
+        elif isinstance(letter, letters.Demand):
+            self._keepers.deliver(sender, task, letter, now)
+        elif isinstance(letter, letters.Told) or sender == self._port.places.owner_of(task):
+            self.hosts.deliver(sender, task, letter, now)
+            if isinstance(letter, letters.View) and (home := self._homes.get(task)):
+                home.receive(letter)
+
+    def _act(self, now: float) -> None:
+        while self._changed:
+            self._changed.popitem()[0].flush(now)
+        self.matchers.act(now)
+        self.hosts.act(now)
+        if not (self._is_ticking or self._is_idle):
             self._is_ticking = True
-            self._port.spawn(self._tick())
+            self._port.spawn(self._tick_while_busy())
 
-    def _act(self) -> None:
-        changed, self._changed, now = self._changed, {}, self._port.now()
-        for task in changed.values():
-            if self._tasks.get(task.name) is not task or task.away_since is not None:
-                continue
-            scheduler = task.scheduler
-            for answer, given in scheduler.match(now):
-                _answer(answer, given)
-            for job, step in scheduler.steps(now):
-                self._port.spawn(self._take_step(task, job, step))
-            while scheduler.standings.to_store:
-                id, verdict = scheduler.standings.to_store.popitem()
-                self._verdicts.find(subject_of(id), verdict)
+    @property
+    def _is_idle(self) -> bool:
+        return (
+            self.hosts.is_idle
+            and self.matchers.is_idle
+            and all(home.is_idle for home in self._homes.values())
+        )
 
-    async def _tick(self) -> None:
-        while busy := [task for task in self._tasks.values() if not task.scheduler.is_idle]:
-            now = self._port.now()
-            for task in (task for task in busy if task.away_since is None):
-                task.busy_at = now
-                task.scheduler.tick(now)
-                self._act_soon(task)
-                for job in sorted(task.scheduler.unknown_jobs.keys() - self._looking_up):
-                    self._looking_up.add(job)
-                    self._port.spawn(self._look_up(task, job))
-                for job in sorted(task.scheduler.wanted_specs - self._looking_up):
-                    self._looking_up.add(job)
-                    self._port.spawn(self._recall(task, job))
+    def _tick(self, now: float, *, with_idle: bool) -> None:
+        for home in self._homes.values():
+            home.tick(now)
+            home.flush(now)
+        self.matchers.tick(now, with_idle=with_idle)
+        self.hosts.tick(now, with_idle=with_idle)
+
+    async def _tick_while_busy(self) -> None:
+        while not self._is_idle:
+            self._tick(self._port.now(), with_idle=False)
             await asyncio.sleep(TICK_S)
         self._is_ticking = False
 
-    async def _take_step(self, task: _Task, job: TaskJob, step: Step) -> None:
-        try:
-            async with self._steps_at_once:
-                await take_step(self._port, job, step)
-            task.scheduler.stepped(job, self._port.now())
-        except (Conflict, NotFound):
-            self.on_closed(job.id)
-        self._act_soon(task)
-
-    async def _look_up(self, task: _Task, job: str) -> None:
-        try:
-            found = await self._port.look_up(job)
-            self.on_job(found)
-            if found.spec.task != task.name:
-                task.scheduler.close(job)
-        except (Conflict, NotFound):
-            task.scheduler.close(job)
-        except Unavailable:
-            await asyncio.sleep(UPKEEP_S)
-        self._looking_up.remove(job)
-
-    async def _recall(self, task: _Task, job: str) -> None:
-        try:
-            task.scheduler.recall(job, *await self._port.spec_and_owner(job), self._port.now())
-        except NotFound:
-            task.scheduler.recall(job, None, None, self._port.now())
-        except ClippoolError:
-            await asyncio.sleep(RECORDS_EVERY_S)
-        self._looking_up.remove(job)
-
-    async def _restore(self, task: _Task) -> None:
-        while self._tasks.get(task.name) is task:
-            with suppress(Unavailable):
-                stored = await self._port.stored(_records_key(task))
-                for records in stored.values():
-                    task.scheduler.standings.restore(records)
-                task.records_at = self._port.now() + RECORDS_EVERY_S
-                return
-            await asyncio.sleep(RECORDS_EVERY_S)
-
-    def _store_records(self, task: _Task, now: float) -> None:
-        workers = task.scheduler.fleet.known.values()
-        task.records_at = now + max(RECORDS_EVERY_S, len(workers) / RECORDS_A_SECOND)
-        shards, task.stored_shards = task.stored_shards, sum(worker.shards for worker in workers)
-        if shards != task.stored_shards:
-            self._port.spawn(self._port.store(_records_key(task), task.scheduler.standings.records()))
-
     async def _keep_up(self) -> None:
         while True:
-            now = self._port.now()
-            self._notice_moves(now)
-            for task in list(self._tasks.values()):
-                if now >= task.records_at and task.away_since is None:
-                    self._store_records(task, now)
-                if now - task.busy_at > RETIRE_AFTER_S and not task.scheduler.jobs:
-                    self._retire(task)
-            for name, since in list(self._away_since.items()):
-                if self._port.scheduler_of(name) == self._port.name:
-                    del self._away_since[name]
-                elif now - since > RETIRE_AFTER_S:  # until then, the task may come straight back
-                    del self._away_since[name]
-                    for job in list(self._jobs.get(name, ())):
-                        self.on_closed(job)
+            self._tick(now := self._port.now(), with_idle=True)
+            self.matchers.keep_up(now)
+            self.hosts.keep_up(now)
+            self._keepers.keep_up(now)
+            for task in [task for task, at in self._called_at.items() if now - at > RETIRE_AFTER_S]:
+                del self._called_at[task], self._homes[task]
             await asyncio.sleep(UPKEEP_S)
-
-    def _notice_moves(self, now: float) -> None:
-        port = self._port
-        if (reducers := list(port.live_reducers())) != self._reducers:
-            self._reducers, self._moved_at = reducers, now
-            for name in self._jobs:
-                if port.scheduler_of(name) not in (port.name, None):
-                    self._away_since.setdefault(name, now)
-        for task in list(self._tasks.values()):
-            if port.scheduler_of(task.name) == port.name:
-                task.away_since = None
-            elif task.away_since is None:
-                task.away_since = now
-                _release_takes(task)
-            elif now - task.away_since > MAX_AWAY_S:
-                logger.info("the scheduler of task %s has left this reducer", task.name)
-                self._retire(task)
-
-    def _retire(self, task: _Task) -> None:
-        del self._tasks[task.name]
-        _release_takes(task)
-
-
-def _release_takes(task: _Task) -> None:
-    for job in task.scheduler.jobs.values():
-        job.outbox.checkpoints.abandon()
-    for answer in task.scheduler.parked:
-        task.scheduler.unpark(answer)
-        _answer(answer, None)
-
-
-def _answer(answer: object, given: Assignment | None) -> None:
-    if isinstance(answer, asyncio.Future) and not answer.done():
-        answer.set_result(given)
-
-
-def _records_key(task: _Task) -> str:
-    return f"records/{key_of(task.name):016x}"

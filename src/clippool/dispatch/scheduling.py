@@ -1,10 +1,13 @@
-"""Calls from workers and about them, as JSON. Any reducer takes one, for the task's scheduler."""
+"""Calls from workers and about them, as JSON. Any reducer takes one, and is then the worker's home.
+
+While a node of release 0.9 remains, a call goes whole to the reducer that has all of its task's scheduler.
+"""
 
 import asyncio
 import hashlib
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
-from itertools import zip_longest
+from itertools import starmap, zip_longest
 from random import Random
 from typing import TypeVar
 
@@ -18,8 +21,8 @@ from clippool.model.codec import from_json, to_json
 from clippool.model.errors import BY_CODE, ClippoolError, Overloaded, Unavailable
 from clippool.model.fleet import Verdict, WorkerChoice, WorkerList, WorkerStatus
 from clippool.model.presence import PRESENT, Presence
-from clippool.model.spec import Spec
-from clippool.wire.work import MAX_POLL_S, Order, Take, TaskName, Tell, WorkerInfo, encode
+from clippool.model.spec import Spec, key_of
+from clippool.wire.work import MAX_POLL_S, Order, Take, Tell, WorkerInfo, encode
 
 ASK_TIMEOUT_S = 1.0
 FLEET_TIMEOUT_S = 0.25
@@ -27,7 +30,6 @@ MOVE_S = 1.0  # how long a call waits for a scheduler that is moving
 SAVE_TIMEOUT_S = 3.0
 RETRY_S = 0.02
 GATHER_S_PER_TELL, MAX_GATHER_S = 0.002, 0.01
-MAX_TURN_S = 0.005
 MAX_BATCH_TELLS = 100
 # Long, because a repeated message would be dealt shards twice. Heartbeats find a dead reducer sooner.
 TELLS_TIMEOUT_S = 5.0
@@ -60,6 +62,7 @@ class _Fleet(_Message):
     task: str
     version: str | None
     job: str
+    shard: int | None = None
 
 
 class _Statuses(_Message):
@@ -79,17 +82,6 @@ class _Answer(Struct, array_like=True):
         return self.body
 
 
-class _Sender(Struct):
-    task: TaskName
-
-
-class _Envelope(Struct):
-    """All that a reducer reads of a `Tell` that it passes on."""
-
-    worker: _Sender
-    wants: int | None = None
-
-
 _QueuedTell = tuple[bytes, tuple[str | None, str], asyncio.Future[_Answer]]  # with its team and token
 
 _pack = msgspec.msgpack.Encoder().encode
@@ -104,21 +96,29 @@ class Scheduling:
         self._port = port
         self._verdicts = port.verdicts
         self._random = random or Random()
-        self._schedulers = Schedulers(port, secret, self._verdicts, self._random)
+        self._schedulers = Schedulers(port, secret, self._random)
         self._queues: dict[str, list[_QueuedTell]] = {}  # by reducer
         self._queued_bytes = 0
         port.listen(self)
 
     def on_job(self, job: OpenJob) -> None:
-        self._schedulers.on_job(job)
+        self._schedulers.hosts.on_job(job)
 
     def on_closed(self, job: str) -> None:
-        self._schedulers.on_closed(job)
+        self._schedulers.hosts.on_closed(job)
 
-    async def fleet(self, job: str, spec: Spec) -> FleetView:
+    def on_moved(self) -> None:
+        self._schedulers.on_moved()
+
+    def on_letters(self, sender: str, frame: bytes) -> None:
+        self._schedulers.office.receive(sender, frame)
+
+    async def fleet(self, job: str, spec: Spec, shard: int | None) -> FleetView:
         with suppress(Unavailable):
-            if reducer := self._port.scheduler_of(task := spec.task or ""):
-                answer = await self._ask(reducer, _Fleet(task, spec.task_version, job), FLEET_TIMEOUT_S)
+            if reducer := self._port.places.host_of(task := spec.task or "", key_of(job)):
+                answer = await self._ask(
+                    reducer, _Fleet(task, spec.task_version, job, shard), FLEET_TIMEOUT_S
+                )
                 return msgspec.json.decode(answer, type=FleetView)
         return FleetView()
 
@@ -132,30 +132,26 @@ class Scheduling:
             return _pack([_Answer(b"", error.code, str(error))])
 
     async def _hear_all(self, tells: _Tells) -> list[_Answer]:
-        answers, turn_ends_at = [], self._port.now() + MAX_TURN_S
-        for body, team, token in zip_longest(tells.bodies, tells.teams, tells.tokens):
-            answers.append(self._hear(body, team, token or ""))
-            if self._port.now() > turn_ends_at:  # or this reducer's heartbeats would be late
-                await asyncio.sleep(0)
-                turn_ends_at = self._port.now() + MAX_TURN_S
-        return [each if isinstance(each, _Answer) else _Answer(encode(await each)) for each in answers]
+        return await asyncio.gather(
+            *starmap(self._hear, zip_longest(tells.bodies, tells.teams, tells.tokens))
+        )
 
-    def _hear(self, body: bytes, team: str | None, token: str) -> "_Answer | asyncio.Future[list[Order]]":
+    async def _hear(self, body: bytes, team: str | None, token: str | None) -> _Answer:
         try:
-            tell = from_json(body, Tell)
-            tell.worker = replace(tell.worker, team=team, token=token)
-            return self._schedulers.tell(tell)
+            return _Answer(encode(await self._schedulers.tell(_tell_in(body, team, token or ""))))
         except ClippoolError as error:
             return _Answer(b"", error.code, str(error))
 
     async def _serve(self, message: _Message) -> bytes:
         if isinstance(message, _Take):
-            return encode(await self._schedulers.take(message.worker, message.number))
+            return encode(await self._schedulers.take(Take(message.worker, message.number)))
         if isinstance(message, _ParityPeers):
-            return encode(self._schedulers.parity_peers(message.worker))
+            return encode(self._schedulers.matchers.parity_peers(message.worker))
         if isinstance(message, _Fleet):
-            return encode(self._schedulers.fleet(message.task, message.version, message.job))
-        return encode(self._schedulers.statuses())
+            return encode(
+                self._schedulers.hosts.fleet(message.task, message.version, message.job, message.shard)
+            )
+        return encode(self._schedulers.matchers.statuses())
 
     async def _ask(self, reducer: str, message: _Message, timeout_s: float = ASK_TIMEOUT_S) -> bytes:
         if reducer == self._port.name:
@@ -173,7 +169,7 @@ class Scheduling:
     async def _to_scheduler(self, task: str, call: Callable[[str], Awaitable[T]]) -> T:
         """A call that waits here reaches the next scheduler sooner than its worker's retry would."""
         give_up_at = None
-        while reducer := self._port.scheduler_of(task):
+        while reducer := self._port.places.owner_of(task):
             try:
                 return await call(reducer)
             except Unavailable as error:
@@ -185,10 +181,10 @@ class Scheduling:
 
     async def take(self, body: bytes, team: str | None = None, token: str = "") -> bytes:
         asked = from_json(body, Take)
-        take, timeout_s = (
-            _Take(replace(asked.worker, team=team, token=token), asked.number),
-            MAX_POLL_S + ASK_TIMEOUT_S,
-        )
+        asked.worker = replace(asked.worker, team=team, token=token)
+        if self._port.places.is_split:
+            return encode(await self._schedulers.take(asked))
+        take, timeout_s = _Take(asked.worker, asked.number), MAX_POLL_S + ASK_TIMEOUT_S
         return await self._to_scheduler(take.worker.task, lambda to: self._ask(to, take, timeout_s))
 
     async def parity_peers(self, body: bytes, team: str | None = None, token: str = "") -> bytes:
@@ -196,15 +192,19 @@ class Scheduling:
         return await self._to_scheduler(message.worker.task, lambda to: self._ask(to, message))
 
     async def tell(self, body: bytes, team: str | None = None, token: str = "") -> bytes:
-        envelope = from_json(body, _Envelope)
-        task, give_up_at = envelope.worker.task, self._port.now() + SAVE_TIMEOUT_S
-        answer = await self._to_scheduler(task, lambda to: self._pass_on(to, body, team, token))
-        while envelope.wants is None and _has_unsaved(body, answer):
+        tell, give_up_at = _tell_in(body, team, token), self._port.now() + SAVE_TIMEOUT_S
+        while True:
+            if self._port.places.is_split:
+                answer = encode(await self._schedulers.tell(tell))
+            else:
+                answer = await self._to_scheduler(
+                    tell.worker.task, lambda to: self._pass_on(to, body, team, token)
+                )
+            if tell.wants is not None or not _has_unsaved(tell, answer):
+                return answer
             if self._port.now() > give_up_at:
                 raise Unavailable("a record is not saved yet")
             await asyncio.sleep(RETRY_S)
-            answer = await self._to_scheduler(task, lambda to: self._pass_on(to, body, team, token))
-        return answer
 
     async def _pass_on(self, reducer: str, body: bytes, team: str | None, token: str) -> bytes:
         """Queue a worker's message for its scheduler, even if that is in this process.
@@ -300,7 +300,13 @@ class Scheduling:
         return b"{}"
 
 
-def _has_unsaved(tell: bytes, orders: bytes) -> bool:
-    finished = {(news.job, news.shard, news.attempt) for news in from_json(tell, Tell).news if news.record}
+def _tell_in(body: bytes, team: str | None, token: str) -> Tell:
+    tell = from_json(body, Tell)
+    tell.worker = replace(tell.worker, team=team, token=token)
+    return tell
+
+
+def _has_unsaved(tell: Tell, orders: bytes) -> bool:
+    finished = {(news.job, news.shard, news.attempt) for news in tell.news if news.record}
     waiting = msgspec.json.decode(orders, type=list[Order])
     return any(order.beat_s and (order.job, order.shard, order.attempt) in finished for order in waiting)

@@ -1,14 +1,16 @@
-"""The immutable values that a job and the workers' homes send each other."""
+"""The immutable values that pass between a job and its task's matcher."""
 
 from collections.abc import Mapping, Sequence
 from typing import Literal, NamedTuple
 
-from msgspec import UnsetType
+from msgspec import UNSET, Struct, UnsetType
 
 from clippool.model.tokens import may_report
-from clippool.wire.work import WorkerInfo
+from clippool.wire.work import MAX_BEAT_S, WorkerInfo
 
 LEASE_S = 5.0  # a worker or an attempt that is silent for longer is taken for lost
+LISTEN_S = 1.2 * MAX_BEAT_S  # by then every busy worker has spoken
+STALL_S = 0.5  # a longer gap between ticks shows that this process stood still
 PATIENCE = 0.25  # of a job's deadline: the longest that it waits for better evidence
 FIRST_TRIAL = 2**30  # attempts from this number up are trials, whose scores never count
 FIRST_REPLAY = FIRST_TRIAL + 2**29  # and from this one up, the trials of a probation
@@ -38,11 +40,11 @@ class Eligibility(NamedTuple):
         )
 
 
-# From a home to a job
+# From the matcher to a job
 
 
 class Profile(NamedTuple):
-    """A worker, as its home describes it with each request and each piece of news."""
+    """A worker, as the matcher knows it."""
 
     id: str
     info: WorkerInfo
@@ -72,7 +74,11 @@ class Fate(NamedTuple):
     round_trip_s: float = 0
 
 
-# From a job to a home
+# From a job to the matcher
+
+
+class _Evidence(Struct, tag=True, frozen=True, omit_defaults=True, gc=False):
+    pass
 
 
 class Busy(NamedTuple):
@@ -80,7 +86,7 @@ class Busy(NamedTuple):
     change: int  # in its number of running attempts
 
 
-class Ended(NamedTuple):
+class Ended(_Evidence, frozen=True):
     worker: str
     shards: int = 0
     failures: int = 0
@@ -95,7 +101,7 @@ class Silent(NamedTuple):
     heard_at: float
 
 
-class Stopping(NamedTuple):
+class Stopping(_Evidence, frozen=True):
     """Asks to be told once the attempts that a worker was ordered to stop have ended."""
 
     worker: str
@@ -106,17 +112,17 @@ class Pace(NamedTuple):
     slowness: float  # its time for a draw, over the fleet's
 
 
-class Paces(NamedTuple):
+class Paces(_Evidence, frozen=True):
     by_worker: Mapping[str, Pace]
 
 
-class Recovered(NamedTuple):
+class Recovered(_Evidence, frozen=True):
     """A slow worker's trials ran at the usual speed."""
 
     worker: str
 
 
-class Haste(NamedTuple):
+class Haste(_Evidence, frozen=True):
     worker: str
     is_hasty: bool
 
@@ -128,12 +134,13 @@ class Scored(NamedTuple):
     values: Sequence[float]  # estimate, precision and n of each metric in turn
 
 
-class ScoredBlock(NamedTuple):
-    group: str | UnsetType
-    entries: Sequence[Scored]
-    judged: Mapping[str, int]  # the column of each metric that workers are tested on
-    invited: Eligibility  # whatever their verdicts
-    params: str  # a digest of the job's
+class ScoredBlock(_Evidence, frozen=True):
+    group: str | UnsetType = UNSET
+    entries: Sequence[Scored] = ()
+    judged: Mapping[str, int] = {}  # the column of each metric that workers are tested on
+    invited: Eligibility = Eligibility()  # whatever their verdicts
+    params: str = ""  # a digest of the job's
 
 
-ToHome = Busy | Ended | Silent | Stopping | Paces | Recovered | Haste | ScoredBlock
+Evidence = Ended | Stopping | Paces | Recovered | Haste | ScoredBlock
+ToHome = Busy | Silent | Evidence

@@ -6,72 +6,109 @@ kinds of turn keep that fair: a much smaller job gets every other one, and every
 jobs.
 
 Finishing in turn would close jobs before a broken worker is caught. So while the fleet is in doubt, a job
-that is *held* keeps its last shard undealt for as long as jobs of its priority have other work.
+that is *held* keeps its last shard undealt for as long as jobs of its priority have other work. It would also
+put a large fleet's whole load on one reducer. So the jobs of a *crowded* host let those of other hosts pass.
 """
 
 from bisect import bisect_left, insort
 from collections import Counter, OrderedDict
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass, field
 from itertools import islice
 
 from clippool.model.tokens import may_report
-from clippool.scheduler.jobs.job import TaskJob
+from clippool.scheduler.letters import Supply, Terms
+from clippool.scheduler.limits import Loan
 from clippool.scheduler.messages import MAX_SCAN
 
 SMALLER = 4  # times fewer shards than the job whose turn it is
 ROUND_ROBIN_EVERY = 10
+USUAL, CROWDED, HELD = range(3)
 
 _Rank = tuple[int, int, int, str]
 
 
-class _Queue:
-    """One owner's jobs, of one task version, that have a shard to deal."""
+@dataclass(slots=True, eq=False)
+class ListedJob:
+    """A job, as the matcher knows it from one host's offers."""
 
-    def __init__(self) -> None:
-        self.jobs: OrderedDict[str, TaskJob] = OrderedDict()  # least recently served first
-        self.by_age: list[_Rank] = []  # -priority, is held, accepted, id
+    id: str
+    host: str
+    terms: Terms
+    supply: Supply = field(default_factory=Supply)
+    hold_until: float = 0
+    may_hold: bool = True
+    is_stale: bool = False  # the job has been another reducer's since
+    granted: int = 0  # slots that `supply` does not allow for yet
+    counted: int = 0  # toward its owner's share and its limits
+    busy: dict[str, int] = field(default_factory=dict)  # running attempts, by worker
+
+    @property
+    def owner(self) -> str | None:
+        return self.terms.invited.owner
+
+    @property
+    def undealt(self) -> int:
+        return self.supply.undealt - self.granted
+
+    @property
+    def room(self) -> int:
+        return 0 if self.is_stale else self.supply.room - self.granted
+
+
+class _Queue:
+    """One owner's jobs, of one task version and under the same limits, that have a shard to deal."""
+
+    def __init__(self, terms: Terms) -> None:
+        self.owner, self.version, self.limits = terms.invited.owner, terms.invited.version, terms.limits
+        self.jobs: OrderedDict[str, ListedJob] = OrderedDict()  # least recently served first
+        self.by_age: list[_Rank] = []  # -priority, whether crowded or held, accepted, id
         self.by_size: list[_Rank] = []  # -priority, shards, accepted, id
 
-    def candidates(self, turn: int) -> Iterator[tuple[TaskJob, bool]]:
+    def candidates(self, turn: int) -> Iterator[tuple[ListedJob, bool]]:
         """Each job, and whether it may be dealt its last shard even in doubt."""
         first = self.jobs[self.by_age[0][3]]
         if turn % ROUND_ROBIN_EVERY == ROUND_ROBIN_EVERY - 2:
             longest_waiting = next(iter(self.jobs))
             self.jobs.move_to_end(longest_waiting)
             yield self.jobs[longest_waiting], False
-        if SMALLER * self.by_size[0][1] <= first.spec.shards and turn % 2:
+        if turn % 2 and SMALLER * self.by_size[0][1] <= first.terms.shards:
             yield self.jobs[self.by_size[0][3]], True
         busy_at = None
-        for priority, is_held, _, id in islice(self.by_age, MAX_SCAN):
+        for priority, place, _, id in islice(self.by_age, MAX_SCAN):
             job = self.jobs[id]
-            if not is_held and job.shards.undealt > 1:
+            if place != HELD and job.undealt > 1:
                 busy_at = priority
-            yield job, bool(is_held) and busy_at != priority
+            yield job, place == HELD and busy_at != priority
         if len(self.jobs) > MAX_SCAN:  # the first may all be failing, or unfit for this worker
             self.jobs.move_to_end(id := next(iter(self.jobs)))
             yield self.jobs[id], False
 
 
 class JobQueue:
-    def __init__(self) -> None:
+    def __init__(self, loans: Mapping[str, Loan]) -> None:
         self.running: Counter[str | None] = Counter()  # attempts, by owner
-        self._queues: dict[str | None, dict[str | None, _Queue]] = {}  # by task version and owner
+        self._loans = loans
+        self._queues: dict[tuple[str | None, str | None, tuple[str, ...]], _Queue] = {}
+        self._open_to: dict[tuple[str | None, str | None], list[_Queue]] = {}  # by version and team
         self._ranks: dict[str, _Rank] = {}
         self._turns: Counter[str | None] = Counter()
-        self._served_at: dict[str | None, int] = {}
+        self._served_at: Counter[str | None] = Counter()
         self._deals = 0
 
     def __len__(self) -> int:
         return len(self._ranks)
 
-    def file(self, job: TaskJob, is_ready: bool, is_held: bool = False) -> bool:
+    def file(self, job: ListedJob, is_ready: bool, place: int = USUAL) -> bool:
         """Returns whether its place has changed."""
-        rank = (-job.spec.priority, is_held, job.accepted_ms, job.id) if is_ready else None
+        terms = job.terms
+        rank = (-terms.priority, place, terms.accepted_ms, job.id) if is_ready else None
         if rank == (old := self._ranks.get(job.id)):
             return False
-        queues = self._queues.setdefault(job.spec.task_version, {})
-        queue = queues.get(job.owner) or queues.setdefault(job.owner, _Queue())
-        size = -job.spec.priority, job.spec.shards, job.accepted_ms, job.id
+        if not (queue := self._queues.get(key := (terms.invited.version, job.owner, terms.limits))):
+            queue = self._queues[key] = _Queue(terms)
+            self._open_to.clear()
+        size = -terms.priority, terms.shards, terms.accepted_ms, job.id
         if old:
             del queue.by_age[bisect_left(queue.by_age, old)], queue.by_size[bisect_left(queue.by_size, size)]
             del queue.jobs[job.id], self._ranks[job.id]
@@ -80,27 +117,50 @@ class JobQueue:
             insort(queue.by_size, size)
             queue.jobs[job.id], self._ranks[job.id] = job, rank
         elif not queue.jobs:
-            del queues[job.owner]
-            if not queues:
-                del self._queues[job.spec.task_version]
+            del self._queues[key]
+            self._open_to.clear()
         return True
 
-    def candidates(self, version: str | None, team: str | None) -> Iterator[tuple[TaskJob, bool]]:
-        """For a worker of this version and team. File nothing until you stop iterating."""
-        queues = [
-            each
-            for name in dict.fromkeys((None, version))
-            for each in self._queues.get(name, {}).items()
-            if may_report(team, each[0])
-        ]
-        if len(queues) > 1:
-            queues.sort(
-                key=lambda each: (self.running[each[0]], self._served_at.get(each[0], 0), each[1].by_age[0])
-            )
-        for owner, queue in queues:
-            yield from queue.candidates(self._turns[owner])
+    def _queues_for(self, version: str | None, team: str | None) -> list[_Queue]:
+        if (queues := self._open_to.get((version, team))) is None:
+            queues = self._open_to[version, team] = [
+                one
+                for one in self._queues.values()
+                if one.version in (None, version) and may_report(team, one.owner)
+            ]
+        if not self._loans:
+            return queues
+        return [one for one in queues if all(self._loans[name].room > 0 for name in one.limits)]
 
-    def note_deal(self, job: TaskJob) -> None:
+    def has_work_for(self, version: str | None, team: str | None) -> bool:
+        return bool(self._queues_for(version, team))
+
+    def candidates(self, version: str | None, team: str | None) -> Iterator[tuple[ListedJob, bool]]:
+        """For a worker of this version and team. File nothing until you stop iterating."""
+        queues, running, served_at = self._queues_for(version, team), self.running, self._served_at
+        if len(queues) > 1:
+            # A limit is scarcer than slots, so an owner's jobs that name one pass its others.
+            queues.sort(
+                key=lambda one: (
+                    running[one.owner], served_at[one.owner], one.by_age[0][0], not one.limits, one.by_age[0],
+                )
+            )  # fmt: skip
+            if self._loans:
+                owners = Counter(name for name, _ in {(n, one.owner) for one in queues for n in one.limits})
+                queues.sort(key=lambda one: self._has_its_share(one, owners))
+        for queue in queues:
+            yield from queue.candidates(self._turns[queue.owner])
+
+    def _has_its_share(self, queue: _Queue, owners: Mapping[str, int]) -> bool:
+        """Of some limit. `owners` has the number that wait for each."""
+        loans = ((self._loans[name], owners[name]) for name in queue.limits)
+        return any(loan.by_owner[queue.owner] * count >= loan.allowed for loan, count in loans)
+
+    def note_deal(self, job: ListedJob) -> None:
         self._deals += 1
         self._turns[job.owner] += 1
         self._served_at[job.owner] = self._deals
+
+    def note_refusal(self, job: ListedJob) -> None:
+        """A job that had nothing for the worker has not used its owner's turn."""
+        self._turns[job.owner] -= 1

@@ -8,6 +8,8 @@ import hmac
 import struct
 from functools import lru_cache
 
+from clippool.wire.work import News, Order
+
 _ASSIGNMENT = struct.Struct("<QII")
 
 
@@ -34,3 +36,9 @@ def is_genuine(
     if not (ticket.isascii() and 0 <= shard < 2**32 and 0 <= attempt < 2**32):
         return False
     return hmac.compare_digest(ticket, sign(secret, job_key, shard, attempt, worker, generation))
+
+
+def order_for(news: News, beat_s: float | None, have: int = 0, end: int | None = None) -> Order:
+    """After a redo attempts' numbers repeat, so the order for one that was dealt since has its ticket."""
+    ticket = news.ticket if "." in news.ticket else None
+    return Order(news.job, news.shard, news.attempt, beat_s, None, ticket, have, end)

@@ -15,6 +15,7 @@ from clippool.model.codec import to_json
 from clippool.model.fleet import WorkerChoice, WorkerList
 from clippool.model.grants import JobTokens, TokenRequests
 from clippool.model.job import Job, JobPage, Status
+from clippool.model.named_limits import Limit, LimitChoice, Limits
 from clippool.model.report import CountedReports, Receipt
 from clippool.model.result import Redone
 from clippool.model.rollouts import CountedRollouts
@@ -167,6 +168,13 @@ OPERATIONS = {
     ),
     "POST /v1/workers/clear": Operation(
         "clearWorker", "Lift a ban or a conviction", {200: dict}, WorkerChoice
+    ),
+    "GET /v1/limits": Operation("listLimits", "List the named limits", {200: Limits}),
+    "POST /v1/limits/set": Operation(
+        "setLimit", "Cap the running rollouts of all jobs that name this limit", {200: dict}, Limit
+    ),
+    "POST /v1/limits/remove": Operation(
+        "removeLimit", "Lift a named limit", {200: dict}, LimitChoice, {404: "No limit ever had this name"}
     ),
     "GET /v1/cluster": Operation("getCluster", "Read the nodes and their health", {200: ClusterView}),
     "GET /healthz": Operation("getHealth", "200 if this node has caught up", {200: Health, 503: Health}),

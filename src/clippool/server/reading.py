@@ -7,6 +7,7 @@ from functools import partial
 import numpy as np
 from msgspec.structs import replace
 
+from clippool.dispatch.port import FleetView
 from clippool.model.coverage import are_short, metric_coverages
 from clippool.model.errors import Conflict, Expired, NotFound
 from clippool.model.job import Job, Progress
@@ -39,11 +40,13 @@ from clippool.stopping import looks_of
 MAX_INLINE_SHARDS = 100_000  # of a job whose progress is worked out on the event loop
 MAX_INLINE_FAILURES = 2_000
 
-Fleet = tuple[int | None, list[str]]  # the live workers that may run a job, and the slow ones
+NO_FLEET = FleetView()
 
 
 class JobReader:
-    def __init__(self, reducer: Reducer, fleet: Callable[[str, Spec], Awaitable[Fleet]]) -> None:
+    def __init__(
+        self, reducer: Reducer, fleet: Callable[[str, Spec, int | None], Awaitable[FleetView]]
+    ) -> None:
         self._jobs, self._offload, self._fleet = reducer.jobs, reducer.ports.offload, fleet
         self._clock, self._times = reducer.ports.clock, LookTimes()
         self._doubts, self._maps = reducer.state.doubts, reducer.maps
@@ -52,7 +55,7 @@ class JobReader:
         found = (await self._jobs.wait(job_id, wait_s) if wait_s else None) or await self._jobs.find(job_id)
         if isinstance(found, Closed):
             return found
-        fleet = await self._fleet(job_id, found.spec) if found.spec.task else (None, [])
+        fleet = await self._fleet(job_id, found.spec, None) if found.spec.task else NO_FLEET
         answer = await self._jobs.look(key_of(job_id), "progress")
         if isinstance(answer, Closed):
             return answer
@@ -177,7 +180,15 @@ def _peek(
     return explaining.peek(job_id, spec, pool_reports(spec, reports, failed, doubted), age_s, taken_over)
 
 
-def with_progress(entry: Entry, states: list[JobState], fleet: Fleet = (None, [])) -> Job:
+def _waiting_for_limit(spec: Spec, name: str | None) -> str | None:
+    if name is None:
+        return None
+    if not name:
+        return f"It runs as many rollouts as its max_running of {spec.max_running:,} allows."
+    return f"It waits for the limit {name}, which is full or has never been set: see `clippool limits`."
+
+
+def with_progress(entry: Entry, states: list[JobState], fleet: FleetView = NO_FLEET) -> Job:
     """The running job, from the `states` of a quorum of its replicas, or from none if it is new."""
     spec, counted, short, void, begun = entry.spec, ShardSet(), ShardSet(), ShardSet(), ShardSet()
     redos = redone(states[0].redos) if states else []
@@ -214,8 +225,8 @@ def with_progress(entry: Entry, states: list[JobState], fleet: Fleet = (None, []
         missing=counted.complement(spec.shards),
         map_ended=note.map_ended,
         failures=[untimed(failure) for failure in note.failures if failure.shard not in counted],
-        slow_workers=fleet[1],
-        workers=fleet[0],
+        slow_workers=fleet.slow_workers,
+        workers=fleet.workers,
         rollout_coverage=shares[first],
         short=short,
         generation=len(redos),
@@ -226,6 +237,7 @@ def with_progress(entry: Entry, states: list[JobState], fleet: Fleet = (None, []
         if failed
         else ShardSet(),
         waiting_for=max((one.job_error for one in states), default="")
-        or explaining.waiting_for(spec, count, shares, note.map_ended, fleet[0]),
+        or _waiting_for_limit(spec, fleet.awaited_limit)
+        or explaining.waiting_for(spec, count, shares, note.map_ended, fleet.workers),
     )
     return replace(running(entry), progress=progress)

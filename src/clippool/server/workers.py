@@ -12,6 +12,7 @@ from clippool.model.fleet import WorkerList
 from clippool.model.presence import Presence
 from clippool.record.listing import with_doubts
 from clippool.reducer.process import Reducer
+from clippool.server import limits
 from clippool.server.access import Access
 from clippool.server.routing import Request, Response, Route
 from clippool.wire.work import Name
@@ -41,6 +42,7 @@ def routes(scheduling: Scheduling, reducer: Reducer, access: Access) -> list[Rou
         Route("GET", "/v1/workers", "read", workers, bulky=True),
         Route("POST", "/v1/workers/ban", "admin", _handler(scheduling.ban)),
         Route("POST", "/v1/workers/clear", "admin", _handler(scheduling.clear)),
+        *limits.routes(reducer),
     ]
 
 

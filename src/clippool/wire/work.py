@@ -11,8 +11,10 @@ MAX_SLOTS = 4096
 MAX_ITEMS = 16_384
 MAX_POLL_S = 2.0
 MAX_BEAT_S = 1.0
+QUIET_GAP_S = 2.0  # an attempt with a longer `beat_s` than that tells of its draws at most this often
 DEFAULT_CLEANUP_S = 60.0
 MAX_RETRY_S = 86_400
+EVERY_SHARD = -1
 
 Name = Annotated[str, Meta(min_length=1, max_length=limits.MAX_WORKER_CHARS)]
 TaskName = Annotated[str, Meta(min_length=1, max_length=256)]
@@ -48,6 +50,8 @@ class WorkerInfo(Struct, frozen=True, omit_defaults=True, gc=False):
     # rollout. "rollout": it can also run any rollout alone.
     form: Literal["record", "shard", "rollout"] = "record"
     token: str = ""
+    # It sends a heartbeat of its own each second, and knows the orders `retell` and `confirm`.
+    can_be_quiet: bool = False
 
 
 class Take(Struct, gc=False):
@@ -188,6 +192,14 @@ class Order(Struct, omit_defaults=True, gc=False):
     ticket: str | None = None
     have: int = 0  # the scheduler has the draws before this rollout. It falls when the scheduler moves
     end: int | None = None  # give up the rollouts from here on, except those that have started
+    confirm: bool = (
+        False  # with a stop: go on telling of the attempt, until it has cleaned up and is released
+    )
+
+    @classmethod
+    def retell(cls, job: str) -> "Order":
+        """Send the status of every attempt at this job now."""
+        return cls(job, EVERY_SHARD, 0, 0)
 
 
 encode = msgspec.json.Encoder().encode

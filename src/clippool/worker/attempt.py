@@ -19,6 +19,7 @@ TRANSITIONS: dict[State, tuple[State, ...]] = {
 }
 
 UNSTARTED = Outcome(error="no slot was free")
+STOPPED = Outcome(error="the scheduler stopped it")
 PREEMPTED = Outcome(error="the worker was told to stop", cause="preempted")
 
 _NO_PARAMS = msgspec.Raw(b"null")
@@ -108,7 +109,7 @@ class Attempt:
                 news.record = outcome.record
             return news
         news.steps, news.cause = min(self.steps, self.drawn), outcome.cause
-        if outcome is UNSTARTED or outcome.cause == "preempted":
+        if outcome is UNSTARTED or outcome is STOPPED or outcome.cause == "preempted":
             news.state = "released"
         else:
             news.state, news.error, news.retry_s = "failed", outcome.error, outcome.retry_s

@@ -13,8 +13,19 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from clippool.wire.work import MAX_BEAT_S, Assignment, Fragment, Mailbox, News, Order, Take, Tell, WorkerInfo
-from clippool.worker.attempt import PREEMPTED, UNSTARTED, Attempt
+from clippool.wire.work import (
+    MAX_BEAT_S,
+    QUIET_GAP_S,
+    Assignment,
+    Fragment,
+    Mailbox,
+    News,
+    Order,
+    Take,
+    Tell,
+    WorkerInfo,
+)
+from clippool.worker.attempt import PREEMPTED, STOPPED, UNSTARTED, Attempt
 from clippool.worker.commands import (
     Command,
     Event,
@@ -34,6 +45,7 @@ MAX_WANTS = 512  # in one request
 DRAW_GAP_S = 0.2  # an attempt's draws that come faster than this are told together
 PAUSE_S = 0.25  # a timer that fires this late shows that the worker itself was paused
 LINGER_S = 30.0  # how long a leaving worker holds draws that the scheduler has, but has not saved
+HURRIED_LINGER_S = 1.0  # after a second signal
 SIGNALLED = Outcome(error="the task's process got a SIGTERM", cause="preempted")
 
 
@@ -101,13 +113,15 @@ class WorkerMachine:
     def is_done(self, now: float) -> bool:
         """Whether a leaving worker may exit.
 
-        A shard is saved only when all of its rollouts are in, and other workers may need hours for theirs. So
-        the worker waits for that for `LINGER_S` at most, and for the rest for as long as it takes.
+        A job that is saved in whole shards may need hours for other workers' rollouts of a shard. So it
+        waits for its draws to be saved for `LINGER_S` at most, and to be heard for as long as it takes.
         """
         if not self._is_leaving or self._on_slots or self._promised or self._unaware:
             return False
-        self._lingers_until = min(self._lingers_until, now + LINGER_S)
-        may_leave_draws = self._is_abandoning or now >= self._lingers_until
+        self._lingers_until = min(
+            self._lingers_until, now + (HURRIED_LINGER_S if self._is_abandoning else LINGER_S)
+        )
+        may_leave_draws = now >= self._lingers_until
         return all(
             attempt.is_heard and not attempt.outcome.record and (may_leave_draws or not attempt.draws)
             for uplink in self._uplinks.values()
@@ -142,7 +156,7 @@ class WorkerMachine:
         elif isinstance(event, Loaded):
             for task, (form, code) in event.tasks.items():
                 uplink = self._uplinks[task]
-                uplink.info = msgspec.structs.replace(uplink.info, form=form, code=code)
+                uplink.info = msgspec.structs.replace(uplink.info, form=form, code=code, can_be_quiet=True)
         elif isinstance(event, Signalled):
             for attempt in map(self._on_slots.get, event.ids):
                 if attempt and attempt.state == "running":
@@ -264,15 +278,22 @@ class WorkerMachine:
             if was_unknown:
                 self._trim(attempt, attempt.wanted_end)
             if is_trimmed or progress.draw or (attempt.started is None and not was_unknown):
-                gap_s = 0 if is_trimmed or self._is_leaving else DRAW_GAP_S
+                gap_s = QUIET_GAP_S if attempt.beat_s > MAX_BEAT_S else DRAW_GAP_S
+                gap_s = 0 if is_trimmed or self._is_leaving else gap_s
                 attempt.share_at = now
                 uplink.tell_by(attempt, max(now + GATHER_S, attempt.told_at + gap_s))
+            else:  # a replay has moved on, or more rollouts have started
+                uplink.tell_by(attempt, max(now + GATHER_S, attempt.told_at + MAX_BEAT_S))
 
     def _obey(
         self, uplink: Uplink, attempt: Attempt, news: News | None, order: Order | None, now: float
     ) -> None:
         was_last = news is not None and news.state != "running"
-        if order.beat_s is None if order else was_last:
+        if order and order.confirm:
+            attempt.beat_s = MAX_BEAT_S
+            if attempt.state == "running":
+                self._interrupt(attempt, STOPPED, now)
+        elif order.beat_s is None if order else was_last:
             if attempt.state == "running":
                 self._out.append(Stop(attempt.id))
             attempt.move("dropped", now)

@@ -5,7 +5,7 @@ import itertools
 import math
 from collections.abc import Iterator
 
-from clippool.wire.work import MAX_BEAT_S, Fragment, Mailbox, News, Order, Tell, WorkerInfo
+from clippool.wire.work import EVERY_SHARD, MAX_BEAT_S, Fragment, Mailbox, News, Order, Tell, WorkerInfo
 from clippool.worker.attempt import Attempt, room_for
 
 RESEND_S = 0.25
@@ -121,6 +121,10 @@ class Uplink:
                     order_of.setdefault(attempt, order)
         for attempt in told | order_of:
             yield attempt, told.get(attempt), order_of.get(attempt)
+        if jobs := {order.job for order in orders if order.shard == EVERY_SHARD}:
+            for attempt in self.attempts.values():
+                if attempt.given.job in jobs:
+                    self.tell_by(attempt, now)
 
     @property
     def share_at(self) -> float:

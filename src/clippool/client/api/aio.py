@@ -54,6 +54,7 @@ from clippool.model.errors import ClippoolError, Expired, Invalid, TooLarge, Una
 from clippool.model.fleet import WorkerList
 from clippool.model.grants import MAX_TOKENS_PER_CALL, JobTokens
 from clippool.model.job import Job, JobPage, Status
+from clippool.model.named_limits import Limits
 from clippool.model.no_result import Cancelled, Incomplete
 from clippool.model.report import CountedReports, Refusal
 from clippool.model.result import Redone, Result
@@ -230,15 +231,27 @@ class AsyncClient(AsyncClosesOnExit):
 
     async def ban(self, worker: str) -> None:
         """Give this worker no more shards, and have others redo its reports in open jobs."""
-        await self._rule("ban", worker)
+        await self._rule("workers/ban", worker=worker)
 
     async def clear(self, worker: str) -> None:
         """Lift a worker's ban or conviction."""
-        await self._rule("clear", worker)
+        await self._rule("workers/clear", worker=worker)
 
-    async def _rule(self, verb: str, worker: str) -> None:
+    async def limits(self) -> dict[str, int]:
+        """Each named limit, with how many rollouts it lets run at once."""
+        return from_json(body_of(await self.call("GET", "/v1/limits")), Limits).limits
+
+    async def set_limit(self, name: str, max_running: int) -> None:
+        """Cap the running rollouts of all jobs that have this name in their `limits`."""
+        await self._rule("limits/set", name=name, max_running=max_running)
+
+    async def remove_limit(self, name: str) -> None:
+        """The jobs that name it go on without a cap."""
+        await self._rule("limits/remove", name=name)
+
+    async def _rule(self, path: str, **body: object) -> None:
         """The nonce keeps a try that was held up on some node from undoing a later call."""
-        call = _call("POST", f"/v1/workers/{verb}", to_json({"worker": worker}), os.urandom(16).hex())
+        call = _call("POST", f"/v1/{path}", to_json(body), os.urandom(16).hex())
         body_of(await self._ask(Request(call, self._deadline(None))))
 
     def reporter(

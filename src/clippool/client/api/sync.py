@@ -109,6 +109,15 @@ class Client(process.ClientInProcess, ClosesOnExit):
     def clear(self, worker: str) -> None:
         self._run(self._start().clear(worker))
 
+    def limits(self) -> dict[str, int]:
+        return self._run(self._start().limits())
+
+    def set_limit(self, name: str, max_running: int) -> None:
+        self._run(self._start().set_limit(name, max_running))
+
+    def remove_limit(self, name: str) -> None:
+        self._run(self._start().remove_limit(name))
+
     def reporter(
         self,
         worker: str | None = None,

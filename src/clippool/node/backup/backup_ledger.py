@@ -1,4 +1,4 @@
-"""The ledger's part of a backup: named tokens, shared jobs, and workers' convictions and bans.
+"""The ledger's part of a backup: named tokens, shared jobs, named limits, and workers' convictions and bans.
 
 A revocation and a cleared verdict each leave a record, which a backup holds too. So a restore undoes neither,
 in whatever order backups are restored.
@@ -9,6 +9,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from clippool.ledger.credentials import USERS, add_user
+from clippool.ledger.limits import LIMITS, restore_limit
 from clippool.ledger.shares import SHARES, restore_share
 from clippool.ledger.store import PAST_ALL, Store
 from clippool.ledger.tokens import REVOKED, TOKENS_KEY
@@ -19,7 +20,7 @@ from clippool.node.admin import tokens
 
 async def read(ledger: Store) -> dict[bytes, bytes]:
     await ledger.read([])  # no scan is older than this
-    prefixes = VERDICTS, CLEARED, USERS, TOKENS_KEY, REVOKED, SHARES
+    prefixes = VERDICTS, CLEARED, USERS, TOKENS_KEY, REVOKED, SHARES, LIMITS
     return {one.key: one.value for prefix in prefixes for one in await ledger.scan(prefix, prefix + PAST_ALL)}
 
 
@@ -30,6 +31,8 @@ async def restore(ledger: Store, saved: dict[bytes, bytes], is_current: bool = F
     for key, value in saved.items():
         if key.startswith(SHARES):
             await restore_share(ledger, key, value)
+        elif key.startswith(LIMITS):
+            await restore_limit(ledger, key, value)
         elif key.startswith(USERS):
             await add_user(ledger, key[len(USERS) :].decode(), value.decode())
     await tokens.restore(ledger, saved, is_current)

@@ -5,16 +5,18 @@ import statistics
 from bisect import bisect_left, insort
 from collections import Counter, OrderedDict
 from dataclasses import dataclass, field
-from itertools import takewhile
+from itertools import islice, takewhile
+from typing import NamedTuple
 
 from clippool.coding.placement import spread
 from clippool.model.fleet import Verdict
+from clippool.model.tokens import may_report
 from clippool.scheduler.homes.repeats import Repeats
 from clippool.scheduler.identities import id_of, subject_of
+from clippool.scheduler.letters import CALL_S
 from clippool.scheduler.messages import (
     LEASE_S,
     SLOW_EVIDENCE,
-    Busy,
     Census,
     Eligibility,
     Ended,
@@ -26,17 +28,40 @@ from clippool.scheduler.messages import (
     Recovered,
     Silent,
 )
+from clippool.scheduler.quiet import key_of_run
 from clippool.wire.work import MAX_BEAT_S, Mailbox, WorkerInfo
 
 SILENT_S = 3.0  # a live worker speaks more often than this
 MAX_FORMER_WORKERS = 5_000
 MAX_PARITY_PEERS = 32
 GRACE, MAX_GRACE_S = 4, 60.0  # the first is in the median worker's round trips
-GAPS_KEPT_S = 2 * MAX_BEAT_S
+MAX_ZONES = 64  # that a census counts. No policy asks for more copies
 PACED_JOBS, MIN_EVIDENCE = 16, -3.0  # the floor keeps one large job from hiding a later change
 CENSUS_S_PER_WORKER = 1e-4  # how stale a count may be, so that counting costs the same in any fleet
 WAVE_WORKERS, WAVE_SHARE = 3, 0.01  # a wave has at least so many, and this share of the fleet
 WAVE_S, DEATHS_KEPT_S = 1.5 * MAX_BEAT_S, 600.0
+
+
+@dataclass(slots=True)
+class _Tally:
+    """The able workers of one task version and team, kept current so that a census visits no worker."""
+
+    workers: int = 0
+    slots: int = 0
+    sound: int = 0
+    idle_slots: int = 0
+    too_fast: int = 0
+    zones: Counter[str] = field(default_factory=Counter)
+
+
+class _Counted(NamedTuple):
+    """A worker, as its tally has it."""
+
+    tally: _Tally
+    info: WorkerInfo
+    is_sound: bool
+    is_heard: bool
+    is_too_fast: bool
 
 
 @dataclass(slots=True, eq=False)
@@ -47,16 +72,19 @@ class Worker:
     info: WorkerInfo | None = None  # None: known only from a stored record
     heard_at: float = -math.inf
     round_trip_s: float = 0
-    known_for_s: float = 0  # up to `GAPS_KEPT_S`
-    # The mean time since its last message. A moment at which it could send none counts as 0.
-    quiet_s: float = 0
+    quiet_s: float = 0  # as in a `Beat`
+    home: str = ""  # the reducer that it last called
+    run: int = 0  # its `key_of_run`
+    is_silent: bool = False
+    counted: _Counted | None = None
     last_run_heard_at: float = -math.inf  # before it restarted
     left_at: float = -math.inf  # when it last gave notice
     shards: int = 0
     failures: int = 0
-    running: Counter[str] = field(default_factory=Counter)  # attempts, by job
+    running: int = 0  # attempts
     stopping: list[str] = field(default_factory=list)  # the jobs that wait for its attempts to stop
     repeats: Repeats = field(default_factory=Repeats)
+    refused_by: set[tuple[str, bool]] | None = None  # jobs, since it last had work or had asked them all
     paces: dict[str, Pace] = field(default_factory=dict)  # in its latest jobs
     slowness: float = 1  # above 1 only once it is shown to be slow
     is_failing: bool = False
@@ -73,13 +101,6 @@ class Worker:
         """Relative to the other workers of its latest jobs."""
         logs = [math.log(pace.slowness) for pace in self.paces.values()]
         return math.exp(-sum(logs) / len(logs)) if logs else None
-
-    def hear(self, now: float) -> None:
-        gap_s, self.heard_at = now - self.heard_at, now
-        if 0 < gap_s < LEASE_S:
-            self.known_for_s = min(self.known_for_s + gap_s, GAPS_KEPT_S)
-            quiet_s = max(gap_s - self.round_trip_s**2 / gap_s, 0) / 2
-            self.quiet_s += (quiet_s - self.quiet_s) * min(gap_s / self.known_for_s, 1)
 
     def profile(self, info: WorkerInfo) -> Profile:
         return Profile(self.id, info, self.slowness, self.is_hasty, self.is_suspect)
@@ -98,6 +119,20 @@ class Worker:
             self.slowness = max(strongest.slowness, *shown, 1) if is_slow else 1
 
 
+def _add_to_tally(worker: Worker, sign: int) -> None:
+    if not worker.counted:
+        return
+    tally, info, is_sound, is_heard, is_too_fast = worker.counted
+    tally.workers += sign
+    tally.slots += sign * info.slots
+    tally.sound += sign * (is_sound and is_heard)
+    tally.idle_slots += sign * is_sound * (info.slots - worker.running)
+    tally.too_fast += sign * is_too_fast
+    tally.zones[info.zone] += sign
+    if not tally.zones[info.zone]:
+        del tally.zones[info.zone]
+
+
 EVERYONE = Eligibility()
 
 
@@ -105,11 +140,11 @@ class Fleet:
     def __init__(self) -> None:
         self.known: dict[str, Worker] = {}  # by id
         self.live: OrderedDict[str, Worker] = OrderedDict()  # the longest silent first
-        self.has_grown = False
+        self.slow: dict[str, float] = {}  # the slowness of each live worker that is shown to be slow
+        self._tallies: dict[tuple[str | None, str | None], _Tally] = {}
         self._running = 0  # the sound workers' attempts, up to a constant
         self._censuses: dict[Eligibility, tuple[Census, int]] = {}  # each with `_running` at the time
         self._is_stale, self._counted_at = False, -math.inf
-        self._has_teams = False
         self._deaths: list[float] = []  # when each worker that fell silent was last heard, ascending
         self._lone_deaths: dict[str, float] = {}  # those of them that were in no wave, by worker
         self._began_at = math.inf
@@ -121,23 +156,33 @@ class Fleet:
     def by_id(self, id: str) -> Worker:
         return self.known.get(id) or self.named(*subject_of(id))
 
-    def greet(self, worker: Worker, info: WorkerInfo, now: float) -> None:
-        if worker.id not in self.live or worker.info != info:
+    @property
+    def lease_s(self) -> float:
+        return LEASE_S + self._grace_s
+
+    @property
+    def versions(self) -> list[str | None]:
+        return list(dict.fromkeys(version for version, _ in self._tallies))
+
+    def greet(self, worker: Worker, info: WorkerInfo, at: float) -> bool:
+        """It was heard at this time. Returns whether it is new, has returned, or has changed."""
+        if is_news := worker.id not in self.live or worker.info != info:
             if worker.id in self.live and worker.info and worker.info.run_id != info.run_id:
                 insort(self._deaths, worker.heard_at)
                 worker.last_run_heard_at = worker.heard_at
-            self.live[worker.id], worker.info, self.has_grown = worker, info, True
-            self._has_teams |= bool(info.team)
-            self._began_at = min(self._began_at, now)
-            self.recount()
+            self.live[worker.id], worker.info, worker.run = worker, info, key_of_run(worker.id, info)
+            self._began_at = min(self._began_at, at)
         self.live.move_to_end(worker.id)
-        worker.hear(now)
+        worker.heard_at = at
+        if is_news or worker.is_silent:
+            worker.is_silent = False
+            self.recount(worker)
+        return is_news
 
-    def leave(self, worker: Worker, now: float) -> None:
-        worker.hear(now)
-        worker.left_at = now
+    def leave(self, worker: Worker, at: float) -> None:
+        worker.heard_at = worker.left_at = at
         if self.live.pop(worker.id, None):
-            self.recount()
+            self.recount(worker)
 
     def _silent(self, for_s: float, now: float) -> list[Worker]:
         return list(
@@ -148,8 +193,12 @@ class Fleet:
         """Returns the ids of the workers that are forgotten altogether."""
         usual_s = statistics.median_low([worker.round_trip_s for worker in self.live.values()] or [0])
         self._grace_s = min(GRACE * usual_s, MAX_GRACE_S)
-        for worker in self._silent(LEASE_S, now):
-            insort(self._deaths, self.live.pop(worker.id).heard_at)
+        for worker in self._silent(SILENT_S, now):
+            if now - worker.heard_at > self.lease_s:
+                insort(self._deaths, self.live.pop(worker.id).heard_at)
+            worker.is_silent = True
+            self.recount(worker)
+        self._tallies = {kind: tally for kind, tally in self._tallies.items() if tally.workers}
         del self._deaths[: bisect_left(self._deaths, now - DEATHS_KEPT_S)]
         self._lone_deaths = {id: at for id, at in self._lone_deaths.items() if now - at < DEATHS_KEPT_S}
         self._censuses.clear()
@@ -159,22 +208,24 @@ class Fleet:
         former = [name for name in former if not (self.known[name].verdict or self.known[name].running)]
         return [self.known.pop(name).id for name in former[: len(former) // 2]]
 
-    def hear(self, job: str, message: Busy | Ended | Paces | Recovered | Haste) -> None:
+    def add_running(self, id: str, change: int) -> None:
+        (worker := self.by_id(id)).running += change
+        if (counted := worker.counted) and counted.is_sound:
+            counted.tally.idle_slots -= change
+            self._running += change
+
+    def hear(self, job: str, message: Ended | Paces | Recovered | Haste) -> None:
         """Take in what a job has learnt of its workers."""
         if isinstance(message, Paces):
             for id, pace in message.by_worker.items():
-                was_sound = (worker := self.by_id(id)).is_sound
+                slowness = (worker := self.by_id(id)).slowness
                 worker.note_pace(job, pace)
-                self._is_stale |= was_sound != worker.is_sound
+                if worker.slowness != slowness:
+                    self.recount(worker)
             return
         worker = self.by_id(message.worker)
-        before = worker.is_sound, worker.is_hasty
-        if isinstance(message, Busy):
-            worker.running[job] += message.change
-            self._running += message.change * worker.is_sound
-            if not worker.running[job]:
-                del worker.running[job]
-        elif isinstance(message, Ended):
+        before = worker.is_failing, worker.is_hasty, worker.slowness
+        if isinstance(message, Ended):
             worker.shards += message.shards
             worker.failures += message.failures
             worker.is_failing = message.is_failing
@@ -182,16 +233,19 @@ class Fleet:
             worker.is_hasty = message.is_hasty
         else:
             worker.paces, worker.slowness = {}, 1
-        self._is_stale |= before != (worker.is_sound, worker.is_hasty)
+        if before != (worker.is_failing, worker.is_hasty, worker.slowness):
+            self.recount(worker)
 
     def fate(self, silent: Silent, now: float) -> Fate:
         """A worker was preempted if it gave notice, or went in a wave. If not, a draw may have killed it."""
         worker = self.by_id(silent.worker)
         has_restarted = worker.info and worker.info.run_id != silent.run_id
+        has_left = worker.left_at >= silent.heard_at - CALL_S  # its last news and its notice travel apart
         if not has_restarted and now - worker.heard_at < SILENT_S + self._grace_s:
             return Fate(worker.id, "alive", silent.heard_at)
         heard_at = max(silent.heard_at, worker.last_run_heard_at) if has_restarted else worker.heard_at
-        is_preempted = worker.left_at >= silent.heard_at or self._is_wave(heard_at, now)
+        heard_at = silent.heard_at if heard_at == -math.inf else heard_at
+        is_preempted = has_left or self._is_wave(heard_at, now)
         if not is_preempted:
             self._lone_deaths[worker.id] = heard_at
         until = heard_at + worker.quiet_s
@@ -205,8 +259,21 @@ class Fleet:
         near += sum(abs(worker.heard_at - at) <= WAVE_S for worker in self._silent(SILENT_S, now))
         return near >= max(WAVE_WORKERS, WAVE_SHARE * len(self.live), 1 + expected + 4 * math.sqrt(expected))
 
-    def recount(self) -> None:
-        self._is_stale = True
+    def recount(self, worker: Worker) -> None:
+        """After any change to a worker that a census depends on."""
+        self._is_stale, info, is_live = True, worker.info, worker.id in self.live
+        _add_to_tally(worker, -1)
+        worker.counted = None
+        if info and is_live and not worker.verdict:
+            tally = self._tallies.setdefault((info.task_version, info.team), _Tally())
+            worker.counted = _Counted(
+                tally, info, worker.is_sound, not worker.is_silent, bool(worker.is_hasty)
+            )
+            _add_to_tally(worker, 1)
+        if is_live and worker.slowness > 1:
+            self.slow[worker.id] = worker.slowness
+        else:
+            self.slow.pop(worker.id, None)
 
     def able(self, eligibility: Eligibility = EVERYONE) -> list[tuple[Worker, WorkerInfo]]:
         return [
@@ -218,26 +285,42 @@ class Fleet:
     def census(self, eligibility: Eligibility, now: float) -> Census:
         if self._is_stale and now - self._counted_at >= CENSUS_S_PER_WORKER * (len(self.live) - 64):
             self._censuses, self._is_stale, self._counted_at = {}, False, now
-        if eligibility.owner and not self._has_teams:  # so that many owners share one count
-            eligibility = Eligibility(eligibility.version, None, eligibility.without)
         if eligibility not in self._censuses:
-            self._censuses[eligibility] = self._count(eligibility, now), self._running
+            self._censuses[eligibility] = self.count(eligibility), self._running
         (workers, slots, zones, sound, idle_slots, hasty, _), running = self._censuses[eligibility]
         idle_slots = min(max(idle_slots + running - self._running, 0), slots)
-        return Census(workers, slots, zones, sound, idle_slots, hasty, LEASE_S + self._grace_s)
+        return Census(workers, slots, zones, sound, idle_slots, hasty, self.lease_s)
 
-    def _count(self, eligibility: Eligibility, now: float) -> Census:
-        able = self.able(eligibility)
-        return Census(
-            workers=len(able),
-            slots=sum(info.slots for _, info in able),
-            zones=len({info.zone for _, info in able}),
-            sound=sum(
-                worker.is_sound and now - worker.heard_at < SILENT_S + self._grace_s for worker, _ in able
-            ),
-            idle_slots=sum(info.slots - worker.running.total() for worker, info in able if worker.is_sound),
-            hasty=sum(bool(worker.is_hasty) for worker, _ in able),
+    def teams(self, eligibility: Eligibility) -> list[str | None]:
+        """Those that have an able worker of the right version, and may run the owner's jobs."""
+        return list(dict.fromkeys(team for _, team in self._tallies_of(eligibility)))
+
+    def _tallies_of(self, eligibility: Eligibility) -> dict[tuple[str | None, str | None], _Tally]:
+        return {
+            (version, team): tally
+            for (version, team), tally in self._tallies.items()
+            if eligibility.version in (None, version) and may_report(team, eligibility.owner)
+        }
+
+    def count(self, eligibility: Eligibility) -> Census:
+        tallies, teams = self._tallies_of(eligibility).values(), self.teams(eligibility)
+        ids = {
+            id_of(name, each) for name, team in eligibility.without for each in ([team] if team else teams)
+        }
+        left_out = [self.known[id] for id in ids if id in self.known]
+        for worker in left_out:
+            _add_to_tally(worker, -1)
+        census = Census(
+            workers=sum(one.workers for one in tallies),
+            slots=sum(one.slots for one in tallies),
+            zones=min(len({zone for one in tallies for zone in islice(one.zones, MAX_ZONES)}), MAX_ZONES),
+            sound=sum(one.sound for one in tallies),
+            idle_slots=sum(one.idle_slots for one in tallies),
+            hasty=sum(one.too_fast for one in tallies),
         )
+        for worker in left_out:
+            _add_to_tally(worker, 1)
+        return census
 
     def parity_peers(self, asker: WorkerInfo) -> list[Mailbox]:
         """Who should hold this worker's fragments, best first. Each worker gets its own order."""

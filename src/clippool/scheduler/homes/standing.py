@@ -7,7 +7,6 @@ from random import Random
 import msgspec
 
 from clippool.model.fleet import Exhibit, Standing, Subject, Verdict, WorkerStatus
-from clippool.model.tokens import may_report
 from clippool.scheduler.homes.fleet import Fleet, Worker
 from clippool.scheduler.homes.probation import Probation
 from clippool.scheduler.homes.reputation import FINDINGS, SUSPECT, Reputation, is_alarming
@@ -28,21 +27,16 @@ class Standings:
         self.is_in_doubt = True
         self.probation = Probation(random)
         self.to_store: dict[str, Verdict | None] = {}  # None: it has passed its probation
-        self.has_changed = False  # its verdicts, since the jobs were last told
         self._task, self._fleet = task, fleet
         self.reputation = Reputation()
         self._verdicts: dict[str, Verdict] = {}  # by the worker's id, as is `to_store`
-        self._elsewhere: list[Verdict] = []
-
-    def barred_from(self, owner: str | None) -> frozenset[Subject]:
-        """The workers whose reports a job of this owner may not count."""
-        verdicts = *self._verdicts.values(), *self._elsewhere
-        return frozenset((one.worker, one.team) for one in verdicts if may_report(one.team, owner))
+        self.convicted_elsewhere = frozenset[Subject]()  # teams' workers, by other tasks
 
     def set_verdicts(self, holding: Iterable[Verdict], now: float) -> None:
         """Every verdict that holds. Another task's team may only happen to use the name of a worker here."""
-        self.has_changed, holding = True, list(holding)
-        self._elsewhere = [one for one in holding if one.team and one.task != self._task]
+        holding = list(holding)
+        elsewhere = (one for one in holding if one.team and one.task != self._task)
+        self.convicted_elsewhere = frozenset((one.worker, one.team) for one in elsewhere)
         verdicts = {
             id_of(one.worker, one.team): one for one in holding if not one.team or one.task == self._task
         }
@@ -52,7 +46,6 @@ class Standings:
         self._apply_to_all()
 
     def _set(self, id: str, verdict: Verdict | None, now: float) -> None:
-        self.has_changed = True
         self.probation.end(id)
         if verdict is None:
             del self._verdicts[id]
@@ -76,8 +69,7 @@ class Standings:
         if verdict != worker.verdict:
             worker.verdict, worker.is_suspect = verdict, False
             self.reputation.forget(worker.id)
-            self._fleet.recount()
-            self._fleet.has_grown |= not verdict
+            self._fleet.recount(worker)
 
     def score(self, job: str, block: ScoredBlock, now: float) -> None:
         """The test tells only who differs, so it never quarantines half of a job's workers."""

@@ -1,0 +1,131 @@
+"""Carries letters between the parts of schedulers, and gives those parts their share of the event loop.
+
+The work is done in *turns*. A turn delivers letters for a few milliseconds at most, so that votes and closes
+get in between, and then sends one frame to each reducer that has letters waiting. A frame costs more than the
+letters in it, so the pause after a turn grows with the frames that it sent.
+"""
+
+import asyncio
+import logging
+from collections import defaultdict, deque
+from collections.abc import Callable, Sequence
+
+import msgspec
+
+from clippool.dispatch.places import MAX_CACHED
+from clippool.dispatch.port import SchedulingPort
+from clippool.model.spec import key_of
+from clippool.scheduler.letters import CALL_S, Letter, Told, Want
+
+TURN_S = 0.003
+PAUSE_S_PER_FRAME, MIN_PAUSE_S, MAX_PAUSE_S = 0.0005, 0.002, 0.01
+
+_encode = msgspec.msgpack.Encoder(enc_hook=lambda scalar: scalar.item()).encode  # the hook is for numpy's
+_decode = msgspec.msgpack.Decoder(list[tuple[str, Letter]]).decode
+
+logger = logging.getLogger(__name__)
+
+
+class PostOffice:
+    def __init__(
+        self,
+        port: SchedulingPort,
+        deliver: Callable[[str, str, Letter, float], None],
+        act: Callable[[float], None],
+    ) -> None:
+        """`deliver` gets the sender, the task, a letter and the time. `act` follows the deliveries."""
+        self._port, self._deliver, self._act = port, deliver, act
+        self._loop = asyncio.get_running_loop()
+        self._inbox = deque[tuple[str, str, Letter, float]]()  # each with when it came
+        self._outbox = defaultdict[str, list[tuple[str, Letter]]](list)
+        self._is_due, self._turn_at = False, port.now()
+
+    def send(self, reducer: str | None, task: str, letter: Letter) -> None:
+        if reducer == self._port.name:
+            self._inbox.append((reducer, task, letter, self._port.now()))
+        elif reducer:
+            self._outbox[reducer].append((task, letter))
+        if not self._is_due:
+            self.wake()
+
+    def receive(self, sender: str, frame: bytes) -> None:
+        try:
+            now, received = self._port.now(), _decode(frame)
+        except msgspec.DecodeError as error:
+            logger.warning("ignored the letters of %s, which may run a later release: %s", sender, error)
+            return
+        self._inbox += [(sender, task, letter, now) for task, letter in received]
+        self.wake()
+
+    def put_back(self, sender: str, task: str, letter: Letter) -> None:
+        self._inbox.append((sender, task, letter, self._port.now()))
+        self.wake()
+
+    def wake(self) -> None:
+        """Have a turn soon."""
+        if not self._is_due:
+            self._is_due = True
+            if (wait_s := self._turn_at - self._port.now()) > 0:
+                self._loop.call_later(wait_s, self._take_turn)
+            else:
+                self._loop.call_soon(self._take_turn)
+
+    def _take_turn(self) -> None:
+        try:
+            self._turn()
+        except Exception as error:
+            self._port.spawn(_stop_with(error))
+
+    def _turn(self) -> None:
+        inbox, clock = self._inbox, self._port.now
+        ends_at = (now := clock()) + TURN_S
+        while True:
+            while inbox and now < ends_at:
+                sender, task, letter, came_at = inbox.popleft()
+                if now - came_at < 2 * CALL_S or not isinstance(
+                    letter, Told | Want
+                ):  # or it has been sent again
+                    self._deliver(sender, task, letter, now)
+                now = clock()
+            self._act(now)
+            if not inbox or (now := clock()) >= ends_at:
+                break
+        pause_s = min(PAUSE_S_PER_FRAME * len(self._outbox), MAX_PAUSE_S)
+        while self._outbox:
+            reducer, sent = self._outbox.popitem()
+            self._port.send(reducer, _encode(sent))
+        self._is_due, self._turn_at = False, now if inbox or pause_s < MIN_PAUSE_S else now + pause_s
+        if inbox:
+            self.wake()
+
+
+async def _stop_with(error: Exception) -> None:
+    raise error
+
+
+class TaskPost:
+    """The `Post` of one task's parts on this reducer."""
+
+    def __init__(self, task: str, port: SchedulingPort, office: PostOffice) -> None:
+        self.name, self._task, self._port, self._office = port.name, task, port, office
+        self._places = port.places
+        self._hosts: dict[str, str | None] = {}  # in those places
+
+    def reducers(self) -> Sequence[str]:
+        return self._port.places.hosts_of(self._task)
+
+    def matcher(self) -> str | None:
+        return self._port.places.owner_of(self._task)
+
+    def host_of(self, job: str) -> str | None:
+        if self._places is not self._port.places or len(self._hosts) > 10 * MAX_CACHED:
+            self._places, self._hosts = self._port.places, {}
+        if not (host := self._hosts.get(job)):
+            host = self._hosts[job] = self._places.host_of(self._task, key_of(job))
+        return host
+
+    def keeper_of(self, limit: str) -> str | None:
+        return self._port.places.keeper_of(limit)
+
+    def send(self, reducer: str | None, letter: Letter) -> None:
+        self._office.send(reducer, self._task, letter)

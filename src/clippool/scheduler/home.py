@@ -1,0 +1,207 @@
+"""A worker's home is whichever reducer it calls. That passes each part of the call to whoever decides it."""
+
+import math
+from collections import OrderedDict
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from clippool.scheduler import letters
+from clippool.scheduler.identities import id_of
+from clippool.scheduler.jobs.hearing import RESEND_S
+from clippool.scheduler.letters import CALL_S, Beat, Post, Told, ToldReplays, Want
+from clippool.scheduler.messages import FIRST_REPLAY, LEASE_S
+from clippool.scheduler.tickets import order_for
+from clippool.wire.work import MAX_BEAT_S, MAX_POLL_S, Order, Take, Tell, WorkerInfo
+
+BEATS_S_PER_WORKER, MAX_BEATS_S = 0.005, 0.5  # how long signs of life wait, to go to the matcher together
+GAPS_KEPT_S = 2 * MAX_BEAT_S
+FORGET_S = 60.0
+
+Answer = Callable[[list[Order] | None], None]  # None if this reducer is cut off
+
+
+@dataclass(slots=True)
+class _Guest:
+    beat: Beat
+    heard_at: float = -math.inf
+    known_for_s: float = 0  # up to `GAPS_KEPT_S`
+    quiet_s: float = 0
+    pokes: dict[str, None] | None = None  # jobs
+
+    def hear(self, round_trip_s: float, now: float) -> None:
+        gap_s, self.heard_at = now - self.heard_at, now
+        if 0 < gap_s < LEASE_S:
+            self.known_for_s = min(self.known_for_s + gap_s, GAPS_KEPT_S)
+            quiet_s = max(gap_s - round_trip_s**2 / gap_s, 0) / 2
+            self.quiet_s += (quiet_s - self.quiet_s) * min(gap_s / self.known_for_s, 1)
+
+
+@dataclass(slots=True)
+class _Call:
+    answer: Answer
+    awaited: int = 0
+    orders: list[Order] = field(default_factory=list)
+    starts: list[Order] = field(default_factory=list)
+
+
+@dataclass(slots=True)
+class _Part:
+    call: _Call
+    letter: Told | Want
+    reducer: str | None
+    ends_at: float
+
+
+class Home:
+    """It keeps nothing that matters, so a worker may call another reducer at any time."""
+
+    def __init__(self, post: Post, first_call: int = 0) -> None:
+        self._post, self._calls = post, first_call
+        self._guests: OrderedDict[str, _Guest] = OrderedDict()  # the longest silent first
+        self._unreported: dict[str, _Guest] = {}
+        self._parts: dict[int, _Part] = {}
+        self._beats_at = self._sweep_at = -math.inf
+        self._grace_s = 0.0
+
+    @property
+    def is_idle(self) -> bool:
+        return not (self._parts or self._unreported)
+
+    def tell(self, tell: Tell, answer: Answer, now: float) -> None:
+        """Its tickets must have been checked. `answer` is called once."""
+        info, wants, call = tell.worker, tell.wants or 0, _Call(answer)
+        id = id_of(info.name, info.team)
+        guest = self._greet(id, info, max(tell.free, wants), tell.round_trip_s, tell.leaving, now)
+        if guest.pokes:
+            call.orders, guest.pokes = [Order.retell(job) for job in guest.pokes], None
+        if tell.news or tell.fragments:
+            self._pass_on(call, tell, now + CALL_S + self._grace_s)
+        if wants or tell.leaving:
+            want = Want(0, guest.beat, tell.number, 0 if tell.leaving else wants, False)
+            self._ask(call, self._post.matcher(), want, now + CALL_S + self._grace_s)
+            self._unreported.pop(id, None)
+        else:
+            self._unreported[id] = guest
+        if not call.awaited:
+            answer(call.orders)
+
+    def take(self, take: Take, answer: Answer, now: float) -> int:
+        """`answer` gets one start or none. Returns a number for `withdraw`."""
+        id = id_of(take.worker.name, take.worker.team)
+        round_trip_s = known.beat.round_trip_s if (known := self._guests.get(id)) else 0
+        want = Want(0, self._greet(id, take.worker, 1, round_trip_s, False, now).beat, take.number, 1, True)
+        self._ask(_Call(answer), self._post.matcher(), want, now + MAX_POLL_S + CALL_S / 2)
+        return want.call
+
+    def withdraw(self, number: int) -> None:
+        if part := self._parts.pop(number, None):
+            self._post.send(part.reducer, letters.Withdrawn(number))
+
+    def _greet(
+        self, id: str, info: WorkerInfo, free: int, round_trip_s: float, is_leaving: bool, now: float
+    ) -> _Guest:
+        beat = Beat(info, free, round_trip_s, 0, is_leaving)
+        if guest := self._guests.get(id):
+            self._guests.move_to_end(id)
+        else:
+            guest = self._guests[id] = _Guest(beat)
+        if now - guest.heard_at > LEASE_S or guest.beat.worker.run_id != info.run_id:
+            self._beats_at = now
+        guest.hear(round_trip_s, now)
+        guest.beat, beat.quiet_s = beat, guest.quiet_s
+        return guest
+
+    def _pass_on(self, call: _Call, tell: Tell | Told, ends_at: float) -> None:
+        host_of, by_host = self._post.host_of, dict[str | None, Told]()
+
+        def told_to(host: str | None) -> Told:
+            return by_host.get(host) or by_host.setdefault(host, Told(0, tell.worker, [], []))
+
+        replays = []
+        for news in tell.news:
+            if news.attempt < FIRST_REPLAY:
+                told_to(host_of(news.job)).news.append(news)
+            else:
+                replays.append(news)
+        for fragment in tell.fragments:
+            told_to(host_of(fragment.job)).fragments.append(fragment)
+        for host, told in by_host.items():
+            self._ask(call, host, told, ends_at)
+        if replays:
+            self._ask(call, self._post.matcher(), ToldReplays(0, tell.worker, replays, []), ends_at)
+
+    def _ask(self, call: _Call, reducer: str | None, letter: Told | Want, ends_at: float) -> None:
+        letter.call = self._calls = self._calls + 1
+        call.awaited += 1
+        self._parts[letter.call] = _Part(call, letter, reducer, ends_at)
+        self._post.send(reducer, letter)
+
+    def receive(self, letter: letters.ToHome | letters.View) -> None:
+        if isinstance(letter, letters.Orders):
+            if part := self._parts.pop(letter.call, None):
+                part.call.orders += letter.orders
+                self._settle(part.call)
+        elif isinstance(letter, letters.Work):
+            if part := self._parts.pop(letter.call, None):
+                for one in letter.assignments:
+                    start = replace(one, params=letters.unwrap_params(one.params))
+                    part.call.starts.append(Order(one.job, one.shard, one.attempt, one.beat_s, start))
+                self._settle(part.call)
+        elif isinstance(letter, letters.Pokes):
+            for worker, job in letter.pokes:
+                if guest := self._guests.get(worker):
+                    guest.pokes = guest.pokes or {}
+                    guest.pokes[job] = None
+        else:
+            self._grace_s = min(letter.lease_s - LEASE_S, CALL_S)
+
+    def _settle(self, call: _Call) -> None:
+        call.awaited -= 1
+        if not call.awaited:
+            call.answer(call.orders + call.starts if call.starts or self._post.matcher() else None)
+
+    def _give_up(self, number: int) -> None:
+        """News that gets no order counts as saved, so the worker is told to send it again."""
+        part = self._parts.pop(number)
+        if isinstance(part.letter, Told):
+            part.call.orders += [order_for(news, RESEND_S) for news in part.letter.news]
+        self._settle(part.call)
+
+    def reroute(self, now: float) -> None:
+        """The places have changed. A call that goes on from here arrives sooner than its worker's retry."""
+        post = self._post
+        for number, part in list(self._parts.items()):
+            letter = part.letter
+            if not post.matcher():
+                self._give_up(number)
+                continue
+            if isinstance(letter, Want | ToldReplays):
+                if part.reducer != post.matcher():
+                    part.reducer = post.matcher()
+                    post.send(part.reducer, letter)
+                continue
+            jobs = [one.job for one in letter.news] + [one.job for one in letter.fragments]
+            if any(post.host_of(job) != part.reducer for job in jobs):
+                del self._parts[number]
+                self._pass_on(part.call, letter, part.ends_at)
+                self._settle(part.call)
+        self._unreported |= {id: one for id, one in self._guests.items() if now - one.heard_at < LEASE_S}
+        self._beats_at = now
+
+    def tick(self, now: float) -> None:
+        if now < self._sweep_at:
+            return
+        self._sweep_at = now + RESEND_S
+        for number in [number for number, part in self._parts.items() if now > part.ends_at]:
+            self._give_up(number)
+        while self._guests and now - next(iter(self._guests.values())).heard_at > FORGET_S:
+            self._guests.popitem(last=False)
+
+    def flush(self, now: float) -> None:
+        if self._unreported and now >= self._beats_at:
+            beats = [replace(one.beat, ago_s=now - one.heard_at) for one in self._unreported.values()]
+            self._post.send(self._post.matcher(), letters.Beats(beats))
+            self._unreported = {}
+            self._beats_at = now + min(BEATS_S_PER_WORKER * len(self._guests), MAX_BEATS_S)

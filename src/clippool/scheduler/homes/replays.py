@@ -1,0 +1,67 @@
+"""Deals the replays of a probation, and hears how they end. Their job may have closed long ago."""
+
+from random import Random
+
+from msgspec.structs import replace
+
+from clippool.model.spec import Spec
+from clippool.scheduler.homes.fleet import Worker
+from clippool.scheduler.homes.standing import Standings
+from clippool.scheduler.jobs.dealing import Dealt
+from clippool.scheduler.jobs.job import TaskJob
+from clippool.scheduler.jobs.state import why_unfit
+from clippool.scheduler.letters import wrap_params
+from clippool.scheduler.tickets import order_for
+from clippool.wire.work import MAX_BEAT_S, Assignment, News, Order, WorkerInfo
+
+
+class Replays:
+    def __init__(self, standings: Standings, secret: str, random: Random) -> None:
+        self._standings, self._probation, self._secret, self._random = (
+            standings,
+            standings.probation,
+            secret,
+            random,
+        )
+        self._jobs: dict[str, TaskJob | None] = {}  # None: no such job is stored
+
+    @property
+    def wanted_specs(self) -> set[str]:
+        """Answer each with `recall`."""
+        return self._probation.exhibited_jobs() - self._jobs.keys()
+
+    def recall(self, id: str, spec: Spec | None, owner: str | None, now: float) -> None:
+        self._jobs[id] = TaskJob(id, spec, 0, owner, self._random, 0, now) if spec else None
+
+    def forget_unused(self) -> None:
+        for id in self._jobs.keys() - self._probation.exhibited_jobs():
+            del self._jobs[id]
+
+    def deal(self, worker: Worker, info: WorkerInfo, now: float) -> Assignment | None:
+        """A convicted worker's own replay, or a trusted worker's control of another's."""
+        if worker.verdict:
+            due = self._probation.due(worker.id, now)
+        elif worker.is_sound and not (worker.is_hasty or worker.is_suspect):
+            due = self._probation.due_controls(now)
+        else:
+            return None
+        for convict, evidence in due:
+            job = self._jobs.get(evidence.job)
+            if job and job.params_digest == evidence.params and job.invited.admits(info):
+                replay = self._probation.deal(convict, now)
+                given = job.assignment(Dealt(replay.shard, replay.attempt), info.name, self._secret)
+                return replace(given, params=wrap_params(given.params))
+        return None
+
+    def hear(self, worker: str, news: News, now: float) -> Order | None:
+        replay, is_running = self._probation.find(worker, news.attempt), news.state == "running"
+        if replay and (job := self._jobs.get(replay.job)):
+            if is_running and news.elapsed_s < job.spec.deadline_s:
+                replay.heard_at = now
+                return order_for(news, MAX_BEAT_S, news.steps)
+            values, score = news.record.values(job.metrics) if news.record else (), None
+            if values and not why_unfit(job.spec, values) and replay.metric in job.judged:
+                estimate, _, n = values[3 * job.judged[replay.metric] :][:3]
+                score = estimate if n else None
+            self._standings.end_replay(replay.convict, score, now)
+        return order_for(news, None) if is_running else None

@@ -1,0 +1,385 @@
+"""The host of some of one task's jobs. Feed it jobs, letters and ticks, then call `steps` and `flush`."""
+
+import math
+from collections import OrderedDict
+from collections.abc import Iterable
+from functools import cache, partial
+from random import Random
+
+from msgspec.structs import replace
+
+from clippool.model.fleet import Subject, Verdict
+from clippool.model.spec import Spec
+from clippool.model.tokens import may_report
+from clippool.record.doubts import Doubts
+from clippool.scheduler import letters, quiet
+from clippool.scheduler.identities import id_of
+from clippool.scheduler.jobs.hearing import RESEND_S, Reply, hear
+from clippool.scheduler.jobs.job import TaskJob
+from clippool.scheduler.jobs.outbox import Step
+from clippool.scheduler.jobs.parity import Assemblies
+from clippool.scheduler.letters import CALL_S, Grant, Granted, Post, Supply, Told, View
+from clippool.scheduler.messages import FIRST_TRIAL, LEASE_S, LISTEN_S, STALL_S, Census, Eligibility, Profile
+from clippool.scheduler.offering import Offering
+from clippool.scheduler.stops import Stops, needs_stops
+from clippool.scheduler.tickets import generation_of, order_for
+from clippool.wire.work import MAX_BEAT_S, Assignment, Fragment, News, Order, WorkerInfo
+
+REVIEW_S = 0.5
+FLUSH_S = 0.1  # no slot waits for a save, and a batch costs about as much as one report
+FIRST_RECHECK_S, MAX_RECHECK_S = 2.0, 60.0
+MAX_CLOSED_JOBS = 10_000
+NOBODY = Census(0, 0, 0, 0, 0, 0)
+
+ToHost = (
+    Told | Grant | View | letters.Fates | letters.Judged | letters.Resync | letters.Reload | letters.Alive
+)
+
+
+class Host:
+    def __init__(
+        self, secret: str, post: Post, doubts: Doubts, random: Random, now: float, run_id: int
+    ) -> None:
+        self.jobs: dict[str, TaskJob] = {}
+        self.unknown_jobs: dict[str, float] = {}  # that workers speak of, with when one last did
+        self._secret, self._post, self._doubts = secret, post, doubts
+        self._random, self._run_id = random, run_id
+        self._offering = Offering(post, run_id // 2)
+        self._quiet = quiet.QuietAttempts()
+        self._assemblies = Assemblies(secret)
+        self._view, self._viewed_at = View(-1, [], {}, LEASE_S), now
+        self._censuses: dict[Eligibility, Census] = {}
+        self._verdicts: list[Subject] = []
+        self._convicted: dict[Subject, float] = {}  # by the matcher, until the verdict has come the usual way
+        self._closed: OrderedDict[str, None] = OrderedDict()
+        self._unread: dict[str, TaskJob] = {}  # no worker could run them yet, so they cost nothing
+        self._active: dict[str, TaskJob] = {}  # with something to time
+        self._owing: dict[str, TaskJob] = {}  # with a step to take, perhaps
+        self._urgent: dict[str, TaskJob] = {}  # of those, the ones that should not wait for the next flush
+        self._recheck: dict[str, tuple[float, float]] = {}  # by settled job: since, and when next
+        self._stops: dict[str, Stops] = {}  # of the jobs that must know when a stopped attempt has ended
+        self._running = 0  # attempts, at the last tick
+        self._ticked_at = self._review_at = self._flush_at = now
+
+    @property
+    def is_idle(self) -> bool:
+        """Nothing will happen until a letter or a job comes, so ticks may be rare."""
+        return not (self._active or self._owing)
+
+    # Jobs
+
+    def open(
+        self,
+        id: str,
+        spec: Spec,
+        accepted_ms: int,
+        owner: str | None,
+        generation: int,
+        now: float,
+        doubted: tuple[str, ...] = (),
+        moved_at: float = -math.inf,
+    ) -> None:
+        """`moved_at` is the last time at which another host may have had the job."""
+        if id in self._closed:
+            return
+        if job := self.jobs.get(id):
+            if generation > job.generation:
+                self._read_again(job, now)
+            return
+        self._run_id += 1  # the replicas add up the rollouts that each tenure has counted
+        job = self.jobs[id] = TaskJob(id, spec, accepted_ms, owner, self._random, self._run_id, now)
+        job.bar(self._barred_from(owner))
+        job.opens_at = self.unknown_jobs.pop(id, -math.inf) + LISTEN_S
+        if needs_stops(job):  # no checkpoint lists trials and stopped attempts, so it listens for them
+            self._stops[id], job.opens_at = Stops(job), max(job.opens_at, moved_at + LEASE_S)
+        if doubted and job.adviser:
+            job.adviser.inherit_doubts(doubted)
+        self._offering.add(job)
+        self._unread[id] = job
+        if self._censuses.get(job.invited, NOBODY).workers:
+            self._changed(job, now)
+
+    def close(self, id: str) -> None:
+        self.unknown_jobs.pop(id, None)
+        if job := self.jobs.get(id):
+            job.close(self._ticked_at)
+            self._offering.note(job, None, self._ticked_at)
+            self._remove(job, is_closed=True)
+        self._closed[id] = None
+        if len(self._closed) > MAX_CLOSED_JOBS:
+            self._closed.popitem(last=False)
+
+    def drop(self, id: str) -> None:
+        """Another reducer should have the job."""
+        if job := self.jobs.get(id):
+            self._remove(job, is_closed=False)
+
+    def _remove(self, job: TaskJob, *, is_closed: bool) -> None:
+        job.outbox.checkpoints.abandon()
+        self._offering.remove(job.id, is_closed=is_closed)
+        for by_job in (
+            self.jobs,
+            self._unread,
+            self._active,
+            self._owing,
+            self._recheck,
+            self._stops,
+        ):
+            by_job.pop(job.id, None)
+
+    def _read_again(self, job: TaskJob, now: float) -> None:
+        job.outbox.must_read = True
+        self._changed(job, now)
+
+    def _reload(self, job: TaskJob, now: float) -> None:
+        """Another host may have had the job meanwhile, so what this one knows of it is out of date."""
+        self.drop(job.id)
+        self.unknown_jobs[job.id], doubted = now, tuple(job.adviser.inherited if job.adviser else ())
+        self.open(job.id, job.spec, job.accepted_ms, job.owner, job.generation, now, doubted, now)
+
+    def census(self, invited: Eligibility, now: float) -> Census:
+        """While the matcher is silent nobody vouches for quiet attempts, so the lease grows."""
+        census = self._censuses.get(invited) or self._censuses.get(Eligibility(invited.version), NOBODY)
+        unheard_s = now - self._viewed_at - MAX_BEAT_S
+        return census._replace(lease_s=census.lease_s + unheard_s) if unheard_s > 0 else census
+
+    def awaited_limit(self, job: TaskJob, now: float) -> str | None:
+        """The limit that keeps the job from starting more, if any. Its own `max_running` has the name ''."""
+        if not (job.shards.undealt or job.shards.wanting) or not self.census(job.invited, now).workers:
+            return None
+        if (most := job.spec.max_running) and self._count(job) >= most:
+            return ""
+        return next((name for name in job.spec.limits or () if name in self._view.full_limits), None)
+
+    def _changed(self, job: TaskJob, now: float, speaker: str | None = None) -> None:
+        self._unread.pop(job.id, None)
+        self._active[job.id] = self._owing[job.id] = job
+        if (stops := self._stops.get(job.id)) is not None:
+            stops.review(now)
+        job.review(self.census(job.invited, now), now)
+        self._offering.note(job, speaker, now)
+        is_settled, outbox = job.shards.is_settled, job.outbox
+        if is_settled or outbox.must_read or outbox.checkpoints.is_awaited or job.policy.kind == "parity":
+            self._urgent[job.id] = job
+        if is_settled:
+            self._recheck.setdefault(job.id, (now, now + FIRST_RECHECK_S))
+
+    # Verdicts
+
+    def set_verdicts(self, verdicts: Iterable[Verdict], now: float) -> None:
+        self._verdicts = [(one.worker, one.team) for one in verdicts]
+        self._convicted = {who: until for who, until in self._convicted.items() if who not in self._verdicts}
+        self._bar(now)
+
+    def _barred_from(self, owner: str | None) -> frozenset[Subject]:
+        return frozenset(who for who in (*self._verdicts, *self._convicted) if may_report(who[1], owner))
+
+    def _bar(self, now: float) -> None:
+        barred_from = cache(self._barred_from)
+        for job in self.jobs.values():
+            if job.bar(barred_from(job.owner)) and job.id not in self._unread:
+                job.drop_kept_out(now)
+                self._changed(job, now)
+
+    # Letters
+
+    def receive(self, sender: str, letter: ToHost, now: float) -> None:
+        self._notice_stall(now)
+        if isinstance(letter, Told):
+            self._post.send(sender, letters.Orders(letter.call, self._told(letter, now)))
+        elif isinstance(letter, Grant):
+            self._grant(letter, now)
+        elif isinstance(letter, View):
+            self._see(letter, now)
+        elif isinstance(letter, letters.Fates):
+            if job := self.jobs.get(letter.job):
+                for fate in letter.fates:
+                    if fate.kind != "alive":
+                        self._quiet.note_death(fate.worker, job, now + fate.watched_until)
+                    job.lose(fate._replace(watched_until=now + fate.watched_until), now)
+                for worker in letter.stopped:
+                    job.note_stopped(worker, now)
+                self._changed(job, now)
+        elif isinstance(letter, letters.Judged):
+            if convicted := [who for who in letter.convicted if who not in self._verdicts]:
+                self._convicted |= dict.fromkeys(convicted, now + CALL_S)
+                self._bar(now)
+            self._urgent |= {id: self.jobs[id] for id in self._offering.judged(letter.number)}
+        elif isinstance(letter, letters.Reload):
+            if job := self.jobs.get(letter.job):
+                self._reload(job, now)
+        elif isinstance(letter, letters.Alive):
+            self._quiet.hear(letter, now)
+        else:
+            self._offering.resync(letter.number)
+
+    def _see(self, view: View, now: float) -> None:
+        if view.run_id != self._view.run_id:
+            self._offering.start_again()
+        self._view, self._viewed_at, self._censuses = view, now, dict(view.censuses)
+        for job in [job for job in self._unread.values() if self._censuses.get(job.invited, NOBODY).workers]:
+            self._changed(job, now)
+
+    def _grant(self, grant: Grant, now: float) -> None:
+        job, worker, given = self.jobs.get(grant.job), grant.worker, list[Assignment]()
+        self._offering.taken.append(grant.grant)
+        if job:
+            self._censuses[job.invited] = fleet = grant.fleet
+            for _ in range(min(grant.slots, self._most_starts(job))):
+                if not (job.is_ready(now) and (dealt := job.deal(worker, fleet, now, grant.keeps_last))):
+                    break
+                given.append(job.assignment(dealt, worker.info.name, self._secret))
+                fleet = fleet._replace(idle_slots=fleet.idle_slots - 1) if fleet.idle_slots else fleet
+            self._changed(job, now, worker.id)
+        if job and given:
+            params = letters.wrap_params(job.params)
+            for one in given:
+                one.params = params
+            job.outbox.checkpoints.after_saved(partial(self._granted, grant.grant, given))
+            self._urgent[job.id] = job
+        else:
+            self._granted(grant.grant, given, False)
+
+    def _granted(self, grant: int, given: list[Assignment], is_saved: bool) -> None:
+        self._offering.granted.append(Granted(grant, given if is_saved else []))
+
+    def _count(self, job: TaskJob) -> int:
+        """What counts toward the job's limits."""
+        return len(job.shards.live) + len(job.trials) + len(self._stops.get(job.id, ()))
+
+    def _most_starts(self, job: TaskJob) -> int:
+        most = job.spec.max_running
+        return most - self._count(job) if most else 2**31
+
+    def _supply(self, job: TaskJob, now: float) -> Supply:
+        shards = job.shards
+        if not shards.deck:
+            return Supply(running=0 if job.id in self._unread and job.invited in self._censuses else None)
+        room = 0
+        if job.is_ready(now):  # idle slots get a part of a shard each
+            parts = min(shards.waiting_rollouts, self._censuses.get(job.invited, NOBODY).idle_slots)
+            room = max(shards.undealt + len(shards.wanting), parts, 1) * job.policy.copies
+            room = min(room, self._most_starts(job))
+        running = None if job.spec.limits and now < job.opens_at else self._count(job)
+        return Supply(room, shards.undealt, bool(shards.wanting), running)
+
+    def _profile(self, info: WorkerInfo) -> Profile:
+        return Profile(id := id_of(info.name, info.team), info, self._view.slow.get(id, 1))
+
+    def _told(self, told: Told, now: float) -> list[Order]:
+        worker = self._profile(told.worker)
+        run = quiet.key_of_run(worker.id, worker.info) if worker.info.can_be_quiet else 0
+        orders = [order for news in told.news if (order := self._hear(worker, run, news, now))]
+        for job in filter(None, map(self.jobs.get, {news.job: None for news in told.news})):
+            if job.mail or job.shards.wanting or job.id not in self._owing or job.id in self._stops:
+                self._changed(job, now, worker.id)
+        for fragment in told.fragments:
+            self._assemble(fragment, now)
+        return orders
+
+    def _hear(self, worker: Profile, run: int, news: News, now: float) -> Order | None:
+        """`run` is the worker's `key_of_run`, or 0 if its attempts must all beat."""
+        job, info, is_running, reply = self.jobs.get(news.job), worker.info, news.state == "running", Reply()
+        if not job:
+            if news.job not in self._closed:
+                self.unknown_jobs[news.job], reply = now, Reply(RESEND_S)
+        elif news.shard < job.spec.shards and may_report(info.team, job.owner):
+            self._quiet.end(worker.id, news)
+            if not job.eligibility.excludes(info.name, info.team):
+                reply = hear(job, worker, news, now)
+            else:
+                job.shards.stopped.pop((news.shard, news.attempt), None)
+            if (stops := self._stops.get(job.id)) is not None:
+                stops.hear(worker.id, news, is_to_stop := is_running and not reply.beat_s, now)
+                if is_to_stop:
+                    return replace(order_for(news, None), confirm=True)
+            is_busy = self._running >= quiet.MIN_ATTEMPTS
+            if (
+                run
+                and is_running
+                and is_busy
+                and reply.beat_s == MAX_BEAT_S
+                and self._quiet.add(run, job, info.name, news, now)
+            ):
+                return order_for(news, quiet.QUIET_S, reply.have)
+        return order_for(news, *reply) if is_running or reply.beat_s else None
+
+    def _assemble(self, fragment: Fragment, now: float) -> None:
+        job = self.jobs.get(fragment.job) if fragment.attempt < FIRST_TRIAL else None
+        if not job or not (news := self._assemblies.add(job, fragment)):
+            return
+        shard, id = job.shards.get(news.shard), (news.attempt, generation_of(news.ticket), fragment.worker)
+        if shard and id in shard.attempts:
+            info = shard.attempts[id].worker.info
+        else:
+            team = job.owner if id_of(fragment.worker, job.owner) in job.members else None
+            info = WorkerInfo(fragment.worker, job.spec.task or "", fragment.worker, team=team)
+        self._hear(worker := self._profile(info), 0, news, now)
+        self._changed(job, now, worker.id)
+
+    # Time, and the replicas
+
+    def _notice_stall(self, now: float) -> None:
+        """If this process stalled, its attempts only seem silent, so their time-outs are extended."""
+        late_s, self._ticked_at = now - self._ticked_at, now
+        if late_s < STALL_S:
+            return
+        for job in [job for job in self.jobs.values() if job.id not in self._unread]:
+            for attempt in job.shards.live:
+                attempt.heard_at += late_s
+            if late_s > LISTEN_S:
+                self._reload(job, now)
+
+    def tick(self, now: float) -> None:
+        """Call it every `TICK_S`, or within every `STALL_S` while the host is idle."""
+        self._notice_stall(now)
+        if now >= self._review_at:
+            self._review(now)
+        for job, worker in self._quiet.vouch(self._running):
+            self._offering.poke(job.id, worker)
+        self._running = 0
+        for job in list(self._active.values()):
+            self._running += len(job.shards.live)
+            if now >= job.tick_at:
+                job.tick(self.census(job.invited, now), self._view.has_backlog, now)
+                self._changed(job, now)
+                if not (job.has_timers or now < job.opens_at or self._stops.get(job.id)):
+                    del self._active[job.id]
+
+    def _review(self, now: float) -> None:
+        self._review_at = now + REVIEW_S
+        for job in self.jobs.values() if self._doubts.edition else ():
+            if job.id not in self._unread and (adviser := job.adviser):
+                adviser.doubt(self._doubts.in_job(job.owner, adviser.sources, adviser.inherited))
+                if adviser.is_stale:
+                    self._changed(job, now)
+        for id, (since, at) in list(self._recheck.items()):
+            if now >= at:  # it should have closed. A report that was read from one replica may be lost
+                self._recheck[id] = since, now + min(now - since, MAX_RECHECK_S)
+                self._read_again(self.jobs[id], now)
+        if any(now > until for until in self._convicted.values()):
+            self._convicted = {who: until for who, until in self._convicted.items() if now <= until}
+            self._bar(now)
+
+    def steps(self, now: float) -> list[tuple[TaskJob, Step]]:
+        """What to ask of jobs' replicas now. Call `stepped` after each."""
+        if now >= self._flush_at:
+            self._flush_at, owing = now + FLUSH_S, list(self._owing.values())
+        else:
+            owing = [job for job in self._urgent.values() if job.id in self._owing]
+        self._urgent = {}
+        # A job's last reports would close it, so they wait for the verdicts that they may bring.
+        owing = [
+            job for job in owing if job.shards.undealt or not self._offering.awaits_verdicts(job.id, now)
+        ]
+        for job in owing:
+            del self._owing[job.id]
+        return [(job, step) for job in owing for step in iter(partial(job.outbox.next_step, now), None)]
+
+    def stepped(self, job: TaskJob, now: float) -> None:
+        """The job has been told how its step ended."""
+        if self.jobs.get(job.id) is job:
+            self._changed(job, now)
+
+    def flush(self, now: float) -> None:
+        self._offering.flush(self._supply, bool(self._quiet), now)

@@ -1,0 +1,245 @@
+"""What a task's homes, hosts and matcher send each other. Any letter may come late, twice or never.
+
+Reducers' clocks differ, so a letter gives a time as a number of seconds before or after it was sent.
+"""
+
+from collections.abc import Sequence
+from typing import Protocol
+
+import msgspec
+from msgspec import Raw, Struct
+
+from clippool.model.fleet import Subject
+from clippool.scheduler.messages import Census, Eligibility, Evidence, Fate, Profile, Silent
+from clippool.wire.work import Assignment, Fragment, News, Order, WorkerInfo
+
+CALL_S = 2.0  # after this, a request or its answer is taken for lost
+
+
+class _Letter(Struct, tag=True, array_like=True, gc=False):
+    pass
+
+
+# Between a worker's home and the others
+
+
+class Told(_Letter):
+    """A worker's news of the receiver's jobs. Answered by `Orders`."""
+
+    call: int
+    worker: WorkerInfo
+    news: list[News]
+    fragments: list[Fragment]
+
+
+class ToldReplays(Told):
+    """News of a probation's replays, for the matcher."""
+
+
+class Orders(_Letter):
+    call: int
+    orders: list[Order]
+
+
+class Beat(Struct, array_like=True, gc=False):
+    """A worker's latest sign of life."""
+
+    worker: WorkerInfo
+    free: int
+    round_trip_s: float
+    quiet_s: float  # the mean time since its last message. A moment at which it could send none counts as 0
+    is_leaving: bool = False
+    ago_s: float = 0
+
+
+class Beats(_Letter):
+    beats: list[Beat]
+
+
+class Want(_Letter):
+    """Asks the matcher for work for some slots. Answered by `Work`."""
+
+    call: int
+    beat: Beat
+    number: int
+    slots: int
+    may_wait: bool
+
+
+class Withdrawn(_Letter):
+    """The caller of a `Want` that waits has gone."""
+
+    call: int
+
+
+class Work(_Letter):
+    call: int
+    assignments: list[Assignment]
+
+
+class Pokes(_Letter):
+    """Each worker should tell of its attempts at a job."""
+
+    pokes: list[tuple[str, str]]
+
+
+# Between a host of jobs and the matcher
+
+
+class Terms(Struct, array_like=True, frozen=True, gc=False):
+    """What the matcher must know of a job, and seldom changes."""
+
+    invited: Eligibility
+    priority: int
+    shards: int
+    accepted_ms: int
+    judged: tuple[str, ...]
+    limits: tuple[str, ...] = ()
+
+
+class Supply(Struct, array_like=True, frozen=True, gc=False):
+    room: int = 0  # about how many attempts the job could start now
+    undealt: int = 0  # shards
+    has_reruns: bool = False  # or other work on shards that have begun
+    running: int | None = None  # attempts and trials. None until the job has been read
+
+
+class Offer(Struct, array_like=True, gc=False):
+    """What has changed about a job. With no `supply`, its host has it no more."""
+
+    job: str
+    supply: Supply | None
+    terms: Terms | None = None
+    hold_s: float = 0  # how much longer it may keep its last shard back
+    busy: dict[str, int] = {}  # the number of running attempts, for each worker whose number has changed
+    evidence: list[Evidence] = []
+    silent: list[Silent] = []
+    pokes: list[str] = []  # the workers that should tell of their attempts
+    is_closed: bool = False
+    is_new: bool = False  # its host has just taken it up, from nothing
+
+
+class Granted(Struct, array_like=True, gc=False):
+    grant: int
+    assignments: list[Assignment]
+
+
+class Offers(_Letter):
+    """A host's changes. A gap in their numbers is answered by `Resync`."""
+
+    number: int
+    is_first: bool  # it starts again from nothing
+    offers: list[Offer]
+    taken: list[int]  # the grants that `offers` allow for. Their assignments follow once they are durable
+    granted: list[Granted]
+    is_complete: bool  # the matcher now knows all of this host's jobs
+    awaits_verdicts: bool  # asks for `Judged`
+    has_quiet: bool  # asks for `Alive`
+
+
+class Resync(_Letter):
+    number: int  # of the `Offers` that came after a gap
+
+
+class Reload(_Letter):
+    """Another host has had this job since the receiver took it up."""
+
+    job: str
+
+
+class Judged(_Letter):
+    """The evidence in all `Offers` up to this number has been weighed."""
+
+    number: int
+    convicted: list[Subject]
+
+
+class Grant(_Letter):
+    """Deal a job's work to so many of a worker's slots."""
+
+    grant: int
+    job: str
+    worker: Profile
+    slots: int
+    fleet: Census
+    keeps_last: bool
+
+
+class Fates(_Letter):
+    job: str
+    fates: list[Fate]
+    stopped: list[str] = []  # the answers to `Stopping`
+
+
+class View(_Letter):
+    """The fleet, as the matcher tells every reducer of it."""
+
+    run_id: int
+    censuses: list[tuple[Eligibility, Census]]
+    slow: dict[str, float]  # the slowness of each worker that is shown to be slow
+    lease_s: float
+    has_backlog: bool = False  # several jobs are waiting for slots
+    full_limits: list[str] = []
+
+
+class Alive(_Letter):
+    """When each busy worker was last heard: its `quiet.key_of_run` as 8 bytes, and seconds ago as 4."""
+
+    keys: bytes
+    ago_s: bytes
+
+
+# Between a matcher and the keeper of a named limit
+
+
+class Demand(_Letter):
+    limit: str
+    run_id: int
+    sent_at: float  # on the matcher's clock
+    running: int | None  # None while some job's count is not known
+    allowed: int  # what it is keeping to
+    heard: int  # the `number` of that allowance
+    wanted: int
+
+
+class Allowance(_Letter):
+    """The answer to a `Demand`: how many attempts the task's jobs may run under a limit."""
+
+    limit: str
+    run_id: int
+    sent_at: float
+    number: int
+    allowed: int
+
+
+ToHome = Orders | Work | Pokes
+Letter = (
+    Told | ToldReplays | Orders | Beats | Want | Withdrawn | Work | Pokes | Offers | Resync | Judged | Grant
+    | Reload | Fates | View | Alive | Demand | Allowance
+)  # fmt: skip
+
+
+class Post(Protocol):
+    """How one part of a scheduler reaches the others. A place is None while this reducer is cut off."""
+
+    name: str
+
+    def reducers(self) -> Sequence[str]:
+        """Those that may have a part."""
+
+    def matcher(self) -> str | None: ...
+
+    def host_of(self, job: str) -> str | None: ...
+
+    def keeper_of(self, limit: str) -> str | None: ...
+
+    def send(self, reducer: str | None, letter: Letter) -> None: ...
+
+
+def wrap_params(json: Raw) -> Raw:
+    """An assignment's `params` as a letter carries them."""
+    return Raw(msgspec.msgpack.encode(bytes(json)))
+
+
+def unwrap_params(wrapped: Raw) -> Raw:
+    return Raw(msgspec.msgpack.decode(wrapped))

@@ -1,0 +1,117 @@
+"""Named limits, which cap the running attempts of all jobs that name them.
+
+Those jobs may be of several tasks. So each limit has a *keeper*, which lends each task's matcher an allowance
+for a short time. It lends a slot again only once the matcher has said that it gave the slot back.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass, field
+
+from clippool.scheduler.letters import Allowance, Demand
+
+LOAN_S = 2.0  # how long an allowance lasts, from when it was asked for
+GATHER_S = 4.0  # how long a new keeper listens. By then all loans have ended, and all matchers have spoken
+FORGET_S = 15.0  # how long a silent matcher's attempts are taken to go on running
+FULL_S = 1.0
+UNLIMITED = 2**40
+
+
+@dataclass(slots=True)
+class Loan:
+    """One limit, as one task's matcher sees it."""
+
+    running: int = 0
+    by_owner: Counter[str | None] = field(default_factory=Counter)
+    allowed: int = 0
+    number: int = 0
+    asked_at: float = -math.inf
+    full_at: float = -math.inf
+
+    @property
+    def room(self) -> int:
+        return self.allowed - self.running
+
+    def is_full(self, now: float) -> bool:
+        """Or was a moment ago, since a limit that jobs wait for has room whenever an attempt ends."""
+        self.full_at = now if self.room <= 0 else self.full_at
+        return now - self.full_at < FULL_S
+
+    def hear(self, allowance: Allowance) -> None:
+        if allowance.sent_at >= self.asked_at:
+            self.allowed, self.number, self.asked_at = allowance.allowed, allowance.number, allowance.sent_at
+
+    def expire(self, now: float) -> None:
+        if now > self.asked_at + LOAN_S:
+            self.allowed = 0
+
+
+@dataclass(slots=True)
+class _Borrower:
+    heard_at: float
+    run_id: int = 0
+    sent_at: float = -math.inf
+    is_known: bool = False
+    holds: int = 0  # what it runs or may run, by its own latest word
+    wanted: int = 0
+    unconfirmed: list[tuple[int, int, float]] = field(default_factory=list)  # number, allowed and end
+
+    @property
+    def most(self) -> int:
+        return max([self.holds, *(allowed for _, allowed, _ in self.unconfirmed)])
+
+
+def fair_shares(total: int, wanted: Mapping[str, int]) -> dict[str, int]:
+    """Equal shares, except that nobody gets more than it wants. The first in order get what is left over."""
+    shares = dict.fromkeys(wanted, 0)
+    while total and (short := [name for name in wanted if shares[name] < wanted[name]]):
+        step = max(total // len(short), 1)
+        for name in short:
+            shares[name] += (more := min(step, wanted[name] - shares[name], total))
+            total -= more
+    return shares
+
+
+class Keeper:
+    """Of one limit."""
+
+    def __init__(self, opens_at: float, first_number: int = 0) -> None:
+        self._opens_at, self._number = opens_at, first_number
+        self._borrowers: dict[str, _Borrower] = {}  # by task, the one that has had nothing for longest first
+
+    def is_idle(self, now: float) -> bool:
+        return now - max((one.heard_at for one in self._borrowers.values()), default=now) > FORGET_S
+
+    def answer(self, task: str, demand: Demand, size: int | None, now: float) -> Allowance:
+        """`size` is the limit's, or None if that is not known yet."""
+        self._borrowers = {
+            name: one for name, one in self._borrowers.items() if now - one.heard_at < FORGET_S
+        }
+        own = self._borrowers.setdefault(task, _Borrower(now))
+        if own.run_id != demand.run_id:  # the task's last matcher may be using its loan still
+            own.unconfirmed = [(UNLIMITED**2, own.most, own.heard_at + LOAN_S)]
+            own.run_id, own.sent_at = demand.run_id, -math.inf
+        if demand.sent_at >= own.sent_at:
+            own.sent_at, own.wanted, own.is_known = demand.sent_at, demand.wanted, demand.running is not None
+            own.holds = max(own.holds if demand.running is None else demand.running, demand.allowed)
+        own.heard_at = now
+        heard = demand.heard if demand.heard <= self._number else 0  # or else it was another keeper's
+        own.unconfirmed = [each for each in own.unconfirmed if each[0] > heard and each[2] > now]
+        if demand.running:
+            self._borrowers[task] = self._borrowers.pop(task)
+        allowed = self._allowed(task, size, now)
+        self._number += 1
+        own.unconfirmed.append((self._number, allowed, now + LOAN_S))
+        return Allowance(demand.limit, demand.run_id, demand.sent_at, self._number, allowed)
+
+    def _allowed(self, task: str, size: int | None, now: float) -> int:
+        if size == UNLIMITED:
+            return size
+        if size is None or now < self._opens_at or not self._borrowers[task].is_known:
+            return 0
+        others: Iterable[_Borrower] = [one for name, one in self._borrowers.items() if name != task]
+        share = fair_shares(size, {name: one.wanted for name, one in self._borrowers.items()})[task]
+        if not all(one.is_known for one in others):
+            share = min(share, self._borrowers[task].holds) if now > self._opens_at + FORGET_S else 0
+        return max(min(share, size - sum(one.most for one in others)), 0)

@@ -1,0 +1,107 @@
+"""Attempts that send no heartbeats of their own.
+
+A heartbeat for each of 400,000 attempts would cost twenty times what their scores do. So a busy host tells
+workers to speak of an attempt only when something happens to it. A worker that was heard at some moment, and
+has said nothing of such an attempt, was still running the same draw then. The host *vouches* for that.
+
+A quiet attempt's draws that come within `QUIET_GAP_S` of its last news wait, and are told together. So its
+silence says nothing until then.
+"""
+
+import math
+from array import array
+from collections.abc import Iterable, Iterator
+from typing import NamedTuple
+
+from clippool.model.spec import key_of
+from clippool.scheduler.jobs.attempts import Attempt
+from clippool.scheduler.jobs.job import TaskJob
+from clippool.scheduler.letters import Alive
+from clippool.scheduler.messages import LEASE_S
+from clippool.scheduler.tickets import generation_of
+from clippool.wire.work import QUIET_GAP_S, News, WorkerInfo
+
+QUIET_S = 60.0  # even a quiet attempt is told of this often
+MIN_ATTEMPTS = 256  # a host with fewer lets them all beat, since that gives their ages sooner
+SLICES, MIN_SLICE = 32, 500  # a pass over all quiet attempts takes at most so many ticks
+
+
+def key_of_run(id: str, info: WorkerInfo) -> int:
+    return key_of(f"{id}\0{info.run_id}")
+
+
+def alive(heard: Iterable[tuple[int, float]]) -> Alive:
+    """From each worker's `key_of_run`, and how long ago it was heard."""
+    by_key = dict(heard)
+    return Alive(array("Q", by_key).tobytes(), array("f", by_key.values()).tobytes())
+
+
+class _Quiet(NamedTuple):
+    run: int
+    job: TaskJob
+    attempt: Attempt
+    told_at: float
+    elapsed_s: float  # as told then
+    age_s: float
+
+
+class QuietAttempts:
+    """A `run` is a `key_of_run`."""
+
+    def __init__(self) -> None:
+        self._by_worker: dict[str, dict[str, _Quiet]] = {}  # and then by ticket
+        self._ago_s: dict[int, float] = {}
+        self._listed_at = -math.inf
+        self._to_visit: list[str] = []
+
+    def __bool__(self) -> bool:
+        return bool(self._by_worker)
+
+    def add(self, run: int, job: TaskJob, worker: str, news: News, now: float) -> bool:
+        """Returns whether the attempt may be quiet. A trial may not, nor one of a `parity` job."""
+        shard = job.shards.open.get(news.shard)
+        attempt = shard and shard.attempts.get((news.attempt, generation_of(news.ticket), worker))
+        if not attempt or job.policy.kind == "parity":
+            return False
+        quiet = _Quiet(run, job, attempt, now, attempt.elapsed_s, attempt.age_s)
+        self._by_worker.setdefault(attempt.worker.id, {})[news.ticket] = quiet
+        return True
+
+    def end(self, worker: str, news: News) -> None:
+        """Call it before the job hears the news, which must not seem older than what was vouched for."""
+        if (attempts := self._by_worker.get(worker)) and (quiet := attempts.pop(news.ticket, None)):
+            quiet.attempt.elapsed_s = quiet.elapsed_s
+
+    def note_death(self, worker: str, job: TaskJob, watched_until: float) -> None:
+        """A lost draw that may have ended untold is known to have reached only its last told age."""
+        for quiet in self._by_worker.get(worker, {}).values():
+            if quiet.job is job and watched_until < quiet.told_at + QUIET_GAP_S:
+                quiet.attempt.heard_at = max(quiet.attempt.heard_at, watched_until)
+
+    def hear(self, letter: Alive, now: float) -> None:
+        if self._by_worker:
+            self._ago_s = dict(zip(array("Q", letter.keys), array("f", letter.ago_s), strict=True))
+            self._listed_at, self._to_visit = now, self._to_visit or list(self._by_worker)
+
+    def vouch(self, running: int) -> Iterator[tuple[TaskJob, str]]:
+        """Move some attempts on to when their workers were last heard. `running` is the host's number.
+
+        Yields each job and worker for which an order is waiting.
+        """
+        left = max(running // SLICES, MIN_SLICE)
+        while self._to_visit and left > 0:
+            attempts = self._by_worker[worker := self._to_visit.pop()]
+            left -= len(attempts) + 1
+            for ticket, (run, job, attempt, told_at, elapsed_s, age_s) in list(attempts.items()):
+                heard_at = self._listed_at - self._ago_s.get(run, math.inf)
+                if attempt.state != "running" or self._listed_at > told_at + QUIET_S + LEASE_S:
+                    attempt.elapsed_s = elapsed_s
+                    del attempts[ticket]
+                elif heard_at > attempt.heard_at and heard_at > told_at + QUIET_GAP_S:
+                    attempt.heard_at, passed_s = heard_at, heard_at - told_at
+                    attempt.elapsed_s, attempt.age_s = elapsed_s + passed_s, age_s + passed_s
+                    job.shards.live.move_to_end(attempt)
+                    if attempt.asked_end is not None:
+                        yield job, attempt.worker.id
+            if not attempts:
+                del self._by_worker[worker]

@@ -1,0 +1,46 @@
+"""The routes of named limits."""
+
+import hashlib
+
+from clippool.dispatch.places import SPLIT_FORMAT
+from clippool.ledger.limits import change_limit, read_limits
+from clippool.model.codec import from_json, to_json
+from clippool.model.errors import NotFound, TooLarge, Unavailable
+from clippool.model.named_limits import MAX_LIMITS, Limit, LimitChoice, Limits
+from clippool.reducer.process import Reducer
+from clippool.server.routing import Request, Response, Route
+
+
+def routes(reducer: Reducer) -> list[Route]:
+    ports = reducer.ports
+
+    async def in_force() -> dict[str, int]:
+        return {name: size for name, size in (await read_limits(ports.store)).items() if size is not None}
+
+    async def change(request: Request, name: str, size: int | None) -> Response:
+        if reducer.maps.current.known_format < SPLIT_FORMAT:
+            raise Unavailable("limits need every node to be upgraded", 10)
+        call = ascii((size, request.nonce or ports.random.getrandbits(128))).encode()
+        nonce, at_ms = hashlib.sha256(call).hexdigest()[:16], ports.clock.wall_ns() // 10**6
+        await change_limit(ports.store, name, size, at_ms, nonce, request.presence)
+        return Response(b"{}")
+
+    async def list_limits(_request: Request) -> Response:
+        return Response(to_json(Limits(await in_force())))
+
+    async def set_limit(request: Request) -> Response:
+        limit = from_json(request.body, Limit)
+        if len((await in_force()).keys() | {limit.name}) > MAX_LIMITS:
+            raise TooLarge(f"a cluster may have {MAX_LIMITS:,} limits; remove one first")
+        return await change(request, limit.name, limit.max_running)
+
+    async def remove_limit(request: Request) -> Response:
+        if (name := from_json(request.body, LimitChoice).name) not in await read_limits(ports.store):
+            raise NotFound(f"no limit is named {name}")
+        return await change(request, name, None)
+
+    return [
+        Route("GET", "/v1/limits", "read", list_limits),
+        Route("POST", "/v1/limits/set", "admin", set_limit),
+        Route("POST", "/v1/limits/remove", "admin", remove_limit),
+    ]

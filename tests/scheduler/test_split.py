@@ -1,0 +1,143 @@
+"""The scheduler on six reducers, whose letters come late, twice or never."""
+
+from collections import Counter
+from random import Random
+
+import pytest
+
+from clippool.scheduler import letters, listings, quiet
+from tests.scheduler.agents import losses_of
+from tests.scheduler.spread import SpreadFleet
+
+pytestmark = pytest.mark.slow
+
+
+@pytest.fixture(autouse=True)
+def quiet_attempts(monkeypatch):
+    monkeypatch.setattr(quiet, "MIN_ATTEMPTS", 0)
+
+
+def drawing(mean_s, seed=0, score=lambda _worker, drawn: drawn, slowness=lambda _worker: 1):
+    random = Random(seed)
+    return lambda worker, *_: (
+        score(worker, random.random()),
+        mean_s * random.uniform(0.5, 1.5) * slowness(worker),
+    )
+
+
+def submit(fleet, jobs, shards, **spec):
+    spec = {"rollouts_per_shard": 2, "value_range": (0, 1)} | spec
+    return [fleet.submit(shards=shards, **spec) for _ in range(jobs)]
+
+
+def test_lost_letters_cost_no_draw():
+    fleet = SpreadFleet([8] * 12, drawing(8), loss=0.02)
+    jobs = submit(fleet, 12, 30)
+    fleet.run().check_first_draws()
+    assert len({fleet.scheduler.host_of(job.id) for job in jobs}) > 3
+    assert not any(map(losses_of, jobs)) and fleet.extra_rollouts == 0
+
+
+@pytest.mark.parametrize("dead", ["01", "23"], ids=["with the matcher", "without"])
+def test_the_loss_of_a_third_of_the_reducers_costs_no_draw(dead):
+    fleet = SpreadFleet([8] * 12, drawing(20))
+    jobs = submit(fleet, 12, 20)
+    fleet.at(25, lambda: fleet.kill_reducers(*dead))
+    fleet.run().check_first_draws()
+    assert not any(map(losses_of, jobs)) and fleet.extra_rollouts == 0
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_draws_that_die_with_their_hosts_are_listed_as_lost(seed):
+    fleet = SpreadFleet([8] * 12, drawing(10, seed), seed, loss=0.01)
+    jobs = submit(fleet, 12, 20)
+    fleet.at(15, lambda: [fleet.kill_reducers("0", "1"), *map(fleet.kill, range(4))])
+    fleet.run().check_first_draws()
+    assert sum(map(losses_of, jobs), Counter()).total() >= fleet.interrupted > 0
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_two_hosts_that_both_keep_a_job_count_only_first_draws(seed):
+    fleet = SpreadFleet([4] * 8, drawing(4, seed), seed)
+    (job,) = submit(fleet, 1, 150)
+    for turn in range(12):
+        fleet.at(1 + 3.1 * turn, lambda host=str(turn % 2): fleet.move_unknown_to_its_host(job, host))
+    fleet.at(11, lambda: fleet.kill(0))
+    fleet.run().check_first_draws()
+
+
+def test_a_wave_is_seen_though_each_home_loses_one_worker():
+    fleet = SpreadFleet([4] * 24, drawing(20))
+    jobs = submit(fleet, 6, 30)
+    victims = {fleet.scheduler.home_of(str(worker)): worker for worker in range(24)}
+    fleet.at(8, lambda: [*map(fleet.kill, victims.values())])
+    fleet.run().check_first_draws()
+    assert sum(map(losses_of, jobs), Counter()) == {"preempted": fleet.interrupted}
+    ages = [loss.age_s for job in jobs for report in job.reports.values() for loss in report.source.lost]
+    assert min(ages) > 6.5 and max(ages) < 9.5
+
+
+def test_a_broken_worker_is_convicted_on_the_evidence_of_many_hosts():
+    fleet = SpreadFleet([2] * 12, drawing(1, score=lambda worker, drawn: drawn * bool(worker)), loss=0.005)
+    jobs = submit(fleet, 20, 40)
+    fleet.run()
+    assert [worker for worker, *_ in fleet.convictions] == [0]
+    assert not any(job.wins[0] for job in jobs if job.closed_at > fleet.convictions[0][1] + 0.5)
+
+
+def test_a_slow_workers_quiet_draws_are_stopped():
+    fleet = SpreadFleet([8] * 12, drawing(10, slowness=lambda worker: 1 if worker else 30))
+    jobs = submit(fleet, 3, 100)
+    fleet.run(until=140)
+    assert all(job.closed_at for job in jobs) and fleet.standing("slow") == [0]
+    assert len(fleet.workers[0].runner.running) <= len(jobs)  # its trials
+
+
+def test_an_instant_worker_gets_only_its_share():
+    fleet = SpreadFleet([4] * 10, drawing(2, slowness=lambda worker: 1 if worker else 0.001))
+    jobs = submit(fleet, 6, 100)
+    assert fleet.run() and all(job.closed_at and job.wins[0] <= 10 for job in jobs)
+
+
+def test_owners_get_equal_slots_and_priorities_hold_across_hosts():
+    fleet = SpreadFleet([10] * 12, drawing(5))
+    for owner, jobs in {"a": 1, "b": 5, "c": 12}.items():
+        submit(fleet, jobs, 600, owner=owner)
+    urgent = fleet.submit(at=5, owner="c", shards=600, rollouts_per_shard=2, priority=1)
+    running = fleet.run(until=30).running()
+    by_owner = Counter(fleet.jobs[job].owner for job in running.elements())
+    assert all(36 <= by_owner[owner] <= 42 for owner in "abc") and running[urgent.id] >= 30
+
+
+def test_long_draws_cost_little_news():
+    fleet = SpreadFleet([16] * 4, drawing(40))
+    submit(fleet, 8, 32)
+    fleet.run()
+    told = [letter for _, letter in fleet.sent if isinstance(letter, letters.Told)]
+    assert sum(len(letter.news) for letter in told) < 4 * fleet.rollouts
+
+
+def test_a_shard_of_short_rollouts_costs_a_busy_host_little_news():
+    fleet = SpreadFleet([2] * 3, lambda *_: (1.0, 0.25))
+    submit(fleet, 24, 4, rollouts_per_shard=20)
+    fleet.run()
+    assert sum(len(letter.news) for _, letter in fleet.sent if isinstance(letter, letters.Told)) < 10 * 96
+
+
+def test_one_hosts_jobs_do_not_take_a_whole_large_fleet(monkeypatch):
+    monkeypatch.setattr(listings, "MIN_CROWDED", 0)
+    fleet = SpreadFleet([10] * 12, drawing(5))
+    submit(fleet, 30, 600)
+    by_host = Counter(map(fleet.scheduler.host_of, fleet.run(until=30).running().elements()))
+    assert by_host.total() > 110 and max(by_host.values()) < 40
+
+
+def test_workers_that_every_job_refuses_cost_a_bounded_number_of_grants():
+    fleet = SpreadFleet([1] * 60, lambda *_: (None, 0.01))
+    submit(fleet, 60, 10, max_attempts=1000)
+    fleet.run(until=5)
+    fleet.sent.clear()
+    rollouts = fleet.rollouts
+    fleet.run(until=7)
+    grants = sum(isinstance(letter, letters.Grant) for _, letter in fleet.sent)
+    assert grants - (fleet.rollouts - rollouts) < 5_000
