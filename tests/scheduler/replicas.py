@@ -146,7 +146,7 @@ class Replicas:
             saving.saved(job, step, self.save(step.reports, step.rollouts), now)
         elif isinstance(step, Read):
             job.keep_out(self.without)
-            saving.read(job, self.read(now), now)
+            list(saving.read(job, self.read(now), lambda: now))
         else:
             if isinstance(step, RedoWorkers):
                 self.redo_workers(step.workers)

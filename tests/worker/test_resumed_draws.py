@@ -2,7 +2,8 @@
 
 from contextlib import closing
 
-from tests.worker.crew import TIMEOUT_S, Crew
+from tests.worker.crew import TIMEOUT_S, Crew, wait_for
+from tests.worker.test_rollouts_on_cluster import SOURCE, scores_of
 
 
 def test_only_a_shard_that_was_running_at_the_deadline_is_a_rerun_in_the_next_job(cluster, tmp_path):
@@ -18,3 +19,25 @@ def test_only_a_shard_that_was_running_at_the_deadline_is_a_rerun_in_the_next_jo
         result = crew.submit(4, params, from_job=old.id).result(TIMEOUT_S)
         assert {int(first.name.split(".")[0])} <= set(result.flags["redrawn"]) <= begun < {0, 1, 2, 3}
         assert list(result.redrawn) == ["retried"]
+
+
+def test_a_job_that_resumes_a_killed_run_and_adds_rollouts_runs_no_saved_one_again(cluster, tmp_path):
+    with closing(Crew(cluster, tmp_path)) as crew:
+        source = SOURCE.replace(
+            "    return score", "    rollout.set_uri(f'log/{rollout.index}')\n    return score"
+        )
+        (tmp_path / f"{crew.module}.py").write_text(source)
+        crew.hire("a")
+        old = crew.submit(1, {"at": 3, "gate": str(gate := tmp_path / "gate")}, value_range=(0, 1))
+        wait_for(lambda: len(old.rollouts()) == 3 and (0, 3, "a") in crew.attempts())
+        crew.workers["a"].kill()
+        old.cancel()
+        wait_for((tmp_path / "tidied").exists)
+        gate.touch()
+        crew.hire("b")
+        job = crew.client.submit(f"{old.id}-more", from_job=old.id, rollouts_per_shard=7)
+        assert job.result(TIMEOUT_S).redrawn == {"retried": 1}
+        assert [at for _, at, who in crew.attempts() if who == "b"] == [3, 4, 5, 6]
+        rollouts = list(job.rollouts())
+        assert [one.scores for one in rollouts] == scores_of(crew, "aaabbbb")
+        assert all(one.uri == f"log/{one.rollout}" and one.seconds is not None for one in rollouts)

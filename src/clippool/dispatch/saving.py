@@ -34,7 +34,8 @@ async def _take_step(port: SchedulingPort, job: TaskJob, step: Step) -> None:
     elif isinstance(step, Read):
         seen = await port.so_far(job.id)
         job.keep_out(seen.without)
-        saving.read(job, Saved(*(getattr(seen, name) for name in Saved._fields)), port.now())
+        for _ in saving.read(job, Saved(*(getattr(seen, name) for name in Saved._fields)), port.now):
+            await asyncio.sleep(0)
     else:
         if isinstance(step, RedoShards):
             await port.redo(job.id, [], f"{OWN_REDO}not seeded {job.generation}", step.shards)

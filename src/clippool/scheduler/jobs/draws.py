@@ -26,6 +26,18 @@ Range = tuple[int, int]
 MIN_AGE_S = 1e-3  # an age of 0 would mean that it is not known
 
 
+def without(ranges: Sequence[Range], first: int, end: int) -> list[Range]:
+    """The ranges, less the one from `first` up to `end`.
+
+    >>> without([(0, 5), (7, 9)], 2, 3)
+    [(0, 2), (3, 5), (7, 9)]
+    """
+    if first >= end:
+        return list(ranges)
+    parts = (part for low, high in ranges for part in ((low, min(high, first)), (max(low, end), high)))
+    return [(low, high) for low, high in parts if low < high]
+
+
 class Earliest(NamedTuple):
     start: float
     draw: Draw
@@ -59,6 +71,8 @@ class OpenShard:
     whole: Attempt | None = None  # the earliest attempt that gave a record
     earlier_losses: list[LostDraw] = field(default_factory=list)  # of attempts that are no longer kept
     gaps: list[Range] = field(default_factory=list)  # the rollouts that need an attempt now
+    has_stale_gaps: bool = True
+    losers: dict[Attempt, None] = field(default_factory=dict)  # the attempts that have ever lost a draw
     wanted_copies: list[Range] = field(default_factory=list)
     backups: int = 0
     has_failed: bool = False  # even if that was excused
@@ -107,6 +121,10 @@ class OpenShard:
 
     def valid(self) -> list[Attempt]:
         return [attempt for attempt in self.attempts.values() if attempt.state != "void"]
+
+    def lose(self, attempt: Attempt, lost: Sequence[LostDraw]) -> None:
+        attempt.lost = [(attempt.start_of(attempt.steps), loss) for loss in lost]
+        self.losers[attempt] = None
 
     def running_as_lost(self, attempt: Attempt, cause: LossCause, age_s: float) -> list[LostDraw]:
         rollouts: Sequence[int] = range(attempt.steps, attempt.started)
@@ -157,13 +175,16 @@ class OpenShard:
     def is_first(self, rollout: int) -> bool:
         """Whether the rollout's earliest finished draw counts: no draw that started before it is awaited."""
         start = self.earliest[rollout].start
-        return not any(
-            each.steps <= rollout < each.end and each.start_of(rollout) < start for each in self.live
-        )
+        for each in self.live:
+            if each.first <= rollout < each.end and each.steps <= rollout and each.start_of(rollout) < start:
+                return False
+        return True
 
     @property
     def has_score(self) -> bool:
-        return any(score is not None for each in self.earliest.values() for score in each.draw.scores)
+        return bool(self.counted) or any(
+            score is not None for each in self.earliest.values() for score in each.draw.scores
+        )
 
     @property
     def has_all_scores(self) -> bool:
@@ -214,10 +235,13 @@ class OpenShard:
         return min([counted, *censored], key=lambda each: each.id)
 
     def _attempts_losses(self) -> list[tuple[float, LostDraw]]:
-        lost = [
-            each for one in self.attempts.values() if one.lost and one.state != "void" for each in one.lost
-        ]
-        return sorted(lost, key=lambda each: each[0]) if lost else lost
+        lost = (each for attempt in self.losers if attempt.state != "void" for each in attempt.lost)
+        return sorted(lost, key=lambda each: each[0])
+
+    def _lost_before(self, rollout: int, start: float) -> list[LostDraw]:
+        lost = [*self.earlier_losses, *(loss for at, loss in self._attempts_losses() if at < start)]
+        lost = [replace(each, rollout=rollout) for each in lost if each.rollout in (rollout, EVERY_ROLLOUT)]
+        return lost if len(lost) <= limits.MAX_LOST_DRAWS else [LostDraw(rollout, "retried")]
 
     def losses(self) -> list[LostDraw]:
         """The lost draws that started before the draws that count. Each rollout's are in order."""
@@ -261,10 +285,7 @@ class OpenShard:
                 )
                 or self.recalled[0],
             )
-        lost = [*self.earlier_losses, *(loss for at, loss in self._attempts_losses() if at < start)]
-        lost = [replace(each, rollout=rollout) for each in lost if each.rollout in (rollout, EVERY_ROLLOUT)]
-        if len(lost) > limits.MAX_LOST_DRAWS:
-            lost = [LostDraw(rollout, "retried")]
+        lost = self._lost_before(rollout, start) if self.losers or self.earlier_losses else []
         info, first = by.worker.info, (self._dealt_first(rollout, by) if lost and draw else by).worker
         return ReportedRollout(
             job,

@@ -148,7 +148,7 @@ def _hear_progress(job: JobState, shard: OpenShard, attempt: Attempt, news: News
     if attempt.end < end:
         attempt.is_trimmed = True
         job.shards.note_change(shard)
-    elif shard.has_all_scores:
+    elif shard.has_all_scores and news.state == "running":
         job.shards.touch(shard)
 
 

@@ -98,13 +98,13 @@ class TaskJob(JobState):
         """
         shards = self.shards
         may_try = self.seeding.to_check or (shards.spent and len(shards.done) < self.spec.min_shards)
-        has_work = bool(shards.deck and (shards.wanting or shards.undealt or may_try))
+        has_work = bool(shards.is_loaded and (shards.wanting or shards.undealt or may_try))
         checkpoints = self.outbox.checkpoints
         is_failing = self.outbox.is_failing or (checkpoints.is_failing and checkpoints.has_changes)
         return has_work and now >= self.opens_at and not is_failing
 
     def deal(self, worker: Profile, fleet: Census, now: float, keep_last: bool) -> Dealt | None:
-        if not self.eligibility.admits(worker.info):
+        if not (self.shards.is_loaded and self.eligibility.admits(worker.info)):
             return None
         dealt = self._dealer.deal(worker, fleet, now, keep_last)
         self.settle(now)
@@ -132,7 +132,7 @@ class TaskJob(JobState):
 
     def tick(self, fleet: Census, has_backlog: bool, now: float) -> None:
         self._timer.tick(fleet, has_backlog, now)
-        self.tick_at = now + min(self.beat_s / 2, MAX_TICK_S)
+        self.tick_at = now if self._timer.sweep else now + min(self.beat_s / 2, MAX_TICK_S)
         self.settle(now)
 
     def lose(self, fate: Fate, now: float) -> None:
@@ -231,7 +231,12 @@ class TaskJob(JobState):
                 del self.outbox.unsaved[index]
                 self.shards.reopen(report.draws)
                 self.waived.pop(index, None)
-        for shard in [*self.shards.open.values(), *self.shards.spent.values()]:
+        theirs = (
+            own for worker, own in self.shards.of_worker.items() if own and excludes(*subject_of(worker))
+        )
+        for shard in {
+            shard: None for own in theirs for shard in own if self.shards.get(shard.index) is shard
+        }:
             drawn = *shard.valid(), *shard.recalled
             if attempts := [each for each in drawn if excludes(*subject_of(each.worker.id))]:
                 if gone := [at for at in shard.counted if shard.earliest[at].attempt in attempts]:

@@ -8,7 +8,7 @@ A worker is slow if that shows at the margin `SLOW`, or at `LAGGING` while its s
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Generator, Iterable, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -26,6 +26,8 @@ MAX_SHARD_EVIDENCE = 0.35 * SLOW_EVIDENCE  # and several shards, since a few tas
 MIN_DRAW_S = 0.002  # below this, timings are noise
 MIN_SLOW_S = 0.25  # a busy machine can hold up all of its draws for this long
 MIN_KEPT, KEPT_WAVES = 1024, 4
+MAX_KEPT = 65_536
+COMPARED = 4_096  # draws at a time, beside a sample of as many of the other workers'
 MIN_SHARDS = 20  # to measure how alike one shard's draws are
 _SLOWNESSES = 2 ** np.arange(0, 10, 0.25)
 _MEDIAN_CHI_SQUARE = 0.455
@@ -69,14 +71,15 @@ class Lengths:
         self.lagging: dict[str, float] = {}  # the slowness of each worker that may soon be shown slow
         self._ended = np.zeros((0, 5))
         self._new: list[Timing] = []
+        self._packed: list[Floats] = []  # more new ones
         self._kept, self._fed_at, self._reviewed_at = MIN_KEPT, -math.inf, 0.0
         self._numbers: dict[str, int] = {}
         self._workers: list[str | None] = []
 
     def __len__(self) -> int:
-        return len(self._ended) + len(self._new)
+        return len(self._ended) + len(self._new) + COMPARED * len(self._packed)
 
-    def timing(
+    def _timing(
         self, seconds: float, group: int, shard: int, worker: str, is_finished: bool = False
     ) -> Timing:
         if (number := self._numbers.get(worker)) is None:
@@ -86,7 +89,14 @@ class Lengths:
 
     def add(self, seconds: float, group: int, shard: int, worker: str, is_finished: bool = True) -> None:
         """A draw has finished, or has been stopped at this age."""
-        self._new.append(self.timing(seconds, group, shard, worker, is_finished))
+        if len(self._new) >= COMPARED:
+            self._packed.append(np.array(self._new))
+            self._new = []
+        self._new.append(self._timing(seconds, group, shard, worker, is_finished))
+
+    def running(self, draws: Iterable[tuple[float, int, int, str]]) -> Floats:
+        """Pack running draws for `review`, from the age, group, shard and worker of each."""
+        return np.array([self._timing(*each) for each in draws]).reshape(-1, 5)
 
     def forget(self, worker: str) -> None:
         """Its draws so far are no longer held against it."""
@@ -102,16 +112,29 @@ class Lengths:
         self._reviewed_at = now
         return True
 
-    def review(self, running: Sequence[Timing]) -> dict[str, Pace]:
-        """Bring the figures up to date, and return each worker's pace."""
-        self._kept = max(self._kept, KEPT_WAVES * len(running))
+    def review(self, running: Sequence[Floats]) -> Generator[None, None, dict[str, Pace]]:
+        """Bring the figures up to date, and return each worker's pace. It yields between slices."""
+        self._kept = min(max(self._kept, KEPT_WAVES * sum(map(len, running))), MAX_KEPT)
         if self._new:
-            self._ended, self._new = np.vstack([self._ended, self._new]), []
+            self._ended, self._packed, self._new = np.vstack([self._ended, *self._packed, self._new]), [], []
             self._summarize()
             self._ended = self._ended[-self._kept :]
         if not self._ended[:, 4].any() or len(self._numbers) < 2:
             return {}
-        return self._compare(np.vstack([self._ended, running]) if running else self._ended)
+        timings = np.vstack([self._ended, *running])
+        slices = len(timings) // COMPARED if len(timings) > 3 * COMPARED else 1
+        slice_of, is_sampled = timings[:, 3].astype(np.int32) % slices, np.arange(len(timings)) % slices == 0
+        paces, lagging = {}, {}
+        for part in range(slices):
+            if slices > 1:
+                yield
+            for number, pace, lags in self._compare(timings[is_sampled | (slice_of == part)]):
+                if number % slices == part and (worker := self._workers[number]):
+                    paces[worker] = pace
+                    if lags:
+                        lagging[worker] = pace.slowness
+        self.lagging = lagging
+        return paces
 
     def _summarize(self) -> None:
         if not len(finished := self._ended[self._ended[:, 4] > 0]):
@@ -125,7 +148,8 @@ class Lengths:
         self.usual.update(zip(groups.tolist(), usual, strict=True))
         self.mean_s = float(seconds.mean())
 
-    def _compare(self, timings: Floats) -> dict[str, Pace]:
+    def _compare(self, timings: Floats) -> Iterable[tuple[int, Pace, bool]]:
+        """Each worker's number and pace, and whether it lags."""
         seconds, group = np.maximum(timings[:, 0], MIN_DRAW_S), timings[:, 1].astype(np.int64)
         numbers, worker = np.unique(timings[:, 3].astype(np.int64), return_inverse=True)
         is_finished, groups = timings[:, 4] > 0, int(group.max()) + 1
@@ -149,7 +173,9 @@ class Lengths:
             evidence(SLOW, dispersion),
             evidence(LAGGING, dispersion) if is_odd.any() else 0 * finished,
         )
-        slowness = np.bincount(worker, seconds) / np.maximum(finished, 1) * finished.sum() / seconds.sum()
+        slowness = (
+            np.bincount(worker, seconds) / np.maximum(finished, 1) * max(finished.sum(), 1) / seconds.sum()
+        )
         if (
             is_slow := is_odd | (slow > 0)
         ).any():  # the least factor that explains how few draws each finished
@@ -159,10 +185,7 @@ class Lengths:
             slowness = np.where(is_slow, _SLOWNESSES[too_small], slowness)
         slow = np.where((lag > SLOW_EVIDENCE) & (slowness > SLOW), lag, slow)
         lags = (lag > SLOW_EVIDENCE) | (is_odd & (slowness > 2 * SLOW))
-        ids = [self._workers[number] for number in numbers.tolist()]
-        self.lagging = {id: float(slowness[at]) for at in lags.nonzero()[0].tolist() if (id := ids[at])}
-        paces = zip(ids, map(Pace, slow.tolist(), slowness.tolist()), strict=True)
-        return {id: pace for id, pace in paces if id}
+        return zip(numbers.tolist(), map(Pace, slow.tolist(), slowness.tolist()), lags.tolist(), strict=True)
 
 
 def _dispersion(shards: Floats, is_finished: NDArray[np.bool_], hazards: Floats) -> float:

@@ -1,7 +1,7 @@
 """Brings a job into line with what its replicas hold: when a scheduler takes it up, and after each redo."""
 
 from collections import ChainMap
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from itertools import islice, zip_longest
 from typing import NamedTuple
 
@@ -17,8 +17,10 @@ from clippool.scheduler.jobs.attempts import Attempt
 from clippool.scheduler.jobs.closing import PASS_FAIL
 from clippool.scheduler.jobs.draws import OpenShard
 from clippool.scheduler.jobs.job import ANY_TEAM, TaskJob
+from clippool.scheduler.jobs.slices import Work, each_in_slices
 
 MAX_RECALLED_DRAWS = 4096
+LOAD_WEIGHT = 10  # of a shard in a slice, beside its rollouts
 
 
 class Saved(NamedTuple):
@@ -34,35 +36,48 @@ class Saved(NamedTuple):
     takes_rollouts: bool = False
 
 
-def load(job: TaskJob, saved: Saved, now: float) -> None:
+def load(job: TaskJob, saved: Saved, clock: Callable[[], float]) -> Work:
     shards, outbox, is_first = job.shards, job.outbox, not job.shards.deck
+    shards.is_loaded = False
     if saved.rows is not None:
         job.closing.add_saved(saved.rows)
         if job.adviser:
             job.adviser.add_saved(saved.rows, saved.sources)
     if is_first:
         shards.saves_singly = saved.takes_rollouts
-        _learn_from(job, saved, now)
+        _learn_range(job, saved)
+    yield from each_in_slices(
+        range(len(saved.shards)), lambda at: _learn_from(job, saved, at, is_first, clock())
+    )
     if saved.generation > job.generation:
         shards.retry_spent()
     job.generation = max(saved.generation, job.generation)
-    job.contributors.update(subject for source in saved.sources for subject in _subjects(source))
     _amend(job)
     queued = _with_unsaved(job, saved)
     done = {*saved.shards, *outbox.unsaved, *(at for at in queued if len(queued[at]) == shards.rollouts)}
     shards.partial = ChainMap(queued, saved.rollouts)  # type: ignore[arg-type]
     redone = shards.reconcile(done, job.generation)
-    for shard in [*shards.open.values(), *shards.spent.values()]:
-        _match(job, shard, now)
-        if is_first:
-            shards.touch(shard)
-    _keep_losses(job, saved, redone)
-    outbox.checkpoints.follow(saved.checkpoints, saved.age_s)
-    for index, (_, encoded) in sorted(saved.checkpoints.items()):
-        if index not in done:
-            _restore(job, index, checkpoints.decode(encoded), is_first, now)
-        elif not outbox.holds(index):
-            outbox.checkpoints.delete(index)
+    weight = LOAD_WEIGHT + shards.rollouts
+    yield from each_in_slices(
+        [*shards.open.values(), *shards.spent.values()], lambda each: _match(job, each, clock()), weight
+    )
+    yield from each_in_slices(redone, lambda index: _keep_losses(job, index), weight)
+    yield from each_in_slices(
+        sorted(saved.checkpoints),
+        lambda index: _restore(job, index, saved.checkpoints[index][1], is_first, clock()),
+        weight,
+    )
+    outbox.checkpoints.follow(saved.checkpoints, saved.age_s)  # only now may they be written over
+    job.drop_kept_out(clock())
+    shards.is_loaded = True
+    yield from each_in_slices([*shards.open, *shards.spent], lambda index: _decide(job, index, clock()))
+
+
+def _decide(job: TaskJob, index: int, now: float) -> None:
+    """Catch up with what was heard of a shard while its job was being loaded."""
+    if shard := job.shards.get(index):
+        job.shards.touched[index] = shard
+        job.settle(now)
 
 
 def _subjects(source: Source) -> list[Subject]:
@@ -73,31 +88,36 @@ def _subjects(source: Source) -> list[Subject]:
     ]
 
 
-def _learn_from(job: TaskJob, saved: Saved, now: float) -> None:
-    """Recover from the saved reports what an earlier scheduler knew: shares, speeds and lengths."""
-    rollouts = job.shards.rollouts
-    step = max(len(saved.shards) * rollouts // MAX_RECALLED_DRAWS, 1)
+def _learn_range(job: TaskJob, saved: Saved) -> None:
     job.closing.is_pass_fail &= all(
         isinstance(one.scores, tuple) and PASS_FAIL.issuperset(one.scores)
-        for shard in islice(saved.rollouts, MAX_RECALLED_DRAWS // rollouts + 1)
+        for shard in islice(saved.rollouts, MAX_RECALLED_DRAWS // job.shards.rollouts + 1)
         for one in saved.rollouts[shard]
         if one.scores is not None
     )
-    for at, (shard, source) in enumerate(zip(saved.shards, saved.sources, strict=True)):
-        name, team = _subjects(source)[0]
-        member = job.members[worker := id_of(name, None if team == ANY_TEAM else team)]
-        member.taken += not job.spec.from_job
-        if at % step or isinstance(source, str):
-            continue
-        job.closing.is_pass_fail &= bool(source.scores) and PASS_FAIL.issuperset(unpack_scores(source.scores))
-        if job.spec.from_job:  # they may be another fleet's
-            continue
-        if saved.rows is not None:
-            member.note_estimate(float(saved.rows["values"][at, 0, 0]))
-        width = 1 if source.scores else rollouts
-        if seconds := [each for each in unpack_seconds(source.seconds) if each is not None]:
-            member.first_dealt_at = member.first_dealt_at or now
-            job.note_speed(shard, worker, seconds, width, now)
+
+
+def _learn_from(job: TaskJob, saved: Saved, at: int, is_first: bool, now: float) -> None:
+    """Recover from a saved report what an earlier scheduler knew: losses, shares, speeds and lengths."""
+    shard, source, rollouts = saved.shards[at], saved.sources[at], job.shards.rollouts
+    job.contributors.update(subjects := _subjects(source))
+    if not isinstance(source, str) and source.lost and shard not in job.reported_losses:
+        job.reported_losses[shard] = [(loss, None) for loss in source.lost]
+    if not is_first:
+        return
+    name, team = subjects[0]
+    member = job.members[worker := id_of(name, None if team == ANY_TEAM else team)]
+    member.taken += not job.spec.from_job
+    if at % max(len(saved.shards) * rollouts // MAX_RECALLED_DRAWS, 1) or isinstance(source, str):
+        return
+    job.closing.is_pass_fail &= bool(source.scores) and PASS_FAIL.issuperset(unpack_scores(source.scores))
+    if job.spec.from_job:  # they may be another fleet's
+        return
+    if saved.rows is not None:
+        member.note_estimate(float(saved.rows["values"][at, 0, 0]))
+    if seconds := [each for each in unpack_seconds(source.seconds) if each is not None]:
+        member.first_dealt_at = member.first_dealt_at or now
+        job.note_speed(shard, worker, seconds, 1 if source.scores else rollouts, now)
 
 
 def _amend(job: TaskJob) -> None:
@@ -141,25 +161,29 @@ def _match(job: TaskJob, shard: OpenShard, now: float) -> None:
                 shard.earlier_losses += [loss for _, loss in attempt.lost]
         job.void(shard, attempts, now)
     for rollout in sorted(saved.keys() - shard.counted.keys()):
-        shard.recall(saved[rollout], len(job.metrics))
+        job.shards.recall(shard, saved[rollout])
         job.shards.touch(shard)
+    job.settle(now)
 
 
-def _keep_losses(job: TaskJob, saved: Saved, redone: Sequence[int]) -> None:
+def _keep_losses(job: TaskJob, index: int) -> None:
     """A redone shard's lost draws are still lost, but for those of a worker that is kept out."""
-    excludes = job.eligibility.excludes
-    for index in redone:
-        job.waived.pop(index, None)
-        lost = job.reported_losses.pop(index, ())
-        if losses := [loss for loss, id in lost if id is None or not excludes(*subject_of(id))]:
-            (shard := job.shards.opened(index)).earlier_losses = losses
-            job.shards.note_change(shard)
-    for index, source in zip(saved.shards, saved.sources, strict=True):
-        if not isinstance(source, str) and source.lost:
-            job.reported_losses.setdefault(index, [(loss, None) for loss in source.lost])
+    job.waived.pop(index, None)
+    lost, excludes = job.reported_losses.pop(index, ()), job.eligibility.excludes
+    if losses := [loss for loss, id in lost if id is None or not excludes(*subject_of(id))]:
+        (shard := job.shards.opened(index)).earlier_losses = losses
+        job.shards.note_change(shard)
 
 
-def _restore(
+def _restore(job: TaskJob, index: int, encoded: bytes, is_first: bool, now: float) -> None:
+    if index not in job.shards.done:
+        _take_up(job, index, checkpoints.decode(encoded), is_first, now)
+        job.settle(now)
+    elif not job.outbox.holds(index):
+        job.outbox.checkpoints.delete(index)
+
+
+def _take_up(
     job: TaskJob, index: int, checkpoint: checkpoints.Checkpoint, is_first: bool, now: float
 ) -> None:
     """Take up another scheduler's attempts. Their workers have a lease in which to tell of them."""
@@ -185,5 +209,5 @@ def _restore(
             shards.start(shard, attempt := restored)
         has_ended = bool(each.lost) and all(at in shard.counted for at in range(each.first, each.end))
         if has_ended and attempt.state == "dealt":
-            attempt.lost = [(attempt.start_of(attempt.first), loss) for loss in each.lost]
+            shard.lose(attempt, each.lost)
             shards.move(shard, attempt, "fall_silent")

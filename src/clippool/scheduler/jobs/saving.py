@@ -1,13 +1,14 @@
 """What the replicas' answers mean for a job."""
 
 import logging
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from clippool.model import limits
 from clippool.model.report import Refusal
 from clippool.scheduler.jobs.job import TaskJob
 from clippool.scheduler.jobs.loading import Saved, load
 from clippool.scheduler.jobs.outbox import Read, Save
+from clippool.scheduler.jobs.slices import Work
 
 MAX_HOLD = 0.5  # of the deadline
 
@@ -39,11 +40,10 @@ def saved(job: TaskJob, step: Save, refused: Sequence[Refusal], now: float) -> N
     outbox.done(step, now)
 
 
-def read(job: TaskJob, saved: Saved, now: float) -> None:
+def read(job: TaskJob, saved: Saved, clock: Callable[[], float]) -> Work:
+    now = clock()
     job.deadline_at = now - saved.age_s + job.spec.deadline_s
     if not job.shards.deck:
         job.hold_until = now - saved.age_s + MAX_HOLD * job.spec.deadline_s
-    load(job, saved, now)
-    job.drop_kept_out(now)
-    job.settle(now)
-    job.outbox.done(Read(), now)
+    yield from load(job, saved, clock)
+    job.outbox.done(Read(), clock())

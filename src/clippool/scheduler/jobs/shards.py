@@ -4,7 +4,7 @@ Every change of an attempt's state goes through `Shards.move`.
 """
 
 import heapq
-from collections import OrderedDict
+from collections import OrderedDict, defaultdict
 from collections.abc import Mapping, Sequence
 from functools import cached_property
 
@@ -17,16 +17,20 @@ from clippool.model.spec import Spec
 from clippool.scheduler.jobs.attempts import LIVE, OPEN_END, Attempt, Event
 from clippool.scheduler.jobs.checkpoints import Checkpointer
 from clippool.scheduler.jobs.deck import Deck
-from clippool.scheduler.jobs.draws import OpenShard
+from clippool.scheduler.jobs.draws import OpenShard, without
 from clippool.scheduler.messages import LEASE_S, Busy, Stopping, ToHome
 from clippool.wire.work import DEFAULT_CLEANUP_S
 
 
 class Shards:
-    """Attempts may be taken up before `reconcile` has first said what is saved. None are dealt until then."""
+    """Attempts may be taken up while the job is being loaded, but nothing is dealt or decided then."""
 
     def __init__(self, spec: Spec, mail: list[ToHome], checkpoints: Checkpointer) -> None:
         self.saves_singly = False  # each counted rollout, as it comes. If not, each shard once it is decided
+        self.is_loaded = False
+        self.of_worker = defaultdict[str, dict[OpenShard, None]](
+            dict
+        )  # the open and spent shards that it ran
         self.deck: Deck | None = None
         self.open: dict[int, OpenShard] = {}
         self.spent: dict[int, OpenShard] = {}
@@ -67,7 +71,7 @@ class Shards:
 
     @property
     def is_settled(self) -> bool:
-        return bool(self.deck) and not (self.open or self.undealt)
+        return self.is_loaded and not (self.open or self.undealt)
 
     def get(self, index: int) -> OpenShard | None:
         return self.open.get(index) or self.spent.get(index)
@@ -82,14 +86,19 @@ class Shards:
                         replace(each, rollout=saved.rollout) for each in saved.lost or ()
                     ]
                 else:
-                    shard.recall(saved, len(self._spec.metrics or ()))
+                    self.recall(shard, saved)
             self.open[index] = shard
             if self.deck:
                 self.deck.remove(index)
         return shard
 
+    def recall(self, shard: OpenShard, saved: ReportedRollout) -> None:
+        shard.recall(saved, len(self._spec.metrics or ()))
+        self.of_worker[shard.recalled[-1].worker.id][shard] = None
+
     def start(self, shard: OpenShard, attempt: Attempt) -> None:
         shard.attempts[attempt.id] = attempt
+        self.of_worker[attempt.worker.id][shard] = None
         shard.next_attempt = max(shard.next_attempt, attempt.number + 1)
         self._set_live(shard, attempt, True)
         if not attempt.listed:
@@ -115,7 +124,11 @@ class Shards:
             shard.live.remove(attempt)
             del self.live[attempt]
         self._mail.append(Busy(attempt.worker.id, 1 if is_live else -1))
-        self.touch(shard)
+        self.touched[shard.index] = shard
+        if is_live:
+            self._set_gaps(shard, without(shard.gaps, attempt.first, attempt.end))
+        elif attempt.record or attempt.steps < min(attempt.end, shard.most):
+            shard.has_stale_gaps = True
 
     def lose(self, shard: OpenShard, attempt: Attempt, cause: LossCause, age_s: float) -> None:
         """Record that the attempt's running draws will give no score."""
@@ -123,7 +136,7 @@ class Shards:
             lost = [*listed.lost, *shard.unseen(listed, "unaccounted", self.saves_singly)]
         else:
             lost = shard.running_as_lost(attempt, cause, age_s)
-        attempt.lost = [(attempt.start_of(attempt.steps), loss) for loss in lost]
+        shard.lose(attempt, lost)
 
     def stop(self, attempt: Attempt, cause: LossCause | None, now: float, slowness: float = 1) -> None:
         """Stop a live attempt. Under `none`, its rollouts wait until its worker has heard and cleaned up."""
@@ -162,7 +175,7 @@ class Shards:
                 self.touch(shard)
 
     def touch(self, shard: OpenShard) -> None:
-        self.touched[shard.index] = shard
+        self.touched[shard.index], shard.has_stale_gaps = shard, True
 
     def note_change(self, shard: OpenShard) -> None:
         """As `touch`, for a change that its checkpoint must show."""
@@ -172,7 +185,9 @@ class Shards:
     def file(self, shard: OpenShard) -> None:
         """Work out what an undecided shard needs, after any change to it."""
         index, is_given_up = shard.index, EVERY_ROLLOUT in shard.given_up
-        self._set_gaps(shard, shard.find_gaps())
+        if shard.has_stale_gaps:
+            self._set_gaps(shard, shard.find_gaps())
+            shard.has_stale_gaps = False
         if is_given_up or not shard.live:
             shard.wanted_copies.clear()
         if shard.gaps or shard.wanted_copies:
@@ -195,6 +210,8 @@ class Shards:
             for attempt in list(shard.live):
                 self.move(shard, attempt, "stop")
             self._set_gaps(shard, [])
+            for attempt in *shard.attempts.values(), *shard.recalled:
+                self.of_worker[attempt.worker.id].pop(shard, None)
             for shards in self.open, self.spent, self.wanting, self.touched:
                 shards.pop(index, None)
         elif self.deck:
@@ -209,6 +226,8 @@ class Shards:
         """Take back a shard whose report was never saved."""
         self.done.discard(shard.index)
         self.open[shard.index], shard.is_saved_whole = shard, False
+        for attempt in *shard.attempts.values(), *shard.recalled:
+            self.of_worker[attempt.worker.id][shard] = None
         self.touch(shard)
 
     def reconcile(self, done: set[int], generation: int) -> list[int]:
@@ -243,7 +262,7 @@ class Shards:
             and live == {attempt: shard for shard in self.open.values() for attempt in shard.live},
             "an attempt keeps to its range": all(a.first <= a.steps <= a.end for a, _ in attempts),
             "a live attempt has lost nothing": not any(attempt.lost for attempt in live),
-            "no decided shard stays open": not self.deck
+            "no decided shard stays open": not self.is_loaded
             or not any(shard.is_decided for shard in self.open.values()),
             "a counted rollout keeps its draw": all(
                 shard.counted.keys() == shard.earliest.keys() - shard.uncounted for shard in shards
@@ -252,7 +271,7 @@ class Shards:
                 shard.gaps == shard.find_gaps() and (not shard.gaps or shard.index in self.wanting)
                 for shard in shards
             ),
-            "every open shard can go on": not self.deck
+            "every open shard can go on": not self.is_loaded
             or all(s.live or s.gaps or s.retry_at or s.awaits_redo for s in self.open.values()),
         }
         if broken := [name for name, holds in invariants.items() if not holds]:

@@ -68,7 +68,9 @@ class Shares:
 
     def half_have_scored(self, now: float) -> bool:
         """Until then, the finished draws may all be those of workers that are too fast."""
-        return bool(times := self._sorted(now)) and times[(len(times) - 1) // 2] < math.inf
+        if not (times := self._sorted(now)):  # all are failing
+            return any(member.draws for member in self._members.values())
+        return times[(len(times) - 1) // 2] < math.inf
 
     def is_instant(self, member: Member) -> bool:
         return self._shard_s(member) < INSTANT_S

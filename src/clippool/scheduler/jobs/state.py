@@ -146,13 +146,13 @@ class JobState:
     def settle(self, now: float) -> None:
         """End each event: save what it has decided, and file the other shards that it has changed.
 
-        Nothing is decided before the job has been read, since a checkpoint may list an earlier attempt.
+        Nothing is decided while the job is being loaded, since a checkpoint may list an earlier attempt.
         """
         shards = self.shards
         while shards.touched:
             shard = shards.touched.pop(next(iter(shards.touched)))
             self.count(shard)
-            if not (shards.deck and shard.is_decided):
+            if not (shards.is_loaded and shard.is_decided):
                 shards.file(shard)
                 if shard.index in shards.spent:
                     self.blocks.note_outcome(shard.index)
@@ -182,7 +182,9 @@ class JobState:
         if (
             shard.whole
             or shard.awaits_redo
-            or not (shard.uncounted and self.shards.saves_singly and shard.has_score)
+            or not (
+                shard.uncounted and self.shards.saves_singly and self.shards.is_loaded and shard.has_score
+            )
         ):
             return
         for rollout in sorted(shard.uncounted):

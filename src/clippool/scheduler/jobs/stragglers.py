@@ -7,7 +7,8 @@ some rollouts first or stand in later, and gives up draws openly, as lost.
 import math
 import statistics
 from collections import Counter
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from itertools import islice
 
 from clippool.model.provenance import EVERY_ROLLOUT
 from clippool.model.spec import Spec
@@ -17,7 +18,7 @@ from clippool.scheduler.jobs.draws import OpenShard
 from clippool.scheduler.jobs.lengths import MIN_DRAW_S, MIN_SLOW_S, SLOW, Lengths
 from clippool.scheduler.jobs.members import Member
 from clippool.scheduler.jobs.shards import Shards
-from clippool.scheduler.messages import Census
+from clippool.scheduler.messages import MAX_SCAN, Census
 
 COPY_BUDGET, MIN_COPIED_SHARDS = 0.03, 4  # the share of a job's rollouts that its backups may repeat
 MAX_BACKUPS = 2  # of one shard function
@@ -25,6 +26,8 @@ LAG = 2  # times the usual time
 TELLING_DRAWS = 2
 CHANCE = 0.06  # that a sound worker's draws of a shard are all longer than the others'
 MIN_AT_ONCE, CHANCE_AT_ONCE = 4, 0.001
+
+Running = Sequence[tuple[Attempt, OpenShard]]  # live attempts
 
 
 def _chance_of(own_long: int, own: int, long: int, others: int) -> float:
@@ -80,31 +83,36 @@ class Stragglers:
         self._budget = max(COPY_BUDGET * spec.shards, MIN_COPIED_SHARDS) * shards.rollouts
         self._max_backups = MAX_BACKUPS - (self._policy == "replicate")
         self._copied: set[Attempt] = set()
+        self._shown: dict[str, float] = {}  # the slowness of the workers that their shards show to be slow
 
-    def review(self, fleet: Census, is_seeded: bool, now: float) -> None:
+    def begin_review(self) -> None:
+        self._shown = {}
+        for worker, slowness in self._lengths.lagging.items():
+            own = self._shards.of_worker[worker]
+            held = (shard for shard in own if any(each.worker.id == worker for each in shard.live))
+            if slowness > SLOW and _is_slow_at_once(islice(held, MAX_SCAN), worker):
+                self._shown[worker] = slowness
+
+    def review(self, running: Running, fleet: Census, is_seeded: bool, now: float) -> None:
+        """Look at some of the attempts of a job's last wave."""
         shards = self._shards
-        if not shards.is_last_wave or fleet.slots < 2:
-            return
-        if self._policy != "none" and fleet.sound:
-            far = {worker: slowness for worker, slowness in self._lengths.lagging.items() if slowness > SLOW}
-            held: dict[str, dict[OpenShard, None]] = {worker: {} for worker in far}
-            for attempt, shard in shards.live.items() if far else ():
-                if attempt.worker.id in far:
-                    held[attempt.worker.id][shard] = None
-            shown = {worker: far[worker] for worker in far if _is_slow_at_once(held[worker], worker)}
-            for attempt, shard in list(shards.live.items()):
-                if (slowness := shown.get(attempt.worker.id) or self._slowness(shard, attempt)) > 1:
-                    age_s = attempt.age_s / self._width(attempt)
-                    self._lengths.add(age_s, shard.group, shard.index, attempt.worker.id, is_finished=False)
-                    shards.stop(attempt, "slow_worker", now, slowness)
-                    self._members[attempt.worker.id].overtaken += 1
-        laggards = [attempt for attempt in shards.live if self._lags(attempt, is_seeded)]
+        for attempt, shard in running if self._policy != "none" and fleet.sound else ():
+            if (slowness := self._shown.get(attempt.worker.id) or self._slowness(shard, attempt)) > 1:
+                age_s = attempt.age_s / self._width(attempt)
+                self._lengths.add(age_s, shard.group, shard.index, attempt.worker.id, is_finished=False)
+                shards.stop(attempt, "slow_worker", now, slowness)
+                self._members[attempt.worker.id].overtaken += 1
+        running = [each for each in running if each[0].state in LIVE]
+        laggards = [attempt for attempt, _ in running if self._lags(attempt, is_seeded)]
         for attempt in sorted(laggards, key=self._remaining_s, reverse=True):
             self._relieve(shards.live[attempt], attempt, is_seeded)
-        if self._policy != "replicate":
-            for shard in [shard for shard in shards.open.values() if shard.backups and len(shard.live) == 2]:
+        if self._policy != "replicate" and running:
+            for shard in {shard: None for _, shard in running if shard.backups and len(shard.live) == 2}:
                 self._end_duplication(shard, now)
-            self._share_out(fleet.idle_slots - shards.waiting_rollouts)
+            idle_slots = (fleet.idle_slots - shards.waiting_rollouts) * min(
+                len(running) / len(shards.live), 1
+            )
+            self._share_out(running, math.ceil(idle_slots))
 
     def _slowness(self, shard: OpenShard, attempt: Attempt) -> float:
         """Above 1 if its worker is shown to be slow: by its home, or by this shard's finished draws."""
@@ -112,6 +120,8 @@ class Stragglers:
         if (known := self._members[worker].slowness) > 1 or len(shard.attempts) == 1 or not attempt.draws:
             return known
         if attempt.is_batch or (shortest_s := min(draw.seconds for draw in attempt.draws)) < MIN_SLOW_S:
+            return 1
+        if attempt.drawn_s <= SLOW * self._lengths.mean_s * len(attempt.draws):
             return 1
         rivals = (each for each in shard.valid() if each.worker.id != worker)
         others = sorted(max(draw.seconds, MIN_DRAW_S) for each in rivals for draw in each.draws)
@@ -186,12 +196,12 @@ class Stragglers:
         ):
             self._shards.stop(backup, None, now)
 
-    def _share_out(self, idle_slots: int) -> None:
+    def _share_out(self, running: Running, idle_slots: int) -> None:
         """Ask for the tails of the longest ranges, for the slots that would otherwise be idle."""
         if idle_slots <= 0:
             return
         tails = []
-        for attempt, shard in self._shards.live.items():
+        for attempt, shard in running:
             if attempt.worker.info.form == "rollout" and (unstarted := shard.unstarted(attempt)):
                 if attempt.asked_end is None:
                     tails.append((unstarted, attempt))

@@ -1,18 +1,23 @@
 """What the passing of time means for a job: silent attempts, hangs, stragglers and races.
 
 A sweep looks at every live attempt. It comes no more often than their heartbeats do, so it adds a constant to
-the cost of each.
+the cost of each. A large job's sweep takes a slice at each tick.
 """
 
 import math
 from collections import Counter
+from collections.abc import Callable, Sequence
+from functools import partial
 from itertools import chain, takewhile
 
 from clippool.model.provenance import LossCause
 from clippool.scheduler.jobs import hangs, hearing, retries
-from clippool.scheduler.jobs.attempts import Attempt
+from clippool.scheduler.jobs.attempts import LIVE, Attempt
+from clippool.scheduler.jobs.draws import OpenShard
+from clippool.scheduler.jobs.lengths import Floats
+from clippool.scheduler.jobs.slices import SLICE, Work, in_slices
 from clippool.scheduler.jobs.state import JobState
-from clippool.scheduler.jobs.stragglers import Stragglers
+from clippool.scheduler.jobs.stragglers import Running, Stragglers
 from clippool.scheduler.messages import LEASE_S, PATIENCE, SLOW_EVIDENCE, Census, Fate, Paces, Silent
 from clippool.wire.work import DEFAULT_CLEANUP_S, MAX_BEAT_S
 
@@ -29,36 +34,52 @@ class Timer:
         self._silent: dict[str, list[Attempt]] = {}  # by worker, until its home has said what became of it
         self._sweep_at, self._lease_s = -math.inf, LEASE_S
         self._probed: set[int] = set()  # groups
+        self.sweep: Work | None = None  # under way
+        self._now, self._fleet = 0.0, Census(0, 0, 0, 0, 0, 0)  # at the latest tick
 
     def tick(self, fleet: Census, has_backlog: bool, now: float) -> None:
-        job, shards = self._job, self._job.shards
-        shards.release_retries(now)
-        self._lease_s = fleet.lease_s
+        self._job.shards.release_retries(now)
+        self._now, self._fleet, self._lease_s = now, fleet, fleet.lease_s
         self._find_silent(now)
-        if now < self._sweep_at:
-            return
-        for worker in [worker for worker, trial in job.trials.items() if now - trial.heard_at > LEASE_S]:
+        if not self.sweep and now >= self._sweep_at and self._job.shards.is_loaded:
+            self.sweep = self._sweep(has_backlog)
+        if self.sweep and next(self.sweep, True):
+            self.sweep = None
+
+    def _each_live(self, act: Callable[[Running], object]) -> Work:
+        live = self._job.shards.live
+        return in_slices(
+            list(live), lambda some: act([(each, live[each]) for each in some if each.state in LIVE])
+        )
+
+    def _sweep(self, has_backlog: bool) -> Work:
+        job, shards = self._job, self._job.shards
+        for worker in [
+            worker for worker, trial in job.trials.items() if self._now - trial.heard_at > LEASE_S
+        ]:
             if (trial := job.trials.pop(worker)).expected:
                 job.seeding.to_check.append((trial.shard, trial.expected))
-        if job.lengths.is_due(now):
-            self._compare_workers()
-        self._stop_hung(now)
-        self._stragglers.review(fleet, job.seeding.holds, now)
-        job.settle(now)
+        if job.lengths.is_due(self._now):
+            yield from self._compare_workers()
+        yield from self._stop_hung()
+        if shards.is_last_wave and self._fleet.slots > 1:
+            self._stragglers.begin_review()
+            yield from self._each_live(
+                lambda some: self._stragglers.review(some, self._fleet, job.seeding.holds, self._now)
+            )
+        job.settle(self._now)
         last_call_at = job.deadline_at - min(max(job.spec.deadline_s / 50, MIN_LAST_CALL_S), LAST_CALL_S)
-        is_last_call = now >= last_call_at
-        if is_last_call:
-            self._report_short(now)
-            self._save_running_as_lost(now)
-        if shards.deck and not shards.undealt:
+        if is_last_call := self._now >= last_call_at:
+            yield from self._call_last()
+        if not shards.undealt:
             if job.seeding.allows_races or is_last_call:
-                self._take_stand_ins(now)
+                yield from self._each_live(self._take_stand_ins)
             if shards.deal_to == job.spec.shards and job.spec.close != "hold":
-                for attempt in self._stragglers.give_up_overdue(job.closing, now):
+                for attempt in self._stragglers.give_up_overdue(job.closing, self._now):
                     job.note_failure(attempt, f"overdue: no score for {attempt.age_s:.0f} s")
         job.beat_s = self._beat_s(has_backlog)
-        pause_s = min(max(job.lengths.mean_s / SWEEPS_PER_DRAW, fleet.lease_s - LEASE_S), MAX_SWEEP_S)
-        self._sweep_at = now + max(
+        pause_s = min(max(job.lengths.mean_s / SWEEPS_PER_DRAW, self._lease_s - LEASE_S), MAX_SWEEP_S)
+        self._sweep_at = self._now + max(
             job.beat_s, pause_s, SWEEP_S_PER_DRAW * (len(job.lengths) + len(shards.live))
         )
         if not is_last_call:
@@ -67,7 +88,7 @@ class Timer:
     def _beat_s(self, has_backlog: bool) -> float:
         """Heartbeats are most of the traffic, so they are frequent only while a laggard delays the job."""
         shards, mean_s = self._job.shards, self._job.lengths.mean_s
-        if has_backlog:
+        if has_backlog or (least_s := 5 * SWEEP_S_PER_DRAW * len(shards.live)) >= MAX_BEAT_S:
             return MAX_BEAT_S
         if mean_s:
             wanted_s = (
@@ -76,22 +97,21 @@ class Timer:
         else:
             wanted_s = max(next((each.elapsed_s for each in shards.live), 0), MAX_BEAT_S) / 4
         wanted_s = max(wanted_s, min((each.age_s for each in shards.live), default=0) / 10)
-        return min(max(wanted_s, hearing.MIN_BEAT_S, 5 * SWEEP_S_PER_DRAW * len(shards.live)), MAX_BEAT_S)
+        return min(max(wanted_s, hearing.MIN_BEAT_S, least_s), MAX_BEAT_S)
 
     def _find_silent(self, now: float) -> None:
-        self._silent = {}
-        for attempt in takewhile(lambda each: now - each.heard_at > self._lease_s, self._job.shards.live):
-            own = self._silent.setdefault(attempt.worker.id, [])
-            if not own or attempt.worker.info.run_id == own[0].worker.info.run_id:  # one process at a time
-                own.append(attempt)
-        for worker, (attempt, *_) in self._silent.items():
-            self._job.mail.append(Silent(worker, attempt.worker.info.run_id, attempt.heard_at))
-        if self._silent:  # a death takes the worker's other attempts too, though they were heard of later
-            for attempt in self._job.shards.live:
-                if (
-                    own := self._silent.get(attempt.worker.id, [])
-                ) and now - attempt.heard_at <= self._lease_s:
-                    own += [attempt] * (attempt.worker.info.run_id == own[0].worker.info.run_id)
+        """A death takes all of a process's attempts, also those that were heard of later."""
+        shards, self._silent, found = self._job.shards, {}, 0
+        for first in takewhile(lambda each: now - each.heard_at > self._lease_s, shards.live):
+            if (worker := first.worker.id) not in self._silent:
+                run_id = first.worker.info.run_id
+                own = (each for shard in shards.of_worker[worker] for each in shard.live)
+                self._silent[worker] = [
+                    each for each in own if each.worker.id == worker and each.worker.info.run_id == run_id
+                ]
+                self._job.mail.append(Silent(worker, run_id, first.heard_at))
+                if (found := found + len(self._silent[worker])) >= SLICE:
+                    break
 
     def lose(self, fate: Fate, now: float) -> None:
         """Give up a worker's silent attempts.
@@ -130,38 +150,64 @@ class Timer:
         if any(each.worker.info.form == "record" for each in attempts):
             job.outbox.must_read = True  # it may have reported with its ticket, past the scheduler
 
-    def _compare_workers(self) -> None:
-        job = self._job
-        running = [
-            job.lengths.timing(
-                attempt.age_s / job.width(attempt), shard.group, shard.index, attempt.worker.id
+    def _compare_workers(self) -> Work:
+        job, running = self._job, list[Floats]()
+        yield from self._each_live(
+            lambda some: running.append(
+                job.lengths.running(
+                    (each.age_s / job.width(each), shard.group, shard.index, each.worker.id)
+                    for each, shard in some
+                    if each.age_s
+                )
             )
-            for attempt, shard in job.shards.live.items()
-            if attempt.age_s
-        ]
-        if paces := job.lengths.review(running):
+        )
+        if paces := (yield from job.lengths.review(running)):
             job.mail.append(Paces(paces))
         for worker, pace in paces.items():
             if pace.evidence > SLOW_EVIDENCE:
                 job.members[worker].slowness = pace.slowness
 
-    def _stop_hung(self, now: float) -> None:
-        job, spec = self._job, self._job.spec
-        patience_s, past_limit = PATIENCE * spec.deadline_s, []
-        for attempt, shard in [each for each in job.shards.live.items() if each[0].age_s > LEASE_S]:
+    def _stop_hung(self) -> Work:
+        job, past_limit, outlasting = self._job, list[Attempt](), Counter[int]()
+        yield from self._each_live(partial(self._check_limits, past_limit, outlasting))
+        for attempt in past_limit:
+            group = job.shards.group_of[attempt.shard]
+            is_odd = hangs.are_few(
+                outlasting[group], job.lengths.usual[group]
+            ) and job.shares.half_have_scored(self._now)
+            if (is_odd or attempt.age_s > PATIENCE * job.spec.deadline_s) and self._is_past_limit(attempt):
+                self._time_out(attempt, self._now)
+
+    def _is_past_limit(self, attempt: Attempt) -> bool:
+        """Whether it is running a draw that has passed its group's learnt limit."""
+        job = self._job
+        if attempt.age_s <= hangs.MIN_LIMIT_S or not (shard := job.shards.live.get(attempt)):
+            return False
+        usual, width = job.lengths.usual[shard.group], job.width(attempt)
+        limit_s = hangs.learnt_limit_s(job.spec, usual, width, len(retries.failures_of(shard, attempt)))
+        if not job.members[attempt.worker.id].draws:
+            limit_s = min(limit_s, hangs.unproven_limit_s(job.spec, usual, width))
+        return attempt.age_s > limit_s
+
+    def _check_limits(self, past_limit: list[Attempt], outlasting: Counter[int], running: Running) -> None:
+        """`outlasting` counts by group the running draws that are far older than the finished ones."""
+        job, spec, now = self._job, self._job.spec, self._now
+        patience_s = PATIENCE * spec.deadline_s
+        for attempt, shard in running:
+            usual = job.lengths.usual.get(shard.group)
+            if is_outlasting := usual and attempt.age_s > 2 * usual.p99_s * job.width(attempt):
+                outlasting[shard.group] += 1
+            if attempt.age_s <= LEASE_S:
+                continue
             if limit_s := hangs.declared_limit_s(spec, job.group_names[shard.group]):
                 if (
                     attempt.age_s
                     > limit_s * job.width(attempt) + (spec.cleanup_s or DEFAULT_CLEANUP_S) + LEASE_S
                 ):
                     self._time_out(attempt, now)  # its worker should have
-            elif usual := job.lengths.usual.get(shard.group):
-                failures = len(retries.failures_of(shard, attempt))
-                limit_s = hangs.learnt_limit_s(spec, usual, job.width(attempt), failures)
-                if not job.members[attempt.worker.id].draws:
-                    limit_s = min(limit_s, hangs.unproven_limit_s(spec, usual, job.width(attempt)))
-                if attempt.age_s > limit_s:
-                    past_limit.append((attempt, shard.group))
+            elif usual:
+                if is_outlasting and self._is_past_limit(attempt):
+                    past_limit.append(attempt)
             elif attempt.age_s > max(patience_s, hangs.MIN_LIMIT_S) and self._may_probe(shard.group):
                 job.shards.stop(attempt, "timeout", now)
             is_long = attempt.age_s > max(2 * patience_s, 2 * job.longest_attempt_s, hangs.MIN_LIMIT_S)
@@ -170,22 +216,6 @@ class Timer:
                 job.note_failure(attempt, f"may be hung: no score for {attempt.age_s:.0f} s")
             if attempt.is_noted and attempt.state == "running" and shard.group in job.lengths.usual:
                 self._stragglers.prepare_stand_in(shard, attempt)
-        outlasting = self._outlasting() if past_limit else Counter()
-        for attempt, group in past_limit:
-            is_odd = hangs.are_few(
-                outlasting[group], job.lengths.usual[group]
-            ) and job.shares.half_have_scored(now)
-            if is_odd or attempt.age_s > patience_s:
-                self._time_out(attempt, now)
-
-    def _outlasting(self) -> Counter[int]:
-        """By group, how many running draws are far older than the finished ones."""
-        job, usual = self._job, self._job.lengths.usual
-        return Counter(
-            shard.group
-            for attempt, shard in job.shards.live.items()
-            if shard.group in usual and attempt.age_s > 2 * usual[shard.group].p99_s * job.width(attempt)
-        )
 
     def _may_probe(self, group: int) -> bool:
         """A group with no finished draw has no limit. One draw is restarted, in case its rerun gives one."""
@@ -198,29 +228,34 @@ class Timer:
         self._job.shards.stop(attempt, None, now)
         hearing.fail(self._job, shard, attempt, "timeout", f"hung: no score for {attempt.age_s:.0f} s", now)
 
-    def _take_stand_ins(self, now: float) -> None:
+    def _take_stand_ins(self, running: Running) -> None:
         """In a seeded job, or at the deadline, a shard with every score does not wait for its first draws."""
-        for attempt in [attempt for attempt, shard in self._job.shards.live.items() if shard.has_all_scores]:
-            if attempt.steps < attempt.started:
-                self._job.shards.stop(attempt, "overdue", now)
-        self._job.settle(now)
+        for attempt, shard in running:
+            if shard.has_all_scores and attempt.steps < attempt.started:
+                self._job.shards.stop(attempt, "overdue", self._now)
+        self._job.settle(self._now)
 
-    def _save_running_as_lost(self, now: float) -> None:
-        """The saved scores of open shards count at the deadline. They are the quick ones."""
-        for shard in self._job.shards.open.values():
-            running = (shard.running_as_lost(each, "overdue", each.age_at(now)) for each in shard.live)
-            self._job.save_losses(shard, [*shard.losses(), *chain.from_iterable(running)])
-
-    def _report_short(self, now: float) -> None:
+    def _call_last(self) -> Work:
         """At the deadline, report the open shards' scores so far, if only that reaches `min_coverage`."""
         spec, shards = self._job.spec, self._job.shards
-        partial = [shard for shard in shards.open.values() if shard.earliest and spec.planned_rollouts]
-        coverage = len(shards.done) + sum(len(shard.earliest) / shard.size for shard in partial)
-        if not len(shards.done) < spec.min_coverage * spec.shards <= coverage:
-            return
-        for shard in partial:
+        begun = [shard for shard in shards.open.values() if shard.earliest]
+        coverage = len(shards.done) + sum(len(shard.earliest) / shard.size for shard in begun)
+        is_needed = spec.planned_rollouts and len(shards.done) < spec.min_coverage * spec.shards <= coverage
+        return in_slices(
+            begun, self._report_short if is_needed else self._save_running_as_lost, shards.rollouts
+        )
+
+    def _report_short(self, some: Sequence[OpenShard]) -> None:
+        shards = self._job.shards
+        for shard in (each for each in some if shards.open.get(each.index) is each):
             for attempt in list(shard.live):
-                shards.stop(attempt, "overdue", now)
+                shards.stop(attempt, "overdue", self._now)
             shard.given_up.update(range(shard.size))
             shards.touch(shard)
-        self._job.settle(now)
+        self._job.settle(self._now)
+
+    def _save_running_as_lost(self, some: Sequence[OpenShard]) -> None:
+        """The saved scores of open shards count at the deadline all the same, and they are the quick ones."""
+        for shard in some:
+            running = (shard.running_as_lost(each, "overdue", each.age_at(self._now)) for each in shard.live)
+            self._job.save_losses(shard, [*shard.losses(), *chain.from_iterable(running)])
