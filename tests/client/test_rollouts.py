@@ -21,11 +21,14 @@ import pytest
 from msgspec.structs import replace
 
 import clippool
+from clippool.model.codec import from_json
+from clippool.model.rollouts import CountedRollouts
 from clippool.model.spec import key_of
 from clippool.node.local import LocalCluster
 from clippool.wire.rollouts import packed_outcome
 from clippool.wire.stream import Rollouts, decode_answer, encode
 from tests.commands import as_json, run
+from tests.node.harness import eventually
 from tests.plain_http import Api, assert_problem
 
 pytestmark = pytest.mark.integration
@@ -91,11 +94,61 @@ def test_the_command_line_exports_them(begun, cluster, tmp_path):
 def test_explain_takes_a_tasks_name_and_shows_its_rollouts(begun, cluster):
     assert [one.uri for one in begun.explain(NAMES[0]).rollouts] == ["https://logs/0", ""]
     assert (begun.explain("7").shard, begun.explain("7").rollouts) == (1, [])
+    partial = begun.explain(NAMES[2])
+    assert (partial.state, partial.report) == ("missing", None) and "2 rollouts, 1 came in" in partial.text
+    assert "some of their rollouts are in" in run("status", begun.id, env=cluster.env())[1]
     with pytest.raises(clippool.Invalid, match="no task named 'nope'"):
         begun.explain("nope")
     printed = run("explain", begun.id, NAMES[0], env=cluster.env())[1]
     assert "https://logs/0" in printed and "redrawn (preempted)" in printed
     assert as_json("explain", begun.id, "7", "--name", env=cluster.env())[0]["shard"] == 1
+
+
+GATED = """
+import time, clippool
+
+@clippool.rollout
+def run(rollout):
+    rollout.set_uri(f"https://logs/{rollout.index}")
+    time.sleep(600 * rollout.index)
+    return 1
+"""
+
+
+def test_explain_says_where_a_rollout_runs_and_has_the_link_that_a_worker_gave(
+    client, cluster, name, tmp_path
+):
+    (tmp_path / "gated.py").write_text(GATED)
+    job = submit(client, name, shards=1, task="gated:run")
+    command = [sys.executable, "-m", "clippool", "worker", "--task", "gated:run", "--name", name]
+    with subprocess.Popen(command, cwd=tmp_path, env=os.environ | cluster.env()) as worker:
+        try:
+            eventually(
+                lambda: (told := job.explain(0)).rollouts and any(one.seconds > 0.3 for one in told.running)
+            )
+            assert [(one.rollout, one.worker) for one in job.explain(0).running] == [(1, name)]
+            printed = run("explain", name, 0, env=cluster.env())[1]
+            assert f"rollout 1 on {name} for " in printed and "https://logs/0" in printed
+        finally:
+            job.cancel()
+            worker.terminate()
+
+
+def test_a_job_of_several_pages_reads_alike_in_both_forms(client, cluster, name):
+    job, numbers = submit(client, name, shards=3000, rollouts_per_shard=11), np.arange(0, 19_000, 7)
+    for half, worker in enumerate("ab"):
+        with client.reporter(worker) as reporter:
+            own = numbers[half::2]
+            reporter.report_rollouts(
+                name, *divmod(own, 11), own, list(map(str, own)) if half else None, attempts=own % 3
+            )
+    plain = from_json(Api(cluster)("GET", f"/v1/jobs/{name}/rollouts").body, CountedRollouts).rollouts
+    assert list(job.rollouts()) == plain and [one.scores for one in plain] == numbers.tolist()
+    assert len(job.wanted_rollouts()) == 33_000 - len(numbers) and job.rollouts()[-1] == plain[-1]
+    job.cancel()
+    assert list(job.rollouts()) == plain
+    with pytest.raises(clippool.Invalid, match="needs a job with rollouts_per_shard"):
+        submit(client, f"{name}-2", rollouts_per_shard=None).rollouts()
 
 
 def test_a_resumed_run_is_told_what_a_redo_made_void(client, name):

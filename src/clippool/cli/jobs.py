@@ -287,6 +287,8 @@ def redo(
         ("from workers", render.some(redone.workers) or "none"),
         ("generation", f"{redone.generation}  (reruns must report with it; `clippool worker` does)"),
     ]
+    if redone.rollouts:
+        fields.insert(1, ("also void", f"{render.count(len(redone.rollouts), 'rollout')} of other shards"))
     render.print_fields(f"{job_id}: redo", fields)
 
 

@@ -248,6 +248,8 @@ def print_result(
 
 def _progress_fields(job: Job, progress: Progress) -> Fields:
     fields = _coverage_fields(progress)
+    if progress.partial:
+        fields.append(("partial", f"{shard_list(progress.partial)}  (some of their rollouts are in)"))
     if progress.short:
         fields.append(("short", f"{shard_list(progress.short)}  (`clippool redo` runs them again)"))
     fields += _failure_fields(progress.failures)
@@ -274,7 +276,9 @@ def print_job(job: Job, *, as_json: bool = False) -> None:
         if job.status == "incomplete":
             print(f"A final result needs {percent(job.spec.min_coverage)} coverage.", end=" ")
             print(f"To run only the missing shards: clippool submit NEW --from {job.id}")
-            if job.result.short or job.result.unscored:
+            if job.result.partial:
+                print("It keeps the single rollouts that are in, and wants only the others.")
+            elif job.result.short or job.result.unscored:
                 print("Shards that are short run again only if --without-shards names them.")
     elif job.progress:
         print_fields(title, _progress_fields(job, job.progress))

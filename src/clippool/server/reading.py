@@ -153,15 +153,17 @@ class JobReader:
             reports = reports and late_as_reports(spec, reports)
             return explaining.explain_closed(job, shard, reports, Outdated(answer.outdated), answer.failed)
         failures = list(map(untimed, add_up([one.note for one in answer]).failures))
-        return explaining.explain_open(
+        explanation = explaining.explain_open(
             job_id,
             spec,
             shard,
-            folded(spec, reports_in(answer)),
+            folded(spec, reports_in(answer), only_complete=True),
             failures,
             redone(answer[0].redos),
             _failed_before(found, answer),
         )
+        running = (await self._fleet(job_id, spec, shard)).running if spec.task else []
+        return replace(explanation, running=running)
 
 
 def _failed_before(found: Entry | Closed, states: list[JobState]) -> Failed:

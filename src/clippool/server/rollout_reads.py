@@ -20,14 +20,14 @@ from clippool.protocol.reports.values import CONFLICTING
 from clippool.reducer.process import Reducer
 from clippool.server.reading import JobReader
 from clippool.server.routing import Request, Response, Route
-from clippool.wire.rollouts import PackedPage, counted_layout
+from clippool.wire.rollouts import PAGE_ROLLOUTS, PAGES_AT_ONCE, PackedPage, counted_layout
 from clippool.wire.stream import encode
 
 MAX_EXPLAINED_ROLLOUTS = 1_000
 MAX_INLINE_ROLLOUTS = 2_000  # more are packed beside the event loop
 
 
-def _packed(listing: Listing, end: int) -> bytes:
+def _packed(listing: Listing) -> bytes:
     spec, stored = listing.spec, listing.rows
     rows = np.empty(len(stored), counted_layout(len(spec.metric_names) or 1))
     rows["number"], rows["seconds"], rows["generation"] = (
@@ -44,8 +44,7 @@ def _packed(listing: Listing, end: int) -> bytes:
     places = [senders.setdefault(one, len(senders)) for one in map(attrgetter("worker", "token"), sources)]
     rows["sender"] = np.array(places, np.uint32)[rows["uri"]]
     uris = [uri or None for uri in map(attrgetter("uri"), sources)]
-    following = end if end < Layout.of(spec).rollouts else None
-    return encode(PackedPage(rows.tobytes(), list(senders), uris, listing.lost, following))
+    return encode(PackedPage(rows.tobytes(), list(senders), uris, listing.lost))
 
 
 async def _wanted(reducer: Reducer, reading: JobReader, job_id: str) -> WantedRollouts:
@@ -88,8 +87,8 @@ def routes(reducer: Reducer, reading: JobReader) -> list[Route]:
     async def packed_page(request: Request) -> Response:
         layout = Layout.of((await reducer.jobs.find(job_id := request.params["id"])).spec)
         start = int(request.number("start", 0, 0, max(layout.rollouts - 1, 0)))
-        listing = await reducer.rollouts.listing(job_id, start, end := start + limits.MAX_PAGE_ROLLOUTS)
-        pack = partial(_packed, listing, end)
+        listing = await reducer.rollouts.listing(job_id, start, start + PAGE_ROLLOUTS)
+        pack = partial(_packed, listing)
         body = await reducer.ports.offload(pack) if len(listing.rows) > MAX_INLINE_ROLLOUTS else pack()
         return Response(body, content_type="application/msgpack")
 
@@ -98,6 +97,14 @@ def routes(reducer: Reducer, reading: JobReader) -> list[Route]:
 
     return [
         Route("GET", "/v1/jobs/{id}/rollouts", "read", page, bulky=True, query=("start", "size")),
-        Route("GET", "/v1/jobs/{id}/rollouts/packed", "read", packed_page, bulky=True, query=("start",)),
+        Route(
+            "GET",
+            "/v1/jobs/{id}/rollouts/packed",
+            "read",
+            packed_page,
+            bulky=True,
+            query=("start",),
+            at_once=PAGES_AT_ONCE,
+        ),
         Route("GET", "/v1/jobs/{id}/rollouts/wanted", ("read", "submit"), wanted, bulky=True),
     ]

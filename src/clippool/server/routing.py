@@ -57,8 +57,9 @@ class Route(NamedTuple):
     pattern: str
     role: Needed
     handler: Callable[[Request], Awaitable[Response]]
-    bulky: bool = False  # its answer is large and costly, so a connection runs one such call at a time
+    bulky: bool = False  # its answer is large and costly, so a connection runs `at_once` such calls
     query: tuple[str, ...] = ()  # under /v1/, any other parameter is an error
+    at_once: int = 1
 
 
 class WrongMethod(Invalid):
@@ -133,7 +134,7 @@ class Router:
         method: str,
         target: str,
         body: bytes | Callable[[], Awaitable[bytes]],
-        turn: Callable[[], AbstractAsyncContextManager[object]] = nullcontext,
+        turn: Callable[[int], AbstractAsyncContextManager[object]] = nullcontext,
         nonce: str = "",
         head_bytes: int = 0,
         presence: Presence = PRESENT,
@@ -152,7 +153,7 @@ class Router:
             with self.calls.holding(caller, len(content) + len(target) + len(nonce) + head_bytes, method):
                 if not route.bulky:
                     return await route.handler(request)
-                async with turn():
+                async with turn(route.at_once):
                     return await route.handler(request)
         except ClippoolError as error:
             return problem(error)

@@ -60,7 +60,7 @@ class Stream(Framed):
         self._unsent_bytes = self._writing_bytes = 0
         self._writer: asyncio.Task[None] | None = None
         self._calls: set[asyncio.Task[None]] = set()
-        self._bulky_call = asyncio.Lock()
+        self._bulky_calls: dict[int, asyncio.Semaphore] = {}  # by how many may run at once
         self._writable = asyncio.Event()
         self._writable.set()
 
@@ -156,8 +156,8 @@ class Stream(Framed):
         self.transport.resume_reading()
 
     @asynccontextmanager
-    async def _turn(self) -> AsyncIterator[None]:
-        async with self._bulky_call:
+    async def _turn(self, at_once: int) -> AsyncIterator[None]:
+        async with self._bulky_calls.setdefault(at_once, asyncio.Semaphore(at_once)):
             if self._writer:
                 await asyncio.wait([self._writer])
             if self.transport.is_closing():

@@ -13,6 +13,8 @@ from clippool.model.rollouts import ReportedRollout
 from clippool.wire.stream import Records
 
 ABSENT = -(2.0**1000)  # in place of a score or a length. NaN would hide a team's own NaN, which is refused
+# Reading three pages at once lets the replicas, the node that serves them and the client work side by side.
+PAGE_ROLLOUTS, PAGES_AT_ONCE = 8_000, 3
 
 
 @cache
@@ -52,10 +54,9 @@ def counted_layout(metrics: int) -> list[Any]:
 
 
 class PackedPage(msgspec.Struct, gc=False):
-    """`CountedRollouts` with its rows in `counted_layout`. A row's `sender` and `uri` index these lists."""
+    """The counted ones among `PAGE_ROLLOUTS` rollouts. A row's `sender` and `uri` index these lists."""
 
-    rows: bytes
+    rows: bytes  # in `counted_layout`
     senders: list[tuple[str, str]]  # a worker, and the token that sent its rollouts
     uris: list[str | None]
     lost: dict[int, tuple[LostDraw, ...]]  # by number
-    next: int | None

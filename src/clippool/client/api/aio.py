@@ -58,9 +58,10 @@ from clippool.model.named_limits import Limits
 from clippool.model.no_result import Cancelled, Incomplete
 from clippool.model.report import CountedReports, Refusal
 from clippool.model.result import Redone, Result
+from clippool.model.rollouts import Layout
 from clippool.model.sharing import Shared
 from clippool.model.views import Close, DoubtedWorkers, Explanation, Peek, Redo, Wanted, WantedRollouts
-from clippool.wire.rollouts import PackedPage
+from clippool.wire.rollouts import PAGE_ROLLOUTS, PAGES_AT_ONCE, PackedPage
 from clippool.wire.stream import Answer, Call, Ping
 
 if TYPE_CHECKING:
@@ -536,8 +537,16 @@ class AsyncJobHandle:
         """The job's rollouts. A running job's include all that were saved before this call. Loads numpy."""
         from clippool.client.api.rollout_table import RolloutTable
 
-        spec, pages = (await self.status()).spec, list[PackedPage]()
-        while (start := pages[-1].next if pages else 0) is not None:
-            answer = await self._client.call("GET", f"{self._path}/rollouts/packed?start={start}")
-            pages.append(msgpack.decode(body_of(answer), type=PackedPage))
-        return RolloutTable(spec, pages)
+        async def page(start: int) -> PackedPage:
+            async with turn:
+                answer = await self._client.call("GET", f"{self._path}/rollouts/packed?start={start}")
+            return msgpack.decode(body_of(answer), type=PackedPage)
+
+        spec, turn = (await self.status()).spec, asyncio.Semaphore(PAGES_AT_ONCE)
+        starts = range(0, Layout.of(spec).rollouts or 1, PAGE_ROLLOUTS)  # the node says why a job has none
+        pages = [asyncio.create_task(page(start)) for start in starts]
+        try:
+            return RolloutTable(spec, await asyncio.gather(*pages))
+        finally:
+            for one in pages:
+                one.cancel()

@@ -98,6 +98,7 @@ export function shardsPart(id) {
       past.length && quiet(note),
       listing(view, spec, "missing", missing, result ? "missing" : "") ||
         quiet(past.length ? "Every shard before the stop has reported." : "Every shard has reported."),
+      listing(view, spec, "with some of their rollouts", progress?.partial ?? []),
       listing(view, spec, "short of scores", short, "short"),
       listing(view, spec, "void since a redo", progress?.void ?? []),
       progress?.generation && quiet(`Generation ${progress.generation}: reports of redone shards must carry it.`),

@@ -3,6 +3,7 @@
 import json
 from collections.abc import Callable, Iterator
 from dataclasses import replace
+from math import isclose
 from typing import Any
 
 from clippool.simulate.checker import rules
@@ -149,6 +150,10 @@ def _shared(job: JobHistory) -> Any:
 
 def _retried(job: JobHistory) -> Any:
     return _final(job) and job.result.get("redrawn", {}).get("retried")
+
+
+def _retried_and_plain(job: JobHistory) -> Any:
+    return _retried(job) and isclose(job.result["estimate"], job.result["plain_mean"])
 
 
 def _stopped(job: JobHistory) -> Any:
@@ -316,7 +321,7 @@ FORGERIES: list[tuple[str, Callable[[JobHistory], Any], Forge]] = [
     ("stand_ins_are_allowed_for", _retried, _unflag("redrawn")),
     (
         "stand_ins_are_allowed_for",
-        _retried,
+        _retried_and_plain,
         lambda calls, job: _result(interval=[job.result["estimate"]] * 2)(calls, job),
     ),
     ("shards_add_up", _stopped, _result(skipped=[])),
