@@ -19,7 +19,7 @@ from clippool.protocol.reports.listing import listing_of
 from clippool.protocol.reports.reruns import with_reruns
 from clippool.protocol.reports.singles import seen_of, tally
 from clippool.protocol.reports.values import CONFLICTING, Reports
-from clippool.reducer.rollouts import _source
+from clippool.reducer.rollouts import _likeness, _source
 
 METRICS = {"pass": Metric(), "cost": Metric()}
 SPEC = Spec(2, 60, rollouts_per_shard=3)
@@ -28,7 +28,10 @@ LOSS = LostDraw(0, "preempted", 2.0)
 
 def stored(spec, rollouts, whole=()):
     """`whole` has (shard, scores, source) for each whole report."""
-    rows = [(Packer(0, spec).pack(one), _source(one, None)) for one in rollouts]
+    rows = [
+        (Packer(0, spec).pack(one, _likeness(source := _source(one, None)) * bool(one.uri)), source)
+        for one in rollouts
+    ]
     for shard, scores, source in whole:
         summary = summarize_rollouts(scores)
         rows.append((packed().pack(0, shard, 0, 0, summary.unscored, 0, *summary.values), source))
@@ -58,12 +61,19 @@ def test_a_fold_has_exactly_the_figures_of_the_same_scores_sent_whole(seed, monk
         return {name: None if rng.random() < 0.1 else draw() for name in METRICS}
 
     rollouts = [
-        single(index, scores(), shard, worker=rng.choice("abc"), seconds=rng.choice((None, 2)))
+        single(
+            index,
+            scores(),
+            shard,
+            worker=rng.choice("abc"),
+            seconds=rng.choice((None, 2)),
+            uri=str(index) * (seed % 2),
+        )
         for shard in range(40)
         for index in range(size)
         if rng.random() < 0.9
     ]
-    reports = folded(spec, raw := stored(spec, rollouts))
+    reports = folded(spec, fold.for_folding(spec, raw := stored(spec, rollouts)))
     by_shard = {int(row["shard"]): row for row in reports.array}
     for shard in range(40):
         own = {one.rollout: one for one in rollouts if one.shard == shard}

@@ -104,7 +104,7 @@ async def test_the_lowest_attempt_and_then_the_first_counts_and_other_scores_are
     await team.send([(0, 0), (0, 1)], attempt=1, seconds=1)
     again = [ReportedRollout("job", 0, at, 0.5, attempt=at) for at in (0, 1)]
     assert (await team.save([*again, ReportedRollout("job", 1, 0, 0.5, seconds=1)])).conflicting == [0, 1]
-    assert (await team.save([ReportedRollout("job", 1, 0, 0.5, seconds=2)])).conflicting == []
+    assert (await team.save([ReportedRollout("job", 1, 0, 0.5, seconds=2, uri="other")])).conflicting == []
     await team.send(pairs()[2:4] + pairs()[5:])
     result, counted = await team.result(), await team.rollouts()
     assert (result.flags["conflicting"], result.redrawn) == ([0], {"retried": 1})
@@ -283,7 +283,8 @@ async def test_rollouts_and_their_uris_count_against_the_memory_for_open_jobs(wo
     assert all(state.open_cells > 60 + 39 * 600 // 64 for state in states)
     for state in states:
         state.most_cells = 100
-    assert await other.send([(0, 0)]) == ["unavailable"]
+    (refusal,) = (await other.save([ReportedRollout("other", 0, 0, 1)])).refused
+    assert (refusal.code, "no memory" in refusal.detail) == ("unavailable", True)
     await team.send([(0, 0)])
     await team.result()
     assert await other.send([(0, 0)]) == []

@@ -131,8 +131,12 @@ def why_no_single_rollouts(spec: Spec, accepted_in_format: int = ROLLOUTS_FORMAT
 
 @cache
 def packed_rollout(metrics: int = 1) -> struct.Struct:
-    """As `report.packed`, with its seconds as a float32, or NaN, in place of `unscored`."""
-    return struct.Struct("<QIIIfQ" + "ddd" * metrics)
+    """As `report.packed`, with its seconds as a float32, or NaN, in place of `unscored`.
+
+    A `uri` gives a rollout a source of its own. Such a rollout has a *likeness* in place of its first
+    precision: a hash of all else in that source. So a fold reads only one source of each likeness.
+    """
+    return struct.Struct("<QIIIfQdQd" + "ddd" * (metrics - 1))
 
 
 _NAN, _NO_SCORE = float("nan"), (0.0, 0.0, UNSCORED)
@@ -151,11 +155,11 @@ class Packer:
         ]
         self._pack = packed_rollout(len(ranges)).pack
 
-    def pack(self, one: ReportedRollout) -> bytes:
+    def pack(self, one: ReportedRollout, likeness: int = 0) -> bytes:
         """Raises `Invalid`. Of a rollout's lists of lost draws, the longest gets the lowest attempt."""
         self._check(one)
         scores = self._in_order(one.scores)
-        values: list[float] = []
+        values: list[float | int] = []
         for place, low, high in self._columns:
             if (score := scores[place]) is None:
                 values += _NO_SCORE
@@ -163,6 +167,7 @@ class Packer:
                 values += score + 0.0, 0.0, SCORED
             else:
                 raise Invalid(self._why_bad(score, self._declared[place], low, high))
+        values[1] = likeness >> 2  # so that its bits are those of a finite float
         cell = self.layout.cell(one.shard, one.rollout, one.is_pending)
         attempt = limits.MAX_ATTEMPT - len(one.lost or ()) if one.is_pending else one.attempt
         seconds = _NAN if one.seconds is None else one.seconds

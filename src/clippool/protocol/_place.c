@@ -100,9 +100,14 @@ static int is_allowed(const Gate *gate, const Py_buffer *teams, Py_ssize_t at) {
     return !team || !gate->owner || team == gate->owner;
 }
 
-/* A single rollout has its length in `unscored`, and only its scores can conflict. */
+/* As `duplicates.differ`. Only a single rollout's scores can conflict. */
 static int differs(const Row *row, const Row *held, int metrics) {
-    return (row->unscored != held->unscored && row->values[0].n >= 0) || memcmp(row + 1, held + 1, 24 * metrics);
+    if (row->values[0].n >= 0)
+        return row->unscored != held->unscored || memcmp(row + 1, held + 1, 24 * metrics);
+    for (int at = 0; at < metrics; at++)
+        if (row->values[at].estimate != held->values[at].estimate || row->values[at].n != held->values[at].n)
+            return 1;
+    return 0;
 }
 
 /* A plain repeat, which came after the report that it repeats. Merging it would leave the cell as it is. */

@@ -3,10 +3,12 @@
 import asyncio
 from collections import deque
 from collections.abc import Callable
+from functools import partial
 
 from clippool.protocol.consensus.rounds import Round
 from clippool.protocol.job import costs
 from clippool.protocol.job.outcome import Pooled, Sealed, conclude
+from clippool.protocol.reports.fold import for_folding
 from clippool.reducer.ports import Ports
 from clippool.reducer.tasks import Tasks
 
@@ -14,6 +16,7 @@ from clippool.reducer.tasks import Tasks
 # A submit takes a dozen turns of the loop, and its caller repeats it if they are long. See journal/1260.
 MIN_TURN_S, MAX_TURN_S = 0.005, 0.015
 MIN_LONG_S = 0.5  # longer jobs queue apart, so that the others need not wait for them
+MAX_PASSED_SOURCES = 20_000
 
 
 def _weight(sealed: Sealed) -> int:
@@ -61,12 +64,21 @@ class Pooler:
         if self._waiting:
             self._loop.call_soon(self._take_turn)
 
+    async def _lean(self, sealed: Sealed) -> Sealed:
+        """Without its rollouts' uris, which take longer to pass to a process than the job takes to pool."""
+        spec = sealed.entry.spec
+        if len(sealed.reports.names) <= max(spec.shards, MAX_PASSED_SOURCES):
+            return sealed
+        return sealed._replace(reports=await self._ports.offload(partial(for_folding, spec, sealed.reports)))
+
     async def _pool_in(self, thread: asyncio.Lock, asker: Round, sealed: Sealed) -> None:
         async with thread:
             if asker.needs(sealed):
                 spec, now_ms = sealed.entry.spec, self._ports.clock.wall_ns() // 10**6
-                work = costs.pooling_work(spec, _weight(sealed), conclude, sealed, now_ms)
                 try:
+                    work = costs.pooling_work(
+                        spec, _weight(sealed), conclude, await self._lean(sealed), now_ms
+                    )
                     closed: Pooled = await self._ports.offload(work)
                 except Exception as error:
                     closed = error

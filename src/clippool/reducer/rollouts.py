@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 from clippool.model import limits
 from clippool.model.errors import ClippoolError, Invalid
-from clippool.model.provenance import LostDraw, Provenance, Source, stamped
+from clippool.model.provenance import LostDraw, Provenance, Source, source_key, stamped
 from clippool.model.report import Receipt, Refusal, RefusalCode
 from clippool.model.rollouts import (
     CountedRollout,
@@ -199,12 +199,13 @@ def _packed(
         elif grant and not grant.covers(key_of(one.job), one.shard):
             refused.append(Refusal(index, "not_assigned", grant.why_not))
         else:
+            source = _source(one, caller)
             try:
-                row = target.packer.pack(one)
+                row = target.packer.pack(one, _likeness(source) if one.uri else 0)
             except Invalid as error:
                 refused.append(Refusal(index, "invalid", str(error)))
             else:
-                packed[target.metrics].append((index, row, _source(one, caller)))
+                packed[target.metrics].append((index, row, source))
     return packed
 
 
@@ -225,6 +226,18 @@ def _source(one: ReportedRollout, caller: Caller | None) -> Source:
         return _shared_source(worker, team, token, lost is not None)
     teams = () if team is None else (team,)
     return Provenance(worker, (), token, lost, teams=teams, uri=one.uri, dealt_to=dealt_to)
+
+
+def _likeness(source: Source) -> int:
+    """0 if more than its `uri` is its own."""
+    if isinstance(source, str) or source.lost or source.dealt_to:
+        return 0
+    return _shared_key(source.worker, source.token, source.lost, source.teams)
+
+
+@lru_cache(maxsize=65_536)
+def _shared_key(worker: str, token: str, lost: tuple[()] | None, teams: tuple[str, ...]) -> int:
+    return source_key(Provenance(worker, (), token, lost, teams=teams))
 
 
 @lru_cache(maxsize=65_536)

@@ -278,6 +278,8 @@ class Batch:
         self._has_news = True
         if not votes:
             return _NO_PLACES
+        if _RETRY in votes.votes:
+            part.why_retried = votes.details[votes.votes.index(_RETRY)]
         places, codes, details = (
             part.places.take(votes.rows),
             list(map(REFUSALS.get, votes.votes)),
@@ -317,7 +319,8 @@ class Batch:
                 if len(places := self._give_up_on(part)) < len(part.places) and part.has_compared:
                     self.started_at = now  # or a repeat of the whole request would get no further
                 if has_no_quorum or now - self.started_at > CALL_TIMEOUT_S + 8 * lag_s:
-                    self._turn_away(places, f"fewer than {part.quorum} of its job's replicas can take it now")
+                    usual = f"fewer than {part.quorum} of its job's replicas can take it now"
+                    self._turn_away(places, part.why_retried or usual)
                 elif len(places):
                     self.unsent.append(places)
                     if part.exceptions and self.tries >= RECONCILE_FROM_TRY:

@@ -39,12 +39,22 @@ def _verdict(votes: tuple[tuple[int, str], ...], clean_acks: int, quorum: int) -
 class Part:
     """The rows of one try that go to one replica set, or to one relay."""
 
-    __slots__ = ("acks", "awaited", "exceptions", "is_relayed", "places", "quorum", "reducers", "sent_at")
+    __slots__ = (
+        "acks",
+        "awaited",
+        "exceptions",
+        "is_relayed",
+        "places",
+        "quorum",
+        "reducers",
+        "sent_at",
+        "why_retried",
+    )
 
     def __init__(self, reducers: tuple[str, ...], places: Places, now: float, is_relayed: bool) -> None:
         self.reducers, self.quorum, self.places, self.sent_at = reducers, majority(len(reducers)), places, now
         self.awaited, self.is_relayed = list(reducers), is_relayed
-        self.acks = 0
+        self.acks, self.why_retried = 0, ""
         self.exceptions: list[Votes] = []  # of each replica that did not save every row
 
     def add(self, ack: Ack, offset: int) -> None:

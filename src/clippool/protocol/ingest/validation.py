@@ -49,6 +49,7 @@ class RowVotes(msgspec.Struct, frozen=True, gc=False):
 
 
 ABSTAIN, _RETRY, _COUNTED = RowVotes(Vote.RETRY), RowVotes(Vote.RETRY), RowVotes(Vote.COUNTED)
+_NO_MEMORY = RowVotes(Vote.RETRY, "its job's replicas have no memory for its rollouts until other jobs close")
 NO_SUCH_JOB = "job: no job has this id"
 _UNKNOWN = RowVotes(Vote.UNKNOWN, NO_SUCH_JOB)
 
@@ -123,8 +124,8 @@ class Judge:
                 return _RETRY
             self._replica.out.wanted.add(job.key)
             return RowVotes(Vote.AHEAD, f"generation must be 0 or one that redo returned, not {generation}")
-        if shard >= job.table.cells:  # it has no memory for the job's rollouts yet
-            return _RETRY
+        if shard >= job.table.cells:
+            return _NO_MEMORY
         if generation < (floor := job.table.floor(shard)):
             return _void(named.id, floor)
         return RowVotes(Vote.SAVED, "", job) if job.takes_reports else _RETRY

@@ -10,7 +10,7 @@ from clippool.model.spec import Spec
 # Measured costs of `conclude`, to within a factor of three.
 METRIC_S, VALUE_S, GROUP_S = 1e-3, 5e-7, 5e-5
 DRAW_S, MAX_DRAWS = 1.5e-7, 20_000_000
-FOLD_S = 4e-7  # for each score of a single rollout
+FOLD_S = 2e-7  # for each score of a single rollout
 LOOKS = 10  # a job with a goal pools each look up to its stop, and its differences from the baseline
 MAX_LIGHT_S, MIN_HEAVY_S = 0.01, 0.2
 
@@ -24,8 +24,9 @@ class Heavy(partial[T]):
 def weight(spec: Spec, reports: int, size_bytes: int) -> int:
     """How many plain reports take as long to pool. With no task, only their size shows their draws."""
     metrics = len(spec.metrics or ()) or 1
-    draws = 0 if spec.task else max(size_bytes - reports * packed(metrics).size, 0) / (4 + 8 * metrics)
     singles = max(reports - spec.shards, 0)  # at least so many of them are single rollouts
+    listed = max(size_bytes - reports * packed(metrics).size, 0) / (4 + 8 * metrics)
+    draws = 0 if spec.task else singles or listed
     folding_s = singles * FOLD_S / (LOOKS if spec.stop else 1)
     return reports - singles + int((draws * DRAW_S + folding_s) / VALUE_S)
 

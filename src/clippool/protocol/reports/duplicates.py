@@ -56,11 +56,11 @@ class Outdated(NamedTuple):
 
 
 def differ(ones: Cells, others: Cells) -> NDArray[np.bool_]:
-    """For each pair of reports, whether they conflict."""
-    differs: NDArray[np.bool_] = (ones["values"] != others["values"]).any(axis=(1, 2))
-    differs |= (ones["unscored"] != others["unscored"]) & ~are_rollouts(
-        ones
-    )  # which have their lengths there
+    """For each pair of reports, whether they conflict. Only a single rollout's scores can."""
+    unlike = ones["values"] != others["values"]
+    differs: NDArray[np.bool_] = (ones["unscored"] != others["unscored"]) | unlike[:, :, 1].any(axis=1)
+    differs &= ~are_rollouts(ones)
+    differs |= unlike[:, :, ::2].any(axis=(1, 2))
     return differs
 
 

@@ -42,17 +42,42 @@ def folded(spec: Spec, reports: Reports, *, only_complete: bool = False) -> Repo
     """
     if not has_singles(reports, spec.shards):
         return reports
-    layout, rows = Layout.of(spec), reports.array
-    step = max(SCORES_AT_ONCE // (layout.per_shard * reports.metrics), 1) * layout.per_shard
     parts, names = [], dict[int, Source]()
-    for first in range(0, layout.rollouts, step):
-        ranges = Ranges.of(layout, rows, first, min(first + step, layout.rollouts))
+    for ranges in _in_parts(spec, reports):
         part = ranges.whole
         names |= {key: reports.names[key] for key in set(part["worker"].tolist())}
         if len(ranges.scores):
             part = _Fold(spec, ranges, reports).reports(names, only_complete)
         parts.append(part.tobytes())
     return Reports(b"".join(parts), names, reports.metrics)
+
+
+def for_folding(spec: Spec, reports: Reports) -> Reports:
+    """The same rows, with only the sources that `folded` reads, to pass to another process."""
+    if not has_singles(reports, spec.shards):
+        return reports
+    names = dict[int, Source]()
+    for whole, scores, losses in _in_parts(spec, reports):
+        keys = *whole["worker"].tolist(), *_sources_of(scores)[0], *losses["worker"].tolist()
+        names |= {key: reports.names[key] for key in keys}
+    return Reports(reports.rows, names, reports.metrics)
+
+
+def _in_parts(spec: Spec, reports: Reports) -> Iterator[Ranges]:
+    layout = Layout.of(spec)
+    step = max(SCORES_AT_ONCE // (layout.per_shard * reports.metrics), 1) * layout.per_shard
+    for first in range(0, layout.rollouts, step):
+        yield Ranges.of(layout, reports.array, first, min(first + step, layout.rollouts))
+
+
+def _sources_of(scores: Rows) -> tuple[list[int], Ints]:
+    """The keys of these rollouts' sources, with one for each likeness, and each row's place among them."""
+    _, likeness, marks = scores["values"][:, 0].T
+    alike = np.where((likeness != 0) & (marks != AVERAGED), likeness.view(np.uint64), scores["worker"])
+    kinds, places = np.unique(alike, return_inverse=True)
+    keys = np.zeros(len(kinds), np.uint64)
+    np.maximum.at(keys, places, scores["worker"])
+    return keys.tolist(), places
 
 
 def late_as_reports(spec: Spec, late: Reports) -> Reports:
@@ -110,8 +135,7 @@ class _Fold:
         self._shards, self._at = shards[self._starts], (is_first.cumsum() - 1, rollouts)
         self._shape = len(self._shards), layout.per_shard
         self._are_complete = np.diff(self._starts, append=len(rows)) == layout.per_shard
-        keys, self._places = np.unique(rows["worker"], return_inverse=True)
-        self._keys: list[int] = keys.tolist()
+        self._keys, self._places = _sources_of(rows)
         self._losses = losses_of(spec, ranges, reports.names, self._keys, self._places)
         marks = rows["values"][:, :, 2]
         self._are_averaged = self._any((marks == AVERAGED).any(axis=1))
@@ -147,7 +171,8 @@ class _Fold:
     def _figures(self) -> Rows:
         spec, rows, starts = self._spec, self._ranges.scores, self._starts
         own = np.zeros(len(starts), rows.dtype)
-        more_squares = np.add.reduceat(rows["values"][:, :, 1], starts)
+        values = rows["values"]
+        more_squares = np.add.reduceat(np.where(values[:, :, 2] == AVERAGED, values[:, :, 1], 0), starts)
         for column in range(self._scores.shape[2]):
             own["values"][:, column] = _summaries(self._scores[:, :, column], more_squares[:, column])
         first = spec.metric_names.index(next(iter(spec.metrics))) if spec.metrics else 0
