@@ -250,7 +250,8 @@ class Tables:
                 self.free_some()
                 continue
             cells = len(self._seen.array)
-            for column in self._cells, self._floors, self._seen:  # if one fails, `_seen` keeps the old size
+            # If one fails, `_seen` keeps the old size.
+            for column in self._cells, self._floors, self._filled, self._seen:
                 column.grow(2 * cells)
             self._release(cells, 2 * cells)
 
