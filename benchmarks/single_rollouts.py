@@ -2,8 +2,8 @@
 
     python benchmarks/single_rollouts.py [JOBS ROLLOUTS [KIND ...]]
 
-Each shard has 20 rollouts, which 50 workers run at random. All but each job's last are saved first, so the time
-to close is from sending that one to having the result. A stall is the slowest answer to `/livez` meanwhile.
+Each shard has 20 rollouts, which 50 workers run at random. All but each job's last are saved first, so the
+time to close is from sending that one to having the result. A stall is the slowest `/livez` meanwhile.
 """
 
 import sys
@@ -69,7 +69,8 @@ def run(cluster, jobs, rollouts, kind):
     count = jobs * rollouts
     return (
         f"reducers {1e6 * cpu_s / count:5.1f} us and {held_bytes / count:4.0f} B each a rollout, "
-        f"closing p50 {np.median(closes_s):.3f} s, worst {max(closes_s):.3f} s, longest stall {max(stalls):.3f} s"
+        f"closing p50 {np.median(closes_s):.3f} s, worst {max(closes_s):.3f} s, "
+        f"longest stall {max(stalls):.3f} s"
     )
 
 
