@@ -199,7 +199,9 @@ def test_the_bulk_form_takes_scores_as_teams_have_them(cluster, name, scores):
         async with clippool.AsyncClient(cluster.urls, cluster.token) as client:
             job = await submit(client, name, **SUITE)
             async with client.reporter() as reporter:
-                reporter.report_rollouts(name, range(3), 0, scores, ["a", None, "c" * 2048], [1, 2, None])
+                reporter.report_rollouts(
+                    name, range(3), 0, scores, ["a", math.nan, "c" * 2048], [1, 2, math.nan]
+                )
             return (await job.rollouts()).to_dict()
 
     found = asyncio.run(scenario())
@@ -216,6 +218,7 @@ def test_the_bulk_form_takes_scores_as_teams_have_them(cluster, name, scores):
         ({"uri": "x" * 2049}, "uri must be text"),
         ({"uri": "\ud800"}, "valid Unicode"),
         ({"seconds": -1}, "how long"),
+        ({"lost": ["error"] * 1001}, "1,000 lost draws"),
         ({"lost": ["bored"]}, "cause must be"),
         ({"lost": [clippool.LostDraw(1, "error")]}, "this is rollout 0"),
     ],
@@ -228,7 +231,7 @@ def test_what_no_job_could_take_is_refused_at_once(client, flaw, why):
 def test_a_bad_rollout_is_refused_alone_and_every_one_gets_a_receipt(client, name):
     job, receipts = submit(client, name, value_range=(0, 1)), []
     reporter = client.reporter(on_rollouts=lambda *receipt: receipts.append(receipt))
-    reporter.report_rollouts(name, [0, 0, 1, 1, 3], [0, 2, 0, 1, 0], [1, 1, 5, math.nan, 1])
+    reporter.report_rollouts(name, [0, 0, 1, 1, 3], [0, 2, 0, 1, 0], [True, 1, 5, math.nan, "x"])
     with pytest.raises(
         clippool.Undelivered, match=r"shard 0 rollout 2 \(invalid: .*outside the plan"
     ) as raised:

@@ -6,6 +6,7 @@ from datetime import timedelta
 from typing import Any, get_args
 
 from clippool.client.names import plain
+from clippool.model import limits
 from clippool.model.errors import Invalid
 from clippool.model.provenance import (
     EVERY_ROLLOUT,
@@ -63,6 +64,8 @@ def rollouts_provenance(
 ) -> Provenance | None:
     """The same for a single rollout, whose lost draws need not name it."""
     draws = None if lost is None else tuple(_own_draw(rollout, one) for one in _items("lost", lost))
+    if draws and len(draws) > limits.MAX_LOST_DRAWS:
+        raise Invalid(f"a rollout may have {limits.MAX_LOST_DRAWS:,} lost draws")
     text = checked_uri(uri)
     return Provenance(worker, lost=draws, uri=text) if text or draws is not None else None
 

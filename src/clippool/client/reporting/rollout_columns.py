@@ -31,13 +31,13 @@ def score_columns(scores: Any) -> dict[Any, Any]:
 
 
 def _numbers(name: str, column: Any) -> NDArray[np.float64]:
-    """What is no number becomes NaN, so that the service refuses that rollout alone."""
+    """What is no number becomes infinite, so that the service refuses that rollout alone."""
 
     def number(value: Any) -> float:
         try:
             return in_seconds(value) if is_score(value) else ABSENT
         except (TypeError, ValueError, OverflowError):
-            return np.nan
+            return np.inf
 
     try:
         is_nullable = not isinstance(getattr(column, "dtype", np.dtype(float)), np.dtype)  # as in pandas
@@ -47,7 +47,7 @@ def _numbers(name: str, column: Any) -> NDArray[np.float64]:
     if array.dtype.kind == "m":
         array = np.where(np.isnat(array), ABSENT, array / np.timedelta64(1, "s"))
     elif array.dtype.kind not in "biuf":
-        array = np.array(list(map(number, array.flat))).reshape(array.shape)
+        array = np.array(list(map(number, np.asarray(column, object).flat))).reshape(array.shape)
     mask = getattr(column, "mask", False) if isinstance(column, np.ndarray) else False
     return np.where(mask, ABSENT, array.astype(np.float64, copy=False))
 
@@ -61,6 +61,7 @@ def pack_rollouts(
     rows = with_ids(layout, *ids)
     fill(rows["rollout"], "rollouts", ids_in("rollouts", rollouts, limits.MAX_UNSCORED))
     fill(rows["seconds"], "seconds", _numbers("seconds", seconds))
+    rows["seconds"][np.isnan(rows["seconds"])] = ABSENT  # a data frame's gap
     for target, column in zip(rows["scores"].T, scores, strict=True):
         fill(target, "scores", _numbers("scores", column))
     if uris is None and lost is None:
@@ -82,5 +83,6 @@ def _listed(name: str, column: Any, count: int) -> list[Any]:
     if len(items) != count:
         raise Invalid(f"{name} must be a list with one item for each of the {count:,} rollouts")
     return [
-        one if type(one) is str or (is_score(one) and not isinstance(one, float)) else None for one in items
+        one if type(one) is str or (is_score(one) and not (isinstance(one, float) and one != one)) else None
+        for one in items
     ]
