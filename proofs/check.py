@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 MODEL = Path(__file__).with_name("partition.pml")
-RIVALS_MODEL = MODEL.with_name("rivals.pml")  # for the settings that have RIVALS
+OTHER_MODELS = {"RIVALS": "rivals.pml", "LEDGER": "ledger.pml"}  # by an instance's first setting
 ENTRY = "LAST_STEP=0"  # only the first register
 RESULT = "FIRST_STEP=1"  # the job starts out accepted
 REDO = "FIRST_STEP=1 LAST_STEP=2"
@@ -19,6 +19,7 @@ MOVE = "MOVES=1 SPARES=1"
 HELD_FRAME = "REPORT FENCES"
 BAN = "REPORT BAN"
 TWO_RIVALS = "RIVALS WORKERS=2 REDOS=1"
+FENCE = f"{ENTRY} ROUNDS=1 ABSENCES=1 NO_PREPARES BARE_QUORUM"
 
 SMALL = {
     "submit, restart": f"{ENTRY} RESTARTS=1",
@@ -36,6 +37,9 @@ SMALL = {
     "ban, close": f"{RESULT} {BAN}",
     "close, redo": f"{REDO} CLOSE HELD NO_READ",
     "decide, move, restart": f"{ENTRY} ROUNDS=1 {MOVE} RESTARTS=1 DECIDED_FIRST NO_PREPARES",
+    "fence, any old copy": f"{FENCE} RESTARTS=1 OLD_COPIES",
+    "fence, two reboots": f"{FENCE} RESTARTS=2 BAD_DISKS=0 STAYS_AWAY",
+    "ledger": "LEDGER",
 }
 
 LARGE = {
@@ -82,6 +86,13 @@ LARGE = {
     "a fourth slot, restart": f"{ENTRY} ROUNDS=1 SPARES=1 RESIZES=1 RESTARTS=1",
     "a fourth slot, two restarts": f"{ENTRY} ROUNDS=1 SPARES=1 RESIZES=1 RESTARTS=2 NO_PREPARES BARE_QUORUM",
     "four slots to three, restart": f"{ENTRY} ROUNDS=1 SLOTS=4 RESIZES=1 RESTARTS=1",
+    "fence, report, close": f"{RESULT} REPORT ROUNDS=1 ABSENCES=1 RESTARTS=1 OLD_COPIES FENCED_FIRST",
+    "fence, two proposers": f"{ENTRY} ABSENCES=1 RESTARTS=1 NO_READ FENCED_FIRST",
+    "fence, two restarts": f"{FENCE} RESTARTS=2 OLD_COPIES FENCED_FIRST",
+    "fence, move": f"{FENCE} {MOVE} RESTARTS=1 FENCED_FIRST",
+    "ledger, three stops": "LEDGER STOPS=3 ENTRIES=5",
+    "ledger, two machines": "LEDGER STOPS=3 MACHINES",
+    "ledger, the fenced disk is bad": "LEDGER STOPS=3 BAD=2 MACHINES",
 }
 
 # Each planted bug, an instance that shows it, and the property that it breaks there.
@@ -151,6 +162,20 @@ BUGS = {
     "QUORUM_CONFIRMS": (f"{ENTRY} REFUSE SLOTS=5", "refusal_leaves_no_job"),
     "RESTART_LIFTS_FENCE": (SMALL["one proposal, refuse, restart"], "refusal_leaves_no_job"),
     "SILENT_REPLICA_TRUSTED": (LARGE["refuse, restart"], "refusal_leaves_no_job"),
+    "FENCE_NEEDS_NO_MARKS": (f"{FENCE} RESTARTS=1", "reads_never_go_back"),
+    "ONE_MARK_IS_ENOUGH": (f"{FENCE} RESTARTS=1", "reads_never_go_back"),
+    "MARK_BEFORE_RECOVERY": (f"{FENCE} RESTARTS=1", "reads_never_go_back"),
+    "FENCED_RECOVERS": (SMALL["fence, any old copy"], "reads_never_go_back"),
+    "FENCE_EXCUSES_NOBODY": (SMALL["fence, two reboots"], "everyone_recovers"),
+    "ANY_LOG_KNOWS_THE_FENCE": ("LEDGER", "commits_last"),
+    "LONGEST_LOG_KNOWS_THE_FENCE": ("LEDGER", "commits_last"),
+    "LEARNER_NOT_AWAITED": ("LEDGER", "commits_last"),
+    "PROMOTED_UNANNOUNCED": ("LEDGER", "commits_last"),
+    "FENCED_STILL_AWAITED": ("LEDGER", "restart_needs_nobody"),
+    "BOOT_ID_VOUCHES": ("LEDGER", "commits_last"),
+    "WITNESS_LAGS": ("LEDGER", "commits_last"),
+    "RESUME_SPARES_WITNESSES": ("LEDGER", "commits_last"),
+    "WITNESS_NEEDS_NO_PEER": ("LEDGER MACHINES", "commits_last"),
 }
 # Left out of the tests.
 SLOW_BUGS = (
@@ -180,7 +205,7 @@ def check(settings: str, memory_mb: int = 2000) -> Verdict:
         def run(*command: str) -> str:
             return subprocess.run(command, cwd=folder, check=True, stdout=subprocess.PIPE, text=True).stdout
 
-        large, model = memory_mb > 2000, RIVALS_MODEL if "RIVALS" in settings.split() else MODEL
+        large, model = memory_mb > 2000, MODEL.with_name(OTHER_MODELS.get(settings.split()[0], MODEL.name))
         run("spin", "-a", *(f"-D{setting}" for setting in settings.split()), str(model))
         run(
             "cc",

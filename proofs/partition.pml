@@ -36,9 +36,12 @@
 #ifndef RENEWALS   /* changes of which replica is first */
 #define RENEWALS 0
 #endif
+#ifndef ABSENCES   /* replicas that are fenced for their silence. Each may lift its fence again */
+#define ABSENCES 0
+#endif
 
 #define NODES (SLOTS + SPARES)
-#define EPOCHS (1 + RESTARTS + MOVES + RESIZES + RENEWALS)
+#define EPOCHS (1 + RESTARTS + MOVES + RESIZES + RENEWALS + 2 * ABSENCES)
 #define NOBODY 7
 #define BIT(n) (1 << (n))
 #define HAS(set, n) (((set) >> (n)) & 1)
@@ -67,6 +70,7 @@ typedef Disk {
     unsigned standing : 2;
     bit remembers;                  /* it has lost nothing since before its replica got its slot */
     unsigned value : 3;
+    unsigned mark : 3;              /* it has its slot's votes of all the epochs before this one */
     bit ended;                      /* it has taken a `close` at this step */
     byte promised;
     byte accepted
@@ -83,6 +87,7 @@ typedef Process {
     unsigned answered : 6;
     unsigned intact : 6; /* donors that were not INCOMPLETE */
     unsigned sure : 6;
+    unsigned marked : 6; /* donors whose mark is past the latest fence */
     bit heard;           /* with FENCES, it has answered the watched frame */
     bit turns_away;      /* and it has learned a decision that fences that frame */
     bit knows_ban;       /* with BAN, of the worker whose reports are the watched ones */
@@ -129,6 +134,8 @@ byte latest;
 byte members[EPOCHS];
 byte renewed[EPOCHS]; /* whose tenure began with it */
 byte first[EPOCHS];
+byte absent[EPOCHS];  /* who is fenced */
+byte absent_since[EPOCHS];
 byte unsettled;
 byte leaver[NODES] = NOBODY;
 byte spare = SLOTS;
@@ -139,7 +146,7 @@ byte steps = FIRST_STEP;
 byte closed_at = NOBODY;
 byte redone_at;       /* the watched shard's floor, from that step on */
 byte bad_disks;
-byte restarts, moves, resizes, renewals;
+byte restarts, moves, resizes, renewals, absences;
 
 /* A run follows one call: with REPORT a report, else a read that starts after a decision. */
 #define IDLE 0
@@ -197,11 +204,12 @@ hidden byte one_decision, saved_counts_unless_redone, saved_job_exists, void_nev
 /* ---- The map ---- */
 
 inline forget_donors(n) {
-    process[n].answered = 0; process[n].intact = 0; process[n].sure = 0; process[n].passed_on = 0
+    process[n].answered = 0; process[n].intact = 0; process[n].sure = 0; process[n].marked = 0; process[n].passed_on = 0
 }
 
 inline adopt_next(n) {
     process[n].view++;
+    process[n].marked = (absent_since[process[n].view] == process[n].view -> 0 : process[n].marked);
     if
     :: HAS(renewed[process[n].view], n) ->
         process[n].tenure = process[n].view; process[n].voting = 0; process[n].skipped = 0;
@@ -228,6 +236,8 @@ inline adopt(n, version) {
 
 inline change_map(holders, starting) {
     members[latest + 1] = holders; renewed[latest + 1] = starting; first[latest + 1] = first[latest];
+    absent[latest + 1] = absent[latest];
+    absent_since[latest + 1] = (absent[latest] & (starting) -> latest + 1 : absent_since[latest]);
     latest++
 }
 
@@ -551,7 +561,19 @@ inline obey(n) {
 /* ---- Recovery ---- */
 
 #define SLOTS_OF(n) members[process[n].view]
-#define IS_RECOVERING(n) (!process[n].voting && !process[n].unclaimed && HAS(SLOTS_OF(n), n))
+#define ABSENT(n) absent[process[n].view]
+#ifdef BUG_FENCED_RECOVERS
+#define IS_SHUT_OUT(n) false
+#else
+#define IS_SHUT_OUT(n) HAS(ABSENT(n), n)
+#endif
+#define IS_RECOVERING(n) (!process[n].voting && !process[n].unclaimed && HAS(SLOTS_OF(n), n) && !IS_SHUT_OUT(n))
+#define IS_MARKED(d, n) (ABSENT(n) != 0 && disk[d].standing != INCOMPLETE && disk[d].mark >= absent_since[process[n].view])
+#ifdef STAYS_AWAY /* a fenced replica never answers again, and the others only lose power, once they are marked */
+#define IS_AWAY(n) HAS(absent[latest], n)
+#else
+#define IS_AWAY(n) false
+#endif
 #ifdef BUG_TRUST_UNSURE
 #define STANDING(n) (disk[n].standing == INCOMPLETE -> INCOMPLETE : CURRENT)
 #else
@@ -571,7 +593,7 @@ inline obey(n) {
 #define EARLIER(n) (WAS_REPLACED(leaver[n]) -> leaver[leaver[n] % NODES] : NOBODY)
 #define HAS_NEWS(n, d) (!HAS(process[n].answered, d) || STANDING(d) == CURRENT && !HAS(process[n].sure, d))
 #define MAY_PULL(n, d) (IS_RECOVERING(n) && (d) != n && (HAS(SLOTS_OF(n), d) || leaver[n] == (d) || EARLIER(n) == (d)) \
-    && (ANSWERS(d) || leaver[n] == (d) && WAS_REPLACED(d)) && HAS_NEWS(n, d))
+    && (ANSWERS(d) || leaver[n] == (d) && WAS_REPLACED(d)) && HAS_NEWS(n, d) && !IS_AWAY(d))
 
 #if defined(BUG_ANY_HOLDER_PASSES_ON)
 #define PASSES_ON(d) true
@@ -622,6 +644,7 @@ inline pull(n, d) {
     process[n].answered = process[n].answered | BIT(d);
     process[n].passed_on = process[n].passed_on || d == leaver[n] && WAS_REPLACED(d) && PASSES_ON(d);
     process[n].intact = process[n].intact | ((STANDING(d) != INCOMPLETE) << d);
+    process[n].marked = process[n].marked | (IS_MARKED(d, n) << d);
     process[n].sure = process[n].sure | ((STANDING(d) == CURRENT) << d)
 }
 
@@ -641,17 +664,29 @@ inline pull(n, d) {
 /* If the leaver's shows none either, the holder before it stands for the slot. */
 #define HAS_HISTORY(n) (HAS(process[n].intact, leaver[n]) || process[n].passed_on && HAS(process[n].intact, EARLIER(n)))
 #define INTACT_SLOTS(n) SLOTS_THAT(n, process[n].intact, STANDING(n) != INCOMPLETE || NEVER_VOTED(n) && HAS_HISTORY(n))
+/* A fenced replica need not answer once a majority of the disks show that they are from after its fence. */
+#define MARKED_SLOTS(n) (COUNT(process[n].marked & SLOTS_OF(n)) + IS_MARKED(n, n))
+#if defined(BUG_FENCE_NEEDS_NO_MARKS)
+#define EXCUSED(n) ABSENT(n)
+#elif defined(BUG_ONE_MARK_IS_ENOUGH)
+#define EXCUSED(n) (MARKED_SLOTS(n) > 0 -> ABSENT(n) : 0)
+#elif defined(BUG_FENCE_EXCUSES_NOBODY)
+#define EXCUSED(n) 0
+#else
+#define EXCUSED(n) (MARKED_SLOTS(n) >= MAJORITY(process[n].view) -> ABSENT(n) : 0)
+#endif
+#define HEARD(n) (process[n].answered | EXCUSED(n))
 #ifdef BUG_LEAVER_NOT_AWAITED
 #define LEAVER_ANSWERED(n) true
 #else
-#define LEAVER_ANSWERED(n) (leaver[n] == NOBODY || HAS(process[n].answered, leaver[n]))
+#define LEAVER_ANSWERED(n) (leaver[n] == NOBODY || HAS(HEARD(n), leaver[n]))
 #endif
 #ifdef BUG_EARLIER_NOT_AWAITED
 #define EARLIER_ANSWERED(n) true
 #else
-#define EARLIER_ANSWERED(n) (EARLIER(n) == NOBODY || HAS(process[n].intact, leaver[n]) || HAS(process[n].answered, EARLIER(n)))
+#define EARLIER_ANSWERED(n) (EARLIER(n) == NOBODY || HAS(process[n].intact, leaver[n]) || HAS(HEARD(n), EARLIER(n)))
 #endif
-#define ALL_ANSWERED(n) ((SLOTS_OF(n) & ~process[n].answered) == BIT(n) && LEAVER_ANSWERED(n) && EARLIER_ANSWERED(n))
+#define ALL_ANSWERED(n) ((SLOTS_OF(n) & ~HEARD(n) & ~BIT(n)) == 0 && LEAVER_ANSWERED(n) && EARLIER_ANSWERED(n))
 #ifdef BUG_NO_WAIT_AFTER_TWO_LOSSES
 #define ENOUGH_INTACT(n) true
 #else
@@ -666,13 +701,15 @@ inline pull(n, d) {
     || ALL_INTACT(n) || ENOUGH_INTACT(n) && ALL_ANSWERED(n)))
 
 inline erase(n, as) {
-    disk[n].remembers = 0;
+    disk[n].remembers = 0; disk[n].mark = 0;
     disk[n].step = FIRST_STEP; disk[n].rows = 0; disk[n].value = 0; disk[n].promised = 0; disk[n].accepted = 0;
     disk[n].ended = 0; disk[n].standing = as
 }
 
 inline claim(n) {
     change_map(members[latest], BIT(n));
+    absent[latest] = absent[latest] & ~BIT(n);
+    absent_since[latest] = (absent[latest] -> absent_since[latest - 1] : 0);
     adopt(n, latest);
     process[n].unclaimed = 0
 }
@@ -698,7 +735,19 @@ inline restart(n) {
 #else
 #define IS_TRIED(n) (latest > 0 || n < 2)
 #endif
+#ifdef STAYS_AWAY
+#define IS_READY(n) (IS_AWAY(n) || absent[latest] != 0 && disk[n].mark >= absent_since[latest])
+#define MAY_RESTART(n) (restarts < RESTARTS && !IS_AWAY(n) && IS_READY(0) && IS_READY(1) && IS_READY(2))
+#elif defined(FENCED_FIRST) /* a smaller instance: the last slots are fenced before any restart */
+#define MAY_RESTART(n) (restarts < RESTARTS && n < spare && absences == ABSENCES)
+#else
 #define MAY_RESTART(n) (restarts < RESTARTS && n < spare && IS_TRIED(n))
+#endif
+#ifdef FENCED_FIRST
+#define MAY_BE_FENCED(n) (n == SLOTS - 1 - absences)
+#else
+#define MAY_BE_FENCED(n) (n < spare && IS_TRIED(n) && !HAS(absent[latest], n))
+#endif
 #define MAY_GO_BAD(n) (MAY_RESTART(n) && COUNT(bad_disks | BIT(n)) <= BAD_DISKS)
 
 inline settle(n) {
@@ -829,7 +878,18 @@ end:
         process[n].voting = 1; disk[n].standing = CURRENT; forget_donors(n);
         bad_disks = bad_disks & ~BIT(n) }
 
-    /* The supervisor vouches for the log; the power failed; the disk is wiped; it is an old copy. */
+    /* It is fenced, dead or alive; it lifts its fence; it notes on its disk that it has left the epochs before one. */
+    :: d_step { absences < ABSENCES && MAY_BE_FENCED(n) ->
+        absences++; change_map(members[latest], BIT(n));
+        absent[latest] = absent[latest] | BIT(n); absent_since[latest] = latest }
+    :: d_step { HAS(absent[latest], n) && !process[n].unclaimed && !IS_AWAY(n) -> claim(n); process[n].saw_move = 0 }
+#ifdef BUG_MARK_BEFORE_RECOVERY
+    :: d_step { ABSENT(n) != 0 && disk[n].mark < absent_since[process[n].view] -> disk[n].mark = process[n].view }
+#else
+    :: d_step { IS_VOTER(n) && ABSENT(n) != 0 && !IS_MARKED(n, n) -> disk[n].mark = process[n].view }
+#endif
+
+    /* The supervisor or the witness vouches for the log; the power failed; the disk is wiped; it is an old copy. */
 #ifdef BUG_VOUCH_BEFORE_RECOVERY
     :: d_step { MAY_RESTART(n) -> disk[n].standing = CURRENT; restart(n) }
 #else
@@ -848,11 +908,11 @@ end:
 #ifdef OLD_COPIES
     :: d_step { MAY_RESTART(n) && copy_of == NOBODY && disk[n].standing != INCOMPLETE ->
         copy_of = n; copy.step = disk[n].step; copy.rows = disk[n].rows; copy.value = disk[n].value;
-        copy.promised = disk[n].promised; copy.accepted = disk[n].accepted }
+        copy.promised = disk[n].promised; copy.accepted = disk[n].accepted; copy.mark = disk[n].mark }
     :: d_step { MAY_GO_BAD(n) && copy_of == n ->
         bad_disks = bad_disks | BIT(n); disk[n].step = copy.step; disk[n].rows = copy.rows; disk[n].value = copy.value;
         disk[n].promised = copy.promised; disk[n].accepted = copy.accepted; disk[n].standing = MAYBE_STALE;
-        restart(n) }
+        disk[n].mark = copy.mark; restart(n) }
 #endif
 
     /* It is moved out, dropped, or made the first replica. */
@@ -893,7 +953,7 @@ end:
     od
 }
 
-#define WAITS(n) (HOLDS(n) && !process[(n) % NODES].voting)
+#define WAITS(n) (HOLDS(n) && !process[(n) % NODES].voting && !IS_AWAY(n))
 #define HAS_WHOLE_LEAVER(n) (disk[n].remembers && disk[leaver[n] % NODES].standing != INCOMPLETE)
 #define HAS_STAND_IN(n) (HAS_WHOLE_LEAVER(n) || disk[n].remembers && HAS_WHOLE_LEAVER(leaver[n] % NODES))
 #define IS_BLANK(n) ((HOLDS(n) || HAS(unsettled, n)) && disk[(n) % NODES].standing == INCOMPLETE && !HAS_STAND_IN((n) % NODES))

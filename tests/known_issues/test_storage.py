@@ -6,7 +6,7 @@ import pytest
 
 from clippool.node.backup import copying
 from tests.node.test_backup_late import back_up, operator_of
-from tests.reducer.staging import report, restart, run, submit
+from tests.reducer.staging import run
 from tests.reducer.test_late_gaps import healthy
 from tests.reducer.test_late_proofs import lose, store_repeats
 from tests.reducer.test_late_reports import NODES, close_with_shard_0, send
@@ -14,19 +14,6 @@ from tests.reducer.test_late_reports import NODES, close_with_shard_0, send
 
 def known(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-@pytest.mark.slow
-@known("a restarted node cannot tell its disk from an old copy, so it waits for the one that is down")
-def test_jobs_go_on_when_a_node_restarts_while_another_is_down():
-    async def scenario(world):
-        await submit(world, "open")
-        world.shut_down(world.machines["n2"])
-        restart(world, "n0")
-        await asyncio.sleep(10)
-        assert await report(world, "open", 0) == []
-
-    run(scenario)
 
 
 @known("until the chain is rewritten, a lost repeat looks like a report that the backup lacks")

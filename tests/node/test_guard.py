@@ -4,9 +4,20 @@ import itertools
 import random
 
 import pytest
+from msgspec.structs import replace
 
 from clippool.model.cluster import Node
-from clippool.node.guard import MemberReport, Roster, Start, Wait, decide, has_spare_voter, is_in_the_way
+from clippool.node.etcd.seats import reseated
+from clippool.node.guard import (
+    MemberReport,
+    Roster,
+    Start,
+    Wait,
+    decide,
+    has_spare_voter,
+    is_in_the_way,
+    may_be_promoted,
+)
 
 BLANK = (0, 0)
 
@@ -143,3 +154,49 @@ def test_a_commit_vouches_for_all_running_voters_only_if_it_needs_each(size, bef
     polls = [reports(*[BLANK] * size, waiting=names) for names in (before, after)]
     assert has_spare_voter(roster(size).voters, *polls) == has_spare
     assert has_spare_voter(roster(5).voters, {"n0": polls[0]["n0"]})
+
+
+def changed(heard, **by_name):
+    return {name: replace(one, **by_name.get(name, {})) for name, one in heard.items()}
+
+
+def test_a_witness_counts_only_if_another_member_confirms_its_start():
+    heard = reports((2, 5), (2, 9), (2, 9), witnessed="n0")
+    del heard["n2"]
+    mine = {"starts": {"n0": 7}}
+    assert decide("n0", changed(heard, n0=mine, n1=mine)) is Start.CARRY_ON
+    for starts in None, {}, {"n0": 8}:
+        assert "n2 must answer" in decide("n0", changed(heard, n0=mine, n1={"starts": starts})).reason
+    assert "n2 must answer" in decide("n0", changed(heard, n0=mine | {"witnessed": False}, n1=mine)).reason
+
+
+def test_a_fenced_member_is_awaited_by_a_log_from_before_its_removal_and_again_once_it_is_a_learner():
+    fenced, nodes = roster(3, 4).followed_by(5, 6, roster(2).voters, []), ["n0", "n1", "n2"]
+    learning = fenced.followed_by(8, 8, fenced.voters, ["n2"])
+
+    def verdict(index, committed, known=fenced, nodes=nodes):
+        heard = changed(
+            reports((2, index), (2, 9), index=4), n0={"committed": committed}, n1={"roster": known}
+        )
+        return decide("n0", heard, None, nodes)
+
+    assert verdict(7, 6) is verdict(3, 3, nodes=nodes[:2]) is Start.RESUME
+    for waits in verdict(6, 6), verdict(7, 5), verdict(9, 9, learning):
+        assert "n2 must answer" in waits.reason
+    told = {"roster": learning, "starts": {}}
+    assert may_be_promoted("n2", changed(reports(BLANK, BLANK, index=4), n0=told, n1=told))
+    assert not may_be_promoted("n2", changed(reports(BLANK, BLANK, index=4), n0=told, n1={"starts": {}}))
+
+
+def test_a_seat_goes_only_to_a_running_spare_that_keeps_the_rule_on_zones():
+    nodes = [
+        Node(name=f"{zone}{at}", host="h", port=1, reducers=1, ledger=at == 0, zone=zone)
+        for zone in "abc"
+        for at in range(2)
+    ]
+
+    def members(running):
+        return [node.name for node in reseated(nodes, ["c0"], running) if node.ledger]
+
+    assert members(["a1", "b1", "c1"]) == ["a0", "b0", "c1"]
+    assert members(["a1", "b1"]) == ["a0", "b0", "c0"]

@@ -66,7 +66,7 @@ def test_a_bad_disk_rejoins_a_running_ledger(own, writer, fault):
 def test_a_bad_disk_and_a_lagging_member_wait_for_the_one_that_has_the_writes(own, writer, fault):
     holder, victim, lagging = by_rank(own)
     spoil = prepare(fault, own, victim)
-    own.kill(lagging)
+    own.power_off(lagging)
     writer.advance(100)
     own.kill(holder, victim)
     spoil()
@@ -166,7 +166,7 @@ def test_two_empty_disks_wait_for_an_operator(own, writer):
 def test_a_cold_start_without_a_machine_needs_an_operator_and_its_old_disk_never_votes(own, writer):
     *left, gone = by_rank(own)
     assert "needs no recovery" in cli("cluster", "recover", own.dir, code=1).stderr
-    own.kill(*own.names)
+    own.power_off(*own.names)
     own.start(*left)
     for name in left:
         eventually(lambda name=name: f"and {gone} must answer" in waiting(own, name))

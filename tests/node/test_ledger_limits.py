@@ -108,9 +108,9 @@ def test_raising_a_quota_that_was_passed_lets_writes_go_on(tmp_path):
 
 def partitioned_supervisors(sandbox, own, writer):
     holder, victim, lagging = by_rank(own)
-    own.kill(lagging)
+    own.power_off(lagging)
     writer.advance(100)
-    own.kill(holder, victim)
+    own.power_off(holder, victim)
     own.wipe(victim)
     sandbox.drop([holder], [victim, lagging])
     own.start(*NAMES)

@@ -143,7 +143,7 @@ def lose_n3_and_recover(cluster, harm_n2):
 
 def test_open_jobs_go_on_with_every_report_after_recovering_without_a_node(own):
     closed = start_jobs(own)
-    lose_n3_and_recover(own, own.kill)
+    lose_n3_and_recover(own, own.power_off)
     own.wait_healthy("n1", "n2")
     replace(own, "n3")
     finish_jobs(own, closed)
@@ -158,7 +158,7 @@ def test_recover_gives_up_a_dead_node_while_the_ledger_runs_and_is_safe_to_repea
     own.wait_healthy("n4")
     cli("cluster", "ledger", own.dir, "n1,n2,n4")
     own.wipe("n3")
-    own.kill("n2")
+    own.power_off("n2")
     own.start("n2")
     eventually(lambda: "recover DIR --without n3" in (own.trouble("n2") or ""))
     for _ in range(2):

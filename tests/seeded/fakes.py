@@ -11,6 +11,7 @@ from clippool.ledger.store import Stored
 from clippool.model.errors import Unavailable
 from clippool.protocol.messages import Checkpoint, Sent
 from clippool.reducer.tasks import resolve
+from clippool.storage.log_end import LogWitness
 from tests.seeded.archive import ArchiveDisk
 
 LEDGER_TIMEOUT_S = 1.0
@@ -124,9 +125,26 @@ class Disk:
     damaged: set = field(default_factory=set)  # segments with a bad block before a good one
     archive: ArchiveDisk = field(default_factory=ArchiveDisk)
 
+    @property
+    def end(self):
+        """The last segment, and how many blocks it has."""
+        return max(
+            ((number, len(blocks)) for number, blocks in self.segments.items() if blocks), default=(0, 0)
+        )
+
     def snapshot(self):
         segments = {number: list(blocks) for number, blocks in self.segments.items()}
         return Disk(segments, set(self.damaged), self.archive.copy())
+
+
+class OffDiskNote:
+    _note = b""
+
+    def read(self):
+        return self._note
+
+    def write(self, note):
+        self._note = note
 
 
 class Log:
@@ -138,6 +156,9 @@ class Log:
         self.oldest_segment = min(disk.segments, default=1)
         self.backlog_bytes = 0
         self.problem, self.knows_its_end = None, True
+        note = process.machine.witnesses.setdefault(process.name, OffDiskNote())
+        self._witness = LogWitness(note, process.machine.supervision_id)
+        self.witnessed_id = self._witness.witnessed_id(*disk.end)
         self._records, self._callbacks, self._in_flight = [], [], None
 
     def replay(self):
@@ -179,6 +200,7 @@ class Log:
         self._process.loop.call_later(self._process.write_s(), self._committed, block)
 
     def _committed(self, block):
+        self._witness.write(*self._disk.end)
         callbacks, self._in_flight = self._in_flight, None
         self.backlog_bytes -= sum(map(len, block))
         self._commit()

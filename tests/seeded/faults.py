@@ -21,10 +21,11 @@ KINDS = (
     *("crash", "power_loss", "blackout", "pause", "isolate", "cut_links", "no_ledger", "ledger_outage"),
     *("slow_disk", "full_disk", "clock_jump", "empty_disk", "old_disk", "corrupt_disk", "two_empty_disks"),
     *("gone_for_good", "given_up_too_soon", "drain", "add_node", "change_replicas"),
-    "replaced_while_running",
+    *("replaced_while_running", "restart", "long_absence"),
 )
 
-AMNESIA = ("crash", "power_loss", "blackout", "empty_disk", "old_disk", "corrupt_disk")
+AMNESIA = ("crash", "restart", "power_loss", "blackout", "empty_disk", "old_disk", "corrupt_disk")
+BESIDE_AN_ABSENCE = ("restart", "power_loss", "blackout", "empty_disk", *["old_disk"] * 4)
 MOVES = ("drain", "add_node", "change_replicas")
 MUTED = {
     "Fingerprints": 0.7,
@@ -36,7 +37,7 @@ MUTED = {
     "Map": 0.2,
 }
 HELD = {"Append": 0.1, "Accept": 0.2, "Prepare": 0.1, "Promise": 0.1, "ReadJob": 0.1, "Recover": 0.1}
-AIMS = (*["_draw_weather"] * 6, *["_aim_at_votes", "_aim_at_moves", "_aim_at_disks"] * 2)
+AIMS = (*["_draw_weather"] * 6, *["_aim_at_votes", "_aim_at_moves", "_aim_at_disks", "_aim_at_absences"] * 2)
 VOTES = "Ack", "Accepted", "Promise"
 
 
@@ -62,16 +63,17 @@ class Faults:
         while world.now < length_s:
             wait_s = min(random.expovariate(1 / gap_s), length_s)
             await asyncio.sleep(wait_s / 2)
-            disks = {
-                name: disk for machine in world.machines.values() for name, disk in machine.disks.items()
-            }
-            self._backups.append({name: disk.snapshot() for name, disk in disks.items()})
+            self._back_up()
             await asyncio.sleep(wait_s / 2)
             self._strike(random.choice(list(world.machines.values())))
         world.on_activity = lambda process, kind: None
         world.weather = Weather()
         while any(+machine.troubles for machine in world.machines.values()) or +world.cuts:
             await asyncio.sleep(WATCH_S)
+
+    def _back_up(self):
+        machines = self._world.machines.values()
+        self._backups.append({name: disk.snapshot() for one in machines for name, disk in one.disks.items()})
 
     def _draw_weather(self):
         world, random = self._world, self._random
@@ -108,6 +110,12 @@ class Faults:
         self._kinds, self._durations_s = [kind, kind, self._random.choice((kind, "power_loss"))], (0.01, 0.3)
         self._keep_gaps(held=())
 
+    def _aim_at_absences(self):
+        """Nodes restart, some on bad disks, just before and after another is fenced or lifts its fence."""
+        random = self._random
+        self._kinds, self._durations_s = ["long_absence", "long_absence", "restart"], (0.01, 0.3)
+        self._keep_gaps(held=random.choice(((), ("Append",), ("Recover",))))
+
     def _aim_at_moves(self):
         """Disks fail while slots change hands."""
         world, random = self._world, self._random
@@ -134,12 +142,12 @@ class Faults:
     def are_over(self):
         return all(task.done() for task in self._tasks)
 
-    def _strike(self, machine):
+    def _strike(self, machine, kinds=None):
         async def strike():
             if machine.name in self._world.machines:
                 await getattr(self, kind)(machine)
 
-        kind = self._random.choice(self._kinds)
+        kind = self._random.choice(kinds or self._kinds)
         if len(self._tasks) < MAX_FAULTS:
             self._tasks.append(self._world.spawn(strike()))
 
@@ -168,6 +176,34 @@ class Faults:
         """The supervisor lives on, and vouches for the log."""
         self._world.kill(self._random.choice(list(machine.disks)), is_noticed=True)
         await self._suffer("crash", [machine], "down")
+
+    async def restart(self, machine):
+        """The machine stays up, and its witness vouches for the log."""
+        self._world.stop(machine)
+        await self._suffer("restart", [machine], "down")
+
+    async def long_absence(self, machine):
+        """It is off, or cut off, until it may be fenced. Others restart meanwhile, and as it returns."""
+        world, random = self._world, self._random
+        if any(one.troubles["absent"] for one in world.machines.values()):
+            return
+        others = [one for one in world.machines.values() if one is not machine]
+        is_off = random.random() < 0.5
+        links = [link for one in others for link in ((one.name, machine.name), (machine.name, one.name))]
+        self._begin("long absence", machine.name)
+        if is_off:
+            world.shut_down(machine)
+        world.cuts.update(links)
+        with self._troubled([machine], "absent"), self._troubled([machine] * is_off, "down"):
+            await asyncio.sleep(world.tuning.replace_after_s * random.uniform(0.8, 1.2))
+            for _ in range(random.randint(1, 3)):
+                await asyncio.sleep(random.random())
+                if random.random() < 0.5:
+                    self._back_up()
+                await asyncio.sleep(random.random())
+                self._strike(random.choice(others), BESIDE_AN_ABSENCE)
+            await asyncio.sleep(random.choice((0, 1.5)))
+        world.cuts.subtract(links)
 
     async def power_loss(self, machine):
         self._world.shut_down(machine)
@@ -223,7 +259,7 @@ class Faults:
             return
         self._is_recovering, lost_at = True, self._world.now
         for machine in machines:
-            self._world.shut_down(machine)
+            self._random.choice((self._world.shut_down, self._world.stop))(machine)
             machine.is_spoiled = True
             machine.disks = {name: spoil(name, disk) for name, disk in machine.disks.items()}
         await self._suffer(kind, machines, "down")
@@ -266,6 +302,8 @@ class Faults:
         ):
             return
         world.superseded |= {process.name: world.processes.pop(process.name) for process in running}
+
+        machine.witnesses = {}
 
         def stop():
             for process in running:

@@ -16,6 +16,7 @@ from clippool.protocol.consensus.proposer import Proposer
 from clippool.protocol.consensus.replica import Replica
 from clippool.protocol.consensus.state import State
 from clippool.protocol.job.job import JobReplica
+from clippool.protocol.placement import recovery
 from clippool.protocol.placement.partitions import PARTITION_SHIFT, PARTITIONS
 from clippool.protocol.placement.recovery import Disk, DiskHistory, Readiness
 from clippool.protocol.register import NO_BALLOT, Proposal, Register
@@ -27,6 +28,7 @@ from clippool.reducer.listing import JobLister
 from clippool.reducer.quorum import Quorum
 from clippool.reducer.rejoin import Rejoin
 from clippool.scheduler.homes import fleet
+from clippool.storage.log_end import LogWitness
 from clippool.storage.repair import Repair
 from tests.seeded.fakes import Log
 
@@ -91,6 +93,16 @@ def trusts_an_old_disk(real, *args):
 @planted(rejoin, "judge", f"{LOSS}|{FORGOT}")
 def goes_on_with_two_disks_lost(real, *args):
     return Readiness.VOTE if real(*args) else Readiness.WAIT
+
+
+@planted(recovery, "_excused", f"{LOSS}|{FORGOT}")
+def trusts_a_fence_without_marks(real, partition_map, placement, disks, memories):
+    return set(recovery.fences_in(partition_map, placement))
+
+
+@planted(LogWitness, "witnessed_id", f"{LOSS}|{FORGOT}")
+def trusts_any_disk_until_a_reboot(real, witness, segment, at):
+    return next(filter(None, (real(witness, one, math.inf) for one in range(segment, segment + 1000))), None)
 
 
 @planted(driver, "take_frames", LOSS)

@@ -12,6 +12,8 @@ pytestmark = pytest.mark.slow
 MAX_SEEDS_TO_FIND = 300
 QUICKEST_WITH = {
     "trusts_an_old_disk": "_aim_at_disks",
+    "trusts_any_disk_until_a_reboot": "_aim_at_disks",
+    "trusts_a_fence_without_marks": "_aim_at_absences",
     "goes_on_with_two_disks_lost": "_aim_at_disks",
     "counts_votes_across_epochs": "_aim_at_votes",
     "answers_before_the_disk": "_aim_at_votes",

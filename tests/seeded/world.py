@@ -40,6 +40,7 @@ class Machine:
         self.disks = {f"{name}/{index}": fakes.Disk() for index in range(reducers)}
         self.troubles = Counter()  # the faults of each kind that are in force; they may overlap
         self.supervision_id = None  # None while its supervisor is not running
+        self.witnesses = {}  # by reducer, until it loses power
         self.skew_s = 0.0
         self.has_rot = False
         self.is_spoiled = False  # from a fault of its disks until the cluster is well again
@@ -192,10 +193,16 @@ class World:
         if (process := self.processes.get(name)) and process.network.on_lost:
             process.loop.call_later(self.weather.delay_s(self.random, usual_s), process.network.on_lost, lost)
 
-    def shut_down(self, machine):
+    def stop(self, machine):
+        """Its supervisor is killed with its reducers, and the machine stays up."""
         is_noticed, machine.supervision_id = self.random.random() < 0.5, None
-        for name, disk in machine.disks.items():
+        for name in machine.disks:
             self.kill(name, is_noticed)
+
+    def shut_down(self, machine):
+        self.stop(machine)
+        machine.witnesses = {}
+        for disk in machine.disks.values():
             disk.archive.lose_power()
 
     def change_nodes(self, nodes):

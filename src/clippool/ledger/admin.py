@@ -29,6 +29,10 @@ class MemberInfo(NamedTuple):
     node: Node
     learner: bool
 
+    @property
+    def has_started(self) -> bool:
+        return self.node.name != f"{self.id:x}"
+
 
 class Leader(NamedTuple):
     member: Member
@@ -142,9 +146,23 @@ class LedgerAdmin(EtcdStore):
         await self.read([])
         return int((await self.leader()).status.header.revision)
 
+    async def stored_membership(self, *, fresh: bool) -> tuple[Membership, int] | None:
+        """As `read_membership`. Spares may have taken the seats of all the members known here but one."""
+        try:
+            return await read_membership(self, fresh=fresh)
+        except Unavailable:
+            lists = await asyncio.gather(*map(members_known_to, self.members), return_exceptions=True)
+            listed = [info.node for infos in lists if isinstance(infos, list) for info in infos]
+            if {node.address(node.ledger_client_port) for node in listed} <= {
+                one.address for one in self.members
+            }:
+                raise
+        self.set_nodes(listed)
+        return await read_membership(self, fresh=fresh)
+
     async def membership(self, default: list[Node]) -> tuple[Membership, int]:
         """The membership and the revision of its last change; `default` and 0 if none is stored."""
-        return await read_membership(self, fresh=True) or (Membership(nodes=default), 0)
+        return await self.stored_membership(fresh=True) or (Membership(nodes=default), 0)
 
     async def change_membership(
         self, default: list[Node], change: Callable[[Membership], Membership], puts: Mapping[bytes, bytes]

@@ -57,6 +57,7 @@ class DataFolder:
         self.lock_fd = _lock(self.path)
         self._written: str | None = ""
         self._logged = ("", 0.0)
+        self._has_data = False
         roster = Roster(int(config.settings.founded), [node for node in config.nodes if node.ledger])
         self.known = Known(cluster_id=config.settings.id, nodes=config.nodes, roster=roster)
         if not (saved := _read_known(self.path / "known.json")):
@@ -73,6 +74,12 @@ class DataFolder:
     def reducer(self, index: int) -> Path:
         return self.path / f"reducer-{index}"
 
+    def has_data(self) -> bool:
+        """Whether a reducer has logged anything here, which it does only once it has reached a ledger."""
+        with contextlib.suppress(OSError):
+            self._has_data = self._has_data or any(self.path.glob("reducer-*/wal/*.log"))
+        return self._has_data
+
     def free_bytes(self) -> int:
         return shutil.disk_usage(self.path).free
 
@@ -87,7 +94,7 @@ class DataFolder:
         known = self.known.roster
         if roster.index > known.index:
             self.known = msgspec.structs.replace(self.known, roster=roster)
-            if roster.voters != known.voters or known.index <= 1:
+            if msgspec.structs.replace(roster, index=known.index) != known or known.index <= 1:
                 self.remember()
 
     def set_waiting(self, reason: str | None) -> None:

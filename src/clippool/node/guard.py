@@ -9,7 +9,13 @@ only in one of these ways:
 - Resume. Every voter has said how far its log goes. Some good disk has each committed entry, so the furthest
   log has them all, and a member that holds it votes only for another that does. Such holders may start.
   Others may start while they number less than a quorum, so that every quorum includes a holder.
-- Found. Every founder has answered, and none has ever seen a leader.
+- Carry on. Its witness shows that it has forgotten nothing, and another member confirms that it has not
+  started anywhere else since. This is as if it had only been paused.
+- Found. Every node has answered, no founder has ever seen a leader, and no node has any data.
+
+A member that was removed is *fenced*, and need not answer a member whose log goes past its removal. An older
+log still takes it for a voter, and the two could form a quorum of their own. A learner must answer, since it
+may have become a voter unnoticed. `proofs/ledger.pml` models these rules.
 
 A supervisor reports `claimed` from before it gathers the reports that it acts on until its etcd has ended.
 Of two that race, at least one therefore counts the other as running. Nothing here outlives a supervisor.
@@ -24,6 +30,8 @@ import msgspec
 from clippool.model.cluster import Node
 
 FOUNDING_TERM = 1  # of the entries that a founder writes by itself; leaders have later ones
+# A confirmed write has passed two members' witnesses. Among more voters, a quorum could lack them both.
+MAX_WITNESSED_VOTERS = 3
 
 
 class Roster(msgspec.Struct, frozen=True):
@@ -31,6 +39,24 @@ class Roster(msgspec.Struct, frozen=True):
 
     index: int
     voters: list[Node]
+    joining: list[str] = []  # the learners that have started
+    fenced: dict[str, int] = {}  # former voters, each with an index that is at or after its removal
+
+    def followed_by(self, earliest: int, latest: int, voters: list[Node], joining: list[str]) -> "Roster":
+        """The roster once these members have been seen at some index from `earliest` to `latest`."""
+        members = {*joining, *(node.name for node in voters)}
+        former = self.fenced | {node.name: latest for node in self.voters}
+        return Roster(
+            earliest, voters, joining, {name: at for name, at in former.items() if name not in members}
+        )
+
+
+class Announcement(msgspec.Struct, frozen=True):
+    """A member is about to start, on a disk that no witness vouches for."""
+
+    name: str
+    start: int  # a random id
+    resumes: bool  # so no quorum is known to hold what it may have forgotten
 
 
 class MemberReport(msgspec.Struct, frozen=True, kw_only=True):
@@ -43,6 +69,10 @@ class MemberReport(msgspec.Struct, frozen=True, kw_only=True):
     damaged: bool = False
     failing: bool = False  # its etcd keeps ending before it serves
     waiting: bool = False  # it is stopped, and is asking whether it may start
+    committed: int = 0  # the last index that its log gives as committed
+    witnessed: bool = False  # its log still ends where its witness last saw it end
+    starts: dict[str, int] | None = None  # each member's latest, as it has heard. None before release 0.10
+    has_data: bool = False  # a reducer of its node has run, so there has been a ledger
 
     @property
     def sound(self) -> bool:
@@ -52,6 +82,7 @@ class MemberReport(msgspec.Struct, frozen=True, kw_only=True):
 class Start(Enum):
     JOIN = "join"
     RESUME = "resume"
+    CARRY_ON = "carry on"
     FOUND = "found"
 
 
@@ -64,23 +95,74 @@ def newest_roster(reports: Mapping[str, MemberReport]) -> Roster:
 
 
 def decide(
-    me: str, reports: Mapping[str, MemberReport], forced_without: Collection[str] | None = None
+    me: str,
+    reports: Mapping[str, MemberReport],
+    forced_without: Collection[str] | None = None,
+    nodes: Collection[str] = (),
 ) -> Start | Wait:
     """Whether this member may start. `reports` includes its own. `forced_without` is the nodes that an
-    operator has said to go on without."""
-    if any(report.led for name, report in reports.items() if name != me):
-        return Start.JOIN
-    roster = newest_roster(reports)
+    operator has said to go on without, and `nodes` is all those of the cluster."""
+    roster, is_forced = newest_roster(reports), forced_without is not None
     voters = [node.name for node in roster.voters]
-    if me not in voters:
+    quorum = len(voters) // 2 + 1
+    led = sum(report.led for name, report in reports.items() if name != me)
+    if led < quorum and _is_witnessed(me, reports, voters):
+        return Start.CARRY_ON
+    if led and me in voters and len(voters) == quorum:
+        return Wait("the ledger's other member has yet to notice that it has no quorum")
+    if led:
+        return Start.JOIN
+    if me not in (*voters, *roster.joining):
         return Wait("the ledger has no leader to take this member in")
-    if silent := [name for name in voters if name not in reports and name not in (forced_without or ())]:
+    may_vote = [*roster.joining, *unfenced_by(reports[me], roster, nodes)]
+    excused = {*reports, *(forced_without or ())}
+    if silent := {*voters, *may_vote} - excused:
         return Wait(f"the ledger has no quorum, and {_names(silent)} must answer before it can safely start")
     present = {name: reports[name] for name in voters if name in reports}
-    unborn = all(report.position[0] <= FOUNDING_TERM and not report.damaged for report in present.values())
-    if unborn and roster.index == 0 and len(present) == len(voters):
-        return _found(me, present, roster)
-    return _resume(me, present, len(voters) // 2 + 1, forced=forced_without is not None)
+    if is_unborn(reports) and roster.index <= is_forced:
+        return _found(me, reports, roster, set(nodes) - excused, is_forced)
+    present |= {name: reports[name] for name in may_vote if name in reports and reports[name].sound}
+    if me not in voters and (
+        me not in present or any(one.position > present[me].position for one in present.values())
+    ):
+        return Wait("the ledger has no leader to take this member in")
+    return _resume(me, present, quorum, is_forced)
+
+
+def _is_witnessed(me: str, reports: Mapping[str, MemberReport], voters: list[str]) -> bool:
+    heard = {name: (reports[name].starts or {}).get(me) for name in voters if name in reports}
+    start = heard.pop(me, None)
+    return bool(
+        reports[me].witnessed and start and start in heard.values() and len(voters) <= MAX_WITNESSED_VOTERS
+    )
+
+
+def unfenced_by(log: MemberReport, roster: Roster, nodes: Collection[str]) -> list[str]:
+    """The fenced nodes that a member with this log may still take for voters."""
+    return [
+        name
+        for name, index in roster.fenced.items()
+        if name in nodes and (log.committed < index or log.position[1] <= index)
+    ]
+
+
+def is_unborn(reports: Mapping[str, MemberReport]) -> bool:
+    """Whether every voter has answered, and none shows any sign that the ledger has had a leader."""
+    voters = [reports.get(node.name) for node in newest_roster(reports).voters]
+    return all(one and one.position[0] <= FOUNDING_TERM and not (one.damaged or one.led) for one in voters)
+
+
+def is_announced(me: str, reports: Mapping[str, MemberReport]) -> bool:
+    """Whether each member that could later confirm an earlier start of this one has answered."""
+    voters = [node.name for node in newest_roster(reports).voters]
+    return me not in voters or len(voters) > MAX_WITNESSED_VOTERS or reports.keys() >= set(voters)
+
+
+def may_be_promoted(me: str, reports: Mapping[str, MemberReport]) -> bool:
+    """Whether a quorum knows of this learner, and so would wait for it. Releases before 0.10 cannot say."""
+    voters = newest_roster(reports).voters
+    heard = [reports[node.name] for node in voters if node.name in reports]
+    return sum(me in one.roster.joining or one.starts is None for one in heard) > len(voters) // 2
 
 
 def has_spare_voter(voters: list[Node], *polls: Mapping[str, MemberReport]) -> bool:
@@ -90,19 +172,30 @@ def has_spare_voter(voters: list[Node], *polls: Mapping[str, MemberReport]) -> b
     return len(voters) - stopped > len(voters) // 2 + 1
 
 
-def is_in_the_way(me: str, reports: Mapping[str, MemberReport]) -> bool:
+def is_in_the_way(me: str, reports: Mapping[str, MemberReport], nodes: Collection[str] = ()) -> bool:
     """Whether there is no leader, and a waiting member could resume if this running one were stopped too."""
     waiting = [name for name, report in reports.items() if report.waiting and not report.failing]
     without = {**reports, me: msgspec.structs.replace(reports[me], claimed=False)}
     return not any(report.led for report in reports.values()) and any(
-        isinstance(decide(name, reports), Wait) and decide(name, without) is Start.RESUME for name in waiting
+        isinstance(decide(name, reports, None, nodes), Wait)
+        and decide(name, without, None, nodes) is Start.RESUME
+        for name in waiting
     )
 
 
-def _found(me: str, founders: Mapping[str, MemberReport], roster: Roster) -> Start | Wait:
-    """A new etcd first calls its peers, lowest address first, and waits a second for one that is starting."""
+def _found(
+    me: str, reports: Mapping[str, MemberReport], roster: Roster, silent: Collection[str], forced: bool
+) -> Start | Wait:
+    if not forced and (used := [name for name, report in reports.items() if report.has_data]):
+        return Wait(
+            f"the ledger's log is lost on every member, though there are jobs' data on {_names(used)}: "
+            "bring back a member's disk, or see `clippool cluster recover`"
+        )
+    if silent:
+        return Wait(f"founding the ledger: {_names(silent)} must first answer that it has no data")
+    # A new etcd first calls its peers, lowest address first, and waits a second for one that is starting.
     first = min(roster.voters, key=lambda node: node.address(node.ledger_peer_port)).name
-    if me == first or founders[first].sound:
+    if me == first or reports[first].sound:
         return Start.FOUND
     return Wait(f"founding the ledger: {first} goes first")
 

@@ -14,7 +14,7 @@ import msgspec
 
 from clippool.model.cluster import Node, Tls
 from clippool.model.errors import Unavailable
-from clippool.node.guard import MemberReport
+from clippool.node.guard import Announcement, MemberReport
 from clippool.server import supervised
 from clippool.wire import hosts
 from clippool.wire.frames import LENGTH, with_length
@@ -33,6 +33,8 @@ T = TypeVar("T")
 
 class Ask(msgspec.Struct, tag="ask"):
     """Answered with a `MemberReport`."""
+
+    announcement: Announcement | None = None
 
 
 class ForceStart(msgspec.Struct, tag="waive"):

@@ -23,6 +23,7 @@ from clippool.node import config
 from clippool.node.etcd import etcd_program
 from clippool.node.parent_death import CLIPPOOL, ending_with_parent
 from clippool.node.ports import LOOPBACK, reserve_block_of, reserve_free_block
+from clippool.storage.off_disk import forget_notes
 
 HEALTHY_TIMEOUT_S = 60
 STOP_TIMEOUT_S = 15
@@ -54,6 +55,7 @@ class LocalCluster:
         self.dir = Path(dir).resolve()
         self._prefix = prefix
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
+        self._data_dirs: set[Path] = set()  # of every node that was started
         self._reservation: socket.socket | None = None
         if config.exists(self.dir):
             self._reservation = reserve_block_of(self.config.nodes[0].port)
@@ -90,6 +92,8 @@ class LocalCluster:
 
     def close(self) -> None:
         self.kill(*self._processes)
+        for data_dir in self._data_dirs:
+            forget_notes(data_dir)
         if self._reservation:
             self._reservation.close()
 
@@ -135,6 +139,7 @@ class LocalCluster:
         for name in names:
             if self.is_running(name):
                 continue
+            self._data_dirs.add(self.data_dir(name))
             command = [*self._prefix(name), *CLIPPOOL, "node", str(self.dir), "--name", name]
             with open(self.log_path(name), "ab") as log:
                 self._processes[name] = subprocess.Popen(
@@ -156,6 +161,12 @@ class LocalCluster:
                 time.sleep(POLL_EVERY_S / 4)
             if process := self._processes.pop(name, None):
                 process.wait()
+
+    def power_off(self, *names: str) -> None:
+        """A kill after which the nodes' witnesses are gone, as after a reboot."""
+        self.kill(*names)
+        for name in names:
+            forget_notes(self.data_dir(name))
 
     def stop(self, *names: str) -> None:
         """A clean shutdown."""

@@ -12,7 +12,6 @@ from functools import partial
 import msgspec
 
 from clippool.ledger import admin
-from clippool.ledger.membership import read_membership
 from clippool.model.cluster import Node
 from clippool.model.errors import Conflict, Unavailable
 from clippool.node import link
@@ -88,6 +87,8 @@ async def _answer(reducers: list[ReducerProcess], member: LedgerProcess, request
         return msgspec.Raw(await reducers[request.reducer].call(request))
     if isinstance(request, link.ForceStart):
         member.force_start(request.gone)
+    elif request.announcement:
+        member.witness.hear(request.announcement)
     return await member.report()
 
 
@@ -104,9 +105,9 @@ async def _follow(config: Config, node: Node, folder: DataFolder, member: Ledger
                 if (index := member.applied_index) is None or index != read_at_index:
                     break
             with contextlib.suppress(Unavailable):
-                stored, read_at_index = await read_membership(ledger, fresh=False), index
+                stored, read_at_index = await ledger.stored_membership(fresh=False), index
                 if stored and node.successor_among(stored[0].nodes):
-                    stored = await read_membership(ledger, fresh=True)
+                    stored = await ledger.stored_membership(fresh=True)
                 if stored and (successor := node.successor_among(stored[0].nodes)):
                     return successor
                 if stored and stored[0].nodes != folder.known.nodes:

@@ -382,6 +382,7 @@ class Donation(Message, tag=25):
     remembers_from: int | None = None
     rulings: list[Ruling] = []  # with the first page. A ban may rest on the donor's slot knowing it
     late_gaps: LateGaps | None = None  # with `voted_since`. None from a release before 0.7
+    marks: list[int] = []  # with `voted_since`. Empty from a release before 0.10
 
 
 # The cluster

@@ -75,6 +75,7 @@ class Log(Protocol):
     oldest_segment: int
     backlog_bytes: int
     knows_its_end: bool  # if not, the last records that earlier runs confirmed may be gone unnoticed
+    witnessed_id: str | None  # the last run's `supervision_id`, if a witness shows that nothing of it is gone
 
     @property
     def problem(self) -> str | None:

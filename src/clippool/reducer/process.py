@@ -27,6 +27,7 @@ from clippool.protocol.placement.slowness import Slowness
 from clippool.protocol.reports.values import Entry, Reports
 from clippool.protocol.sync.replay import replay
 from clippool.protocol.timing import RETRY_S, SLOW_TICK_S, TICK_S
+from clippool.reducer.absences import Absences
 from clippool.reducer.answers import Answers
 from clippool.reducer.archiver import Archiver
 from clippool.reducer.catchup import CatchUp
@@ -109,6 +110,7 @@ class Reducer:
             driver, history, supervision_id, archiver, catch_up, maps, peers, ports, tasks, self._on_recovered
         )
         self._mover = Mover(driver, history, archiver, catch_up, maps, peers, ports, tuning)
+        self._absences = Absences(self.replica, history, archiver, maps, peers, ports.clock, tuning)
         self._meter, self._ticks = Meter(state, ports), 0
         self._slowness = Slowness()
         self._heartbeat = Heartbeat(waiting_for="its own start")
@@ -118,6 +120,8 @@ class Reducer:
         self._said_waiting: str | None = None
         self.status = Status(self.replica, archiver, self._rejoin, catch_up, maps, peers, ports.log)
         self._judge_disk(is_log_whole, misfits)
+        if ports.log.witnessed_id:
+            history.vouch(ports.log.witnessed_id, supervision_id)
         maps.on_map.append(self._on_map)
 
     def _judge_disk(self, is_log_whole: bool, misfits: set[int]) -> None:
@@ -181,6 +185,8 @@ class Reducer:
         self._catch_up.start()
         tasks.every(SLOW_TICK_S / 2, self._mover.replan)
         tasks.every(SLOW_TICK_S / 2, self._mover.move)
+        tasks.every(SLOW_TICK_S / 2, self._absences.review)
+        tasks.every(SLOW_TICK_S / 2, self._absences.mark)
         tasks.every(SLOW_TICK_S / 2, self._time_arrivals)
         tasks.every(WATCH_AGAIN_S, self._compare)
         tasks.every(UPKEEP_S, self._upkeep)

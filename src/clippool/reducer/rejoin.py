@@ -16,6 +16,7 @@ from clippool.protocol.placement.recovery import (
     Memory,
     Readiness,
     donors,
+    fences_in,
     judge,
     missing_donors,
 )
@@ -103,6 +104,9 @@ class Rejoin:
             disk(partition, since[partition_map.index[partition]], supervision_id) for partition in partitions
         ]
 
+    def _marks(self, partitions: list[int]) -> list[int]:
+        return [self._history.marks.get(partition, 0) for partition in partitions]
+
     async def _on_recover(self, _sender: str, recover: Recover) -> Donation | None:
         """Answer only with the requester's map or a later one, so that this replica has left the old
         epoch."""
@@ -113,6 +117,7 @@ class Rejoin:
         donation = Donation(replica.map.version, run_id, self._disks(recover.partitions), [], [])
         if recover.after is None:
             donation.voted_since = list(map(self._history.voted_since, recover.partitions))
+            donation.marks = self._marks(recover.partitions)
             donation.remembers_from = self._history.remembers_from
             donation.late_gaps = self._ports.archive.late_gaps(recover.partitions)
         else:
@@ -157,15 +162,16 @@ class Rejoin:
         starts = [remembers_from, *(one.remembers_from for one in tellers.values())]
 
         @cache
-        def verdict(disks: tuple[Disk, ...], votes: tuple[int, ...]) -> Readiness:
+        def verdict(disks: tuple[Disk, ...], votes: tuple[int, ...], marks: tuple[int, ...]) -> Readiness:
             copied = dict(zip(given, disks[1:], strict=True))
-            memories = dict(zip([name, *tellers], map(Memory, votes, starts), strict=True))
+            memories = dict(zip([name, *tellers], map(Memory, votes, starts, marks), strict=True))
             return judge(self._replica.map, placement, name, disks[0], copied, remembers_from, memories)
 
         disks = zip(self._disks(partitions), *(one.disks for one in given.values()), strict=True)
         own_votes = map(self._history.voted_since, partitions)
         votes = zip(own_votes, *(one.voted_since for one in tellers.values()), strict=True)
-        return list(map(verdict, disks, votes))
+        given_marks = (one.marks or [0] * len(partitions) for one in tellers.values())
+        return list(map(verdict, disks, votes, zip(self._marks(partitions), *given_marks, strict=True)))
 
     async def _recover(self, placement: Placement, partitions: list[int]) -> None:
         replica = self._replica
@@ -317,6 +323,8 @@ class Rejoin:
         self._history.whole |= dict.fromkeys(
             partitions, (placement.kept_since(replica.name) or 0, self._supervision_id)
         )
+        if fences_in(replica.map, placement):
+            self._history.marks |= dict.fromkeys(partitions, replica.map.version)
         await self._archiver.checkpoint()
         if stands():
             for job in self._state.jobs.values():
@@ -329,6 +337,8 @@ class Rejoin:
     def _reason(self, placement: Placement, verdict: Readiness, probed: Mapping[str, Donation]) -> str:
         if verdict == Readiness.ASK_OPERATOR:
             return operator_needed_for(placement)
+        if self._replica.map.run_of(self._replica.name).is_fenced:
+            return "the other nodes, which have fenced it for its silence"
         copied = {name: answer.disks[0] for name, answer in probed.items()}
         absent = missing_donors(self._replica.map, placement, self._replica.name, copied) or ["its peers"]
         reason = f"{' and '.join(absent)} to send the reports of its open jobs"

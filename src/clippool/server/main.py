@@ -59,7 +59,8 @@ from clippool.server.reading import JobReader
 from clippool.server.routing import Router
 from clippool.storage.archive import DiskArchive
 from clippool.storage.log import FileLog
-from clippool.storage.log_end import LogEnd
+from clippool.storage.log_end import LogEnd, LogWitness
+from clippool.storage.off_disk import OffDiskNote
 from clippool.wire.sockets import is_network_error, probe_when_idle, tls_context
 
 TRUST_LEDGER_S = 0.9
@@ -129,7 +130,8 @@ async def _serve(settings: ReducerSettings) -> None:
     loop.set_exception_handler(_on_loop_error)
     node = next(node for node in settings.nodes if node.name == settings.node)
     wal = Path(settings.data_dir, "wal")
-    log = FileLog(wal, lambda error: _die(EXIT_LOG_UNTRUSTED, "the log failed", error), LogEnd(wal))
+    witness = LogWitness(OffDiskNote(wal.parent.parent, wal.parent.name), settings.supervision_id)
+    log = FileLog(wal, lambda error: _die(EXIT_LOG_UNTRUSTED, "the log failed", error), LogEnd(wal, witness))
     archive = DiskArchive(Path(settings.data_dir, "archive"), lambda: _die(1, "the archive is damaged", None))
     store = EtcdStore(settings.nodes, settings.ledger_tls, settings.node, TRUST_LEDGER_S)
     network = TcpNetwork(name, settings.secret, settings.tls)

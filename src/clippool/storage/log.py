@@ -64,7 +64,7 @@ class FileLog:
     def __init__(
         self, folder: Path, on_failure: Callable[[OSError], None], end: LogEnd | None = None
     ) -> None:
-        self._folder, self._on_failure = folder, on_failure
+        self._folder, self._on_failure, self._witness = folder, on_failure, end.witness if end else None
         paths, unlisted = _segments_in(folder)
         earlier = {int(path.stem): self._read(path) for path in paths}
         self.oldest_segment = max(found.oldest for found in [Contents(), *earlier.values()]) or min(
@@ -77,6 +77,9 @@ class FileLog:
         last = max(((number, found.end) for number, found in earlier.items() if found.end), default=(0, 0))
         self._intact = _is_intact(earlier, self.oldest_segment) and last >= (confirmed or last)
         self._intact &= not unlisted
+        self.witnessed_id = (
+            self._witness.witnessed_id(*last) if self._witness and self.knows_its_end else None
+        )
         self._payloads = [payload for found in earlier.values() for payload in found.payloads]
         self._format = max([2, *(found.format for found in earlier.values())])
         # After damage, a gap in the numbers keeps the log from looking whole until its old part is dropped.
@@ -179,6 +182,7 @@ class FileLog:
         writer = self._writer
         if self._unwritable:  # a failed sync may have dropped what was read, so start again once one works
             logger.error("the log in %s cannot be written: %s", self._folder, self._unwritable)
+            self._distrust()
             while self._tidy():
                 time.sleep(RETRY_FULL_DISK_S)
             self._on_failure(self._unwritable)
@@ -197,7 +201,12 @@ class FileLog:
                     self._loop.call_soon_threadsafe(self._committed, len(records))
                     del records  # or a large block would stay until the next
         except OSError as error:
+            self._distrust()
             self._on_failure(error)
+
+    def _distrust(self) -> None:
+        if self._witness:
+            self._witness.withdraw()
 
     def drop_before(self, segment: int) -> None:
         """Delete the earlier segments, once a durable block records that they are not needed."""

@@ -377,12 +377,16 @@ class Operator:
         """Force the ledger to start from the furthest log that is left."""
         voters = guard.newest_roster(reports).voters
         silent = [node for node in voters if node.name not in reports]
-        if {node.name for node in silent} != set(gone):
+        unheard = {node.name for node in (*self.config.nodes, *silent)}.difference(reports)
+        if not {node.name for node in silent} <= set(gone) <= unheard:
             names = ",".join(node.name for node in silent) or "none"
-            raise Invalid(f"--without must name exactly the ledger members that do not answer: {names}")
+            raise Invalid(
+                f"--without must name only nodes that do not answer, and all such ledger members: {names}"
+            )
         if len(silent) * 2 >= len(voters):
             raise Conflict("most ledger members must run, if need be on a new, empty disk at the old address")
-        if all(report.position[0] == 0 for report in reports.values()):
+        may_found = guard.newest_roster(reports).index <= 1 and any(one.has_data for one in reports.values())
+        if all(report.position[0] == 0 for report in reports.values()) and (silent or not may_found):
             raise Conflict("no node has any of the ledger's log: make a new cluster, and restore a backup")
         await self.link.reports([node for node in voters if node not in silent], ForceStart(gone))
         self.ledger.set_nodes(voters)

@@ -11,6 +11,7 @@ import os
 import shutil
 import ssl
 import tempfile
+from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
@@ -29,10 +30,15 @@ log = logging.getLogger(__name__)
 
 
 class LedgerGate:
-    """For one run of etcd, which must start in `folder`. `close` shuts the ports again."""
+    """For one run of etcd, which must start in `folder`. `close` shuts the ports again.
 
-    def __init__(self, node: Node, tls: Tls, names: PeerNames, data_dir: Path) -> None:
-        self._node, self._tls, self._names = node, tls, names
+    `before_telling` is called before anything that etcd says is passed on.
+    """
+
+    def __init__(
+        self, node: Node, tls: Tls, names: PeerNames, data_dir: Path, before_telling: Callable[[], None]
+    ) -> None:
+        self._node, self._tls, self._names, self._before_telling = node, tls, names, before_telling
         try:
             self.folder = Path(tempfile.mkdtemp(prefix="clippool-ledger-"))
         except OSError:  # as in a container whose only writable folder is the node's
@@ -93,7 +99,7 @@ class LedgerGate:
                 )
                 writers.append(to_etcd)
                 self._transports.update(one.transport for one in writers)
-                await asyncio.gather(_copy(reader, to_etcd), _copy(from_etcd, writer))
+                await asyncio.gather(_copy(reader, to_etcd), _copy(from_etcd, writer, self._before_telling))
         except (OSError, asyncio.CancelledError):
             pass
         finally:
@@ -103,8 +109,11 @@ class LedgerGate:
                     one.transport.abort()
 
 
-async def _copy(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+async def _copy(
+    reader: asyncio.StreamReader, writer: asyncio.StreamWriter, before: Callable[[], None] = lambda: None
+) -> None:
     with contextlib.suppress(OSError), contextlib.closing(writer):
         while (data := await reader.read(READ_BYTES)) and not writer.is_closing():
+            before()
             writer.write(data)
             await writer.drain()

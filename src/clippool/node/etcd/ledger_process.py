@@ -6,7 +6,7 @@ import logging
 import math
 import random
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from functools import partial
 from typing import Any, NamedTuple
 
@@ -15,6 +15,7 @@ from aetcd import rpc
 
 from clippool.ledger import admin
 from clippool.ledger.members import Member
+from clippool.ledger.partitions import read_map
 from clippool.model.cluster import Node
 from clippool.model.errors import Unavailable
 from clippool.node import guard
@@ -25,9 +26,11 @@ from clippool.node.etcd.disk_probe import DiskProbe
 from clippool.node.etcd.etcd_program import Etcd
 from clippool.node.etcd.etcd_versions import Version
 from clippool.node.etcd.ledger_gate import LedgerGate
+from clippool.node.etcd.seats import Seats
+from clippool.node.etcd.witness import MemberWitness
 from clippool.node.folder import DataFolder
-from clippool.node.guard import MemberReport, Roster, Start, Wait
-from clippool.node.link import Link
+from clippool.node.guard import Announcement, MemberReport, Start, Wait
+from clippool.node.link import Ask, Link
 from clippool.wire.peer_names import PeerNames
 
 log = logging.getLogger(__name__)
@@ -44,6 +47,8 @@ SETTLED_AFTER_S = 30
 GIVE_WAY_AFTER_ELECTIONS = 10  # time-outs with no lasting leader
 GIVE_WAY_FOR_S, MIN_PATIENCE_S = 2, 5.0
 FIRST_LOG_S = 8.0
+WITNESS_FORMAT = 8  # an earlier release would start a member without announcing it
+AWAIT_FORMAT_S = 5
 MIN_FREE_BYTES = 160 * 2**20  # etcd sets aside two log segments of 64 MB
 
 
@@ -58,7 +63,8 @@ class LedgerProcess:
         self._etcd = programs[0]
         self._tls = config.tls(node.name)
         self._link, self._names = Link(self._tls), PeerNames(self._tls, folder.possible_nodes)
-        self._claimed = self._is_waiting = False
+        self.witness = MemberWitness(node.name, folder.path, folder.ledger)
+        self._claimed = self._is_waiting = self._leads = False
         self._serving: Member | None = None
         self._committed_index = 0
         self.applied_index: int | None = None  # while its member answers, and has a leader
@@ -82,7 +88,9 @@ class LedgerProcess:
         if self._serving and not self._was_hung:
             status = await self._serving.status()
             if status is None or status.leader:
-                return MemberReport(roster=self._folder.known.roster, claimed=True, led=True)
+                return MemberReport(
+                    roster=self._folder.known.roster, claimed=True, led=True, starts=self.witness.starts
+                )
         own = await self._read_log()
         return MemberReport(
             roster=self._folder.known.roster,
@@ -94,6 +102,10 @@ class LedgerProcess:
             or self._is_unreadable
             or bool(own.unknown_type),
             waiting=self._is_waiting,
+            committed=own.committed,
+            witnessed=self._is_waiting and self.witness.vouches_for(own),
+            starts=self.witness.starts,
+            has_data=self._folder.has_data(),
         )
 
     def _stop_if_disk_hangs(self) -> None:
@@ -110,6 +122,7 @@ class LedgerProcess:
             launch = await self._wait_until_safe_to_start()
             while await self._run_etcd(launch):
                 await backoff.wait()
+            self.witness.withdraw()
             self._claimed = self._was_hung = False
             await asyncio.sleep(GIVE_WAY_FOR_S * self._gives_way)
             await backoff.wait()
@@ -143,12 +156,15 @@ class LedgerProcess:
             return Wait(f"the ledger member needs {MIN_FREE_BYTES >> 20} MiB free in {self._folder.path}")
         self._is_waiting = True
         await self._check_database()
+        self._claimed = self.witness.vouches_for(await self._read_log())  # then one poll is enough
         start = await self._decide()
         if self._is_unreadable and start is not Start.JOIN and len(known.roster.voters) > 1:
             return Wait("the ledger's database has an unreadable page, so the other members must start first")
-        if isinstance(start, Start):
-            self._claimed = True
-            start = start if start is Start.JOIN else await self._decide()
+        if start is Start.CARRY_ON and not self._claimed:
+            return Wait("the ledger's log has changed while it was read")
+        self._claimed = isinstance(start, Start)
+        if start in (Start.RESUME, Start.FOUND):
+            start = await self._decide(self.witness.announce(resumes=True))
         if unknown := start is not Start.JOIN and (await self._read_log()).unknown_type:
             return Wait(
                 f"the ledger's log has a record of type {unknown}, from a later etcd or from damage: "
@@ -161,6 +177,10 @@ class LedgerProcess:
         launch = await self._join() if start is Start.JOIN else Launch(self._folder.known.roster.voters)
         if not isinstance(launch, Launch):
             return launch
+        if start is Start.JOIN and not guard.is_announced(
+            self._node.name, await self._reports(self.witness.announce(resumes=False))
+        ):
+            return Wait("the ledger's other members must hear that this one starts")
         own = await self._read_log()
         if own.position == wal.NOTHING:
             self._folder.set_ledger_aside("its log has no readable entry")
@@ -189,21 +209,36 @@ class LedgerProcess:
         self._etcd = chosen
         return None
 
-    async def _reports(self) -> dict[str, MemberReport]:
-        me, known = self._node.name, self._folder.known
-        peers = {
-            node.name: node
-            for node in (*known.nodes, *known.roster.voters)
-            if node.ledger and node.name != me
-        }
-        reports = {me: await self.report()} | await self._link.reports(peers.values())
+    @property
+    def _nodes(self) -> list[str]:
+        return [node.name for node in self._folder.known.nodes]
+
+    async def _reports(self, announcement: Announcement | None = None) -> dict[str, MemberReport]:
+        """A machine that is off costs a time-out, so a fenced one is asked only if its answer is needed."""
+        me, own, known = self._node.name, await self.report(), self._folder.known
+        asked = {node.name for node in known.nodes if node.ledger}.difference(known.roster.fenced)
+        asked.update(known.roster.joining, guard.unfenced_by(own, known.roster, self._nodes) * (not own.led))
+        peers = {node.name: node for node in known.nodes if node.name in asked}
+        peers |= {node.name: node for node in known.roster.voters}
+        peers.pop(me, None)
+        reports = {me: own} | await self._link.reports(peers.values(), Ask(announcement))
+        if guard.is_unborn(reports):
+            reports |= await self._link.reports(node for node in known.nodes if node.name not in reports)
         self._folder.adopt(guard.newest_roster(reports))
+        for name, report in reports.items():
+            if report.led and (start := (report.starts or {}).get(name)):
+                self.witness.hear(Announcement(name, start, resumes=False))
         return reports
 
-    async def _decide(self) -> Start | Wait:
-        reports = await self._reports()
+    def _see_members(self, earliest: int, latest: int, infos: list[admin.MemberInfo]) -> None:
+        voters = [info.node for info in infos if not info.learner]
+        joining = [info.node.name for info in infos if info.learner and info.has_started]
+        self._folder.adopt(self._folder.known.roster.followed_by(earliest, latest, voters, joining))
+
+    async def _decide(self, announcement: Announcement | None = None) -> Start | Wait:
+        reports = await self._reports(announcement)
         gone, until = self._forced_without
-        return guard.decide(self._node.name, reports, gone if time.monotonic() < until else None)
+        return guard.decide(self._node.name, reports, gone if time.monotonic() < until else None, self._nodes)
 
     async def _join(self) -> Launch | Wait | None:
         others = [node for node in self._folder.known.roster.voters if node.name != self._node.name]
@@ -221,14 +256,15 @@ class LedgerProcess:
             await ledger.confirm(leader)
             infos = await admin.members_known_to(leader.member)
             voters = [info.node for info in infos if not info.learner]
-            self._folder.adopt(Roster(index, voters))
+            self._see_members(index, (await leader.member.call(rpc.StatusRequest())).raftIndex, infos)
             info, own = admin.member_of(self._node, infos), await self._read_log()
-            if info and not info.learner:
+            is_bad = own.damaged or self._has_rotted or self._failed_runs >= FAILING_AFTER_RUNS
+            is_bad = is_bad or self._is_unreadable or not info or own.member_id != info.id
+            if info and not info.learner and not self._may_follow_fenced(before, is_bad):
                 # A leader remembers how far this member's log went, and would commit entries that it lacks.
                 has_spare = guard.has_spare_voter(voters, before, await self._reports())
                 await (ledger.change_leader() if has_spare else ledger.end_term(leader))
-                is_bad = own.damaged or self._has_rotted or self._failed_runs >= FAILING_AFTER_RUNS
-                if is_bad or self._is_unreadable or own.member_id != info.id:
+                if is_bad:
                     self._folder.set_ledger_aside(
                         "they are damaged or outdated, and the others hold everything"
                     )
@@ -245,11 +281,27 @@ class LedgerProcess:
         mine = admin.member_of(self._node, infos)
         return Launch([self._node if info is mine else info.node for info in infos])
 
+    def _may_follow_fenced(self, reports: dict[str, MemberReport], starts_empty: bool) -> bool:
+        """Whether it could form a quorum with a fenced member that still runs. It then needs a new id."""
+        roster = self._folder.known.roster
+        own = MemberReport(roster=roster) if starts_empty else reports[self._node.name]
+        return any(
+            name not in reports or reports[name].claimed
+            for name in guard.unfenced_by(own, roster, self._nodes)
+        )
+
     async def _read_nodes(self, ledger: admin.LedgerAdmin) -> list[Node]:
         membership, revision = await ledger.membership(self._folder.known.nodes)
         if revision:
             self._folder.remember(nodes=membership.nodes)
         return membership.nodes
+
+    @contextlib.asynccontextmanager
+    async def _witnessed_to_its_end(self) -> AsyncIterator[None]:
+        try:
+            yield
+        finally:
+            self.witness.follow()
 
     async def _run_etcd(self, launch: Launch) -> bool:
         """Run etcd. True if its log can be trusted: we saw it killed, and its disk has not changed since."""
@@ -260,13 +312,19 @@ class LedgerProcess:
         command = etcd_program.command(self._etcd, self._config, self._node, self._folder.ledger, *launch)
         member, started_at = Member(self._node, self._tls), time.monotonic()
         env, lock_fd = etcd_program.environment(), self._folder.lock_fd
-        gate = LedgerGate(self._node, self._tls, self._names, self._folder.path)
-        async with running(
-            command, env, lock_fd, STOP_TIMEOUT_S, asyncio.subprocess.PIPE, cwd=gate.folder
-        ) as child:
+        gate = LedgerGate(self._node, self._tls, self._names, self._folder.path, self.witness.follow)
+        async with (
+            self._witnessed_to_its_end(),
+            running(command, env, lock_fd, STOP_TIMEOUT_S, asyncio.subprocess.PIPE, cwd=gate.folder) as child,
+        ):
             self._child = child
             stoppers = self._scrub, self._give_way, self._end_stuck_start
-            work = partial(self._watch, member), *(partial(one, child) for one in stoppers)
+            work: tuple[Callable[[], Awaitable[None]], ...] = (
+                partial(self._watch, member),
+                self._prepare_for_restarts,
+                self._keep_seats,
+                *(partial(one, child) for one in stoppers),
+            )
             tasks = [asyncio.create_task(_restart_on_error(task)) for task in work]
             tasks.append(asyncio.create_task(gate.serve()))
             try:
@@ -298,6 +356,7 @@ class LedgerProcess:
             status = await member.status()
             self.applied_index = status.raftAppliedIndex if status and status.leader else None
             if status:
+                self._leads = status.leader == status.header.member_id
                 self._serving, self._forced_without = member, ([], 0)
                 self._committed_index = status.raftIndex
                 if time.monotonic() - started_at > SETTLED_AFTER_S:
@@ -313,6 +372,27 @@ class LedgerProcess:
                         self._folder.set_waiting(None)
                         log.info("the ledger member is serving")
             await asyncio.sleep(WATCH_EVERY_S if caught_up else FIRST_POLL_S)
+
+    async def _keep_seats(self) -> None:
+        seats = Seats(self._folder, self._tls, self._config.settings.tuning)
+        await seats.keep(lambda: self.applied_index if self._leads else None)
+
+    async def _prepare_for_restarts(self) -> None:
+        """Commit an entry after each fence, so that the logs go past it, and before the witness begins."""
+        passed: dict[str, int] | None = None
+        while True:
+            await asyncio.sleep(WATCH_EVERY_S if self._serving else FIRST_POLL_S)
+            roster, withdrawals = self._folder.known.roster, self.witness.withdrawals
+            if self.applied_index is None or (self.witness.is_following and roster.fenced == passed):
+                continue
+            with contextlib.suppress(Unavailable, OSError):
+                async with admin.connect(roster.voters, self._tls) as ledger:
+                    partition_map, passed = await read_map(ledger, fresh=True), roster.fenced
+                if partition_map and partition_map.known_format < WITNESS_FORMAT:
+                    await asyncio.sleep(AWAIT_FORMAT_S)
+                elif partition_map and not self.witness.is_following:
+                    await self.witness.begin(withdrawals)
+                    await self._reports()  # which tell it of the others' starts
 
     async def _scrub(self, child: asyncio.subprocess.Process) -> None:
         """Stop this member if its data differs from the others'. It then rejoins with a copy of theirs."""
@@ -344,7 +424,7 @@ class LedgerProcess:
             troubled_at = now
             if now - troubled_since > patience_s:
                 reports = await self._reports()
-                self._gives_way = guard.is_in_the_way(self._node.name, reports)
+                self._gives_way = guard.is_in_the_way(self._node.name, reports, self._nodes)
                 if not any(report.waiting for report in reports.values()):
                     troubled_since, self._turns = now, 0
         self._turns += 1
@@ -365,11 +445,14 @@ class LedgerProcess:
     async def _maintain(self, member: Member, status: Any) -> None:
         own_id = status.header.member_id
         if status.isLearner:
+            if not guard.may_be_promoted(self._node.name, await self._reports()):
+                return
             async with admin.connect(self._folder.known.roster.voters, self._tls) as ledger:
                 await ledger.promote(own_id)
             return
         infos = await admin.members_known_to(member)
-        self._folder.adopt(Roster(status.raftAppliedIndex, [info.node for info in infos if not info.learner]))
+        later = await member.call(rpc.StatusRequest())  # the list may show a removal since the first status
+        self._see_members(status.raftAppliedIndex, later.raftIndex, infos)
         # etcd refuses writes from when it passes its quota until told otherwise, even if the quota is raised.
         if status.errors and status.dbSize < 0.9 * self._config.settings.tuning.ledger_quota_bytes:
             disarm = rpc.AlarmRequest(action=rpc.AlarmRequest.DEACTIVATE, memberID=own_id, alarm=rpc.NOSPACE)

@@ -35,6 +35,17 @@ class Log(NamedTuple):
     bad_tail: tuple[Path, int] | None = None  # the segment and offset from which nothing is readable
     # The type of a sound record that this module does not know; it must not be cut as torn.
     unknown_type: int = 0
+    committed: int = 0  # the last index that it gives as committed
+
+
+class End(NamedTuple):
+    """A log's last record. Its CRC stands for all the records before it too."""
+
+    segment: str
+    start: int
+    stop: int
+    crc_before: int | None
+    crc: int
 
 
 def read(folder: Path) -> Log:
@@ -49,12 +60,39 @@ def read(folder: Path) -> Log:
                 log.damaged or older.damaged,
                 older.bad_tail or log.bad_tail,
                 log.unknown_type or older.unknown_type,
+                max(log.committed, older.committed),
             )
             if has_entries:
                 break
     except (OSError, DecodeError, TypeError):  # the CRC leaves out a record's type
         return Log(damaged=True)
     return log
+
+
+def end_after(folder: Path, end: End | None) -> End | None:
+    """The log's present end. Only what follows an earlier `end` is read. Safe while etcd runs."""
+    paths = [folder / "member" / "wal" / end.segment] if end else _segments(folder)[-1:]
+    while paths:
+        path = paths.pop(0)
+        at, crc = (end.stop, end.crc) if end and end.segment == path.name else (0, None)
+        with open(path, "rb", opener=open_to_read) as file:
+            for _, _, size, after in _records(file, at, crc):
+                end, at, crc = End(path.name, at, at + size, crc, after), at + size, after
+            if at == os.fstat(file.fileno()).st_size:  # etcd cuts a segment to size before it starts the next
+                paths = [later for later in _segments(folder) if later > path]
+    return end
+
+
+def reaches(folder: Path, log: Log, end: End) -> bool:
+    """Whether `log`, as read from `folder`, is whole up to an end that it once had."""
+    path = folder / "member" / "wal" / end.segment
+    if log.damaged or (log.bad_tail and log.bad_tail < (path, end.stop)):
+        return False
+    try:
+        with open(path, "rb", opener=open_to_read) as file:
+            return next((crc for *_, crc in _records(file, end.start, end.crc_before)), None) == end.crc
+    except OSError:
+        return False
 
 
 def version(folder: Path) -> object | None:
@@ -91,11 +129,12 @@ def _segments(folder: Path) -> list[Path]:
 
 
 def _read_segment(path: Path) -> tuple[Log, bool]:
-    entry, member_id, unknown_type, end = b"", 0, 0, 0
+    entry, member_id, unknown_type, end, state = b"", 0, 0, 0, b""
     snapshot = received = NOTHING
     with open(path, "rb", opener=open_to_read) as file:
-        for kind, data, size in _records(file):
+        for kind, data, size, _ in _records(file):
             end += size
+            state = data if kind == STATE else state
             if kind == ENTRY:
                 entry = data
             elif kind == METADATA:
@@ -111,12 +150,17 @@ def _read_segment(path: Path) -> tuple[Log, bool]:
     fields = _fields(entry)
     position = max(snapshot, (fields.get(2, 0), fields.get(3, 0)))
     damaged = bool(unknown_type or (rest and _is_damaged(rest, end)))
-    return Log(position, member_id, damaged, (path, end) if rest else None, unknown_type), bool(entry)
+    return Log(
+        position, member_id, damaged, (path, end) if rest else None, unknown_type, _fields(state).get(3, 0)
+    ), bool(entry)
 
 
-def _records(file: BinaryIO) -> Iterator[tuple[int, bytes, int]]:
-    """The type, data and frame size of each record before the first frame that fails its checks."""
-    crc, left = None, os.fstat(file.fileno()).st_size  # a segment's first record gives the CRC so far
+def _records(file: BinaryIO, at: int = 0, crc: int | None = None) -> Iterator[tuple[int, bytes, int, int]]:
+    """The type, data, frame size and CRC of each record from `at` to the first frame that fails its checks.
+
+    `crc` is that of the records before `at`. A segment's first record gives it.
+    """
+    left = os.fstat(file.fileno()).st_size - file.seek(at)
     while len(header := file.read(8)) == 8:
         size = int.from_bytes(header[:7], "little")
         padded = size + (header[7] & 7)
@@ -133,7 +177,7 @@ def _records(file: BinaryIO) -> Iterator[tuple[int, bytes, int]]:
         crc = claimed if crc is None and kind == CRC else google_crc32c.extend(crc or 0, data)
         if crc != claimed or crc >> 32:
             return
-        yield kind, data, 8 + padded
+        yield kind, data, 8 + padded, crc
 
 
 def _written_after(file: BinaryIO, offset: int) -> bytes:

@@ -1,7 +1,8 @@
 """The partition map: which reducers hold each partition, and since when.
 
 Every change makes a new `version`, and etcd decides their order. A slot's *tenure* is the version at which it
-last changed hands, was renewed, or saw its reducer restart. A partition's *epoch* is its latest tenure.
+last changed hands, was renewed, or saw its reducer restart or be fenced. A partition's *epoch* is its latest
+tenure.
 """
 
 from collections.abc import Container, Iterable, Mapping, Sequence
@@ -89,9 +90,10 @@ class Placement(msgspec.Struct, frozen=True, dict=True):
 class Run(msgspec.Struct, frozen=True):
     """One start of a reducer's process."""
 
-    incarnation: int = 0  # the version at which it claimed its slots
+    incarnation: int = 0  # the version at which it claimed its slots, or was fenced
     id: int = 0  # random, and in its log before the claim. Negated once the cluster's format has passed it
     format: int = FORMAT  # the latest format that its release knows
+    is_fenced: bool = False  # it was silent, and may not vote until it claims again. See `recovery.py`
 
     def is_among(self, ids: Container[int]) -> bool:
         return abs(self.id) in ids
@@ -182,6 +184,12 @@ class PartitionMap(msgspec.Struct, frozen=True, dict=True):
         return replace(self, runs=runs, known_format=max(self.known_format, OLDEST_PEER_FORMAT)).take_back(
             reducer
         )
+
+    def fence(self, reducers: Iterable[str]) -> "PartitionMap":
+        fenced = {
+            name: replace(self.runs[name], incarnation=self.version + 1, is_fenced=True) for name in reducers
+        }
+        return self._next(runs=self.runs | fenced)
 
     def give_up(self, reducers: Iterable[str]) -> "PartitionMap":
         return self._next(given_up=sorted({*self.given_up, *reducers}))

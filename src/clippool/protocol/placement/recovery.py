@@ -4,6 +4,12 @@ It first copies from other disks, whose reducers leave the old epoch before they
 saved, promised or accepted in an earlier epoch is on a majority of the slots. So the copies hold all of it
 once they come from a majority of good disks. Any minority of them may be old without our knowing, so short
 of a majority that are sure, every disk is needed.
+
+All but a *fenced* one. A reducer that has long been silent is fenced in the map. That starts an epoch, and it
+votes in none until a later map lifts the fence. Each other replica then logs a *mark*: the version of the map
+before which its disk has all of its votes. Even an old copy has those, if it has the mark. So a majority of
+marked disks hold everything from before the fence, and nothing since rests on the fenced disk. They need not
+wait for it.
 """
 
 from collections.abc import Mapping
@@ -13,16 +19,19 @@ from typing import NamedTuple
 
 import msgspec
 
+from clippool.model.cluster import Tuning
 from clippool.protocol.placement.partitions import ADDED, PartitionMap, Placement, Run, Slot
 
 MAX_REMEMBERED_RUNS = 100
+FENCE_FORMAT = 8  # an earlier release would vote in spite of its fence
+MAX_FENCE_AFTER_S = 30.0
 
 
 class Disk(IntEnum):
     """How far one reducer's disk can be trusted for one partition."""
 
     INCOMPLETE = 0  # known to lack some of its slot's history
-    MAYBE_STALE = 1  # looks complete, but its supervisor has restarted, so it may be an old copy
+    MAYBE_STALE = 1  # looks complete, but no supervisor or witness vouches for it, so it may be an old copy
     CURRENT = 2
 
 
@@ -37,6 +46,40 @@ class Memory(NamedTuple):
 
     voted_since: int  # the `since` of the last slot in which it voted, or -1
     remembers_from: int | None  # that of its `DiskHistory`
+    mark: int = 0
+
+
+def fence_after_s(tuning: Tuning) -> float:
+    """For how long a reducer must be silent to be fenced."""
+    return min(tuning.replace_after_s, MAX_FENCE_AFTER_S)
+
+
+def fences_in(partition_map: PartitionMap, placement: Placement) -> dict[str, int]:
+    """The fenced reducers that keep a slot's data, each with the mark from which it is not needed.
+
+    If one got its slot while fenced, the mark must also cover the votes of that slot's earlier holders.
+    """
+    return {
+        name: max(run.incarnation, since, slot.renewed)
+        for slot in placement.slots
+        for name, since in slot.keepers.items()
+        if (run := partition_map.run_of(name)).is_fenced
+    }
+
+
+def _excused(
+    partition_map: PartitionMap,
+    placement: Placement,
+    disks: Mapping[str, Disk],
+    memories: Mapping[str, Memory],
+) -> set[str]:
+    """The fenced reducers that need not answer, given these disks."""
+    marks = [memories[name].mark for name in placement.reducers if name in memories and disks.get(name)]
+    return {
+        name
+        for name, needed in fences_in(partition_map, placement).items()
+        if sum(mark >= needed for mark in marks) >= placement.quorum
+    }
 
 
 def _inherited(slot: Slot, memories: Mapping[str, Memory]) -> Disk:
@@ -45,7 +88,7 @@ def _inherited(slot: Slot, memories: Mapping[str, Memory]) -> Disk:
     Like any disk, each of those may be an old copy.
     """
     for name, since in slot.past:
-        voted_since, remembers_from = memories.get(name) or (-1, None)
+        voted_since, remembers_from, _ = memories.get(name) or Memory(-1, None)
         if (name, since) == ADDED or voted_since == since:
             return Disk.MAYBE_STALE
         if remembers_from is None or remembers_from >= since:
@@ -95,7 +138,10 @@ def judge(
 
     `remembers_from` is that of its `DiskHistory`. `memories` is its own, and those that these donors gave.
     """
+    if partition_map.run_of(reducer).is_fenced:
+        return Readiness.WAIT
     slot = placement.slots[placement.reducers.index(reducer)]
+    excused = _excused(partition_map, placement, {**copied, reducer: own}, memories)
     # The leaver has all of the slot's history only if no earlier process can have voted in it since.
     if slot.leaver in copied and slot.since > max(partition_map.run_of(reducer).incarnation, slot.renewed):
         own = max(own, copied[slot.leaver])
@@ -108,10 +154,10 @@ def judge(
     whole = sum(disk > Disk.INCOMPLETE for disk in disks)
     if disks.count(Disk.CURRENT) >= placement.quorum or whole == len(placement.slots):
         return Readiness.VOTE
-    if missing_donors(partition_map, placement, reducer, copied):
+    if not excused.issuperset(missing_donors(partition_map, placement, reducer, copied)):
         return Readiness.WAIT
     # Unless the slot's last settled holder was asked, its disk and an old one could be a majority.
-    asked_all = slot.earlier is not None and _earlier(slot) <= {*copied, *partition_map.given_up}
+    asked_all = slot.earlier is not None and _earlier(slot) <= {*copied, *excused, *partition_map.given_up}
     skipped_a_holder = (
         not slot.leaver_settled and copied.get(slot.leaver) == Disk.INCOMPLETE and not asked_all
     )
@@ -131,6 +177,13 @@ class DiskHistory(msgspec.Struct):
     partition_map: PartitionMap | None = None  # in case etcd loses it
     # A version of the map. The disk has lost nothing since, so `whole` has each later slot in which it voted.
     remembers_from: int | None = None
+    marks: dict[int, int] = {}  # by partition. A mark counts only while `whole` has its partition
+
+    def vouch(self, witnessed_id: str, supervision_id: str) -> None:
+        """A witness shows that the log has lost nothing since it was written under `witnessed_id`."""
+        self.whole |= {
+            p: (since, supervision_id) for p, (since, one) in self.whole.items() if one == witnessed_id
+        }
 
     def start(self, run_id: int) -> None:
         self.runs = [*self.runs[-MAX_REMEMBERED_RUNS:], run_id]

@@ -1,5 +1,6 @@
 """Faults for a local cluster. Each is a context: entering causes it, and leaving ends it."""
 
+import asyncio
 import contextlib
 import os
 import shutil
@@ -11,6 +12,7 @@ from pathlib import Path
 from typing import Literal, NamedTuple
 
 from clippool.model.errors import Unavailable
+from clippool.node.link import Link
 from clippool.simulate.chaos import copies, damage
 from clippool.simulate.chaos.sandbox import CLIENTS, ROOMY_DISK_BYTES
 from clippool.simulate.chaos.stage import POLL_S, RECOVERY_TIMEOUT_S, Stage, Target
@@ -18,6 +20,7 @@ from clippool.simulate.chaos.stage import POLL_S, RECOVERY_TIMEOUT_S, Stage, Tar
 OLD_DISK_AGE_S = 2.0
 FULL_DISK_SLACK_BYTES = 16 * 2**20
 LOSSY_PERCENT = 20
+FENCED_WITHIN_S = 20  # with the short `replace_after_s` of a mixed run
 NOTICE_S = 10  # for a running node to see that its archive is gone
 
 Cause = Callable[[Stage, list[str]], AbstractContextManager[None]]
@@ -35,6 +38,13 @@ class Fault(NamedTuple):
 @contextmanager
 def _kill(stage: Stage, names: list[str]) -> Iterator[None]:
     stage.cluster.kill(*names)
+    yield
+    stage.cluster.start(*names)
+
+
+@contextmanager
+def _reboot(stage: Stage, names: list[str]) -> Iterator[None]:
+    stage.cluster.power_off(*names)
     yield
     stage.cluster.start(*names)
 
@@ -152,6 +162,71 @@ def _old_disk(*, ancient: bool = False) -> Cause:
     return cause
 
 
+@contextmanager
+def _restart_beside_lost(stage: Stage, names: list[str]) -> Iterator[None]:
+    """The first node must be healthy again, on its witness's word, before the second returns."""
+    time.sleep(1)  # a ledger member's witness begins just after the member serves
+    with _reboot(stage, names[1:]):
+        with stage.draw.choice([_kill, _restart])(stage, names[:1]):
+            pass
+        if not stage.old:
+            stage.cluster.wait_healthy(names[0], timeout_s=RECOVERY_TIMEOUT_S)
+        yield
+
+
+def _await_fence(stage: Stage, absent: str) -> bool:
+    """Whether the other members have taken it out of the ledger in time. A node with no member never is."""
+    config, give_up_at = stage.cluster.config, time.monotonic() + FENCED_WITHIN_S
+    was_member = False
+    while time.monotonic() < give_up_at:
+        reports = asyncio.run(Link(config.tls()).reports(map(config.node, stage.others(absent))))
+        time.sleep(1.5)  # in which each commits an entry past the fence
+        said = {absent in report.roster.fenced for report in reports.values() if report.led}
+        if was_member and said == {True}:
+            return True
+        was_member |= False in said
+    return False
+
+
+def _beside_fenced(disk: Literal["own", "newer", "older", "empty"]) -> Cause:
+    """The second node goes just after saving reports that only the first shares, and is fenced.
+
+    The first then comes back on that disk. A copy is newer or older than the fence. On its own disk or a
+    newer copy, it must be healthy before the second returns.
+    """
+
+    @contextmanager
+    def cause(stage: Stage, names: list[str]) -> Iterator[None]:
+        cluster, (name, absent) = stage.cluster, names
+        folder, copy = cluster.data_dir(name), cluster.dir / "old-disk"
+
+        def take_copy() -> None:
+            with copies.paused(cluster, name):
+                damage.copy(folder, copy)
+
+        if disk == "older":
+            take_copy()
+        with contextlib.ExitStack() as absence:
+            with _pause(stage, [next(one for one in stage.names if one not in names)]):
+                time.sleep(OLD_DISK_AGE_S)
+                absence.enter_context(stage.draw.choice([_reboot, _pause])(stage, [absent]))
+            is_fenced = _await_fence(stage, absent)
+            if disk == "newer":
+                take_copy()
+                time.sleep(OLD_DISK_AGE_S)
+            with (_reboot if disk == "own" else stage.draw.choice([_reboot, _kill]))(stage, [name]):
+                if disk != "own":
+                    damage.empty(folder)
+                if copy.exists():
+                    damage.copy(copy, folder)
+                    shutil.rmtree(copy)
+            if is_fenced and disk in ("own", "newer"):
+                cluster.wait_healthy(name, timeout_s=RECOVERY_TIMEOUT_S)
+            yield
+
+    return cause
+
+
 def _interrupted(harm: Cause) -> Cause:
     """The node, and then one of its reducers, is killed again while it catches up."""
 
@@ -248,6 +323,14 @@ FAULTS = {
     "kill-all": Fault(_kill, "all"),
     "pause-all": Fault(_pause, "all"),
     "restart-all": Fault(_restart, "all"),
+    "reboot-node": Fault(_reboot),
+    "reboot-two": Fault(_reboot, "two"),
+    "reboot-all": Fault(_reboot, "all"),
+    "restart-beside-lost": Fault(_restart_beside_lost, "two", harms_disk=True),
+    "reboot-beside-fenced": Fault(_beside_fenced("own"), "two", harms_disk=True),
+    "newer-copy-beside-fenced": Fault(_beside_fenced("newer"), "two", harms_disk=True),
+    "older-copy-beside-fenced": Fault(_beside_fenced("older"), "two", harms_disk=True, least_s=5),
+    "wipe-beside-fenced": Fault(_beside_fenced("empty"), "two", harms_disk=True, least_s=5),
     "wipe-disk": Fault(_wipe, harms_disk=True, must_copy=True),
     "wipe-disk-interrupted": Fault(_interrupted(_wipe), harms_disk=True, must_copy=True),
     "old-disk": Fault(_old_disk(), harms_disk=True, must_copy=True),

@@ -214,7 +214,7 @@ def _recover_without_n3(site: Site, harm_n2: Callable[[str], None]) -> None:
 
 @trial
 def one_node_is_gone_and_another_restarts(site: Site) -> None:
-    _recover_without_n3(site, site.cluster.kill)
+    _recover_without_n3(site, site.cluster.power_off)
 
 
 @trial

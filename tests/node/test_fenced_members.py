@@ -1,0 +1,99 @@
+"""The ledger through restarts while a member is down. Real processes throughout."""
+
+import asyncio
+
+import pytest
+
+from clippool.model.cluster import Tuning
+from clippool.node.link import Link
+from clippool.node.local import LocalCluster
+from clippool.storage.off_disk import OffDiskNote
+from tests.node.harness import Writer, by_rank, cli, copy_disk, eventually, settle, waiting
+
+pytestmark = pytest.mark.integration
+
+HASTY = Tuning(replace_after_s=2)
+
+
+def voters(cluster, name):
+    reports = asyncio.run(Link(cluster.config.tls()).reports([cluster.config.node(name)]))
+    return {node.name for node in reports[name].roster.voters} if reports else set()
+
+
+def await_voters(cluster, *names):
+    eventually(lambda: all(voters(cluster, name) == set(names) for name in names), f"the voters {names}")
+
+
+def await_witnesses(cluster, *names):
+    notes = [OffDiskNote(cluster.data_dir(name), "ledger-end") for name in names]
+    eventually(lambda: all(note.read() for note in notes), "the witnesses")
+
+
+def test_nodes_restart_on_their_witnesses_word_while_another_is_down(own, writer):
+    first, second, down = by_rank(own)
+    await_witnesses(own, first, second)
+    own.power_off(down)
+    for end, names in (own.kill, [first]), (own.stop, [second]), (own.kill, [first, second]):
+        end(*names)
+        own.start(*names)
+        own.wait_healthy(timeout_s=25)
+        writer.advance()
+    writer.check(first, second)
+    assert voters(own, first) == {first, second, down}
+
+
+def test_nodes_reboot_beside_a_fenced_one_unless_a_disk_is_from_before_the_fence(tmp_path):
+    with LocalCluster(tmp_path, reducers=1, tuning=HASTY) as own, Writer(own) as writer:
+        writer.advance()
+        to_before_the_fence = copy_disk(own, "n1")
+        own.pause("n3")
+        await_voters(own, "n1", "n2")
+        writer.advance()
+        to_after_the_fence = copy_disk(own, "n2")
+        for names, spoil in (["n1", "n2"], lambda: None), (["n2"], to_after_the_fence):
+            own.power_off(*names)
+            spoil()
+            own.start(*names)
+            writer.advance()
+        writer.check("n1", "n2")
+        to_before_the_fence()
+        own.start("n1")
+        eventually(lambda: "and n3 must answer" in waiting(own, "n1"))
+        own.resume("n3")
+        await_voters(own, *own.names)
+        settle(own)
+        writer.advance()
+        writer.check()
+
+
+def test_a_spare_takes_a_dead_members_seat(tmp_path):
+    with LocalCluster(tmp_path, nodes=4, reducers=1, tuning=HASTY) as own, Writer(own) as writer:
+        writer.advance()
+        roll_back = copy_disk(own, "n2")
+        own.power_off("n3")
+        await_voters(own, "n1", "n2", "n4")
+        own.wait_healthy()
+        roll_back()
+        own.start("n2")
+        own.wait_healthy()
+        assert (own.data_dir("n2") / "ledger.aside").exists()  # its old log took n3 for a voter
+        own.start("n3")
+        own.wait_healthy()
+        assert own.ledger_pid("n3") is None
+        writer.check("n1", "n2")
+        own.kill("n1")
+        cli("cluster", "token", "add", own.dir, "team")  # though the config names only one member that runs
+
+
+def test_an_empty_ledger_is_not_founded_beside_a_node_that_has_data(tmp_path):
+    with LocalCluster(tmp_path, nodes=4, reducers=1) as own:
+        own.kill(*own.names)
+        for name in (members := ["n1", "n2", "n3"]):
+            own.wipe(name)
+        own.start(*members)
+        eventually(lambda: all("n4 must first answer" in waiting(own, name) for name in members))
+        own.start("n4")
+        eventually(lambda: all("data on n4" in waiting(own, name) for name in members))
+        assert not any(map(own.ledger_pid, members))
+        cli("cluster", "recover", own.dir)
+        settle(own, *members)
