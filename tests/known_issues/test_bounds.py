@@ -6,12 +6,10 @@ from unittest import mock
 import pytest
 
 from clippool.model.errors import Overloaded
-from clippool.model.spec import Spec, StoredSpec
 from clippool.protocol.consensus.state import State
 from clippool.protocol.job import failures
 from clippool.protocol.job import job as job_module
 from clippool.protocol.job.job import JobReplica
-from clippool.protocol.job.work import cells_of
 from clippool.protocol.placement.partitions import partition_of
 from clippool.protocol.reports import values
 from clippool.protocol.reports.late import LateRows
@@ -123,9 +121,3 @@ def test_workers_names_are_pruned_a_part_at_a_time():
     state = mock.MagicMock(jobs={key: mock.Mock() for key in range(100)}, _fillings={})
     State.prune_names(state)
     assert sum(job.table.workers.called for job in state.jobs.values()) < 100
-
-
-@known("admission counts a job's rows, and not their provenance")
-def test_a_job_whose_reports_list_their_draws_takes_more_room():
-    plain, scheduled = (Spec(100_000, 600, rollouts_per_shard=20, task=task) for task in (None, "a:b"))
-    assert cells_of(StoredSpec.of(scheduled)) > 2 * cells_of(StoredSpec.of(plain))

@@ -126,6 +126,30 @@ def test_the_upgrade_rolls_under_load_and_can_be_undone_until_the_last_node(old_
     check(cluster, jobs)
 
 
+def test_only_a_job_from_after_the_last_nodes_upgrade_takes_single_rollouts(old_cluster):
+    cluster, spec = old_cluster, {"shards": 1, "deadline_s": 3600, "rollouts_per_shard": 2}
+
+    def send(job):
+        with client.reporter("w", spool=False) as reporter:
+            reporter.report_rollouts(job.id, [0, 0], [0, 1], [1, 0])
+
+    restart(cluster, "n1", old=False, end=cluster.stop)
+    cluster.wait_healthy()
+    with clippool.Client(cluster.urls[0], cluster.token) as client:
+        early = client.submit("early", **spec)
+        for name in "n2", "n3":
+            with pytest.raises(clippool.Undelivered, match="before every node was upgraded"):
+                send(early)
+            assert not len(early.rollouts()) and early.explain(0).state == "missing"
+            restart(cluster, name, old=False, end=cluster.stop)
+            cluster.wait_healthy()
+        eventually(lambda: takes_a_new_field(cluster))
+        with client.reporter("w", spool=False) as reporter:
+            reporter.report_scores("early", 0, [1, 0])
+        send(late := client.submit("late", seeded=True, **spec))
+        assert late.result(timeout=60).interval == early.result(timeout=60).interval
+
+
 def test_a_job_from_before_keeps_its_meaning_and_a_lost_draw_waits_for_the_last_node(old_cluster):
     cluster, spec = old_cluster, {"shards": 4, "deadline_s": 3600, "rollouts_per_shard": 20}
     api = Api(cluster)

@@ -8,7 +8,8 @@ import pytest
 from clippool.model.provenance import LostDraw
 from clippool.model.rollouts import Packer, ReportedRollout
 from clippool.model.shardset import ShardSet
-from clippool.model.spec import Spec
+from clippool.model.spec import Spec, StoredSpec
+from clippool.protocol.job.work import cells_of
 from clippool.protocol.reports import tables as module
 from clippool.protocol.reports.singles import are_complete, arrived_in
 from clippool.protocol.reports.tables import Tables
@@ -20,6 +21,12 @@ def opened(tables, key, spec):
     table = tables.open(key, spec.shards, 0, [(0, 1)], 0, 0, per_shard=spec.most_rollouts)
     table.open_from(0)
     return table
+
+
+@pytest.mark.parametrize("shards", [100_000, 200_000])
+def test_a_scheduled_job_is_admitted_with_room_for_its_rollouts_or_its_lists_of_draws(shards):
+    plain, scheduled = (Spec(shards, 600, rollouts_per_shard=20, task=task) for task in (None, "a:b"))
+    assert cells_of(StoredSpec.of(scheduled)) > 8 * cells_of(StoredSpec.of(plain))
 
 
 @pytest.mark.parametrize("seed", range(8))

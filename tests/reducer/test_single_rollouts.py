@@ -7,18 +7,23 @@ import pytest
 from msgspec.structs import replace
 
 from clippool.dispatch.scheduled_jobs import ScheduledJobs
-from clippool.model.errors import Invalid
+from clippool.model.errors import Expired, Invalid
 from clippool.model.provenance import LostDraw
 from clippool.model.report import packed, summarize
 from clippool.model.rollouts import Packer, ReportedRollout
 from clippool.model.spec import Spec, key_of
 from clippool.model.stop import Goal
 from clippool.model.submission import Submission
+from clippool.node.backup import copying
 from clippool.server.wanted import Loop
 from clippool.stopping import order_of
+from tests.node.test_backup_late import back_up, operator_of
 from tests.reducer import test_generations
-from tests.reducer.staging import links_of, restart, until
+from tests.reducer.staging import links_of, restart, run, until
 from tests.reducer.test_generations import scenario
+from tests.reducer.test_late_gaps import set_clocks
+from tests.reducer.test_late_reports import NODES
+from tests.reducer.test_verdicts import close, route
 
 LOSS = LostDraw(0, "preempted", 3.0)
 
@@ -195,6 +200,52 @@ async def test_a_workers_redo_voids_only_its_rollouts_and_a_shards_redo_all(worl
     await team.call("end_map")
     assert (await team.result()).redrawn == {"preempted": 1}
     assert await team.send([(0, 2), (0, 3), (9, 0)]) == ["void", "void"]
+
+
+@scenario
+async def test_a_ban_voids_only_the_banned_workers_rollouts(world):
+    team = await Team(world).submit(task="a:b", min_coverage=0.5, close="hold")
+    rollouts = [ReportedRollout("job", *at, 1, worker="w" if at[1] else "bad", team="") for at in pairs()]
+    await team.ask(lambda reducer: ScheduledJobs(reducer).save_rollouts(rollouts))
+    await route(world, "/v1/workers/ban", {"worker": "bad"})
+    assert await close(world, "job") == (list(range(10)), ["bad"])
+    assert list(await team.rollouts()) == pairs(rollouts=[1, 2, 3])
+
+
+@pytest.mark.slow
+def test_counted_and_late_rollouts_are_repaired_backed_up_and_expired_as_reports_are(tmp_path, monkeypatch):
+    async def lose_every_disk_in_turn(world):
+        team = await Team(world).submit()
+        await team.send(pairs()[:-2], uri="s3://log")
+        await team.call("cancel")
+        assert await team.send(pairs()[-2:]) == ["closed"] * 2
+        for node in NODES:
+            await asyncio.sleep(5)
+            restart(world, node, empty=True)
+            await until(lambda: not world.waiting())
+        before.update(await team.rollouts())
+        await back_up(world, path, monkeypatch)
+        await set_clocks(world, NODES, world.tuning.keep_reports_s + 60)
+        assert isinstance(await team.ask(lambda reducer: reducer.rollouts.page("job")), Expired)
+
+    async def restore(world):
+        await copying.restore(operator_of(world, monkeypatch), path)
+        assert len(before) == 38 and await Team(world).rollouts() == before
+        resumed = await Team(world, "resumed").submit(from_job="job")
+        assert await same_as_whole(world, await resumed.result())
+
+    path, before = tmp_path / "backup.db", {}
+    run(lose_every_disk_in_turn)
+    run(restore)
+
+
+@scenario
+async def test_a_from_job_that_is_too_large_for_single_rollouts_takes_their_reports(world):
+    old = await Team(world, "old").submit()
+    await old.send(pairs()[:-1], seconds=2)
+    await old.call("cancel")
+    progress = (await (await Team(world).submit(from_job="old", shards=500_001)).read()).progress
+    assert (progress.counted, progress.short) == (list(range(10)), [9])
 
 
 @scenario

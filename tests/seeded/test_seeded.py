@@ -9,6 +9,7 @@ import pytest
 
 from tests.seeded.loop import Violation
 from tests.seeded.schedule import run_schedule
+from tests.seeded.singles import SinglesSchedule
 
 SEEDS, SEEDS_PER_TEST = 300, 25
 
@@ -38,6 +39,15 @@ def test_no_fault_changes_where_a_job_stops(first):
     """Replay these with `--goals`."""
     totals = sum((run_schedule(seed, goals=True) for seed in range(first, first + SEEDS_PER_TEST)), Counter())
     assert totals["closed by stopped"]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("first", range(0, 3 * SEEDS_PER_TEST, SEEDS_PER_TEST))
+def test_every_saved_rollout_counts_once(first):
+    """Replay these with `--singles`."""
+    seeds = range(first, first + SEEDS_PER_TEST)
+    totals = sum((run_schedule(seed, kind=SinglesSchedule) for seed in seeds), Counter())
+    assert totals["rollouts voided"] and totals["rollouts taken over"] and totals["partial shards counted"]
 
 
 @pytest.mark.integration
