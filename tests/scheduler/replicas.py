@@ -33,6 +33,8 @@ class Replicas:
     rollouts: dict = field(default_factory=dict)  # by shard and rollout
     pending: dict = field(default_factory=dict)  # likewise: those that have only lost draws
     checkpoints: dict = field(default_factory=dict)
+    checkpoints_version: int = 0
+    unsure: list = field(default_factory=list)
     without: list = field(default_factory=list)
     void_before: dict = field(default_factory=dict)  # by shard, or by shard and rollout
     generation: int = 0
@@ -134,11 +136,16 @@ class Replicas:
                 if shard not in self.reports
             },
             dict(self.checkpoints),
+            self.checkpoints_version,
+            self.unsure,
             self.takes_rollouts and not why_no_single_rollouts(self.spec),
         )
 
     def take_step(self, job, step, now):
-        if now < self.down_until:
+        is_fenced = isinstance(step, WriteCheckpoints) and not step.note.tenure.follows(
+            self.checkpoints_version
+        )
+        if now < self.down_until or is_fenced:
             job.outbox.failed(step, now)
         elif isinstance(step, Save):
             if step.note:
@@ -153,7 +160,8 @@ class Replicas:
             elif isinstance(step, RedoShards):
                 self.redo(step.shards)
             elif isinstance(step, WriteCheckpoints):
-                merge_into(self.checkpoints, step.checkpoints)
+                merge_into(self.checkpoints, step.note.checkpoints)
+                self.checkpoints_version = step.note.checkpoints_version
             elif isinstance(step, Note):
                 self._note(step)
             else:

@@ -46,3 +46,10 @@ def test_workers_whose_messages_queue_for_longer_than_a_lease_lose_no_draw():
     job = fleet.submit(shards=8, rollouts_per_shard=1)
     fleet.at(15, lambda: setattr(fleet, "round_trip_s", 8))
     assert fleet.run().rollouts == 8 and job.closed_at
+
+
+@pytest.mark.slow
+def test_a_queue_of_jobs_on_a_new_fleet_keeps_near_the_ideal_schedule(monkeypatch):
+    monkeypatch.setattr(AgentFleet, "CHECK_COST", math.inf)
+    lab = Lab(jobs=((30, 1),) * 20, slots=(4,) * 12, slow=0, preempted=0, crashed=0)
+    assert lab.run(0).mean_time < 1.25

@@ -39,6 +39,36 @@ def test_a_preempted_workers_draws_outlast_a_move_of_the_scheduler():
     assert fleet.run().rollouts == 24 + 6 and losses_of(job) == {"preempted": 6}
 
 
+def test_draws_that_a_wave_takes_together_with_their_scheduler_keep_their_ages():
+    fleet = AgentFleet([2] * 4, "rollout", lambda *_: (1.0, 10))
+    job = fleet.submit(shards=8, rollouts_per_shard=4)
+    fleet.run(until=27)
+    for worker in range(3):
+        fleet.kill(worker)
+    job.checkpoints_version += 2**40  # as if another host had had the job, so that this one starts afresh
+    fleet.scheduler.jobs[job.id].outbox.must_read = True
+    assert fleet.run() and losses_of(job) == {"preempted": 6}
+    assert all(6.4 < loss.age_s < 7.1 for report in job.reports.values() for loss in report.source.lost)
+
+
+def test_a_scheduler_that_another_has_replaced_starts_nothing_until_it_has_read_the_job_anew():
+    fleet = AgentFleet([1], "rollout", lambda *_: (1.0, 10))
+    job = fleet.submit(shards=3, rollouts_per_shard=1)
+    stale = fleet.run(until=5).scheduler.jobs[job.id]
+    job.checkpoints_version += 2**40
+    assert fleet.run(until=10.5).rollouts == 1 and stale.is_superseded
+    assert fleet.run().rollouts == 3 and job.closed_at and not losses_of(job)
+
+
+def test_a_rollout_that_one_replica_lacks_is_saved_again_and_not_run_again():
+    fleet, sent = AgentFleet([1], "rollout", lambda *_: (1.0, 10)), []
+    job = fleet.submit(shards=1, rollouts_per_shard=3)
+    fleet.run(until=25).move_scheduler()
+    save, job.unsure = job.save, [(0, 1)]
+    job.save = lambda reports, rollouts: sent.extend(rollouts) or save(reports, rollouts)
+    assert fleet.run().rollouts == 3 and [one.rollout for one in sent] == [1, 2]
+
+
 def late_starter(singly):
     """One worker starts a shard at once, and a second starts the other shard at 0.5 s."""
     fleet = AgentFleet([1], "rollout", lambda *_: (1.0, 10))

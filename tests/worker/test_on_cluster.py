@@ -144,10 +144,11 @@ def test_failing_shards_cost_three_attempts_and_their_errors_reach_the_team(crew
     ways = {"1": "raise", "2": "crash", "3": "exit", "4": "nan", "5": "1e9"}
     job = crew.submit(20, ways, min_coverage=0.75, value_range=(0, 1))
     result = job.result(TIMEOUT_S)
-    assert (list(result.missing), result.closed_by) == ([1, 2, 3, 4, 5], "map_ended")
+    failed = sorted({*result.partial, *result.missing})  # each scores once before it fails
+    assert (failed, result.closed_by) == ([1, 2, 3, 4, 5], "map_ended") and result.redrawn["error"] >= 2
     words = ["ValueError: the sandbox is full (at tasks.py:", "signal 9", "code 3", "finite", "value_range"]
     assert all(word in failure.error for word, failure in zip(words, result.failures, strict=True))
-    assert all(3 <= Counter(shard for shard, *_ in crew.attempts())[shard] <= 7 for shard in result.missing)
+    assert all(3 <= Counter(shard for shard, *_ in crew.attempts())[shard] <= 7 for shard in failed)
 
 
 def test_a_shard_that_fails_or_hangs_once_is_retried(crew):

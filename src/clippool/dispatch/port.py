@@ -47,6 +47,8 @@ class SoFar(NamedTuple):
     # Those saved singly, by each other shard that has any, with all their lost draws. Some are only pending.
     rollouts: Mapping[int, Sequence[ReportedRollout]] = {}
     checkpoints: Mapping[int, tuple[int, bytes]] = {}
+    checkpoints_version: int = 0
+    unsure: Sequence[tuple[int, int]] = ()  # the shard and index of each of `rollouts` that a quorum may lack
     takes_rollouts: bool = False  # singly. If not, its shards are saved whole
 
 

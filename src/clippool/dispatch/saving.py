@@ -42,7 +42,7 @@ async def _take_step(port: SchedulingPort, job: TaskJob, step: Step) -> None:
         elif isinstance(step, RedoWorkers):
             await port.redo(job.id, step.workers, redo_request(job.generation, is_verdict=step.is_verdict))
         elif isinstance(step, WriteCheckpoints):
-            await port.note(job.id, Note(checkpoints=step.checkpoints))
+            await port.note(job.id, step.note)
         elif isinstance(step, EndMap):
             await port.note(job.id, Note(map_ended=True, generation=job.generation))
         else:

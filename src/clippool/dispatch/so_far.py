@@ -19,14 +19,16 @@ from clippool.reducer.looking import reports_in
 
 
 def so_far_of(entry: Entry, states: list[JobState]) -> SoFar:
-    """With the scores that all of these replicas have, and the pending losses that any has."""
+    """With the shards that all of these replicas have complete, and the other rollouts that any has."""
     spec, layout, stored = entry.spec, Layout.of(entry.spec), reports_in(states)
     cells, on_all = stored.array["shard"], seen_in(layout, [one.seen for one in states], by_all=True)
-    stored = _only(stored, on_all[cells] | (cells >= layout.losses_from))
-    reports, are_open = folded(spec, stored, only_complete=True), np.ones(spec.shards, bool)
+    is_single = cells >= spec.shards
+    unsure = cells[is_single & (cells < layout.losses_from) & ~on_all[cells]] - spec.shards
+    reports = folded(spec, _only(stored, on_all[cells] | (cells >= layout.losses_from)), only_complete=True)
+    are_open = np.ones(spec.shards, bool)
     are_open[reports.array["shard"]] = False
     sources = list(map(reports.names.__getitem__, reports.array["worker"].tolist()))
-    singles = _only(stored, are_open[shards_of_cells(layout, stored.array["shard"])])
+    singles = _only(stored, is_single & are_open[shards_of_cells(layout, cells)])
     return SoFar(
         len(redone(states[0].redos)),
         reports.array["shard"].tolist(),
@@ -37,6 +39,8 @@ def so_far_of(entry: Entry, states: list[JobState]) -> SoFar:
         sources,
         SavedRollouts(entry.id, spec, singles),
         add_up([Note(checkpoints=one.note.checkpoints) for one in states]).checkpoints,
+        max(one.note.checkpoints_version for one in states),
+        [divmod(number, layout.per_shard) for number in unsure.tolist()],
         takes_rollouts=not why_no_single_rollouts(spec, entry.stored.format),
     )
 

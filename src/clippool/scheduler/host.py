@@ -379,7 +379,7 @@ class Host:
     def stepped(self, job: TaskJob, now: float) -> None:
         """The job has been told how its step ended."""
         if self.jobs.get(job.id) is job:
-            self._changed(job, now)
+            (self._reload if job.is_superseded else self._changed)(job, now)
 
     def flush(self, now: float) -> None:
         self._offering.flush(self._supply, bool(self._quiet), now)

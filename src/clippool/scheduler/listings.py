@@ -31,7 +31,7 @@ class Listings:
         self.stale: dict[str, ListedJob] = {}  # of the current ones
         self.invited = Counter[Eligibility]()  # the number of current jobs with each
         self.has_changed = False  # the queue, since the matcher last looked
-        self.is_in_doubt = True
+        self.vouched_for = 0.0  # see `Standings.vouches_for`
         self.deals = 0
         self._post, self._fleet = post, fleet
         self._hosts: dict[str, _Host] = {}
@@ -124,7 +124,7 @@ class Listings:
 
     def keeps_last(self, job: ListedJob, now: float) -> bool:
         """A closed job cannot be redone, so it stays open while some worker may soon be convicted."""
-        return self.is_in_doubt and job.may_hold and now < job.hold_until
+        return job.terms.shards > self.vouched_for and job.may_hold and now < job.hold_until
 
     def file(self, job: ListedJob, now: float) -> None:
         """After any change to a job."""
@@ -150,9 +150,9 @@ class Listings:
                 for job in host.jobs.values():
                     self.file(job, now)
 
-    def review(self, is_in_doubt: bool, now: float) -> None:
-        was_in_doubt, self.is_in_doubt = self.is_in_doubt, is_in_doubt
-        for job in self.current.values() if is_in_doubt and not was_in_doubt else ():
+    def review(self, vouched_for: float, now: float) -> None:
+        before, self.vouched_for = self.vouched_for, vouched_for
+        for job in self.current.values() if vouched_for < before else ():
             self.file(job, now)
         for id, deals in list(self._held.items()):
             job = self.current[id]

@@ -316,6 +316,8 @@ class Replica:
             note = request.note
             if not job or not job.entry or note.generation > job.table.generation:
                 self.out.wanted.add(request.key)
+            elif note.tenure and not note.tenure.follows(job.notes.checkpoints_version):
+                return Nothing()
             # A request for a redo promises nothing until it is decided, so it may wait behind a seal.
             elif not job.is_sealed or (note.redos and note == Note(redos=note.redos)):
                 if not request.names_generation:

@@ -7,8 +7,8 @@ before any of those attempts starts, so a later scheduler, or a later job, knows
 import numpy as np
 
 from clippool.model.note import Checkpoints
-from clippool.model.spec import Spec
-from clippool.protocol.reports.values import Reports
+from clippool.model.provenance import PROVENANCE_FORMAT
+from clippool.protocol.reports.values import Entry, Reports
 
 
 def merge_into(held: Checkpoints, more: Checkpoints) -> None:
@@ -29,9 +29,10 @@ def merge_into(held: Checkpoints, more: Checkpoints) -> None:
                 held.pop(shard, None)
 
 
-def left_at_close(spec: Spec, checkpoints: Checkpoints, counted: Reports) -> Checkpoints:
+def left_at_close(entry: Entry, checkpoints: Checkpoints, counted: Reports) -> Checkpoints:
     """The checkpoints of the shards that lack some of their scores, for a job that resumes this one."""
-    if not checkpoints:
+    spec = entry.spec
+    if not checkpoints or entry.stored.format < PROVENANCE_FORMAT:
         return {}
     rows, is_whole = counted.array, np.zeros(spec.shards, bool)
     is_whole[rows["shard"]] = rows["values"][:, :, 2].max(1) >= (spec.planned_rollouts or 0)

@@ -26,6 +26,7 @@ class Notes:
         self.redos: dict[str, RedoRequest] = {}
         self.failures, self.failed = Failures(), FailedShards()
         self.checkpoints: Checkpoints = {}
+        self.checkpoints_version = 0
         self._task_code: dict[str, set[str]] = {}
         self._convicted: set[str] = set()
         self._unvouched: set[str] = set()
@@ -40,6 +41,7 @@ class Notes:
             self.failures.add(failure)
         self.failed.merge(note.failed)
         merge_into(self.checkpoints, note.checkpoints)
+        self.checkpoints_version = max(self.checkpoints_version, note.checkpoints_version)
         for fingerprint, workers in note.task_code.items():
             self._task_code.setdefault(fingerprint, set()).update(workers)
         self._convicted.update(note.convicted_workers)
@@ -55,9 +57,11 @@ class Notes:
             self.redos = {one.request: one for one in waiting if not 0 < one.asked_ms < latest_ms}
 
     def total(self, failures: list[Failure], *, with_checkpoints: bool = True) -> Note:
-        checkpoints = dict(self.checkpoints) if with_checkpoints else {}
+        checkpoints, version = (
+            (dict(self.checkpoints), self.checkpoints_version) if with_checkpoints else ({}, 0)
+        )
         scheduled = self._task_code or self._convicted or self._unvouched or self._rollouts_run or checkpoints
-        if not (failures or self.failed.packed or self.cancelled or self.redos or scheduled):
+        if not (failures or self.failed.packed or self.cancelled or self.redos or scheduled or version):
             return _NO_NOTE
         return Note(
             cancelled=self.cancelled,
@@ -69,6 +73,7 @@ class Notes:
             rollouts_run=dict(sorted(self._rollouts_run.items())),
             failed=self.failed.packed,
             checkpoints=checkpoints,
+            checkpoints_version=version,
         )
 
 

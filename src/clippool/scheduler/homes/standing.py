@@ -1,5 +1,6 @@
 """Each worker's standing with one task: its evidence, its verdict and its probation."""
 
+import math
 import statistics
 from collections.abc import Iterable
 from random import Random
@@ -24,7 +25,7 @@ _Records = dict[str, tuple[int, int, float, dict[str, bytes]]]
 
 class Standings:
     def __init__(self, task: str, fleet: Fleet, random: Random) -> None:
-        self.is_in_doubt = True
+        self.vouches_for = 0.0  # the most shards of a job that no unnoticed worker is likely to have moved
         self.probation = Probation(random)
         self.to_store: dict[str, Verdict | None] = {}  # None: it has passed its probation
         self._task, self._fleet = task, fleet
@@ -102,7 +103,12 @@ class Standings:
             self._find(convict, None, now)
 
     def review(self, now: float) -> None:
-        """The fleet is in doubt until it has a record, and again whenever that record is alarming."""
+        """Work out how large a job the fleet's record vouches for. An alarming record vouches for none.
+
+        The fault that n shards a worker would have shown shrinks as 1 / sqrt(n), and so does a job's standard
+        error with its shards. With twice n shards, a tenth of the fleet that is just too little off to show
+        moves a job by half a standard error, at which its interval still covers 92%.
+        """
         for name in self._fleet.expire(now):
             self.reputation.forget(name)
         workers = [worker for worker, _ in self._fleet.able()]
@@ -115,11 +121,13 @@ class Standings:
             for each in self._fleet.known.values()
             if each.info and each.id not in self._fleet.live
         )
-        self.is_in_doubt = len(workers) >= MIN_WORKERS and (
-            statistics.median_high([worker.shards for worker in workers]) + former / len(workers)
-            < RECORD_SHARDS
-            or is_alarming(doubts)
-        )
+        if len(workers) < MIN_WORKERS:
+            self.vouches_for = math.inf
+        elif is_alarming(doubts):
+            self.vouches_for = 0
+        else:
+            shards = statistics.median_high([worker.shards for worker in workers]) + former / len(workers)
+            self.vouches_for = 2 * shards if shards < RECORD_SHARDS else math.inf
 
     def records(self) -> bytes:
         """What a later scheduler needs, to carry on with each worker's record."""

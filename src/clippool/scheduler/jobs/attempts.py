@@ -49,6 +49,7 @@ class Listed(msgspec.Struct, frozen=True, array_like=True, gc=False):
     may_be_batch: bool
     has_started: bool  # or else its assignment may never have arrived
     lost: tuple[LostDraw, ...]
+    began_s: float | None  # the job's age when it began, or None if it has ended
 
 
 @lru_cache(maxsize=16_384)
@@ -114,6 +115,12 @@ class Attempt:
     @property
     def steps(self) -> int:
         return self.first + len(self.draws)
+
+    @property
+    def began_at(self) -> float:
+        return (
+            max(self.heard_at - self.elapsed_s, self.dealt_at) if self.state == "running" else self.dealt_at
+        )
 
     def apply(self, event: Event) -> None:
         self.state = TRANSITIONS[self.state][event]

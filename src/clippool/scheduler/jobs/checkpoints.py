@@ -10,13 +10,15 @@ from typing import NamedTuple
 
 import msgspec
 
-from clippool.model.note import Checkpoints
+from clippool.model.note import Note, Tenure
 from clippool.model.provenance import LostDraw
 from clippool.scheduler.jobs.attempts import LIVE, Attempt, Listed
 from clippool.scheduler.jobs.draws import OpenShard
 
 RETRY_S = 0.25
-VERSIONS_A_SECOND = 10**6  # of a job's age. A scheduler writes fewer, so its successor's versions are higher
+TIDY_S = 1.5  # the longest that deletions wait for a write to go with
+# A version has, from its highest bits down: a count of tenures, some of the run's id, and a count of writes.
+RUN_BITS, WRITE_BITS = 12, 28
 
 
 class Checkpoint(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -27,14 +29,16 @@ class Checkpoint(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class WriteCheckpoints(NamedTuple):
-    checkpoints: Checkpoints
+    note: Note
 
 
 _encode = msgspec.msgpack.Encoder().encode
 decode = msgspec.msgpack.Decoder(Checkpoint).decode
 
 
-def _listed(shard: OpenShard, attempt: Attempt, unsaved: Collection[int]) -> Listed | None:
+def _listed(
+    shard: OpenShard, attempt: Attempt, unsaved: Collection[int], accepted_at: float
+) -> Listed | None:
     """None if the attempt has ended, and the saved rollouts say all that there is to say of it."""
     if attempt.listed and attempt.state in LIVE:
         return attempt.listed
@@ -57,22 +61,24 @@ def _listed(shard: OpenShard, attempt: Attempt, unsaved: Collection[int]) -> Lis
         attempt.may_be_batch,
         attempt.state != "dealt",
         lost,
+        float(attempt.began_at - accepted_at) if attempt.state in LIVE else None,
     )
 
 
 class Checkpointer:
     """Writes one job's checkpoints. One write is in flight, and the next takes all changes since."""
 
-    def __init__(self, job_key: int) -> None:
+    def __init__(self, job_key: int, run_id: int) -> None:
         self.is_failing = False
-        self._job_key = job_key
-        self._version: int | None = None  # until the job has been read
+        self._job_key, self._run_id = job_key, run_id
+        self.accepted_at = 0.0  # by this scheduler's clock, the time at which the job's age was 0
+        self._tenure: Tenure | None = None  # until the job has been loaded
         self._changed: dict[int, OpenShard] = {}
         self._writing: dict[int, OpenShard] | None = None
         self._needless: set[int] = set()  # shards. The next write deletes their checkpoints
         self._await_next: list[Callable[[bool], None]] = []
         self._await_this: list[Callable[[bool], None]] = []
-        self._retry_at = float("-inf")
+        self._retry_at = self._written_at = float("-inf")
 
     @property
     def has_changes(self) -> bool:
@@ -82,10 +88,14 @@ class Checkpointer:
     def is_awaited(self) -> bool:
         return bool(self._await_next)
 
-    def follow(self, saved: Mapping[int, tuple[int, bytes]], age_s: float) -> None:
-        """Write higher versions than these, and than any that only a replica which did not answer holds."""
-        versions = (version for version, _ in saved.values())
-        self._version = max(self._version or 0, int(age_s * VERSIONS_A_SECOND), *versions)
+    def follow(self, version: int, age_s: float) -> None:
+        """Start to write, with higher versions than this one, which is the highest that was read."""
+        tenures = max((version >> RUN_BITS + WRITE_BITS) + 1, int(age_s))
+        first = (tenures << RUN_BITS | self._run_id % 2**RUN_BITS) << WRITE_BITS
+        self._tenure = Tenure(version, first, first)
+
+    def is_superseded_by(self, version: int) -> bool:
+        return bool(self._tenure and not self._tenure.follows(version))
 
     def note_change(self, shard: OpenShard) -> None:
         self._changed[shard.index] = shard
@@ -116,29 +126,39 @@ class Checkpointer:
 
     def next_write(self, unsaved: Mapping[int, Collection[int]], now: float) -> WriteCheckpoints | None:
         """`unsaved` has the counted rollouts that are still on their way, by shard. Answer with `written`."""
-        if not self.has_changes or self._writing is not None or self._version is None or now < self._retry_at:
+        is_due = self.has_changes or (self._needless and now > self._written_at + TIDY_S)
+        if not is_due or self._writing is not None or not self._tenure or now < self._retry_at:
             return None
-        self._version += 1
-        checkpoints = dict.fromkeys(self._needless, (self._version, b""))
+        self._tenure = self._tenure._replace(latest=(version := self._tenure.latest + 1))
+        checkpoints = dict.fromkeys(self._needless, (version, b""))
         for index, shard in self._changed.items():
-            checkpoints[index] = self._version, self._encoded(shard, unsaved.get(index, ()))
+            checkpoints[index] = version, self._encoded(shard, unsaved.get(index, ()))
         self._writing, self._changed, self._needless = self._changed, {}, set()
         self._await_this, self._await_next = self._await_next, []
-        return WriteCheckpoints(checkpoints)
+        return WriteCheckpoints(
+            Note(checkpoints=checkpoints, checkpoints_version=version, tenure=self._tenure)
+        )
 
     def _encoded(self, shard: OpenShard, unsaved: Collection[int]) -> bytes:
-        listed = (_listed(shard, each, unsaved) for each in shard.attempts.values() if each.state != "void")
+        listed = (
+            _listed(shard, each, unsaved, self.accepted_at)
+            for each in shard.attempts.values()
+            if each.state != "void"
+        )
         attempts = [each for each in listed if each]
         return _encode(Checkpoint(self._job_key, shard.next_attempt, attempts, shard.earlier_losses))
 
     def written(self, write: WriteCheckpoints, is_saved: bool, now: float) -> None:
         writing, waiting = self._writing or {}, self._await_this
         self._writing, self._await_this, self.is_failing = None, [], not is_saved
-        if not is_saved:
+        self._written_at = now
+        if is_saved:
+            self._tenure = self._tenure and self._tenure._replace(known=write.note.checkpoints_version)
+        else:
             self._retry_at = now + RETRY_S
             self._changed = {
                 at: each for at, each in writing.items() if at not in self._needless
             } | self._changed
-            self._needless |= write.checkpoints.keys() - self._changed.keys()
+            self._needless |= write.note.checkpoints.keys() - self._changed.keys()
         for callback in waiting:
             callback(is_saved)

@@ -63,7 +63,8 @@ class TaskJob(JobState):
         self.eligibility, self._barred = self.invited, frozenset[Subject]()  # less those that have a verdict
         self.judged = _judged_columns(spec)
         self.opens_at = self.tick_at = self.hold_until = now
-        self._dealer, self._timer = Dealer(self), Timer(self)
+        self._dealer, self._timer = Dealer(self), Timer(self, now)
+        self.is_superseded = False  # another scheduler has had the job since, so all this is out of date
         self._has_ended = self._was_settled = False
         self._advice: Advice | None = None
         self._passed: set[int] = set()  # open shards that no look waits for

@@ -33,6 +33,8 @@ class Saved(NamedTuple):
     rows: Rows | None = None
     rollouts: Mapping[int, Sequence[ReportedRollout]] = {}  # by each other shard that has any
     checkpoints: Mapping[int, tuple[int, bytes]] = {}  # by shard, each with its version
+    checkpoints_version: int = 0
+    unsure: Sequence[tuple[int, int]] = ()  # the shard and index of each of `rollouts` that a quorum may lack
     takes_rollouts: bool = False
 
 
@@ -53,6 +55,7 @@ def load(job: TaskJob, saved: Saved, clock: Callable[[], float]) -> Work:
         shards.retry_spent()
     job.generation = max(saved.generation, job.generation)
     _amend(job)
+    _save_again(job, saved)
     queued = _with_unsaved(job, saved)
     done = {*saved.shards, *outbox.unsaved, *(at for at in queued if len(queued[at]) == shards.rollouts)}
     shards.partial = ChainMap(queued, saved.rollouts)  # type: ignore[arg-type]
@@ -62,12 +65,12 @@ def load(job: TaskJob, saved: Saved, clock: Callable[[], float]) -> Work:
         [*shards.open.values(), *shards.spent.values()], lambda each: _match(job, each, clock()), weight
     )
     yield from each_in_slices(redone, lambda index: _keep_losses(job, index), weight)
-    yield from each_in_slices(
-        sorted(saved.checkpoints),
-        lambda index: _restore(job, index, saved.checkpoints[index][1], is_first, clock()),
-        weight,
-    )
-    outbox.checkpoints.follow(saved.checkpoints, saved.age_s)  # only now may they be written over
+    if is_first:
+        yield from each_in_slices(
+            sorted(saved.checkpoints), lambda at: _restore(job, at, saved.checkpoints[at][1], clock()), weight
+        )
+        versions = [saved.checkpoints_version, *(version for version, _ in saved.checkpoints.values())]
+        outbox.checkpoints.follow(max(versions), saved.age_s)
     job.drop_kept_out(clock())
     shards.is_loaded = True
     yield from each_in_slices([*shards.open, *shards.spent], lambda index: _decide(job, index, clock()))
@@ -136,6 +139,15 @@ def _amend(job: TaskJob) -> None:
             job.adviser.add(shard.index, shard.fold(job.metrics, job.slowness))
 
 
+def _save_again(job: TaskJob, saved: Saved) -> None:
+    """A rollout that only some replicas have is sent again, since its worker may have forgotten it."""
+    unsure = set(saved.unsure)
+    for index in sorted({index for index, _ in unsure}):
+        for one in saved.rollouts.get(index, ()):
+            if (index, one.rollout) in unsure:
+                job.outbox.unsaved_rollouts.setdefault(index, {})[one.rollout] = one
+
+
 def _with_unsaved(job: TaskJob, saved: Saved) -> dict[int, Sequence[ReportedRollout]]:
     """The counted rollouts of each shard that has some which are still on their way."""
     found: dict[int, Sequence[ReportedRollout]] = {}
@@ -175,39 +187,32 @@ def _keep_losses(job: TaskJob, index: int) -> None:
         job.shards.note_change(shard)
 
 
-def _restore(job: TaskJob, index: int, encoded: bytes, is_first: bool, now: float) -> None:
+def _restore(job: TaskJob, index: int, encoded: bytes, now: float) -> None:
     if index not in job.shards.done:
-        _take_up(job, index, checkpoints.decode(encoded), is_first, now)
+        _take_up(job, index, checkpoints.decode(encoded), now)
         job.settle(now)
     elif not job.outbox.holds(index):
         job.outbox.checkpoints.delete(index)
 
 
-def _take_up(
-    job: TaskJob, index: int, checkpoint: checkpoints.Checkpoint, is_first: bool, now: float
-) -> None:
+def _take_up(job: TaskJob, index: int, checkpoint: checkpoints.Checkpoint, now: float) -> None:
     """Take up another scheduler's attempts. Their workers have a lease in which to tell of them."""
-    shards, is_own = job.shards, checkpoint.job_key == job.key
-    oldest = shards.void_before.get(index, 0)
-    listed = [each for each in checkpoint.attempts if each.generation >= oldest]
-    if not (is_first or is_own) or not (listed or (checkpoint.losses and not oldest)):
-        return
-    shard = shards.opened(index)
-    if is_first or not shard.earlier_losses:  # the checkpoint also has any that were saved as pending
-        shard.earlier_losses = checkpoint.losses
+    shards, shard = job.shards, job.shards.opened(index)
+    shard.earlier_losses = checkpoint.losses  # it also has any that were saved as pending
     shards.touch(shard)
-    if not is_own:  # its attempts ended with their job
-        for each in listed:
+    if checkpoint.job_key != job.key:  # its attempts ended with their job
+        for each in checkpoint.attempts:
             if not job.eligibility.excludes(*subject_of(each.worker)):
                 shard.earlier_losses += [*each.lost, *shard.unseen(each, "retried", shards.saves_singly)]
         return
     shard.next_attempt = max(shard.next_attempt, checkpoint.next_attempt)
-    for each in listed:
-        restored = Attempt.restored(index, each, now)
-        if not (attempt := shard.attempts.get(restored.id)):
+    for each in checkpoint.attempts:
+        is_saved = all(at in shard.counted for at in range(each.first, each.end))
+        if (attempt := Attempt.restored(index, each, now)).id not in shard.attempts and (
+            each.lost or not is_saved
+        ):
             job.members[each.worker].taken += not shard.attempts
-            shards.start(shard, attempt := restored)
-        has_ended = bool(each.lost) and all(at in shard.counted for at in range(each.first, each.end))
-        if has_ended and attempt.state == "dealt":
-            shard.lose(attempt, each.lost)
-            shards.move(shard, attempt, "fall_silent")
+            shards.start(shard, attempt)
+            if is_saved:
+                shard.lose(attempt, each.lost)
+                shards.move(shard, attempt, "fall_silent")

@@ -77,7 +77,7 @@ class JobOutbox:
         self.may_close = False  # the next save may be the job's last
         self.unsaved: dict[int, ShardReport] = {}  # by shard, until the replicas have answered
         self.unsaved_rollouts: dict[int, dict[int, ReportedRollout]] = {}  # likewise, and by rollout
-        self.checkpoints = Checkpointer(job_key)
+        self.checkpoints = Checkpointer(job_key, run_id)
         self.to_redo: dict[str, bool] = {}  # by worker: whether for a verdict
         self.to_amend: list[int] = []  # shards
         self.must_read = True
@@ -200,6 +200,7 @@ class JobOutbox:
         """During an upgrade, reports that need their provenance cannot be saved. They hold up no other."""
         if isinstance(step, WriteCheckpoints):
             self.checkpoints.written(step, False, now)
+            self.must_read = True  # which shows whether another scheduler has the job
             return
         self._is_busy = False
         retry_at, self._retry_s = now + self._retry_s, min(2 * self._retry_s, MAX_RETRY_S)

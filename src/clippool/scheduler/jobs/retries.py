@@ -123,7 +123,7 @@ class Retries:
         if (
             self._shards.done
             and not member.draws
-            and len(shard.strikes) >= max(self._spec.max_attempts - 1, 1)
+            and (member.failed_shards or len(shard.strikes) >= max(self._spec.max_attempts - 1, 1))
         ):
             return False
         tried = {*shard.died_on, *(strike.worker for strike in shard.strikes)}

@@ -41,7 +41,11 @@ def saved(job: TaskJob, step: Save, refused: Sequence[Refusal], now: float) -> N
 
 
 def read(job: TaskJob, saved: Saved, clock: Callable[[], float]) -> Work:
+    if job.outbox.checkpoints.is_superseded_by(saved.checkpoints_version):
+        job.is_superseded = True
+        return
     now = clock()
+    job.outbox.checkpoints.accepted_at = now - saved.age_s
     job.deadline_at = now - saved.age_s + job.spec.deadline_s
     if not job.shards.deck:
         job.hold_until = now - saved.age_s + MAX_HOLD * job.spec.deadline_s

@@ -10,10 +10,10 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from itertools import chain, takewhile
 
-from clippool.model.provenance import LossCause
+from clippool.model.provenance import EVERY_ROLLOUT, LossCause, LostDraw
 from clippool.scheduler.jobs import hangs, hearing, retries
-from clippool.scheduler.jobs.attempts import LIVE, Attempt
-from clippool.scheduler.jobs.draws import OpenShard
+from clippool.scheduler.jobs.attempts import LIVE, Attempt, Listed
+from clippool.scheduler.jobs.draws import MIN_AGE_S, OpenShard
 from clippool.scheduler.jobs.lengths import Floats
 from clippool.scheduler.jobs.slices import SLICE, Work, in_slices
 from clippool.scheduler.jobs.state import JobState
@@ -24,12 +24,13 @@ from clippool.wire.work import DEFAULT_CLEANUP_S, MAX_BEAT_S
 SWEEP_S_PER_DRAW = 1e-5  # the least pause between sweeps, for each draw that one looks at
 SWEEPS_PER_DRAW = 16
 MAX_SWEEP_S = 5.0
+TAKE_OVER_S = 0.3  # from the end of the last draw that a dying scheduler saves to its successor's start
 MIN_LAST_CALL_S, LAST_CALL_S = 1.0, 2 * MAX_SWEEP_S
 
 
 class Timer:
-    def __init__(self, job: JobState) -> None:
-        self._job = job
+    def __init__(self, job: JobState, now: float) -> None:
+        self._job, self._unwatched_from = job, now - TAKE_OVER_S
         self._stragglers = Stragglers(job.spec, job.shards, job.lengths, job.members, job.width)
         self._silent: dict[str, list[Attempt]] = {}  # by worker, until its home has said what became of it
         self._sweep_at, self._lease_s = -math.inf, LEASE_S
@@ -124,9 +125,8 @@ class Timer:
         if fate.kind == "alive":
             attempts = [each for each in attempts if now - each.heard_at > self._lease_s]
         for attempt in attempts:
-            if listed := attempt.listed:  # this scheduler never heard of it, so it cannot say how it ended
-                if fate.kind != "alive" or listed.has_started:
-                    job.shards.lose(live[attempt], attempt, "unaccounted", 0)
+            if attempt.listed:
+                self._lose_unheard(attempt, attempt.listed, fate)
                 job.shards.move(live[attempt], attempt, "fall_silent")
         attempts = [each for each in attempts if not each.listed]
         counting = [each for each in attempts if next(live[each].awaited(each), math.inf) < each.started]
@@ -149,6 +149,26 @@ class Timer:
             member.first_dealt_at = None  # it will vouch for nobody
         if any(each.worker.info.form == "record" for each in attempts):
             job.outbox.must_read = True  # it may have reported with its ticket, past the scheduler
+
+    def _lose_unheard(self, attempt: Attempt, listed: Listed, fate: Fate) -> None:
+        """An earlier scheduler's attempt, of which this one never heard.
+
+        If its worker was preempted, the draw after its saved ones ran until then, or for as long as that
+        scheduler would have saved its score. Otherwise nothing is known of that draw.
+        """
+        job, shard = self._job, self._job.shards.live[attempt]
+        if fate.kind == "alive" and not listed.has_started:
+            return
+        job.shards.lose(shard, attempt, "unaccounted", 0)
+        if fate.kind != "preempted" or listed.began_s is None or len(attempt.lost) != 1:
+            return
+        rollout = attempt.lost[0][1].rollout
+        before = [shard.counted.get(each) for each in range(listed.first, rollout)]
+        seconds = [one.seconds or 0 for one in before if one and one.attempt == listed.number]
+        began_at = job.outbox.checkpoints.accepted_at + listed.began_s + sum(seconds)
+        if rollout != EVERY_ROLLOUT and len(seconds) == len(before) and job.shards.saves_singly:
+            age_s = min(fate.watched_until, self._unwatched_from) - began_at
+            shard.lose(attempt, [LostDraw(rollout, "preempted", max(age_s, MIN_AGE_S))])
 
     def _compare_workers(self) -> Work:
         job, running = self._job, list[Floats]()
