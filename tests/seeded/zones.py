@@ -109,7 +109,11 @@ class ZoneFaults(Faults):
             await self._cut("zone cut", outward + [link[::-1] for link in outward])
 
     async def zone_empty_disks(self, machine):
-        if self._keeps_the_rule():
+        """Not on the way between three replicas and five, where a zone has two of four: see docs/limits.md."""
+        world = self._world
+        if self._keeps_the_rule() and all(
+            len(one.slots) == len(one.target) == replicas_for(world.membership.nodes) for one in world.map.placements
+        ):
             await self._lose_disks("zone empty disks", self._zone_of(machine), lambda name, disk: Disk())
 
     def _can_spare(self, machine):
@@ -133,6 +137,6 @@ class ZoneFaults(Faults):
 
     async def change_replicas(self, _):
         world, members = self._world, 8 - replicas_for(self._world.membership.nodes)
-        if world.map and self._has_room(members):
+        if world.map and self._has_room(members) and not self._is_recovering:
             self._begin(f"{members} replicas", "everywhere")
             world.change_nodes(self._seated(world.membership.nodes, members))
