@@ -109,10 +109,11 @@ class ZoneFaults(Faults):
             await self._cut("zone cut", outward + [link[::-1] for link in outward])
 
     async def zone_empty_disks(self, machine):
-        """Not on the way between three replicas and five, where a zone has two of four: see docs/limits.md."""
+        """Not on the way between three replicas and five, where a zone has two of four (docs/limits.md)."""
         world = self._world
         if self._keeps_the_rule() and all(
-            len(one.slots) == len(one.target) == replicas_for(world.membership.nodes) for one in world.map.placements
+            len(one.slots) == len(one.target) == replicas_for(world.membership.nodes)
+            for one in world.map.placements
         ):
             await self._lose_disks("zone empty disks", self._zone_of(machine), lambda name, disk: Disk())
 
