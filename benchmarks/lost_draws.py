@@ -26,7 +26,7 @@ MAX_TRIES = 12
 
 @dataclass(frozen=True)
 class World:
-    score: str = "slow failures"  # or "slow passes", or "cost", which grows with a draw's length
+    score: str = "slow failures"  # or "slow passes", "unrelated" passes, or a "cost" that grows with length
     fault: str = "steady"  # see `Faults`
     shards: int = 2000
     rollouts: int = 20
@@ -66,7 +66,8 @@ class World:
             seconds = scores * rng.lognormal(0, 0.2, shape)
         else:
             scores = 1.0 * (rng.random(shape) < means[:, None])
-            seconds = noise * np.where(scores == (self.score == "slow passes"), 5, 1)
+            is_slow = (scores == (self.score == "slow passes")) & (self.score != "unrelated")
+            seconds = noise * np.where(is_slow, 5, 1)
         seconds = seconds * speeds[:, None]
         return scores, seconds.sum(axis=1, keepdims=True) if self.whole else seconds
 
@@ -74,9 +75,9 @@ class World:
 class Faults:
     """Each method gives the ages at which one try's draws would be preempted."""
 
-    def __init__(self, world, rng, seconds):
+    def __init__(self, world, rng, seconds, means=None):
         """`seconds` are the lengths of other draws, which set how often to preempt."""
-        self.world, self.rng, self.usual = world, rng, seconds
+        self.world, self.rng, self.usual, self.means = world, rng, seconds, means
         rates = np.geomspace(0.3, 30, 200) * world.lost / seconds.mean()
         sample = seconds.ravel()[:: max(seconds.size // 2000, 1)]
         self.rate = np.interp(world.lost, 1 - np.exp(-np.outer(rates, sample)).mean(axis=1), rates)
@@ -93,6 +94,11 @@ class Faults:
     def block(self, turn, seconds):
         """A wave early in the job, which hits only the shards that are running then."""
         is_hit = np.arange(len(seconds))[:, None] < 2 * self.world.lost * len(seconds) * (turn == 0)
+        return np.where(is_hit, self.rng.exponential(self.usual.mean(), seconds.shape), np.inf)
+
+    def hardest(self, turn, seconds):
+        """As `block`, but the tasks that it hits have the lowest means, whatever their ids."""
+        is_hit = (self.means < np.quantile(self.means, 2 * self.world.lost))[:, None] & (turn == 0)
         return np.where(is_hit, self.rng.exponential(self.usual.mean(), seconds.shape), np.inf)
 
     def waves(self, turn, seconds):
@@ -117,14 +123,15 @@ class Job:
     scores: np.ndarray
     seconds: np.ndarray
     lost: list[list[LostDraw]]
+    speeds: np.ndarray  # how slow each task is
 
     @classmethod
     def run(cls, world, rng, means=None):
         means = world.means(rng) if means is None else means
         speeds = rng.lognormal(0, 0.5 * (world.tasks != "alike"), world.shards)
-        faults = Faults(world, rng, world.draw(rng, means, speeds)[1])
+        faults = Faults(world, rng, world.draw(rng, means, speeds)[1], means)
         first, seconds = world.draw(rng, means, speeds)
-        job = cls(world, means, first, first, seconds, [[] for _ in means])
+        job = cls(world, means, first, first, seconds, [[] for _ in means], speeds)
         scores, is_open = first, np.ones(seconds.shape, bool)
         cause = "slow_worker" if world.fault in ("slow", "unscaled") else "preempted"
         for turn in range(MAX_TRIES):
@@ -203,6 +210,7 @@ WORLDS = [
             [
                 {"fault": "unscaled"},
                 {"fault": "block", "tasks": "sorted"},
+                {"fault": "hardest"},
                 {"crashes": 0.02},
                 {"groups": SUITES, "tasks": "sorted"},
                 {"lost": 0.3},

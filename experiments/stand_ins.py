@@ -12,7 +12,7 @@ from multiprocessing import Pool
 import numpy as np
 
 from benchmarks.lost_draws import Faults, Job, World
-from clippool.pooling.kaplan_meier import MAX_GAIN, Sample, weighted
+from experiments.kaplan_meier_by_group import MAX_GAIN, Sample, weighted
 
 MAX_RERUNS = 30
 

@@ -7,7 +7,6 @@ import pytest
 
 from clippool.model.errors import Overloaded
 from clippool.protocol.consensus.state import State
-from clippool.protocol.job import failures
 from clippool.protocol.job import job as job_module
 from clippool.protocol.job.job import JobReplica
 from clippool.protocol.placement.partitions import partition_of
@@ -19,10 +18,8 @@ from clippool.storage.repair import Repair
 from tests.protocol.test_admission import USUAL_CAPACITY, Reducer
 from tests.reducer.staging import restart, run, submit, until
 from tests.reducer.test_blobs import most_calls_at_one_instant, spy_on
-from tests.reducer.test_generations import Team
 from tests.reducer.test_large_jobs import ROW_BYTES, SHARDS, report
 from tests.reducer.test_late_reads import KEY, late_reports
-from tests.reducer.test_many_failures import fail
 from tests.seeded import fakes
 from tests.seeded.archive import MemoryArchive
 
@@ -73,16 +70,6 @@ def test_a_restarted_replica_resumes_its_jobs_with_other_work_in_between(monkeyp
         assert most() <= 10
 
     monkeypatch.setattr(tasks, "SWEPT_JOBS", 10)
-    run(scenario)
-
-
-@known("all of a job's failures travel together, so their number has a limit")
-def test_a_result_lists_the_failures_of_all_its_missing_shards(monkeypatch):
-    async def scenario(world):
-        await fail(team := await Team(world).submit(), range(4))
-        assert len((await team.call("cancel")).job.result.failures) == 4
-
-    monkeypatch.setattr(failures, "MAX_FAILED_SHARDS", 3)
     run(scenario)
 
 

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 from msgspec import structs
 
-from benchmarks.lost_draws import Job, World
+from benchmarks.lost_draws import Job, World, measure
 from clippool import pool
 from clippool.analysis.audit import pool_reports, scores_and_names, verify
 from clippool.analysis.compare import compare_jobs
@@ -117,10 +117,12 @@ def test_a_preempted_draw_is_unknown_unless_others_are_known_to_have_run_as_long
 
 def test_preempted_draws_that_would_have_timed_out_are_unknown_too():
     lost = {
-        at: [LostDraw(0, "preempted", 1)] if at % 2 else [LostDraw(0, "timeout", 9)] * (at < 20)
+        at: [LostDraw(0, "preempted", 1.5)] if at % 2 else [LostDraw(0, "timeout", 9)] * (at < 20)
         for at in range(200)
     }
-    assert pooled(lost, SCORES[:, :1], seconds=[2]).unknown_draws == 20
+    provenance = [Provenance("", lost=tuple(lost[at]), seconds=pack_seconds([2 - at % 2])) for at in lost]
+    assert pooled({}, SCORES[:, :1], provenance=provenance).unknown_draws >= 20
+    assert pooled(lost, SCORES[:, :1], seconds=[2]).unknown_draws == 10  # these stand-ins ran as long
 
 
 def test_pool_refuses_a_provenance_of_another_shape():
@@ -157,6 +159,33 @@ def test_the_interval_covers_where_a_wave_hits_one_undeclared_suite(rollouts):
     world = World(fault="block", rollouts=rollouts, tasks="sorted")
     for rng in map(np.random.default_rng, range(5)):
         assert holds(Job.run(world, rng).pool().interval, world.truth)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    "world",
+    [
+        World(fault="waves", shards=600),
+        World(fault="block", tasks="sorted"),
+        World(fault="hardest"),
+        World("cost", "block", rollouts=1, tasks="sorted"),
+    ],
+    ids=str,
+)
+def test_a_wave_that_hits_tasks_unevenly_leaves_little_bias(world):
+    assert abs(measure(world, trials=10, seed=0)[1]) < 0.25
+
+
+def test_a_rollout_with_no_score_passes_on_the_weight_that_it_inherits():
+    scores = np.tile([1, 1, 0, np.nan], (30, 1))
+    lost = dict.fromkeys(range(30), (LostDraw(0, "preempted", 3), LostDraw(3, "overdue", 4)))
+    assert pooled(lost, scores, seconds=[1, 1, 5, None]).estimate == pytest.approx(1 / 3)
+
+
+def test_workers_that_give_milliseconds_do_not_make_a_costs_interval_miss():
+    job = Job.run(World("cost", rollouts=4, tasks="alike"), np.random.default_rng(0))
+    job.seconds[::5] *= 1000
+    assert holds(job.pool().interval, job.world.truth)
 
 
 def test_a_worker_that_is_cut_lends_its_scores_to_no_lost_draw():

@@ -105,7 +105,7 @@ class Run:
 
 def no_unseen_task():
     """Chance then has Student's margin, so the rest of an interval's width is for doubts."""
-    return patch("clippool.pooling.chance._bounds", lambda *_: None)
+    return patch("clippool.pooling.sampling_error._bounds", lambda *_: None)
 
 
 def no_room_for_shifts():

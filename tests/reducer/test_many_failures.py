@@ -75,3 +75,13 @@ def test_one_shards_latest_failure_can_be_read_while_it_waits_for_a_place(monkey
 
     monkeypatch.setattr(failures, "MAX_FAILED_SHARDS", 3)
     run(scenario)
+
+
+def test_a_result_counts_the_failed_shards_that_it_does_not_list(monkeypatch):
+    async def scenario(world):
+        await fail(team := await Team(world).submit(), range(4))
+        result = (await team.call("cancel")).job.result
+        assert (len(result.failures), result.failed_shards) == (3, 4)
+
+    monkeypatch.setattr(failures, "MAX_FAILED_SHARDS", 3)
+    run(scenario)

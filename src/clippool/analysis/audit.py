@@ -28,6 +28,7 @@ MUCH_NARROWER = 0.6  # of the width that today's estimator gives
 # These record how the job ran, which its counted reports do not show.
 _HISTORY = {
     "failures",
+    "failed_shards",
     "closed_by",
     "closed_at",
     "redone",

@@ -102,11 +102,16 @@ def _coverage_fields(state: Result | Progress) -> Fields:
     return [*fields, ("missing", shard_list(state.missing))] if missing else fields
 
 
-def _failure_fields(failures: list[Failure]) -> Fields:
+def _failure_fields(failures: list[Failure], failed_shards: int = 0) -> Fields:
     fields = [
         ("failed", f"shard {one.shard}{f' on {one.worker}' if one.worker else ''}: {one.error}")
         for one in failures[:MAX_SHOWN_FAILURES]
     ]
+    if failed_shards > len(failures):
+        return [
+            *fields,
+            ("failed", f"{count(failed_shards, 'shard')} in all (--json lists {len(failures):,})"),
+        ]
     more = len(failures) - len(fields)
     return [*fields, ("failed", f"and {more} more (--json lists them)")] if more else fields
 
@@ -231,7 +236,7 @@ def print_result(
         fields.append(("carried on", f"after {count(earlier, 'earlier result')}: a chance of {risk}"))
     if result.short:
         fields.append(("short", f"{shard_list(result.short)}  (some rollouts lack a score)"))
-    fields += _worker_fields(result) + _failure_fields(result.failures)
+    fields += _worker_fields(result) + _failure_fields(result.failures, result.failed_shards)
     if result.closed_by:
         fields.append(("closed", f"{result.closed_at}  ({_CLOSED_BY[result.closed_by]})"))
     print_fields(title, fields)

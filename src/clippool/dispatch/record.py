@@ -5,27 +5,26 @@ No close waits for any of this, and what is lost on the way is not sent again.
 
 import asyncio
 import logging
+import math
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterator
 from contextlib import suppress
-from functools import lru_cache, partial
+from functools import partial
 
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
 
 from clippool.dispatch.record_keeper import Evidence, Keeper
 from clippool.ledger.record import read_findings
 from clippool.model.errors import Unavailable
-from clippool.model.provenance import source_key, token_of, worker_of
 from clippool.model.rows import Rows
 from clippool.protocol.job.job import headline_column
 from clippool.protocol.reports.fold import folded
 from clippool.protocol.reports.values import Closed, Decision, Reports
 from clippool.protocol.timing import SLOW_TICK_S
 from clippool.record.doubts import UNOWNED, Findings
-from clippool.record.fleet import MAX_WORKERS
-from clippool.record.tally import added, tally_of
+from clippool.record.jobs import tallies_of
+from clippool.record.tally import added
 from clippool.reducer.process import Reducer
 
 RECORD_FORMAT = 8  # an earlier release keeps no record, and its looks would know of no doubt
@@ -35,10 +34,10 @@ TALLY_SHARE = 0.015  # of the reducer's time, at most. Jobs that then find the q
 MAX_QUEUED_BYTES = 24 * 2**20
 MAX_INLINE_BYTES = 2**18  # a larger job is tallied in a thread
 MAX_REPORTS = 30_000  # a larger job is sampled
+MAX_ROLLOUTS = 200_000  # and so is one with more, if they are read singly
 REREAD_S = 20.0  # in case a keeper's word did not arrive
 
 logger = logging.getLogger(__name__)
-_key_of = lru_cache(MAX_WORKERS)(source_key)
 
 
 class Record:
@@ -136,32 +135,28 @@ class Record:
         reports = folded(spec, reports, only_complete=True)
         rows, owner, column = reports.array, closed.summary.owner, headline_column(spec)
         at = rows["values"][:, column, 2].nonzero()[0]
-        if len(at) > MAX_REPORTS:
-            at = np.random.default_rng(closed.closed_ms).choice(at, MAX_REPORTS, replace=False)
-        score = rows["values"][at, column, 0]
-        group = spec.group_index()[rows["shard"][at]] if spec.groups else np.zeros(len(at), np.int64)
-        stored, source_at = np.unique(rows["worker"][at], return_inverse=True)
-        sources = list(map(reports.names.__getitem__, stored.tolist()))
-        workers = list(map(worker_of, sources))
-        keys = stored if workers == sources else np.array(list(map(_key_of, workers)), np.uint64)
-        names.update(zip(keys.tolist(), workers, strict=True))
-        parts: dict[str, slice | NDArray[np.bool_]] = {owner or UNOWNED: slice(None)}
-        if not owner and keys is not stored:
-            tokens = list(map(token_of, sources))
-            if teams := sorted(filter(self._is_team, set(tokens) - {""})):
-                token_by_source = np.array(tokens)
-                parts = {team: (token_by_source == team)[source_at] for team in teams}
-                parts[UNOWNED] = ~np.isin(token_by_source, teams)[source_at]
-        for fleet, part in parts.items():
-            doubted = np.array(list(map(_key_of, self._doubts.in_job(fleet))), np.uint64)
-            if len(tally := tally_of(keys[source_at[part]], score[part], group[part], doubted)):
-                yield fleet, tally
+        most = MAX_REPORTS
+        if (rollouts := rows["values"][at, column, 2].sum()) > MAX_ROLLOUTS and _has_shared(reports):
+            most = min(most, math.ceil(len(at) * MAX_ROLLOUTS / rollouts))
+        if len(at) > most:
+            at = np.random.default_rng(closed.closed_ms).choice(at, most, replace=False)
+        rows = rows if len(at) == len(rows) else rows.take(at)
+        group = spec.group_index()[rows["shard"]] if spec.groups else np.zeros(len(at), np.int64)
+
+        def fleet_of(token: str) -> str:
+            return owner or (token if token and self._is_team(token) else UNOWNED)
+
+        yield from tallies_of(rows, reports.names, column, group, fleet_of, self._doubts.in_job, names)
 
     def _send(self, fleet: str, tally: Rows, names: dict[int, str]) -> None:
         if keeper := self._keeper_of(fleet):
             listed = msgspec.msgpack.encode(list(map(names.__getitem__, tally["worker"].tolist())))
             body = msgspec.msgpack.encode(Evidence(fleet, tally.tobytes(), msgspec.Raw(listed)))
             self._reducer.tasks.spawn(self._peers.call_extension(keeper, "evidence", body))
+
+
+def _has_shared(reports: Reports) -> bool:
+    return any(not isinstance(source, str) and source.ran_by for source in reports.names.values())
 
 
 def _size_bytes(closed: Closed, reports: Reports) -> int:

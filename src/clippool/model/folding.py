@@ -4,7 +4,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 from clippool.model.fleet import Subject
-from clippool.model.provenance import LostDraw, Provenance, pack_scores, pack_seconds
+from clippool.model.provenance import LostDraw, Provenance, pack_ran_by, pack_scores, pack_seconds
 from clippool.model.report import summarize
 from clippool.model.scores import NO_SCORE
 
@@ -35,8 +35,8 @@ def fold(
 
     >>> a, b = ("a", None), ("b", None)
     >>> folded = fold({0: CountedDraw(a, 2, [1]), 2: CountedDraw(b, 3, [0])}, [], 3, [], a)
-    >>> folded.values, folded.unscored, folded.provenance.others
-    ([0.5, 4.0, 2], 1, ('b',))
+    >>> folded.values, folded.unscored, folded.provenance.others, list(folded.provenance.ran_by[::4])
+    ([0.5, 4.0, 2], 1, ('b',), [0, 0, 1])
     """
     columns = sorted(range(len(metrics)), key=metrics.__getitem__) or [0]
     in_order = [draws.get(rollout) for rollout in range(rollouts)]
@@ -48,11 +48,13 @@ def fold(
     others = sorted(
         (name, team or "") for name, team in {draw.worker for draw in in_order if draw} - {worker}
     )
+    index = {(name, team or None): at for at, (name, team) in enumerate(others, 1)}
     provenance = Provenance(
         worker[0],
         others=tuple(name for name, _ in others),
         teams=(worker[1] or "", *(team for _, team in others)),
         token=token,
+        ran_by=pack_ran_by(index.get(draw.worker, 0) if draw else 0 for draw in in_order),
         lost=tuple(lost),
         seconds=pack_seconds([draw.seconds if draw else None for draw in in_order]),
         scores=pack_scores([row[column] for row in rows for column in columns]),

@@ -66,7 +66,7 @@ class Provenance(msgspec.Struct, frozen=True, omit_defaults=True, gc=False, cach
     # The team of `worker` and of each of `others`, or "" for a shared worker. Only a scheduler may say.
     teams: tuple[str, ...] = ()
     # A little-endian uint32 for each rollout of `scores`: its worker's index in `(worker, *others)`, or 0 if
-    # it has none. Empty if `worker` ran them all, or if the sender did not say who ran which.
+    # it has none. Empty if `worker` ran them all, or if that is not known. Only the service may say.
     ran_by: bytes = b""
     uri: str = ""  # of a single rollout's transcript. It is the user's text, and is never opened
     # Of a single rollout: the name and team of the worker that lost its first draw through no fault of the
@@ -95,6 +95,11 @@ def workers_of(source: Source) -> tuple[str, ...]:
 
 def token_of(source: Source) -> str:
     return "" if isinstance(source, str) else source.token
+
+
+def teams_of(source: Source) -> tuple[str, ...]:
+    """The name of the team or token of each of `workers_of` it."""
+    return ("",) if isinstance(source, str) else source.teams or (source.token,) * (1 + len(source.others))
 
 
 def source_key(source: Source) -> int:
@@ -126,8 +131,8 @@ def stamped(source: Source, token: str) -> Source:
     """
     if isinstance(source, str):
         return _with_token(source, token) if token else source
-    is_true = source.token == token and not source.teams and not source.dealt_to
-    return source if is_true else replace(source, token=token, teams=(), dealt_to=None)
+    is_true = source.token == token and not (source.teams or source.ran_by or source.dealt_to)
+    return source if is_true else replace(source, token=token, teams=(), ran_by=b"", dealt_to=None)
 
 
 @lru_cache(maxsize=16_384)
@@ -160,7 +165,8 @@ def fitted(source: S, shards: int = 1) -> S:
     """
     if isinstance(source, str):
         return source
-    is_over_share = len(source.seconds) + len(source.scores) > limits.MAX_JOB_DRAWS_BYTES // shards
+    listed_bytes = len(source.seconds) + len(source.scores)  # `ran_by` adds half as much at most
+    is_over_share = listed_bytes > limits.MAX_JOB_DRAWS_BYTES // shards
     if is_over_share or extra_bytes(source) > limits.MAX_PROVENANCE_BYTES:
         source = replace(source, seconds=b"", scores=b"", ran_by=b"")
     if source.lost and extra_bytes(source) > limits.MAX_PROVENANCE_BYTES:

@@ -139,3 +139,4 @@ class Result(msgspec.Struct, frozen=True, kw_only=True):
     unknown_draws: int = 0  # the lost draws that `interval` allows any score in `missing_range`
     unbounded: bool = False  # scores are missing or unknown, and no range limits them
     doubted_workers: list[str] = []  # counted, though their scores in other recent jobs were unlike the rest
+    failed_shards: int = 0  # the missing shards at which some attempt failed, be they in `failures` or not

@@ -1,159 +1,285 @@
-"""Step 8: correct the mean for censored draws, which were lost for no reason of their own.
+"""Step 9: the correction for age, which makes up for preempted draws.
 
-Preemption hits long draws most, and their stand-ins are of any length. So each censored draw is given the
-mean *value* of its group's draws that ran at least as long, by `kaplan_meier.py`.
+Preemption hits long draws most, and their stand-ins are of any length. A stand-in that is too short leaves
+its rollout censored (`stand_ins.py`), and a report's n scores y with the mean x then give
 
-- In a report that is timed by rollout, a draw's value is (y - x) n / (n + L - 1), where y is its score, and
-  the report has n scores with the mean x and lost L censored draws. That is added to the stand-in's score, so
-  draws are compared only with others of their own task.
-- In a report that is timed whole, it is the score, and it replaces the stand-in's. Only first draws count.
+    x + a = (sum(W_j * y_j) + W_m * (b + V)) / n.
 
-`docs/estimator.md` has the reasons, and the part of the bound's proof that `Sway` follows.
+The sum is over the rollouts that are not censored, and W are the task's own Kaplan-Meier weights. The last
+term applies only if the task's longest rollout m is censored. There b is the mean of the task's other scores,
+and V is the mean of y - b over the longest rollouts of other tasks (`kaplan_meier.py`). For a report that is
+timed whole, b is the job's centre. A group's correction is the weighted mean of a.
+
+`docs/lost-draws.md` has the reasons, and the proof that `Sensitivity` follows.
 """
 
-import math
-from typing import NamedTuple
+from functools import cached_property
 
 import numpy as np
 
-from clippool.pooling.kaplan_meier import Sample, weighted
-from clippool.pooling.reports import TINY, WITNESSES, Floats, Ints, count
-from clippool.pooling.stand_ins import (
-    BY_ROLLOUT,
-    HEADROOM,
-    KINDS,
-    MAX_LOST,
-    WHOLE,
-    StandIns,
-    Timeline,
-    Unknown,
-)
+from clippool.pooling.clocks import Clocks, clocks_of
+from clippool.pooling.correction import Correction, Sensitivity, Unknown, largest_value
+from clippool.pooling.kaplan_meier import Longest, Passed, across_tasks, within_tasks
+from clippool.pooling.reports import TINY, WITNESSES, Floats, Mask, count
+from clippool.pooling.rollouts import HEADROOM
+from clippool.pooling.shared_shards import SharedShards
+from clippool.pooling.stand_ins import BY_ROLLOUT, KINDS, WHOLE, StandIns
 from clippool.pooling.survey import HERE, LENIENT, STRICT, largest, ordered
 from clippool.pooling.trust import Judge
 
-MAX_FENCES = (
-    100.0  # times one rollout's pull at the fence: no number of reports makes a larger value believed
-)
+BLOCK_SHARDS = 64  # shards often run in the order of their ids, so a wave hits neighbours
+MAX_CLAIM = 4.0  # the W up to which an heir in another task inherits in proportion to it
+MAX_INHERITED = 15.0  # times an heir's own weight. The interval takes any more as unknown
 
 
-class Sway(NamedTuple):
-    """How much the sum of weight times correction can differ on a neighbour."""
+class _Tasks:
+    """The part of the correction that each report gives by itself, without the rollouts that are `left_out`.
 
-    of_report: Floats  # for each unit of weight that a report gains or loses
-    of_new: Floats  # by group, for each unit of a new report's weight
-    of_values: Floats  # by group, because values may be clipped elsewhere, and the guess may be any
-    reach: float  # no group's correction is ever larger
+    A report that would have under two scores left keeps them all here, but is not `used`.
+    """
 
+    def __init__(self, stand_ins: StandIns, left_out: Mask) -> None:
+        timed, by_report, is_whole = stand_ins.timed, stand_ins.rollouts.sum, stand_ins.is_kind[WHOLE]
+        self.is_used = by_report(timed.report[timed.has_score & ~left_out], None) >= 2 - is_whole
+        if count(left_out):
+            timed = timed.only(~(left_out & self.is_used[timed.report]))
+        self.timed, report = timed, timed.report
+        self.n = np.maximum(by_report(report, timed.has_score), 1.0)
+        self.mean = by_report(report, timed.residual) / self.n  # less the report's own
+        self.residual = (timed.residual - self.mean[report]) * timed.has_score
+        self.gain = within_tasks(report, timed.is_censored, timed.passes_on)
+        self.weight = np.where(timed.passes_on, ~timed.is_censored, self.gain)  # that each one keeps
+        self.censored = by_report(report[timed.is_censored], None)
 
-class Correction(NamedTuple):
-    of_group: Floats  # what is added to each group's mean
-    influence: Floats  # by report. Their weighted mean is the correction, and their scatter is its error
-    noise: Floats  # what it adds to the variance of each report's mean, were the same task run again
-    unknown: Unknown
-    sway: Sway
-
-
-def correction(stand_ins: StandIns, judge: Judge, kept: Floats) -> Correction:
-    """With each report weighing its size times `kept`."""
-    reports, groups = judge.reports, judge.reports.groups
-    widest, unknown = _limits(stand_ins, judge, LENIENT), stand_ins.unknown
-    reach = max(2 * widest[WHOLE], MAX_LOST * widest[BY_ROLLOUT])
-    if not reach or not stand_ins.has_censored:
-        zeros = 0.0 * groups.counts
-        return Correction(zeros, 0.0, 0.0, unknown, Sway(0.0, reach, zeros, reach))
-    passed = _Passed(stand_ins, judge, kept, stand_ins.by_group, len(groups.present))
-    return Correction(
-        passed.of_group,
-        np.where(kept > 0, passed.of_report, groups.each(passed.of_group)),
-        _noise(stand_ins, passed.influence, passed.of_report, reports.n),
-        passed.added_to(unknown),
-        passed.sway(_limits(stand_ins, judge, STRICT), widest, reach),
-    )
+        self.last = last = np.diff(report, append=-1).nonzero()[0]
+        self.report = own = report[last]
+        self.alone_from = timed.seconds[last - 1] * (np.diff(last, prepend=-1) > 1)
+        self.base = -self.residual[last] / np.maximum(self.n[own] - 1, 1)  # b, less the mean
+        self.shift = by_report(report, (self.weight - 1) * self.residual) / self.n
+        self.shift[own] += (self.gain[last] - self.weight[last]) * self.base / self.n[own]
 
 
-def correction_in_blocks(stand_ins: StandIns, judge: Judge, kept: Floats, block: Ints) -> Floats:
-    """Each group's, if a draw passes its weight on only within its report's `block`. Those are ascending."""
-    return _Passed(stand_ins, judge, kept, stand_ins.timeline(block), int(block[-1]) + 1).of_group
+class Ages:
+    """The correction for age of one metric."""
 
+    def __init__(self, stand_ins: StandIns, shared: SharedShards | None, tests_workers: bool) -> None:
+        self.stand_ins, self._shared, self._tests_workers = stand_ins, shared, tests_workers
+        self._reports, self._sum = stand_ins.rollouts.reports, stand_ins.rollouts.sum
 
-def _limits(stand_ins: StandIns, judge: Judge, side: int) -> Floats:
-    """For each kind of report, how far from the centre its values are clipped. Under three have no say."""
-    survey, ends = judge.survey, judge.reports.value_range
+    @cached_property
+    def clocks(self) -> Clocks | None:
+        """None if there is nothing to correct."""
+        if not (self.stand_ins.has_preempted and len(at := self.stand_ins.timed.report)):
+            return None
+        nobody = np.zeros(len(at), bool)
+        return clocks_of(self.stand_ins) if self._tests_workers else Clocks(nobody, nobody, at[:0])
 
-    def limit(kind: int) -> float:
-        shift = side * survey.shift * (kind == WHOLE and not ends)
-        if count(stand_ins.is_kind[kind]) + side < WITNESSES:
-            return min(shift, 0.0)
-        if ends:
-            return (ends[1] - ends[0]) / (2 if kind == WHOLE else 1)
-        shown = ordered(np.abs(survey.offset)) if kind == WHOLE else stand_ins.farthest
-        fences = MAX_FENCES * math.sqrt(survey.cap) * judge.suite_fence(side)
-        return min(HEADROOM * max(largest(shown, WITNESSES - side) + shift, 0.0), fences) + shift
+    def _tasks(self, left_out: Mask) -> _Tasks:
+        if self._shared:
+            left_out = left_out | np.append(self._shared.is_cut, False)[self.stand_ins.timed.slot]
+        return _Tasks(self.stand_ins, left_out)
 
-    return np.array([limit(kind) for kind in KINDS])
+    @cached_property
+    def _own_tasks(self) -> _Tasks | None:
+        return self.clocks and self._tasks(self.clocks.is_false)
 
+    @cached_property
+    def _unknown(self) -> Unknown:
+        return self.stand_ins.unknown(self._shared.is_cut if self._shared else None)
 
-class _Passed:
-    """`Weighted` for all the strata of a timeline. Of its last two fields, this has one for each stratum."""
-
-    def __init__(self, stand_ins: StandIns, judge: Judge, kept: Floats, line: Timeline, parts: int) -> None:
-        self._stand_ins, self._reports, self._line = stand_ins, judge.reports, line
-        groups, ends, weights = judge.reports.groups, judge.reports.value_range, judge.survey.size * kept
-        self._kind, limits = line.stratum & 1, _limits(stand_ins, judge, HERE)
-        self._share = np.where(stand_ins.is_kind[WHOLE], 1.0, 1 / judge.reports.n)  # a draw's, of its report
-        self._weight = (weights * self._share)[line.report]
-        self._offset = line.value - (sum(ends) / 2 if ends else judge.survey.centre) * (self._kind == WHOLE)
-        self._value = np.clip(self._offset, -(limit := limits[self._kind]), limit)
-
-        self.gain, self.last_gain, self.guess = np.ones(len(limit)), np.ones(2 * parts), np.zeros(2 * parts)
-        self.left_over, self.influence = np.zeros((2, len(limit)))
-        starts = line.stratum.searchsorted(np.arange(2 * parts + 1))
-        columns = line.seconds, self._weight, self._value, line.is_censored, line.is_scored, line.is_at_risk
-        for at in np.unique(line.stratum[line.is_censored]).tolist():
-            own = slice(starts[at], starts[at + 1])
-            found = weighted(Sample._make(column[own] for column in columns), limits[at & 1])
-            self.gain[own], self.left_over[own], self.influence[own], self.last_gain[at], self.guess[at] = (
-                found
+    def correction(self, judge: Judge, kept: Floats) -> Correction:
+        """The correction when each report weighs its size times `kept`."""
+        groups, widest = self._reports.groups, self._limits(judge, LENIENT)
+        reach = 2 * float(widest.max())
+        if not reach or not (clocks := self.clocks) or not (tasks := self._own_tasks):
+            zeros = 0.0 * groups.counts
+            return Correction(zeros, 0.0, Sensitivity(0.0, reach, zeros, reach), unknown=self._unknown)
+        found = _Found(self.stand_ins, tasks, judge, kept, self._limits(judge, HERE))
+        weights, of_report, of_group = judge.survey.size * kept, found.influence, found.of_group
+        if count(clocks.is_false):  # such reports get the others' correction, as far as they lost as much
+            timed, is_false = self.stand_ins.timed, self._are_all(clocks.is_false)
+            lost = (
+                weights
+                * self._sum(timed.report, timed.was_preempted)
+                / np.maximum(self._sum(timed.report, None), 1)
             )
-        self.influence -= line.is_censored * self._value  # a whole report's stand-in is replaced
-        self.of_report = self._share * stand_ins.sum(line.report, self.influence)
-        self.of_group = groups.sum(weights * self.of_report) / (groups.sum(weights) + TINY)
+            shares = [
+                groups.sum(own * is_false) / (groups.sum(own * tasks.is_used) + TINY)
+                for own in (lost, weights)
+            ]
+            more = of_group * np.minimum(np.minimum(*shares), self._odds(is_false, 0))
+            each = groups.each(more * groups.sum(weights) / (groups.sum(weights * is_false) + TINY))
+            of_report, of_group = np.where(is_false, each, of_report), of_group + more
+        return Correction(
+            of_group,
+            np.where(kept > 0, of_report, groups.each(of_group)),
+            self._sensitivity(found.sensitivity(self._limits(judge, STRICT), widest), judge, clocks),
+            found.noise(),
+            found.added_to(self._unknown),
+        )
+
+    def if_clocks_are_true(self, judge: Judge, kept: Floats) -> Floats:
+        """Each group's correction, if every worker's lengths and losses are believed."""
+        tasks = self._tasks(np.zeros(len(self.stand_ins.timed.report), bool))
+        return _Found(self.stand_ins, tasks, judge, kept, self._limits(judge, HERE)).of_group
+
+    def _are_all(self, among: Mask) -> Mask:
+        """Which reports have timed rollouts, and only such as these."""
+        report = self.stand_ins.timed.report
+        found: Mask = (self._sum(report[among], None) > 0) & (self._sum(report[~among], None) == 0)
+        return found
+
+    def _odds(self, among: Mask, more: int) -> Floats:
+        """In each group, the number of these reports and some `more` over that of the others, up to 1."""
+        own = self._reports.groups.sum(1.0 * among) + more
+        return own / np.maximum(self._reports.groups.counts - more - own, np.maximum(own, 1))
+
+    def _sensitivity(self, fixed: Sensitivity, judge: Judge, clocks: Clocks) -> Sensitivity:
+        """Adds to `fixed` that a neighbour may leave other rollouts out."""
+        shared, groups, size, timed = (
+            self._shared,
+            self._reports.groups,
+            judge.survey.size,
+            self.stand_ins.timed,
+        )
+        unsure, of_values = self._sum(timed.report[clocks.may_be_false], None), fixed.of_values
+        cost = size * fixed.of_report
+        if shared:  # a report that loses only some of its rollouts is like a new one
+            left = np.maximum(self._reports.n - unsure - shared.most_cut, 1)
+            moved = np.minimum(self._sum(timed.report[timed.is_censored], None) / left, 1.0)
+            as_heir = groups.each((fixed.of_new - fixed.reach) * judge.survey.max_size)
+            cost = cost + (size * moved * fixed.reach + as_heir) * (
+                shared.is_shared & self.stand_ins.is_kind[BY_ROLLOUT]
+            )
+            of_values = of_values + shared.worst(cost)
+        of_values = of_values + groups.sum(cost * (unsure > 0))
+        if not count(unsure):
+            return fixed._replace(of_values=of_values)
+        more = self._odds(self._are_all(clocks.may_be_false), 1)
+        return Sensitivity(
+            fixed.of_report * groups.each(1 + more),
+            fixed.of_new * (1 + more),
+            of_values * (1 + more) + more * groups.sum(size * fixed.of_report),
+            fixed.reach * (1 + float(np.max(more))),
+        )
+
+    def _limits(self, judge: Judge, side: int) -> Floats:
+        """For each kind of report, how far from b its values are clipped. Under three reports have no say."""
+        survey, ends = judge.survey, judge.reports.value_range
+
+        def limit(kind: int) -> float:
+            shift = side * survey.shift * (kind == WHOLE and not ends)
+            if count(self.stand_ins.is_kind[kind]) + side < WITNESSES:
+                return min(shift, 0.0)
+            if ends:
+                return (ends[1] - ends[0]) / (2 if kind == WHOLE else 1)
+            if kind == BY_ROLLOUT:
+                return min(self.stand_ins.rollouts.believed(side), largest_value(judge, side))
+            shown = max(largest(ordered(np.abs(survey.offset)), WITNESSES - side) + shift, 0.0)
+            return min(HEADROOM * shown, largest_value(judge, side)) + shift
+
+        return np.array([limit(kind) for kind in KINDS])
+
+
+class _Found:
+    """The correction of the reports that `tasks` uses, under one set of weights."""
+
+    def __init__(
+        self, stand_ins: StandIns, tasks: _Tasks, judge: Judge, kept: Floats, limits: Floats
+    ) -> None:
+        survey, reports, groups, own, last = (
+            judge.survey,
+            judge.reports,
+            judge.reports.groups,
+            tasks.report,
+            tasks.last,
+        )
+        self._tasks, self._survey, self._sum = tasks, survey, stand_ins.rollouts.sum
+        self._kind = kind = 1 * stand_ins.is_kind[BY_ROLLOUT]
+        is_whole, limit, is_censored = kind[own] == WHOLE, limits[kind], tasks.timed.passes_on[last]
+        offset = reports.x - (sum(ends) / 2 if (ends := reports.value_range) else survey.centre)
+        self._value = np.where(is_whole, offset[own], tasks.residual[last] - tasks.base)
+        self._moved = tasks.censored / tasks.n  # the share of each report that is passed on
+        self._shift = np.where(kind == WHOLE, -offset * self._moved, tasks.shift)
+
+        stratum = 2 * np.arange(len(groups.present)).repeat(groups.counts)[own] + kind[own]
+        is_new_block = (np.diff(reports.shard[own] // BLOCK_SHARDS, prepend=0) != 0) | (
+            np.diff(stratum // 2, prepend=0) != 0
+        )
+        claim = np.where(is_whole, survey.size[own] / survey.cap, tasks.gain[last] / MAX_CLAIM)
+        self._unit = (survey.size / tasks.n)[own]  # the weight of one rollout
+        self._sample = sample = Longest(
+            stratum,
+            2 * is_new_block.cumsum() + kind[own],
+            tasks.alone_from,
+            tasks.timed.seconds[last],
+            (tasks.gain[last] - tasks.weight[last]) * self._unit,
+            np.minimum(claim, 1.0),
+            (kept * tasks.is_used)[own],
+            np.clip(self._value, -limit[own], limit[own]),
+            is_censored,
+        )
+        self._passed: Passed = across_tasks(sample, limit[own], 2 * len(groups.present))
+        shift = np.clip(self._shift, -limit * self._moved, limit * self._moved)
+        self._filled = self._of_report(is_censored * sample.weight * self._passed.value)
+        self.influence = (shift + self._of_report(self._passed.influence)) * tasks.is_used
+        weights = survey.size * kept
+        self.of_group = groups.sum(weights * (shift + self._filled) * tasks.is_used) / (
+            groups.sum(weights) + TINY
+        )
+
+    def _of_report(self, by_longest: Floats) -> Floats:
+        """For each unit of its report's size."""
+        return self._sum(self._tasks.report, by_longest) / self._survey.size
 
     def added_to(self, unknown: Unknown) -> Unknown:
-        """What is left over is unknown. So is a censored draw that would have failed later, as others did."""
-        line, stand_ins = self._line, self._stand_ins
-        is_failed = ~(line.is_censored | line.is_scored)
-        report = line.report[at := ((self.left_over > 0) | is_failed).nonzero()[0]]
-        more = self.left_over[at] + is_failed[at] * (self.gain[at] - 1)
-        more *= (self._share * stand_ins.finishing)[report]
-        assumed = self._reports.x[report] + line.is_censored[at] * (
-            self.guess[line.stratum[at]] - self._value[at]
+        """Adds the weight that has no heir, that met a failed rollout, or that one heir has too much of."""
+        tasks, sample, passed, timed = self._tasks, self._sample, self._passed, self._tasks.timed
+        mean = self._survey.reports.x + tasks.mean
+        within = self._sum(timed.report, (tasks.gain - 1) * timed.has_failed) / tasks.n
+        replaced = self._sum(timed.report, tasks.residual * timed.is_censored) / tasks.n
+        filled_with = mean + (tasks.shift + self._filled + replaced) / np.maximum(self._moved, 1 / tasks.n)
+        allowed = MAX_INHERITED * self._unit * tasks.gain[tasks.last] * ~timed.has_failed[tasks.last]
+        excess = (
+            np.maximum(passed.inherited - allowed - passed.left_over, 0.0) * ~timed.is_censored[tasks.last]
+        )
+        base = mean[tasks.report] + tasks.residual[tasks.last] - sample.value
+        listed = within + self._of_report(excess + passed.left_over)
+        assumed = within * filled_with + self._of_report(
+            excess * (base + passed.value) + passed.left_over * (base + passed.guess)
         )
         return unknown._replace(
-            listed=unknown.listed + stand_ins.sum(report, more),
-            assumed=unknown.assumed + stand_ins.sum(report, more * assumed),
+            listed=unknown.listed + listed * tasks.is_used, assumed=unknown.assumed + assumed * tasks.is_used
         )
 
-    def sway(self, narrowest: Floats, widest: Floats, reach: float) -> Sway:
-        """With these limits on a neighbour's values. Weight counts where it leaves and where it arrives."""
-        line, kind, groups, stand_ins = self._line, self._kind, self._reports.groups, self._stand_ins
-        moved = (2 * (self.gain - 1) + line.is_censored * (2 - kind)) * widest[kind]
-        by_new = 2 * (self.last_gain - 1).reshape(-1, 2) * [1, 1 + MAX_LOST] + [2, MAX_LOST]
-        by_new = (by_new * widest).max(axis=1)
-        kind = kind[at := ((np.abs(self._offset) > narrowest[kind]) | (self.left_over > 0)).nonzero()[0]]
-        unsure = np.maximum(np.minimum(np.abs(self._offset[at]), widest[kind]) - narrowest[kind], 0.0)
-        unsure = unsure * (self.gain[at] - 1 + line.is_censored[at]) + self.left_over[at] * 2 * widest[kind]
-        return Sway(
-            self._share * stand_ins.sum(line.report, moved),
-            by_new if groups.several else float(by_new[0]),
-            groups.sum(stand_ins.sum(line.report[at], unsure * self._weight[at])),
+    def noise(self) -> Floats:
+        """The variance of each report's weighted mean, less that of its plain mean."""
+        tasks, report, n = self._tasks, self._tasks.timed.report, self._tasks.n
+        weight = tasks.weight.copy()
+        weight[tasks.last] += self._passed.inherited / self._unit * ~self._sample.is_censored
+        weighted = weight * (tasks.residual - tasks.shift[report]) * tasks.timed.has_score
+        added = self._sum(report, weighted * weighted - tasks.residual * tasks.residual)
+        added = added / (n * np.maximum(n - 1, 1)) + self._filled * self._filled
+        return np.where(self._kind == WHOLE, self.influence * self.influence, added) * tasks.is_used
+
+    def sensitivity(self, narrowest: Floats, widest: Floats) -> Sensitivity:
+        """Among the neighbours that leave the same rollouts out, and whose limits lie between these."""
+        sample, passed, survey, own = self._sample, self._passed, self._survey, self._tasks.report
+        groups, least, most = survey.reports.groups, narrowest[self._kind], widest[self._kind]
+
+        def by_group(by_stratum: Floats, join: np.ufunc) -> Floats:
+            found = join.reduce(2 * widest * by_stratum.reshape(-1, 2), axis=1)
+            return found if groups.several else float(found[0])
+
+        shift = np.minimum(np.abs(self._shift), most * self._moved)
+        clipped = np.maximum(np.minimum(np.abs(self._value), most[own]) - least[own], 0.0)
+        clipped = np.maximum(shift - least * self._moved, 0.0) + self._of_report(
+            clipped * passed.inherited * sample.kept * ~sample.is_censored
+        )
+        reach = 2 * float(widest.max())
+        return Sensitivity(
+            shift + most * self._of_report(sample.is_censored * sample.weight + 2 * passed.diverted),
+            reach + by_group(passed.by_new, np.maximum) / survey.max_size,
+            groups.sum(survey.size * clipped) + by_group(passed.frail, np.add),
             reach,
         )
-
-
-def _noise(stand_ins: StandIns, by_draw: Floats, influence: Floats, n: Floats) -> Floats:
-    """Where a report has several rollouts, it is how much more they scatter with their influence added."""
-    (slot, report, residual), line = stand_ins.scored, stand_ins.by_group
-    own = np.bincount(line.slot + 1, by_draw, slot.max(initial=0) + 2)[slot + 1] - influence[report]
-    added = stand_ins.sum(report, own * (own + 2 * residual))
-    return np.where(stand_ins.is_kind[WHOLE], influence * influence, added / (n * np.maximum(n - 1, 1)))

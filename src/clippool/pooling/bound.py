@@ -1,8 +1,11 @@
 """`clip_bound`: the most that removing or replacing one report can move the estimate.
 
 Steps 1 to 4 are run with strict and with lenient thresholds, which gives the least and the most weight that
-each other report can have on a neighbour. The rest is arithmetic on a weighted mean. `docs/estimator.md` has
-the proof.
+each other report can have on a neighbour. With residuals u under weights v, the weights v' move a mean by
+
+    sum((v' - v) * u) / sum(v').
+
+The bound takes the worst case of each term. `docs/estimator.md` has the proof.
 """
 
 import math
@@ -13,7 +16,7 @@ import numpy as np
 
 from clippool.model.limits import MAX_ESTIMATE
 from clippool.pooling import precision
-from clippool.pooling.ages import Sway, correction
+from clippool.pooling.correction import Sensitivity
 from clippool.pooling.estimator import Fit
 from clippool.pooling.mean import mean_of, mean_size
 from clippool.pooling.reports import WITNESSES, Floats, count, most, total
@@ -42,7 +45,7 @@ class _Column(NamedTuple):
     shift: float  # how far a neighbour's centre can be
     pull: Floats  # the most of a new report's weight times its offset
     reach: float  # and of its offset alone
-    sway: Sway | None = None  # where the values themselves depend on the weights
+    sensitivity: Sensitivity | None = None  # where the values themselves depend on the weights
 
 
 def limits_of_verdict(tested: list[list[Judge]], reports: int) -> Limits:
@@ -76,7 +79,10 @@ def _limits(judge: Judge, reports: int) -> Limits:
 
 
 def clip_bound(judges: list[Judge], limits: Limits, fit: Fit, is_whole: bool) -> float | None:
-    """Unless `is_whole`, some group has reports but no score, and one report could give it any."""
+    """The bound, or None if there is none. Unless `is_whole`, only the range limits what one report can do.
+
+    That is so if some group has reports but no score, or if it could decide which single scores are absurd.
+    """
     reports, ends, estimate = judges[0].reports, judges[0].reports.value_range, fit.estimate
     is_limited = is_whole and reports.count >= WITNESSES
     if not ends and (not is_limited or judges[0].survey.settings.own_scores):
@@ -111,17 +117,18 @@ def _move(judge: Judge, limits: Limits, fit: Fit) -> float:
 
 
 def _move_of_correction(judge: Judge, limits: Limits, kept: Pair, fit: Fit) -> float:
-    """Step 8 adds a weighted mean of the groups' corrections, each of which the weights also sway."""
-    if not fit.stand_ins:
+    """Steps 8 and 9 add a weighted mean of the groups' corrections, which also depend on the weights."""
+    if not fit.ages:
         return 0.0
-    survey, reports, by_age = judge.survey, judge.reports, fit.by_age
+    survey, reports, found = judge.survey, judge.reports, fit.correction
     middle = (kept[0] * reports.each(limits.low) + kept[1] * reports.each(limits.high)) / 2
-    if not by_age or judge is not fit.judge or count(middle != fit.kept):
-        by_age = correction(fit.stand_ins, judge, middle)
-    if not (sway := by_age.sway).reach:
+    if not found or judge is not fit.judge or count(middle != fit.kept):
+        found = fit.ages.correction(judge, middle)
+        found = found.plus(fit.shared.correction(judge, middle)) if fit.shared else found
+    if not (sensitivity := found.sensitivity).reach:
         return abs(fit.estimate - fit.uncorrected)
-    offset = reports.groups.each(by_age.of_group) * np.ones(reports.count)
-    column = _Column(offset, 0.0, survey.max_size * sway.of_new, sway.reach, sway)
+    offset = reports.groups.each(found.of_group) * np.ones(reports.count)
+    column = _Column(offset, 0.0, survey.max_size * sensitivity.of_new, sensitivity.reach, sensitivity)
     mean, move = _span(survey, limits, kept, (survey.size, survey.size), survey.max_size, column)
     return abs(mean - (fit.estimate - fit.uncorrected)) + move
 
@@ -167,7 +174,7 @@ def _span(
     one weighs up to `heaviest`. With residuals u about a group's mean under weights v, other weights v' move
     that mean by sum((v' - v) u) / sum(v').
     """
-    offset, shift, pull, reach, sway = column
+    offset, shift, pull, reach, sensitivity = column
     reports, groups = survey.reports, survey.reports.groups
     kept_low, kept_high = keep[0] * reports.each(trust.low), keep[1] * reports.each(trust.high)
     low, high, top = full[0] * kept_low, full[1] * kept_high, full[1] * keep[1]
@@ -209,11 +216,13 @@ def _span(
     elif not is_steady:
         return mean.of_job, anywhere
     leverage = (planned + change) / groups.ops.where(is_steady, weight, np.inf)
-    residual = np.abs(offset) + sway.of_report if sway else np.abs(offset - groups.each(mean.of_group))
+    residual = (
+        np.abs(offset) + sensitivity.of_report if sensitivity else np.abs(offset - groups.each(mean.of_group))
+    )
     residual = residual * groups.each(leverage)
     by_all = total(np.maximum(high - mean.weights, mean.weights - low) * residual)
-    if sway:
-        by_all += groups.total(leverage * sway.of_values)
+    if sensitivity:
+        by_all += groups.total(leverage * sensitivity.of_values)
     residual = top * residual
     if groups.several:
         apart = np.abs(mean.of_group - mean.of_job)
@@ -228,8 +237,8 @@ def _span(
         at_stake = ~is_steady * planned
         farthest = groups.max(np.abs(offset - mean.of_job) * (top > 0))
         is_open = groups.max((high > low) | (kept_high > kept_low))
-        if sway:
-            farthest, is_open = anywhere, is_open | (sway.of_values > 0)
+        if sensitivity:
+            farthest, is_open = anywhere, is_open | (sensitivity.of_values > 0)
         cost = at_stake * (farthest + apart)
         is_touchable = (losing > 0) | (regained > 0)
         by_all += groups.total(cost * is_open)

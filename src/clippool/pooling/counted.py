@@ -23,6 +23,7 @@ from clippool.pooling.estimator import Fit, Weighed, fit, judges_of, on_log_scal
 from clippool.pooling.fixed_tasks import for_these_tasks
 from clippool.pooling.flags import accused, flags
 from clippool.pooling.interval import Blanks, Interval
+from clippool.pooling.listed import Listed
 from clippool.pooling.mean import mean_size
 from clippool.pooling.precision import precision_cap
 from clippool.pooling.reports import (
@@ -38,7 +39,6 @@ from clippool.pooling.reports import (
     most,
     total,
 )
-from clippool.pooling.stand_ins import StandIns
 from clippool.pooling.survey import ABSURD_N, HERE
 
 MAX_SUSPECTS = 1000
@@ -161,15 +161,20 @@ def pool_planned(
     unscored = np.asarray(unscored, float)
     workers = Workers(np.ascontiguousarray(worker))
     with np.errstate(over="ignore", under="ignore"):
-        draws = None
+        listed = None
         if provenance is not None:
             draws = Draws(provenance, values[:, :, 2].max(axis=1), unscored, list(plan.metrics or [""]))
+            listed = Listed(draws, workers, settings)
         figures, named, intervals = _pool_metrics(
-            shard, values, unscored, group, workers, draws, plan, settings
+            shard, values, unscored, group, workers, listed, plan, settings
         )
         if on_interval:
             for at, interval in intervals.items():
                 on_interval(at, interval)
+    suspects = {name_of(key) for key in workers.keys[named].tolist() if key}
+    doubted = workers.among(settings.doubted)[1] if settings.doubted and not settings.own_scores else []
+    if listed:
+        suspects, doubted = suspects | listed.accused(name_of), sorted({*doubted, *listed.doubted()})
     first = structs.asdict(figures[0])
     first["flags"] = first["flags"] | {"conflicting": conflicting, "invalid": _NONE}
     first["coverage"] = len(shard) / plan.total_shards
@@ -180,11 +185,9 @@ def pool_planned(
         counted=counted,
         missing=missing,
         short=ShardSet.of_sorted(shard[are_short(values[:, :, 2], unscored)]),
-        suspect_workers=sorted(name_of(key) for key in workers.keys[named].tolist() if key)[:MAX_SUSPECTS],
-        doubted_workers=workers.among(settings.doubted)[1]
-        if settings.doubted and not settings.own_scores
-        else [],
-        redrawn=draws.redrawn if draws else {},
+        suspect_workers=sorted(suspects)[:MAX_SUSPECTS],
+        doubted_workers=doubted,
+        redrawn=listed.draws.redrawn if listed else {},
         unscored=total_unscored(values[:, :, 2], unscored),
         metrics=dict(zip(plan.metrics, figures, strict=True)) if plan.metrics else {},
     )
@@ -201,7 +204,7 @@ def _pool_metrics(
     unscored: Any,
     group: Ints | None,
     workers: Workers,
-    draws: Draws | None,
+    listed: Listed | None,
     plan: Plan,
     settings: Settings,
 ) -> tuple[list[MetricResult], Mask, dict[int, Interval]]:
@@ -215,6 +218,8 @@ def _pool_metrics(
     lacking = unscored[None] if len(n) == 1 else unscored_by_metric(n.T, unscored).T
     is_tested = [at == 0 or name in plan.judged for at, name in enumerate(plan.metrics or [""])]
 
+    values = listed.without_absurd(values, _ranges(plan)) if listed else values
+
     judges, weighed, tested = {}, {}, []
     for at, ends in enumerate(_ranges(plan)):
         rows, own = order, groups
@@ -227,18 +232,22 @@ def _pool_metrics(
         judges[at] = judges_of(reports, settings, is_tested[at])
         weighed[at] = Weighed(judges[at][0])
         if is_tested[at]:
-            tested.append((judges[at], weighed[at]))
+            tested.append((at, judges[at], weighed[at]))
         if is_tested[at] and at and not ends:
             by_ratio = judges_of(on_log_scale(reports), settings, True)
-            tested.append((by_ratio, Weighed(by_ratio[0])))
-    verdict = verdict_of([own for _, own in tested], k)
-    limits = limits_of_verdict([own for own, _ in tested], k)
+            tested.append((at, by_ratio, Weighed(by_ratio[0])))
+    limits = limits_of_verdict([own for _, own, _ in tested], k)
+    if listed:
+        limits = listed.test_workers(values, weighed, [(at, own) for at, _, own in tested], limits)
+    verdict = verdict_of([own for *_, own in tested], k)
 
     figures, named, intervals = [], np.zeros(len(workers.keys), bool), {}
     for at, own_weighed in weighed.items():
-        stand_ins = StandIns(draws, at, values[at], judges[at][0].reports) if draws else None
-        if fitted := fit(own_weighed, verdict, stand_ins):
+        steps = listed.steps(at, own_weighed.judge.survey, verdict, limits) if listed else (None, None)
+        if fitted := fit(own_weighed, verdict, *steps):
             intervals[at] = interval_of(fitted)
+            if listed:
+                listed.allow_for_absurd(at, intervals[at])
     if len(intervals) > 1:
         share_suspects([one for at, one in intervals.items() if is_tested[at]], intervals.values())
     for at in range(len(n)):
@@ -251,7 +260,7 @@ def _pool_metrics(
             if reports.count < k:
                 interval.blanks = _blanks(fitted, (n[at] == 0) & ~verdict.false, shard, lacking[at], group)
             is_whole = len(reports.groups.present) == len(groups.present)
-            bound = clip_bound(judges[at], limits, fitted, is_whole)
+            bound = clip_bound(judges[at], limits, fitted, is_whole and (not listed or listed.is_steady))
             found = structs.replace(found, clip_bound=bound, **_figures(interval, plan))
             named[reports.worker[accused(interval)]] = True
         figures.append(found)
@@ -298,7 +307,7 @@ def _figures(interval: Interval, plan: Plan) -> dict[str, Any]:
     n = survey.size if by_shard else reports.rollouts
     return {
         "estimate": fit.estimate,
-        "stderr": groups.of_job(interval.chance.stderr),
+        "stderr": groups.of_job(interval.primary.stderr),
         "interval": holding_estimate(least, highest),
         "interval_these_tasks": holding_estimate(
             max(groups.of_job(fixed.low), least), min(groups.of_job(fixed.high), highest)
@@ -309,7 +318,7 @@ def _figures(interval: Interval, plan: Plan) -> dict[str, Any]:
         "missing_range_basis": interval.possible[1] if is_missing else None,
         "unbounded": is_missing and interval.possible[1] == "seen",
         "unknown_draws": min(math.ceil(round(unknown, 6)), 2**62),
-        "age_correction": fit.estimate - fit.uncorrected,
+        "age_correction": fit.age_correction,
         "plain_mean": float(total(n * reports.x) / total(n)),
         "precision_share": fit.precision_share,
         "precision_cap": precision_cap(fit.judge, HERE) or None,
@@ -321,7 +330,7 @@ def _figures(interval: Interval, plan: Plan) -> dict[str, Any]:
 
 def _by_group(interval: Interval, plan: Plan, low: Any, high: Any) -> dict[str, GroupResult]:
     fit, survey, reports = interval.fit, interval.fit.judge.survey, interval.fit.judge.reports
-    groups, chance = reports.groups, interval.chance
+    groups, primary = reports.groups, interval.primary
     rollouts: Any = np.ones(len(plan.group_shards))
     if not survey.settings.equal_groups:
         planned = groups.planned * mean_size(survey, fit.kept, survey.size)
@@ -329,10 +338,10 @@ def _by_group(interval: Interval, plan: Plan, low: Any, high: Any) -> dict[str, 
         rollouts[groups.present] = planned
     shares = rollouts / total(rollouts)
     means = np.clip(fit.means, -groups.max(-reports.x), groups.max(reports.x))
-    if fit.by_age:
-        means = np.clip(means + fit.by_age.of_group, *reports.value_range or (-np.inf, np.inf))
+    if fit.correction:
+        means = np.clip(means + fit.correction.of_group, *reports.value_range or (-np.inf, np.inf))
     scored = np.round(groups.sum(reports.n / (reports.n + reports.unscored)) / groups.planned, 12)
-    stderr, low, high, unknown = map(groups.of_groups, (chance.stderr, low, high, chance.unknown))
+    stderr, low, high, unknown = map(groups.of_groups, (primary.stderr, low, high, primary.unknown))
     table = np.zeros((8, len(shares)))
     figures = (
         means,

@@ -1,4 +1,12 @@
-"""The readings that the interval holds: one believes every report not proved false, and others no suspect."""
+"""The readings, or sensitivity scenarios, that the interval holds beside the primary one.
+
+A reading gives some reports another share `kept` of their size s, and has the mean
+
+    sum(s * kept * x) / sum(s * kept)
+
+with a sampling error of its own. One reading believes every report that is not proved false, and the others
+leave out one kind of suspect each. Every function named `_if_...` adds the reading that its name states.
+"""
 
 import math
 from collections.abc import Iterable
@@ -6,12 +14,12 @@ from itertools import product
 
 import numpy as np
 
-from clippool.pooling.ages import correction_in_blocks
-from clippool.pooling.chance import Reading
 from clippool.pooling.estimator import Fit
 from clippool.pooling.interval import ALONE, Interval
 from clippool.pooling.proof import EXPLAINED_ERRORS
 from clippool.pooling.reports import TINY, WITNESSES, Z_975, Floats, Ints, Mask, count, most, total
+from clippool.pooling.rollout_doubts import add_rollout_readings
+from clippool.pooling.sampling_error import Reading
 from clippool.pooling.shifts import LYING_SHARE, Shifts
 from clippool.pooling.suites import ENOUGH_WITNESSES
 from clippool.pooling.survey import ABSURD_N, HERE, Survey, ordered
@@ -28,7 +36,6 @@ CELL_ODDS, CELL_MEDIANS = 3.0, 4.0  # a logarithm, which leaves about 1 honest j
 IN_GROUP_ODDS, IN_GROUP_MEDIANS = 1.0, 3.0  # the same, where only that group's interval is at stake
 STUCK_ROOTS = 1.4  # the root of a count varies by a half
 MAX_FAR_SHARE = 0.2
-BLOCKS, MIN_BLOCK, BLOCKS_DIFFER = 20, 10, 2.0  # of shard ids; their variance, over what chance gives
 
 
 def interval_of(fit: Fit) -> Interval:
@@ -37,11 +44,11 @@ def interval_of(fit: Fit) -> Interval:
         estimates = interval.groups.with_job(fit.corrected_means, fit.estimate)
         interval.hold("precision", estimates, estimates)
     _if_size_follows_score(interval)
-    _if_preemption_hit_one_suite(interval)
     if settings.own_scores:
         return interval
     _if_doubted_are_broken(interval)
     _if_cut_are_honest(interval)
+    add_rollout_readings(interval)
     _if_excused_are_broken(interval)
     _if_sole_sources_are_broken(interval)
     if fit.judge.survey.is_tested:
@@ -86,6 +93,12 @@ def _if_doubted_are_broken(interval: Interval) -> None:
     is_sound = np.ones(len(reports.sent), bool)
     is_sound[reports.workers.among(names)[0]] = False
     kept = fit.kept * reports.each(is_sound)
+    if shared := fit.shared:
+        shift, is_emptied = shared.without(shared.rollouts.runners.among(names)[shared.shared.runner])
+        kept = np.where(shared.is_shared, fit.kept * ~is_emptied, kept)
+        if most(kept):
+            interval.consider_rollouts("workers_doubted", shift, kept)
+            return
     if count(kept < fit.kept):
         interval.other_kept.append(kept)
         if most(kept):
@@ -116,29 +129,13 @@ def _if_cut_are_honest(interval: Interval) -> None:
 
 def _if_size_follows_score(interval: Interval) -> None:
     """Where quick passes earn a shard more rollouts, the mean by rollout is not the mean by task."""
-    fit, survey, chance = interval.fit, interval.fit.judge.survey, interval.chance
+    fit, survey, primary = interval.fit, interval.fit.judge.survey, interval.primary
     if survey.settings.weighting == "auto" and count((survey.size != survey.size[0]) & (fit.kept > 0)):
         alike = interval.read(fit.kept, 1.0)
-        terms = survey.reports.groups.each(chance.planned) * (alike.terms - chance.terms)
+        terms = survey.reports.groups.each(primary.planned) * (alike.terms - primary.terms)
         error = CLEAR_DEVIATIONS * math.sqrt(total(terms * terms)) + 1e-12 * abs(fit.estimate)
-        if abs(interval.groups.of_job(alike.mean - chance.mean)) > error:
+        if abs(interval.groups.of_job(alike.mean - primary.mean)) > error:
             interval.hold_reading("sizes", alike)
-
-
-def _if_preemption_hit_one_suite(interval: Interval) -> None:
-    """Add the reading in which a censored draw is like the longer draws of nearby shards.
-
-    Shards often run in the order of their ids, so a wave hits neighbours. If scores vary with the id, those
-    are unlike the rest of their group.
-    """
-    fit, chance, groups, k = interval.fit, interval.chance, interval.groups, len(interval.fit.kept)
-    if not (fit.stand_ins and fit.by_age and count(fit.by_age.of_group)):
-        return
-    block = np.arange(k) * min(BLOCKS, k // MIN_BLOCK) // k + groups.each(np.arange(len(groups.present)))
-    terms = groups.each(chance.planned) * chance.terms
-    if total(np.square(np.bincount(block, terms))) > BLOCKS_DIFFER * total(terms * terms):
-        local = correction_in_blocks(fit.stand_ins, fit.judge, fit.kept, block)
-        interval.local_shift = local - fit.by_age.of_group
 
 
 def _if_excused_are_broken(interval: Interval) -> None:
@@ -157,8 +154,8 @@ def _if_excused_are_broken(interval: Interval) -> None:
         has_few = groups.sum(1 / np.bincount(reports.cell)[reports.cell]) < ENOUGH_WITNESSES
         is_constant = groups.max(reports.x) == -groups.max(-reports.x)  # as when neighbours fail together
         parts, level = (
-            interval.chance.parts,
-            groups.each(groups.of_groups(interval.chance.mean) - survey.centre),
+            interval.primary.parts,
+            groups.each(groups.of_groups(interval.primary.mean) - survey.centre),
         )
         is_disputed = (
             2 * reports.of_others(parts * survey.offset) * level < reports.of_others(parts) * level * level
@@ -195,7 +192,7 @@ def _if_sole_sources_are_broken(interval: Interval) -> None:
     sizes = reports.groups.each(reports.groups.counts)
     if not count(interval.alone):
         return
-    share = interval.alone * interval.chance.parts * reports.groups.each(interval.chance.planned)
+    share = interval.alone * interval.primary.parts * reports.groups.each(interval.primary.planned)
     apart = _stand_out(reports.worker_sum(share * reports.x), reports.worker_sum(share))
     interval.consider("workers_counted", reports.each(apart), 0.0)
     if count(alone := interval.alone & (sizes >= WITNESSES)):  # any deal gives some pairs to one worker
@@ -214,11 +211,11 @@ def _stand_out(sums: Floats, weights: Floats) -> Mask:
 def _if_workers_differ(interval: Interval) -> None:
     """Shifts that no test cut a worker for still show in the workers' totals."""
     fit, reports = interval.fit, interval.fit.judge.reports
-    if reports.most_sent in (1, reports.count):
+    if reports.most_sent in (1, reports.count) or (fit.shared and fit.shared.is_mixed):
         return
     # A suite that shard ids show is known to differ, and has a reading of its own.
     kept = fit.kept_by_group
-    rest = interval.chance if fit.kept is kept else interval.read(kept, fit.full)
+    rest = interval.primary if fit.kept is kept else interval.read(kept, fit.full)
     if (margin := _margin_by_worker(fit.judge.survey, rest)) is None:
         return
     # Workers that stand out from the rest's differences, or one that ran much of the job, may be broken.
@@ -259,7 +256,7 @@ def _if_workers_differ_in_a_group(interval: Interval) -> None:
     Its part of a group is tested as a random draw from that group. Bernstein's form allows for a long tail.
     """
     fit, survey, groups = interval.fit, interval.fit.judge.survey, interval.groups
-    cell, parts, terms = survey.reports.cell, interval.chance.parts, interval.chance.terms
+    cell, parts, terms = survey.reports.cell, interval.primary.parts, interval.primary.terms
 
     def of_cell(values: Floats) -> Floats:
         return np.bincount(cell, values)[cell]
@@ -297,14 +294,14 @@ def _if_any_worker_is_broken_in_a_group(interval: Interval) -> None:
     A worker that fails some of one suite's tasks can pass every test, and yet move that group by a few
     standard errors. A margin m becomes hypot(m, 1.96 b), or m + b if that is less.
     """
-    chance, groups, cell = interval.chance, interval.groups, interval.fit.judge.reports.cell
-    sent, share, pull = (np.bincount(cell, own) for own in (interval.fit.kept, chance.parts, chance.terms))
+    primary, groups, cell = interval.primary, interval.groups, interval.fit.judge.reports.cell
+    sent, share, pull = (np.bincount(cell, own) for own in (interval.fit.kept, primary.parts, primary.terms))
     if count(is_open := (sent >= WITNESSES) & (share <= ALONE)):
         moved = (is_open * pull / np.maximum(1 - share, 1 - ALONE))[cell]
         bias = [np.append(np.maximum(groups.max(own), 0.0), 0.0) for own in (moved, -moved)]
-        margin = np.array([chance.below, chance.above])
+        margin = np.array([primary.below, primary.above])
         below, above = np.minimum(np.sqrt(margin * margin + Z_975 * Z_975 * np.square(bias)), margin + bias)
-        interval.hold("workers_counted", chance.mean - below, chance.mean + above)
+        interval.hold("workers_counted", primary.mean - below, primary.mean + above)
 
 
 def _if_far_reports_gather(interval: Interval) -> None:
@@ -350,14 +347,14 @@ def _if_workers_are_stuck(interval: Interval, owner: Ints) -> None:
         is_end = reports.x == end
         if not count(is_stuck := (sent > 1) & (np.bincount(owner, is_end) == sent)):
             continue
-        chance = 1.0 * (sent > 1)
-        np.multiply.at(chance, owner, groups.each(groups.sum(1.0 * is_end) / groups.counts))
+        probability = 1.0 * (sent > 1)
+        np.multiply.at(probability, owner, groups.each(groups.sum(1.0 * is_end) / groups.counts))
         # For each, how many workers that are at most as likely to be stuck would be so by chance.
-        ranked, own = ordered(chance), ordered(chance[is_stuck])
+        ranked, own = ordered(probability), ordered(probability[is_stuck])
         expected = ranked.cumsum()[ranked.searchsorted(own, "right") - 1]
         are_many = np.sqrt(np.arange(1, len(own) + 1)) - np.sqrt(expected) > STUCK_ROOTS
         if count(are_many) or expected[0] < BY_CHANCE / 10:
-            is_stuck &= chance <= own[are_many.nonzero()[0].max(initial=0)]
+            is_stuck &= probability <= own[are_many.nonzero()[0].max(initial=0)]
             interval.consider("workers_counted", is_stuck[owner] & (fit.kept > 0), 0.0)
 
 

@@ -27,18 +27,28 @@ _IS_CENSORING = np.array([cause in CENSORING_CAUSES for cause in _CAUSES])
 
 def column_of(provenance: Sequence[Provenance | None]) -> Provenances | None:
     """These as the estimator takes them, or None if none tells of its draws."""
-    if not any(one and (one.lost or one.seconds) for one in provenance):
+    if not any(one and (one.lost or one.seconds or one.ran_by) for one in provenance):
         return None
     return np.fromiter(provenance, object, len(provenance))
 
 
 class Lost(NamedTuple):
-    """The lost draws of the slots, by report and then in the order of their starts."""
+    """The slots that lost a draw."""
 
     slot: Ints
-    age_s: Floats
-    is_censored: Mask
-    turn: Ints  # its place among its report's lost draws
+    age_s: Floats  # of the oldest draw that it lost
+    was_preempted: Mask  # no loss that has a say had a cause of its own
+
+
+def _losses(owner: Ints, age_s: Floats, is_censored: Mask) -> Lost:
+    """Sums up the lost draws of each owner, which are in the order of their starts.
+
+    A stand-in that ended before the first draw's age has no say, however it ended.
+    """
+    owners, first, place = np.unique(owner, return_index=True, return_inverse=True)
+    np.maximum.at(oldest := np.zeros(len(owners)), place, age_s)
+    has_failed = ~is_censored & ((age_s == 0) | (age_s >= age_s[first][place]))
+    return Lost(owners, oldest, np.bincount(place, has_failed, len(owners)) == 0)
 
 
 class Draws:
@@ -46,10 +56,10 @@ class Draws:
 
     def __init__(self, provenance: Provenances, n: Floats, unscored: Floats, metrics: Sequence[str]) -> None:
         """`n` is each report's largest over the `metrics`, which are in their declared order."""
-        self._given: list[Provenance] = [one or _NOT_GIVEN for one in provenance.tolist()]
+        self.given: list[Provenance] = [one or _NOT_GIVEN for one in provenance.tolist()]
         self._columns = [sorted(metrics).index(name) for name in metrics]
-        time_bytes = np.array([len(one.seconds) for one in self._given])
-        slots, odd_bytes = np.divmod([len(one.scores) for one in self._given], 8 * len(metrics))
+        time_bytes = np.array([len(one.seconds) for one in self.given])
+        slots, odd_bytes = np.divmod([len(one.scores) for one in self.given], 8 * len(metrics))
         self.slots = slots * (odd_bytes == 0)
         self.is_timed_whole = time_bytes == 4
         self.is_timed_by_rollout = (time_bytes == 4 * self.slots) & (self.slots > 1)
@@ -57,23 +67,21 @@ class Draws:
         self.redrawn: dict[str, int] = {}  # the rollouts that have a stand-in, by their first draw's cause
         self.stand_ins = np.zeros(len(n))
         self.unlisted = np.zeros(len(n))  # the stand-ins that are in no known slot
-        self.lost_at_s = np.full(len(n), np.nan)  # the first draw's age, where every rollout has a stand-in
-        self.was_censored = np.zeros(len(n), bool)  # and whether all of their first draws were censored
-        self.lost = Lost(_NO_PLACES, np.zeros(0), np.zeros(0, bool), _NO_PLACES)
-        if listed := [draw for one in self._given if one.lost for draw in one.lost]:
+        self.lost_at_s = np.full(len(n), np.nan)  # the oldest loss, where every rollout has a stand-in
+        self.was_preempted = np.zeros(len(n), bool)  # and whether all were preempted, as in `Lost`
+        self.lost = Lost(_NO_PLACES, np.zeros(0), np.zeros(0, bool))
+        if listed := [draw for one in self.given if one.lost for draw in one.lost]:
             self._read_losses(listed, np.minimum(n, MAX_N), unscored)
 
     def _read_losses(self, listed: list[LostDraw], n: Floats, unscored: Floats) -> None:
-        report = np.arange(len(n)).repeat([len(one.lost or ()) for one in self._given])
+        report = np.arange(len(n)).repeat([len(one.lost or ()) for one in self.given])
         rollout = np.array([one.rollout for one in listed], float).clip(EVERY_ROLLOUT, 2**31).astype(np.int64)
         age_s = np.fmax([one.age_s for one in listed], 0.0).clip(max=MAX_S)
         cause = np.array([_CAUSES[one.cause] for one in listed])
         is_censored = _IS_CENSORING[cause] & (age_s > 0)  # an age of 0 was not given
         is_every, slot = rollout == EVERY_ROLLOUT, (self.slots.cumsum() - self.slots)[report] + rollout
         in_slot, start = ~is_every & (rollout < self.slots[report]), report.searchsorted(report)
-        self.lost = Lost._make(
-            own[in_slot] for own in (slot, age_s, is_censored, np.arange(len(slot)) - start)
-        )
+        self.lost = _losses(slot[in_slot], age_s[in_slot], is_censored[in_slot])
 
         def earlier(among: Mask) -> Ints:
             """For each lost draw, how many of these its report lists before it."""
@@ -95,9 +103,10 @@ class Draws:
         self.stand_ins = by_report(rollouts)
         self.unlisted = np.maximum(n * by_report(for_rest), by_report(for_one & ~in_slot))
         of_whole = (for_one | for_rest) & (self.stand_ins == n)[report]
-        leads = of_whole & (earlier(of_whole) == 0)
-        self.lost_at_s[report[leads]] = age_s[leads]
-        self.was_censored = (by_report(leads) > 0) & (by_report(of_whole & ~is_censored) == 0)
+        is_whole = by_report(of_whole)[report] > 0
+        whole = _losses(report[is_whole], age_s[is_whole], is_censored[is_whole])
+        self.lost_at_s[whole.slot], self.was_preempted[whole.slot] = whole.age_s, whole.was_preempted
+        self.was_preempted &= by_report(of_whole & ~is_censored) == 0
 
     @cached_property
     def slot_report(self) -> Ints:
@@ -105,7 +114,7 @@ class Draws:
 
     @cached_property
     def _slot_scores(self) -> Floats:
-        packed = [self._given[at].scores for at in self.slots.nonzero()[0].tolist()]
+        packed = [self.given[at].scores for at in self.slots.nonzero()[0].tolist()]
         return np.frombuffer(b"".join(packed), "<f8").reshape(-1, len(self._columns))
 
     @cached_property
@@ -119,10 +128,15 @@ class Draws:
         return self._seconds(self.is_timed_by_rollout, self.is_timed_by_rollout.repeat(self.slots))
 
     def _seconds(self, reports: Mask, places: Mask) -> Floats:
-        packed = [self._given[at].seconds for at in reports.nonzero()[0].tolist()]
+        packed = [self.given[at].seconds for at in reports.nonzero()[0].tolist()]
         given, seconds = np.frombuffer(b"".join(packed), "<f4"), np.full(len(places), np.nan, np.float32)
         seconds[places] = np.where((given >= 0) & (given <= MAX_S), given, np.nan)
         return seconds
+
+    def forget(self, metric: int, slots: Mask) -> None:
+        """Takes these slots' scores for one metric away."""
+        self._slot_scores = self._slot_scores.copy()
+        self._slot_scores[slots, self._columns[metric]] = np.nan
 
     def sum(self, by_slot: Floats) -> Floats:
         """Over each report's slots."""

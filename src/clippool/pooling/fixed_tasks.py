@@ -1,13 +1,20 @@
-"""The interval for a fixed benchmark: were these same tasks run again, only their rollouts would differ."""
+"""`interval_these_tasks`: the interval for a fixed benchmark, whose reruns differ only in their rollouts.
+
+With weights w that add up to 1, a range of width R and M rollouts in all,
+
+    margin ** 2 = t ** 2 * sum(w ** 2 / precision) + (3 R / M) ** 2.
+
+The last term allows for outcomes so rare that no rollout had them. The margin never exceeds `interval`'s.
+"""
 
 import math
 from copy import copy
 
 import numpy as np
 
-from clippool.pooling.chance import t_975
 from clippool.pooling.interval import Interval
 from clippool.pooling.reports import Floats, count, most, total
+from clippool.pooling.sampling_error import t_975
 
 UNSEEN_ROLLOUTS = 3.0  # no odd rollout in n leaves room for 3 in n
 SINGLE = 0.995  # of its group's weight
@@ -15,30 +22,32 @@ SINGLE = 0.995  # of its group's weight
 
 def for_these_tasks(interval: Interval) -> Interval:
     """A copy whose job-wide ends lack the variance between tasks. It is yet to allow for what is missing."""
-    fit, chance, groups = interval.fit, interval.chance, interval.groups
+    fit, primary, groups = interval.fit, interval.primary, interval.groups
     survey, reports = fit.judge.survey, fit.judge.reports
     if interval.is_bounded and groups.total(groups.planned) == 1:  # it has only its rollouts' error already
         same = copy(interval)
         same.doubts = {}
         return same
-    margin, share = groups.of_job(chance.margin), groups.each(chance.planned)
-    errors = share * chance.parts * survey.error / survey.root
+    margin, share = groups.of_job(primary.margin), groups.each(primary.planned)
+    errors = share * primary.parts * survey.error / survey.root
+    if fit.shared and count(fit.shared.is_thinned):
+        errors = share * primary.parts * fit.shared.errors(survey.error / survey.root)
     variance, claims = total(errors * errors), survey.claimed
-    if fit.by_age:
-        variance += max(total(np.square(share * chance.parts) * fit.by_age.noise * (reports.n > 1)), 0.0)
+    if fit.correction:
+        variance += max(total(np.square(share * primary.parts) * fit.correction.noise * (reports.n > 1)), 0.0)
     if claims < reports.count:
         # With no precision, a shard's noise is unknown, unless its several rollouts all pass or all fail.
         is_silent = ~survey.has_claim & ((reports.n < 2) | ~np.isin(reports.x, reports.scale_ends))
-        terms = share * chance.terms * is_silent
+        terms = share * primary.terms * is_silent
         # Its distance from its group's other shards shows it. With none, its group has borrowed a spread.
-        is_single = chance.parts > SINGLE
-        borrowed = share * np.sqrt(groups.each(chance.scatter)) * is_silent
-        terms = np.where(is_single, borrowed, terms / np.maximum(1 - chance.parts, 1 - SINGLE))
+        is_single = primary.parts > SINGLE
+        borrowed = share * np.sqrt(groups.each(primary.scatter)) * is_silent
+        terms = np.where(is_single, borrowed, terms / np.maximum(1 - primary.parts, 1 - SINGLE))
         variance, claims = variance + total(terms * terms), claims + count(is_silent)
     ends = reports.value_range or (min(survey.ascending[0], 0.0), max(survey.ascending[-1], 1.0))
     unseen = UNSEEN_ROLLOUTS * (ends[1] - ends[0]) / total(survey.believed_n)
     if groups.several:  # they may be in the group where a rollout counts most
-        unseen = UNSEEN_ROLLOUTS * (ends[1] - ends[0]) * most(chance.planned / groups.sum(survey.believed_n))
+        unseen = UNSEEN_ROLLOUTS * (ends[1] - ends[0]) * most(primary.planned / groups.sum(survey.believed_n))
     square = t_975(claims) * t_975(claims) * variance + unseen * unseen
     # A report that was cut leaves its task's score unknown.
     square += margin * margin * (1 - total(fit.kept) / reports.count)
@@ -51,8 +60,8 @@ def for_these_tasks(interval: Interval) -> Interval:
         doubted = groups.ops.maximum(whole - by_chance, 0.0)
         return groups.ops.sqrt(doubted * (doubted + 2 * margin) + own)
 
-    narrowed.low = chance.mean - side(chance.mean - interval.low, chance.below)
-    narrowed.high = chance.mean + side(interval.high - chance.mean, chance.above)
+    narrowed.low = primary.mean - side(primary.mean - interval.low, primary.below)
+    narrowed.high = primary.mean + side(interval.high - primary.mean, primary.above)
     if not is_narrower:  # all of the scatter may be the rollouts'
         narrowed.allow_for_skew()
     return narrowed

@@ -1,4 +1,9 @@
-"""Which shards a result flags, and which workers it names."""
+"""The shards that a result flags, and the workers that it names as suspects.
+
+A shard is `downweighted` if it keeps less than its whole weight, or lost some rollouts. It is `outlying` past
+7 typical distances, or past 4.5 if its own error does not explain that. A worker is named under a trust of
+0.25.
+"""
 
 import numpy as np
 
@@ -16,7 +21,9 @@ OUTLYING = 4.5  # typical distances, for a report that its own error does not ex
 def flags(interval: Interval) -> dict[str, Mask]:
     fit, judge = interval.fit, interval.fit.judge
     survey, reports, typical = judge.survey, judge.reports, judge.survey.typical[HERE]
-    downweighted, outlying = fit.kept < 1, survey.distance > OUTLYING * typical
+    downweighted, outlying = (fit.kept < 1) | interval.is_thinned, survey.distance > OUTLYING * typical
+    if fit.shared:
+        downweighted |= fit.shared.is_thinned
     if typical <= survey.noise[HERE]:  # every event is far from shards that tie
         outlying = unexplained(fit) & (reports.n > 1) | (survey.distance > judge.fence[HERE])
     elif count(outlying):
@@ -31,6 +38,7 @@ def flags(interval: Interval) -> dict[str, Mask]:
     is_clipped = certain | (survey.claim > precision_cap(judge, HERE))
     if fit.precision_share:  # the estimate rests on the claims, so every claim that was lowered counts
         is_clipped |= ~survey.has_claim | (survey.claim > clipped(judge, HERE))
+    is_redrawn = fit.ages.stand_ins.is_redrawn if fit.ages else downweighted[:0]
     return {
         "precision_clipped": is_clipped,
         "n_clipped": reports.rollouts
@@ -38,7 +46,7 @@ def flags(interval: Interval) -> dict[str, Mask]:
         "downweighted": downweighted,
         "outlying": outlying,
         "undecided": interval.undecided,
-    } | ({"redrawn": fit.stand_ins.is_redrawn} if fit.stand_ins and count(fit.stand_ins.is_redrawn) else {})
+    } | ({"redrawn": is_redrawn} if count(is_redrawn) else {})
 
 
 def accused(interval: Interval) -> Mask:

@@ -1,4 +1,10 @@
-"""How far the tasks that lack a score in either job can move a paired difference."""
+"""The worst case of a paired difference over the tasks that lack a score in either job.
+
+If the pairs have the mean m and the weight W, and a missing task has a weight w and a difference of at most
+y,
+
+    highest = max((W * m + sum(w * y)) / (W + sum(w)))    over the weights that those tasks may have.
+"""
 
 from typing import NamedTuple
 

@@ -1,6 +1,9 @@
-"""The interval: the hull of every reading that the evidence leaves open, and then room for what is missing.
+"""The 95% interval: the hull of all the readings, widened for scores that are unknown or missing.
 
-Nothing here moves the estimate. As in a `Reading`, the ends are for every group, and then for the job.
+    low = min(mean_r - below_r),    high = max(mean_r + above_r)    over the readings r
+
+If a share g of the scores could lie anywhere in the range, each end then moves g of the way to that range's
+end. Nothing here moves the estimate. As in a `Reading`, the ends are for every group, and then for the job.
 """
 
 from functools import cached_property
@@ -9,12 +12,12 @@ from typing import NamedTuple
 import numpy as np
 
 from clippool.model.result import Doubt, DoubtCause, RangeBasis
-from clippool.pooling.chance import Chance, Reading
+from clippool.pooling.correction import Unknown
 from clippool.pooling.estimator import Fit
 from clippool.pooling.mean import mean_size
 from clippool.pooling.reports import WITNESSES, Floats, Ints, Mask, Range, count, most
+from clippool.pooling.sampling_error import Reading, SamplingError
 from clippool.pooling.skew import skewed_ends
-from clippool.pooling.stand_ins import Unknown
 
 ALONE = 0.75  # of a group's weight: with more, the group is one worker's word
 
@@ -36,38 +39,39 @@ class Blanks(NamedTuple):
 
 
 class Interval:
-    """It starts as chance alone makes it, and only ever widens."""
+    """One metric's interval. It starts as that of the sampling error alone, and only ever widens."""
 
     def __init__(self, fit: Fit) -> None:
-        self.fit, self.groups, shared = fit, fit.judge.reports.groups, Chance(fit)
+        self.fit, self.groups, shared = fit, fit.judge.reports.groups, SamplingError(fit)
         self.read, self.is_bounded = shared.read, bool(shared.ends)
-        self.chance = chance = self.read(fit.kept, fit.full)
-        self.low, self.high = chance.mean - chance.below, chance.mean + chance.above
-        self._by_chance = self.groups.of_job(self.low), self.groups.of_job(self.high)
+        self.primary = primary = self.read(fit.kept, fit.full)
+        self.low, self.high = primary.mean - primary.below, primary.mean + primary.above
+        self._primary_ends = self.groups.of_job(self.low), self.groups.of_job(self.high)
         self.doubts: dict[DoubtCause, Doubt] = {}
         self.other_reading: float | None = None
         self.undecided = np.zeros(len(fit.kept), bool)
+        self.is_thinned = np.zeros(len(fit.kept), bool)  # absurd scores were taken out
         self.suspected = np.zeros(len(fit.kept), bool)  # counted, though their worker may be broken
         # The other readings. `compare` and a look pair two jobs under these same ones.
         self.other_kept: list[Floats] = []
         self.differing = np.zeros(len(fit.kept), bool)  # the reports among whose workers some are shifted
         self.unclipped: Sized | None = None
         self.blanks: Blanks | None = None
-        self.local_shift: Floats = (
-            0.0 * self.groups.counts
-        )  # by group, if lost draws are like their neighbours
+        self.clock_shift: Floats = 0.0 * self.groups.counts  # by group, if all lengths and losses are true
+        # By group: how far down and up the readings of single rollouts move the scores.
+        self.disputed: tuple[Floats, Floats] = self.clock_shift, self.clock_shift
 
     def _hull(self, low: Floats, high: Floats) -> tuple[Floats, Floats]:
         return self.groups.ops.minimum(self.low, low), self.groups.ops.maximum(self.high, high)
 
     def allow_for_skew(self) -> None:
-        """It is part of chance, but comes late, since a fixed benchmark may go without."""
-        self.low, self.high = self._hull(*skewed_ends(self.fit, self.chance))
+        """Widens the long side. That comes late, since a fixed benchmark may go without it."""
+        self.low, self.high = self._hull(*skewed_ends(self.fit, self.primary))
 
     def hold(self, cause: DoubtCause, low: Floats, high: Floats) -> None:
         groups = self.groups
         self.low, self.high = self._hull(low, high)
-        below, above = self._by_chance[0] - groups.of_job(low), groups.of_job(high) - self._by_chance[1]
+        below, above = self._primary_ends[0] - groups.of_job(low), groups.of_job(high) - self._primary_ends[1]
         if below > 0 or above > 0:
             known = self.doubts.get(cause, Doubt(cause, 0.0, 0.0))
             self.doubts[cause] = Doubt(cause, max(below, known.below), max(above, known.above))
@@ -101,10 +105,27 @@ class Interval:
                 continue
             self.hold_reading(cause, reading := self.read(other, fit.full))
             self.other_kept.append(other)
-            mean, here = self.groups.of_job(reading.mean), self.groups.of_job(self.chance.mean)
+            mean, here = self.groups.of_job(reading.mean), self.groups.of_job(self.primary.mean)
             farthest = here if self.other_reading is None else self.other_reading
             if chosen is undecided and abs(mean - here) >= abs(farthest - here):
                 self.other_reading = mean
+
+    def consider_rollouts(self, cause: DoubtCause, shift: Floats, kept: Floats) -> None:
+        """Hold the reading in which other rollouts count, so that each report's score moves by `shift`."""
+        fit, groups = self.fit, self.groups
+        if not count(is_moved := (shift != 0) | (kept != fit.kept)) or not most(kept):
+            return
+        self.hold_reading(cause, reading := self.read(kept, fit.full, shift=shift))
+        self.other_kept.append(kept)
+        self.dispute(-(moved := groups.sum(reading.parts * shift)), moved)
+        if cause != "workers_doubted":
+            self.undecided |= is_moved
+            mean, here = groups.of_job(reading.mean), groups.of_job(self.primary.mean)
+            if self.other_reading is None or abs(mean - here) >= abs(self.other_reading - here):
+                self.other_reading = mean
+
+    def dispute(self, below: Floats, above: Floats) -> None:
+        self.disputed = np.maximum(self.disputed[0], below), np.maximum(self.disputed[1], above)
 
     def consider_in_groups(self, suspects: Mask) -> None:
         """Hold the reading without these reports in their groups' intervals, and not in the job's."""
@@ -112,7 +133,8 @@ class Interval:
             other = self.read(kept, self.fit.full)
             is_held = np.append(self.groups.max(1.0 * suspects) > 0, False) & (other.unknown == 0)
             ends = (
-                np.where(is_held, other.mean + side, self.chance.mean) for side in (-other.below, other.above)
+                np.where(is_held, other.mean + side, self.primary.mean)
+                for side in (-other.below, other.above)
             )
             self.low, self.high = self._hull(*ends)
 
@@ -127,15 +149,15 @@ class Interval:
     @property
     def reference(self) -> Floats:
         """Each group's mean, or the job's for a group that one worker ran or that has nothing believed."""
-        mean = self.chance.mean
+        mean = self.primary.mean
         if not self.groups.several:
             return mean
-        return np.where(self.groups.max(self.alone) | (self.chance.unknown[:-1] == 1), mean[-1], mean[:-1])
+        return np.where(self.groups.max(self.alone) | (self.primary.unknown[:-1] == 1), mean[-1], mean[:-1])
 
     @cached_property
     def alone(self) -> Mask:
         """The reports of a worker that has over three quarters of its group's weight."""
-        return np.bincount(cell := self.fit.judge.reports.cell, self.chance.parts)[cell] > ALONE
+        return np.bincount(cell := self.fit.judge.reports.cell, self.primary.parts)[cell] > ALONE
 
     @cached_property
     def possible(self) -> tuple[Range, RangeBasis]:
@@ -145,8 +167,8 @@ class Interval:
             return reports.value_range, "declared"
         uncut = kept >= most(kept) / 2
         least, highest = -most(-reports.x[uncut]), most(reports.x[uncut])
-        if self.unknown and self.fit.stand_ins:  # single draws lie farther out than shards' means do
-            least, highest = self.fit.stand_ins.range_seen(uncut)
+        if self.unknown and self.fit.ages:  # single draws lie farther out than shards' means do
+            least, highest = self.fit.ages.stand_ins.rollouts.range_seen(uncut)
         if least >= 0 and (ends := (0.0, 1.0) if 0.5 < highest <= 1 else reports.range_of_passes(uncut)):
             return ends, "evident"
         return (least, highest), "seen"
@@ -154,14 +176,14 @@ class Interval:
     @cached_property
     def unknown(self) -> Unknown | None:
         """The lost draws that may have had any score, if there are any."""
-        by_age = self.fit.by_age
-        return by_age.unknown if by_age and most(by_age.unknown.share) else None
+        found = self.fit.correction
+        return found.unknown if found and most(found.unknown.share) else None
 
     def rooms_for_lost(self, ends: Range | None = None) -> tuple[Floats, Floats] | None:
         """How far lost draws may have raised each report's score, and lowered it. None if not at all."""
-        if not self.unknown and not count(self.local_shift):
+        if not self.unknown and not count(self.clock_shift):
             return None
-        x, shift = self.fit.judge.reports.x, self.groups.each(self.local_shift)
+        x, shift = self.fit.judge.reports.x, self.groups.each(self.clock_shift)
         below, above = self.unknown.rooms(x, ends or self.possible[0]) if self.unknown else (0.0, 0.0)
         return below + np.maximum(-shift, 0.0), above + np.maximum(shift, 0.0)
 
@@ -169,10 +191,10 @@ class Interval:
         """The ends move as far as they would if each unknown draw had had the least score, or the most."""
         if not (rooms := self.rooms_for_lost()):
             return
-        reports, groups, chance = self.fit.judge.reports, self.groups, self.chance
-        parts = chance.parts * reports.n / (reports.n + reports.unscored)
+        reports, groups, primary = self.fit.judge.reports, self.groups, self.primary
+        parts = primary.parts * reports.n / (reports.n + reports.unscored)
         below, above = (
-            groups.with_job(own := groups.sum(parts * room), groups.total(chance.planned * own))
+            groups.with_job(own := groups.sum(parts * room), groups.total(primary.planned * own))
             for room in rooms
         )
         self.doubts["redrawn"] = Doubt("redrawn", groups.of_job(below), groups.of_job(above))
@@ -186,11 +208,11 @@ class Interval:
         fit, groups, ops = self.fit, self.groups, self.groups.ops
         lacking = groups.planned - groups.counts
         if not (
-            absent_shards or most(lacking) or most(fit.judge.reports.unscored) or most(self.chance.unknown)
+            absent_shards or most(lacking) or most(fit.judge.reports.unscored) or most(self.primary.unknown)
         ):
             return False
         low, high = self.low, self.high
-        ways = [(Sized(self.chance, fit.kept, fit.judge.survey.size), low, high)]
+        ways = [(Sized(self.primary, fit.kept, fit.judge.survey.size), low, high)]
         if other := self.unclipped:  # if those sizes are true, a missing shard may be as large
             mean, below, above = other.reading.mean, other.reading.below, other.reading.above
             ways.append((other, ops.maximum(mean - below, low), ops.minimum(mean + above, high)))

@@ -1,93 +1,229 @@
-"""Kaplan-Meier weights: each censored draw passes its weight on to the draws that ran at least as long.
+"""Kaplan-Meier weights, by Efron's rule that a censored rollout passes its weight to the longer ones.
 
-A draw's weight is multiplied by W = prod(1 + c / N) over the censored draws before it, where c is that one's
-weight and N is the weight of all the draws after it. W stops at `MAX_GAIN`, so that a few long draws cannot
-speak for many lost ones. Weight that no draw takes is *left over*, and its value is only a guess.
+`within_tasks` applies the rule inside each task. The weight of rollout j is multiplied by
+
+    W_j = prod((R_k + 1) / R_k)
+
+over the task's censored rollouts k that are shorter than j, where R_k rollouts are longer than k.
+
+A task's longest rollout has no such heir, so `across_tasks` gives it those of other tasks. If rollout k was
+censored at the age c, they are the rollouts that were their own task's only survivor at c, and its value is
+
+    V_k = sum(P_kj * V_j) + (1 - sum(P_kj)) * guess_k,    P_kj = h_j * (b_kj / max(B, 2) + rest / N).
+
+Here h_j is the claim of heir j, and b_kj is 1 if both are in one block of shard ids. B and N are the sums of
+h over the heirs in that block and in the whole stratum, and `rest` is the share that the block does not take.
 """
 
 from typing import NamedTuple
 
 import numpy as np
 
-from clippool.pooling.reports import TINY, Floats, Mask, total
+from clippool.pooling.reports import TINY, Floats, Ints, Mask, count, total
 
-MAX_GAIN = 16.0
-TAIL, LEAST_TAIL = 0.1, 4.0  # the longest draws that show a trend: as a share, and over the weight left over
-CLEAR_TREND = 0.5  # the share of the tail's variance that length explains
+BLOCK_CLAIM = 2.0  # heirs in a block take all of the weight if their claims add up to this
+LEAST_CLAIM = 2.0**-10  # a smaller sum of claims may be mostly rounding
+TAIL, LEAST_TAIL = 0.3, 8.0  # the longest rollouts that show a trend: as a share, and in claims
+CLEAR_TREND = 0.1  # the share of the tail's variance that length explains
+MAX_OUTLASTING = 2.0  # times its age: the longest that a rollout with no heir is taken to run
 ROUNDING = 1e-12
 
 
-class Sample(NamedTuple):
-    """Draws in the order of their lengths."""
+def length_keys(part: Ints, seconds: Floats) -> Ints:
+    """Integers that sort by `part` and then by length. The lowest bit is free."""
+    keys: Ints = (
+        part << 32 | (seconds.astype(np.float32) + np.float32(0)).view(np.uint32).astype(np.int64) << 1
+    )
+    return keys
 
+
+def within_tasks(task: Ints, is_censored: Mask, passes_on: Mask) -> Floats:
+    """Each rollout's W. The rollouts are in the order of their tasks, and then of their lengths.
+
+    One that `passes_on` but is not censored keeps its own weight, and passes on only what it inherits.
+
+    >>> within_tasks(np.array([0, 0, 0, 0, 1]), np.arange(5) == 1, np.arange(5) == 1).tolist()
+    [1.0, 1.0, 1.5, 1.5, 1.0]
+    """
+    at = passes_on.nonzero()[0]
+    own = np.append(-1, task[at])
+    share = 1 / np.maximum(task.searchsorted(own[1:], "right") - at - 1, 1)
+    factor, inherited, step = np.append(1.0, 1 + share), np.append(0.0, share * is_censored[at]), 1
+    while count(is_same := own[step:] == own[:-step]):  # composes the steps of each task, by doubling
+        inherited[step:] += factor[step:] * inherited[:-step] * is_same
+        factor[step:], step = factor[step:] * np.where(is_same, factor[:-step], 1.0), 2 * step
+    before = passes_on.cumsum() - passes_on
+    return 1 + inherited[before] * (own[before] == task)
+
+
+class Longest(NamedTuple):
+    """The longest rollout of each task."""
+
+    stratum: Ints
+    block: Ints  # no block spans two strata
+    alone_from: Floats  # the length of the task's next longest rollout, or 0
     seconds: Floats
-    weight: Floats
+    weight: Floats  # that it passes on, if it is censored
+    claim: Floats  # h, from 0 to 1
+    kept: Floats  # the share of those two that counts
     value: Floats
     is_censored: Mask
-    is_scored: Mask
-    is_at_risk: Mask  # the others only help to guess
 
 
-class Weighted(NamedTuple):
-    """The arrays have a value for each draw."""
+class Passed(NamedTuple):
+    """What `across_tasks` found. The first five have a value for each rollout, as if its `kept` were 1."""
 
-    gain: Floats  # W
-    left_over: Floats  # of a censored draw's weight, as a multiple of what it had at first
-    # The derivative, by the draw's weight, of the sum of each value times the weight that was passed to it.
-    # That sum is also the sum of these times the weights.
-    influence: Floats
-    last_gain: float  # W past the last draw
-    guess: float  # the value of the weight that is left over
-
-
-def weighted(sample: Sample, limit: float) -> Weighted:
-    """No value, and so no guess, is larger than `limit`.
-
-    >>> lost = np.arange(4) == 1
-    >>> sample = Sample(np.arange(4), np.ones(4), np.array([1, 0, 4, 6]), lost, ~lost, np.full(4, True))
-    >>> found = weighted(sample, limit=9)
-    >>> found.gain.tolist(), float(found.influence.sum())
-    ([1.0, 1.0, 1.5, 1.5], 5.0)
-    """
-    _, weight, value, is_censored, _, is_at_risk = sample
-    later = _after(weight * is_at_risk)
-    passed = np.minimum(np.cumprod(np.minimum(1 + weight * is_censored / (later + TINY), MAX_GAIN)), MAX_GAIN)
-    gain = np.concatenate([[1.0], passed[:-1]])
-    step = passed - gain
-    left_over = is_censored & ((passed == MAX_GAIN) | (later == 0))
-    left_over = left_over * np.maximum(gain - later * step / (weight + TINY), 0.0)
-    unplaced = total(weight * left_over)
-    guess = min(max(_guess(sample, unplaced, weight * left_over), -limit), limit) if unplaced else 0.0
-
-    own = value * (is_at_risk & ~is_censored)
-    held = gain * own + left_over * guess
-    onward = _after(weight * held) / (later * passed + TINY)  # the mean value of the draws that run longer
-    shared = step * onward
-    influence = (
-        held - own + is_censored * (gain - left_over) * onward - is_at_risk * (shared.cumsum() - shared)
+    value: Floats  # V
+    inherited: Floats  # the weight that was passed to it
+    left_over: Floats  # the weight that it could pass to no heir
+    guess: Floats  # the value that this weight was given
+    influence: Floats  # the derivative, by its `kept`, of the sum of the censored rollouts' weights times V
+    # For the bound. A censored rollout is *frail* if its heirs' claims add up to less than 1.
+    diverted: (
+        Floats  # for each rollout: the most weight that its claim can divert, of those that are not frail
     )
-    return Weighted(gain, left_over, influence, float(passed[-1]), guess)
+    frail: Floats  # by stratum: the weight that reaches frail rollouts
+    by_new: Floats  # by stratum: `diverted` for a new rollout with any lengths
 
 
-def _guess(sample: Sample, unplaced: float, left_over: Floats) -> float:
-    """The mean value of as many of the longest draws, carried on along the tail's trend if that is clear.
+class _Level:
+    """The censored rollouts of each part in the order of length, and each rollout's range of them as an heir.
 
-    A draw that is left over is taken to outlast its age by as much as the tail outlasts its shortest draw.
+    One empty place lies between parts, so that sums along the places can restart.
     """
-    scored = sample.weight * sample.is_scored
-    after, mass = _after(scored), max(TAIL * total(scored), LEAST_TAIL * unplaced)
-    if not len(at := ((after < mass) & (scored > 0)).nonzero()[0]):
+
+    def __init__(self, part: Ints, sample: Longest, censored: Ints) -> None:
+        keys = length_keys(part, sample.seconds)
+        order = keys[censored].argsort(kind="stable")
+        ascending, self.part, self.size = keys[censored][order], part[censored], len(order) + part.max() + 2
+        self.place = order.argsort() + self.part
+        self.start = ascending.searchsorted(length_keys(part, sample.alone_from), "right") + part
+        self.end = np.maximum(ascending.searchsorted(keys + ~sample.is_censored) + part, self.start)
+
+    def steps(self, values: Floats) -> Floats:
+        return np.bincount(self.start, values, self.size) - np.bincount(self.end, values, self.size)
+
+    def of_heirs(self, values: Floats) -> Floats:
+        """For each censored rollout, the sum of its heirs' values."""
+        values = values * (self.end > self.start)
+        return (self.steps(values).cumsum() * (self.steps(values != 0).cumsum() > 0))[self.place]
+
+    def as_heir(self, values: Floats) -> Floats:
+        """For each rollout, the sum of the values of the censored rollouts whose heir it is."""
+        sums = np.bincount(self.place + 1, values, self.size).cumsum()
+        return sums[self.end] - sums[self.start]
+
+    def rows(self, censored: Ints) -> list[list[int]]:
+        return [own.tolist() for own in (self.place, self.start[censored], self.end[censored])]
+
+
+def across_tasks(sample: Longest, limit: Floats, strata: int) -> Passed:
+    """Passes on the weight of the censored rollouts. No guess is larger than its rollout's `limit`.
+
+    >>> zeros, ones, seconds = np.zeros(4, int), np.ones(4), np.arange(1.0, 5)
+    >>> values = np.array([1.0, 0, 4, 6])
+    >>> sample = Longest(zeros, zeros, zeros, seconds, ones, ones, ones, values, seconds == 2)
+    >>> found = across_tasks(sample, 9 * ones, 1)
+    >>> found.value.tolist(), found.inherited.tolist()
+    ([1.0, 5.0, 4.0, 6.0], [0.0, 0.0, 0.5, 0.5])
+    """
+    at = sample.is_censored.nonzero()[0]
+    at, claim = at[sample.seconds[at].argsort(kind="stable")], sample.claim * sample.kept
+    levels = near, far = _Level(sample.block, sample, at), _Level(sample.stratum, sample, at)
+    claims = [np.maximum(level.of_heirs(claim), 0.0) for level in levels]
+    rest = 1 - np.minimum(claims[0] / BLOCK_CLAIM, 1.0)
+    rates = 1 / np.maximum(claims[0], BLOCK_CLAIM), rest / np.maximum(claims[1], LEAST_CLAIM)
+    unplaced = rest * (1 - np.minimum(claims[1] / LEAST_CLAIM, 1.0))
+
+    held = _held(sample, at, near, far, rates)
+    left_over, guess = np.zeros((2, len(claim)))
+    left_over[at], held = held * unplaced, held * sample.kept[at]
+    for stratum in np.unique(sample.stratum[left_over > 0]).tolist():
+        is_own = sample.stratum == stratum
+        lost = is_own & (left_over > 0)
+        guess[lost] = _guesses(sample, is_own & ~sample.is_censored & (claim > 0), sample.seconds[lost])
+    guess = np.clip(guess, -limit, limit)
+
+    value = sample.value * ~sample.is_censored
+    direct = sum(rate * level.of_heirs(claim * value) for level, rate in zip(levels, rates, strict=True))
+    value[at] = _onward(direct + unplaced * guess[at], claim[at], at, near, far, rates)
+    value = np.clip(value, -limit, limit)
+    influence, inherited = sample.is_censored * sample.weight * value, 0.0
+    for level, rate, among in zip(levels, rates, claims, strict=True):
+        own, mean = level.as_heir(held * rate), level.of_heirs(claim * value) / np.maximum(among, ROUNDING)
+        influence = influence + sample.claim * (own * value - level.as_heir(held * rate * mean))
+        inherited = inherited + sample.claim * own
+
+    is_frail, by_block, by_new = claims[1] < 1, np.zeros(len(at)), np.zeros(strata)
+    in_block, in_stratum = (held * rate * ~is_frail for rate in rates)
+    by_block += np.bincount(near.part, in_block)[near.part]
+    np.maximum.at(by_new, far.part, by_block)
+    return Passed(
+        value,
+        inherited,
+        left_over,
+        guess,
+        influence,
+        sample.claim * (near.as_heir(in_block) + far.as_heir(in_stratum)),
+        np.bincount(far.part, held * is_frail, strata),
+        by_new + np.bincount(far.part, in_stratum, strata),
+    )
+
+
+def _held(sample: Longest, at: Ints, near: _Level, far: _Level, rates: tuple[Floats, Floats]) -> Floats:
+    """Each censored rollout's own weight plus what it inherited, from the shortest up."""
+    given_near, given_far, held = [0.0] * near.size, [0.0] * far.size, []
+    columns = (own.tolist() for own in (sample.weight[at], sample.claim[at], sample.kept[at], *rates))
+    for weight, claim, kept, rate_near, rate_far, i, i_start, i_end, j, j_start, j_end in zip(
+        *columns, *near.rows(at), *far.rows(at), strict=True
+    ):
+        own = weight + claim * (
+            given_near[i_end] - given_near[i_start] + given_far[j_end] - given_far[j_start]
+        )
+        given_near[i + 1] = given_near[i] + kept * own * rate_near
+        given_far[j + 1] = given_far[j] + kept * own * rate_far
+        held.append(own)
+    return np.array(held)
+
+
+def _onward(
+    direct: Floats, claims: Floats, at: Ints, near: _Level, far: _Level, rates: tuple[Floats, Floats]
+) -> Floats:
+    """Each censored rollout's V: the `direct` part plus that of its censored heirs, from the longest down."""
+    sums_near, sums_far, values = [0.0] * near.size, [0.0] * far.size, []
+    rows = zip(
+        *(own.tolist() for own in (direct, claims, *rates)), *near.rows(at), *far.rows(at), strict=True
+    )
+    for own, claim, rate_near, rate_far, i, i_start, i_end, j, j_start, j_end in reversed(list(rows)):
+        values.append(value := own + rate_near * sums_near[i + 1] + rate_far * sums_far[j + 1])
+        for sums, place, start, end in (sums_near, i, i_start, i_end), (sums_far, j, j_start, j_end):
+            sums[place] += sums[place + 1]
+            sums[end] += claim * value
+            sums[start] -= claim * value
+    return np.array(values[::-1])
+
+
+def _guesses(sample: Longest, among: Mask, ages: Floats) -> Floats:
+    """The value of the next longer rollout, or past the longest, the value that the tail's trend gives.
+
+    Such a rollout is taken to outlast its age by the factor by which the tail outlasts its shortest rollout.
+    """
+    if not len(at := among.nonzero()[0]):
         return 0.0
-    top, tail = (np.clip(own - after[at], 0.0, scored[at]) for own in (unplaced, mass))
-    top, tail, seconds, value = top / total(top), tail / total(tail), sample.seconds[at], sample.value[at]
-    longer, higher = seconds - total(tail * seconds), value - total(tail * value)
+    at = at[sample.seconds[at].argsort(kind="stable")]
+    seconds, value, claim = (
+        sample.seconds[at].astype(float),
+        sample.value[at],
+        (sample.claim * sample.kept)[at],
+    )
+    after = claim[::-1].cumsum()[::-1] - claim
+    tail = np.clip(max(TAIL * total(claim), LEAST_TAIL) - after, 0.0, claim)
+    tail = tail / total(tail)
+    length, mean = total(tail * seconds), total(tail * value)
+    longer, higher = seconds - length, value - mean
     covariance = total(tail * longer * higher)
     slope = covariance / (total(tail * longer * longer) + ROUNDING * seconds[-1] * seconds[-1] + TINY)
-    explained = slope * covariance / (total(tail * higher * higher) + TINY)
-    beyond = total(left_over / unplaced * sample.seconds) - longer[0] - total(top * seconds)
-    return float(total(top * value) + min(explained / CLEAR_TREND, 1.0) * slope * max(beyond, 0.0))
-
-
-def _after(values: Floats) -> Floats:
-    """For each place, the sum of the values after it."""
-    return np.concatenate([np.cumsum(values[:0:-1])[::-1], [0.0]])
+    slope *= min(slope * covariance / (total(tail * higher * higher) + TINY) / CLEAR_TREND, 1.0)
+    outlasting = min(length / (seconds[(tail > 0).argmax()] + TINY), MAX_OUTLASTING)
+    beyond = mean + slope * (ages.astype(float) * outlasting - length)
+    return np.where(ages > seconds[-1], beyond, value.take(seconds.searchsorted(ages), mode="clip"))

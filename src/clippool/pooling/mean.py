@@ -1,4 +1,10 @@
-"""Step 6: each group's weighted mean, and their mean by planned shares."""
+"""Step 6: the stratified mean, which weighs each group by its planned share of the job.
+
+    m_g = sum(v * x) / sum(v),    N = sum(a_g * m_g) / sum(a_g)
+
+A report's weight v is its size times the share that it keeps. A group's share a_g is its planned shards times
+their mean size, or 1 with `equal_groups`.
+"""
 
 from typing import NamedTuple
 

@@ -1,5 +1,7 @@
 """The paired difference of one metric between two jobs. `docs/compare.md` has the method.
 
+    difference = sum(w * (b - a)) / sum(w)    over the tasks that both jobs scored and believe
+
 Each job has already judged its reports, so the differences are not fenced again: when two models agree on
 most shards, the few others are the signal. The interval holds the difference under each reading of either
 job, and the farthest of both together. An array of figures has a value for every group, and then the job's.
@@ -14,12 +16,12 @@ import numpy as np
 
 from clippool.model.result import Result
 from clippool.pooling import unseen
-from clippool.pooling.chance import error_of_shares, t_975
 from clippool.pooling.counted import pool_counted
 from clippool.pooling.doubts import CLEAR_DEVIATIONS
 from clippool.pooling.gaps import Gaps, highest, limits_of
 from clippool.pooling.interval import Interval
 from clippool.pooling.reports import TINY, Z_975, Floats, Ints, Mask, Workers, total
+from clippool.pooling.sampling_error import error_of_shares, t_975
 from clippool.pooling.shifts import SHOWN_DEVIATIONS, Shifts, bias_of, shared_shifts
 from clippool.pooling.sides import Side
 from clippool.pooling.skew import skewed_ends
@@ -149,11 +151,14 @@ class Pairs:
         for own, room in [(with_sizes, rooms[0][1]), *rooms]:
             whole = _hull(whole, own + room)
         spans = np.diff([one[1] - one[0] for one in (by_chance, ends, with_sizes, whole)], axis=0)
-        redrawn = self._sum(
-            likelier.parts * sum(side.redrawn[at] for side, at in zip(self.sides, self.at, strict=True))
-        )
-        redrawn = np.minimum(np.append(redrawn, total(redrawn * likelier.shares)), spans[-1])
-        spans = np.array([*spans[:-1], spans[-1] - redrawn, redrawn])
+
+        def width_of(first: Floats, second: Floats) -> Floats:
+            by_group = self._sum(likelier.parts * (first[self.at[0]] + second[self.at[1]]))
+            return np.append(by_group, total(by_group * likelier.shares))
+
+        redrawn = np.minimum(width_of(*(side.redrawn for side in self.sides)), spans[-1])
+        disputed = np.minimum(width_of(*(side.disputed for side in self.sides)), spans[-1] - redrawn)
+        spans = np.array([spans[0] + disputed, spans[1], spans[2] - redrawn - disputed, redrawn])
 
         def paired(at: int) -> Paired:
             widths = zip(("undecided", "sizes", "missing", "redrawn"), spans[:, at].tolist(), strict=True)
@@ -339,7 +344,7 @@ class Pairs:
             on_interval=found.__setitem__,
         )
         for interval in found.values():
-            room = unit * (np.array(skewed_ends(interval.fit, interval.chance)) - interval.chance.mean)
+            room = unit * (np.array(skewed_ends(interval.fit, interval.primary)) - interval.primary.mean)
             rooms[:, [*interval.groups.present, -1]] += np.sort(room.reshape(2, -1), axis=0)
         return rooms
 

@@ -1,8 +1,11 @@
-"""Step 7: inverse-variance weights with clipped precisions, and how far to follow them.
+"""Step 7: the inverse-variance mean with clipped precisions, and how far the estimate follows it.
 
-A shard's precision comes from the same rollouts as its mean, so the mean by precision, P, is biased if
-scores are skewed or if noisier tasks score differently. The mean by size, N, is not. The estimate lies
-between the two, and the bound assumes no more than that, and that it is N where `may_help` is false.
+    P = sum(v * c * x) / sum(v * c),    c = min(precision / n, cap, 16 / d ** 2)
+
+Here v is a report's weight in the mean by size N, and d is its distance. A shard's precision comes from the
+same rollouts as its mean, so P is biased if scores are skewed or if noisier tasks score differently. N is
+not. The bound assumes only that the estimate lies between the two, and that it is N where `may_help` is
+false.
 """
 
 import math

@@ -1,4 +1,11 @@
-"""Step 2: claims, sizes and values that are absurd beside the whole job. No later step gives them weight."""
+"""Step 2: the reports whose precision, value or size is absurd. No later step gives them weight.
+
+    precision / n > 100,000 * median(precision / n),    unless other reports bear it out;
+    |x - median(x)| > 100,000 * max(|median(x)|, t, 1),    if no range is declared;
+    n > 1,000 * cap,    if no cap is declared.
+
+Here t is the typical distance of step 1.
+"""
 
 import numpy as np
 

@@ -1,4 +1,11 @@
-"""Workers that are each shifted too little to name still show in their totals, of scores or of pairs."""
+"""A test for workers that are each shifted too little to name: a one-way analysis of variance by worker.
+
+With each report's term e in the error of the mean, and its weight w, the variance between workers is
+
+    between = sum(e_i * e_j) / sum(w_i * w_j)    over the pairs of different reports of one worker.
+
+If a tenth of the workers account for it, the mean is biased by sqrt(between / 9).
+"""
 
 import math
 from typing import NamedTuple

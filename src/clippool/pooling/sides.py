@@ -30,6 +30,7 @@ class Side(NamedTuple):
     unclipped: Floats  # the size, had a doubtful n not been clipped
     correction: Floats  # what the correction for age adds to the estimate. `low` and `high` include it
     redrawn: Floats  # how much of the way from `low` to `high` is for unknown draws
+    disputed: Floats  # and how much is for single rollouts whose workers are in doubt
     extremes: Range  # of any score
     limit: float  # on the size of a shard with no report; infinite if none was declared
     by_shard: bool = False  # these two are its job's way to weigh, which serves both sides
@@ -109,11 +110,12 @@ def _side(interval: Interval, n: Floats, ran: Floats, worker: NDArray[np.uint64]
     known = (np.nan_to_num(estimate) + correction) * scored
     rooms = interval.rooms_for_lost(extremes) or (0.0, 0.0)
     below, above = (by_shard(room, 0.0) * scored for room in rooms)
+    lower, higher = (by_shard(reports.groups.each(room), 0.0) * scored for room in interval.disputed)
     return Side(
         estimate,
         size,
-        known - below + (1 - scored) * least,
-        known + above + (1 - scored) * most,
+        known - below - lower + (1 - scored) * least,
+        known + above + higher + (1 - scored) * most,
         trusted,
         by_shard(interval.undecided, False),
         worker,
@@ -122,6 +124,7 @@ def _side(interval: Interval, n: Floats, ran: Floats, worker: NDArray[np.uint64]
         unclipped,
         correction,
         below + above,
+        lower + higher,
         extremes,
         survey.settings.rollouts_per_shard or math.inf,
         survey.settings.weighting == "shards",

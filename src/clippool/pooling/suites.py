@@ -1,7 +1,9 @@
-"""Step 5: tell a suite from broken workers, by declared groups or by the ids of the shards.
+"""Step 5: the doubted workers that only ran another suite of tasks, as groups or shard ids show.
 
-This step can only give weight back, and never to an absurd report. The bound assumes only that it
-excuses the workers of `Judge.in_far_groups`, so it is free to guess.
+    trust = max(trust of step 4, 1 if the worker is excused else 0)
+
+This step never gives weight to an absurd report. The bound assumes only that it excuses the workers of
+`Judge.in_far_groups`, so it is free to guess.
 """
 
 import math

@@ -1,8 +1,11 @@
-"""Step 1: what is usual in the job, and how far each report lies from it.
+"""Step 1: the job's centre and scale, and each report's distance from the centre.
 
-A neighbour is the same job with one report removed or replaced. Every threshold takes a `side`: HERE is its
-value in this job, and no neighbour's is below STRICT or above LENIENT. Only `bound.py` asks for those two,
-so to learn what the estimator does, read `side` as 0.
+For a report with the mean x and the size s, the distance d and the typical distance t are
+
+    d = sqrt(s) * |x - median(x)|,    t = max(upper quartile of d, median of sqrt(s / precision)).
+
+Every threshold takes a `side`. HERE is its value in this job, and no neighbour's is below STRICT or above
+LENIENT. Only the bound needs those two, so to learn what the estimator does, read `side` as 0.
 """
 
 import math

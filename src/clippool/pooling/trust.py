@@ -1,7 +1,13 @@
-"""Steps 3 and 4: down-weight reports that are farther out than honest ones get, and workers that stand apart.
+"""Steps 3 and 4: the weight that each far report keeps, and the trust in each worker.
 
 Honest extremes scatter, so they turn up at workers that also have an ordinary report. Each such worker votes
-for its farthest report, and the votes set the fence and the levels at which a worker is cut.
+for its farthest report. With the distances d and t of step 1,
+
+    H = max(7 t, 2.5 * third largest vote),    keep = clip(2 - d / H, 0, 1).
+
+A worker loses trust if all its reports lie past a level that the votes set. It also does so if its r reports
+fail a rank-sum test among the job's k, with ranks from -1 to 1: |mean rank| * sqrt(3 / (1 / r + 1 / k)) >
+4.2.
 """
 
 import math
@@ -82,8 +88,8 @@ class Judge:
         voters, again = count(found[0]) + side, count(found[1] > 1) - side
         fleet = self.reports.senders - side
         voters = max(voters, 1)
-        chance = voters * voters / (2 * fleet)  # that many repeat in an honest job
-        return again >= max(voters / 5, 5 * chance, math.sqrt(20 * chance))
+        expected = voters * voters / (2 * fleet)  # that many repeat in an honest job
+        return again >= max(voters / 5, 5 * expected, math.sqrt(20 * expected))
 
     def _vouched(self, side: int) -> float:
         survey = self.survey

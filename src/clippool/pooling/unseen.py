@@ -3,6 +3,8 @@
 This is Gaffke's bound. The tasks seen and the unseen one get random weights, uniform over all that add up to
 1, and the end is the 97.5% quantile of their mean. On single passes it is Clopper and Pearson's. It needs no
 other room for skew or ties. The quantile comes from three moments here, so it takes no random numbers.
+
+    high = quantile(sum(D_i * x_i) + D_0 * top, 0.975),    D ~ Dirichlet(1, ..., 1)
 """
 
 from typing import Any

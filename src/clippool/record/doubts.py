@@ -9,7 +9,7 @@ from collections.abc import Iterable, Sequence
 
 import msgspec
 
-from clippool.model.provenance import Source, token_of, worker_of
+from clippool.model.provenance import Source, teams_of, workers_of
 
 UNOWNED = ""
 NOBODY = frozenset[str]()
@@ -59,7 +59,7 @@ class Doubts:
         own = self._doubted.get(owner or UNOWNED, NOBODY)
         if owner or len(self._doubted) == bool(own):
             return own
-        senders = ((worker_of(one), token_of(one)) for one in sources)
+        senders = (pair for one in sources for pair in zip(workers_of(one), teams_of(one), strict=True))
         return own.union(name for name, token in senders if name in self._doubted.get(token, NOBODY))
 
     def avoided(self, owner: str | None, team: str | None = None) -> frozenset[str]:

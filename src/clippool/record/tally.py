@@ -1,6 +1,7 @@
 """What closed jobs add to the record: each worker's sum of standardized scores."""
 
 from collections.abc import Sequence
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -52,12 +53,25 @@ def tally_of(
     tells = (variance > 1e-6) & (sound > 0)
     z = rank * (tells / np.sqrt(np.maximum(variance, 1e-6)))[group]
 
-    tally, reports = np.empty(len(keys), TALLY), np.bincount(author, tells[group])
-    tally["worker"], tally["weight"], tally["jobs"] = keys, reports, 1
-    tally["sum"] = sums = np.bincount(author, z)
-    tally["squares"] = sums * sums / np.maximum(reports, 1)
-    tally["skew"] = reports * (abs((z * z * z).sum()) / max(reports.sum(), 1))
-    return tally.compress((keys != 0) & (reports > 0))
+    reports = np.bincount(author, tells[group])
+    return tally_from(keys, np.bincount(author, z), reports, abs((z * z * z).sum()) / max(reports.sum(), 1))
+
+
+def tally_from(keys: NDArray[np.uint64], sums: NDArray[Any], weights: NDArray[Any], skew: float) -> Rows:
+    """One job's tally, from each worker's sum and its variance, and the size of the scores' skewness."""
+    tally = np.empty(len(keys), TALLY)
+    tally["worker"], tally["sum"], tally["weight"], tally["jobs"] = keys, sums, weights, 1
+    tally["squares"], tally["skew"] = sums * sums / np.where(weights > 0, weights, 1), weights * skew
+    return tally.compress((keys != 0) & (weights > 0))
+
+
+def as_one_job(tallies: Sequence[Rows]) -> Rows:
+    """One tally for several parts of one job."""
+    if len(tallies) == 1:
+        return tallies[0]
+    total = added(tallies)
+    total["jobs"], total["squares"] = 1, total["sum"] * total["sum"] / total["weight"]
+    return total
 
 
 def added(tallies: Sequence[Rows]) -> Rows:

@@ -80,7 +80,7 @@ def unpacked(spec: Spec) -> Side | None:
     columns: dict[str, Any] = {name: rows[name].copy() for name in (_ROW.names or ())[:-1]}
     trusted, undecided, size = rows["trusted"], rows["undecided"], rows["size"]
     columns["differing"] = np.zeros(len(rows), bool)
-    columns["correction"] = columns["redrawn"] = np.zeros(len(rows))
+    columns["correction"] = columns["redrawn"] = columns["disputed"] = np.zeros(len(rows))
     if second := stream.unused_data:
         rest = (stream := zlib.decompressobj()).decompress(second)
         if packed_third := stream.unused_data:

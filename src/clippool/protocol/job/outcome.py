@@ -23,7 +23,7 @@ from clippool.protocol.job.looks import GoalUnmet
 from clippool.protocol.job.verdicts import redone_for_verdicts
 from clippool.protocol.reports.fold import folded
 from clippool.protocol.reports.redone import shards_of, unpack_ranges
-from clippool.protocol.reports.reruns import Failed, failed_at_close
+from clippool.protocol.reports.reruns import Failed, failed_at_close, have_failed
 from clippool.protocol.reports.singles import partial_shards
 from clippool.protocol.reports.sources import for_pooling, worker_keys
 from clippool.protocol.reports.values import CONFLICTING, Closed, Entry, RedoDecision, Reports
@@ -129,6 +129,15 @@ def _rollouts_run(sealed: Sealed) -> int | None:
     return max(counted, int(reported.clip(0, spec.most_rollouts or 10**9).sum()))
 
 
+def _failed_shards(sealed: Sealed) -> int:
+    """A job that an earlier release accepted knows only its listed failures."""
+    if not sealed.note.failed:
+        return len(sealed.note.failures)
+    has_failed = have_failed(sealed.note.failed, sealed.entry.spec.shards)
+    has_failed[sealed.reports.array["shard"]] = False
+    return int(has_failed.sum())
+
+
 def conclude(sealed: Sealed, closed_ms: int) -> Closed | GoalUnmet:
     entry, note, partial = sealed.entry, sealed.note, partial_shards(sealed.entry.spec, sealed.reports)
     sealed = sealed._replace(reports=(reports := folded(entry.spec, sealed.reports)))
@@ -145,6 +154,7 @@ def conclude(sealed: Sealed, closed_ms: int) -> Closed | GoalUnmet:
     result = replace(
         result,
         failures=list(map(untimed, note.failures)),
+        failed_shards=_failed_shards(sealed),
         closed_by=result.closed_by or sealed.cause,
         earlier_results=entry.spec.earlier_results,
         closed_at=iso_time(closed_ms),

@@ -1,4 +1,12 @@
-"""The sampling error of a weighted mean. Shards are treated as a sample of tasks."""
+"""The sampling error of a weighted mean, with shards as a sample of tasks.
+
+With weights w that add up to 1, and Kish's effective number of shards k = 1 / sum(w ** 2),
+
+    stderr ** 2 = max(k / (k - 1) * sum((w * (x - mean)) ** 2), sum(w ** 2 / precision)).
+
+Groups add their variances times their squared shares. The margin is Student's t times that error, with
+Satterthwaite's degrees of freedom. Bounded scores take their margins from `unseen.py` instead.
+"""
 
 from collections.abc import Callable
 from typing import NamedTuple
@@ -55,15 +63,16 @@ class Reading(NamedTuple):
     scatter: Floats  # the variance of each group's mean, by how its shards differ
 
 
-class Chance:
-    """What all readings of a fit share."""
+class SamplingError:
+    """Computes a fit's readings, from the parts of the sampling error that they all share."""
 
     def __init__(self, fit: Fit) -> None:
         self.fit, survey, reports = fit, fit.judge.survey, fit.judge.reports
-        self.offset = survey.offset + fit.influence if fit.by_age else survey.offset
+        self.offset = survey.offset + fit.influence if fit.correction else survey.offset
         self.error = survey.error / survey.root
         if most(survey.error) > (fence := fit.judge.fence[HERE]):  # a vast claimed error must not widen it
             self.error = np.minimum(survey.error, np.maximum(survey.distance, fence)) / survey.root
+        self.error = fit.shared.errors(self.error) if fit.shared else self.error
         self.rollout_freedom = reports.groups.sum(survey.believed_n) - reports.groups.counts
         self.is_fixed = survey.settings.weighting == "precision" and precision_cap(fit.judge, HERE) > 0
         self.may_tie = survey.typical[HERE] <= survey.noise[HERE] or reports.groups.several
@@ -136,15 +145,19 @@ class Chance:
             return 0.0
         return error_of_shares(groups.sum, groups.each, kept, size, terms, mean.of_group - mean.of_job)
 
-    def read(self, kept: Floats, full: Floats, size: Floats | None = None) -> Reading:
+    def read(
+        self, kept: Floats, full: Floats, size: Floats | None = None, shift: Floats | None = None
+    ) -> Reading:
+        """The figures if each report weighs `full` times `kept`, and its score moves by `shift`."""
+        offset = self.offset if shift is None else self.offset + shift
         survey, groups = self.fit.judge.survey, self.fit.judge.reports.groups
         mean, maximum, sqrt = (
-            mean_of(survey, kept, full, size, self.offset),
+            mean_of(survey, kept, full, size, offset),
             groups.ops.maximum,
             groups.ops.sqrt,
         )
         parts = mean.weights / groups.each(mean.weight)
-        terms = parts * (self.offset - groups.each(mean.of_group))
+        terms = parts * (offset - groups.each(mean.of_group))
         squares, shards = terms * terms, 1 / maximum(groups.sum(parts * parts), 1e-12)  # Kish's number
         seen = groups.sum(squares) * shards / maximum(shards - 1, 0.5)
         claimed = groups.sum(np.square(parts * self.error))

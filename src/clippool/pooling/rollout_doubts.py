@@ -1,0 +1,62 @@
+"""The readings in which other single rollouts count, or other workers' lengths and losses are believed.
+
+Such a reading keeps each report's weight v, and moves its score x by some d: its mean is sum(v (x + d)) /
+sum(v).
+"""
+
+import numpy as np
+
+from clippool.pooling.interval import Interval
+from clippool.pooling.reports import WITNESSES, count
+from clippool.pooling.shared_shards import SharedShards
+from clippool.pooling.survey import ordered
+
+FAR_SIZES, GAP = 30.0, 4.0  # times the median size of a score, and the ratio that a gap below that spans
+MAX_FAR_SHARE = 0.2
+
+
+def add_rollout_readings(interval: Interval) -> None:
+    fit = interval.fit
+    if fit.ages and fit.correction and fit.ages.clocks and count(fit.ages.clocks.is_false):
+        interval.clock_shift = fit.ages.if_clocks_are_true(fit.judge, fit.kept) - fit.correction.of_group
+    if not (shared := fit.shared):
+        return
+    if count(shared.is_thinned) and fit.judge.survey.settings.assignment != "random":
+        # A worker may have been given a rollout's own variant of each task, such as another prompt.
+        interval.consider_rollouts(
+            "workers_cut", -shared.shift, np.where(fit.absurd, 0.0, np.maximum(fit.kept, fit.trust < 1))
+        )
+    _if_suspects_are_broken(interval, shared)
+    if bias := shared.faint_bias():
+        own = interval.primary
+        interval.hold("workers_differ", own.mean - own.below - bias, own.mean + own.above + bias)
+        interval.dispute(bias, bias)
+    if fit.judge.survey.is_tested and not fit.judge.reports.value_range:
+        _if_far_rollouts_lie(interval, shared)
+
+
+def _if_suspects_are_broken(interval: Interval, shared: SharedShards) -> None:
+    """Of workers that differ only from each other, those on either side may be the broken ones."""
+    for side in -1, 1:
+        if count(suspects := (shared.suspects.side == side) & ~shared.cut_runners):
+            shift, is_emptied = shared.without(suspects[shared.shared.runner])
+            is_out = np.where(shared.is_shared, is_emptied, suspects[shared.owner])
+            interval.consider_rollouts("workers_counted", shift, interval.fit.kept * ~is_out)
+
+
+def _if_far_rollouts_lie(interval: Interval, shared: SharedShards) -> None:
+    """Single scores far past a gap could be rare outcomes, or lies from workers that sent too few to test.
+
+    A heavy tail has no gap: more of it lies from L / 4 to L than beyond L.
+    """
+    size = np.abs(shared.shared.score) * ~shared.cut_runners[shared.shared.runner]
+    if len(ascending := ordered(size[size > 0])) * MAX_FAR_SHARE < WITNESSES:
+        return
+    levels = ascending[::-1][: int(MAX_FAR_SHARE * len(ascending))]
+    levels = levels[levels > FAR_SIZES * ascending[len(ascending) // 2]]
+    in_gap = ascending.searchsorted(levels) - ascending.searchsorted(levels / GAP)
+    if len(apart := (3 * in_gap <= np.arange(len(levels))).nonzero()[0]) and apart[-1] + 1 >= WITNESSES:
+        shift, is_emptied = shared.without(
+            size > min(levels[apart[-1]] / GAP, FAR_SIZES * ascending[len(ascending) // 2])
+        )
+        interval.consider_rollouts("far_counted", shift, interval.fit.kept * ~is_emptied)

@@ -1,0 +1,255 @@
+"""Step 8: leave a broken worker's rollouts out of the shards that it shared with others.
+
+A shard stays one report, in the name of the worker that it was dealt to. If the set K of its rollouts is
+kept, its mean x moves by
+
+    a = mean(y_j for j in K) - x,
+
+and a group's correction is the weighted mean of a. A worker's rollouts are cut if the test within tasks
+convicts it (`within_tasks.py`), or if steps 4 and 5 cut it and its own shards are much of its work.
+"""
+
+from collections.abc import Sequence
+from functools import cached_property
+from typing import NamedTuple
+
+import numpy as np
+
+from clippool.pooling.correction import Correction, Sensitivity, largest_value
+from clippool.pooling.reports import TINY, WITNESSES, Floats, Mask, count, most, total
+from clippool.pooling.rollouts import Rollouts
+from clippool.pooling.shifts import Shifts
+from clippool.pooling.survey import HERE, LENIENT, STRICT, Survey
+from clippool.pooling.trust import Judge
+from clippool.pooling.within_tasks import Shared, WithinTasks, across_job
+
+CONFIRMED, SOME_INFORMATION = 3.0, 0.25  # deviations from the unsuspected workers, and the share that tells
+OWN_SHARE = 0.75  # of the gap between two suspects, by which the guilty one differs from the rest of the job
+MAX_HELPED = 4  # shards for each of its own, up to which a worker's own shards speak for all its rollouts
+CUT_BELOW = 0.5  # the trust under which they do so
+MIXED = 0.75  # of the rollouts
+SHIFTED_DEVIATIONS = 3.5
+
+
+def shared_of(rollouts: Rollouts) -> tuple[Floats, Shared]:
+    """The slots of one metric's scores in shared shards, and those rollouts."""
+    (slot, report, _), runners = rollouts.scored, rollouts.runners
+    slot, report = (own[runners.is_shared[rollouts.reports.rows][report]] for own in (slot, report))
+    return slot, Shared(
+        report, runners.of_slot[slot], rollouts.by_slot[0][slot], rollouts.draws.slot_seconds[slot]
+    )
+
+
+def rank_test(rollouts: Rollouts, shared: Shared) -> WithinTasks:
+    """The test within tasks on these of a metric's rollouts."""
+    reports, groups, runners = rollouts.reports, rollouts.reports.groups, rollouts.runners
+    mean, owner = (
+        groups.each(groups.sum(reports.x) / groups.counts) + 0 * reports.x,
+        runners.of_report[reports.rows],
+    )
+    whole = reports.n * ~runners.is_shared[reports.rows]
+    across = across_job(
+        np.append(owner, shared.runner),
+        np.append(reports.x - mean, shared.score - mean[shared.report]),
+        np.append(whole, np.ones(len(shared.runner))),
+        runners.count,
+    )
+    return WithinTasks(shared, runners.is_named, across, count(rollouts.draws.lost.was_preempted))
+
+
+class Suspects(NamedTuple):
+    """What the tests within tasks found, for each of the job's `Runners`. It holds for every metric."""
+
+    is_convicted: Mask
+    may_be_convicted: Mask  # on some neighbour
+    side: Floats  # 1 or -1 for a worker that stands out above or below, convicted or not
+
+    @classmethod
+    def of(cls, tested: Sequence[tuple[Rollouts, WithinTasks]], runners: int, shared: int) -> "Suspects":
+        """A conviction takes three `shared` shards, so that no one report can bring it about."""
+        convicted, possible, side = np.zeros(runners, bool), np.zeros(runners, bool), np.zeros(runners)
+        for rollouts, test in tested:
+            possible |= test.possible_suspects() & (shared + 1 >= WITNESSES)
+            if count(own := test.suspects()):
+                side = np.where(side == 0, own, side)
+                if min(shared, count(test.is_tested)) >= WITNESSES:
+                    convicted |= _guilty(rollouts, test, own)
+        return cls(convicted, possible, side)
+
+
+def _guilty(rollouts: Rollouts, test: WithinTasks, side: Floats) -> Mask:
+    """The suspects that differ from unsuspected workers too: in their shards, or else across the job."""
+    (report, runner, score, _), reports, groups = test.shared, rollouts.reports, rollouts.reports.groups
+    effect, information = test.against_the_rest(side)
+    in_all, variance = test.of_runner(test.information) + TINY, test.of_runner(test.variances) + TINY
+    is_confirmed = side * effect * np.sqrt(information * in_all / variance) > CONFIRMED
+
+    is_clear = (rollouts.sum(report, side[runner] != 0) == 0) & (
+        side[rollouts.runners.of_report[reports.rows]] == 0
+    )
+    clear = groups.sum(1.0 * is_clear)
+    usual = np.where(
+        groups.each(clear) >= WITNESSES,
+        groups.each(groups.sum(reports.x * is_clear) / (clear + TINY)),
+        reports.x,
+    )
+    apart, ran = (np.bincount(runner, own, len(side)) for own in (score - usual[report], None))
+    is_apart = (side * test.gaps > 0) & (side * apart > OWN_SHARE * side * test.gaps * ran)
+    found: Mask = is_confirmed | (
+        is_apart & (information < SOME_INFORMATION * in_all) & (count(is_clear) >= WITNESSES)
+    )
+    return found
+
+
+def excused(rollouts: Rollouts, shared: Shared, survey: Survey) -> Mask:
+    """The `Workers` whose reports lie off the median mostly because of other workers' rollouts."""
+    reports, (report, runner, score, _) = rollouts.reports, shared
+    is_other = runner != rollouts.runners.of_report[reports.rows][report]
+    by_others = rollouts.sum(report, (score - survey.centre) * is_other) / reports.n
+    found: Mask = reports.worker_sum((2 * by_others - survey.offset) * np.sign(survey.offset)) > 0
+    lean = reports.worker_sum(survey.offset)
+    found |= (2 * reports.worker_sum(by_others) - lean) * np.sign(lean) > 0
+    return found
+
+
+class SharedShards:
+    """One metric's shared shards. `trusts` are those in the `Workers`: here, at least, and if touched."""
+
+    def __init__(
+        self,
+        rollouts: Rollouts,
+        survey: Survey,
+        test: WithinTasks | None,
+        suspects: Suspects,
+        trusts: Sequence[Floats],
+    ) -> None:
+        self.rollouts, self.suspects, self._test, runners = rollouts, suspects, test, rollouts.runners
+        self._slot, self.shared = shared_of(rollouts)
+        self.owner = runners.of_report[rollouts.reports.rows]
+        self.is_shared = rollouts.sum(self.shared.report, None) > 0
+        # Weights by precision are those of whole reports, so a worker is then only a doubt.
+        self._reports = count(self.is_shared) * (survey.settings.weighting != "precision")
+        keys, self._sizes = np.unique(
+            self.shared.report * runners.count + self.shared.runner, return_counts=True
+        )
+        self._parts = report, runner = np.divmod(keys, runners.count)
+        helped = np.bincount(runner[runner != self.owner[report]], minlength=runners.count)
+        spare = MAX_HELPED * np.bincount(self.owner, minlength=runners.count) - helped
+
+        def are_cut(trust: Floats, slack: int) -> Mask:
+            is_low = np.zeros(runners.count, bool)
+            is_low[runners.of_worker] = trust < CUT_BELOW
+            found: Mask = is_low & runners.is_named & (spare + slack >= 0)
+            return found
+
+        self.cut_runners = (suspects.is_convicted | are_cut(trusts[0], 0)) & (self._reports >= WITNESSES)
+        self._unsure = suspects.may_be_convicted | are_cut(trusts[1], MAX_HELPED + 1)
+        self._touchable = are_cut(trusts[2], MAX_HELPED + 1) & ~self._unsure
+        self._is_cut = self.cut_runners[self.shared.runner]
+        self.shift, left = self._mean_of(~self._is_cut)
+        self.is_thinned = self.is_shared & (left > 0) & (left < rollouts.reports.n)
+        self.is_dropped = suspects.is_convicted[self.owner] & (left == 0)  # nothing of it is anyone else's
+
+    @property
+    def is_mixed(self) -> bool:
+        """Whether reports are charged to workers that ran too little of them for their totals to tell."""
+        helped = count(self.shared.runner != self.owner[self.shared.report])
+        return bool(helped > MIXED * total(self.rollouts.reports.n))
+
+    @cached_property
+    def is_cut(self) -> Mask:
+        """Which of the job's slots are left out."""
+        found = np.zeros(len(self.rollouts.by_slot[0]), bool)
+        found[self._slot] = self._is_cut & self.is_thinned[self.shared.report]
+        return found
+
+    def _mean_of(self, among: Mask) -> tuple[Floats, Floats]:
+        """Each report's mean of these rollouts less its own mean, and how many they are."""
+        report, by_report, reports = self.shared.report[among], self.rollouts.sum, self.rollouts.reports
+        left = by_report(report, None)
+        shift = by_report(report, self.shared.score[among] - reports.x[report]) / np.maximum(left, 1)
+        return shift * (left < reports.n), left
+
+    def without(self, chosen: Mask) -> tuple[Floats, Mask]:
+        """What leaving these rollouts out too would add to each report's score, and which would keep none."""
+        shift, left = self._mean_of(~(self._is_cut | chosen))
+        return (shift - self.shift) * (left > 0), self.is_shared & (left == 0)
+
+    def errors(self, claimed: Floats) -> Floats:
+        """The standard error of each report's mean: as `claimed`, or that of the rollouts that it keeps."""
+        if not count(self.is_thinned):
+            return claimed
+        report, _, score, _ = self.shared.only(~self._is_cut)
+        left, mean = self.rollouts.sum(report, None), self.rollouts.reports.x + self.shift
+        squares = self.rollouts.sum(report, np.square(score - mean[report]))
+        usual = total(squares) / max(total(np.maximum(left - 1, 0)), 1)
+        variance = np.where(left > 1, squares / np.maximum(left * (left - 1), 1), usual)
+        return np.where(self.is_thinned, np.sqrt(variance), claimed)
+
+    def faint_bias(self) -> float:
+        """The bias that a tenth of the workers would cause, if the unsuspected differ by more than chance."""
+        if not (test := self._test):
+            return 0.0
+        if count(is_out := self._is_cut | (self.suspects.side[self.shared.runner] != 0)):
+            test = rank_test(self.rollouts, self.shared.only(~is_out))
+        if not count(test.variances):
+            return 0.0
+        found = Shifts.of(
+            test.runner, len(test.is_tested), count(test.is_tested), test.sums, test.information
+        )
+        if found.between <= SHIFTED_DEVIATIONS * found.by_chance + 1e-9:
+            return 0.0
+        limit = self.rollouts.believed(HERE)
+        residual = np.clip(test.shared.score - self.rollouts.reports.x[test.shared.report], -limit, limit)
+        return float(found.bias * total(test.rank * residual) / total(test.rank * test.rank))
+
+    # The correction, and its bound
+
+    def correction(self, judge: Judge, kept: Floats) -> Correction:
+        """The correction when each report weighs its size times `kept`."""
+        reports, groups, weights = judge.reports, judge.reports.groups, judge.survey.size * kept
+        limit, least, widest = (self._limit(judge, side) for side in (HERE, STRICT, LENIENT))
+        shift, farthest = np.clip(self.shift, -limit, limit), self.rollouts.farthest
+        span = np.minimum(2 * farthest, ends[1] - ends[0] if (ends := reports.value_range) else np.inf)
+        # Leaving out m more of the r rollouts that remain moves their mean by at most m / r of their span.
+        (report, _), unsure = self._parts, self._count(self._unsure)
+        moved = np.minimum(span * unsure / reports.n, 2 * widest)
+        moved += np.maximum(np.minimum(np.abs(self.shift), widest) - least, 0.0)
+        touched = np.minimum(
+            span[report] * self._sizes / np.maximum(reports.n - unsure, 1)[report], 2 * widest
+        )
+        at_most = np.abs(shift) + moved + span * (self.most_cut - unsure) / np.maximum(reports.n - unsure, 1)
+        of_values = groups.sum(weights * moved) + self._worst_two(touched * weights[report])
+        return Correction(
+            groups.sum(weights * shift) / (groups.sum(weights) + TINY),
+            shift,
+            Sensitivity(np.minimum(at_most, widest), widest, of_values, widest),
+        )
+
+    def _limit(self, judge: Judge, side: int) -> float:
+        if self._reports + side < WITNESSES:
+            return 0.0
+        if ends := judge.reports.value_range:
+            return ends[1] - ends[0]
+        return min(self.rollouts.believed(side), largest_value(judge, side))
+
+    def _count(self, runners: Mask) -> Floats:
+        return self.rollouts.sum(self._parts[0], self._sizes * runners[self._parts[1]])
+
+    @cached_property
+    def most_cut(self) -> Floats:
+        """How many of each report's rollouts a neighbour can leave out."""
+        largest = np.zeros(self.rollouts.reports.count)
+        np.maximum.at(largest, self._parts[0], 1.0 * self._sizes * self._touchable[self._parts[1]])
+        return self._count(self._unsure) + np.minimum(2 * largest, self._count(self._touchable))
+
+    def worst(self, cost: Floats) -> Floats:
+        """By group: the most that the reports cost in all, whose cut rollouts differ on one neighbour."""
+        groups = self.rollouts.reports.groups
+        return groups.sum(cost * (self._count(self._unsure) > 0)) + self._worst_two(cost[self._parts[0]])
+
+    def _worst_two(self, by_part: Floats) -> Floats:
+        """By group: the most that the parts of the changed report's old and new workers can cost."""
+        (report, runner), by_part = self._parts, by_part * self._touchable[self._parts[1]]
+        in_groups = self.rollouts.reports.groups.sum(self.rollouts.sum(report, by_part))
+        return np.minimum(in_groups, 2 * most(np.bincount(runner, by_part, 1)))

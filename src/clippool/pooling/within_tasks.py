@@ -1,0 +1,186 @@
+"""A rank-sum test of workers within the tasks that they share: van Elteren's stratified test.
+
+Rollouts that a scheduler moved are of the slow tasks, so workers are compared only inside a shard. There a
+score's rank r is the share of the shard's n scores below it, less the share above. A worker that ran m of
+them has the sum T = sum(r). If it is like the others, T has the mean 0 and the variance
+
+    V = m (n - m) / (n (n - 1)) * sum(r ** 2).
+
+A worker's statistic is z = sum(T) / sqrt(sum(V)) over its shards, and its effect is sum(T) / sum(I), where
+I = m (n - m) / n is the information in one shard.
+"""
+
+from functools import cached_property
+from typing import NamedTuple
+
+import numpy as np
+
+from clippool.pooling.reports import TINY, WITNESSES, Floats, Ints, Mask, count, total
+
+LOG_ODDS = 5.5  # against any suspect in an honest job, which then happens about once in 1,000
+LEAST_SUM = 6.0  # of ranks: a few rollouts convict nobody
+MEDIANS = 4.0  # times the median worker's z, so that nobody stands out when all differ
+MAX_THINNING = 0.25  # the largest effect that preemption explains
+MIN_ACROSS = 6  # rollouts, for a worker's mean over them to say anything
+FEW_ROLLOUTS = 5  # a shard's split into runs does not show in so few
+TREND_SLACK = 1.5  # since scores follow lengths in no straight line
+
+
+class Shared(NamedTuple):
+    """The scored rollouts of shared shards."""
+
+    report: Ints
+    runner: Ints
+    score: Floats
+    seconds: Floats  # NaN where it is not known
+
+    def only(self, chosen: Mask) -> "Shared":
+        return Shared._make(column[chosen] for column in self)
+
+
+def ranks(report: Ints, values: Floats) -> Floats:
+    """Each value's r within its report.
+
+    >>> ranks(np.array([0, 0, 0, 0, 1]), np.array([5.0, 7.0, 7.0, 9.0, 1.0])).tolist()
+    [-0.75, 0.0, 0.0, 0.75, 0.0]
+    """
+    keys = report << 32 | np.unique(values, return_inverse=True)[1]
+    _, level, ties = np.unique(keys, return_inverse=True, return_counts=True)
+    sizes = np.bincount(report)
+    return ((2 * ties.cumsum() - ties)[level] - (2 * sizes.cumsum() - sizes)[report]) / sizes[report]
+
+
+def across_job(runner: Ints, apart: Floats, rollouts: Floats, runners: int) -> Floats:
+    """Each worker's mean of `apart`, weighted by `rollouts`, less the median worker's."""
+    ran = np.bincount(runner, rollouts, runners)
+    means = np.bincount(runner, rollouts * apart, runners) / np.maximum(ran, 1)
+    return (means - np.median(means[ran > 0])) * (ran >= MIN_ACROSS) if count(ran) else means
+
+
+class WithinTasks:
+    """The test's sums. A *part* is one worker's rollouts in one shard.
+
+    `across` is how far each worker's mean over all its rollouts lies from its groups' means, and `preempted`
+    counts the job's preempted rollouts.
+    """
+
+    def __init__(self, shared: Shared, is_named: Mask, across: Floats, preempted: int) -> None:
+        self.shared, self._is_named, self._across, self._preempted = shared, is_named, across, preempted
+        keys, self.part, m = np.unique(
+            shared.report * len(is_named) + shared.runner, return_inverse=True, return_counts=True
+        )
+        report, self.runner = np.divmod(keys, len(is_named))
+        self.rank = rank = ranks(shared.report, shared.score)
+        n, squares, cubes = (
+            np.bincount(shared.report, own)[report] * 1.0 for own in (None, rank * rank, rank * rank * rank)
+        )
+        self.information = m * (n - m) / n * is_named[self.runner]
+        self._sums = np.bincount(self.part, rank) * (self.information > 0)
+        self.variances = self.information * squares / np.maximum(n - 1, 1)
+        self._thirds = self.information * (n - 2 * m) * cubes / np.maximum((n - 1) * (n - 2), 1)
+        self._most_parts = int(np.bincount(report, minlength=1).max())
+        is_next = np.diff(shared.report * len(is_named) + shared.runner, prepend=-1) == 0
+        self._is_in_runs = 2 * np.bincount(shared.report, is_next)[report] >= n - FEW_ROLLOUTS
+        self.is_tested = self.of_runner(self.information) > 0
+
+    def of_runner(self, by_part: Floats) -> Floats:
+        return np.bincount(self.runner, by_part, len(self._is_named)) * 1.0
+
+    @cached_property
+    def gaps(self) -> Floats:
+        """Each worker's effect, in the scores' own unit."""
+        report, runner, score, _ = self.shared
+        residual = score - (np.bincount(report, score) / np.maximum(np.bincount(report), 1))[report]
+        return np.bincount(runner, residual, len(self._is_named)) / np.maximum(
+            self.of_runner(self.information), 0.5
+        )
+
+    @cached_property
+    def sums(self) -> Floats:
+        """Each part's T, less what moving and preemption explain.
+
+        A shard's tail is moved because its first rollouts were slow, partly by luck. So the tail looks better
+        than its own task's head, and yet worse than the job. Where shards are split into runs of rollouts, an
+        effect therefore counts only up to twice what the worker shows across the job.
+        """
+        if not (self._preempted or count(self._is_in_runs)) or not len(self.rank):
+            return self._sums
+        sums, information = self.of_runner(self._sums), self.of_runner(self.information) + TINY
+        shown = np.clip(2 * np.sign(sums) * self._across / (np.abs(self.gaps) + TINY), 0.0, 1.0)
+        moved = (1 - shown) * np.maximum(np.sign(sums) * self.of_runner(self._sums * self._is_in_runs), 0.0)
+        explained = np.sign(sums) * np.minimum(np.abs(sums), moved + self._thinned(sums, information))
+        return self._sums - (explained / information)[self.runner] * self.information
+
+    def _thinned(self, sums: Floats, information: Floats) -> Floats:
+        """A worker that is often preempted finishes only its shorter draws.
+
+        This is as much of each sum as the worker's lengths predict, if the job lost enough draws for that.
+        """
+        if not self._preempted:
+            return 0.0
+        explained, seconds = np.minimum(np.abs(sums), MAX_THINNING * information), self.shared.seconds
+        if 2 * count(is_timed := ~np.isnan(seconds)) > len(seconds):
+            length = np.zeros(len(seconds))
+            length[is_timed] = ranks(self.shared.report[is_timed], seconds[is_timed])
+            slope = TREND_SLACK * total(length * self.rank) / (total(length * length) + TINY)
+            predicted = np.sign(sums) * slope * self.of_runner(np.bincount(self.part, length))
+            explained = np.clip(predicted, 0.0, explained)
+        return explained * min(2 * self._preempted / (total(explained) + TINY), 1.0)
+
+    def suspects(self) -> Floats:
+        """For each worker, 1 if it stands out above the others, -1 if below, and else 0."""
+        sums, variance, third, information = map(
+            self.of_runner, (self.sums, self.variances, self._thirds, self.information)
+        )
+        limit = _limit(count(self.is_tested))
+
+        def squares(sums: Floats) -> Floats:
+            """Bernstein's form of z ** 2, which allows for a long tail on that side."""
+            return sums * sums / (variance + np.maximum(sums * third, 0.0) / (3 * variance + TINY) + TINY)
+
+        is_suspect = (np.abs(sums) >= LEAST_SUM) & (squares(sums) > limit)
+        if count(is_suspect) and count(varies := variance > 0) >= WITNESSES:
+            # One worker that is far off makes all the others look a little off the other way.
+            apart = sums - np.median(sums[varies] / information[varies]) * information
+            is_suspect &= apart * sums > 0
+            is_suspect &= squares(apart) > max(limit, MEDIANS * MEDIANS * np.median(squares(apart)[varies]))
+        return np.sign(sums) * is_suspect
+
+    def possible_suspects(self) -> Mask:
+        """The workers that are suspects on some neighbour.
+
+        One rollout moves a worker's sum of T by 2 at most, and that of V by 1. A whole report removes a part.
+        """
+        sums, variance = self.of_runner(self._sums), self.of_runner(self.variances)
+        limit = _limit(max(count(self.is_tested) - self._most_parts, 0))
+
+        def may_pass(sums: Floats, variance: Floats) -> Mask:
+            found: Mask = (sums + 1e-6 >= LEAST_SUM) & (np.square(sums + 1e-6) > limit * variance)
+            return found
+
+        without = may_pass(np.abs(sums[self.runner] - self._sums), variance[self.runner] - self.variances)
+        found: Mask = may_pass(np.abs(sums) + 2, variance - 1) | (self.of_runner(without) > 0)
+        return found
+
+    def against_the_rest(self, suspects: Floats) -> tuple[Floats, Floats]:
+        """Each suspect's effect against its shards' other workers, and the information in it.
+
+        A sound worker must not be blamed for the company that it kept. So other suspects are left out, and so
+        are shards whose other workers lie far the other way across the job.
+        """
+        (report, runner, _, _), m = self.shared, np.bincount(self.part)[self.part]
+        rest = np.bincount(report, is_rest := suspects[runner] == 0)[report]
+        rank, across = (
+            np.bincount(report, own * is_rest)[report] / np.maximum(rest, 1)
+            for own in (self.rank, self._across[runner])
+        )
+        weight = rest / (rest + m) * ~is_rest * (-2 * suspects[runner] * across < np.abs(self.gaps[runner]))
+        sums, information = (
+            np.bincount(runner, own, len(suspects)) for own in (weight * (self.rank - rank), weight)
+        )
+        return sums / (information + TINY), information
+
+
+def _limit(workers: int) -> float:
+    """The z ** 2 that the farthest of so many honest workers seldom reaches."""
+    return 2 * (LOG_ODDS + 0.7 * workers.bit_length())
