@@ -39,7 +39,7 @@ SMALL = {
     "decide, move, restart": f"{ENTRY} ROUNDS=1 {MOVE} RESTARTS=1 DECIDED_FIRST NO_PREPARES",
     "fence, any old copy": f"{FENCE} RESTARTS=1 OLD_COPIES",
     "fence, two reboots": f"{FENCE} RESTARTS=2 BAD_DISKS=0 STAYS_AWAY",
-    "ledger": "LEDGER",
+    "ledger": "LEDGER ENTRIES=2",
 }
 
 LARGE = {
@@ -87,12 +87,12 @@ LARGE = {
     "a fourth slot, two restarts": f"{ENTRY} ROUNDS=1 SPARES=1 RESIZES=1 RESTARTS=2 NO_PREPARES BARE_QUORUM",
     "four slots to three, restart": f"{ENTRY} ROUNDS=1 SLOTS=4 RESIZES=1 RESTARTS=1",
     "fence, report, close": f"{RESULT} REPORT ROUNDS=1 ABSENCES=1 RESTARTS=1 OLD_COPIES FENCED_FIRST",
-    "fence, two proposers": f"{ENTRY} ABSENCES=1 RESTARTS=1 NO_READ FENCED_FIRST",
-    "fence, two restarts": f"{FENCE} RESTARTS=2 OLD_COPIES FENCED_FIRST",
+    "fence, two proposers": f"{ENTRY} ABSENCES=1 NO_READ",
+    "fence, two restarts": f"{FENCE} RESTARTS=2 FENCED_FIRST",
     "fence, move": f"{FENCE} {MOVE} RESTARTS=1 FENCED_FIRST",
-    "ledger, three stops": "LEDGER STOPS=3 ENTRIES=5",
-    "ledger, two machines": "LEDGER STOPS=3 MACHINES",
-    "ledger, the fenced disk is bad": "LEDGER STOPS=3 BAD=2 MACHINES",
+    "ledger, a member returns": "LEDGER",
+    "ledger, two machines": "LEDGER ENTRIES=2 STOPS=3 MACHINES",
+    "ledger, the fenced disk is bad": "LEDGER BAD=2",
 }
 
 # Each planted bug, an instance that shows it, and the property that it breaks there.
@@ -168,7 +168,7 @@ BUGS = {
     "FENCED_RECOVERS": (SMALL["fence, any old copy"], "reads_never_go_back"),
     "FENCE_EXCUSES_NOBODY": (SMALL["fence, two reboots"], "everyone_recovers"),
     "ANY_LOG_KNOWS_THE_FENCE": ("LEDGER", "commits_last"),
-    "LONGEST_LOG_KNOWS_THE_FENCE": ("LEDGER", "commits_last"),
+    "LONGEST_LOG_KNOWS_THE_FENCE": (SMALL["ledger"], "commits_last"),
     "LEARNER_NOT_AWAITED": ("LEDGER", "commits_last"),
     "PROMOTED_UNANNOUNCED": ("LEDGER", "commits_last"),
     "FENCED_STILL_AWAITED": ("LEDGER", "restart_needs_nobody"),
@@ -188,6 +188,8 @@ SLOW_BUGS = (
     "WITHDRAW_AFTER_PREPARE",
     "SILENT_REPLICA_TRUSTED",
     "BAN_ACROSS_EPOCHS",
+    "LEARNER_NOT_AWAITED",
+    "PROMOTED_UNANNOUNCED",
 )
 
 

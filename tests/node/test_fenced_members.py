@@ -9,6 +9,7 @@ from clippool.node.link import Link
 from clippool.node.local import LocalCluster
 from clippool.storage.off_disk import OffDiskNote
 from tests.node.harness import Writer, by_rank, cli, copy_disk, eventually, settle, waiting
+from tests.node.test_ledger_faults import prepare
 
 pytestmark = pytest.mark.integration
 
@@ -63,6 +64,20 @@ def test_nodes_reboot_beside_a_fenced_one_unless_a_disk_is_from_before_the_fence
         await_voters(own, *own.names)
         settle(own)
         writer.advance()
+        writer.check()
+
+
+@pytest.mark.parametrize("fault", ["empty", "corrupt database"])
+def test_a_bad_disk_beside_a_fenced_node_needs_only_that_nodes_return(tmp_path, fault):
+    with LocalCluster(tmp_path, reducers=1, tuning=HASTY) as own, Writer(own) as writer:
+        own.power_off("n3")
+        await_voters(own, "n1", "n2")
+        writer.advance()
+        own.kill("n2")
+        prepare(fault, own, "n2")()
+        own.start("n2", "n3")
+        await_voters(own, *own.names)
+        own.wait_healthy()
         writer.check()
 
 

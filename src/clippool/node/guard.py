@@ -126,7 +126,7 @@ def decide(
         me not in present or any(one.position > present[me].position for one in present.values())
     ):
         return Wait("the ledger has no leader to take this member in")
-    return _resume(me, present, quorum, is_forced)
+    return _resume(me, present, voters, is_forced)
 
 
 def _is_witnessed(me: str, reports: Mapping[str, MemberReport], voters: list[str]) -> bool:
@@ -172,6 +172,12 @@ def has_spare_voter(voters: list[Node], *polls: Mapping[str, MemberReport]) -> b
     return len(voters) - stopped > len(voters) // 2 + 1
 
 
+def may_start_empty(me: str, reports: Mapping[str, MemberReport], nodes: Collection[str]) -> bool:
+    """Whether one of two voters could resume without its files. It cannot join: the other is no quorum."""
+    blank = {**reports, me: MemberReport(roster=reports[me].roster)}
+    return len(newest_roster(reports).voters) == 2 and decide(me, blank, None, nodes) is Start.RESUME
+
+
 def is_in_the_way(me: str, reports: Mapping[str, MemberReport], nodes: Collection[str] = ()) -> bool:
     """Whether there is no leader, and a waiting member could resume if this running one were stopped too."""
     waiting = [name for name, report in reports.items() if report.waiting and not report.failing]
@@ -200,11 +206,13 @@ def _found(
     return Wait(f"founding the ledger: {first} goes first")
 
 
-def _resume(me: str, present: Mapping[str, MemberReport], quorum: int, forced: bool) -> Start | Wait:
-    mine = present[me]
+def _resume(me: str, present: Mapping[str, MemberReport], voters: list[str], forced: bool) -> Start | Wait:
+    """`present` also has any learner or fenced member whose log counts. Those are no part of a quorum."""
+    mine, quorum = present[me], len(voters) // 2 + 1
     lost = {name for name, report in present.items() if not report.sound}
     if mine.position < max(report.position for report in present.values()):
         lost |= {name for name, report in present.items() if report.failing and name != me}
+    lost.intersection_update(voters)
     furthest = max(report.position for name, report in present.items() if name == me or not report.failing)
     if (len(lost) >= quorum and not forced) or furthest[0] == 0:
         return Wait(f"the ledger's log is lost or damaged on {_names(lost)}: see `clippool cluster recover`")
@@ -213,7 +221,7 @@ def _resume(me: str, present: Mapping[str, MemberReport], quorum: int, forced: b
     running = [report for name, report in present.items() if report.claimed and name != me]
     behind = sum(report.position < furthest for report in running)
     # An empty member needs a running one to copy from, and starts only if a quorum needs it.
-    needed = mine.sound or (len(present) - len(lost) < quorum and len(running) > behind)
+    needed = mine.sound or (len(present.keys() & voters) - len(lost) < quorum and len(running) > behind)
     if needed and behind + 1 < quorum:
         return Start.RESUME
     ahead = [name for name, report in present.items() if report.position >= furthest]

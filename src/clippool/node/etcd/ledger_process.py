@@ -156,6 +156,10 @@ class LedgerProcess:
             return Wait(f"the ledger member needs {MIN_FREE_BYTES >> 20} MiB free in {self._folder.path}")
         self._is_waiting = True
         await self._check_database()
+        cannot_run = self._is_unreadable or self._failed_runs >= FAILING_AFTER_RUNS
+        if cannot_run and guard.may_start_empty(self._node.name, await self._reports(), self._nodes):
+            self._folder.set_ledger_aside("they are damaged, and the other member holds everything")
+            self._is_unreadable, self._failed_runs = False, 0
         self._claimed = self.witness.vouches_for(await self._read_log())  # then one poll is enough
         start = await self._decide()
         if self._is_unreadable and start is not Start.JOIN and len(known.roster.voters) > 1:
@@ -217,7 +221,11 @@ class LedgerProcess:
         """A machine that is off costs a time-out, so a fenced one is asked only if its answer is needed."""
         me, own, known = self._node.name, await self.report(), self._folder.known
         asked = {node.name for node in known.nodes if node.ledger}.difference(known.roster.fenced)
-        asked.update(known.roster.joining, guard.unfenced_by(own, known.roster, self._nodes) * (not own.led))
+        asked.update(known.roster.joining)
+        if not own.led:
+            asked.update(
+                known.roster.fenced if own.failing else guard.unfenced_by(own, known.roster, self._nodes)
+            )
         peers = {node.name: node for node in known.nodes if node.name in asked}
         peers |= {node.name: node for node in known.roster.voters}
         peers.pop(me, None)
