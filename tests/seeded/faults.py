@@ -113,7 +113,7 @@ class Faults:
     def _aim_at_absences(self):
         """Nodes restart, some on bad disks, just before and after another is fenced or lifts its fence."""
         random = self._random
-        self._kinds, self._durations_s = ["long_absence", "long_absence", "restart"], (0.01, 0.3)
+        self._kinds, self._durations_s = ["long_absence"], (0.01, 0.3)
         self._keep_gaps(held=random.choice(((), ("Append",), ("Recover",))))
 
     def _aim_at_moves(self):
@@ -185,11 +185,18 @@ class Faults:
     async def long_absence(self, machine):
         """It is off, or cut off, until it may be fenced. Others restart meanwhile, and as it returns."""
         world, random = self._world, self._random
-        if any(one.troubles["absent"] for one in world.machines.values()):
+        if len(world.machines) < 3 or any(one.troubles["absent"] for one in world.machines.values()):
             return
         others = [one for one in world.machines.values() if one is not machine]
         is_off = random.random() < 0.5
-        links = [link for one in others for link in ((one.name, machine.name), (machine.name, one.name))]
+        links = self._links_of(machine)
+        lagging, sharing = random.sample(others, 2)
+        self._back_up()
+        earlier, lagging_links = self._backups[-1], self._links_of(lagging)
+        with self._troubled([machine], "absent"):  # first, some saves that a third node misses
+            world.cuts.update(lagging_links)
+            await asyncio.sleep(2 * random.random())
+            world.cuts.subtract(lagging_links)
         self._begin("long absence", machine.name)
         if is_off:
             world.shut_down(machine)
@@ -201,9 +208,16 @@ class Faults:
                 if random.random() < 0.5:
                     self._back_up()
                 await asyncio.sleep(random.random())
-                self._strike(random.choice(others), BESIDE_AN_ABSENCE)
-            await asyncio.sleep(random.choice((0, 1.5)))
+                if random.random() < 0.5:
+                    self._strike(random.choice(others), BESIDE_AN_ABSENCE)
+                elif sharing.name in world.machines:
+                    self._tasks.append(world.spawn(self.old_disk(sharing, earlier)))
+            await asyncio.sleep(random.choice((0, 1.5, 3)))
         world.cuts.subtract(links)
+
+    def _links_of(self, machine):
+        others = [name for name in self._world.machines if name != machine.name]
+        return [link for name in others for link in ((name, machine.name), (machine.name, name))]
 
     async def power_loss(self, machine):
         self._world.shut_down(machine)
@@ -314,10 +328,10 @@ class Faults:
         world.loop.call_later(self._random.uniform(0.1, 2), stop)
         await self._lose_disks("replaced while running", [machine], lambda name, disk: Disk())
 
-    async def old_disk(self, machine):
+    async def old_disk(self, machine, backup=None):
         """The whole disk goes back in time, or only its log, or only its archive."""
         backup, part = (
-            self._random.choice(self._backups + self._backups[-1:] * 5),
+            backup or self._random.choice(self._backups + self._backups[-1:] * 5),
             self._random.choice(("all", "all", "log", "archive")),
         )
 
