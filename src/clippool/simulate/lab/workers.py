@@ -1,6 +1,5 @@
 """A process of the lab's workers. Each is the real worker with its own connection. Rollouts are timers."""
 
-import asyncio
 import logging
 import random
 from collections.abc import Callable
@@ -29,7 +28,7 @@ class LoggingRunner:
     def __init__(self, lab: Lab, machine: Machine, life: int, clock: Clock, log: BinaryIO) -> None:
         self.slots = machine.slots
         self._lab, self._machine, self._life, self._clock, self._log = lab, machine, life, clock, log
-        self._timers = SleepingRunner(lab.name, self.slots, "rollout", self._draw, asyncio.get_running_loop())
+        self._timers = SleepingRunner(lab.name, self.slots, "rollout", self._draw, clock.timers)
         self._given: dict[int, Assignment] = {}  # by the attempt's id
         self._running: dict[int, tuple[Any, ...]] = {}  # a draw's fields up to `ends_at`, by `id(given)`
 
