@@ -37,6 +37,7 @@ HISTORY = (
     "partial",
     "closed_at",
     "failures",
+    "failed_shards",
     "redone",
     "task_code",
     "convicted_workers",
