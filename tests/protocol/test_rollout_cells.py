@@ -29,6 +29,19 @@ def test_a_scheduled_job_is_admitted_with_room_for_its_rollouts_or_its_lists_of_
     assert cells_of(StoredSpec.of(scheduled)) > 8 * cells_of(StoredSpec.of(plain))
 
 
+def test_the_first_of_two_rivals_in_one_batch_wins_even_if_the_other_is_copied_first():
+    spec, tables = Spec(1, 60, rollouts_per_shard=1), Tables(1)
+    (table := opened(tables, 1, spec)).grow_to(1)
+    tables.names.add({1: "first", 2: "second"})
+    rows = b"".join(Packer(1, spec).pack(ReportedRollout("job", 0, 0, score)) for score in (0, 1))
+    tables.place(rows, (1).to_bytes(8, "little") + (2).to_bytes(8, "little"), 7, (0, 0, 0), 0)
+    twin = opened(Tables(1), 1, spec)
+    twin.merge(table.copy(tables.names, ~table.seen(), with_outranked=True), 0)
+    assert twin.column("worker").tolist() == [2]
+    twin.merge(table.copy(tables.names), 0)
+    assert twin.column("worker").tolist() == [1]
+
+
 @pytest.mark.parametrize("seed", range(8))
 def test_every_table_keeps_its_rows_and_counts_as_the_columns_grow(seed):
     rng, jobs = random.Random(seed), {}

@@ -85,7 +85,8 @@ def resolve(
 ) -> tuple[Cells, NDArray[np.int64]]:
     """Keep the winning report of each duplicated shard. `bases` is where each one's table starts.
 
-    Gives the outranked reports that a redo could put first, and their places, which ascend.
+    Gives the outranked reports that a redo could put first, and their places, which ascend. Of two in one
+    batch the first wins, and the other gets the next stamp. So it still loses if a replay meets it first.
     """
     wanted = duplicates.view(dtype)["row"]["shard"].astype(np.int64) + bases
     contested = distinct(wanted)
@@ -98,9 +99,12 @@ def resolve(
     cells, places = cells.take(order), places.take(order)
     rows, starts = cells.view(dtype)["row"], places.searchsorted(contested)
     winners = cells.take(starts)
-    outranked_by = winners.take(contested.searchsorted(places)).view(dtype)["row"]
+    own_winners = winners.take(contested.searchsorted(places)).view(dtype)
+    outranked_by, winner_stamps = own_winners["row"], own_winners["stamp"]
     differs = differ(rows, outranked_by) | (rows["attempt"] >= CONFLICTING)
     winners.view(dtype)["row"]["attempt"][np.logical_or.reduceat(differs, starts)] |= CONFLICTING
     held[contested] = winners
     may_win = ~are_alike(rows, outranked_by)
+    stamps = cells.view(dtype)["stamp"]
+    stamps += stamps == winner_stamps
     return cells.compress(may_win), places.compress(may_win)
