@@ -9,7 +9,8 @@ from dataclasses import dataclass
 from pathlib import Path
 
 MODEL = Path(__file__).with_name("partition.pml")
-OTHER_MODELS = {"RIVALS": "rivals.pml", "LEDGER": "ledger.pml"}  # by an instance's first setting
+# By an instance's first setting.
+OTHER_MODELS = {"RIVALS": "rivals.pml", "LEDGER": "ledger.pml", "ROLLOUTS": "rollouts.pml"}
 ENTRY = "LAST_STEP=0"  # only the first register
 RESULT = "FIRST_STEP=1"  # the job starts out accepted
 REDO = "FIRST_STEP=1 LAST_STEP=2"
@@ -40,11 +41,14 @@ SMALL = {
     "fence, any old copy": f"{FENCE} RESTARTS=1 OLD_COPIES",
     "fence, two reboots": f"{FENCE} RESTARTS=2 BAD_DISKS=0 STAYS_AWAY",
     "ledger": "LEDGER ENTRIES=2",
+    "rollouts, redo": "ROLLOUTS",
+    "rollouts, bad whole report": "ROLLOUTS BAD_WHOLE",
 }
 
 LARGE = {
     "move, restart": f"{ENTRY} ROUNDS=1 {MOVE} RESTARTS=1",
     "whole job, restart": "REPORT RESTARTS=1",
+    "rollouts, two redos": "ROLLOUTS REDOS=2",
     "late claims": f"{ENTRY} ROUNDS=1 RESTARTS=2 LATE_CLAIMS",
     "move, two wiped disks": f"{ENTRY} ROUNDS=1 {MOVE} RESTARTS=2 MANY_WIPES NO_PREPARES BARE_QUORUM",
     "three proposers, withdraw": f"{ENTRY} ROUNDS=3 WITHDRAW NO_READ",
@@ -145,6 +149,10 @@ BUGS = {
     "SEALED_VOUCHES": (f"{TWO_RIVALS} THINS", "best_saved_counts"),
     "SEALED_THINS": ("RIVALS THINS WATCHED=4 REDOS=1", "best_saved_counts"),
     "WINNER_NOT_CARRIED": ("RIVALS THINS WATCHED=4 REDOS=1", "best_saved_counts"),
+    "GROWN_WITHOUT_FLOORS": ("ROLLOUTS", "void_never_counts"),
+    "BEATEN_ROLLOUTS_DROPPED": ("ROLLOUTS", "redone_worker_never_counts"),
+    "BEATEN_ROLLOUTS_SPARED": ("ROLLOUTS", "redone_worker_never_counts"),
+    "WORKER_VOIDS_SHARD": ("ROLLOUTS", "redo_spares_others"),
     "WITHDRAW_ON_ONE_FENCE": (f"{ENTRY} WITHDRAW", "reads_never_go_back"),
     "WITHDRAW_AFTER_PREPARE": (f"{ENTRY} ROUNDS=3 WITHDRAW NO_READ", "one_decision"),
     "ANY_REDO_KEEPS_CLOSE": (f"{REDO} CLOSE HELD NO_READ", "redo_undoes_close"),
