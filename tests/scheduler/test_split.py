@@ -77,6 +77,14 @@ def test_a_wave_is_seen_though_each_home_loses_one_worker():
     assert min(ages) > 6.5 and max(ages) < 9.5
 
 
+def test_a_new_matcher_sees_the_wave_that_took_the_last_one():
+    fleet = SpreadFleet([4] * 24, drawing(20))
+    jobs = submit(fleet, 12, 10)
+    fleet.at(8, lambda: [fleet.kill_reducers("0", "1"), *map(fleet.kill, range(8))])
+    fleet.run().check_first_draws()
+    assert {"preempted"} <= sum(map(losses_of, jobs), Counter()).keys() <= {"preempted", "unaccounted"}
+
+
 def test_a_broken_worker_is_convicted_on_the_evidence_of_many_hosts():
     fleet = SpreadFleet([2] * 12, drawing(1, score=lambda worker, drawn: drawn * bool(worker)), loss=0.005)
     jobs = submit(fleet, 20, 40)
@@ -91,6 +99,14 @@ def test_a_slow_workers_quiet_draws_are_stopped():
     fleet.run(until=140)
     assert all(job.closed_at for job in jobs) and fleet.standing("slow") == [0]
     assert len(fleet.workers[0].runner.running) <= len(jobs)  # its trials
+
+
+def test_the_quiet_attempts_of_a_cancelled_job_stop():
+    fleet = SpreadFleet([8] * 4, drawing(1000))
+    (job,) = submit(fleet, 1, 100)
+    assert fleet.run(until=20).running().total() == 32
+    fleet.scheduler.close(job.id)
+    assert not fleet.run(until=23).running()
 
 
 def test_an_instant_worker_gets_only_its_share():
@@ -119,9 +135,12 @@ def test_long_draws_cost_little_news():
 
 def test_a_shard_of_short_rollouts_costs_a_busy_host_little_news():
     fleet = SpreadFleet([2] * 3, lambda *_: (1.0, 0.25))
-    submit(fleet, 24, 4, rollouts_per_shard=20)
-    fleet.run()
-    assert sum(len(letter.news) for _, letter in fleet.sent if isinstance(letter, letters.Told)) < 10 * 96
+    submit(fleet, 8, 100, rollouts_per_shard=20)
+    fleet.run(until=40)
+    assert (
+        sum(len(letter.news) for _, letter in fleet.sent if isinstance(letter, letters.Told))
+        < fleet.rollouts / 4
+    )
 
 
 def test_one_hosts_jobs_do_not_take_a_whole_large_fleet(monkeypatch):

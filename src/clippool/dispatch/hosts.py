@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from random import Random
 
 from clippool.dispatch.port import FleetView, OpenJob, SchedulingPort
-from clippool.dispatch.post import PostOffice, TaskPost
+from clippool.dispatch.post import TURN_S, PostOffice, TaskPost
 from clippool.dispatch.saving import take_step
 from clippool.model.errors import Conflict, NotFound, Unavailable
 from clippool.model.spec import key_of
@@ -140,7 +140,7 @@ class Hosts:
     def tick(self, now: float, *, with_idle: bool) -> None:
         for hosted in self._hosts.values():
             if with_idle or not hosted.host.is_idle:
-                hosted.host.tick(now)
+                hosted.host.tick(now, lambda: self._port.now() < now + TURN_S)
                 self._act_soon(hosted)
             for job in sorted(hosted.host.unknown_jobs.keys() - self._looking_up):
                 if self._is_here(hosted.task, job):

@@ -2,11 +2,12 @@
 
 The work is done in *turns*. A turn delivers letters for a few milliseconds at most, so that votes and closes
 get in between, and then sends one frame to each reducer that has letters waiting. A frame costs more than the
-letters in it, so the pause after a turn grows with the frames that it sent.
+letters in it, so the pause after a turn grows with the rate of frames.
 """
 
 import asyncio
 import logging
+import math
 from collections import defaultdict, deque
 from collections.abc import Callable, Sequence
 
@@ -15,10 +16,12 @@ import msgspec
 from clippool.dispatch.places import MAX_CACHED
 from clippool.dispatch.port import SchedulingPort
 from clippool.model.spec import key_of
-from clippool.scheduler.letters import CALL_S, Letter, Told, Want
+from clippool.scheduler.letters import CALL_S, Grant, Letter, Told, Want
 
 TURN_S = 0.003
-PAUSE_S_PER_FRAME, MIN_PAUSE_S, MAX_PAUSE_S = 0.0005, 0.002, 0.01
+MIN_PAUSE_S, MAX_PAUSE_S = 0.002, 0.01
+BUSY_FRAMES, FRAMES_KEPT_S = 600, 0.5  # the pause is longest at so many frames a second, on recent average
+STALE_S = CALL_S / 4
 
 _encode = msgspec.msgpack.Encoder(enc_hook=lambda scalar: scalar.item()).encode  # the hook is for numpy's
 _decode = msgspec.msgpack.Decoder(list[tuple[str, Letter]]).decode
@@ -39,6 +42,7 @@ class PostOffice:
         self._inbox = deque[tuple[str, str, Letter, float]]()  # each with when it came
         self._outbox = defaultdict[str, list[tuple[str, Letter]]](list)
         self._is_due, self._turn_at = False, port.now()
+        self._frames, self._sent_at = 0.0, port.now()
 
     def send(self, reducer: str | None, task: str, letter: Letter) -> None:
         if reducer == self._port.name:
@@ -82,21 +86,27 @@ class PostOffice:
         while True:
             while inbox and now < ends_at:
                 sender, task, letter, came_at = inbox.popleft()
-                if now - came_at < 2 * CALL_S or not isinstance(
-                    letter, Told | Want
-                ):  # or it has been sent again
+                if now - came_at < STALE_S or _is_worth_delivering(letter, now - came_at):
                     self._deliver(sender, task, letter, now)
                 now = clock()
             self._act(now)
             if not inbox or (now := clock()) >= ends_at:
                 break
-        pause_s = min(PAUSE_S_PER_FRAME * len(self._outbox), MAX_PAUSE_S)
+        self._frames = self._frames * math.exp((self._sent_at - now) / FRAMES_KEPT_S) + len(self._outbox)
+        self._sent_at, pause_s = now, MAX_PAUSE_S * min(self._frames / FRAMES_KEPT_S / BUSY_FRAMES, 1) ** 2
         while self._outbox:
             reducer, sent = self._outbox.popitem()
             self._port.send(reducer, _encode(sent))
         self._is_due, self._turn_at = False, now if inbox or pause_s < MIN_PAUSE_S else now + pause_s
         if inbox:
             self.wake()
+
+
+def _is_worth_delivering(letter: Letter, waited_s: float) -> bool:
+    """A reducer that is far behind starts no new work, and skips the calls that have been given up."""
+    if isinstance(letter, Grant):
+        letter.slots = 0
+    return waited_s < 2 * CALL_S or not isinstance(letter, Told | Want)
 
 
 async def _stop_with(error: Exception) -> None:

@@ -28,7 +28,7 @@ class _Guest:
     heard_at: float = -math.inf
     known_for_s: float = 0  # up to `GAPS_KEPT_S`
     quiet_s: float = 0
-    pokes: dict[str, None] | None = None  # jobs
+    pokes: list[Order] = field(default_factory=list)
 
     def hear(self, round_trip_s: float, now: float) -> None:
         gap_s, self.heard_at = now - self.heard_at, now
@@ -75,7 +75,8 @@ class Home:
         id = id_of(info.name, info.team)
         guest = self._greet(id, info, max(tell.free, wants), tell.round_trip_s, tell.leaving, now)
         if guest.pokes:
-            call.orders, guest.pokes = [Order.retell(job) for job in guest.pokes], None
+            told = {news.ticket for news in tell.news}  # their hosts will give newer orders
+            call.orders, guest.pokes = [order for order in guest.pokes if order.ticket not in told], []
         if tell.news or tell.fragments:
             self._pass_on(call, tell, now + CALL_S + self._grace_s)
         if wants or tell.leaving:
@@ -150,10 +151,9 @@ class Home:
                     part.call.starts.append(Order(one.job, one.shard, one.attempt, one.beat_s, start))
                 self._settle(part.call)
         elif isinstance(letter, letters.Pokes):
-            for worker, job in letter.pokes:
+            for worker, order in letter.pokes:
                 if guest := self._guests.get(worker):
-                    guest.pokes = guest.pokes or {}
-                    guest.pokes[job] = None
+                    guest.pokes.append(order)
         else:
             self._grace_s = min(letter.lease_s - LEASE_S, CALL_S)
 

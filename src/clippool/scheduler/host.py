@@ -2,8 +2,9 @@
 
 import math
 from collections import OrderedDict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from functools import cache, partial
+from operator import attrgetter
 from random import Random
 
 from msgspec.structs import replace
@@ -18,7 +19,7 @@ from clippool.scheduler.jobs.hearing import RESEND_S, Reply, hear
 from clippool.scheduler.jobs.job import TaskJob
 from clippool.scheduler.jobs.outbox import Step
 from clippool.scheduler.jobs.parity import Assemblies
-from clippool.scheduler.letters import CALL_S, Grant, Granted, Post, Supply, Told, View
+from clippool.scheduler.letters import CALL_S, Grant, Post, Supply, Told, View
 from clippool.scheduler.messages import FIRST_TRIAL, LEASE_S, LISTEN_S, STALL_S, Census, Eligibility, Profile
 from clippool.scheduler.offering import Offering
 from clippool.scheduler.stops import Stops, needs_stops
@@ -54,6 +55,7 @@ class Host:
         self._closed: OrderedDict[str, None] = OrderedDict()
         self._unread: dict[str, TaskJob] = {}  # no worker could run them yet, so they cost nothing
         self._active: dict[str, TaskJob] = {}  # with something to time
+        self._lazy: dict[str, TaskJob] = {}  # that may have lazy attempts
         self._owing: dict[str, TaskJob] = {}  # with a step to take, perhaps
         self._urgent: dict[str, TaskJob] = {}  # of those, the ones that should not wait for the next flush
         self._recheck: dict[str, tuple[float, float]] = {}  # by settled job: since, and when next
@@ -116,6 +118,7 @@ class Host:
 
     def _remove(self, job: TaskJob, *, is_closed: bool) -> None:
         job.outbox.checkpoints.abandon()
+        self._lazy.pop(job.id, None)
         self._offering.remove(job.id, is_closed=is_closed)
         for by_job in (
             self.jobs,
@@ -193,10 +196,10 @@ class Host:
             self._see(letter, now)
         elif isinstance(letter, letters.Fates):
             if job := self.jobs.get(letter.job):
-                for fate in letter.fates:
+                for fate in (each._replace(watched_until=now + each.watched_until) for each in letter.fates):
                     if fate.kind != "alive":
-                        self._quiet.note_death(fate.worker, job, now + fate.watched_until)
-                    job.lose(fate._replace(watched_until=now + fate.watched_until), now)
+                        self._quiet.note_death(job, fate)
+                    job.lose(fate, now)
                 for worker in letter.stopped:
                     job.note_stopped(worker, now)
                 self._changed(job, now)
@@ -217,12 +220,13 @@ class Host:
         if view.run_id != self._view.run_id:
             self._offering.start_again()
         self._view, self._viewed_at, self._censuses = view, now, dict(view.censuses)
+        self._offering.workers = self._censuses.get(Eligibility(), NOBODY).workers
         for job in [job for job in self._unread.values() if self._censuses.get(job.invited, NOBODY).workers]:
             self._changed(job, now)
 
     def _grant(self, grant: Grant, now: float) -> None:
         job, worker, given = self.jobs.get(grant.job), grant.worker, list[Assignment]()
-        self._offering.taken.append(grant.grant)
+        self._offering.take(grant)
         if job:
             self._censuses[job.invited] = fleet = grant.fleet
             for _ in range(min(grant.slots, self._most_starts(job))):
@@ -233,15 +237,21 @@ class Host:
             self._changed(job, now, worker.id)
         if job and given:
             params = letters.wrap_params(job.params)
+            is_lazy = worker.info.can_be_quiet and self._is_lazy(job)
             for one in given:
-                one.params = params
-            job.outbox.checkpoints.after_saved(partial(self._granted, grant.grant, given))
+                one.params, one.is_lazy = params, is_lazy
+            job.outbox.checkpoints.after_saved(partial(self._offering.answer, grant, given))
             self._urgent[job.id] = job
         else:
-            self._granted(grant.grant, given, False)
+            self._offering.answer(grant, given, False)
 
-    def _granted(self, grant: int, given: list[Assignment], is_saved: bool) -> None:
-        self._offering.granted.append(Granted(grant, given if is_saved else []))
+    def _is_lazy(self, job: TaskJob) -> bool:
+        """Whether the attempts that get an order now are to be."""
+        if not (self._offering.is_busy and self._view.has_backlog) or job.id in self._stops:
+            return False
+        if is_lazy := job.policy.kind != "parity" and not quiet.is_ending(job):
+            self._lazy[job.id] = job
+        return is_lazy
 
     def _count(self, job: TaskJob) -> int:
         """What counts toward the job's limits."""
@@ -253,7 +263,7 @@ class Host:
 
     def _supply(self, job: TaskJob, now: float) -> Supply:
         shards = job.shards
-        if not shards.deck:
+        if not shards.is_loaded:
             return Supply(running=0 if job.id in self._unread and job.invited in self._censuses else None)
         room = 0
         if job.is_ready(now):  # idle slots get a part of a shard each
@@ -285,23 +295,21 @@ class Host:
                 self.unknown_jobs[news.job], reply = now, Reply(RESEND_S)
         elif news.shard < job.spec.shards and may_report(info.team, job.owner):
             self._quiet.end(worker.id, news)
+            if (stops := self._stops.get(job.id)) is not None:
+                stops.review(now)
             if not job.eligibility.excludes(info.name, info.team):
                 reply = hear(job, worker, news, now)
             else:
                 job.shards.stopped.pop((news.shard, news.attempt), None)
-            if (stops := self._stops.get(job.id)) is not None:
+            if stops is not None:
                 stops.hear(worker.id, news, is_to_stop := is_running and not reply.beat_s, now)
                 if is_to_stop:
                     return replace(order_for(news, None), confirm=True)
-            is_busy = self._running >= quiet.MIN_ATTEMPTS
-            if (
-                run
-                and is_running
-                and is_busy
-                and reply.beat_s == MAX_BEAT_S
-                and self._quiet.add(run, job, info.name, news, now)
-            ):
-                return order_for(news, quiet.QUIET_S, reply.have)
+            if run and is_running and self._offering.is_busy and reply.end is None:
+                is_lazy = self._is_lazy(job)
+                is_calm = reply.beat_s == (job.beat_s if is_lazy else MAX_BEAT_S)
+                if is_calm and self._quiet.add(run, job, info.name, news, is_lazy, now):
+                    return order_for(news, quiet.QUIET_S, reply.have, is_lazy=is_lazy)
         return order_for(news, *reply) if is_running or reply.beat_s else None
 
     def _assemble(self, fragment: Fragment, now: float) -> None:
@@ -330,21 +338,27 @@ class Host:
             if late_s > LISTEN_S:
                 self._reload(job, now)
 
-    def tick(self, now: float) -> None:
-        """Call it every `TICK_S`, or within every `STALL_S` while the host is idle."""
+    def tick(self, now: float, has_time: Callable[[], bool] = lambda: True) -> None:
+        """Call it often, and within every `STALL_S` while idle. Jobs with no time go first next time."""
         self._notice_stall(now)
         if now >= self._review_at:
             self._review(now)
-        for job, worker in self._quiet.vouch(self._running):
-            self._offering.poke(job.id, worker)
-        self._running = 0
-        for job in list(self._active.values()):
-            self._running += len(job.shards.live)
-            if now >= job.tick_at:
-                job.tick(self.census(job.invited, now), self._view.has_backlog, now)
-                self._changed(job, now)
-                if not (job.has_timers or now < job.opens_at or self._stops.get(job.id)):
-                    del self._active[job.id]
+        for worker, order in self._quiet.vouch(self._running, self.jobs):
+            self._offering.poke(worker, order)
+        self._running = sum(len(job.shards.live) for job in self._active.values())
+        self._offering.is_busy = self._running >= quiet.MIN_ATTEMPTS
+        for job in sorted(
+            (job for job in self._active.values() if now >= job.tick_at), key=attrgetter("tick_at")
+        ):
+            job.tick(self.census(job.invited, now), self._view.has_backlog, now)
+            self._changed(job, now)
+            if job.id in self._lazy and quiet.is_ending(job):
+                for worker in {attempt.worker.id: None for attempt in self._lazy.pop(job.id).shards.live}:
+                    self._offering.poke(worker, Order.retell(job.id))
+            if not (job.has_timers or now < job.opens_at or self._stops.get(job.id)):
+                del self._active[job.id]
+            if not has_time():
+                break
 
     def _review(self, now: float) -> None:
         self._review_at = now + REVIEW_S

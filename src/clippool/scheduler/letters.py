@@ -78,9 +78,9 @@ class Work(_Letter):
 
 
 class Pokes(_Letter):
-    """Each worker should tell of its attempts at a job."""
+    """Orders for quiet attempts, by worker. Each goes with the answer to its worker's next message."""
 
-    pokes: list[tuple[str, str]]
+    pokes: list[tuple[str, Order]]
 
 
 # Between a host of jobs and the matcher
@@ -114,7 +114,10 @@ class Offer(Struct, array_like=True, gc=False):
     busy: dict[str, int] = {}  # the number of running attempts, for each worker whose number has changed
     evidence: list[Evidence] = []
     silent: list[Silent] = []
-    pokes: list[str] = []  # the workers that should tell of their attempts
+    pokes: list[tuple[str, Order]] = []
+    taken: list[
+        int
+    ] = []  # the grants that `supply` allows for. Their assignments follow once they are durable
     is_closed: bool = False
     is_new: bool = False  # its host has just taken it up, from nothing
 
@@ -130,7 +133,6 @@ class Offers(_Letter):
     number: int
     is_first: bool  # it starts again from nothing
     offers: list[Offer]
-    taken: list[int]  # the grants that `offers` allow for. Their assignments follow once they are durable
     granted: list[Granted]
     is_complete: bool  # the matcher now knows all of this host's jobs
     awaits_verdicts: bool  # asks for `Judged`

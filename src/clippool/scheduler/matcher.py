@@ -13,7 +13,7 @@ from clippool.model.fleet import Subject, Verdict
 from clippool.record.doubts import Doubts
 from clippool.scheduler import letters, quiet
 from clippool.scheduler.homes.crews import Crews
-from clippool.scheduler.homes.fleet import EVERYONE, SILENT_S, Fleet, Worker
+from clippool.scheduler.homes.fleet import EVERYONE, SILENT_S, WAVE_S, Fleet, Worker
 from clippool.scheduler.homes.replays import Replays
 from clippool.scheduler.homes.standing import Standings
 from clippool.scheduler.identities import id_of, subject_of
@@ -31,11 +31,12 @@ from clippool.scheduler.messages import (
     Silent,
     Stopping,
 )
-from clippool.wire.work import MAX_BEAT_S
+from clippool.wire.work import MAX_BEAT_S, Order
 
 REVIEW_S, REVIEW_S_PER_WORKER = 0.5, 2e-4  # a review visits every worker
 CHANGED_VIEW_S, VIEW_S = 0.1, 0.5
 BACKLOG_JOBS = 3
+TAKEOVER_S = 0.6  # about how long before a matcher begins that the last one stopped
 ALIVE_S = MAX_BEAT_S
 POKED_S = 2 * MAX_BEAT_S  # how long a live worker has to tell of its silent attempts, once it is asked to
 
@@ -69,13 +70,14 @@ class Matcher:
         )
         self._matching.opens_at = now + LISTEN_S
         self._channels: dict[str, _Channel] = {}  # by host
-        self._pokes = defaultdict[str, list[tuple[str, str]]](list)  # by home, until the next flush
+        self._pokes = defaultdict[str, list[tuple[str, Order]]](list)  # by home, until the next flush
         self._poked: dict[
             tuple[str, str], tuple[float, float]
         ] = {}  # when a job first and last asked of a worker
         self._view: View | None = None
         self._has_counted = False  # it knows of every attempt that an earlier matcher let start
         self._began_at = self._ticked_at = self._review_at = self._view_at = self._alive_at = now
+        self._missed_at = math.inf  # when a job first asked of a worker that this matcher never heard from
         self._view_sent_at = self._reviewed_at = -math.inf
 
     @property
@@ -133,20 +135,26 @@ class Matcher:
                 self._post.send(self._post.host_of(job), Fates(job, [], [worker.id]))
         return worker
 
-    def _poke(self, job: str, id: str) -> bool:
-        """Have a worker tell of its attempts at a job. Returns whether it is one that needs asking."""
+    def _poke(self, id: str, order: Order) -> bool:
+        """Returns whether the worker takes orders that it has not asked for."""
         worker = self.fleet.live.get(id)
         if not (worker and worker.info and worker.info.can_be_quiet):
             return False
-        self._pokes[worker.home].append((id, job))
+        self._pokes[worker.home].append((id, order))
         return True
 
     def _fate(self, job: str, silent: Silent, now: float) -> Fate | None:
         """None if it is too early to say. The job asks again."""
-        if now < self._began_at + SILENT_S and silent.worker not in self.fleet.live:
-            return None
+        if not (worker := self.fleet.by_id(silent.worker)).info and worker.left_at == -math.inf:
+            if now < self._began_at + SILENT_S:
+                return None
+            if worker.heard_at == -math.inf:  # most likely it went with the last matcher
+                self.fleet.note_missing(worker, self._began_at - TAKEOVER_S)
+                self._missed_at = min(self._missed_at, now)
+            if now < self._missed_at + WAVE_S and not self.fleet.is_wave(worker.heard_at, now):
+                return None  # other jobs may be about to miss more
         fate = self.fleet.fate(silent._replace(heard_at=now + silent.heard_at), now)
-        if fate.kind == "alive" and self._poke(job, silent.worker):
+        if fate.kind == "alive" and self._poke(silent.worker, Order.retell(job)):
             first, last = self._poked.get(key := (job, silent.worker), (now, now))
             first = first if now - last < MAX_BEAT_S else now
             self._poked[key] = first, now
@@ -172,11 +180,10 @@ class Matcher:
                 self.standings.reputation.judge_on(offer.terms.judged)
                 if offer.terms.invited not in self.listings.invited:
                     self._view_at = now
+            self._matching.taken(offer.taken)
             self.listings.hear(host, offer, now)
             if offer.evidence or offer.silent or offer.pokes:
                 convicted += self._weigh(host, offer, now)
-        for number in letter.taken:
-            self._matching.taken(number, now)
         for granted in letter.granted:
             self._matching.granted(granted, now)
         if letter.awaits_verdicts or convicted:
@@ -197,8 +204,8 @@ class Matcher:
                 self.fleet.hear(offer.job, evidence)
         listed = self.listings.current.get(offer.job)
         is_rightful = listed and listed.host == host and not listed.is_stale
-        for id in offer.pokes if is_rightful else ():
-            self._poke(offer.job, id)
+        for id, order in offer.pokes if is_rightful or offer.is_closed else ():
+            self._poke(id, order)
         questions = offer.silent if is_rightful else ()
         if fates := [fate for silent in questions if (fate := self._fate(offer.job, silent, now))]:
             self._post.send(host, Fates(offer.job, fates))

@@ -26,7 +26,7 @@ REST_S = 0.1  # how long a waiting request rests once every job has refused it
 GRANT_S = 0.75 * CALL_S
 HURRY_S = 0.1  # how long a request that may not wait goes on to other jobs. Its worker's news waits meanwhile
 REFUSALS_A_SECOND, MAX_REFUSALS = 2_000, 500
-PICKS = 16  # a request's slots go to at most so many jobs in one round
+PICKS = 8  # a job gets this part of a worker's slots in one turn, since a grant costs more than an attempt
 MAX_MATCHES = 200  # of waiting requests in one call of `match`
 MAX_KEPT_PARAMS = 4_096
 
@@ -134,7 +134,7 @@ class Matching:
 
     def _grant(self, request: _Request, now: float) -> None:
         listings, left = self._listings, request.slots - len(request.given)
-        step, picked = -(-left // PICKS), dict[tuple[ListedJob, bool], int]()
+        step, picked = max(request.info.slots // PICKS, 1), dict[tuple[ListedJob, bool], int]()
         while left and (pick := self._pick(request, now)):
             job, keeps_last = pick
             slots = min(step, left, max(listings.room_of(job) - keeps_last, 1))
@@ -174,19 +174,21 @@ class Matching:
         if not request.worker.is_hasty:
             yield from ((job, False) for job in kept)
 
-    def taken(self, number: int, now: float) -> None:
-        """The job's latest offer allows for this grant."""
-        if (grant := self._grants.get(number)) and not grant.is_taken:
-            grant.is_taken = True
-            grant.job.granted -= grant.slots
-            self._listings.file(grant.job, now)
+    def taken(self, numbers: list[int]) -> None:
+        """Their job's next offer allows for these grants."""
+        for number in numbers:
+            if (grant := self._grants.get(number)) and not grant.is_taken:
+                grant.is_taken = True
+                grant.job.granted -= grant.slots
 
     def granted(self, granted: Granted, now: float) -> None:
         """The assignments of a grant that was given up are dropped, so they cannot break a limit."""
-        self.taken(granted.grant, now)
         if not (grant := self._grants.pop(granted.grant, None)):
             return
         request, job = grant.request, grant.job
+        if not grant.is_taken:
+            job.granted -= grant.slots
+            self._listings.file(job, now)
         for given in granted.assignments:
             if job.id not in self._params and len(self._params) >= MAX_KEPT_PARAMS:
                 self._params.clear()

@@ -17,9 +17,7 @@ FIRST_REPLAY = FIRST_TRIAL + 2**29  # and from this one up, the trials of a prob
 MAX_SCAN = 64  # jobs or shards that one deal looks at
 MIN_WORKERS = 3  # to tell which is the odd one. Of two that differ, either may be
 SLOW_EVIDENCE = 12.0  # the log likelihood ratio at which a worker is taken to be slow
-
-Holder = tuple[str, str]  # a worker's id and its `run_id`
-NO_HOLDER: Holder = "", ""
+MIN_EVIDENCE = -3.0  # from one job. The floor keeps a large job from hiding a later change
 
 
 class Eligibility(NamedTuple):
@@ -72,6 +70,7 @@ class Fate(NamedTuple):
     kind: Literal["alive", "preempted", "died"]
     watched_until: float  # an estimate: had a draw ended before this, its worker would have told of it
     round_trip_s: float = 0
+    quiet_s: float = 0  # how long before `watched_until` the worker was last heard
 
 
 # From a job to the matcher

@@ -6,10 +6,13 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from clippool.scheduler.jobs.job import TaskJob
-from clippool.scheduler.letters import CALL_S, Granted, Offer, Offers, Post, Supply, Terms
-from clippool.scheduler.messages import Busy, ScoredBlock, Silent
+from clippool.scheduler.letters import CALL_S, Grant, Granted, Offer, Offers, Post, Supply, Terms
+from clippool.scheduler.messages import MIN_EVIDENCE, SLOW_EVIDENCE, Busy, Paces, ScoredBlock, Silent
+from clippool.wire.work import Assignment, Order
 
 EMPTY_S = 1.0  # a host writes this often even with no change, so that the matcher notices a lost letter
+GATHER_S = 0.25  # a busy host gathers the changes that nothing waits for
+MANY_PACES, PACE_STEP = 100, 2.0  # of more workers, only a pace whose evidence has moved so far is sent
 MAX_ENTRIES = 2_000  # about so many jobs and workers in one letter
 JUDGE_S = CALL_S / 4  # the longest that a job's last report waits for its workers to be judged
 
@@ -20,6 +23,16 @@ class _Offered:
     terms: Terms | None = None  # as last sent
     supply: Supply | None = None
     busy: Counter[str] = field(default_factory=Counter)
+    to_retell: dict[str, None] = field(default_factory=dict)  # workers
+    paces: dict[str, float] = field(default_factory=dict)  # the evidence last sent, by worker
+
+    def news_in(self, paces: Paces) -> Paces:
+        news = {}
+        for worker, pace in paces.by_worker.items():
+            evidence, sent = max(pace.evidence, MIN_EVIDENCE), self.paces.get(worker, 0)
+            if abs(evidence - sent) > max(PACE_STEP, sent / 2) or sent <= SLOW_EVIDENCE < evidence:
+                news[worker], self.paces[worker] = pace, evidence
+        return Paces(news)
 
 
 def terms_of(job: TaskJob) -> Terms:
@@ -36,8 +49,10 @@ def terms_of(job: TaskJob) -> Terms:
 
 class Offering:
     def __init__(self, post: Post, first_number: int) -> None:
-        self.taken: list[int] = []
-        self.granted: list[Granted] = []
+        self.is_busy, self.workers = False, 0  # of this host, and of the fleet
+        self._granted: list[Granted] = []
+        self._due: dict[str, None] = {}  # the jobs whose changes go in the next letter
+        self._gathered_at = -math.inf
         self._post = post
         self._jobs: dict[str, _Offered] = {}
         self._changes: dict[str, Offer] = {}
@@ -49,7 +64,7 @@ class Offering:
 
     def start_again(self) -> None:
         """The matcher is new, or has missed a letter."""
-        self._first_number, self._sent_at = self._number, -math.inf
+        self._first_number, self._sent_at, self._gathered_at = self._number, -math.inf, -math.inf
         for id, offered in self._jobs.items():
             offered.terms = offered.supply = None
             self._change(id).busy = dict(offered.busy)
@@ -63,12 +78,12 @@ class Offering:
 
     def add(self, job: TaskJob) -> None:
         self._jobs[job.id], offer = _Offered(job), self._change(job.id)
-        offer.busy, offer.is_new = {}, True
+        offer.busy, offer.is_new, self._due[job.id] = {}, True, None
 
     def remove(self, job: str, *, is_closed: bool) -> None:
-        self._jobs.pop(job, None)
+        self._change(job).pokes += [(worker, Order.retell(job)) for worker in self._jobs.pop(job).to_retell]
         self._unjudged.pop(job, None)
-        self._change(job).is_closed = is_closed
+        self._change(job).is_closed, self._due[job] = is_closed, None
 
     def note(self, job: TaskJob, speaker: str | None, now: float) -> None:
         """After any change to a job. `speaker` is the worker whose own message caused it, if any."""
@@ -80,14 +95,27 @@ class Offering:
                 if not count:
                     del offered.busy[worker]
                 if worker != speaker:  # it was stopped, or taken over from another host
-                    offer.pokes.append(worker)
+                    offered.to_retell[worker] = None
             elif isinstance(message, Silent):
                 offer.silent.append(message._replace(heard_at=message.heard_at - now))
+            elif isinstance(message, Paces) and self.workers > MANY_PACES:
+                if (news := offered.news_in(message)).by_worker:
+                    offer.evidence.append(news)
             else:
                 offer.evidence.append(message)
                 if isinstance(message, ScoredBlock):
-                    self._unjudged[job.id] = math.inf, now + JUDGE_S
+                    self._unjudged[job.id], self._due[job.id] = (math.inf, now + JUDGE_S), None
         job.mail.clear()
+        if job.spec.limits or job.spec.max_running:
+            self._due[job.id] = None
+
+    def take(self, grant: Grant) -> None:
+        self._change(grant.job).taken.append(grant.grant)
+
+    def answer(self, grant: Grant, given: list[Assignment], is_saved: bool) -> None:
+        self._granted.append(Granted(grant.grant, given if is_saved else []))
+        if (offer := self._changes.get(grant.job)) and grant.grant in offer.taken:
+            self._due[grant.job] = None
 
     def awaits_verdicts(self, job: str, now: float) -> bool:
         return job in self._unjudged and now < self._unjudged[job][1]
@@ -101,8 +129,11 @@ class Offering:
 
     def flush(self, supply_of: Callable[[TaskJob, float], Supply], has_quiet: bool, now: float) -> None:
         offers, entries, awaits_verdicts = [], 0, False
-        while self._changes and entries < MAX_ENTRIES:
-            offer = self._changes.pop(next(iter(self._changes)))
+        if not self.is_busy or now - self._gathered_at >= GATHER_S:
+            self._due, self._gathered_at = dict.fromkeys(self._changes), now
+        while self._due and entries < MAX_ENTRIES:
+            del self._due[id := next(iter(self._due))]
+            offer = self._changes.pop(id)
             if (offered := self._jobs.get(offer.job)) and not self._fill(
                 offer, offered, supply_of(offered.job, now), now
             ):
@@ -111,12 +142,12 @@ class Offering:
             entries += 4 + len(offer.busy)
             if (unjudged := self._unjudged.get(offer.job)) and unjudged[0] == math.inf:
                 self._unjudged[offer.job], awaits_verdicts = (self._number, unjudged[1]), True
-        if not (offers or self.taken or self.granted or now - self._sent_at >= EMPTY_S):
+        if not (offers or self._granted or now - self._sent_at >= EMPTY_S):
             return
-        is_first, is_complete = self._number == self._first_number, not self._changes
-        letter = Offers(self._number, is_first, offers, [], [], is_complete, awaits_verdicts, has_quiet)
+        is_first, is_complete = self._number == self._first_number, not self._due
+        letter = Offers(self._number, is_first, offers, [], is_complete, awaits_verdicts, has_quiet)
         if is_complete:
-            letter.taken, letter.granted, self.taken, self.granted = self.taken, self.granted, [], []
+            letter.granted, self._granted = self._granted, []
         self._number, self._sent_at = self._number + 1, now
         self._post.send(self._post.matcher(), letter)
 
@@ -127,10 +158,12 @@ class Offering:
             offer.terms = offered.terms = terms_of(job)
         offer.supply = offered.supply = supply
         offer.hold_s, offer.is_closed = job.hold_until - now, False
-        if offer.pokes:
-            offer.pokes = list(dict.fromkeys(offer.pokes))
-        return bool(has_changed or offer.terms or offer.busy or offer.evidence or offer.silent or offer.pokes)
+        offer.pokes += [(worker, Order.retell(job.id)) for worker in offered.to_retell]
+        offered.to_retell.clear()
+        return any(
+            (has_changed, offer.taken, offer.terms, offer.busy, offer.evidence, offer.silent, offer.pokes)
+        )
 
-    def poke(self, job: str, worker: str) -> None:
-        if job in self._jobs:
-            self._change(job).pokes.append(worker)
+    def poke(self, worker: str, order: Order) -> None:
+        if order.job in self._jobs:
+            self._change(order.job).pokes.append((worker, order))

@@ -4,30 +4,37 @@ A heartbeat for each of 400,000 attempts would cost twenty times what their scor
 workers to speak of an attempt only when something happens to it. A worker that was heard at some moment, and
 has said nothing of such an attempt, was still running the same draw then. The host *vouches* for that.
 
-A quiet attempt's draws that come within `QUIET_GAP_S` of its last news wait, and are told together. So its
-silence says nothing until then.
+While other jobs wait for slots, most quiet attempts are also *lazy*: their news waits for the worker's next
+message, and their draws are told at most every `LAZY_GAP_S`. A job's last attempts are never lazy.
 """
 
 import math
 from array import array
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from typing import NamedTuple
 
 from clippool.model.spec import key_of
 from clippool.scheduler.jobs.attempts import Attempt
 from clippool.scheduler.jobs.job import TaskJob
 from clippool.scheduler.letters import Alive
-from clippool.scheduler.messages import LEASE_S
+from clippool.scheduler.messages import LEASE_S, Fate
 from clippool.scheduler.tickets import generation_of
-from clippool.wire.work import QUIET_GAP_S, News, WorkerInfo
+from clippool.wire.work import LAZY_GAP_S, News, Order, WorkerInfo
 
 QUIET_S = 60.0  # even a quiet attempt is told of this often
 MIN_ATTEMPTS = 256  # a host with fewer lets them all beat, since that gives their ages sooner
+LAST_ATTEMPTS, SHORT_S = 48, 3.0  # a job with fewer attempts left, or shorter draws, may soon close
 SLICES, MIN_SLICE = 32, 500  # a pass over all quiet attempts takes at most so many ticks
 
 
 def key_of_run(id: str, info: WorkerInfo) -> int:
     return key_of(f"{id}\0{info.run_id}")
+
+
+def is_ending(job: TaskJob) -> bool:
+    return not job.shards.undealt and (
+        len(job.shards.live) <= LAST_ATTEMPTS or 0 < job.lengths.mean_s < SHORT_S
+    )
 
 
 def alive(heard: Iterable[tuple[int, float]]) -> Alive:
@@ -43,6 +50,7 @@ class _Quiet(NamedTuple):
     told_at: float
     elapsed_s: float  # as told then
     age_s: float
+    is_lazy: bool
 
 
 class QuietAttempts:
@@ -57,13 +65,13 @@ class QuietAttempts:
     def __bool__(self) -> bool:
         return bool(self._by_worker)
 
-    def add(self, run: int, job: TaskJob, worker: str, news: News, now: float) -> bool:
+    def add(self, run: int, job: TaskJob, worker: str, news: News, is_lazy: bool, now: float) -> bool:
         """Returns whether the attempt may be quiet. A trial may not, nor one of a `parity` job."""
         shard = job.shards.open.get(news.shard)
         attempt = shard and shard.attempts.get((news.attempt, generation_of(news.ticket), worker))
-        if not attempt or job.policy.kind == "parity":
+        if not attempt or attempt.state != "running" or job.policy.kind == "parity":
             return False
-        quiet = _Quiet(run, job, attempt, now, attempt.elapsed_s, attempt.age_s)
+        quiet = _Quiet(run, job, attempt, now, attempt.elapsed_s, attempt.age_s, is_lazy)
         self._by_worker.setdefault(attempt.worker.id, {})[news.ticket] = quiet
         return True
 
@@ -72,36 +80,51 @@ class QuietAttempts:
         if (attempts := self._by_worker.get(worker)) and (quiet := attempts.pop(news.ticket, None)):
             quiet.attempt.elapsed_s = quiet.elapsed_s
 
-    def note_death(self, worker: str, job: TaskJob, watched_until: float) -> None:
-        """A lost draw that may have ended untold is known to have reached only its last told age."""
-        for quiet in self._by_worker.get(worker, {}).values():
-            if quiet.job is job and watched_until < quiet.told_at + QUIET_GAP_S:
-                quiet.attempt.heard_at = max(quiet.attempt.heard_at, watched_until)
+    def note_death(self, job: TaskJob, fate: Fate) -> None:
+        """A lazy draw was watched only until its worker's last message, so it must not be aged past that."""
+        heard_at = fate.watched_until - fate.quiet_s
+        for quiet in self._by_worker.get(fate.worker, {}).values():
+            if quiet.job is job and quiet.is_lazy and quiet.told_at <= fate.watched_until + LAZY_GAP_S:
+                passed_s = heard_at - quiet.told_at
+                quiet.attempt.age_s = quiet.age_s + passed_s * (passed_s > LAZY_GAP_S)
+                quiet.attempt.heard_at = max(quiet.attempt.heard_at, fate.watched_until)
 
     def hear(self, letter: Alive, now: float) -> None:
         if self._by_worker:
             self._ago_s = dict(zip(array("Q", letter.keys), array("f", letter.ago_s), strict=True))
             self._listed_at, self._to_visit = now, self._to_visit or list(self._by_worker)
 
-    def vouch(self, running: int) -> Iterator[tuple[TaskJob, str]]:
+    def vouch(self, running: int, jobs: Mapping[str, TaskJob]) -> Iterator[tuple[str, Order]]:
         """Move some attempts on to when their workers were last heard. `running` is the host's number.
 
-        Yields each job and worker for which an order is waiting.
+        Yields each order that is waiting for one of them, with its worker.
         """
         left = max(running // SLICES, MIN_SLICE)
         while self._to_visit and left > 0:
             attempts = self._by_worker[worker := self._to_visit.pop()]
             left -= len(attempts) + 1
-            for ticket, (run, job, attempt, told_at, elapsed_s, age_s) in list(attempts.items()):
+            for ticket, (run, job, attempt, told_at, elapsed_s, age_s, is_lazy) in list(attempts.items()):
                 heard_at = self._listed_at - self._ago_s.get(run, math.inf)
-                if attempt.state != "running" or self._listed_at > told_at + QUIET_S + LEASE_S:
+                is_running = attempt.state == "running" and jobs.get(job.id) is job
+                if not is_running or self._listed_at > told_at + QUIET_S + LEASE_S:
                     attempt.elapsed_s = elapsed_s
                     del attempts[ticket]
-                elif heard_at > attempt.heard_at and heard_at > told_at + QUIET_GAP_S:
+                elif heard_at > attempt.heard_at and heard_at > told_at + is_lazy * LAZY_GAP_S:
                     attempt.heard_at, passed_s = heard_at, heard_at - told_at
                     attempt.elapsed_s, attempt.age_s = elapsed_s + passed_s, age_s + passed_s
                     job.shards.live.move_to_end(attempt)
                     if attempt.asked_end is not None:
-                        yield job, attempt.worker.id
+                        order = Order(
+                            job.id,
+                            attempt.shard,
+                            attempt.number,
+                            QUIET_S,
+                            None,
+                            ticket,
+                            attempt.steps,
+                            attempt.asked_end,
+                            is_lazy,
+                        )
+                        yield worker, order
             if not attempts:
                 del self._by_worker[worker]

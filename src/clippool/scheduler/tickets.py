@@ -38,7 +38,9 @@ def is_genuine(
     return hmac.compare_digest(ticket, sign(secret, job_key, shard, attempt, worker, generation))
 
 
-def order_for(news: News, beat_s: float | None, have: int = 0, end: int | None = None) -> Order:
+def order_for(
+    news: News, beat_s: float | None, have: int = 0, end: int | None = None, *, is_lazy: bool = False
+) -> Order:
     """After a redo attempts' numbers repeat, so the order for one that was dealt since has its ticket."""
     ticket = news.ticket if "." in news.ticket else None
-    return Order(news.job, news.shard, news.attempt, beat_s, None, ticket, have, end)
+    return Order(news.job, news.shard, news.attempt, beat_s, None, ticket, have, end, is_lazy)

@@ -102,11 +102,11 @@ class CountingLink:
         self._delay_s, self._spent = troupe.link_delay_s, spent
 
     async def call(
-        self, method: str, target: str, body: bytes = b"", *, timeout: float | None = None
+        self, method: str, target: str, body: bytes = b"", *, timeout: float | None = None, usual_s: float = 0
     ) -> Answer:
         if time.monotonic() >= self.slows_at:
             await asyncio.sleep(self._delay_s)
-        answer = await self.client.call(method, target, body, timeout=timeout)
+        answer = await self.client.call(method, target, body, timeout=timeout, usual_s=usual_s)
         self._spent.bytes += len(body) + len(answer.body)
         return answer
 

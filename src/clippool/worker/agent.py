@@ -18,6 +18,7 @@ from clippool.worker.machine import Call, Share, WorkerMachine
 from clippool.worker.parity_peers import ParityPeers
 
 CALL_TIMEOUT_S = 5.0
+USUAL_S = 0.4  # the node is pinged only once a call has taken so much longer than it may be held
 
 log = logging.getLogger(__name__)
 
@@ -33,7 +34,7 @@ class ApiClient(Protocol):
     """What a worker needs of `AsyncClient`."""
 
     async def call(
-        self, method: str, target: str, body: bytes = b"", *, timeout: float | None = None
+        self, method: str, target: str, body: bytes = b"", *, timeout: float | None = None, usual_s: float = 0
     ) -> Answer: ...
 
 
@@ -124,7 +125,7 @@ class Worker:
     async def _call(self, call: Call) -> None:
         path, held_s, decode = ROUTES[type(message := call.message)]
         try:
-            answer = decode(await self._post(path, encode(message), held_s + CALL_TIMEOUT_S))
+            answer = decode(await self._post(path, encode(message), held_s))
         except ClippoolError as error:
             is_shut_out = isinstance(error, Unauthorized) and not isinstance(error, Forbidden)
             if isinstance(error, Unavailable) or isinstance(message, WorkerInfo):
@@ -140,9 +141,11 @@ class Worker:
             self._machine.answered(call, answer, self._loop.time())
         self._act()  # at once, while the slots that the machine has just filled are still there
 
-    async def _post(self, path: str, body: bytes, timeout_s: float) -> bytes:
+    async def _post(self, path: str, body: bytes, held_s: float) -> bytes:
         try:
-            answer = await self._client.call("POST", path, body, timeout=timeout_s)
+            answer = await self._client.call(
+                "POST", path, body, timeout=held_s + CALL_TIMEOUT_S, usual_s=held_s + USUAL_S
+            )
         except Unavailable as error:
             if not self._is_failing:
                 log.warning("the cluster is not answering, still trying: %s", error)

@@ -14,8 +14,8 @@ from typing import Any, NamedTuple
 import msgspec
 
 from clippool.wire.work import (
+    LAZY_GAP_S,
     MAX_BEAT_S,
-    QUIET_GAP_S,
     Assignment,
     Fragment,
     Mailbox,
@@ -43,6 +43,7 @@ from clippool.worker.uplink import GATHER_S, RESEND_S, Uplink
 
 MAX_WANTS = 512  # in one request
 DRAW_GAP_S = 0.2  # an attempt's draws that come faster than this are told together
+LAZY_SHARE = 1 / 16  # of its slots may wait for its next message, once lazy attempts have left them
 PAUSE_S = 0.25  # a timer that fires this late shows that the worker itself was paused
 LINGER_S = 30.0  # how long a leaving worker holds draws that the scheduler has, but has not saved
 HURRIED_LINGER_S = 1.0  # after a second signal
@@ -76,6 +77,7 @@ class WorkerMachine:
         self._ids = itertools.count()
         self._on_slots: dict[int, Attempt] = {}
         self._free = 0
+        self._may_wait = False  # the last attempt to end was lazy
         self._promised = 0  # free slots for which a `Tell` is asking work
         self._timeouts: list[tuple[float, int]] = []  # a heap of (times_out_at, id), with stale entries
         self._out: list[Instruction] = []
@@ -134,6 +136,7 @@ class WorkerMachine:
         for uplink in self._uplinks.values():
             uplink.beat_by(now)
             for attempt in uplink.attempts.values():
+                attempt.is_lazy = False
                 uplink.tell_by(attempt, now)
                 if uplink.info.form == "rollout":
                     self._trim(attempt, 0)
@@ -224,6 +227,10 @@ class WorkerMachine:
         if self._is_leaving or self._free <= self._promised:
             return
         ready = [uplink for uplink in self._uplinks.values() if uplink.has_work and uplink.told is None]
+        if self._may_wait:
+            ready = [
+                each for each in ready if each.tell_at <= now or self._free > LAZY_SHARE * each.info.slots
+            ]
         for place, uplink in enumerate(sorted(ready, key=lambda each: each.busy_slots)):
             if wants := min(math.ceil((self._free - self._promised) / (len(ready) - place)), MAX_WANTS):
                 task = uplink.info.task
@@ -261,7 +268,7 @@ class WorkerMachine:
         uplink, outcome = self._uplinks[attempt.task], progress.outcome
         if outcome:
             del self._on_slots[attempt.id]
-            uplink.busy_slots -= 1
+            uplink.busy_slots, self._may_wait = uplink.busy_slots - 1, attempt.is_lazy
             if attempt.state == "stopping":
                 self._end(attempt, attempt.outcome, now)
         if attempt.state != "running":
@@ -278,7 +285,7 @@ class WorkerMachine:
             if was_unknown:
                 self._trim(attempt, attempt.wanted_end)
             if is_trimmed or progress.draw or (attempt.started is None and not was_unknown):
-                gap_s = QUIET_GAP_S if attempt.beat_s > MAX_BEAT_S else DRAW_GAP_S
+                gap_s = LAZY_GAP_S if attempt.is_lazy else DRAW_GAP_S
                 gap_s = 0 if is_trimmed or self._is_leaving else gap_s
                 attempt.share_at = now
                 uplink.tell_by(attempt, max(now + GATHER_S, attempt.told_at + gap_s))
@@ -302,14 +309,20 @@ class WorkerMachine:
         if order and order.beat_s is not None:
             had, attempt.have = attempt.have, max(order.have, attempt.given.first)
             attempt.beat_s = order.beat_s
+            if not was_last and attempt.is_lazy != (order.is_lazy and not self._is_leaving):
+                attempt.is_lazy = not attempt.is_lazy
+                uplink.beat_by(attempt.due_at)
             if had != attempt.have < attempt.drawn and (attempt.have < had or attempt.due_at == math.inf):
-                uplink.tell_by(attempt, now)  # a new scheduler lacks draws, or one message could not hold all
+                uplink.tell_now(
+                    attempt, now
+                )  # a new scheduler lacks draws, or one message could not hold all
             self._trim(attempt, attempt.end if order.end is None else order.end)
         if news:
             attempt.is_heard = was_last and attempt.have >= attempt.drawn
         if self._is_leaving:
             wait_s = min(attempt.beat_s, RESEND_S)
         else:
+            attempt.is_lazy |= attempt.is_heard and not attempt.outcome.error  # it only waits to be let go
             wait_s = max(attempt.beat_s, MAX_BEAT_S if was_last else GATHER_S)
         uplink.tell_by(attempt, max(attempt.told_at + wait_s, now + GATHER_S))
 

@@ -31,6 +31,7 @@ class Uplink:
         self.unanswered_since = math.inf
         self._by_key: dict[tuple[str, int, int], list[Attempt]] = {}
         self._due: list[tuple[float, int]] = []  # a heap of (due_at, id), with stale entries
+        self._lazy: list[tuple[float, int]] = []  # and another, of news that waits for a message to carry it
         self._fragments: list[Fragment] = []
         self._fragment_bytes = 0
         self._beat_at, self._quiet_until = math.inf, -math.inf
@@ -52,7 +53,11 @@ class Uplink:
     def tell_by(self, attempt: Attempt, at: float) -> None:
         if at < attempt.due_at:
             attempt.due_at = at
-            heapq.heappush(self._due, (at, attempt.id))
+            heapq.heappush(self._lazy if attempt.is_lazy else self._due, (at, attempt.id))
+
+    def tell_now(self, attempt: Attempt, now: float) -> None:
+        self.tell_by(attempt, now)
+        self.beat_by(now)
 
     def beat_by(self, at: float) -> None:
         self._beat_at = min(self._beat_at, at)
@@ -64,19 +69,19 @@ class Uplink:
             self._fragment_bytes += len(fragment.piece)
             self.beat_by(now + GATHER_S)
 
-    def _next_due(self) -> float:
-        while self._due:
-            at, id = self._due[0]
+    def _next_due(self, heap: list[tuple[float, int]]) -> float:
+        while heap:
+            at, id = heap[0]
             if id in self.attempts and self.attempts[id].due_at == at:
                 return at
-            heapq.heappop(self._due)
+            heapq.heappop(heap)
         return math.inf
 
     @property
     def tell_at(self) -> float:
         if self.told is not None:
             return math.inf
-        return max(min(self._next_due(), self._beat_at), self._quiet_until)
+        return max(min(self._next_due(self._due), self._beat_at), self._quiet_until)
 
     def note_take(self, now: float) -> None:
         """A `Take` shows that an idle worker lives, as a heartbeat would."""
@@ -86,13 +91,16 @@ class Uplink:
 
     def tell(self, now: float, wants: int, free: int, is_leaving: bool) -> Tell:
         self.told, room = [], MAX_DRAWS
-        while self._next_due() <= now + EARLY_S and len(self.told) < MAX_NEWS and room > 0:
-            attempt = self.attempts[heapq.heappop(self._due)[1]]
-            attempt.due_at, attempt.told_at = math.inf, now
-            self.told.append((attempt, news := attempt.news(now, attempt.have, room)))
-            room -= sum(map(room_for, news.draws))
+        for heap in self._due, self._lazy:
+            while self._next_due(heap) <= now + EARLY_S and len(self.told) < MAX_NEWS and room > 0:
+                attempt = self.attempts[heapq.heappop(heap)[1]]
+                attempt.due_at, attempt.told_at = math.inf, now
+                self.told.append((attempt, news := attempt.news(now, attempt.have, room)))
+                room -= sum(map(room_for, news.draws))
         fragments, self._fragments, self._fragment_bytes = self._fragments, [], 0
         self._beat_at = now + MAX_BEAT_S * (1 if self.attempts or wants else 2)
+        if self._next_due(self._lazy) <= now:  # this message is full
+            self._beat_at = now
         self.unanswered_since = min(self.unanswered_since, now)
         number = next(self.numbers) if wants else 0
         told = [news for _, news in self.told]
@@ -102,7 +110,7 @@ class Uplink:
     def unanswered(self, now: float) -> None:
         told, self.told, self._quiet_until = self.told or [], None, now + RESEND_S
         for attempt, _ in told:
-            self.tell_by(attempt, now)
+            self.tell_now(attempt, now)
 
     def answered(
         self, orders: list[Order], now: float
@@ -124,7 +132,7 @@ class Uplink:
         if jobs := {order.job for order in orders if order.shard == EVERY_SHARD}:
             for attempt in self.attempts.values():
                 if attempt.given.job in jobs:
-                    self.tell_by(attempt, now)
+                    self.tell_now(attempt, now)
 
     @property
     def share_at(self) -> float:

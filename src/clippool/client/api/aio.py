@@ -142,13 +142,14 @@ class AsyncClient(AsyncClosesOnExit):
         body_of(await self._ask(Request(Ping(0), self._deadline(timeout))))
 
     async def call(
-        self, method: str, target: str, body: bytes = b"", *, timeout: float | None = None
+        self, method: str, target: str, body: bytes = b"", *, timeout: float | None = None, usual_s: float = 0
     ) -> Answer:
         """Any call of the HTTP API. Error answers are returned, but for 429 and 503.
 
         Those are retried, and raise `Overloaded` or `Unavailable` if `timeout` is too short for that.
+        The node is not checked on until the call has taken `usual_s`.
         """
-        return await self._ask(Request(_call(method, target, body), self._deadline(timeout)))
+        return await self._ask(Request(_call(method, target, body), self._deadline(timeout), usual_s))
 
     async def submit(
         self, id: str, *, exist_ok: bool = False, timeout: float | None = None, **spec: Any

@@ -60,13 +60,15 @@ class Request:
         "message",
         "moves",
         "on_overdue",
+        "overdue_s",
         "retries",
         "retry_at",
         "sent_at",
     )
     done: Callable[[Outcome], None]
 
-    def __init__(self, message: Records | Call | Ping, deadline: float) -> None:
+    def __init__(self, message: Records | Call | Ping, deadline: float, usual_s: float = 0) -> None:
+        self.overdue_s = max(usual_s, OVERDUE_S)
         self.message = message
         self.deadline = deadline
         self.link: Link | None = None  # None while it waits for `retry_at`
@@ -162,7 +164,8 @@ class Channel:
         if loop is not self._loop:
             self.bind(loop)
         if not self._requests and self._current is self._nodes[0]:  # most are answered before any tick
-            self.due, self._home_at = self._ticker.now + OVERDUE_S, time.monotonic()
+            self.due, self._home_at = math.inf, time.monotonic()
+        self.due = min(self.due, self._ticker.now + request.overdue_s)
         request.done = done
         request.message.id = self._last_id = self._last_id + 1
         self._requests[self._last_id] = request
@@ -312,7 +315,7 @@ class Channel:
             self._current = min(self._others(), key=lambda other: other.failed_at, default=node)
 
     def _retry(self, request: Request, error: ClippoolError) -> None:
-        request.link, request.error = None, error
+        request.link, request.error, self.due = None, error, 0
         request.retries += 1
         rounds = request.retries // len(self._nodes)
         if request.retries % len(self._nodes):
@@ -379,7 +382,7 @@ class Channel:
             self._blame(self._node_of(link), error)
             self._retry(request, error)
             return
-        request.link, request.error = None, error
+        request.link, request.error, self.due = None, error, 0
         # A node that was only busy will answer its try. A hang-up would repeat all its other calls too.
         if request.is_submit and request.left_on and self._is_answering(request.left_on[-1]):
             request.link, request.left_on = request.left_on[-1], request.left_on[:-1]
@@ -435,7 +438,7 @@ class Channel:
             elif request.link is None:
                 if real_now >= request.retry_at:
                     self._place(request)
-            elif now - request.sent_at >= OVERDUE_S:
+            elif now - request.sent_at >= request.overdue_s:
                 overdue.setdefault(request.link, []).append(request)
                 if request.on_overdue:
                     request.on_overdue(request, now - request.sent_at)

@@ -16,6 +16,7 @@ from clippool.scheduler.identities import id_of, subject_of
 from clippool.scheduler.letters import CALL_S
 from clippool.scheduler.messages import (
     LEASE_S,
+    MIN_EVIDENCE,
     SLOW_EVIDENCE,
     Census,
     Eligibility,
@@ -36,7 +37,7 @@ MAX_FORMER_WORKERS = 5_000
 MAX_PARITY_PEERS = 32
 GRACE, MAX_GRACE_S = 4, 60.0  # the first is in the median worker's round trips
 MAX_ZONES = 64  # that a census counts. No policy asks for more copies
-PACED_JOBS, MIN_EVIDENCE = 16, -3.0  # the floor keeps one large job from hiding a later change
+PACED_JOBS = 16
 CENSUS_S_PER_WORKER = 1e-4  # how stale a count may be, so that counting costs the same in any fleet
 WAVE_WORKERS, WAVE_SHARE = 3, 0.01  # a wave has at least so many, and this share of the fleet
 WAVE_S, DEATHS_KEPT_S = 1.5 * MAX_BEAT_S, 600.0
@@ -236,6 +237,11 @@ class Fleet:
         if before != (worker.is_failing, worker.is_hasty, worker.slowness):
             self.recount(worker)
 
+    def note_missing(self, worker: Worker, at: float) -> None:
+        """A worker that this matcher never heard from is taken to have died at this time."""
+        worker.heard_at = at
+        insort(self._deaths, at)
+
     def fate(self, silent: Silent, now: float) -> Fate:
         """A worker was preempted if it gave notice, or went in a wave. If not, a draw may have killed it."""
         worker = self.by_id(silent.worker)
@@ -244,14 +250,15 @@ class Fleet:
         if not has_restarted and now - worker.heard_at < SILENT_S + self._grace_s:
             return Fate(worker.id, "alive", silent.heard_at)
         heard_at = max(silent.heard_at, worker.last_run_heard_at) if has_restarted else worker.heard_at
-        heard_at = silent.heard_at if heard_at == -math.inf else heard_at
-        is_preempted = has_left or self._is_wave(heard_at, now)
+        is_preempted = has_left or self.is_wave(heard_at, now)
         if not is_preempted:
             self._lone_deaths[worker.id] = heard_at
         until = heard_at + worker.quiet_s
-        return Fate(worker.id, "preempted" if is_preempted else "died", until, worker.round_trip_s)
+        return Fate(
+            worker.id, "preempted" if is_preempted else "died", until, worker.round_trip_s, worker.quiet_s
+        )
 
-    def _is_wave(self, at: float, now: float) -> bool:
+    def is_wave(self, at: float, now: float) -> bool:
         """Whether far more workers fell silent around this time than the fleet's usual rate explains."""
         near = bisect_left(self._deaths, at + WAVE_S) - bisect_left(self._deaths, at - WAVE_S)
         watched_s = min(max(at - WAVE_S - self._began_at, 2 * WAVE_S), DEATHS_KEPT_S)
