@@ -2,10 +2,11 @@
 
 Run from the repository's root: python -m benchmarks.scheduling_matcher [ATTEMPTS_A_SECOND] [ROLLOUTS_A_SHARD]
 
-The matcher is the real one, in virtual time. Its 35 hosts and homes are scripted: 5,000 workers of 80 slots each
-ask for work once a second, from 2,000 jobs of 8 owners. Each attempt runs one rollout, which is the worst case.
+The matcher is the real one, in virtual time. Its 35 hosts and homes are scripted: 5,000 workers each ask
+for work once a second, from 2,000 jobs of 8 owners.
 """
 
+import gc
 import sys
 import time
 from collections import Counter, defaultdict, deque
@@ -127,7 +128,5 @@ def main(attempts_per_s=20_000, rollouts=2, warm_s=8, measured_s=10):
 
 
 if __name__ == "__main__":
-    import gc
-
     gc.set_threshold(10_000, 10, 100)  # as in a reducer
     main(*map(int, sys.argv[1:]))

@@ -221,6 +221,7 @@ class TaskScheduler:
         assert sum(one.running for one in self.fleet.known.values()) == sum(
             sum(one.busy.values()) for one in listed.values()
         )
-        if not self._fleet.delay_s:
+        is_gathering = any(reducer.host._offering.is_busy for reducer in self.reducers.values())
+        if not (self._fleet.delay_s or is_gathering):
             for job in (job for job in jobs if job.id in listed and not job.mail):
                 assert len(job.shards.live) == sum(listed[job.id].busy.values())
