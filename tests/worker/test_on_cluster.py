@@ -145,7 +145,9 @@ def test_failing_shards_cost_three_attempts_and_their_errors_reach_the_team(crew
     job = crew.submit(20, ways, min_coverage=0.75, value_range=(0, 1))
     result = job.result(TIMEOUT_S)
     failed = sorted({*result.partial, *result.missing})  # each scores once before it fails
-    assert (failed, result.closed_by) == ([1, 2, 3, 4, 5], "map_ended") and result.redrawn["error"] >= 2
+    assert (failed, result.closed_by) == ([1, 2, 3, 4, 5], "map_ended")
+    lost = {report.shard: {draw.cause for draw in report.lost} for report in job.reports()}
+    assert [lost[shard] for shard in (1, 2, 3, 4)] == [{"error"}, {"crashed"}, {"crashed"}, {"error"}]
     words = ["ValueError: the sandbox is full (at tasks.py:", "signal 9", "code 3", "finite", "value_range"]
     assert all(word in failure.error for word, failure in zip(words, result.failures, strict=True))
     assert all(3 <= Counter(shard for shard, *_ in crew.attempts())[shard] <= 7 for shard in failed)

@@ -13,6 +13,9 @@ from clippool.scheduler.messages import FIRST_TRIAL, MAX_SCAN, Census, Profile
 
 UNSERVED_S = 10.0  # a job that no fit worker has served for so long takes any worker
 TRIAL_BUDGET, MIN_TRIALS = 0.005, 3  # the share of a job's rollouts that may go on trials of slow workers
+# One slot in so many is about to come free, so a job's last rollouts need not queue behind each other. The
+# cap is there because an attempt costs the scheduler as much as a score does.
+SOON_FREE, MAX_SOON_FREE = 16, 64
 
 
 class Dealt(NamedTuple):
@@ -145,7 +148,8 @@ class Dealer:
             shard.most = shard.size = 1
         elif shard.gaps:
             waiting = job.shards.waiting_rollouts * job.policy.copies
-            end = min(end, first + max(waiting // max(fleet.idle_slots, 1), 1))
+            slots = max(fleet.idle_slots, min(fleet.slots // SOON_FREE, MAX_SOON_FREE), 1)
+            end = min(end, first + max(waiting // slots, 1))
         if shard.gaps and fleet.workers > 1:
             shard.wanted_copies += [(first, end)] * (min(job.policy.copies, fleet.workers) - 1)
         end = OPEN_END if end >= job.shards.rollouts or worker.info.form != "rollout" else end

@@ -147,6 +147,7 @@ class TaskJob(JobState):
     def review(self, fleet: Census, now: float) -> None:
         """After any change. The map phase ends when every shard is done or spent, unless the job is held."""
         shards, spec = self.shards, self.spec
+        self.tick_at = min(self.tick_at, self._timer.give_up_overdue(now))
         if spec.stop and shards.is_last_wave:
             self.blocks.await_no_retries(lambda index, workers: self._can_retry(index, workers, fleet, now))
         if self.adviser and shards.deck:

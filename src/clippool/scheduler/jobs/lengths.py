@@ -27,6 +27,7 @@ MIN_DRAW_S = 0.002  # below this, timings are noise
 MIN_SLOW_S = 0.25  # a busy machine can hold up all of its draws for this long
 MIN_KEPT, KEPT_WAVES = 1024, 4
 MAX_KEPT = 65_536
+REVIEWS_PER_DRAW = 3  # at most, unless a slow worker would leave slots idle
 COMPARED = 4_096  # draws at a time, beside a sample of as many of the other workers'
 MIN_SHARDS = 20  # to measure how alike one shard's draws are
 _SLOWNESSES = 2 ** np.arange(0, 10, 0.25)
@@ -103,22 +104,25 @@ class Lengths:
         if (number := self._numbers.pop(worker, None)) is not None:
             self._workers[number] = None
 
-    def is_due(self, now: float) -> bool:
-        """While no draw ends, a review shows something new only once the running ones are a tenth older."""
+    def update(self, now: float) -> None:
+        """Bring `usual` and `mean_s` up to date."""
         if self._new:
+            self._ended, self._packed, self._new = np.vstack([self._ended, *self._packed, self._new]), [], []
+            self._summarize()
             self._fed_at = now
-        elif now < self._reviewed_at + (self._reviewed_at - self._fed_at) / 10:
+
+    def is_due(self, now: float, *, is_urgent: bool) -> bool:
+        """While no draw ends, a review shows something new only once the running ones are a tenth older."""
+        least_s = 0 if is_urgent else self.mean_s / REVIEWS_PER_DRAW
+        if now < self._reviewed_at + max((self._reviewed_at - self._fed_at) / 10, least_s):
             return False
         self._reviewed_at = now
         return True
 
     def review(self, running: Sequence[Floats]) -> Generator[None, None, dict[str, Pace]]:
-        """Bring the figures up to date, and return each worker's pace. It yields between slices."""
+        """Returns each worker's pace. It yields between slices of the workers."""
         self._kept = min(max(self._kept, KEPT_WAVES * sum(map(len, running))), MAX_KEPT)
-        if self._new:
-            self._ended, self._packed, self._new = np.vstack([self._ended, *self._packed, self._new]), [], []
-            self._summarize()
-            self._ended = self._ended[-self._kept :]
+        self._ended = self._ended[-self._kept :]
         if not self._ended[:, 4].any() or len(self._numbers) < 2:
             return {}
         timings = np.vstack([self._ended, *running])

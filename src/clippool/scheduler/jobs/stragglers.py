@@ -24,6 +24,7 @@ COPY_BUDGET, MIN_COPIED_SHARDS = 0.03, 4  # the share of a job's rollouts that i
 MAX_BACKUPS = 2  # of one shard function
 LAG = 2  # times the usual time
 TELLING_DRAWS = 2
+TRUSTED_S = 2.0  # a draw that has been unheard of for longer may have died with its worker
 CHANCE = 0.06  # that a sound worker's draws of a shard are all longer than the others'
 MIN_AT_ONCE, CHANCE_AT_ONCE = 4, 0.001
 
@@ -83,6 +84,8 @@ class Stragglers:
         self._budget = max(COPY_BUDGET * spec.shards, MIN_COPIED_SHARDS) * shards.rollouts
         self._max_backups = MAX_BACKUPS - (self._policy == "replicate")
         self._copied: set[Attempt] = set()
+        self.overdue_at = math.inf  # when `give_up_overdue` may next find more, if nothing else happens
+        self._unspared = 0, 0  # the done shards and unknown draws with which it last found too many
         self._shown: dict[str, float] = {}  # the slowness of the workers that their shards show to be slow
 
     def begin_review(self) -> None:
@@ -214,17 +217,24 @@ class Stragglers:
     def give_up_overdue(self, closing: Closing, now: float) -> list[Attempt]:
         """Stop the job's last draws, if all are overdue and it can spare them. Returns their attempts."""
         shards, unknown = self._shards, set[tuple[int, int]]()
+        self.overdue_at = math.inf
         for attempt, shard in shards.live.items():
             usual = self._lengths.usual.get(shard.group)
             limit_s = max(OVERDUE * usual.p99_s * self._width(attempt), MIN_OVERDUE_S) if usual else math.inf
             for rollout in shard.awaited(attempt):
-                if attempt.age_s <= limit_s or rollout >= attempt.started:
+                if rollout >= attempt.started or attempt.state == "dealt":
+                    return []
+                if (left_s := limit_s - attempt.age_at(min(now, attempt.heard_at + TRUSTED_S))) >= 0:
+                    self.overdue_at = now + left_s
                     return []
                 unknown.add((shard.index, rollout))
-        if not unknown or not shards.done or any(each.gaps or each.retry_at for each in shards.open.values()):
+        if not unknown or not shards.done or (len(shards.done), len(unknown)) == self._unspared:
+            return []
+        if any(each.gaps or each.retry_at for each in shards.open.values()):
             return []
         coverage = sum(1 if each.whole else len(each.earliest) / each.size for each in shards.open.values())
         if not closing.can_spare(shards.done, Counter(shards.group_of[at] for at, _ in unknown), coverage):
+            self._unspared = len(shards.done), len(unknown)
             return []
         for attempt in (stopped := list(shards.live)):
             shards.stop(attempt, "overdue", now)

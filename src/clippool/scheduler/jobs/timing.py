@@ -18,7 +18,7 @@ from clippool.scheduler.jobs.lengths import Floats
 from clippool.scheduler.jobs.slices import SLICE, Work, in_slices
 from clippool.scheduler.jobs.state import JobState
 from clippool.scheduler.jobs.stragglers import Running, Stragglers
-from clippool.scheduler.messages import LEASE_S, PATIENCE, SLOW_EVIDENCE, Census, Fate, Paces, Silent
+from clippool.scheduler.messages import LEASE_S, PATIENCE, SLOW_EVIDENCE, Census, Fate, Pace, Paces, Silent
 from clippool.wire.work import DEFAULT_CLEANUP_S, MAX_BEAT_S
 
 SWEEP_S_PER_DRAW = 1e-5  # the least pause between sweeps, for each draw that one looks at
@@ -28,6 +28,13 @@ TAKE_OVER_S = 0.3  # from the end of the last draw that a dying scheduler saves 
 MIN_LAST_CALL_S, LAST_CALL_S = 1.0, 2 * MAX_SWEEP_S
 
 
+def _is_news(pace: Pace, told: Pace | None) -> bool:
+    """Most workers are sound, and a small change in their paces is not worth a message."""
+    if not told or max(pace.evidence, told.evidence) > 0:
+        return True
+    return pace.evidence < 2 * told.evidence - 1 or not 2 / 3 < pace.slowness / told.slowness < 3 / 2
+
+
 class Timer:
     def __init__(self, job: JobState, now: float) -> None:
         self._job, self._unwatched_from = job, now - TAKE_OVER_S
@@ -35,6 +42,7 @@ class Timer:
         self._silent: dict[str, list[Attempt]] = {}  # by worker, until its home has said what became of it
         self._sweep_at, self._lease_s = -math.inf, LEASE_S
         self._probed: set[int] = set()  # groups
+        self._paces: dict[str, Pace] = {}  # as last told, by worker
         self.sweep: Work | None = None  # under way
         self._now, self._fleet = 0.0, Census(0, 0, 0, 0, 0, 0)  # at the latest tick
 
@@ -46,6 +54,21 @@ class Timer:
             self.sweep = self._sweep(has_backlog)
         if self.sweep and next(self.sweep, True):
             self.sweep = None
+
+    def give_up_overdue(self, now: float) -> float:
+        """Close without the job's last draws if it can. Returns when to try again, if no news comes."""
+        job, shards = self._job, self._job.shards
+        if (
+            shards.undealt
+            or not shards.is_loaded
+            or shards.deal_to < job.spec.shards
+            or job.spec.close == "hold"
+        ):
+            return math.inf
+        for attempt in self._stragglers.give_up_overdue(job.closing, now):
+            job.note_failure(attempt, f"overdue: no score for {attempt.age_at(now):.0f} s")
+        job.settle(now)
+        return self._stragglers.overdue_at
 
     def _each_live(self, act: Callable[[Running], object]) -> Work:
         live = self._job.shards.live
@@ -60,7 +83,8 @@ class Timer:
         ]:
             if (trial := job.trials.pop(worker)).expected:
                 job.seeding.to_check.append((trial.shard, trial.expected))
-        if job.lengths.is_due(self._now):
+        job.lengths.update(self._now)
+        if job.lengths.is_due(self._now, is_urgent=shards.is_last_wave and not has_backlog):
             yield from self._compare_workers()
         yield from self._stop_hung()
         if shards.is_last_wave and self._fleet.slots > 1:
@@ -72,12 +96,8 @@ class Timer:
         last_call_at = job.deadline_at - min(max(job.spec.deadline_s / 50, MIN_LAST_CALL_S), LAST_CALL_S)
         if is_last_call := self._now >= last_call_at:
             yield from self._call_last()
-        if not shards.undealt:
-            if job.seeding.allows_races or is_last_call:
-                yield from self._each_live(self._take_stand_ins)
-            if shards.deal_to == job.spec.shards and job.spec.close != "hold":
-                for attempt in self._stragglers.give_up_overdue(job.closing, self._now):
-                    job.note_failure(attempt, f"overdue: no score for {attempt.age_s:.0f} s")
+        if not shards.undealt and (job.seeding.allows_races or is_last_call):
+            yield from self._each_live(self._take_stand_ins)
         job.beat_s = self._beat_s(has_backlog)
         pause_s = min(max(job.lengths.mean_s / SWEEPS_PER_DRAW, self._lease_s - LEASE_S), MAX_SWEEP_S)
         self._sweep_at = self._now + max(
@@ -182,7 +202,9 @@ class Timer:
             )
         )
         if paces := (yield from job.lengths.review(running)):
-            job.mail.append(Paces(paces))
+            news = {worker: pace for worker, pace in paces.items() if _is_news(pace, self._paces.get(worker))}
+            self._paces |= news
+            job.mail.extend([Paces(news)] if news else [])
         for worker, pace in paces.items():
             if pace.evidence > SLOW_EVIDENCE:
                 job.members[worker].slowness = pace.slowness
