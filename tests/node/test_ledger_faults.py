@@ -151,7 +151,7 @@ def test_commits_go_on_without_the_leader(own, writer, fault):
 
 def test_two_empty_disks_wait_for_an_operator(own, writer):
     survivor, *wiped = by_rank(own)
-    own.kill(*own.names)
+    own.power_off(*own.names)
     for name in wiped:
         own.wipe(name)
     own.start(*own.names)

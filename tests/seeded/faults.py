@@ -112,9 +112,13 @@ class Faults:
 
     def _aim_at_absences(self):
         """Nodes restart, some on bad disks, just before and after another is fenced or lifts its fence."""
-        random = self._random
+        world, random = self._world, self._random
         self._kinds, self._durations_s = ["long_absence"], (0.01, 0.3)
-        self._keep_gaps(held=random.choice(((), ("Append",), ("Recover",))))
+        held = random.choice(((), (), ("Append",), ("Recover",)))
+        world.weather = Weather(spares_heartbeats=True, muted=("Fingerprints",), held=held)
+        world.on_activity = lambda process, kind: (
+            kind == "Ack" and random.random() < 0.3 and self._strike(process.machine)
+        )
 
     def _aim_at_moves(self):
         """Disks fail while slots change hands."""
@@ -202,6 +206,8 @@ class Faults:
             world.shut_down(machine)
         world.cuts.update(links)
         with self._troubled([machine], "absent"), self._troubled([machine] * is_off, "down"):
+            if random.random() < 0.4 and sharing.name in world.machines:  # before the third has caught up
+                self._tasks.append(world.spawn(self.old_disk(sharing, earlier)))
             await asyncio.sleep(world.tuning.replace_after_s * random.uniform(0.8, 1.2))
             for _ in range(random.randint(1, 3)):
                 await asyncio.sleep(random.random())

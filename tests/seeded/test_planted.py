@@ -23,6 +23,8 @@ QUICKEST_WITH = {
 }
 # Where each was last found. The other seeds are still searched if a change has shifted the schedules.
 TRIED_FIRST = {
+    "trusts_a_fence_without_marks": 6,
+    "trusts_any_disk_until_a_reboot": 14,
     "does_not_keep_the_chosen_set": 71,
     "counts_votes_across_epochs": 259,
     "closes_in_any_generation": 299,
