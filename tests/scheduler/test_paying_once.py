@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from clippool.model.fleet import Verdict
-from clippool.model.provenance import unpack_scores
+from clippool.model.provenance import unpack_scores, workers_of
 from tests.scheduler.agents import AgentFleet, losses_of
 from tests.scheduler.test_first_draws import except_first, redo_worker
 
@@ -136,9 +136,13 @@ def test_a_job_that_adds_rollouts_runs_only_those_unless_it_must_replay(function
 
 @pytest.mark.parametrize("moves", [False, True])
 @pytest.mark.parametrize("how", ["redo", "ban"])
-def test_a_sound_workers_slow_draw_outlasts_the_redo_of_a_worker_that_helped_with_its_shard(how, moves):
+@SINGLY
+def test_a_sound_workers_slow_draw_outlasts_the_redo_of_a_worker_that_helped_with_its_shard(
+    how, moves, singly
+):
     usual = except_first([(0, 0)], (0.0, 8), lambda *_: (1.0, 1))
     fleet = AgentFleet([1] * 4, "rollout", except_first([(1, 0)], (1.0, 50), usual))
+    fleet.SAVES_SINGLY = singly
     job = fleet.submit(shards=4, rollouts_per_shard=4)
     if moves:
         fleet.at(15, fleet.move_scheduler)
@@ -149,7 +153,7 @@ def test_a_sound_workers_slow_draw_outlasts_the_redo_of_a_worker_that_helped_wit
         fleet.scheduler.set_verdicts([Verdict(worker=bad, kind="banned", reason="")], fleet.now)
     assert fleet.run().rollouts == 16 + sum(worker == int(bad) for *_, worker in fleet.given)
     assert unpack_scores(job.reports[0].source.scores)[0] == 0 and not losses_of(job)
-    assert job.closed_at and all(one.worker != bad for one in saved_of(job).values())
+    assert job.closed_at and all(bad not in workers_of(each.source) for each in job.reports.values())
 
 
 @pytest.mark.slow

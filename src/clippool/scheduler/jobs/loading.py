@@ -8,7 +8,14 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from clippool.model.fleet import Subject
-from clippool.model.provenance import Source, unpack_scores, unpack_seconds, workers_of
+from clippool.model.provenance import (
+    RETRIED,
+    Source,
+    unpack_ran_by,
+    unpack_scores,
+    unpack_seconds,
+    workers_of,
+)
 from clippool.model.rollouts import ReportedRollout
 from clippool.model.rows import Rows
 from clippool.scheduler.identities import id_of, subject_of
@@ -65,6 +72,7 @@ def load(job: TaskJob, saved: Saved, clock: Callable[[], float]) -> Work:
         [*shards.open.values(), *shards.spent.values()], lambda each: _match(job, each, clock()), weight
     )
     yield from each_in_slices(redone, lambda index: _keep_losses(job, index), weight)
+    yield from each_in_slices(redone, lambda index: _keep_sound_draws(job, index), weight)
     if is_first:
         yield from each_in_slices(
             sorted(saved.checkpoints), lambda at: _restore(job, at, saved.checkpoints[at][1], clock()), weight
@@ -108,6 +116,8 @@ def _learn_from(job: TaskJob, saved: Saved, at: int, is_first: bool, now: float)
         job.reported_losses[shard] = [(loss, None) for loss in source.lost]
     if not is_first:
         return
+    if not (isinstance(source, str) or saved.takes_rollouts) and source.others:
+        job.shared[shard] = source
     name, team = subjects[0]
     member = job.members[worker := id_of(name, None if team == ANY_TEAM else team)]
     member.taken += not job.spec.from_job
@@ -185,6 +195,32 @@ def _keep_losses(job: TaskJob, index: int) -> None:
     if losses := [loss for loss, id in lost if id is None or not excludes(*subject_of(id))]:
         (shard := job.shards.opened(index)).earlier_losses = losses
         job.shards.note_change(shard)
+
+
+def _keep_sound_draws(job: TaskJob, index: int) -> None:
+    """A redo of one worker voids all of a whole report. The other workers' draws in it still count."""
+    if not (source := job.shared.pop(index, None)):
+        return
+    workers = [(name, None if team == ANY_TEAM else team) for name, team in _subjects(source)]
+    are_out = [job.eligibility.excludes(*each) for each in workers]
+    if all(are_out) or not any(are_out) or (source.seconds and not source.scores):  # the last was one draw
+        return
+    job.shards.note_change(shard := job.shards.opened(index))
+    if not (source.scores and source.seconds):  # a large job's replicas keep none, so they are unknown
+        shard.earlier_losses.append(RETRIED)
+        return
+    columns = unpack_scores(source.scores, job.spec.metric_names)
+    rows = zip(
+        *(map(columns.__getitem__, job.metrics) if isinstance(columns, dict) else [columns]), strict=True
+    )
+    ran_by = unpack_ran_by(source.ran_by)
+    for at, (scores, seconds) in enumerate(zip(rows, unpack_seconds(source.seconds), strict=True)):
+        if seconds is not None and not are_out[by := ran_by[at] if ran_by else 0]:
+            name, team = workers[by]
+            one = ReportedRollout(
+                job.id, index, at, scores, shard.next_attempt, job.generation, name, seconds, team=team
+            )
+            job.shards.adopt(shard, Attempt.recalled(one, len(job.metrics)))
 
 
 def _restore(job: TaskJob, index: int, encoded: bytes, now: float) -> None:

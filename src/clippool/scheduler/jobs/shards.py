@@ -96,6 +96,13 @@ class Shards:
         shard.recall(saved, len(self._spec.metrics or ()))
         self.of_worker[shard.recalled[-1].worker.id][shard] = None
 
+    def adopt(self, shard: OpenShard, attempt: Attempt) -> None:
+        """Add a finished attempt whose draws are not saved."""
+        attempt.is_recalled, shard.attempts[attempt.id] = False, attempt
+        shard.next_attempt = max(shard.next_attempt, attempt.number + 1)
+        self.of_worker[attempt.worker.id][shard] = None
+        shard.take(attempt)
+
     def start(self, shard: OpenShard, attempt: Attempt) -> None:
         shard.attempts[attempt.id] = attempt
         self.of_worker[attempt.worker.id][shard] = None

@@ -14,7 +14,7 @@ from clippool.model import limits
 from clippool.model.errors import Invalid
 from clippool.model.folding import Folded
 from clippool.model.job import Failure
-from clippool.model.provenance import EVERY_ROLLOUT, LostDraw
+from clippool.model.provenance import EVERY_ROLLOUT, LostDraw, Provenance
 from clippool.model.report import why_invalid
 from clippool.model.rollouts import ReportedRollout
 from clippool.model.spec import Spec, key_of
@@ -66,6 +66,7 @@ class JobState:
         self.seeding = Seeding(spec)
         self.waived: dict[int, OpenShard] = {}  # a seeded job's shards that were saved without their losses
         self.reported_losses: dict[int, list[tuple[LostDraw, str | None]]] = {}  # by shard, with workers
+        self.shared: dict[int, Provenance] = {}  # of the reports that several workers ran, by shard
         self.trials: dict[str, Trial] = {}  # by worker
         self.contributors: set[tuple[str, str | None]] = set()  # the name and team of each that a report has
         self.deadline_at = float("inf")
@@ -214,6 +215,9 @@ class JobState:
             (each.generation for each in counted if not each.is_recalled), default=self.generation
         )
         shard.is_saved_whole = True
+        self.shared.pop(shard.index, None)
+        if folded.provenance.others:
+            self.shared[shard.index] = folded.provenance
         self.contributors.add(subject_of(shard.charged().worker.id))
         for attempt in counted:
             self._note_contributor(attempt)
