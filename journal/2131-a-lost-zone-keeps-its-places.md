@@ -16,4 +16,7 @@ That try also failed the test with turns of 2 s, at 33 s against a limit of 30. 
 
 **Delay between zones.** The kernel had no netem, so `simulate/chaos/delay_line.py` holds frames in user space. Asked for 2 ms, an idle round trip took 2.5 ms, against 0.06 ms within a zone.
 
+**Losing a zone.** `simulate zone-loss --reducers 1 --rate 10 --jobs 100 --shards 500 --workers 60`, with seeds 1 to 3. Nine nodes and the load shared four cores.
+In each run all 600 jobs were final and exact, nothing moved, and the zone came back by itself. The slowest job took 0.59 to 0.69 s with a kill, 0.55 to 0.62 s with a cut, and 0.52 to 0.66 s with wiped disks.
+
 **Found on the way.** Reshuffled seed 72 crashed a reducer: `Archiver.reclaim` sized the table of a job that had closed while it waited for the disk.

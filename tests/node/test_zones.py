@@ -9,10 +9,12 @@ from contextlib import contextmanager
 
 import pytest
 
+from clippool import __version__
 from clippool.client import Client
 from clippool.node import config
 from clippool.node.local import LocalCluster
 from tests.node.harness import PATIENCE_S, cli, command, eventually
+from tests.plain_http import Api
 
 pytestmark = pytest.mark.integration
 
@@ -87,5 +89,9 @@ def test_a_running_cluster_is_given_zones_and_then_outlasts_the_loss_of_one(tmp_
             own.wipe(name)
         goal = len(results) + 20
         eventually(lambda: len(results) > goal and "0 unavailable, 1,024 short of a replica." in shown())
+        (api := Api(own)).urls = [own.url("n5")]
+        metrics = api("GET", "/metrics").body.decode()
+        assert 'clippool_partitions_under_replicated{reducer="n5/0"} 1024' in metrics
+        assert f'release="{__version__}",zone="c"' in metrics and __version__ in shown()
         own.start(*own.names_in("a"))
         own.wait_healthy()

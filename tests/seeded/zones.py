@@ -90,9 +90,9 @@ class ZoneFaults(Faults):
             for one in latest.placements
         )
 
-    def _strike(self, machine):
+    def _strike(self, machine, kinds=None):
         self._kinds, self._more_kinds = [*self._kinds, *self._more_kinds], []
-        super()._strike(machine)
+        super()._strike(machine, kinds)
 
     def _zone_of(self, machine):
         zone = self._zones[machine.name]
