@@ -17,10 +17,11 @@ from benchmarks.lost_draws import Job, World
 
 
 def in_tasks(job):
-    """Each task's rollouts by length: their lengths, scores, weights, and whether they are censored."""
-    ages, n = np.zeros(job.scores.shape), job.world.rollouts
+    """Each task's rollouts by length: lengths, scores, weights, whether censored, and first losses' ages."""
+    ages, first, n = np.zeros(job.scores.shape), np.full(job.scores.shape, np.inf), job.world.rollouts
     for shard, lost in enumerate(job.lost):
-        for draw in lost:
+        for draw in reversed(lost):
+            first[shard, draw.rollout] = draw.age_s
             ages[shard, draw.rollout] = max(ages[shard, draw.rollout], draw.age_s)
     seconds = np.maximum(ages, job.seconds)
     order = seconds.argsort(axis=1)
@@ -29,15 +30,16 @@ def in_tasks(job):
     )
     gain = np.ones(scores.shape)
     gain[:, 1:] = np.cumprod(1 + censored[:, :-1] / np.arange(n - 1, 0, -1), axis=1)
-    return seconds, scores, gain, censored
+    return seconds, scores, gain, censored, np.take_along_axis(first, order, 1)
 
 
-def estimate(tasks, donors="sole", slope=0.0, blocks=1):
+def estimate(tasks, donors="sole", slope=0.0, blocks=1, hit=0):
     """`donors` are "all" longer rollouts, or those that were their task's "sole" survivor at that age.
 
     `slope` is how far a score is taken to follow its task's other scores, or None to fit that.
+    Donors that were preempted themselves come first if there are `hit` of them.
     """
-    seconds, scores, gain, censored = tasks
+    seconds, scores, gain, censored, ages = tasks
     (k, n), mass = scores.shape, gain * ~censored
     mass[:, -1] = gain[:, -1]
     others = (scores.sum(axis=1, keepdims=True) - scores) / max(n - 1, 1)
@@ -47,14 +49,15 @@ def estimate(tasks, donors="sole", slope=0.0, blocks=1):
         entry[:, :-1], entry[:, -1] = np.inf, seconds[:, -2]
     used = (entry < np.inf) & (mass > 0)
     settled = (mass * scores)[~used].sum()
-    seconds, scores, mass, censored, others, block, entry = (
-        own[used] for own in (seconds, scores, mass, censored, others, block, entry)
+    seconds, scores, mass, censored, others, block, entry, ages = (
+        own[used] for own in (seconds, scores, mass, censored, others, block, entry, ages)
     )
     base = mass.copy()
     for at in sorted(censored.nonzero()[0], key=seconds.__getitem__):
         longer = seconds > seconds[at]
         risk = longer & (entry <= seconds[at])
-        for among in risk & (block == block[at]), risk, longer:
+        alike = risk & (ages <= seconds[at])
+        for among in alike & (0 < hit <= alike.sum()), risk & (block == block[at]), risk, longer:
             if len(to := among.nonzero()[0]):
                 share, beta = base[to] / base[to].sum(), slope
                 apart = others[to] - share @ others[to]
@@ -76,6 +79,7 @@ DESIGNS = {
     "Sole, slope 1": {"slope": 1.0},
     "Sole, fitted slope": {"slope": None},
     "Sole, 16 blocks": {"blocks": 16},
+    "Sole, preempted first": {"hit": 3},
 }
 WORLDS = [
     World(score, fault, 600 if fault == "waves" else 2000, rollouts, tasks, tail)

@@ -117,12 +117,10 @@ def test_a_preempted_draw_is_unknown_unless_others_are_known_to_have_run_as_long
 
 def test_preempted_draws_that_would_have_timed_out_are_unknown_too():
     lost = {
-        at: [LostDraw(0, "preempted", 1.5)] if at % 2 else [LostDraw(0, "timeout", 9)] * (at < 20)
+        at: [LostDraw(0, "preempted", 1)] if at % 2 else [LostDraw(0, "timeout", 9)] * (at < 20)
         for at in range(200)
     }
-    provenance = [Provenance("", lost=tuple(lost[at]), seconds=pack_seconds([2 - at % 2])) for at in lost]
-    assert pooled({}, SCORES[:, :1], provenance=provenance).unknown_draws >= 20
-    assert pooled(lost, SCORES[:, :1], seconds=[2]).unknown_draws == 10  # these stand-ins ran as long
+    assert pooled(lost, SCORES[:, :1], seconds=[2]).unknown_draws == 20
 
 
 def test_pool_refuses_a_provenance_of_another_shape():
@@ -168,12 +166,18 @@ def test_the_interval_covers_where_a_wave_hits_one_undeclared_suite(rollouts):
         World(fault="waves", shards=600),
         World(fault="block", tasks="sorted"),
         World(fault="hardest"),
+        World("cost", "hardest", rollouts=1),
         World("cost", "block", rollouts=1, tasks="sorted"),
     ],
     ids=str,
 )
 def test_a_wave_that_hits_tasks_unevenly_leaves_little_bias(world):
     assert abs(measure(world, trials=10, seed=0)[1]) < 0.25
+
+
+@pytest.mark.slow
+def test_even_preemption_leaves_no_bias_that_grows_with_a_job_of_single_draws():
+    assert abs(measure(World(shards=60_000, rollouts=1, tail=1.0), trials=4, seed=0)[1]) < 0.5
 
 
 def test_a_rollout_with_no_score_passes_on_the_weight_that_it_inherits():

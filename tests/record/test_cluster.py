@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 import clippool
+from benchmarks.shared_shards import Fleet, SharedJob
 from clippool.analysis.audit import verify
 from clippool.ledger.etcd import EtcdStore
 from clippool.ledger.record import read_record
@@ -146,3 +147,19 @@ def test_the_record_outlasts_restarts_and_each_nodes_loss_until_a_worker_is_clea
             wait_for(lambda worker=worker: worker not in listed(client))
             assert listed(client) >= FAULTY - {"w0", "w1", "w2"}
             cluster.start(name)
+
+
+def test_a_worker_whose_single_rollouts_are_broken_is_cut_in_each_job_and_then_doubted(cluster):
+    (team, client), fleet = team_of(cluster), Fleet("random", "zeros", workers=12, broken=1, shards=40)
+    with client, ExitStack() as stack:
+        reporters = {
+            f"w{at}": stack.enter_context(client.reporter(f"w{at}", spool=False)) for at in range(12)
+        }
+        for rng in map(np.random.default_rng, range(6)):
+            run, job = SharedJob.on(fleet, rng), client.submit(new_id(), **SPEC | {"shards": fleet.shards})
+            for (shard, rollout), name in np.ndenumerate(run.names):
+                reporters[name].report_rollout(job.id, shard, rollout, run.scores[shard, rollout].item())
+            result = job.result(TIMEOUT_S)
+            assert result.suspect_workers == ["w0"] and result.estimate > result.plain_mean + 0.02
+            assert verify(job.status(), job.reports()).matches
+        wait_for(lambda: listed(client, team) == {"w0"})

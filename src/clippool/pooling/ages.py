@@ -10,9 +10,16 @@ term applies only if the task's longest rollout m is censored. There b is the me
 and V is the mean of y - b over the longest rollouts of other tasks (`kaplan_meier.py`). For a report that is
 timed whole, b is the job's centre. A group's correction is the weighted mean of a.
 
+Reports that are timed whole get two corrections. E uses only first draws, and is exact if preemption is even.
+U keeps the long stand-ins and prefers them as heirs, so it holds where preemption picks tasks. The estimate
+moves from E to U as those stand-ins differ from what E expects of them, by 0.15 to 0.3 standard deviations
+and by more than chance.
+
 `docs/lost-draws.md` has the reasons, and the proof that `Sensitivity` follows.
 """
 
+import math
+from collections.abc import Sequence
 from functools import cached_property
 
 import numpy as np
@@ -20,29 +27,40 @@ import numpy as np
 from clippool.pooling.clocks import Clocks, clocks_of
 from clippool.pooling.correction import Correction, Sensitivity, Unknown, largest_value
 from clippool.pooling.kaplan_meier import Longest, Passed, across_tasks, within_tasks
-from clippool.pooling.reports import TINY, WITNESSES, Floats, Mask, count
-from clippool.pooling.rollouts import HEADROOM
+from clippool.pooling.reports import TINY, WITNESSES, Floats, Mask, count, total
 from clippool.pooling.shared_shards import SharedShards
 from clippool.pooling.stand_ins import BY_ROLLOUT, KINDS, WHOLE, StandIns
-from clippool.pooling.survey import HERE, LENIENT, STRICT, largest, ordered
+from clippool.pooling.survey import HERE, LENIENT, STRICT, fade, largest, ordered
 from clippool.pooling.trust import Judge
 
 BLOCK_SHARDS = 64  # shards often run in the order of their ids, so a wave hits neighbours
 MAX_CLAIM = 4.0  # the W up to which an heir in another task inherits in proportion to it
+UNEVEN, UNEVEN_ERRORS = 0.15, 2.0  # where U sets in: in standard deviations, and in standard errors
+OTHERS_CLAIM = 1 / 256  # in U, of a draw that was never preempted
+HEADROOM = 3.0  # with no range, a whole report's value may be this times as far out as three reports show
 MAX_INHERITED = 15.0  # times an heir's own weight. The interval takes any more as unknown
 
 
 class _Tasks:
     """The part of the correction that each report gives by itself, without the rollouts that are `left_out`.
 
-    A report that would have under two scores left keeps them all here, but is not `used`.
+    A report that would have under two scores left keeps them all here, but is not `used`. `is_even` chooses
+    between E and U.
     """
 
-    def __init__(self, stand_ins: StandIns, left_out: Mask) -> None:
+    def __init__(self, stand_ins: StandIns, left_out: Mask, is_even: bool) -> None:
         timed, by_report, is_whole = stand_ins.timed, stand_ins.rollouts.sum, stand_ins.is_kind[WHOLE]
         self.is_used = by_report(timed.report[timed.has_score & ~left_out], None) >= 2 - is_whole
         if count(left_out):
             timed = timed.only(~(left_out & self.is_used[timed.report]))
+        is_hit = timed.was_preempted & (timed.slot < 0)
+        first_s = stand_ins.rollouts.draws.first_lost_at_s[stand_ins.rollouts.reports.rows].astype(np.float32)
+        if is_even and count(is_hit):
+            timed = timed._replace(
+                seconds=np.where(is_hit, first_s[timed.report], timed.seconds),
+                is_censored=timed.is_censored | is_hit,
+                passes_on=timed.passes_on | is_hit,
+            )
         self.timed, report = timed, timed.report
         self.n = np.maximum(by_report(report, timed.has_score), 1.0)
         self.mean = by_report(report, timed.residual) / self.n  # less the report's own
@@ -54,6 +72,12 @@ class _Tasks:
         self.last = last = np.diff(report, append=-1).nonzero()[0]
         self.report = own = report[last]
         self.alone_from = timed.seconds[last - 1] * (np.diff(last, prepend=-1) > 1)
+        self.favour: Floats = 1.0
+        if not is_even:  # a stand-in is an heir only from the age at which it was known to be one
+            self.favour = np.where(is_hit[last], 1.0, OTHERS_CLAIM)
+            self.alone_from = np.where(
+                is_hit[last], np.nextafter(first_s[own], np.float32(0)), self.alone_from
+            )
         self.base = -self.residual[last] / np.maximum(self.n[own] - 1, 1)  # b, less the mean
         self.shift = by_report(report, (self.weight - 1) * self.residual) / self.n
         self.shift[own] += (self.gain[last] - self.weight[last]) * self.base / self.n[own]
@@ -74,13 +98,15 @@ class Ages:
         nobody = np.zeros(len(at), bool)
         return clocks_of(self.stand_ins) if self._tests_workers else Clocks(nobody, nobody, at[:0])
 
-    def _tasks(self, left_out: Mask) -> _Tasks:
+    def _tasks(self, left_out: Mask) -> list[_Tasks]:
+        """For E, and for U if that differs."""
         if self._shared:
             left_out = left_out | np.append(self._shared.is_cut, False)[self.stand_ins.timed.slot]
-        return _Tasks(self.stand_ins, left_out)
+        has_both = count(self.stand_ins.timed.was_preempted & (self.stand_ins.timed.slot < 0)) > 0
+        return [_Tasks(self.stand_ins, left_out, is_even) for is_even in (True, False)[: 1 + has_both]]
 
     @cached_property
-    def _own_tasks(self) -> _Tasks | None:
+    def _own_tasks(self) -> list[_Tasks] | None:
         return self.clocks and self._tasks(self.clocks.is_false)
 
     @cached_property
@@ -94,7 +120,7 @@ class Ages:
         if not reach or not (clocks := self.clocks) or not (tasks := self._own_tasks):
             zeros = 0.0 * groups.counts
             return Correction(zeros, 0.0, Sensitivity(0.0, reach, zeros, reach), unknown=self._unknown)
-        found = _Found(self.stand_ins, tasks, judge, kept, self._limits(judge, HERE))
+        found = _Blend(self.stand_ins, tasks, judge, kept, self._limits(judge, HERE))
         weights, of_report, of_group = judge.survey.size * kept, found.influence, found.of_group
         if count(clocks.is_false):  # such reports get the others' correction, as far as they lost as much
             timed, is_false = self.stand_ins.timed, self._are_all(clocks.is_false)
@@ -104,7 +130,7 @@ class Ages:
                 / np.maximum(self._sum(timed.report, None), 1)
             )
             shares = [
-                groups.sum(own * is_false) / (groups.sum(own * tasks.is_used) + TINY)
+                groups.sum(own * is_false) / (groups.sum(own * tasks[0].is_used) + TINY)
                 for own in (lost, weights)
             ]
             more = of_group * np.minimum(np.minimum(*shares), self._odds(is_false, 0))
@@ -121,7 +147,7 @@ class Ages:
     def if_clocks_are_true(self, judge: Judge, kept: Floats) -> Floats:
         """Each group's correction, if every worker's lengths and losses are believed."""
         tasks = self._tasks(np.zeros(len(self.stand_ins.timed.report), bool))
-        return _Found(self.stand_ins, tasks, judge, kept, self._limits(judge, HERE)).of_group
+        return _Blend(self.stand_ins, tasks, judge, kept, self._limits(judge, HERE)).of_group
 
     def _are_all(self, among: Mask) -> Mask:
         """Which reports have timed rollouts, and only such as these."""
@@ -181,6 +207,42 @@ class Ages:
         return np.array([limit(kind) for kind in KINDS])
 
 
+class _Blend:
+    """The weighted mean of the corrections E and U. A neighbour may weigh them in any other way."""
+
+    def __init__(
+        self, stand_ins: StandIns, tasks: list[_Tasks], judge: Judge, kept: Floats, limits: Floats
+    ) -> None:
+        self._found = [_Found(stand_ins, own, judge, kept, limits) for own in tasks]
+        groups, weights, self._even = judge.reports.groups, judge.survey.size * kept, 1.0
+        self._apart = (self._found[-1].of_group - self._found[0].of_group) * groups.sum(weights)
+        if len(tasks) > 1:
+            long = weights * tasks[0].is_used * (tasks[0].censored - tasks[1].censored)
+            surprise, long = self._found[0].change, long / (total(long) + TINY)
+            effect = total(long * surprise)
+            deviation = math.sqrt(total(long * np.square(surprise - effect)))
+            limit = deviation * max(UNEVEN, UNEVEN_ERRORS * math.sqrt(total(long * long)))
+            self._even = float(fade(abs(effect), limit + TINY, 2.0)) if count(long) >= WITNESSES else 1.0
+        self.of_group = self._mean([one.of_group for one in self._found])
+        self.influence = self._mean([one.influence for one in self._found])
+
+    def _mean(self, values: Sequence[Floats]) -> Floats:
+        return self._even * values[0] + (1 - self._even) * values[-1]
+
+    def noise(self) -> Floats:
+        return self._mean([one.noise() for one in self._found])
+
+    def added_to(self, unknown: Unknown) -> Unknown:
+        return Unknown._make(
+            map(self._mean, zip(*(one.added_to(unknown) for one in self._found), strict=True))
+        )
+
+    def sensitivity(self, narrowest: Floats, widest: Floats) -> Sensitivity:
+        each = [one.sensitivity(narrowest, widest) for one in self._found]
+        worst = Sensitivity._make(map(np.maximum, each[0], each[-1]))
+        return worst._replace(of_values=worst.of_values + abs(self._apart))
+
+
 class _Found:
     """The correction of the reports that `tasks` uses, under one set of weights."""
 
@@ -206,7 +268,7 @@ class _Found:
         is_new_block = (np.diff(reports.shard[own] // BLOCK_SHARDS, prepend=0) != 0) | (
             np.diff(stratum // 2, prepend=0) != 0
         )
-        claim = np.where(is_whole, survey.size[own] / survey.cap, tasks.gain[last] / MAX_CLAIM)
+        claim = np.where(is_whole, tasks.favour * survey.size[own] / survey.cap, tasks.gain[last] / MAX_CLAIM)
         self._unit = (survey.size / tasks.n)[own]  # the weight of one rollout
         self._sample = sample = Longest(
             stratum,
@@ -222,11 +284,10 @@ class _Found:
         self._passed: Passed = across_tasks(sample, limit[own], 2 * len(groups.present))
         shift = np.clip(self._shift, -limit * self._moved, limit * self._moved)
         self._filled = self._of_report(is_censored * sample.weight * self._passed.value)
+        self.change = shift + self._filled  # a
         self.influence = (shift + self._of_report(self._passed.influence)) * tasks.is_used
         weights = survey.size * kept
-        self.of_group = groups.sum(weights * (shift + self._filled) * tasks.is_used) / (
-            groups.sum(weights) + TINY
-        )
+        self.of_group = groups.sum(weights * self.change * tasks.is_used) / (groups.sum(weights) + TINY)
 
     def _of_report(self, by_longest: Floats) -> Floats:
         """For each unit of its report's size."""

@@ -37,6 +37,7 @@ class Lost(NamedTuple):
 
     slot: Ints
     age_s: Floats  # of the oldest draw that it lost
+    first_age_s: Floats
     was_preempted: Mask  # no loss that has a say had a cause of its own
 
 
@@ -48,7 +49,7 @@ def _losses(owner: Ints, age_s: Floats, is_censored: Mask) -> Lost:
     owners, first, place = np.unique(owner, return_index=True, return_inverse=True)
     np.maximum.at(oldest := np.zeros(len(owners)), place, age_s)
     has_failed = ~is_censored & ((age_s == 0) | (age_s >= age_s[first][place]))
-    return Lost(owners, oldest, np.bincount(place, has_failed, len(owners)) == 0)
+    return Lost(owners, oldest, age_s[first], np.bincount(place, has_failed, len(owners)) == 0)
 
 
 class Draws:
@@ -68,8 +69,9 @@ class Draws:
         self.stand_ins = np.zeros(len(n))
         self.unlisted = np.zeros(len(n))  # the stand-ins that are in no known slot
         self.lost_at_s = np.full(len(n), np.nan)  # the oldest loss, where every rollout has a stand-in
+        self.first_lost_at_s = np.zeros(len(n))
         self.was_preempted = np.zeros(len(n), bool)  # and whether all were preempted, as in `Lost`
-        self.lost = Lost(_NO_PLACES, np.zeros(0), np.zeros(0, bool))
+        self.lost = Lost(_NO_PLACES, np.zeros(0), np.zeros(0), np.zeros(0, bool))
         if listed := [draw for one in self.given if one.lost for draw in one.lost]:
             self._read_losses(listed, np.minimum(n, MAX_N), unscored)
 
@@ -106,6 +108,7 @@ class Draws:
         is_whole = by_report(of_whole)[report] > 0
         whole = _losses(report[is_whole], age_s[is_whole], is_censored[is_whole])
         self.lost_at_s[whole.slot], self.was_preempted[whole.slot] = whole.age_s, whole.was_preempted
+        self.first_lost_at_s[whole.slot] = whole.first_age_s
         self.was_preempted &= by_report(of_whole & ~is_censored) == 0
 
     @cached_property
