@@ -1,7 +1,7 @@
 """The scheduler's figures on a running three-node cluster, with real workers whose rollouts are timed sleeps.
 
 Run from the repository's root: python -m benchmarks.scheduling_cluster CASE [ARGUMENTS]
-CASE is cost, idle, failover, wave or turnaround.
+CASE is cost, idle, waiting, failover, wave or turnaround.
 """
 
 import asyncio
@@ -23,9 +23,9 @@ from clippool.simulate.stragglers_fleet import METRIC, Part, Troupe
 TASK, ROLLOUTS = "benchmark:run", 20
 
 
-def fleet(cluster, parts, shard_s):
+def fleet(cluster, parts, shard_s, workers_per_process=250):
     troupe = Troupe(cluster.urls, cluster.token, TASK, parts, shard_s / ROLLOUTS, 0, follow_seeds=False)
-    return running(troupe, workers_per_process=250)
+    return running(troupe, workers_per_process=workers_per_process)
 
 
 def submit(cluster, jobs, shards, wait=False, task=lambda number: TASK, name="job"):
@@ -73,6 +73,25 @@ def idle(cluster, jobs=5000):
     show("no jobs")
     submit(cluster, jobs, 100, task=lambda number: f"idle:task{number % 50}")
     show(f"{jobs} jobs that wait for a worker")
+
+
+def waiting(cluster, workers=10_000):
+    """Idle workers, and what they add to the time of a job that has no task."""
+    parts = [Part(f"w{n}", f"z{n}") for n in range(workers)]
+    with fleet(cluster, parts, 1, 2_500), Client(cluster.urls, cluster.token) as client:
+        time.sleep(10)
+        start, end, cpu_s = measure(cluster, 10)
+        took_s = []
+        with client.reporter("own") as reporter:
+            for number in range(300):
+                job = client.submit(f"own-{number}", shards=1, deadline_s=60)
+                began = time.monotonic()
+                reporter.report_scores(job.id, 0, [0, 1])
+                job.result()
+                took_s.append(time.monotonic() - began)
+        live = len(client.workers().workers)
+    print(f"{live} idle workers: {cpu_s / (end - start):.2f} cores of all reducers")
+    print(f"from a last report to its result: p99 {1000 * sorted(took_s)[-3]:.0f} ms")
 
 
 def failover(cluster, pause=0, workers=100, shard_s=2):
@@ -127,5 +146,5 @@ if __name__ == "__main__":
     allow_many_connections()
     numbers = [float(word) if "." in word else int(word) for word in sys.argv[2:]]
     with tempfile.TemporaryDirectory() as folder, LocalCluster(folder, reducers=1) as cluster:
-        cases = {case.__name__: case for case in (cost, idle, failover, wave, turnaround)}
+        cases = {case.__name__: case for case in (cost, idle, waiting, failover, wave, turnaround)}
         cases[sys.argv[1]](cluster, *numbers)

@@ -172,9 +172,9 @@ class TaskScheduler:
 
     # Jobs and time
 
-    def open(self, id, spec, accepted_ms, owner, generation, now):
+    def open(self, id, spec, accepted_ms, owner, generation, now, doubted=()):
         self.reducers[self.host_of(id)].host.open(
-            id, spec, accepted_ms, owner, generation, now, (), self._moved_at
+            id, spec, accepted_ms, owner, generation, now, doubted, self._moved_at
         )
         self._settle(now)
 

@@ -139,8 +139,19 @@ def test_a_shard_of_short_rollouts_costs_a_busy_host_little_news():
     fleet.run(until=40)
     assert (
         sum(len(letter.news) for _, letter in fleet.sent if isinstance(letter, letters.Told))
-        < fleet.rollouts / 4
+        < fleet.rollouts / 2
     )
+
+
+def test_a_lazy_worker_tells_of_each_start_within_a_moment():
+    fleet = SpreadFleet([32] * 4, drawing(1.5))
+    submit(fleet, 8, 200, rollouts_per_shard=20)
+    for until in range(4, 20):
+        jobs = fleet.run(until=until).scheduler.jobs
+        known = {(id, each.shard): each.started for id, job in jobs.items() for each in job.shards.live}
+        running = [each for worker in fleet.workers for each in worker.machine._on_slots.values()]
+        assert all(each.lazy_s for each in running)
+        assert all(known[each.key[:2]] == each.started for each in running if each.stepped_at < until - 0.35)
 
 
 def test_one_hosts_jobs_do_not_take_a_whole_large_fleet(monkeypatch):

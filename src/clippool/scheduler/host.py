@@ -237,21 +237,21 @@ class Host:
             self._changed(job, now, worker.id)
         if job and given:
             params = letters.wrap_params(job.params)
-            is_lazy = worker.info.can_be_quiet and self._is_lazy(job)
+            lazy_s = self._lazy_s(job)
             for one in given:
-                one.params, one.is_lazy = params, is_lazy
+                one.params, one.lazy_s = params, lazy_s
             job.outbox.checkpoints.after_saved(partial(self._offering.answer, grant, given))
             self._urgent[job.id] = job
         else:
             self._offering.answer(grant, given, False)
 
-    def _is_lazy(self, job: TaskJob) -> bool:
-        """Whether the attempts that get an order now are to be."""
+    def _lazy_s(self, job: TaskJob) -> float:
+        """For the attempts that get an order now."""
         if not (self._offering.is_busy and self._view.has_backlog) or job.id in self._stops:
-            return False
-        if is_lazy := job.policy.kind != "parity" and not quiet.is_ending(job):
+            return 0
+        if lazy_s := quiet.lazy_s_of(job):
             self._lazy[job.id] = job
-        return is_lazy
+        return lazy_s
 
     def _count(self, job: TaskJob) -> int:
         """What counts toward the job's limits."""
@@ -306,10 +306,10 @@ class Host:
                 if is_to_stop:
                     return replace(order_for(news, None), confirm=True)
             if run and is_running and self._offering.is_busy and reply.end is None:
-                is_lazy = self._is_lazy(job)
-                is_calm = reply.beat_s == (job.beat_s if is_lazy else MAX_BEAT_S)
-                if is_calm and self._quiet.add(run, job, info.name, news, is_lazy, now):
-                    return order_for(news, quiet.QUIET_S, reply.have, is_lazy=is_lazy)
+                lazy_s = self._lazy_s(job)
+                is_calm = reply.beat_s == (job.beat_s if lazy_s else MAX_BEAT_S)
+                if is_calm and self._quiet.add(run, job, info.name, news, lazy_s, now):
+                    return order_for(news, quiet.QUIET_S, reply.have, lazy_s=lazy_s)
         return order_for(news, *reply) if is_running or reply.beat_s else None
 
     def _assemble(self, fragment: Fragment, now: float) -> None:

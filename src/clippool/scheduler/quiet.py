@@ -5,7 +5,8 @@ workers to speak of an attempt only when something happens to it. A worker that 
 has said nothing of such an attempt, was still running the same draw then. The host *vouches* for that.
 
 While other jobs wait for slots, most quiet attempts are also *lazy*: their news waits for the worker's next
-message, and their draws are told at most every `LAZY_GAP_S`. A job's last attempts are never lazy.
+message. A job's last attempts are never lazy. Nor does the start of a further rollout wait long, unless the
+job's draws are brief: it could not be listed as lost if its worker died meanwhile.
 """
 
 import math
@@ -19,10 +20,11 @@ from clippool.scheduler.jobs.job import TaskJob
 from clippool.scheduler.letters import Alive
 from clippool.scheduler.messages import LEASE_S, Fate
 from clippool.scheduler.tickets import generation_of
-from clippool.wire.work import LAZY_GAP_S, News, Order, WorkerInfo
+from clippool.wire.work import DRAW_GAP_S, MAX_BEAT_S, News, Order, WorkerInfo
 
 QUIET_S = 60.0  # even a quiet attempt is told of this often
 MIN_ATTEMPTS = 256  # a host with fewer lets them all beat, since that gives their ages sooner
+BRIEF_S, BRIEF_GAP_S = 0.5, 2.0  # a job's draws that are briefer on average are told only so often
 LAST_ATTEMPTS, SHORT_S = 48, 3.0  # a job with fewer attempts left, or shorter draws, may soon close
 SLICES, MIN_SLICE = 32, 500  # a pass over all quiet attempts takes at most so many ticks
 
@@ -35,6 +37,12 @@ def is_ending(job: TaskJob) -> bool:
     return not job.shards.undealt and (
         len(job.shards.live) <= LAST_ATTEMPTS or 0 < job.lengths.mean_s < SHORT_S
     )
+
+
+def lazy_s_of(job: TaskJob) -> float:
+    if job.policy.kind == "parity" or is_ending(job):
+        return 0
+    return BRIEF_GAP_S if 0 < job.lengths.mean_s < BRIEF_S else DRAW_GAP_S
 
 
 def alive(heard: Iterable[tuple[int, float]]) -> Alive:
@@ -50,7 +58,7 @@ class _Quiet(NamedTuple):
     told_at: float
     elapsed_s: float  # as told then
     age_s: float
-    is_lazy: bool
+    lazy_s: float
 
 
 class QuietAttempts:
@@ -65,13 +73,13 @@ class QuietAttempts:
     def __bool__(self) -> bool:
         return bool(self._by_worker)
 
-    def add(self, run: int, job: TaskJob, worker: str, news: News, is_lazy: bool, now: float) -> bool:
+    def add(self, run: int, job: TaskJob, worker: str, news: News, lazy_s: float, now: float) -> bool:
         """Returns whether the attempt may be quiet. A trial may not, nor one of a `parity` job."""
         shard = job.shards.open.get(news.shard)
         attempt = shard and shard.attempts.get((news.attempt, generation_of(news.ticket), worker))
         if not attempt or attempt.state != "running" or job.policy.kind == "parity":
             return False
-        quiet = _Quiet(run, job, attempt, now, attempt.elapsed_s, attempt.age_s, is_lazy)
+        quiet = _Quiet(run, job, attempt, now, attempt.elapsed_s, attempt.age_s, lazy_s)
         self._by_worker.setdefault(attempt.worker.id, {})[news.ticket] = quiet
         return True
 
@@ -84,10 +92,11 @@ class QuietAttempts:
         """A lazy draw was watched only until its worker's last message, so it must not be aged past that."""
         heard_at = fate.watched_until - fate.quiet_s
         for quiet in self._by_worker.get(fate.worker, {}).values():
-            if quiet.job is job and quiet.is_lazy and quiet.told_at <= fate.watched_until + LAZY_GAP_S:
-                passed_s = heard_at - quiet.told_at
-                quiet.attempt.age_s = quiet.age_s + passed_s * (passed_s > LAZY_GAP_S)
-                quiet.attempt.heard_at = max(quiet.attempt.heard_at, fate.watched_until)
+            attempt, passed_s = quiet.attempt, heard_at - quiet.told_at
+            is_last = attempt.started >= min(attempt.end, job.shards.rollouts)
+            if quiet.job is job and passed_s > -MAX_BEAT_S and quiet.lazy_s > DRAW_GAP_S * (not is_last):
+                attempt.age_s = quiet.age_s + passed_s * (passed_s > quiet.lazy_s)
+                attempt.heard_at = max(attempt.heard_at, fate.watched_until)
 
     def hear(self, letter: Alive, now: float) -> None:
         if self._by_worker:
@@ -103,13 +112,13 @@ class QuietAttempts:
         while self._to_visit and left > 0:
             attempts = self._by_worker[worker := self._to_visit.pop()]
             left -= len(attempts) + 1
-            for ticket, (run, job, attempt, told_at, elapsed_s, age_s, is_lazy) in list(attempts.items()):
+            for ticket, (run, job, attempt, told_at, elapsed_s, age_s, lazy_s) in list(attempts.items()):
                 heard_at = self._listed_at - self._ago_s.get(run, math.inf)
                 is_running = attempt.state == "running" and jobs.get(job.id) is job
                 if not is_running or self._listed_at > told_at + QUIET_S + LEASE_S:
                     attempt.elapsed_s = elapsed_s
                     del attempts[ticket]
-                elif heard_at > attempt.heard_at and heard_at > told_at + is_lazy * LAZY_GAP_S:
+                elif heard_at > attempt.heard_at and heard_at > told_at + lazy_s:
                     attempt.heard_at, passed_s = heard_at, heard_at - told_at
                     attempt.elapsed_s, attempt.age_s = elapsed_s + passed_s, age_s + passed_s
                     job.shards.live.move_to_end(attempt)
@@ -123,7 +132,7 @@ class QuietAttempts:
                             ticket,
                             attempt.steps,
                             attempt.asked_end,
-                            is_lazy,
+                            lazy_s,
                         )
                         yield worker, order
             if not attempts:

@@ -11,7 +11,7 @@ MAX_SLOTS = 4096
 MAX_ITEMS = 16_384
 MAX_POLL_S = 2.0
 MAX_BEAT_S = 1.0
-LAZY_GAP_S = 2.0  # a lazy attempt tells of its draws at most this often
+DRAW_GAP_S = 0.2  # an attempt's draws that come faster than this are told together
 DEFAULT_CLEANUP_S = 60.0
 MAX_RETRY_S = 86_400
 EVERY_SHARD = -1
@@ -83,7 +83,9 @@ class Assignment(Struct, omit_defaults=True, gc=False):
     name: str | None = None  # from the spec's `shard_names`
     timeout_s: float | None = None  # the declared limit on one draw, which the worker enforces
     cleanup_s: float | None = None  # by default, the worker's own
-    is_lazy: bool = False  # its news may wait for the worker's next message
+    # Above 0, its news may wait for the worker's next message, but that of a further rollout's start
+    # only this long.
+    lazy_s: float = 0
 
 
 class Draw(Struct, frozen=True, omit_defaults=True, gc=False):
@@ -193,7 +195,7 @@ class Order(Struct, omit_defaults=True, gc=False):
     ticket: str | None = None
     have: int = 0  # the scheduler has the draws before this rollout. It falls when the scheduler moves
     end: int | None = None  # give up the rollouts from here on, except those that have started
-    is_lazy: bool = False  # as in an `Assignment`
+    lazy_s: float = 0  # as in an `Assignment`
     confirm: bool = (
         False  # with a stop: go on telling of the attempt, until it has cleaned up and is released
     )

@@ -52,7 +52,7 @@ class Attempt:
         self.draws: list[Draw] = []  # from `given.first` on
         self.have = given.first  # the scheduler has the draws before this rollout
         self.is_heard = False  # the scheduler has its outcome and all of its draws, though maybe not on disk
-        self.beat_s, self.is_lazy = given.beat_s, given.is_lazy
+        self.beat_s, self.lazy_s = given.beat_s, given.lazy_s
         self.began_at = self.stepped_at = self.told_at = now
         self.stopped_at = self.due_at = math.inf
         self.share_at, self.shared = now, given.first  # when parity peers next get news, and from which draw

@@ -14,7 +14,7 @@ from typing import Any, NamedTuple
 import msgspec
 
 from clippool.wire.work import (
-    LAZY_GAP_S,
+    DRAW_GAP_S,
     MAX_BEAT_S,
     Assignment,
     Fragment,
@@ -42,7 +42,6 @@ from clippool.worker.commands import (
 from clippool.worker.uplink import GATHER_S, RESEND_S, Uplink
 
 MAX_WANTS = 512  # in one request
-DRAW_GAP_S = 0.2  # an attempt's draws that come faster than this are told together
 LAZY_SHARE = 1 / 16  # of its slots may wait for its next message, once lazy attempts have left them
 PAUSE_S = 0.25  # a timer that fires this late shows that the worker itself was paused
 LINGER_S = 30.0  # how long a leaving worker holds draws that the scheduler has, but has not saved
@@ -136,7 +135,7 @@ class WorkerMachine:
         for uplink in self._uplinks.values():
             uplink.beat_by(now)
             for attempt in uplink.attempts.values():
-                attempt.is_lazy = False
+                attempt.lazy_s = 0
                 uplink.tell_by(attempt, now)
                 if uplink.info.form == "rollout":
                     self._trim(attempt, 0)
@@ -268,7 +267,7 @@ class WorkerMachine:
         uplink, outcome = self._uplinks[attempt.task], progress.outcome
         if outcome:
             del self._on_slots[attempt.id]
-            uplink.busy_slots, self._may_wait = uplink.busy_slots - 1, attempt.is_lazy
+            uplink.busy_slots, self._may_wait = uplink.busy_slots - 1, attempt.lazy_s > 0
             if attempt.state == "stopping":
                 self._end(attempt, attempt.outcome, now)
         if attempt.state != "running":
@@ -285,10 +284,12 @@ class WorkerMachine:
             if was_unknown:
                 self._trim(attempt, attempt.wanted_end)
             if is_trimmed or progress.draw or (attempt.started is None and not was_unknown):
-                gap_s = LAZY_GAP_S if attempt.is_lazy else DRAW_GAP_S
-                gap_s = 0 if is_trimmed or self._is_leaving else gap_s
+                gap_s = 0 if is_trimmed or self._is_leaving else attempt.lazy_s or DRAW_GAP_S
                 attempt.share_at = now
                 uplink.tell_by(attempt, max(now + GATHER_S, attempt.told_at + gap_s))
+                if attempt.lazy_s and (progress.draw or not is_trimmed):
+                    # a start that is never told cannot be listed as lost
+                    uplink.beat_by(max(attempt.due_at, now + DRAW_GAP_S))
             else:  # a replay has moved on, or more rollouts have started
                 uplink.tell_by(attempt, max(now + GATHER_S, attempt.told_at + MAX_BEAT_S))
 
@@ -309,8 +310,8 @@ class WorkerMachine:
         if order and order.beat_s is not None:
             had, attempt.have = attempt.have, max(order.have, attempt.given.first)
             attempt.beat_s = order.beat_s
-            if not was_last and attempt.is_lazy != (order.is_lazy and not self._is_leaving):
-                attempt.is_lazy = not attempt.is_lazy
+            if not (was_last or self._is_leaving) and attempt.lazy_s != order.lazy_s:
+                attempt.lazy_s = order.lazy_s
                 uplink.beat_by(attempt.due_at)
             if had != attempt.have < attempt.drawn and (attempt.have < had or attempt.due_at == math.inf):
                 uplink.tell_now(
@@ -322,7 +323,8 @@ class WorkerMachine:
         if self._is_leaving:
             wait_s = min(attempt.beat_s, RESEND_S)
         else:
-            attempt.is_lazy |= attempt.is_heard and not attempt.outcome.error  # it only waits to be let go
+            if attempt.is_heard and not attempt.outcome.error:  # it only waits to be let go
+                attempt.lazy_s = DRAW_GAP_S
             wait_s = max(attempt.beat_s, MAX_BEAT_S if was_last else GATHER_S)
         uplink.tell_by(attempt, max(attempt.told_at + wait_s, now + GATHER_S))
 

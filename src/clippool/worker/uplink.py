@@ -53,7 +53,7 @@ class Uplink:
     def tell_by(self, attempt: Attempt, at: float) -> None:
         if at < attempt.due_at:
             attempt.due_at = at
-            heapq.heappush(self._lazy if attempt.is_lazy else self._due, (at, attempt.id))
+            heapq.heappush(self._lazy if attempt.lazy_s else self._due, (at, attempt.id))
 
     def tell_now(self, attempt: Attempt, now: float) -> None:
         self.tell_by(attempt, now)
