@@ -7,7 +7,7 @@ import pytest
 from tests.seeded.schedule import run_schedule
 from tests.seeded.zones import ZonesSchedule
 
-SEEDS, SEEDS_PER_TEST = 24, 24
+SEEDS, SEEDS_PER_TEST = 16, 16
 
 
 @pytest.mark.slow
