@@ -100,8 +100,12 @@ def time_sending(bench, size):
     """Returns a job that has all but one of its rollouts, each with a `uri`."""
     numbers = np.random.default_rng().permutation(size)[1:]
     parts = np.array_split(numbers, -(-size // PART))
+    job = bench.job(size)
     with bench.timed("SDK, report_rollouts"), bench.client.reporter() as reporter:
-        reporter.report_rollouts(bench.job(size).id, *divmod(numbers, PER_SHARD), numbers % 3 / 2)
+        reporter.report_rollouts(job.id, *divmod(numbers, PER_SHARD), numbers % 3 / 2)
+    with bench.timed("SDK, rollouts().to_pandas() with no uris"):
+        job.rollouts().to_pandas()
+    job.cancel()
     job = bench.job(size)
     with bench.timed("SDK, report_rollouts with uris"), bench.client.reporter() as reporter:
         for part in parts:

@@ -137,7 +137,7 @@ def _heir(job: JobHistory) -> Any:
 
 
 def _short(job: JobHistory) -> Any:
-    return any(report.get("unscored") for report in job.counted_reports)
+    return job.sent and any(report.get("unscored") for report in job.counted_reports)
 
 
 def _silently_short(job: JobHistory) -> Any:
