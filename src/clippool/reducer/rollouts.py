@@ -33,6 +33,7 @@ from clippool.reducer.jobs import Jobs, check_shard, format_of, id_of, owner_of
 from clippool.reducer.looking import failed_in, look_at_rollouts, reports_in
 from clippool.reducer.ports import Ports
 from clippool.reducer.quorum import Quorum
+from clippool.reducer.sharing import SharedReads
 from clippool.reducer.tasks import resolve
 from clippool.reducer.wide import MAX_JOBS
 
@@ -55,6 +56,7 @@ class Rollouts:
         self._jobs, self._ingest, self._quorum, self._offload = jobs, ingest, quorum, ports.offload
         self._targets: dict[int, _Target] = {}
         self._last_read: dict[bytes, tuple[Reports, asyncio.TimerHandle]] = {}  # by digest. At most one
+        self._reads = SharedReads[Reports]()
 
     # Saving
 
@@ -160,7 +162,10 @@ class Rollouts:
             else:
                 reports, failed = reports_in(states), failed_in(found, states)
         if isinstance(found, Closed):
-            reports, failed = await self._stored(found), found.failed
+            reports, failed = (
+                await self._reads.get((key, found.digest), partial(self._stored, found)),
+                found.failed,
+            )
         work = partial(listing_of, found.spec, reports, failed, first, end)
         return await self._offload(work) if end - first > MAX_JOBS else work()
 

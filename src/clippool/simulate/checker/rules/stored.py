@@ -45,8 +45,12 @@ def backup_is_whole(history: History) -> Findings:
             yield f"{backup} and left out the closed jobs {some(closed)}"
         if told["jobs"] < len(owed):
             yield f"{backup} with {told['jobs']} jobs, and did not say that it left out any of {len(owed)}"
-        if bool(told["without_reports"]) != bool(backup.sent["code"]):
-            yield f"{backup} and exit code {backup.sent['code']}, with {some(told['without_reports'])} bare"
+        partial = [*told["without_reports"], *told.get("without_late", ())]
+        if bool(partial) != bool(backup.sent["code"]):
+            yield f"{backup} and exit code {backup.sent['code']}, with {some(partial)} in part"
+        met_a_fault = any(fault.t0 < backup.t1 and backup.t0 < fault.t1 for fault in history.faults)
+        if told.get("without_late") and not met_a_fault:
+            yield f"{backup} without the late reports of {some(told['without_late'])}, and met no fault"
         if held is None:
             continue
         results, reports = _lacking(history, backup.t1, held)
