@@ -17,9 +17,9 @@ import numpy as np
 
 import clippool
 from clippool.scheduler import order
-from clippool.scheduler.homes.reputation import SHARDS_A_DAY, Reputation
 from clippool.scheduler.jobs.blocks import USUAL_SHARDS
 from clippool.scheduler.messages import Scored
+from clippool.scheduler.workers.reputation import SHARDS_A_DAY, Reputation
 from tests.scheduler.random_fleets import check_fleet
 from tests.scheduler.waves import FAMILIES, ROLLOUTS, Wave
 

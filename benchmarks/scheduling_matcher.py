@@ -70,10 +70,10 @@ class Cluster:
         while len(self.attempts[worker]) > SLOTS // 4:
             offer = self.offer(self.attempts[worker].popleft(), worker, -1)
             if self.random.random() * self.rollouts < 1:
-                offer.evidence.append(Ended(worker, shards=1))
+                offer.observations.append(Ended(worker, shards=1))
                 self.block.append(Scored(0, worker, worker, (self.random.random(), 1.0, 1.0)))
             if len(self.block) == 128:
-                offer.evidence.append(ScoredBlock(entries=self.block, judged={"": 0}))
+                offer.observations.append(ScoredBlock(entries=self.block, judged={"": 0}))
                 self.block = []
 
     def letters_of(self, host):

@@ -13,7 +13,7 @@ from tests.node.test_ledger_faults import prepare
 
 pytestmark = pytest.mark.integration
 
-HASTY = Tuning(replace_after_s=2)
+TOO_FAST = Tuning(replace_after_s=2)
 
 
 def voters(cluster, name):
@@ -44,7 +44,7 @@ def test_nodes_restart_on_their_witnesses_word_while_another_is_down(own, writer
 
 
 def test_nodes_reboot_beside_a_fenced_one_unless_a_disk_is_from_before_the_fence(tmp_path):
-    with LocalCluster(tmp_path, reducers=1, tuning=HASTY) as own, Writer(own) as writer:
+    with LocalCluster(tmp_path, reducers=1, tuning=TOO_FAST) as own, Writer(own) as writer:
         writer.advance()
         to_before_the_fence = copy_disk(own, "n1")
         own.pause("n3")
@@ -69,7 +69,7 @@ def test_nodes_reboot_beside_a_fenced_one_unless_a_disk_is_from_before_the_fence
 
 @pytest.mark.parametrize("fault", ["empty", "corrupt database"])
 def test_a_bad_disk_beside_a_fenced_node_needs_only_that_nodes_return(tmp_path, fault):
-    with LocalCluster(tmp_path, reducers=1, tuning=HASTY) as own, Writer(own) as writer:
+    with LocalCluster(tmp_path, reducers=1, tuning=TOO_FAST) as own, Writer(own) as writer:
         own.power_off("n3")
         await_voters(own, "n1", "n2")
         writer.advance()
@@ -82,7 +82,7 @@ def test_a_bad_disk_beside_a_fenced_node_needs_only_that_nodes_return(tmp_path, 
 
 
 def test_a_spare_takes_a_dead_members_seat(tmp_path):
-    with LocalCluster(tmp_path, nodes=4, reducers=1, tuning=HASTY) as own, Writer(own) as writer:
+    with LocalCluster(tmp_path, nodes=4, reducers=1, tuning=TOO_FAST) as own, Writer(own) as writer:
         writer.advance()
         roll_back = copy_disk(own, "n2")
         own.power_off("n3")

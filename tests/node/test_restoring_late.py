@@ -33,16 +33,20 @@ def check_banned(cluster, expected):
         assert {worker["name"] for worker in api("GET", "/v1/workers").json["workers"]} == expected
 
 
-def test_the_later_verdict_is_kept_in_any_order_of_restores(own, new, tmp_path):
+def test_the_later_verdict_or_limit_is_kept_in_any_order_of_restores(own, new, tmp_path):
     with clippool.Client(own.urls, own.token) as client:
         client.ban("mended"), client.ban("broken"), client.ban("relapsed"), client.clear("relapsed")
+        client.set_limit("kept", 1), client.set_limit("raised", 1), client.set_limit("removed", 1)
         first = back_up(own, tmp_path / "first.db")
         client.clear("mended"), client.ban("relapsed")
+        client.set_limit("raised", 2), client.remove_limit("removed")
     cli("cluster", "restore", own.dir, first)
     check_banned(own, {"broken", "relapsed"})
     for path in first, back_up(own, tmp_path / "second.db"), first:
         cli("cluster", "restore", new.dir, path)
     check_banned(new, {"broken", "relapsed"})
+    with clippool.Client(new.urls, new.token) as client:
+        assert client.limits() == {"kept": 1, "raised": 2}
 
 
 def test_named_tokens_are_restored_but_for_revoked_ones(own, new, tmp_path):

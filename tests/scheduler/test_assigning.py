@@ -1,7 +1,7 @@
 """Tickets, and who holds a worker's parity pieces."""
 
 from clippool.scheduler import tickets
-from clippool.scheduler.homes.fleet import Fleet
+from clippool.scheduler.workers.fleet import Fleet
 from clippool.wire.work import Mailbox, WorkerInfo
 
 

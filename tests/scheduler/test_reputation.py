@@ -7,8 +7,8 @@ import pytest
 
 from clippool.model.fleet import Verdict
 from clippool.model.spec import Metric
-from clippool.scheduler.homes.reputation import BETS, Reputation, is_alarming, log_payoffs
 from clippool.scheduler.messages import Scored
+from clippool.scheduler.workers.reputation import BETS, Reputation, is_alarming, log_payoffs
 from clippool.wire.work import Record
 from tests.scheduler.fleet import Fleet, Machine, Plan
 from tests.scheduler.random_fleets import check_fleet

@@ -27,7 +27,7 @@ from clippool.reducer import driver, process, rejoin
 from clippool.reducer.listing import JobLister
 from clippool.reducer.quorum import Quorum
 from clippool.reducer.rejoin import Rejoin
-from clippool.scheduler.homes import fleet
+from clippool.scheduler.workers import fleet
 from clippool.storage.log_end import LogWitness
 from clippool.storage.repair import Repair
 from tests.seeded.fakes import Log

@@ -12,7 +12,7 @@ Standing = Literal[
 ]
 
 
-class Exhibit(msgspec.Struct, frozen=True):
+class Evidence(msgspec.Struct, frozen=True):
     """Other workers' shards in the block that convicted one, and their scores on the verdict's metric."""
 
     job: str
@@ -33,7 +33,7 @@ class Verdict(msgspec.Struct, frozen=True, kw_only=True):
     bet: int = 0  # the index of the reputation test's bet that convicted it; its probation uses the same bet
     team: str | None = None  # of a convicted worker's token. Other teams' jobs are not affected
     group: str | UnsetType = UNSET  # of the shards that convicted it, if their job declared groups
-    exhibit: Exhibit | UnsetType = UNSET
+    exhibit: Evidence | UnsetType = UNSET
 
 
 Subject = tuple[str, str | None]  # a worker's name, and its team if the ruling is for that team's jobs

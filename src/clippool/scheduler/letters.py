@@ -10,7 +10,7 @@ import msgspec
 from msgspec import Raw, Struct
 
 from clippool.model.fleet import Subject
-from clippool.scheduler.messages import Census, Eligibility, Evidence, Fate, Profile, Silent
+from clippool.scheduler.messages import Census, Eligibility, Fate, Observation, Profile, Silent
 from clippool.wire.work import Assignment, Fragment, News, Order, WorkerInfo
 
 CALL_S = 2.0  # after this, a request or its answer is taken for lost
@@ -112,7 +112,7 @@ class Offer(Struct, array_like=True, gc=False):
     terms: Terms | None = None
     hold_s: float = 0  # how much longer it may keep its last shard back
     busy: dict[str, int] = {}  # the number of running attempts, for each worker whose number has changed
-    evidence: list[Evidence] = []
+    observations: list[Observation] = []
     silent: list[Silent] = []
     pokes: list[tuple[str, Order]] = []
     taken: list[

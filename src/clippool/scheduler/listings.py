@@ -3,11 +3,11 @@
 from collections import Counter
 from dataclasses import dataclass, field
 
-from clippool.scheduler.homes.fleet import Fleet
 from clippool.scheduler.letters import Offer, Post, Supply
 from clippool.scheduler.limits import Loan
 from clippool.scheduler.messages import LEASE_S, Eligibility
 from clippool.scheduler.order import CROWDED, HELD, USUAL, JobQueue, ListedJob
+from clippool.scheduler.workers.fleet import Fleet
 
 CROWDED_SHARE, MIN_CROWDED = 1.25, 2_000  # a crowded host runs so much of an even share, and so many attempts
 ORPHAN_S = 30.0  # how long the attempts of a job with no host are taken to go on running

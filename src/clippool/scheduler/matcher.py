@@ -12,10 +12,6 @@ from random import Random
 from clippool.model.fleet import Subject, Verdict
 from clippool.record.doubts import Doubts
 from clippool.scheduler import letters, quiet
-from clippool.scheduler.homes.crews import Crews
-from clippool.scheduler.homes.fleet import EVERYONE, SILENT_S, WAVE_S, Fleet, Worker
-from clippool.scheduler.homes.replays import Replays
-from clippool.scheduler.homes.standing import Standings
 from clippool.scheduler.identities import id_of, subject_of
 from clippool.scheduler.letters import Beat, Demand, Fates, Offer, Offers, Post, View
 from clippool.scheduler.limits import LOAN_S
@@ -31,6 +27,10 @@ from clippool.scheduler.messages import (
     Silent,
     Stopping,
 )
+from clippool.scheduler.workers.crews import Crews
+from clippool.scheduler.workers.fleet import EVERYONE, SILENT_S, WAVE_S, Fleet, Worker
+from clippool.scheduler.workers.replays import Replays
+from clippool.scheduler.workers.standing import Standings
 from clippool.wire.work import MAX_BEAT_S, Order
 
 REVIEW_S, REVIEW_S_PER_WORKER = 0.5, 2e-4  # a review visits every worker
@@ -182,7 +182,7 @@ class Matcher:
                     self._view_at = now
             self._matching.taken(offer.taken)
             self.listings.hear(host, offer, now)
-            if offer.evidence or offer.silent or offer.pokes:
+            if offer.observations or offer.silent or offer.pokes:
                 convicted += self._weigh(host, offer, now)
         for granted in letter.granted:
             self._matching.granted(granted, now)
@@ -192,16 +192,16 @@ class Matcher:
     def _weigh(self, host: str, offer: Offer, now: float) -> list[Subject]:
         """Take in what a job has learnt of workers, and answer its questions. Returns whom that convicts."""
         has_blocks = False
-        for evidence in offer.evidence:
-            if isinstance(evidence, ScoredBlock):
-                self.standings.score(offer.job, evidence, now)
+        for observation in offer.observations:
+            if isinstance(observation, ScoredBlock):
+                self.standings.score(offer.job, observation, now)
                 has_blocks = True
-            elif isinstance(evidence, Stopping):
-                worker = self.fleet.by_id(evidence.worker)
+            elif isinstance(observation, Stopping):
+                worker = self.fleet.by_id(observation.worker)
                 if not (worker.info and worker.info.can_be_quiet):  # or else it confirms the stop to the host
                     worker.stopping.append(offer.job)
             else:
-                self.fleet.hear(offer.job, evidence)
+                self.fleet.hear(offer.job, observation)
         listed = self.listings.current.get(offer.job)
         is_rightful = listed and listed.host == host and not listed.is_stale
         for id, order in offer.pokes if is_rightful or offer.is_closed else ():

@@ -13,13 +13,13 @@ from typing import Literal
 
 from msgspec import Raw
 
-from clippool.scheduler.homes.crews import Crews
-from clippool.scheduler.homes.fleet import Fleet, Worker
-from clippool.scheduler.homes.probation import Probation
-from clippool.scheduler.homes.replays import Replays
 from clippool.scheduler.letters import CALL_S, Grant, Granted, Post, Want, Work
 from clippool.scheduler.listings import Listings
 from clippool.scheduler.order import ListedJob
+from clippool.scheduler.workers.crews import Crews
+from clippool.scheduler.workers.fleet import Fleet, Worker
+from clippool.scheduler.workers.probation import Probation
+from clippool.scheduler.workers.replays import Replays
 from clippool.wire.work import MAX_POLL_S, Assignment, WorkerInfo
 
 REST_S = 0.1  # how long a waiting request rests once every job has refused it
@@ -171,7 +171,7 @@ class Matching:
                 if not job.supply.has_reruns:
                     continue
             yield job, keeps_last
-        if not request.worker.is_hasty:
+        if not request.worker.is_too_fast:
             yield from ((job, False) for job in kept)
 
     def taken(self, numbers: list[int]) -> None:

@@ -47,7 +47,7 @@ class Profile(NamedTuple):
     id: str
     info: WorkerInfo
     slowness: float = 1  # above 1 only once it is shown to be slow
-    is_hasty: bool | None = None  # None until a job has compared it with others
+    is_too_fast: bool | None = None  # None until a job has compared it with others
     is_suspect: bool = False
 
 
@@ -59,7 +59,7 @@ class Census(NamedTuple):
     zones: int
     sound: int  # workers that are neither slow nor failing
     idle_slots: int  # of the sound workers
-    hasty: int
+    too_fast: int
     lease_s: float = LEASE_S  # longer while workers' messages queue for a busy scheduler
 
 
@@ -76,7 +76,7 @@ class Fate(NamedTuple):
 # From a job to the matcher
 
 
-class _Evidence(Struct, tag=True, frozen=True, omit_defaults=True, gc=False):
+class _Observation(Struct, tag=True, frozen=True, omit_defaults=True, gc=False):
     pass
 
 
@@ -85,7 +85,7 @@ class Busy(NamedTuple):
     change: int  # in its number of running attempts
 
 
-class Ended(_Evidence, frozen=True):
+class Ended(_Observation, frozen=True):
     worker: str
     shards: int = 0
     failures: int = 0
@@ -100,7 +100,7 @@ class Silent(NamedTuple):
     heard_at: float
 
 
-class Stopping(_Evidence, frozen=True):
+class Stopping(_Observation, frozen=True):
     """Asks to be told once the attempts that a worker was ordered to stop have ended."""
 
     worker: str
@@ -111,19 +111,19 @@ class Pace(NamedTuple):
     slowness: float  # its time for a draw, over the fleet's
 
 
-class Paces(_Evidence, frozen=True):
+class Paces(_Observation, frozen=True):
     by_worker: Mapping[str, Pace]
 
 
-class Recovered(_Evidence, frozen=True):
+class Recovered(_Observation, frozen=True):
     """A slow worker's trials ran at the usual speed."""
 
     worker: str
 
 
-class Haste(_Evidence, frozen=True):
+class TooFast(_Observation, frozen=True):
     worker: str
-    is_hasty: bool
+    is_too_fast: bool
 
 
 class Scored(NamedTuple):
@@ -133,7 +133,7 @@ class Scored(NamedTuple):
     values: Sequence[float]  # estimate, precision and n of each metric in turn
 
 
-class ScoredBlock(_Evidence, frozen=True):
+class ScoredBlock(_Observation, frozen=True):
     group: str | UnsetType = UNSET
     entries: Sequence[Scored] = ()
     judged: Mapping[str, int] = {}  # the column of each metric that workers are tested on
@@ -141,5 +141,5 @@ class ScoredBlock(_Evidence, frozen=True):
     params: str = ""  # a digest of the job's
 
 
-Evidence = Ended | Stopping | Paces | Recovered | Haste | ScoredBlock
-ToHome = Busy | Silent | Evidence
+Observation = Ended | Stopping | Paces | Recovered | TooFast | ScoredBlock
+Mail = Busy | Silent | Observation

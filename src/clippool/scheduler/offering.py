@@ -100,9 +100,9 @@ class Offering:
                 offer.silent.append(message._replace(heard_at=message.heard_at - now))
             elif isinstance(message, Paces) and self.workers > MANY_PACES:
                 if (news := offered.news_in(message)).by_worker:
-                    offer.evidence.append(news)
+                    offer.observations.append(news)
             else:
-                offer.evidence.append(message)
+                offer.observations.append(message)
                 if isinstance(message, ScoredBlock):
                     self._unjudged[job.id], self._due[job.id] = (math.inf, now + JUDGE_S), None
         job.mail.clear()
@@ -161,7 +161,7 @@ class Offering:
         offer.pokes += [(worker, Order.retell(job.id)) for worker in offered.to_retell]
         offered.to_retell.clear()
         return any(
-            (has_changed, offer.taken, offer.terms, offer.busy, offer.evidence, offer.silent, offer.pokes)
+            (has_changed, offer.taken, offer.terms, offer.busy, offer.observations, offer.silent, offer.pokes)
         )
 
     def poke(self, worker: str, order: Order) -> None:

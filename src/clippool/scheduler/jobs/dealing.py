@@ -34,7 +34,7 @@ class Dealer:
 
     def deal(self, worker: Profile, fleet: Census, now: float, keep_last: bool) -> Dealt | None:
         job, member = self._job, self._job.members[worker.id]
-        member.slowness, member.was_vouched_for = worker.slowness, worker.is_hasty is False
+        member.slowness, member.was_vouched_for = worker.slowness, worker.is_too_fast is False
         if now < member.rest_until:
             return None
         if member.is_failing:
@@ -82,7 +82,7 @@ class Dealer:
             or (member.draws and 2 * fleet.idle_slots < fleet.slots)
         )
         is_held = may_wait and is_past_share and not job.shares.may_pass(member, fleet, now)
-        if is_held and (member.draws or worker.is_hasty):
+        if is_held and (member.draws or worker.is_too_fast):
             return None
         for shard in islice(shards.wanting.values(), MAX_SCAN):
             if rollouts := self._offer(shard, worker, member, fleet, now, is_choosy):
@@ -129,7 +129,7 @@ class Dealer:
         if self._job.policy.copies > 1 and worker.info.zone in zones and len(zones) < fleet.zones:
             return None
         may_be_hung = any(attempt.is_noted for attempt in shard.live)
-        if worker.is_hasty or (may_be_hung and not member.draws):
+        if worker.is_too_fast or (may_be_hung and not member.draws):
             return None
         if any(rival.id == worker.id for rival in rivals) and not (may_be_hung and fleet.workers == 1):
             return None
@@ -170,7 +170,7 @@ class Dealer:
 
     def _list_if_unvouched(self, worker: Profile, member: Member, fleet: Census, now: float) -> None:
         shares = self._job.shares
-        is_unwatched = worker.is_hasty and fleet.hasty == fleet.workers and shares.is_instant(member)
+        is_unwatched = worker.is_too_fast and fleet.too_fast == fleet.workers and shares.is_instant(member)
         is_doubted = (
             member.is_past_share
             and member.draws > 0

@@ -26,9 +26,9 @@ from clippool.scheduler.messages import (
     Census,
     Eligibility,
     Fate,
-    Haste,
     Profile,
     ScoredBlock,
+    TooFast,
 )
 from clippool.stopping import Advice, waiting
 from clippool.wire.work import Assignment
@@ -195,8 +195,8 @@ class TaskJob(JobState):
 
     def _judge_speeds(self, fleet: Census, now: float) -> None:
         for worker, member in self.members.items():
-            if (is_hasty := self.shares.is_hasty(member, fleet, now)) is not None:
-                self.mail.append(Haste(worker, is_hasty))
+            if (is_too_fast := self.shares.is_too_fast(member, fleet, now)) is not None:
+                self.mail.append(TooFast(worker, is_too_fast))
 
     def _overdue(self) -> set[int]:
         shards, longest_s = self.shards, self.longest_attempt_s

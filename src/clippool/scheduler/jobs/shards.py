@@ -18,14 +18,14 @@ from clippool.scheduler.jobs.attempts import LIVE, OPEN_END, Attempt, Event
 from clippool.scheduler.jobs.checkpoints import Checkpointer
 from clippool.scheduler.jobs.deck import Deck
 from clippool.scheduler.jobs.draws import OpenShard, without
-from clippool.scheduler.messages import LEASE_S, Busy, Stopping, ToHome
+from clippool.scheduler.messages import LEASE_S, Busy, Mail, Stopping
 from clippool.wire.work import DEFAULT_CLEANUP_S
 
 
 class Shards:
     """Attempts may be taken up while the job is being loaded, but nothing is dealt or decided then."""
 
-    def __init__(self, spec: Spec, mail: list[ToHome], checkpoints: Checkpointer) -> None:
+    def __init__(self, spec: Spec, mail: list[Mail], checkpoints: Checkpointer) -> None:
         self.saves_singly = False  # each counted rollout, as it comes. If not, each shard once it is decided
         self.is_loaded = False
         self.of_worker = defaultdict[str, dict[OpenShard, None]](

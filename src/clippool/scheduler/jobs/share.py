@@ -1,8 +1,8 @@
 """The rule for a worker that is too fast.
 
 A broken worker often answers instantly, and no estimator can outvote a majority. So a worker that has had its
-slots' share of a job gets more only while the median worker takes at most `HASTY` times as long. If the job
-stands still for `_wait_s`, the worker goes on, and the result lists it in `unvouched_workers`.
+slots' share of a job gets more only while the median worker takes at most `TOO_FAST` times as long. If the
+job stands still for `_wait_s`, the worker goes on, and the result lists it in `unvouched_workers`.
 
 In a job with a `stop`, the share is of the look that is being dealt, since the job may end there.
 """
@@ -15,7 +15,7 @@ from clippool.scheduler.jobs.members import Member
 from clippool.scheduler.jobs.shards import Shards
 from clippool.scheduler.messages import MIN_WORKERS, PATIENCE, Census, Profile
 
-HASTY = 8
+TOO_FAST = 8
 INSTANT_S = 0.1  # a quicker shard is unlikely to have run its rollouts
 MIN_SHARD_S = 0.002  # below this, timings are noise
 FIRST_SCORES_S = 1.0  # by then an instant worker has answered
@@ -37,10 +37,10 @@ class Shares:
             self.progress_at = now
 
     def is_past(self, worker: Profile, member: Member, fleet: Census) -> bool:
-        """Shares are rounded up, but not a hasty worker's: it would get a large part of every small job."""
+        """Shares are rounded up, but not that of a worker that is too fast: it would win small jobs."""
         self._most_slots = max(self._most_slots, fleet.slots, worker.info.slots)
         share = self._shards.deal_to * worker.info.slots / self._most_slots
-        if worker.is_hasty and 2 * fleet.hasty < fleet.workers:
+        if worker.is_too_fast and 2 * fleet.too_fast < fleet.workers:
             share = math.floor(share + key_of(f"{self._job} {worker.info.name}") / 2**64)
         return member.taken >= share
 
@@ -54,16 +54,16 @@ class Shares:
         voters = max(fleet.workers if own_s < INSTANT_S else fleet.sound, 2)
         if member.was_vouched_for and own_s >= INSTANT_S:  # the rest may be busy with other jobs
             voters = min(voters, len(times))
-        return voters // 2 < len(times) and times[voters // 2] <= HASTY * own_s
+        return voters // 2 < len(times) and times[voters // 2] <= TOO_FAST * own_s
 
-    def is_hasty(self, member: Member, fleet: Census, now: float) -> bool | None:
+    def is_too_fast(self, member: Member, fleet: Census, now: float) -> bool | None:
         """None if too few workers have a score to tell."""
         times = self._sorted(now)
         if not member.draws or len(times) < 2 or times[len(times) // 2] == math.inf:
             return None
-        if fleet.hasty == fleet.workers and self.is_instant(member):
+        if fleet.too_fast == fleet.workers and self.is_instant(member):
             return None
-        is_quick = HASTY * self._shard_s(member) < times[len(times) // 2]
+        is_quick = TOO_FAST * self._shard_s(member) < times[len(times) // 2]
         return False if self.is_vouched_for(member, fleet, now) else is_quick or None
 
     def half_have_scored(self, now: float) -> bool:
@@ -79,7 +79,7 @@ class Shares:
         """Instant workers may be the majority, and broken. If a fifth are far slower, the result says so."""
         if not self.is_instant(member) or not (times := self._sorted(now)):
             return False
-        return times[-math.ceil(len(times) / 5)] > max(HASTY * self._shard_s(member), 3 * INSTANT_S)
+        return times[-math.ceil(len(times) / 5)] > max(TOO_FAST * self._shard_s(member), 3 * INSTANT_S)
 
     def outruns_the_only_other(self, member: Member, fleet: Census, now: float) -> bool:
         """Of two workers, either may be the broken one. The quicker goes on, and the result says so."""
@@ -90,7 +90,7 @@ class Shares:
             for each in self._members.values()
             if each.first_dealt_at is not None and not each.is_failing
         )
-        return max(shard_s, default=0) > HASTY * self._shard_s(member)
+        return max(shard_s, default=0) > TOO_FAST * self._shard_s(member)
 
     def may_pass(self, member: Member, fleet: Census, now: float) -> bool:
         is_new = member.first_dealt_at is not None and now - member.first_dealt_at < FIRST_SCORES_S

@@ -31,7 +31,7 @@ from clippool.scheduler.jobs.retries import Retries
 from clippool.scheduler.jobs.shards import Shards
 from clippool.scheduler.jobs.share import Shares
 from clippool.scheduler.jobs.trials import Seeding, Trial
-from clippool.scheduler.messages import Ended, ToHome
+from clippool.scheduler.messages import Ended, Mail
 from clippool.wire.work import MAX_BEAT_S
 
 logger = logging.getLogger(__name__)
@@ -55,7 +55,7 @@ class JobState:
         self.id, self.spec, self.random = id, spec, random
         self.policy, self.metrics = spec.policy, tuple(spec.metrics or ())
         self.generation = 0
-        self.mail: list[ToHome] = []
+        self.mail: list[Mail] = []
         self.key = key_of(id)
         self.outbox = JobOutbox(run_id, self.key)
         self.shards = Shards(spec, self.mail, self.outbox.checkpoints)

@@ -11,7 +11,6 @@ from typing import NamedTuple
 from clippool.coding.placement import spread
 from clippool.model.fleet import Verdict
 from clippool.model.tokens import may_report
-from clippool.scheduler.homes.repeats import Repeats
 from clippool.scheduler.identities import id_of, subject_of
 from clippool.scheduler.letters import CALL_S
 from clippool.scheduler.messages import (
@@ -22,14 +21,15 @@ from clippool.scheduler.messages import (
     Eligibility,
     Ended,
     Fate,
-    Haste,
     Pace,
     Paces,
     Profile,
     Recovered,
     Silent,
+    TooFast,
 )
 from clippool.scheduler.quiet import key_of_run
+from clippool.scheduler.workers.repeats import Repeats
 from clippool.wire.work import MAX_BEAT_S, Mailbox, WorkerInfo
 
 SILENT_S = 3.0  # a live worker speaks more often than this
@@ -89,7 +89,7 @@ class Worker:
     paces: dict[str, Pace] = field(default_factory=dict)  # in its latest jobs
     slowness: float = 1  # above 1 only once it is shown to be slow
     is_failing: bool = False
-    is_hasty: bool | None = None
+    is_too_fast: bool | None = None
     is_suspect: bool = False
     verdict: Verdict | None = None
 
@@ -104,7 +104,7 @@ class Worker:
         return math.exp(-sum(logs) / len(logs)) if logs else None
 
     def profile(self, info: WorkerInfo) -> Profile:
-        return Profile(self.id, info, self.slowness, self.is_hasty, self.is_suspect)
+        return Profile(self.id, info, self.slowness, self.is_too_fast, self.is_suspect)
 
     def note_pace(self, job: str, pace: Pace) -> None:
         """It is slow if one of its latest jobs shows that, or all of them together."""
@@ -215,7 +215,7 @@ class Fleet:
             counted.tally.idle_slots -= change
             self._running += change
 
-    def hear(self, job: str, message: Ended | Paces | Recovered | Haste) -> None:
+    def hear(self, job: str, message: Ended | Paces | Recovered | TooFast) -> None:
         """Take in what a job has learnt of its workers."""
         if isinstance(message, Paces):
             for id, pace in message.by_worker.items():
@@ -225,16 +225,16 @@ class Fleet:
                     self.recount(worker)
             return
         worker = self.by_id(message.worker)
-        before = worker.is_failing, worker.is_hasty, worker.slowness
+        before = worker.is_failing, worker.is_too_fast, worker.slowness
         if isinstance(message, Ended):
             worker.shards += message.shards
             worker.failures += message.failures
             worker.is_failing = message.is_failing
-        elif isinstance(message, Haste):
-            worker.is_hasty = message.is_hasty
+        elif isinstance(message, TooFast):
+            worker.is_too_fast = message.is_too_fast
         else:
             worker.paces, worker.slowness = {}, 1
-        if before != (worker.is_failing, worker.is_hasty, worker.slowness):
+        if before != (worker.is_failing, worker.is_too_fast, worker.slowness):
             self.recount(worker)
 
     def note_missing(self, worker: Worker, at: float) -> None:
@@ -274,7 +274,7 @@ class Fleet:
         if info and is_live and not worker.verdict:
             tally = self._tallies.setdefault((info.task_version, info.team), _Tally())
             worker.counted = _Counted(
-                tally, info, worker.is_sound, not worker.is_silent, bool(worker.is_hasty)
+                tally, info, worker.is_sound, not worker.is_silent, bool(worker.is_too_fast)
             )
             _add_to_tally(worker, 1)
         if is_live and worker.slowness > 1:
@@ -294,9 +294,9 @@ class Fleet:
             self._censuses, self._is_stale, self._counted_at = {}, False, now
         if eligibility not in self._censuses:
             self._censuses[eligibility] = self.count(eligibility), self._running
-        (workers, slots, zones, sound, idle_slots, hasty, _), running = self._censuses[eligibility]
+        (workers, slots, zones, sound, idle_slots, too_fast, _), running = self._censuses[eligibility]
         idle_slots = min(max(idle_slots + running - self._running, 0), slots)
-        return Census(workers, slots, zones, sound, idle_slots, hasty, self.lease_s)
+        return Census(workers, slots, zones, sound, idle_slots, too_fast, self.lease_s)
 
     def teams(self, eligibility: Eligibility) -> list[str | None]:
         """Those that have an able worker of the right version, and may run the owner's jobs."""
@@ -323,7 +323,7 @@ class Fleet:
             zones=min(len({zone for one in tallies for zone in islice(one.zones, MAX_ZONES)}), MAX_ZONES),
             sound=sum(one.sound for one in tallies),
             idle_slots=sum(one.idle_slots for one in tallies),
-            hasty=sum(one.too_fast for one in tallies),
+            too_fast=sum(one.too_fast for one in tallies),
         )
         for worker in left_out:
             _add_to_tally(worker, 1)

@@ -2,7 +2,7 @@
 
 from clippool.wire.work import Assignment, WorkerInfo
 
-MAX_KEPT = 32
+MAX_KEPT = 16
 
 
 class Repeats:

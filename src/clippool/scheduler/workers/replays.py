@@ -5,13 +5,13 @@ from random import Random
 from msgspec.structs import replace
 
 from clippool.model.spec import Spec
-from clippool.scheduler.homes.fleet import Worker
-from clippool.scheduler.homes.standing import Standings
 from clippool.scheduler.jobs.dealing import Dealt
 from clippool.scheduler.jobs.job import TaskJob
 from clippool.scheduler.jobs.state import why_unfit
 from clippool.scheduler.letters import wrap_params
 from clippool.scheduler.tickets import order_for
+from clippool.scheduler.workers.fleet import Worker
+from clippool.scheduler.workers.standing import Standings
 from clippool.wire.work import MAX_BEAT_S, Assignment, News, Order, WorkerInfo
 
 
@@ -28,20 +28,20 @@ class Replays:
     @property
     def wanted_specs(self) -> set[str]:
         """Answer each with `recall`."""
-        return self._probation.exhibited_jobs() - self._jobs.keys()
+        return self._probation.jobs_in_evidence() - self._jobs.keys()
 
     def recall(self, id: str, spec: Spec | None, owner: str | None, now: float) -> None:
         self._jobs[id] = TaskJob(id, spec, 0, owner, self._random, 0, now) if spec else None
 
     def forget_unused(self) -> None:
-        for id in self._jobs.keys() - self._probation.exhibited_jobs():
+        for id in self._jobs.keys() - self._probation.jobs_in_evidence():
             del self._jobs[id]
 
     def deal(self, worker: Worker, info: WorkerInfo, now: float) -> Assignment | None:
         """A convicted worker's own replay, or a trusted worker's control of another's."""
         if worker.verdict:
             due = self._probation.due(worker.id, now)
-        elif worker.is_sound and not (worker.is_hasty or worker.is_suspect):
+        elif worker.is_sound and not (worker.is_too_fast or worker.is_suspect):
             due = self._probation.due_controls(now)
         else:
             return None

@@ -7,17 +7,17 @@ from random import Random
 
 import msgspec
 
-from clippool.model.fleet import Exhibit, Standing, Subject, Verdict, WorkerStatus
-from clippool.scheduler.homes.fleet import Fleet, Worker
-from clippool.scheduler.homes.probation import Probation
-from clippool.scheduler.homes.reputation import FINDINGS, SUSPECT, Reputation, is_alarming
+from clippool.model.fleet import Evidence, Standing, Subject, Verdict, WorkerStatus
 from clippool.scheduler.identities import id_of, subject_of
 from clippool.scheduler.messages import MIN_WORKERS, ScoredBlock
+from clippool.scheduler.workers.fleet import Fleet, Worker
+from clippool.scheduler.workers.probation import Probation
+from clippool.scheduler.workers.reputation import FINDINGS, SUSPECT, Reputation, is_alarming
 
 # Enough shards to raise the alarm if a tenth of the workers score half a standard deviation off.
 RECORD_SHARDS = 50
 MAX_STORED_WORKERS = 2_000
-MAX_EXHIBIT_SHARDS = 128
+MAX_EVIDENCE_SHARDS = 128
 
 # By worker: shards, failures, a number that is no longer used, and evidence by metric.
 _Records = dict[str, tuple[int, int, float, dict[str, bytes]]]
@@ -81,7 +81,7 @@ class Standings:
         for id, metric, bet in convictions:
             live = sum(bool(one.info and block.invited.admits(one.info)) for one in fleet.live.values())
             if 2 * (len(fleet.able(block.invited)) - 1) > live:
-                shown = [each for each in block.entries if each.reporter][:MAX_EXHIBIT_SHARDS]
+                shown = [each for each in block.entries if each.reporter][:MAX_EVIDENCE_SHARDS]
                 scores = tuple(each.values[3 * block.judged.get(metric, 0)] for each in shown)
                 reason = f"its {metric or 'score'} was {FINDINGS[bet]} other workers'"
                 name, team = subject_of(id)
@@ -94,7 +94,7 @@ class Standings:
                     bet=bet,
                     team=team,
                     group=block.group,
-                    exhibit=Exhibit(job, block.params, tuple(each.shard for each in shown), scores),
+                    exhibit=Evidence(job, block.params, tuple(each.shard for each in shown), scores),
                 )
                 self._find(id, verdict, now)
 
@@ -177,7 +177,7 @@ class Standings:
         signs: dict[Standing, bool] = {
             "suspect": worker.is_suspect,
             "failing": worker.is_failing,
-            "hasty": bool(worker.is_hasty),
+            "hasty": bool(worker.is_too_fast),
             "slow": worker.slowness > 1,
             "new": worker.shards < RECORD_SHARDS,
         }

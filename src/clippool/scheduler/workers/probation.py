@@ -13,10 +13,10 @@ from random import Random
 
 import numpy as np
 
-from clippool.model.fleet import Exhibit, Verdict
-from clippool.scheduler.homes.reputation import BETS, log_payoffs
+from clippool.model.fleet import Evidence, Verdict
 from clippool.scheduler.identities import id_of
 from clippool.scheduler.messages import FIRST_REPLAY, LEASE_S
+from clippool.scheduler.workers.reputation import BETS, log_payoffs
 
 FIRST_WAIT_S, MAX_WAIT_S = 10.0, 3600.0
 PASS_AT, FAIL_AT = -math.log(10_000), math.log(20)  # a broken worker passes about one round in 10,000
@@ -39,7 +39,7 @@ class Replay:
 @dataclass(slots=True)
 class _Round:
     verdict: Verdict
-    exhibit: Exhibit
+    evidence: Evidence
     opens_at: float
     wait_s: float
     own: list[float] = field(default_factory=list)
@@ -86,32 +86,32 @@ class Probation:
         self._rounds.pop(convict, None)
         self._awaiting_control.pop(convict, None)
 
-    def exhibited_jobs(self) -> set[str]:
-        return {each.exhibit.job for each in self._rounds.values()}
+    def jobs_in_evidence(self) -> set[str]:
+        return {each.evidence.job for each in self._rounds.values()}
 
     def is_under_way(self, convict: str) -> bool:
         return convict in self._rounds and bool(self._rounds[convict].own)
 
-    def due(self, convict: str, now: float) -> list[tuple[str, Exhibit]]:
+    def due(self, convict: str, now: float) -> list[tuple[str, Evidence]]:
         """The convict's own next replay, if any. The budget goes first to rounds that have begun."""
         round = self._rounds.get(convict)
         if not round or round.awaits_control or self._credit < (1 if round.own else MIN_SHARDS):
             return []
-        return [(convict, round.exhibit)] if round.is_free(now) else []
+        return [(convict, round.evidence)] if round.is_free(now) else []
 
-    def due_controls(self, now: float) -> list[tuple[str, Exhibit]]:
+    def due_controls(self, now: float) -> list[tuple[str, Evidence]]:
         return [
-            (convict, each.exhibit) for convict, each in self._awaiting_control.items() if each.is_free(now)
+            (convict, each.evidence) for convict, each in self._awaiting_control.items() if each.is_free(now)
         ]
 
     def deal(self, convict: str, now: float) -> Replay:
         """The convict's next replay, or else the control of its last."""
         round = self._rounds[convict]
         if not round.awaits_control:
-            round.shard = self._random.choice(round.exhibit.shards)
+            round.shard = self._random.choice(round.evidence.shards)
             self._credit -= 1
         number = FIRST_REPLAY + self._random.getrandbits(28)
-        round.replay = Replay(convict, round.exhibit.job, round.verdict.metric, round.shard, number, now)
+        round.replay = Replay(convict, round.evidence.job, round.verdict.metric, round.shard, number, now)
         return round.replay
 
     def find(self, worker: str, attempt: int) -> Replay | None:

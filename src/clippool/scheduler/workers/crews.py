@@ -1,10 +1,10 @@
 """A job's crew: the workers that it invites, less those that a verdict or the record keeps from it."""
 
 from clippool.record.doubts import Doubts
-from clippool.scheduler.homes.fleet import Fleet
-from clippool.scheduler.homes.standing import RECORD_SHARDS, Standings
 from clippool.scheduler.identities import id_of
 from clippool.scheduler.messages import Eligibility
+from clippool.scheduler.workers.fleet import Fleet
+from clippool.scheduler.workers.standing import RECORD_SHARDS, Standings
 
 
 class Crews:

@@ -1,1 +1,0 @@
-"""The workers' half of scheduling: each one's liveness, speed and standing across jobs."""

@@ -1,0 +1,13 @@
+"""Open bugs in what fleets cost. The README's known issues describe each."""
+
+from tests.known_issues.test_workers import known
+from tests.scheduler.agents import AgentFleet
+
+
+@known("each score is a row of its own, however brief its rollout")
+def test_a_shard_of_brief_rollouts_costs_its_replicas_few_rows():
+    fleet, rows = AgentFleet([2] * 3, "generator", lambda *_: (1.0, 0.25)), []
+    job = fleet.submit(shards=6)
+    save = job.save
+    job.save = lambda reports, rollouts: rows.extend([*reports, *rollouts]) or save(reports, rollouts)
+    assert fleet.run() and len(rows) < 4 * 6
