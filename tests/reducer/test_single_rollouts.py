@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+from unittest.mock import AsyncMock, patch
 
 import pytest
 from msgspec.structs import replace
@@ -17,6 +18,7 @@ from clippool.model.submission import Submission
 from clippool.node.backup import copying
 from clippool.server.wanted import Loop
 from clippool.stopping import order_of
+from clippool.storage.archive import Archive
 from tests.node.test_backup_late import back_up, operator_of
 from tests.reducer import test_generations
 from tests.reducer.staging import links_of, restart, run, until
@@ -246,6 +248,19 @@ async def test_a_from_job_that_is_too_large_for_single_rollouts_takes_their_repo
     await old.call("cancel")
     progress = (await (await Team(world).submit(from_job="old", shards=500_001)).read()).progress
     assert (progress.counted, progress.short) == (list(range(10)), [9])
+
+
+@pytest.mark.slow
+@scenario
+async def test_replicas_that_lack_a_closed_jobs_rows_call_no_counted_rollout_late(world):
+    team = await Team(world).submit()
+    await team.send(pairs()[:5])
+    await team.call("cancel")
+    await asyncio.sleep(5)
+    with patch.object(Archive, "counted", AsyncMock(return_value=None)):
+        assert await team.send([(0, 0), (1, 0), (2, 0)]) == ["unavailable", "closed"]
+        await set_clocks(world, NODES, world.tuning.keep_reports_s + 60)
+        assert await team.send([(0, 0), (1, 1)]) == ["closed"]
 
 
 @scenario

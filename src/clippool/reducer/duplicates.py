@@ -12,6 +12,7 @@ from clippool.protocol.reports.values import Reports
 from clippool.protocol.timing import CALL_TIMEOUT_S, SLOW_TICK_S
 from clippool.reducer.driver import Driver
 from clippool.reducer.peers import Reply
+from clippool.reducer.ports import Clock
 from clippool.reducer.tasks import Tasks, resolve
 
 READ_FOR_S = SLOW_TICK_S  # the frame's sender is waiting, so after this it must send the other rows again
@@ -28,9 +29,11 @@ class Rivals:
         driver: Driver,
         counted: Callable[[int], Awaitable[Reports | None]],
         tasks: Tasks,
-        now: Callable[[], float],
+        clock: Clock,
+        keep_reports_s: float,
     ) -> None:
-        self._driver, self._counted, self._tasks, self._now = driver, counted, tasks, now
+        self._driver, self._counted, self._tasks, self._now = driver, counted, tasks, clock.now
+        self._clock, self._keep_reports_s = clock, keep_reports_s
         self._reads: dict[int, Read] = {}
         driver.on_counted = lambda *answer: tasks.spawn(self._answer(*answer))
 
@@ -41,9 +44,10 @@ class Rivals:
         for at, key in zip(numbers, keys, strict=True):
             by_job[key].append(at)
         until = self._now() + READ_FOR_S
+        kept_from_ms = self._clock.wall_ns() / 1e6 - 1000 * self._keep_reports_s
         for key, some in by_job.items():
             if (read := await self._read(key, until)) and read.done():
-                take_rivals(self._driver.replica, frame, ack, key, some, read.result())
+                take_rivals(self._driver.replica, frame, ack, key, some, read.result(), kept_from_ms)
             else:
                 for at in some:
                     ack.votes[at] = Vote.RETRY

@@ -100,7 +100,7 @@ class Reducer:
         self.listing = JobLister(self.jobs, maps, peers)
         self._answers = Answers(driver, self.admission, late, peers, ports)
         driver.on_uncounted = LateLimit(state, archiver, ports, tasks).answer
-        Rivals(driver, self._answers.counted, tasks, ports.clock.now)
+        Rivals(driver, self._answers.counted, tasks, ports.clock, tuning.keep_reports_s)
         self._thinning = Thinning(driver, self.quorum, tasks)
         self._catch_up = catch_up = CatchUp(driver, archiver, late, peers, ports, tasks, tuning)
         catch_up.on_late_doubt = lambda: self._beat(0, to_everyone=True)

@@ -169,12 +169,20 @@ def _merge_widened(
 
 
 def take_rivals(
-    replica: Replica, frame: Append, ack: Ack, key: int, numbers: list[int], counted: Reports | None
+    replica: Replica,
+    frame: Append,
+    ack: Ack,
+    key: int,
+    numbers: list[int],
+    counted: Reports | None,
+    kept_from_ms: float = 0,
 ) -> None:
     """Settle one job's `COUNTED` votes, which are at `numbers` in `ack`, by the reports that it counted.
 
     A row is kept as late unless it is known to be the counted one. A single rollout is
-    refused as late unless the job counted another for it, or a whole report for its shard.
+    refused as late unless the job counted another for it, or a whole report for its shard. For a partial
+    shard only `counted` can tell, so a replica that lacks it abstains. That ends when it expires, as it has for
+    a job that closed before `kept_from_ms`.
     """
     facts = None
     with suppress(Unreadable):
@@ -198,6 +206,13 @@ def take_rivals(
         is_new = differs | (rows["attempt"] != held["attempt"] & (CONFLICTING - 1))
         for field in "shard", "worker", "sample":
             is_new |= rows[field] != held[field]
+    elif was_missing.any():
+        own = shards_of_cells(Layout.of(facts.spec), rows["shard"]).astype(np.uint32)
+        are_partial = facts.are_partial(own) > 0
+        is_new = ~are_partial | (facts.closed_ms < kept_from_ms)
+        was_missing = is_new & (are_partial | (facts.are_missing(own) > 0))
+        for at in compress(numbers, ~is_new):
+            ack.votes[at] = Vote.RETRY
     if facts.is_past(frame):
         ack.fence_ns = max(ack.fence_ns, facts.fence_ns)
         for at in compress(numbers, is_new):

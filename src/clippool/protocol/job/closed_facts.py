@@ -48,6 +48,7 @@ class _Fates(msgspec.Struct):
 
     missing: msgspec.Raw
     skipped: msgspec.Raw = msgspec.Raw(b"[]")
+    partial: msgspec.Raw = msgspec.Raw(b"[]")
     redone: list[_Redone] = []
 
 
@@ -72,6 +73,12 @@ def _edges_of(fates: _Fates) -> bytes:
         ranges = np.sort(np.concatenate([ranges, _ranges_in(fates.skipped)]), axis=0)  # none overlap
     ranges[:, 1] += 1
     return ranges.astype(np.int32).tobytes()
+
+
+def _partial_edges(fates: _Fates) -> bytes:
+    if len(fates.partial) <= len(b"[]"):
+        return b""
+    return np.add(_ranges_in(fates.partial), (0, 1)).astype(np.int32).tobytes()
 
 
 def _are_within(edges: bytes | memoryview, shards: NDArray[np.uint32]) -> NDArray[np.int64]:
@@ -105,6 +112,7 @@ class ClosedFacts(msgspec.Struct, frozen=True, gc=False):
     edges_at: int
     redone: bytes  # as `_floors_of` gives it
     redone_rollouts: bytes  # the same, by their numbers
+    partial: bytes  # as `edges`, for the shards that had only some of their single rollouts
     owner: str | None
     format: int
     fence_ns: int
@@ -128,6 +136,9 @@ class ClosedFacts(msgspec.Struct, frozen=True, gc=False):
     def are_missing(self, shards: NDArray[np.uint32]) -> NDArray[np.int64]:
         return _are_within(self.edges, shards)
 
+    def are_partial(self, shards: NDArray[np.uint32]) -> NDArray[np.int64]:
+        return _are_within(self.partial, shards)
+
     def floor(self, shard: int) -> int:
         """The least generation that is not void."""
         return int(self.floors(np.array([shard], np.uint32))[0]) if self.redone else 0
@@ -143,7 +154,7 @@ class ClosedFacts(msgspec.Struct, frozen=True, gc=False):
 
     @property
     def size_bytes(self) -> int:
-        return BYTES_EACH + len(self.gate) + len(self.redone) + len(self.redone_rollouts)
+        return BYTES_EACH + len(self.gate) + len(self.redone) + len(self.redone_rollouts) + len(self.partial)
 
 
 class FactsCache:
@@ -174,6 +185,7 @@ class FactsCache:
             len(head),
             _floors_of([(one.generation, one.shards) for one in redone], spec.shards),
             _floors_of(singly, Layout.of(spec).rollouts) if singly else b"",
+            _partial_edges(body.result),
             body.owner,
             closed.format,
             closed.fence_ns,
