@@ -74,3 +74,5 @@ provenance grow, which turns later submits away. Past one and a half times the l
 - The seeded simulation found a sound disk that was distrusted, in 2 of about 820 schedules. Two rivals in one batch have one stamp, and the first to arrive
   wins. A replay met the loser first, in a recovery's copy of outranked rows, so it rebuilt other reports than the accepted result named.
   Whole reports had the same flaw. The loser of a tie now gets the next stamp.
+- It also found, in 1 of 400, a counted rollout whose resend was refused as late. Two replicas had the result and had yet to copy its rows, and took
+  "not found" for "not counted". The result itself now answers for complete and missing shards. For a partial one, such a replica abstains.

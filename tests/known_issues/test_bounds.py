@@ -99,6 +99,7 @@ def test_coverage_that_is_exactly_at_its_limit_needs_no_reading_of_the_table(mon
     job.spec.planned_rollouts = None
     monkeypatch.setattr(job_module, "metric_coverages", lambda *_: [0.98])
     monkeypatch.setattr(job_module, "headline_column", lambda _: 0)
+    job.table.has_singles = False
     JobReplica._rollout_coverage(job)
     job.table.column.assert_not_called()
 
