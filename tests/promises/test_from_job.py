@@ -36,15 +36,18 @@ def test_reports_of_another_evaluation_are_refused(api, change):
 
 
 @pytest.mark.parametrize("planned", [20, None])
-def test_more_rollouts_than_the_earlier_job_ran_are_refused(api, planned):
+def test_more_rollouts_than_the_earlier_job_ran_are_wanted_or_else_refused(api, planned):
     old = api.submit(rollouts_per_shard=planned)
     api.save(old, range(10))
     api.closed(old)
-    for rollouts in (21, 20):
-        reply = api("PUT", f"/v1/jobs/{new_id()}", SPEC | {"from_job": old, "rollouts_per_shard": rollouts})
-        if rollouts > 20:
-            assert_problem(reply, 422, "invalid", "ran 20 rollouts a shard")
-    assert reply.status == 201
+    path, spec = f"/v1/jobs/{new_id()}", SPEC | {"from_job": old}
+    too_many = api("PUT", path, spec | {"rollouts_per_shard": 200_001})
+    assert_problem(too_many, 422, "invalid", "ran 20 rollouts a shard")
+    assert api("PUT", path, spec | {"rollouts_per_shard": 21}).status == 201
+    progress = api("GET", path).json["progress"]
+    assert (progress["partial"], progress["rollout_coverage"]) == ([[0, 9]], pytest.approx(20 / 21))
+    api("POST", f"{path}/cancel")
+    assert api("PUT", f"/v1/jobs/{new_id()}", spec | {"rollouts_per_shard": 20}).status == 201
 
 
 def test_what_is_left_out_comes_from_the_earlier_job_and_a_repeat_is_the_same_job(api):

@@ -179,10 +179,9 @@ def take_rivals(
 ) -> None:
     """Settle one job's `COUNTED` votes, which are at `numbers` in `ack`, by the reports that it counted.
 
-    A row is kept as late unless it is known to be the counted one. A single rollout is
-    refused as late unless the job counted another for it, or a whole report for its shard. For a partial
-    shard only `counted` can tell, so a replica that lacks it abstains. That ends when it expires, as it has for
-    a job that closed before `kept_from_ms`.
+    A row is kept as late unless it is known to be the counted one. A single rollout is refused as late
+    unless the job counted another for it, or a whole report for its shard. For a partial shard only `counted`
+    can tell. So a replica that lacks it abstains, unless the job closed before `kept_from_ms`.
     """
     facts = None
     with suppress(Unreadable):
