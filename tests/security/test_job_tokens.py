@@ -98,7 +98,7 @@ def test_it_can_make_no_other_call(lab, job):
             target = path.format(id=job.id, shard=0, name="")
             if operation["security"] and lab.call(token, method.upper(), target).status != 403:
                 allowed.append(path)
-    assert sorted(allowed) == ["/v1/jobs/{id}/failures", "/v1/records", "/v1/reports"]
+    assert sorted(allowed) == ["/v1/jobs/{id}/failures", "/v1/records", "/v1/reports", "/v1/rollouts"]
 
 
 def test_it_records_failures_only_of_its_shards(lab, job):
