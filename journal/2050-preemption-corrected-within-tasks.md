@@ -44,7 +44,9 @@ Only a run of 100,000 shards showed it. Such shards now use first draws alone, u
 it is mostly the noise of their tails, and heavy tails then had a bias of 0.3 and covered 87%.
 
 **What stays.** With one draw a shard, a wave that picks tasks only mildly is taken for even preemption, since tasks of unlike speeds give their stand-ins the same difference. With four rollouts and a sigma of 1,
-50,000 shards had 0.47 where one set of weights had 0.25, but 0.12 against 0.63 in a wave (five jobs each). A sender that scales a slow worker's ages and not its lengths now gets 0.25, up from 0.07.
+50,000 shards had 0.47 where one set of weights had 0.25, but 0.12 against 0.63 in a wave (five jobs each). Over 40 fresh jobs it was 0.32 ± 0.04, and 0.54 ± 0.06 with two rollouts, which is a known issue.
+Untried: giving such shards two corrections as well, where the exact one has a slope of 0 and lets no sole survivor use its stand-in.
+A sender that scales a slow worker's ages and not its lengths now gets 0.25, up from 0.07.
 If 600 single draws all start at once and the whole fleet goes twice, the prototype was 0.4 and 0.9 off, against 2.1 and 0.95. That case was not run on the final code.
 
 ## False lengths and losses
