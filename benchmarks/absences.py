@@ -128,7 +128,22 @@ def zone(trial):
         trial.restart(how, names)
 
 
+def long_cut(trial):
+    """What a fence costs: a node that was cut off returns just as another dies."""
+    for cut_s in 35, MINUTE_S:
+        trial.sandbox.drop(["n2", "n3"], ["n1"])
+        trial.sandbox.drop(["n1"], ["n2", "n3"])
+        time.sleep(cut_s)
+        trial.cluster.kill("n2")
+        began = now()
+        trial.sandbox.heal()
+        trial.tell(f"n1 is back after {cut_s} s, and n2 is killed", began, ["n1"])
+        trial.off.append("n2")
+        trial.bring_back()
+
+
 SCENARIOS = {
+    "long-cut": (long_cut, 3, {}),
     "a-moment": (a_moment, 3, {}),
     "a-minute": (a_minute, 3, {}),
     "two-at-once": (two_at_once, 3, {}),

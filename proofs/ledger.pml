@@ -198,7 +198,7 @@ end:
     :: d_step { n == BAD && IS_STOPPED(n) && left_behind.log == NEVER ->
         left_behind.log = witness[n].log; left_behind.start = witness[n].start; forget() }
     :: d_step { n == BAD && IS_STOPPED(n) && left_behind.log != NEVER ->
-        witness[n].log = left_behind.log; witness[n].start = left_behind.start }
+        witness[n].log = left_behind.log; witness[n].start = left_behind.start; left_behind.log = NEVER }
 #endif
 
     /* With both logs past the fence, one that reboots starts without member 2. */
