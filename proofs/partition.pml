@@ -276,8 +276,19 @@ inline start_round(n, first_phase, its_ballot) {
     rounds++
 }
 
+#ifdef FIRST_TRY
+bit is_unanswered;       /* the client has sent a try that has had no answer, and every round is for that one */
+#define HAS_TRY is_unanswered
+#else
+#define HAS_TRY true
+#endif
+#ifdef BUG_REPEAT_IS_MARKED
+#define MAY_MARK true
+#else
+#define MAY_MARK (!is_unanswered)
+#endif
 #define IS_SHUT(n) (process[n].fences_id && disk[n].step == 0 && disk[n].promised == 0)
-#define MAY_PROPOSE(n) (rounds < ROUNDS && IS_VOTER(n) && disk[n].step <= LAST_STEP && !IS_CLOSED(disk[n].step) && !IS_SHUT(n))
+#define MAY_PROPOSE(n) (rounds < ROUNDS && IS_VOTER(n) && disk[n].step <= LAST_STEP && !IS_CLOSED(disk[n].step) && !IS_SHUT(n) && HAS_TRY)
 #ifdef BUG_SKIP_WHEN_NOT_EMPTY
 #define IS_EMPTY(n) (!process[n].skipped)
 #else
@@ -977,6 +988,10 @@ init {
 #endif
     }
     do
+#ifdef FIRST_TRY /* a marked try is refused with no replica's word, and fences nothing */
+    :: d_step { call == REFUSING && !is_unanswered -> is_unanswered = 1 }
+    :: d_step { call == REFUSING && MAY_MARK -> call = REFUSED; REQUIRE(refusal_leaves_no_job, steps == 0) }
+#endif
 #ifdef BAN
     :: atomic { ban == 0 -> ban = STORED; select (ban_epoch : 0 .. EPOCHS - 1) }
 #endif

@@ -186,6 +186,7 @@ class Submit(Message, tag=11):
     key: int
     proposal: Proposal
     is_in_doubt: bool = False  # a replica that failed may have accepted it, so it is too late to pace it
+    refused_work: int = 0  # by the sender's `Door` in this replica's name, since its last submit
 
 
 class Fenced(Message, tag=60):
@@ -200,6 +201,8 @@ class Fenced(Message, tag=60):
 class Busy(Message, tag=12):
     detail: str
     retry_after_s: float
+    holds_s: float = 0  # for so long, it refuses that owner's other jobs of this size. See `admission.door`
+    work: int = 0  # what it would count as offered for each of those
 
 
 # Large proposals. See `blobs`.

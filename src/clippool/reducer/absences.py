@@ -10,10 +10,13 @@ from clippool.model.cluster import Tuning
 from clippool.protocol.consensus.replica import Replica
 from clippool.protocol.placement.partitions import PartitionMap, Placement, Run
 from clippool.protocol.placement.recovery import FENCE_FORMAT, DiskHistory, fence_after_s, fences_in
+from clippool.protocol.timing import FAILURE_TIMEOUT_S
 from clippool.reducer.archiver import Archiver
 from clippool.reducer.maps import Maps
 from clippool.reducer.peers import Peers
 from clippool.reducer.ports import Clock
+
+QUEUED_PATIENCE = 2
 
 logger = logging.getLogger(__name__)
 
@@ -56,12 +59,20 @@ class Absences:
         held = [placement for placement in latest.placements if name in placement.reducers]
         return latest.claim(name, run_id) if any(map(self._hears_quorum, held or latest.placements)) else None
 
+    def _patience_s(self) -> float:
+        """A new epoch restarts every round in flight. Behind long queues that doubles their work, just when
+        there is no room for it. So the fence waits for short queues, but not for ever."""
+        peers = self._peers
+        lags = (peers.lag_s(one) for one in peers.everyone if not (peers.is_lost(one) or peers.is_slow(one)))
+        return self._after_s * (QUEUED_PATIENCE if max(lags, default=0) > FAILURE_TIMEOUT_S else 1)
+
     def _fenced(self, latest: PartitionMap) -> PartitionMap | None:
-        peers, long_ago = self._peers, self._now() - self._after_s
+        peers, after_s = self._peers, self._patience_s()
+        long_ago = self._now() - after_s
         absent = [
             name
             for name, (run, seen_at) in self._seen.items()
-            if peers.silent_for_s(name) >= self._after_s
+            if peers.silent_for_s(name) >= after_s
             and seen_at <= long_ago
             and run == latest.run_of(name)
             and not run.is_fenced

@@ -63,6 +63,7 @@ class Answers:
 
     def _on_submit(self, _sender: str, submit: Submit, reply: Reply) -> None:
         key, job = submit.key, self._state.jobs.get(submit.key)
+        self._admission.count_refused(submit.refused_work)
         try:
             decided = self._state.closed(key) or (job.entry if job else None)
         except Unreadable:

@@ -25,6 +25,7 @@ from clippool.model.rollouts import Layout
 from clippool.model.spec import FORMAT, Spec, StoredSpec, check_job_id, key_of
 from clippool.model.submission import Submission, check_goal, check_rollout_rules
 from clippool.model.takeover import adds_rollouts, spec_taking_over
+from clippool.protocol.admission.door import Door
 from clippool.protocol.consensus.state import State
 from clippool.protocol.consensus.taking_over import TakenOver, taken_over
 from clippool.protocol.ingest.validation import out_of_range
@@ -32,6 +33,7 @@ from clippool.protocol.job.closing import check_expected
 from clippool.protocol.job.costs import Heavy
 from clippool.protocol.job.notes import last_asked_ms
 from clippool.protocol.job.outcome import redone, task_code_of
+from clippool.protocol.job.work import work_of
 from clippool.protocol.messages import (
     AddNote,
     Busy,
@@ -130,6 +132,7 @@ class Jobs:
         self._decodings: dict[bytes, asyncio.Task[Job]] = {}
         self._decoding_turn = asyncio.Lock()
         self._late, self._refusals = late, Refusals(ports.clock)
+        self.door = Door()
         peers.on_heartbeat = self._refusals.hear
 
     # Finding
@@ -217,8 +220,13 @@ class Jobs:
         owner: str | None = None,
         nonce: int | None = None,
         presence: Presence = PRESENT,
+        *,
+        is_first: bool = False,
     ) -> tuple[bool, Entry | Closed]:
-        """Whether this call or one with the same nonce created the job, and the job as `find` gives it."""
+        """Whether this call or one with the same nonce created the job, and the job as `find` gives it.
+
+        If it `is_first`, its client has no unanswered try before it, so a refusal need rule out no other.
+        """
         key, nonce = key_of(check_job_id(job_id)), nonce or self._random.getrandbits(63)
         if not (found := self.known(key)):
             if (job := self._state.jobs.get(key)) and job.carried_bytes > SLICE_BYTES:
@@ -226,8 +234,8 @@ class Jobs:
                     f"job {job_id} is still taking over its reports", 1
                 )  # do not send them again
             try:
-                await self._refusals.gather()
-                found = await self._offer(key, await self._proposal(job_id, asked, owner, nonce), presence)
+                proposal = await self._proposal(job_id, asked, owner, nonce)
+                found = await self._offer(key, proposal, presence, is_first)
             except (Expired, Invalid):  # a repeat of an existing job must not be refused
                 if not (found := await self._look_up(key)):
                     raise
@@ -317,15 +325,22 @@ class Jobs:
 
         return *await self._offload(take), self._state.doubts.in_job(old.summary.owner, sources_in(counted))
 
-    async def _offer(self, key: int, proposal: Proposal, presence: Presence) -> Entry | Closed:
+    async def _offer(self, key: int, proposal: Proposal, presence: Presence, is_first: bool) -> Entry | Closed:
         """Stamp the proposal while its caller waits, and again whenever a refusal of its id is later."""
-        entry, stamp_ms, is_in_doubt = cast(Entry, proposal.value), self._peers.clock.ms(), False
+        entry = cast(Entry, proposal.value)
+        if is_first and self._refusals.are_likely:
+            replica = self._quorum.in_turn(key)[0]
+            if busy := self.door.refusal(replica, entry.owner, work_of(entry.spec), self._clock.now()):
+                raise Overloaded(busy.detail, busy.retry_after_s)
+        await self._refusals.gather()
+        stamp_ms, is_in_doubt = self._peers.clock.ms(), False
         is_suspect = self._refusals.may_have_overtaken(stamp_ms)
         for offers in range(MAX_OFFERS):
             await presence.confirm(is_thorough=is_suspect)
             entry = replace(entry, asked_ms=stamp_ms)
             try:
-                return await self._decide_first(key, replace(proposal, value=entry), is_in_doubt, offers > 0)
+                stamped = replace(proposal, value=entry)
+                return await self._decide_first(key, stamped, is_in_doubt, offers > 0, is_first)
             except _Fenced as fenced:
                 stamp_ms, is_suspect = max(self._peers.clock.ms(), fenced.refused_ms), True
                 is_in_doubt |= fenced.is_in_doubt
@@ -336,26 +351,34 @@ class Jobs:
         return Witnesses(self._peers, self._refusals, self._maps.current, key, stamp_ms)
 
     async def _decide_first(
-        self, key: int, proposal: Proposal, is_in_doubt: bool = False, is_renewed: bool = False
+        self,
+        key: int,
+        proposal: Proposal,
+        is_in_doubt: bool = False,
+        is_renewed: bool = False,
+        is_first: bool = False,
     ) -> Entry | Closed:
         stamp_ms = proposal.value.stamp_ms if isinstance(proposal.value, Entry) else 0
         witnesses = self._witnesses(key, stamp_ms)
+        untold = self.door.take_untold(self._quorum.in_turn(key)[0]) if self._refusals.are_likely else 0
         call = Call(
             self._quorum,
             key,
-            lambda version: Submit(version, key, proposal, is_in_doubt),
+            lambda version: Submit(version, key, proposal, is_in_doubt, untold),
             in_turn=True,
             size_s=proposal.carried_bytes * TRANSFER_S_PER_BYTE,
             is_patient=self._refusals.are_likely,
         )
         # Asking ahead fences the id, so two copies that did it at each renewal would fence each other off.
-        if self._refusals.are_likely and not is_in_doubt and not is_renewed:
+        if self._refusals.are_likely and not (is_in_doubt or is_renewed or is_first):
             witnesses.ask_beside(call)
         answers = [first := await call.answer()]
         if isinstance(first, Fenced):
             raise _Fenced(first.refused_ms, is_in_doubt or call.may_have_acted or bool(call.poll.awaited))
         if isinstance(first, Busy):  # 429 promises that no job was made, so every replica asked must refuse
             self._refusals.note()
+            if isinstance(entry := proposal.value, Entry):
+                self.door.note(self._quorum.in_turn(key)[0], entry.owner, work_of(entry.spec), first, self._clock.now())
             async for answer in call.poll:
                 answers.append(answer)
                 if isinstance(answer, Decide):
@@ -365,7 +388,7 @@ class Jobs:
         if is_in_doubt or call.poll.awaited:
             raise Unavailable(first.detail, first.retry_after_s)
         if not call.may_have_acted and None not in answers:
-            if await witnesses.confirm_beside(call):
+            if is_first or await witnesses.confirm_beside(call):
                 raise Overloaded(first.detail, first.retry_after_s)
             if found := await self._refuse(key, stamp_ms, first, call.silence_s):
                 return found

@@ -47,6 +47,16 @@ class Quorum:
             raise Unavailable("this node is waiting for the partition map")
         return self.maps.current.placement_of(key)
 
+    def in_turn(self, key: int) -> list[str]:
+        """The order in which a job's replicas are offered its submit.
+
+        The second is not the heir that will close the job, whose seal could overtake its own news of the job.
+        """
+        return sorted(
+            succession(self.placement(key).reducers, key + 1),
+            key=lambda name: (not self.peers.is_able(name, partition_of(key)), self.peers.is_slow(name)),
+        )
+
     def unavailable(self, key: int) -> Unavailable:
         return Unavailable(f"fewer than {self.placement(key).quorum} of the job's replicas can answer now")
 
@@ -139,14 +149,7 @@ class Call:
         self._message = self._request(self.version)
         self.poll = self._peers.poll((), self._message)
         if self._in_turn:
-            # Not the heir that will close the job, whose seal could overtake its own news of the job.
-            self.unasked = sorted(
-                succession(reducers, self._key + 1),
-                key=lambda name: (
-                    not self._peers.is_able(name, partition_of(self._key)),
-                    self._peers.is_slow(name),
-                ),
-            )
+            self.unasked = self._quorum.in_turn(self._key)
             if self._must_give_up():  # fail before sending, so that no half-accepted job is left behind
                 raise self._quorum.unavailable(self._key)
         for _ in range(1 if self._in_turn else len(reducers)):

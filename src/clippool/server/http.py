@@ -19,7 +19,7 @@ from clippool.server.buffers import Buffers
 from clippool.server.calls import no_room
 from clippool.server.presence import AwaitingHttp
 from clippool.server.routing import Router, problem
-from clippool.wire.stream import NONCE_HEADER
+from clippool.wire.stream import FIRST_TRY_HEADER, NONCE_HEADER
 
 BODY_TIMEOUT_S = 30
 REFUSED_STALL_S = 2  # a body that there was no room for may pause so long before its connection is dropped
@@ -103,7 +103,7 @@ class Http:
         nonce = request.headers.get(NONCE_HEADER, "")
         presence = AwaitingHttp(request.transport, connection.answered_at)
         response = await self._router.serve(
-            credential, method, request.raw_path, body, nonce=nonce, head_bytes=head_bytes, presence=presence
+            credential, method, request.raw_path, body, nonce=nonce, head_bytes=head_bytes, presence=presence, is_first=request.headers.get(FIRST_TRY_HEADER) == "1"
         )
         connection.answered_at = time.monotonic()
         if sent_bytes := presence.begin_answer():

@@ -31,6 +31,7 @@ class Request(NamedTuple):
     labels: tuple[str, ...] = ()  # each `label` of the query, the one parameter that may repeat
     nonce: str = ""  # which the SDK chooses for a submit
     presence: Presence = PRESENT
+    is_first: bool = False  # its client has no earlier try of this submit without an answer
 
     def number(self, name: str, default: float, low: float, high: float) -> float:
         try:
@@ -138,6 +139,7 @@ class Router:
         nonce: str = "",
         head_bytes: int = 0,
         presence: Presence = PRESENT,
+        is_first: bool = False,
     ) -> Response:
         """A body that has yet to arrive is read only once the caller has proved its role.
 
@@ -149,7 +151,7 @@ class Router:
             caller = self.auth.require(credential, route.role)
             parameters, labels = _query(route, query)
             content = body if isinstance(body, bytes) else await body()
-            request = Request(params, parameters, content, caller, labels, nonce, presence)
+            request = Request(params, parameters, content, caller, labels, nonce, presence, is_first)
             with self.calls.holding(caller, len(content) + len(target) + len(nonce) + head_bytes, method):
                 if not route.bulky:
                     return await route.handler(request)

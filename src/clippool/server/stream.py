@@ -228,7 +228,7 @@ class Stream(Framed):
             OnStream(self._socket, partial(self.send_frame, PROMPT)),
         )
         response = await self._router.serve(
-            self._credential, *asked, self._turn, call.nonce, presence=presence
+            self._credential, *asked, self._turn, call.nonce, presence=presence, is_first=call.is_first
         )
         self._answer(call.id, response)
 

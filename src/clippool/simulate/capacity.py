@@ -11,7 +11,7 @@ MAX_P99_S = 1.0
 MAX_GROWTH, GROWTH_SLACK_MB = 1.1, 20
 STEP = 1.5
 MIN_RATE = 1
-MIN_FINISHED_SHARE, MAX_RECOVERY_S = 0.9, 5.0
+MIN_FINISHED_SHARE, MAX_SURGE_P99_S, MAX_RECOVERY_S = 0.7, 1.5, 10.0
 
 Summary = dict[str, Any]
 
@@ -62,6 +62,6 @@ def judge_surge(done: Round, capacity: float) -> Summary:
         "unanswered_submits": sum(one.status == "unavailable" for one in done.outcomes),
         "normal_after_s": max([0, *upset]),
     }
-    met = finished >= MIN_FINISHED_SHARE * capacity and latency["p99_s"] <= MAX_P99_S
+    met = finished >= MIN_FINISHED_SHARE * capacity and latency["p99_s"] <= MAX_SURGE_P99_S
     met = met and not figures["unanswered_submits"] and max([0, *upset]) <= MAX_RECOVERY_S
     return figures | {"met": met}

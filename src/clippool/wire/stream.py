@@ -60,6 +60,7 @@ class Rollouts(Records, tag=7):
 
 
 NONCE_HEADER = "Clippool-Nonce"  # carries `Call.nonce` over plain HTTP
+FIRST_TRY_HEADER = "Clippool-First-Try"  # with the value 1, it is `Call.is_first`
 ANY_ANSWER = b"HTTP/1."  # begins with this, which a node may send before it acts
 
 
@@ -71,6 +72,7 @@ class Call(msgspec.Struct, array_like=True, tag=2, gc=False):
     target: str
     body: bytes = b""
     nonce: str = ""  # the same in every try of one submit. Release 0.4.0 ignores it
+    is_first: bool = False  # the client has no earlier try of this submit without an answer. 0.9 ignores it
 
 
 class Ping(msgspec.Struct, array_like=True, tag=3, gc=False):

@@ -20,6 +20,7 @@ from clippool.client.transport.address import Address
 from clippool.client.transport.link import PING_ID, Link, Transport
 from clippool.client.transport.plain import SLOWEST_BYTES_PER_S, USUAL_BYTES_PER_S
 from clippool.client.transport.ticker import Ticker, ticker_of
+from clippool.client.transport.tries import OpenTries
 from clippool.model.errors import ClippoolError, Invalid, NotFound, Overloaded, Unauthorized, Unavailable
 from clippool.model.provenance import extra_bytes
 from clippool.wire.stream import Answer, Call, Ping, Records, Saved
@@ -141,6 +142,7 @@ class Channel:
         self._home_at = time.monotonic()  # when it last used or tried its first node
         self._slow_ping_s, self._slow_ping_at = 0.0, 0.0
         self._usual_s = 0.0
+        self._tries = OpenTries()
         self.due = 0.0
         self.closed = False
         self._aside: Channel | None = None
@@ -183,6 +185,7 @@ class Channel:
         if self._aside is None:
             nodes = [self._current, *(node for node in self._nodes if node is not self._current)]
             self._aside = Channel([node.address for node in (nodes[:1] if self._is_lone else nodes)])
+            self._aside._tries = self._tries
             self._beside, self._aside._beside = self._aside._nodes, self._nodes
         self._aside.reached |= self.reached
         return self._aside
@@ -281,9 +284,11 @@ class Channel:
 
     def _write(self, request: Request, transport: Transport) -> None:
         try:
-            request.write_to(transport)
-            if request.is_submit and request.link:
+            if request.is_submit and request.link and isinstance(request.message, Call):
+                transport.send(self._tries.begin(request.message))
                 request.ends += ((request.link, request.link.sent_bytes),)
+            else:
+                request.write_to(transport)
         except (TypeError, ValueError, OverflowError) as error:  # it must hold up no other request
             refusal = Invalid(f"this call cannot be encoded: {error}")
             asyncio.get_running_loop().call_soon(self._finish, request, refusal)
@@ -345,6 +350,8 @@ class Channel:
 
     def link_answered(self, link: Link, answer: Saved | Answer) -> None:
         request = self._requests.get(answer.id)
+        if request and request.ends and isinstance(request.message, Call) and isinstance(answer, Answer):
+            self._tries.end(request.message, answer)
         if request is None:
             link.stranded.pop(answer.id, None)
             if answer.id == PING_ID:

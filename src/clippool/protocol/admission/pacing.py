@@ -12,10 +12,11 @@ from typing import NamedTuple
 
 from clippool.model.cluster import Tuning
 from clippool.model.spec import Spec, StoredSpec
-from clippool.protocol.admission.capacity import Capacity, Usage
+from clippool.protocol.admission.capacity import AVERAGE_S, Capacity, Usage
 from clippool.protocol.consensus.state import State
 from clippool.protocol.job.work import LARGE_CELLS, cells_of, work_of
 from clippool.protocol.messages import Busy, Pace
+from clippool.protocol.placement.partitions import PARTITIONS
 
 DEPTH_S = 0.5  # jobs that get in together close together, so the buckets are shallow
 IDLE_BURST = 250 * work_of(Spec(2000, 1))  # but an idle cluster takes so much more at once
@@ -25,6 +26,11 @@ INSTALMENT_S, MAX_OWED_DEPTHS = 0.1, 8
 RESERVE = 0.25  # of the limits on open jobs: room for small jobs, and for owners that have little
 MAX_JOBS_PER_REDUCER = 25_000  # each is visited when an epoch begins, and copied in a recovery
 RETRY_AFTER_S = 2
+REFUSAL_HOLDS_S = DEPTH_S / 2  # so the bucket does not overflow while nobody asks
+# The part of a reducer's time that goes to the jobs that it leads and the clients that it serves. Only that
+# part grows when it inherits from a lost node. See journal/2190.
+LED_PART = 0.3
+TOO_FAST = "jobs are arriving faster than the reducers can finish them"
 RECENT_S = 4.0  # for how long an owner's admissions count against it
 # Kept free while a replica is down, for the copies that it will want. A cut at its return would be too late.
 # From then on the copies lower the measured speed, so nothing more is taken off.
@@ -56,7 +62,7 @@ class Admission:
     def __init__(self, state: State, tuning: Tuning, cores: float) -> None:
         self._state, self._tuning, self.capacity = state, tuning, Capacity(cores)
         state.most_cells = (1 + 2 * RESERVE) * tuning.max_open_shards_per_reducer
-        self._share = self._led_share = 1.0
+        self._share = self._led_share = self._cost_after_loss = 1.0
         self._peak_tokens, self._own_tokens, self._own_rate, self._owed = self._depth, 0.0, 0.0, 0.0
         self._is_outrun = self._are_others_outrun = False
         self._recent: dict[str | None, float] = {}  # the instalments that each owner has lately paid
@@ -64,15 +70,19 @@ class Admission:
 
     @property
     def pace(self) -> Pace:
-        return Pace(self.capacity.safe_rate / self._share, self._is_outrun)
+        return Pace(self.capacity.safe_rate / self._share / self._cost_after_loss, self._is_outrun)
 
     @property
     def _depth(self) -> float:
         speed, done = self.capacity.speed, self.capacity.done
         return DEPTH_S * speed + IDLE_BURST * self._share * max(1 - done / speed / IDLE_SHARE, 0)
 
-    def observe(self, usage: Usage, held: float, led: Iterable[Led]) -> None:
-        """Refill the buckets. `held` is the share of the cluster's jobs that this reducer replicates."""
+    def observe(self, usage: Usage, held: float, led: Iterable[Led], inherited: float = 0) -> None:
+        """Refill the buckets. `held` is the share of the cluster's jobs that this reducer replicates.
+
+        A job's work cannot be refused once a node has died. So a surge's credits are for what this reducer
+        could do if it led the share `inherited` too.
+        """
         self.capacity.observe(usage)
         kept = math.exp(-usage.elapsed_s / RECENT_S)
         self._recent = {owner: work * kept for owner, work in self._recent.items() if work > 1}
@@ -82,6 +92,9 @@ class Admission:
             self._own_rate += share * _agreed([self.pace, *others]) * (1 - RETURN_SHARE * has_replica_down)
             self._led_share += share
             self._are_others_outrun |= any(pace.is_outrun for pace in others)
+        # After a loss, the measured speed falls as this does, and so takes its place.
+        cost = 1 + LED_PART * inherited / max(self._led_share, inherited, 1 / PARTITIONS)
+        self._cost_after_loss += (cost - self._cost_after_loss) * (1 - math.exp(-usage.elapsed_s / AVERAGE_S))
         self._peak_tokens = min(self._peak_tokens + self.capacity.peak_rate * usage.elapsed_s, self._depth)
         earned, most = self._own_rate * usage.elapsed_s, DEPTH_S * self._own_rate
         repaid = min(self._owed, max(earned / 2, self._own_tokens + earned - most))
@@ -95,10 +108,16 @@ class Admission:
     def _instalment(self, spec: Spec) -> float:
         return min(work_of(spec), INSTALMENT_S * self.capacity.speed)
 
-    def count(self, spec: Spec, jobs: float = 1) -> None:
+    def count(self, spec: Spec) -> None:
         """Charge the peak bucket for a new job that this reducer replicates. `refusal` does for its own."""
-        left = self._peak_tokens - jobs * self._instalment(spec)
-        self._peak_tokens = max(left, -DEPTH_S * self.capacity.speed)
+        self._count(self._instalment(spec))
+
+    def count_refused(self, work: float) -> None:
+        """Only one reducer sees a refusal, so it counts for those that the other replicas see as well."""
+        self._count(work * self._jobs_per_own_job)
+
+    def _count(self, work: float) -> None:
+        self._peak_tokens = max(self._peak_tokens - work, -DEPTH_S * self.capacity.speed)
 
     def refusal(
         self, stored: StoredSpec, owner: str | None, short_of: str | None, *, is_paced: bool = True
@@ -111,7 +130,9 @@ class Admission:
             None if self._state.has_room_for(spec) else "a reducer has no memory to map for it"
         ):
             self.jobs_refused += 1
-            return Busy(detail, RETRY_AFTER_S)
+            counted = round(self._instalment(spec)) if detail == TOO_FAST else 0
+            # A shortage is of one set of replicas, and says nothing of this reducer's other partitions.
+            return Busy(detail, RETRY_AFTER_S, 0 if short_of else REFUSAL_HOLDS_S, counted)
         self.jobs_admitted += 1
         self._own_tokens -= self._instalment(spec)
         self._recent[owner] = self._recent.get(owner, 0) + self._instalment(spec)
@@ -150,6 +171,5 @@ class Admission:
             return "large jobs are arriving faster than the reducers can finish them"
         if not self.is_surge or self._own_tokens >= -_leeway(self._recent, owner) * self._depth:
             return None
-        # Only the replica that is asked sees a refusal, so count it for those that the others make as well.
-        self.count(spec, self._jobs_per_own_job)
-        return "jobs are arriving faster than the reducers can finish them"
+        self.count_refused(self._instalment(spec))
+        return TOO_FAST

@@ -1,0 +1,42 @@
+"""Refuses a first try at the reducer that serves it, with no message to any replica.
+
+A replica that has no credit left for an owner says in its refusal for how long it need not be asked again.
+It goes on earning meanwhile, so no capacity is lost. Only a *first try* may be refused so: one whose client
+has no earlier try of that id without an answer. Any other needs the fences of `consensus/refused_ids.py`.
+"""
+
+from collections import Counter
+from typing import NamedTuple
+
+from clippool.protocol.messages import Busy
+
+
+class _Notice(NamedTuple):
+    until: float
+    work: int  # a smaller job may still fit
+    why: Busy
+
+
+class Door:
+    def __init__(self) -> None:
+        self._notices: dict[tuple[str, str | None], _Notice] = {}  # by replica and owner, oldest first
+        self._untold = Counter[str]()
+        self.jobs_refused = 0
+
+    def note(self, replica: str, owner: str | None, work: int, why: Busy, now: float) -> None:
+        self._notices.pop((replica, owner), None)
+        self._notices[replica, owner] = _Notice(now + why.holds_s, work, why)
+        while self._notices and self._notices[oldest := next(iter(self._notices))].until <= now:
+            del self._notices[oldest]
+
+    def refusal(self, replica: str, owner: str | None, work: int, now: float) -> Busy | None:
+        notice = self._notices.get((replica, owner))
+        if not notice or now >= notice.until or work < notice.work:
+            return None
+        self.jobs_refused += 1
+        self._untold[replica] += notice.why.work
+        return notice.why
+
+    def take_untold(self, replica: str) -> int:
+        """The work refused in its name. Unless it hears of that, it takes the surge to be over."""
+        return self._untold.pop(replica, 0)
