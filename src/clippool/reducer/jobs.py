@@ -325,7 +325,9 @@ class Jobs:
 
         return *await self._offload(take), self._state.doubts.in_job(old.summary.owner, sources_in(counted))
 
-    async def _offer(self, key: int, proposal: Proposal, presence: Presence, is_first: bool) -> Entry | Closed:
+    async def _offer(
+        self, key: int, proposal: Proposal, presence: Presence, is_first: bool
+    ) -> Entry | Closed:
         """Stamp the proposal while its caller waits, and again whenever a refusal of its id is later."""
         entry = cast(Entry, proposal.value)
         if is_first and self._refusals.are_likely:
@@ -378,7 +380,9 @@ class Jobs:
         if isinstance(first, Busy):  # 429 promises that no job was made, so every replica asked must refuse
             self._refusals.note()
             if isinstance(entry := proposal.value, Entry):
-                self.door.note(self._quorum.in_turn(key)[0], entry.owner, work_of(entry.spec), first, self._clock.now())
+                self.door.note(
+                    self._quorum.in_turn(key)[0], entry.owner, work_of(entry.spec), first, self._clock.now()
+                )
             async for answer in call.poll:
                 answers.append(answer)
                 if isinstance(answer, Decide):

@@ -11,11 +11,11 @@ from clippool.model.cluster import Node, Tuning
 from clippool.model.errors import Unavailable
 from clippool.model.note import Note
 from clippool.model.spec import FORMAT, key_of
-from clippool.protocol.admission.pacing import Admission, Led
+from clippool.protocol.admission.duties import duties
+from clippool.protocol.admission.pacing import Admission
 from clippool.protocol.consensus.replica import Replica
 from clippool.protocol.consensus.state import State
 from clippool.protocol.messages import Copy, Heartbeat, decode_record
-from clippool.protocol.placement.health import needed_among, succession
 from clippool.protocol.placement.partitions import (
     OLDEST_PEER_FORMAT,
     PARTITIONS,
@@ -286,22 +286,11 @@ class Reducer:
         return (slowness.is_slow, slowness.stays_slow) != before
 
     async def _pace(self) -> None:
-        led, peers = [], self.peers
-        for placement, partitions in self.replica.held():
-            needed = needed_among(peers, placement.reducers, partitions[0])
-            voters = {name for name in needed if peers.is_able(name, partitions[0])}
-            for key in range(orders := max(len(placement.slots) - 1, 1)):
-                able = sorted(
-                    (one for one in succession(placement.reducers, key) if one in voters), key=peers.is_slow
-                )
-                if able[:1] == [self.name]:
-                    paces = [pace for name in able[1:] if (pace := peers.heartbeats[name].pace)]
-                    has_replica_down = not all(map(peers.is_started, placement.reducers))
-                    led.append(Led(len(partitions) / PARTITIONS / orders, paces, has_replica_down))
+        led, inherited = duties(self.replica, peers := self.peers)
         self.ports.processor.share_with(peers.heartbeats)
         self.admission.capacity.cores = self.ports.processor.cores
         usage = self._meter.usage(self.driver.delay_s + self.ingest.delay_s)
-        self.admission.observe(usage, self.replica.held_partitions / PARTITIONS, led)
+        self.admission.observe(usage, self.replica.held_partitions / PARTITIONS, led, inherited)
 
     def _worst_delay_s(self) -> float:
         return max(

@@ -103,7 +103,14 @@ class Http:
         nonce = request.headers.get(NONCE_HEADER, "")
         presence = AwaitingHttp(request.transport, connection.answered_at)
         response = await self._router.serve(
-            credential, method, request.raw_path, body, nonce=nonce, head_bytes=head_bytes, presence=presence, is_first=request.headers.get(FIRST_TRY_HEADER) == "1"
+            credential,
+            method,
+            request.raw_path,
+            body,
+            nonce=nonce,
+            head_bytes=head_bytes,
+            presence=presence,
+            is_first=request.headers.get(FIRST_TRY_HEADER) == "1",
         )
         connection.answered_at = time.monotonic()
         if sent_bytes := presence.begin_answer():

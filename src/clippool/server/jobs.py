@@ -132,7 +132,9 @@ def routes(reducer: Reducer, reading: JobReader, access: Access) -> list[Route]:
         taken = f"job {job_id} exists, and belongs to another token; choose another id"
         await access.check_sources(caller, job_id, asked.spec)
         try:
-            created, job = await jobs.submit(job_id, asked, caller.name, _nonce(request), request.presence, is_first=request.is_first)
+            created, job = await jobs.submit(
+                job_id, asked, caller.name, _nonce(request), request.presence, is_first=request.is_first
+            )
         except (Conflict, Invalid):  # which would tell another team how its guess at the spec is wrong
             if (found := await jobs.with_key(key_of(job_id))) and not caller.owns(owner_of(found)):
                 raise Conflict(taken) from None

@@ -61,7 +61,11 @@ class _State(Collector):
             ("reports_received", ingest.reports_received, "Well-formed reports from clients, resends too"),
             ("reports_refused", ingest.reports_refused, "Of those, the ones refused"),
             ("jobs_admitted", admission.jobs_admitted, "New jobs let in"),
-            ("jobs_refused", admission.jobs_refused + reducer.jobs.door.jobs_refused, "New jobs refused as overload"),
+            (
+                "jobs_refused",
+                admission.jobs_refused + reducer.jobs.door.jobs_refused,
+                "New jobs refused as overload",
+            ),
             ("clients_dropped", dropped, "Connections ended to free memory, or refused for lack of files"),
         ):
             yield CounterMetricFamily(f"clippool_{name}", meaning, value)

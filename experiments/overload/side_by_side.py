@@ -1,0 +1,69 @@
+"""Runs three trials at once on 30 cores, each in a network namespace, and prints a few lines of each.
+
+A trial is `hold:RATE:SECONDS`, `surge:CAPACITY:SECONDS[:SETTINGS]`, `crowd` or `slow`. Its three nodes get
+three cores, and its load seven. `sitecustomize.py` explains the settings. Run it as root.
+"""
+
+import json
+import os
+import random
+import subprocess
+import sys
+import tempfile
+from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+
+def command_of(kind, options, cpus, all_cpus):
+    simulate, seed = f"{sys.executable} -m clippool simulate", random.getrandbits(30)
+    shared = f"--reducers 1 --cluster-cpus {cpus} --audit-share {os.environ.get('AUDIT', 1)} --json"
+    if kind == "hold":
+        rate = int(options[0])
+        return f"{simulate} tenfold --rate {rate} --jobs {10 * rate} --duration {options[1]} {shared}"
+    if kind == "surge":
+        return f"{simulate} surge --capacity {options[0]} --surge-s {options[1]} --calm-s 20 --times 5 --kill {shared}"
+    if kind == "crowd":
+        return f"{sys.executable} -m benchmarks.crowd 10.9.9.9 --cluster-cpus {cpus} --seed {seed}"
+    return f"taskset -c {all_cpus} {sys.executable} -m benchmarks.slow_node --seed {seed}"
+
+
+def timeline(path):
+    """For each 8 s and reducer: its speed, pace and work done in tens of thousands, and its worst delay."""
+    rows = [line.split() for line in path.read_text().splitlines()]
+    spans = defaultdict(lambda: defaultdict(list))
+    for row in rows:
+        spans[(int(row[0]) - int(rows[0][0])) // 8][row[1]].append(row)
+    for span in list(spans)[2:16]:
+        yield " | ".join(
+            "/".join(str(round(int(some[-1][at]) / 10)) for at in (3, 7, 5))
+            + f" {max(float(row[11]) for row in some):.2f}+{max(float(row[13]) for row in some):.1f}"
+            + ("x" if some[-1][19] == "0" else "c" * int(some[-1][21]))
+            for _, some in sorted(spans[span].items())
+        ).replace("0.", ".")
+
+
+def trial(place, name):
+    (kind, *options), first = name.split(":"), 10 * place
+    command = command_of(kind, options, f"{first}-{first + 2}", f"{first}-{first + 9}")
+    script = (
+        f"ip link set lo up; ip address add 10.9.9.9 dev lo; taskset -c {first + 3}-{first + 9} {command}"
+    )
+    with tempfile.NamedTemporaryFile() as trace:
+        env = {"PYTHONPATH": str(Path(__file__).resolve().parent), "OVERLOAD_TRACE": trace.name}
+        env |= {"OVERLOAD_SET": "".join(options[2:]), "OPENBLAS_NUM_THREADS": "1"}
+        done = subprocess.run(
+            ["unshare", "-n", "sh", "-c", script], env=os.environ | env, capture_output=True, text=True
+        )
+        lines = list(timeline(Path(trace.name))) if kind == "surge" and not place else []
+    if not done.stdout.startswith("{"):
+        return f"{name}: {done.stdout[-330:]} {done.stderr[-250:]}"
+    run = json.loads(done.stdout, parse_float=lambda text: round(float(text), 2))
+    figures = run.get("surge") or {"p99_s": run["latency"]["p99_s"], "not_final": run["not_final"]}
+    failed = [gate["detail"] for gate in run["gates"] if not gate["passed"]]
+    said = f"{name[-40:]}: {figures} submit p99 {run['submits']['p99_s']} {failed=} starved={run['starved']}"
+    return "\n".join([said.replace("'", ""), *lines])
+
+
+with ThreadPoolExecutor() as threads:
+    print(*threads.map(trial, range(3), sys.argv[1:]), sep="\n")
