@@ -1,4 +1,4 @@
-"""Times one team's jobs while a crowd of one-shot HTTPS clients reports to another's. All answers are checked.
+"""Times one team's jobs while a crowd of one-shot HTTPS clients reports to another's. Checks every answer.
 
 All the clients start in one instant. Each opens a connection, sends one report and hangs up. As the manual
 says, it repeats a call that fails on another node, after `Retry-After` if it got one.

@@ -22,7 +22,7 @@ def command_of(kind, options, cpus, all_cpus):
         rate = int(options[0])
         return f"{simulate} tenfold --rate {rate} --jobs {10 * rate} --duration {options[1]} {shared}"
     if kind == "surge":
-        return f"{simulate} surge --capacity {options[0]} --surge-s {options[1]} --calm-s 20 --times 5 --kill {shared}"
+        return f"{simulate} surge --capacity {options[0]} --surge-s {options[1]} --times 5 --kill {shared}"
     if kind == "crowd":
         return f"{sys.executable} -m benchmarks.crowd 10.9.9.9 --cluster-cpus {cpus} --seed {seed}"
     return f"taskset -c {all_cpus} {sys.executable} -m benchmarks.slow_node --seed {seed}"
@@ -34,7 +34,7 @@ def timeline(path):
     spans = defaultdict(lambda: defaultdict(list))
     for row in rows:
         spans[(int(row[0]) - int(rows[0][0])) // 8][row[1]].append(row)
-    for span in list(spans)[2:16]:
+    for span in list(spans)[4:17]:
         yield " | ".join(
             "/".join(str(round(int(some[-1][at]) / 10)) for at in (3, 7, 5))
             + f" {max(float(row[11]) for row in some):.2f}+{max(float(row[13]) for row in some):.1f}"

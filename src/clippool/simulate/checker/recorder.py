@@ -104,6 +104,7 @@ class Recorder(Record):
         """Over plain HTTP, or through an SDK client, whose own retries then lie within the call's times."""
         method, path, role = ROUTES[op]
         call = Call(op, job, node, time.monotonic(), 0, NO_ANSWER, "", sent, wrong=wrong)
+        call.is_first = bool(sdk) and method == "PUT"
         target, body = path.format(job) + query, b"" if sent is None else msgspec.json.encode(sent)
         try:
             if sdk:

@@ -41,7 +41,7 @@ def never_running_again(job: JobHistory, _: History) -> Findings:
 def never_lost(job: JobHistory, _: History) -> Findings:
     first = job.views[0]
     for call in job.calls:
-        if call.t0 > first.t1 and call.status in (404, 201, 429):
+        if call.t0 > first.t1 and call.status in ((404, 201) if call.is_first else (404, 201, 429)):
             yield f"{call}, after {first}"
 
 
@@ -83,12 +83,12 @@ def closes_in_the_end(job: JobHistory, _: History) -> Findings:
 
 @for_jobs
 def refusal_leaves_no_trace(job: JobHistory, history: History) -> Findings:
-    """Nor does any submit that had ended before it."""
+    """Nor does any submit that had ended before it, unless the refused one was marked as a first try."""
     others = [call for call in job.of("put") if call.status != 429]
     if not others:
         yield f"no submission was accepted, but {job.views[0]}"
     for call in [] if history.had_older_release else job.of("put", 429):
-        if call.t0 <= job.views[0].t1 and all(other.t1 < call.t0 for other in others):
+        if not call.is_first and call.t0 <= job.views[0].t1 and all(other.t1 < call.t0 for other in others):
             yield f"{call} after every other submission, but {job.views[0]}"
 
 
