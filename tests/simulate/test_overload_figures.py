@@ -86,7 +86,7 @@ def test_refused_jobs_get_no_reports_whenever_the_refusal_is_learned():
 
 @pytest.mark.parametrize(
     ("every", "latency_s", "refused_until_s", "met"),
-    [(5, 0.5, 14, True), (6, 0.5, 14, False), (5, 1.5, 14, False), (5, 0.5, 20, False)],
+    [(7, 1.4, 23, True), (8, 0.5, 14, False), (5, 1.6, 14, False), (5, 0.5, 25, False)],
 )
 def test_a_surge_is_met_only_if_accepted_jobs_finish_and_calm_returns(every, latency_s, refused_until_s, met):
     def outcome(job):
@@ -95,7 +95,7 @@ def test_a_surge_is_met_only_if_accepted_jobs_finish_and_calm_returns(every, lat
             return Outcome(job, "overloaded", None, at_s, math.inf, b"", math.inf)
         return Outcome(job, "final", "map_ended", at_s, at_s + (latency_s if 10 <= at_s < 14 else 0.1), b"")
 
-    outcomes = list(map(outcome, range(SURGE.total_jobs)))
+    outcomes = list(map(outcome, range(SURGE.total_jobs + 40)))  # 5 s more of calm
     assert capacity.judge_surge(Round(SURGE, None, 1, None, outcomes, *[None] * 5), 10)["met"] == met
 
 
