@@ -116,7 +116,7 @@ def test_the_lowest_versions_that_are_allowed_work(source, tmp_path, cluster, na
     assert all(">=" in bound for bound in bounds)
     (tmp_path / "lowest.txt").write_text("\n".join(bound.replace(">=", "==") for bound in bounds))
     install_and_run_the_demo(source, tmp_path, "--constraint", "lowest.txt")
-    run(tmp_path / "venv/bin/python", "-c", EVERY_MODULE, ".inspect", cwd=tmp_path)
+    run(tmp_path / "venv/bin/python", "-c", EVERY_MODULE, ".inspect", ".lm_eval", cwd=tmp_path)
     use_the_clients_verbs(tmp_path, cluster, name)
 
 

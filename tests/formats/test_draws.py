@@ -91,4 +91,4 @@ def test_a_failed_shard_is_a_stand_in_only_if_a_later_run_draws_it_again(options
     assert (kept.redrawn, kept.unscored) == ({}, 1)
     task = flaky([(3, 2)])
     assert run_with(f"{name}-2", task, 1).status().status == "running"
-    assert run_with(f"{name}-2", task, 1).result(timeout=60).redrawn == {"retried": 2}
+    assert run_with(f"{name}-2", task, 1).result(timeout=60).redrawn == {"retried": 1}

@@ -143,9 +143,9 @@ def test_a_shard_with_a_crashed_epoch_is_saved_before_the_next_evaluation(option
         counted.append(len(client.job(name).status().progress.counted))
         return original(*arguments)
 
-    counted, original = [], clippool.inspect._evaluate
-    monkeypatch.setattr(clippool.inspect, "_evaluate", evaluate)
-    monkeypatch.setattr(clippool.inspect._Plan, "batch_shards", lambda *_: 4)
+    counted, original = [], clippool.inspect.live.evaluate
+    monkeypatch.setattr(clippool.inspect.live, "evaluate", evaluate)
+    monkeypatch.setattr(clippool.inspect.live, "batch_shards", lambda *_: 4)
     failing.add(2)
     one = task(epochs=2, fail_on_error=False)
     job = clippool.inspect.run(one, name, client=client, spec={"min_coverage": 0.8}, max_samples=1, **options)

@@ -20,24 +20,21 @@ def paid(folder):
     return (folder / "bill").read_text().split() if (folder / "bill").exists() else []
 
 
-@pytest.mark.parametrize(("samples", "epochs", "killed_at", "saved"), [(120, 4, 210, 50), (60, 1, 25, 25)])
+@pytest.mark.parametrize(("samples", "epochs", "killed_at"), [(120, 4, 210), (60, 1, 25)])
 def test_a_killed_run_resumes_and_pays_only_for_what_it_lacks(
-    cluster, client, name, tmp_path, samples, epochs, killed_at, saved
+    cluster, client, name, tmp_path, samples, epochs, killed_at
 ):
     arguments = map(str, (tmp_path, name, samples, epochs, killed_at))
     command = [sys.executable, "-m", "tests.stopping.tasks", *arguments]
     with subprocess.Popen(command, cwd=REPOSITORY, env=os.environ | cluster.env()) as process:
         try:
             wait_for(lambda: len(paid(tmp_path)) == killed_at)
-            wait_for(lambda: len(client.job(name).status().progress.counted) == saved)
+            wait_for(lambda: len(client.job(name).rollouts()) == killed_at)
         finally:
             process.kill()
-    before = client.job(name).status()
-    (tmp_path / "bill").unlink()
 
     result = tasks.run(tmp_path, name, samples, epochs, client=client).result(60)
-    lacking = [before.spec.shard_names[shard] for shard in before.progress.missing]
-    assert sorted(paid(tmp_path)) == sorted(lacking * epochs)
+    assert sorted(map(int, paid(tmp_path))) == sorted([*range(1, samples + 1)] * epochs)
     assert (result.estimate, result.coverage, result.rollouts) == (pytest.approx(0.75), 1, samples * epochs)
 
 

@@ -17,6 +17,7 @@ from clippool.model.views import Explanation, WantedRollouts
 from clippool.protocol.reports.listing import Listing
 from clippool.protocol.reports.redone import paint
 from clippool.protocol.reports.values import CONFLICTING
+from clippool.reducer.jobs import format_of
 from clippool.reducer.process import Reducer
 from clippool.server.reading import JobReader
 from clippool.server.routing import Request, Response, Route
@@ -49,7 +50,7 @@ def _packed(listing: Listing) -> bytes:
 
 async def _wanted(reducer: Reducer, reading: JobReader, job_id: str) -> WantedRollouts:
     job = await reading.read(job_id)
-    if why := why_no_single_rollouts(job.spec):
+    if why := why_no_single_rollouts(job.spec, format_of(await reducer.jobs.find(job_id))):
         raise Invalid(why)
     shards, per_shard = Layout.of(job.spec)
     if not (progress := job.progress if isinstance(job, Job) else None):

@@ -53,6 +53,7 @@ class RolloutRequest(msgspec.Struct, forbid_unknown_fields=True, gc=False):
     attempt: Annotated[int, Meta(ge=0, le=limits.MAX_ATTEMPT)] = 0
     generation: Annotated[int, Meta(ge=0, le=limits.MAX_GENERATION)] = 0
     lost: tuple[EarlierDraw, ...] | None = None
+    pending: bool = False  # it has no outcome yet, and this only records its `lost`
 
 
 class RolloutBatch(msgspec.Struct, forbid_unknown_fields=True, gc=False):
@@ -77,7 +78,7 @@ def _reported(one: Any, worker: str) -> ReportedRollout | Why:
     lost = one.lost and tuple(LostDraw(one.rollout, draw.cause, draw.age_s) for draw in one.lost)
     return ReportedRollout(
         one.job, one.shard, one.rollout, one.scores, one.attempt, one.generation,
-        one.worker or worker, one.seconds, one.uri or "", lost,
+        one.worker or worker, one.seconds, one.uri or "", lost, one.pending,
     )  # fmt: skip
 
 

@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from clippool.client.api.tables import library
+from clippool.model.provenance import LostDraw
 from clippool.model.rollouts import CountedRollout, Layout
 from clippool.model.spec import Spec
 from clippool.wire.rollouts import PackedPage, counted_layout
@@ -38,6 +39,11 @@ class RolloutTable(Sequence[CountedRollout]):
             uris += page.uris
         self._rows, self._uris = np.concatenate(parts), np.array(uris, object)
         self._workers, self._tokens = np.array(senders, object).reshape(-1, 2).T
+
+    @property
+    def lost(self) -> dict[tuple[int, int], tuple[LostDraw, ...]]:
+        """The lost draws by (shard, rollout), also of the rollouts that have no outcome yet."""
+        return {divmod(number, self._per_shard): draws for number, draws in self._lost.items()}
 
     def __repr__(self) -> str:
         return f"<{len(self):,} rollouts>"

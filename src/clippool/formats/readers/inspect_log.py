@@ -49,6 +49,7 @@ class _Sample:
     id: str
     run: str = ""  # where several runs count, its own, which its retries share
     is_rerun: bool = False  # of a finished run that is no retry, so it replaces all that came before
+    is_part: bool = False
     metadata: dict[str, Any] | None = None  # None if it never ran
     runs: dict[Any, Scores] = field(default_factory=dict)  # by epoch; empty scores for one that gave none
     invalid: set[Any] = field(default_factory=set)  # epochs that no earlier log may fill
@@ -73,9 +74,10 @@ def read(logs: dict[str, Log], rules: Rules) -> Table:
         task, reducer = task_of[name], _choose_reducer(log, rules.filter_name, own_notes)
         if not log.get("reductions") and _has_own_reducer(task, task_of, logs, reducer):
             log = log | {"converts_epochs": True}
-        run = (log["eval"].get("task_id") or name) if rules.repeats == "rollouts" else ""
+        jobs = inspect_tasks.jobs_of(log)
+        run = (jobs[0] if jobs else log["eval"].get("task_id") or name) if rules.repeats == "rollouts" else ""
         samples += (
-            replace(one, run=run, is_rerun=is_rerun[name])
+            replace(one, run=run, is_rerun=is_rerun[name], is_part=bool(jobs))
             for one in _samples(name, task, log, reducer, rules, own_notes)
         )
         notes += [f"{name}: {note}" for note in own_notes] if len(logs) > 1 else own_notes
@@ -163,6 +165,8 @@ def _latest(samples: list[_Sample], notes: list[str]) -> list[_Sample]:
                     epoch for epoch in earlier.failed if sample.runs.get(epoch)
                 }
                 sample.failed |= earlier.failed
+            if sample.is_part:  # its job may have more epochs than its task
+                sample.runs = {epoch: {} for epoch in kept} | sample.runs
             sample.runs = {epoch: scores or kept.get(epoch, {}) for epoch, scores in sample.runs.items()}
             sample.metadata = earlier.metadata if sample.metadata is None else sample.metadata
             if any(scores and scores is not sample.runs.get(epoch) for epoch, scores in earlier.runs.items()):

@@ -16,6 +16,7 @@ from clippool.formats.table import shown
 from clippool.model.errors import Invalid
 
 WHOLE_INPUTS = "whole_inputs"  # in an archive's log, a function that reads each sample's whole text
+STAMP = "clippool"  # the key of the metadata in which a job marks its logs and their samples
 _LIMITS = ("message_limit", "token_limit", "turn_limit", "time_limit", "working_limit", "cost_limit")
 _MAX_TRIED_NAMES = 4096
 _MEDIUM = re.compile(r"\([A-Z][a-z_]+\)")  # as in "(Image)", which a summary has in place of one
@@ -202,6 +203,16 @@ class Run:
         return self.log.get("status") == "success" and old.ids <= self.ids
 
 
+def jobs_of(log: Log) -> list[str]:
+    """The job that this log's job carries on, and then its own. It has only the epochs that they lacked."""
+    stamp = (log["eval"].get("metadata") or {}).get(STAMP)
+    return [str(stamp[key]) for key in ("from_job", "job") if type(stamp) is dict and stamp.get(key)]
+
+
+def _carries_on(run: Run, earlier: list[Run]) -> bool:
+    return any(job in jobs_of(old.log) for job in jobs_of(run.log) for old in earlier)
+
+
 def reruns_among(runs: list[Run], rules: Rules) -> list[bool]:
     """For each of one task's runs, in order: whether it takes the place of the scores that came before.
 
@@ -209,7 +220,10 @@ def reruns_among(runs: list[Run], rules: Rules) -> list[bool]:
     """
     ids = [run.log["eval"].get("task_id") for run in runs]
     are_fresh = [
-        run.log.get("status") == "success" and ids[at] not in ids[at - 1 : at] for at, run in enumerate(runs)
+        run.log.get("status") == "success"
+        and ids[at] not in ids[at - 1 : at]
+        and not _carries_on(run, runs[:at])
+        for at, run in enumerate(runs)
     ]
     can_replace, counting, found = rules.repeats != "rollouts", list[Run](), []
     for at, run in enumerate(runs):

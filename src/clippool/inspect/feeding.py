@@ -1,0 +1,195 @@
+"""Feeds a worker's rollouts to one running evaluation, since Inspect allows only one in a process."""
+
+import asyncio
+import contextvars
+import uuid
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import Any
+
+from inspect_ai import SampleSource, Task, TaskSource, enqueue_sample, enqueue_task, eval_async
+from inspect_ai._util.file import absolute_file_path
+from inspect_ai.dataset import Sample
+from inspect_ai.hooks import Hooks, RunStart, SampleInit, TaskStart, hooks
+from inspect_ai.log import EvalLog, EvalSample
+from inspect_ai.log._samples import ActiveSample, sample_active
+
+from clippool.formats.readers.inspect_tasks import STAMP
+from clippool.inspect.epochs import Epoch, Run
+from clippool.inspect.evaluating import Stamp
+
+MAX_LOG_EPOCHS = 1000  # Inspect writes a log whole each time, and keeps some of each epoch in memory
+UNLIMITED = 4096  # the worker decides how much runs at once
+
+
+@dataclass
+class _Request:
+    sample: Sample
+    epoch: int
+    ended: asyncio.Event = field(default_factory=asyncio.Event)
+    result: Epoch | None = None
+    active: ActiveSample | None = None
+    is_stopped: bool = False
+
+
+class _Feed(SampleSource):
+    """One log. It ends as soon as it is idle, since a worker's process may be killed from then on."""
+
+    def __init__(self, task: Task, job: str) -> None:
+        self.task, self.job, self.id = task, job, uuid.uuid4().hex
+        self.eval_id: str | None = None
+        task.sample_source = self
+        task.metadata = (task.metadata or {}) | {STAMP: {"job": job, "part": self.id}}
+        self._running: dict[Run, _Request] = {}
+        self._taken: set[Run] = set()
+        self._context: contextvars.Context | None = None  # the task's, once it runs
+        self._idle, self._written = asyncio.Event(), asyncio.Event()
+        self._uri, self._why_no_result = "", "Inspect cancelled the sample"
+
+    def takes(self, run: Run) -> bool:
+        return not self._idle.is_set() and run not in self._taken and len(self._taken) < MAX_LOG_EPOCHS
+
+    async def run(self, run: Run, request: _Request) -> tuple[Epoch, str]:
+        self._taken.add(run)
+        self._running[run] = request
+        if self._context is not None:
+            self._context.run(enqueue_sample, request.sample, epoch=request.epoch)
+        try:
+            await request.ended.wait()
+        except asyncio.CancelledError:
+            request.is_stopped = True
+            if request.active:
+                request.active.interrupt("cancel")
+            await request.ended.wait()  # for its sandbox to go
+            raise
+        finally:
+            del self._running[run]
+            if not self._running:
+                self._idle.set()
+                await self._written.wait()
+        if request.result is None:
+            raise RuntimeError(self._why_no_result)
+        return request.result, self._uri
+
+    def end(self, why: str) -> None:
+        self._why_no_result = why
+        self._close()
+        self._written.set()
+
+    def _close(self) -> None:
+        for event in self._idle, *(one.ended for one in self._running.values()):
+            event.set()
+
+    def note_start(self, active: ActiveSample) -> None:
+        request = self._running[str(active.sample.id), active.epoch]
+        request.active, self._uri = active, absolute_file_path(active.log_location)
+        if request.is_stopped:
+            active.interrupt("cancel")
+
+    async def next_samples(self) -> list[Sample] | None:
+        if self._context is None:
+            self._context = contextvars.copy_context()
+            for request in self._running.values():
+                enqueue_sample(request.sample, epoch=request.epoch)
+            return []
+        self._close()  # Inspect asks only when nothing is running or queued
+        return None
+
+    async def sample_complete(self, sample: EvalSample) -> None:
+        request = self._running[str(sample.id), sample.epoch]
+        request.result = Epoch.of(sample)
+        request.ended.set()
+
+    async def sample_abandoned(self, sample: Sample, epoch: int) -> None:
+        if request := self._running.get((str(sample.id), epoch)):
+            request.ended.set()
+
+
+_evaluating: list["Feeder"] = []  # at most one
+
+
+@hooks(name="clippool_worker", description="Follows the samples that a clippool worker runs")
+class _Hooks(Hooks):
+    def enabled(self) -> bool:
+        return bool(_evaluating)
+
+    async def on_run_start(self, data: RunStart) -> None:
+        _evaluating[0].note_start()
+
+    async def on_task_start(self, data: TaskStart) -> None:
+        _evaluating[0].feeds[(data.spec.metadata or {})[STAMP]["part"]].eval_id = data.eval_id
+
+    async def on_sample_init(self, data: SampleInit) -> None:
+        for feed in _evaluating[0].feeds.values():
+            if feed.eval_id == data.eval_id and (active := sample_active()):
+                feed.note_start(active)
+
+
+class Feeder(TaskSource):
+    """Keeps an evaluation going while any rollout runs, with a task and a log for each job."""
+
+    def __init__(self, options: dict[str, Any]) -> None:
+        own: dict[str, Any] = {"max_samples": UNLIMITED, "max_tasks": UNLIMITED, "fail_on_error": False}
+        self._options = options | own
+        del self._options["display"]  # only `eval` takes it, and the one that made the plan has set it
+        self.feeds: dict[str, _Feed] = {}  # by id
+        self._waiting: list[_Feed] = []  # not yet given to Inspect
+        self._context: contextvars.Context | None = None  # the evaluation's
+        self._serving: asyncio.Task[None] | None = None
+
+    @property
+    def is_busy(self) -> bool:
+        return self._serving is not None
+
+    async def run(
+        self, make_task: Callable[[], Task], sample: Sample, epoch: int, stamp: Stamp
+    ) -> tuple[Epoch, str]:
+        """The outcome, and the address of its log. `make_task` gives the job's task, with no samples."""
+        run, job = (str(sample.id), epoch), stamp["job"]
+        feed = next((one for one in self.feeds.values() if one.job == job and one.takes(run)), None)
+        if not feed:
+            feed = _Feed(make_task(), job)
+            self.feeds[feed.id] = feed
+            self._waiting.append(feed)
+            self._hand_over()
+            self._serving = self._serving or asyncio.create_task(self._serve())
+        stamped = sample.model_copy(update={"metadata": (sample.metadata or {}) | {STAMP: stamp}})
+        return await feed.run(run, _Request(stamped, epoch))
+
+    def _hand_over(self) -> None:
+        while self._waiting and self._context is not None:
+            try:
+                self._context.run(enqueue_task, self._waiting[-1].task)
+            except RuntimeError:  # the evaluation is ending, so the next one takes them
+                return
+            except Exception as error:
+                self._end(self._waiting[-1].id, repr(error))
+            self._waiting.pop()
+
+    def note_start(self) -> None:
+        self._context = contextvars.copy_context()
+        self._hand_over()
+
+    async def _serve(self) -> None:
+        while given := self._waiting.copy():
+            _evaluating[:], why = [self], "Inspect's evaluation ended early"
+            try:
+                await eval_async(self, **self._options)
+            except Exception as error:
+                why = repr(error)
+            self._context, self._waiting = None, [one for one in self._waiting if one not in given]
+            for id in self.feeds.keys() - {one.id for one in self._waiting}:
+                self._end(id, why)
+        _evaluating.clear()
+        self._serving = None
+
+    def _end(self, id: str, why: str) -> None:
+        self.feeds.pop(id).end(why)
+
+    def initial_tasks(self) -> list[Task]:
+        feeds, self._waiting = self._waiting, []
+        return [feed.task for feed in feeds]
+
+    async def task_complete(self, log: EvalLog) -> None:
+        why = log.error.message if log.error else f"the status of Inspect's log is {log.status}"
+        self._end((log.eval.metadata or {})[STAMP]["part"], why)

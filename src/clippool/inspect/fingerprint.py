@@ -1,0 +1,123 @@
+"""Hashes of what makes a run this run, so that only the same run carries a job on."""
+
+import hashlib
+import json
+import re
+from contextlib import suppress
+from inspect import getclosurevars, isfunction
+from pathlib import Path
+from typing import Any
+
+from inspect_ai._util.answer import answer_character
+from inspect_ai._util.registry import has_registry_params, registry_params
+from inspect_ai.dataset import Sample
+
+from clippool.formats.readers import inspect_tasks
+from clippool.formats.readers.inspect_metrics import Log
+from clippool.formats.readers.settings import telling
+
+MEDIA_BYTES = 2**16  # of each file, with its size, tell it from the others
+
+_SIGNED_QUERY = re.compile(r"\?.*(sig|signature|token|expires)=.*", re.IGNORECASE)
+_MAX_WRAPPERS = 4
+_LIMITS = "_limit", "max_messages"
+
+
+def digest(value: Any) -> str:
+    """Settings may hold secrets, so a job keeps only this."""
+    text = json.dumps(value, sort_keys=True, default=lambda other: type(other).__name__)
+    return hashlib.blake2b(text.encode(), digest_size=8).hexdigest()
+
+
+def of_samples(samples: dict[str, Sample]) -> str:
+    """Of each id's question. Metadata often has paths or times, so it counts only if questions repeat."""
+
+    def question(sample: Sample) -> str:
+        text = sample.input if isinstance(sample.input, str) else [one.text for one in sample.input]
+        return digest([text, sorted(sample.choices) if sample.choices else sample.target])
+
+    contents = {id: question(sample) for id, sample in samples.items()}
+    if len(set(contents.values())) < len(contents):
+        for id, sample in samples.items():
+            contents[id] += digest(
+                sample.model_dump(mode="json", include={"metadata", "files"}, fallback=lambda _: None)
+            )
+    return digest(contents)
+
+
+def of_answers(samples: dict[str, Sample]) -> str:
+    """Of each id's right choices. Media count only if the questions' texts repeat."""
+    texts = {inspect_tasks.input_text(one.model_dump(include={"input"})["input"]) for one in samples.values()}
+
+    def answer(sample: Sample) -> list[Any]:
+        targets = [sample.target] if isinstance(sample.target, str) else sample.target
+        by_letter = {answer_character(at): choice for at, choice in enumerate(sample.choices or ())}
+        right = sorted(by_letter.get(letter.upper(), letter) for letter in targets)
+        return [right, _media_of(sample) if len(texts) < len(samples) else []]
+
+    return digest({id: digest(answer(sample)) for id, sample in samples.items()})
+
+
+def of_inputs(samples: dict[str, Sample], in_prompts: set[str]) -> str:
+    """Of what else each id shows the model: its media, and the metadata that a template names."""
+
+    def shown(sample: Sample) -> list[Any]:
+        metadata = sample.metadata or {}
+        return [_media_of(sample), {key: arguments(metadata[key]) for key in in_prompts & metadata.keys()}]
+
+    return digest({id: digest(shown(sample)) for id, sample in samples.items()})
+
+
+def _media_of(sample: Sample) -> list[Any]:
+    messages = [] if isinstance(sample.input, str) else sample.input
+    parts = [part for one in messages if not isinstance(one.content, str) for part in one.content]
+    return [_content_of(str(getattr(part, part.type, ""))) for part in parts if part.type != "text"]
+
+
+def _content_of(media: str) -> Any:
+    """A temporary file's name varies from run to run, and so does a URL's signature."""
+    if media.startswith("data:"):
+        return media
+    with suppress(OSError, ValueError), Path(media).open("rb") as file:
+        return [hashlib.blake2b(file.read(MEDIA_BYTES)).hexdigest(), Path(media).stat().st_size]
+    return Path(_SIGNED_QUERY.sub("", media)).name
+
+
+def settings(header: Log, plan: Log, reducer_options: dict[str, Any]) -> list[Any]:
+    """Not the limits on a sample's time or tokens, which a run often raises to get past an error."""
+    config = {key: value for key, value in plan["config"].items() if value is not None}
+    setup = inspect_tasks.setup_of(header | {"plan": plan | {"config": config}})
+    return [
+        telling(inspect_tasks.model_of(header)[1]),
+        telling(header["eval"].get("task_args") or {}),
+        {key: value for key, value in setup.items() if not key.endswith("_limit")},
+        [[one["name"], one.get("options")] for one in header["eval"].get("scorers") or []],
+        *filter(None, [inspect_tasks.role_settings(header), reducer_options]),
+    ]
+
+
+def arguments(value: Any) -> Any:
+    """A solver's, but for limits. Of a chain, such as `basic_agent`, a log has only the steps'."""
+    if has_registry_params(value):
+        value = without_message_ids(registry_params(value))
+    if isinstance(value, dict):
+        return telling({str(k): arguments(v) for k, v in value.items() if not str(k).endswith(_LIMITS)})
+    if isinstance(value, str) and value.startswith("/"):  # a path, which may be a temporary one
+        return None
+    return list(map(arguments, value)) if isinstance(value, list) else value
+
+
+def without_message_ids(value: Any) -> Any:
+    """Inspect draws them at random."""
+    if isinstance(value, dict):
+        return {k: without_message_ids(v) for k, v in value.items() if k != "id" or "role" not in value}
+    return list(map(without_message_ids, value)) if isinstance(value, list) else value
+
+
+def captured(function: Any, depth: int = _MAX_WRAPPERS) -> dict[str, Any]:
+    """The plain values that a function was made with. Inspect records only its name."""
+    values = getclosurevars(function).nonlocals if isfunction(function) and depth else {}
+    return {
+        name: value if isinstance(value, str | int | float) else captured(value, depth - 1)
+        for name, value in values.items()
+    }

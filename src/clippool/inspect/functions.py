@@ -1,0 +1,237 @@
+"""Inspect tasks as functions for `clippool worker`."""
+
+import asyncio
+import copy
+from collections.abc import Callable, Sequence
+from functools import cached_property, partial
+from typing import Any, ClassVar, Self
+
+from inspect_ai import Task
+from inspect_ai._eval.task.images import capture_task_input_media, materialize_sample_input
+from inspect_ai.log._samples import ActiveSample
+from inspect_ai.model import GenerateConfig, get_model
+
+from clippool.formats import Rules
+from clippool.formats.readers.inspect_scores import Scores
+from clippool.inspect.epochs import Epoch, Run
+from clippool.inspect.evaluating import Stamp, add_gate, evaluate
+from clippool.inspect.feeding import Feeder
+from clippool.inspect.plan import DIFFERENCES, NO_SELECTION, Plan
+from clippool.inspect.submitting import sweep
+from clippool.model.errors import Invalid, RetryLater
+from clippool.model.scores import Score
+from clippool.model.shard import Rollout, Shard, rollout
+
+MakeTask = Callable[[], Task]
+
+BUSY_RETRY_S = 5
+_GENERATION = frozenset(GenerateConfig.model_fields)
+# These say where a worker sends its API key and what code it loads, so a job sets them only if allowed to.
+_CONNECTION = frozenset({"model_base_url", "model_args"})
+
+
+class _Suite:
+    """A worker's tasks, and what a job may choose of them."""
+
+    def __init__(
+        self,
+        tasks: MakeTask | Sequence[MakeTask],
+        *,
+        group_by: str | None = None,
+        metrics: Sequence[str] = (),
+        job_may_set: Sequence[str] = (),
+        **options: Any,
+    ) -> None:
+        if not _CONNECTION.issuperset(job_may_set):
+            raise Invalid(f"job_may_set is a list of some of {sorted(_CONNECTION)}, not {job_may_set!r}")
+        self._makers = [tasks] if callable(tasks) else tasks
+        self._rules = Rules(metrics=tuple(metrics), group_by=group_by)
+        self._settable = _GENERATION.union(job_may_set)
+        self._of_model = {key: options.pop(key) for key in options.keys() & (_GENERATION | _CONNECTION)}
+        self.options: dict[str, Any] = {"display": "none", "fail_on_error": False} | options | {"model": None}
+
+    @cached_property
+    def tasks(self) -> dict[str, tuple[Task, Plan]]:
+        """By name. No plan depends on the model."""
+        found = {}
+        for make in self._makers:
+            task = copy.copy(make())
+            if task.name in found:
+                raise Invalid(f"two of the tasks are named {task.name}")
+            task.model = None
+            found[task.name] = task, Plan(task, self._rules, self.options | {"model": "mockllm/model"})
+        return found
+
+    def _named(self, name: str | None) -> tuple[Task, Plan]:
+        if name is None and len(self.tasks) == 1:
+            [name] = self.tasks
+        if name is None or name not in self.tasks:
+            raise Invalid(f"task must be one of {list(self.tasks)}, not {name!r}")
+        return self.tasks[name]
+
+    def _check(self, options: dict[str, Any]) -> None:
+        if others := sorted(options.keys() - self._settable):
+            raise Invalid(
+                f"a job cannot set {others}: only generation options, and those that job_may_set names"
+            )
+        try:
+            _config_of(options)
+        except ValueError as error:
+            raise Invalid(str(error)) from None
+
+    def spec(
+        self, model: str, *, task: str | None = None, epochs: int | None = None, **options: Any
+    ) -> dict[str, Any]:
+        """The fields of a job for this model, all but its `task`. `options` are the model's."""
+        self._check(options)
+        _, plan = self._named(task)
+        if epochs not in (None, plan.epochs) and not plan.is_mean:
+            raise Invalid(f"a job cannot set the epochs of a task that reduces them, as by {plan.reducer}")
+        params: dict[str, Any] = {"model": model, **plan.fingerprints(), "reducer": plan.reducer}
+        params |= {"task": task} if len(self.tasks) > 1 else {}
+        params |= {"model_options": options} if options else {}
+        fields = plan.spec(epochs) | {"params": params}
+        del fields["own_scores"]  # workers report them, and may be faulty
+        return fields
+
+    def specs(self, name: str, models: str | Sequence[str], **options: Any) -> dict[str, dict[str, Any]]:
+        """A `spec` with labels for each task and model, by the id NAME.TASK.MODEL."""
+        models = [models] if isinstance(models, str) else models
+        return {
+            id: self.spec(labels["model"], task=labels["task"], **options) | {"labels": labels}
+            for id, labels in sweep(name, [(task, model) for task in self.tasks for model in models]).items()
+        }
+
+    def plan_of(self, params: dict[str, Any]) -> Plan:
+        _, plan = self._named(params.get("task"))
+        for key, own in (plan.fingerprints(params.get("samples")) | {"reducer": plan.reducer}).items():
+            if (params.get(key) or own) != own:
+                raise RuntimeError(f"this worker has {DIFFERENCES[key]}")
+        return plan
+
+    def task_of(self, params: dict[str, Any], ids: Sequence[str] = ()) -> Task:
+        """A copy with only these samples, and the job's model and options."""
+        self._check(chosen := params.get("model_options", {}))
+        (task, plan), options = self._named(params.get("task")), self._of_model | chosen
+        task, config = plan.with_only(task, ids), _config_of(options)
+        base_url, arguments = options.get("model_base_url"), options.get("model_args") or {}
+        task.model = get_model(params["model"], config=config, base_url=base_url, **arguments)
+        task.config = task.config.merge(config)
+        return task
+
+
+def _config_of(options: dict[str, Any]) -> GenerateConfig:
+    return GenerateConfig(**{key: options[key] for key in options.keys() & _GENERATION})
+
+
+class _Rollouts(_Suite):
+    """Runs single rollouts, many at once."""
+
+    _current: ClassVar["_Rollouts | None"] = None  # the one that last used this process's Inspect
+
+    def __init__(self, tasks: MakeTask | Sequence[MakeTask], **keywords: Any) -> None:
+        super().__init__(tasks, **keywords)
+        if self.options.get("retry_on_error"):
+            raise Invalid("retry_on_error would hide lost draws. The job's max_attempts retries a rollout")
+        self._feeder = Feeder(self.options | NO_SELECTION)
+        self._planning: asyncio.Future[Any] | None = None
+        self._running = 0
+
+    def spec(self, model: str, **keywords: Any) -> dict[str, Any]:
+        _check_runs_singly(*self._named(keywords.get("task")))
+        return super().spec(model, **keywords)
+
+    @property
+    def _is_busy(self) -> bool:
+        return bool(self._running or self._feeder.is_busy or (self._planning and not self._planning.done()))
+
+    @rollout
+    async def run(self, one: Rollout) -> Scores:
+        if (other := _Rollouts._current) and other is not self and other._is_busy:
+            raise RetryLater(BUSY_RETRY_S)
+        _Rollouts._current = self
+        self._running += 1
+        try:
+            if not self._planning or (self._planning.done() and self._planning.exception()):
+                self._planning = asyncio.ensure_future(asyncio.to_thread(self._plan))
+            await asyncio.shield(self._planning)
+            return await self._run(one)
+        finally:
+            self._running -= 1
+
+    def _plan(self) -> None:
+        for task, plan in self.tasks.values():
+            _check_runs_singly(task, plan)
+
+    async def _run(self, one: Rollout) -> Scores:
+        plan, epochs = self.plan_of(one.params), []
+        stamp = {"job": one.job, "shard": one.shard, "rollout": one.index, "attempt": one.attempt}
+        for id, number in plan.runs_of(one.shard, one.index):
+            # Inspect reads the pictures of a task's own samples, and leaves it to whoever adds one later.
+            sample = plan.samples[id]
+            sample = await materialize_sample_input(sample, capture_task_input_media([sample]))
+            epoch, uri = await self._feeder.run(partial(self.task_of, one.params), sample, number, stamp)
+            one.set_uri(uri)
+            epochs.append(epoch)
+            if not epoch.numbers:
+                raise RuntimeError(epoch.error or "the sample has no score")
+        return plan.scores(epochs)
+
+
+def _check_runs_singly(task: Task, plan: Plan) -> None:
+    if task.early_stopping or len(set(map(len, plan.members))) > 1:
+        why = "stops early by itself" if task.early_stopping else "has clusters of several sizes"
+        raise Invalid(f"{task.name} {why}, so it needs whole shards: use ShardFunction")
+
+
+class RolloutFunction(partial[Any]):
+    """A task for `clippool worker --concurrency N`, which runs each epoch as a rollout.
+
+    `task` makes an Inspect task, or is a list of such functions. `group_by` and `metrics` are as in `run`.
+    `job_may_set` may list "model_base_url" and "model_args". Other keywords go to `inspect_ai.eval`.
+
+    It is a `partial`, since Python takes no other object for an `async` function.
+    """
+
+    spec: Callable[..., dict[str, Any]]
+    specs: Callable[..., dict[str, dict[str, Any]]]
+
+    def __new__(cls, task: MakeTask | Sequence[MakeTask], **keywords: Any) -> Self:
+        rollouts = _Rollouts(task, **keywords)
+        self = super().__new__(cls, _Rollouts.run, rollouts)
+        self.spec, self.specs = rollouts.spec, rollouts.specs
+        return self
+
+
+class ShardFunction(_Suite):
+    """As `RolloutFunction`, but each shard is an evaluation of its own, and is saved only when it ends."""
+
+    def __init__(self, task: MakeTask | Sequence[MakeTask], **keywords: Any) -> None:
+        super().__init__(task, **keywords)
+
+    def spec(self, model: str, **keywords: Any) -> dict[str, Any]:
+        if "epochs" in keywords:
+            raise Invalid("a job can set its epochs only with RolloutFunction")
+        return super().spec(model, **keywords)
+
+    def __call__(self, shard: Shard) -> list[Score]:
+        plan, ended = self.plan_of(shard.params), dict[Run, Epoch]()
+
+        async def admit(run: Run, active: ActiveSample) -> Stamp:
+            return stamp
+
+        stamp = {"job": shard.job, "shard": shard.index, "attempt": shard.attempt}
+        add_gate(task := self.task_of(shard.params, plan.members[shard.index]), admit, stamp)
+        log = evaluate(task, self.options, ended.__setitem__)
+        scores = []
+        for index in range(plan.size(shard.index)):
+            runs = plan.runs_of(shard.index, index)
+            epochs = [ended[run] for run in runs if run in ended]
+            is_whole = len(epochs) == len(runs) or log.status == "success"
+            scores.append(plan.scores(epochs) if epochs and is_whole else {})
+        if not any(scores):
+            errors = [log.error and log.error.message, *(one.error for one in ended.values())]
+            raise RuntimeError(next(filter(None, errors), "no sample has a score"))
+        if len(metrics := plan.rules.metrics) == 1:
+            return [one.get(metrics[0]) for one in scores]
+        return [dict.fromkeys(metrics) | one for one in scores]

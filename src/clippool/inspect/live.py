@@ -1,0 +1,219 @@
+"""`run`: an evaluation in this process, which saves each rollout as it ends."""
+
+import asyncio
+import logging
+import math
+from collections.abc import Sequence
+from typing import Any, overload
+
+from inspect_ai import Task
+from inspect_ai._util.file import absolute_file_path
+from inspect_ai.log._samples import ActiveSample
+
+from clippool.client import Client, JobHandle
+from clippool.client.api.wanted import Batch
+from clippool.client.errors import raise_together
+from clippool.formats import Rules
+from clippool.inspect.epochs import Epoch, Run
+from clippool.inspect.evaluating import Stamp, add_gate, evaluate
+from clippool.inspect.plan import Plan
+from clippool.inspect.saving import Outcome, Place, Saver, is_enough
+from clippool.inspect.submitting import submit, sweep
+from clippool.model import limits
+from clippool.model.errors import ClippoolError, Conflict, Invalid, Overloaded, Unavailable
+from clippool.model.job import Job
+from clippool.model.provenance import LostDraw
+
+log = logging.getLogger(__name__)
+
+# Inspect runs every sample's first epoch before any second one. Where nothing can be saved before a sample's
+# last epoch, a run is split into evaluations, each long enough to keep Inspect's connections mostly busy.
+MIN_BATCH_EPOCHS, BATCH_WAVES = 200, 10
+
+
+def batch_shards(plan: Plan, takes_singles: bool, options: dict[str, Any]) -> int:
+    """How many shards to run in one evaluation."""
+    if plan.epochs == 1 or (plan.is_mean and takes_singles):
+        return limits.MAX_WANTED_SHARDS
+    at_once = options.get("max_samples") or options.get("max_connections") or 0
+    epochs = max(map(len, plan.members)) * plan.epochs
+    return min(math.ceil(max(MIN_BATCH_EPOCHS, BATCH_WAVES * at_once) / epochs), limits.MAX_WANTED_SHARDS)
+
+
+class _Evaluation:
+    """One call of `inspect_ai.eval`, for the rollouts that a batch of shards lacks."""
+
+    def __init__(self, plan: Plan, saver: Saver, batch: Batch) -> None:
+        self._plan, self._saver = plan, saver
+        self._open: dict[Place, dict[int, Epoch]] = {place: {} for place in saver.wanted(batch)}
+        self._places = {run: place for place in self._open for run in plan.runs_of(*place)}
+        self._uri = ""
+        self._failed: set[int] = set()
+        self._unwanted: set[Place] = set()  # since the job closed, or had a redo
+        self._faulty: dict[Place, Outcome] = {}
+        self.error: ClippoolError | None = None  # Inspect would only log it
+
+    @property
+    def cut_short(self) -> set[int]:
+        return {shard for shard, _ in self._open}
+
+    def run(self, task: Task, options: dict[str, Any]) -> bool:
+        """False if the evaluation was aborted."""
+        if not self._open:
+            return True
+        job, task = self._saver.job, self._plan.with_only(task, dict.fromkeys(id for id, _ in self._places))
+        add_gate(task, self._admit, {"job": job.id, "from_job": job.spec.from_job})
+        is_whole = evaluate(task, options, self._add).status == "success"
+        for place in self._open.keys() - self._unwanted if is_whole else ():
+            self._end(place)  # the task's own early stopping skipped some of its epochs
+        for place, outcome in self._faulty.items():
+            if is_whole or outcome.scores:
+                self._saver.hold(place, outcome)
+        return is_whole
+
+    async def _admit(self, run: Run, active: ActiveSample) -> Stamp | None:
+        if (place := self._places.get(run)) is None:
+            return None
+        if self.error or not await self._start(place):
+            self._unwanted.add(place)
+            return None
+        self._uri, attempt = absolute_file_path(active.log_location), len(self._saver.lost.get(place, ()))
+        return {"job": self._saver.job.id, "shard": place[0], "rollout": place[1], "attempt": attempt}
+
+    async def _start(self, place: Place) -> bool:
+        while True:
+            try:
+                return await asyncio.to_thread(self._saver.start, place)
+            except (Unavailable, Overloaded) as error:
+                log.warning("no rollout starts until the cluster answers: %s", error)
+                await asyncio.sleep(1)
+            except ClippoolError as error:
+                self.error = error
+                return False
+
+    def _add(self, run: Run, epoch: Epoch) -> None:
+        place = self._places[run]
+        if epoch.is_cancelled:
+            self._unwanted.add(place)
+            self._fail(place[0], "a rollout was cancelled")
+            return
+        self._open[place][run[1]] = epoch
+        if len(self._open[place]) == len(self._plan.runs_of(*place)):
+            self._end(place)
+
+    def _end(self, place: Place) -> None:
+        epochs = [epoch for _, epoch in sorted(self._open.pop(place).items())]
+        retries = (LostDraw(place[1], "retried"),) * sum(one.retries for one in epochs)
+        outcome = Outcome({}, self._saver.lost.get(place, ()) + retries)
+        if epochs:
+            seconds = sum(one.seconds for one in epochs)
+            outcome = Outcome(self._plan.scores(epochs), outcome.lost, self._uri, seconds)
+        if len(outcome.scores) < len(self._plan.rules.metrics) and any(one.has_fault() for one in epochs):
+            self._faulty[place] = outcome
+            self._fail(place[0], next((one.error for one in epochs if one.error), "a rollout has no score"))
+            return
+        try:
+            self._saver.save(place, outcome)
+        except Invalid as error:
+            self.error = error
+            self._fail(place[0], str(error))
+
+    def _fail(self, shard: int, error: str) -> None:
+        """Each shard gets a report or a failure, so that the job waits for none."""
+        if shard not in self._failed:
+            self._failed.add(shard)
+            self._saver.fail(shard, error)
+
+
+def _has_coverage(job: Job) -> bool:
+    if not (progress := job.progress):
+        return False
+    return is_enough(min(progress.metric_coverage.values(), default=progress.coverage), job.spec.min_coverage)
+
+
+def _run_job(task: Task, plan: Plan, client: Client, handle: JobHandle, options: dict[str, Any]) -> None:
+    if (state := handle.status()).status != "running":
+        return
+    if _has_coverage(state):  # the rest may be mostly broken, and would abort every run
+        options = options | {"fail_on_error": False}
+    ended, is_aborted = set[int](), False
+    with client.reporter(spool=False) as reporter:  # a resume must find in the job all that will ever count
+        saver = Saver(plan, client, state, reporter)
+        for batch in handle.wanted(batch_shards(plan, saver.takes_singles, options)):
+            evaluation = _Evaluation(plan, saver, batch)
+            is_aborted = not evaluation.run(task, options)
+            ended |= set(batch) - evaluation.cut_short
+            saver.settle()
+            if evaluation.error:
+                raise evaluation.error
+            if is_aborted:
+                break
+    raise_together(saver.errors)
+    # A job that is told of its end closes at min_coverage, which would cut short the run that resumes it.
+    state = handle.status()
+    if (progress := state.progress) and state.spec.close != "hold":
+        is_cut_short = is_aborted and set(progress.missing) - ended
+        if _has_coverage(state) and not is_cut_short:
+            handle.close(expect=progress.counted)
+
+
+@overload
+def run(task: Sequence[Task], job: str, **keywords: Any) -> list[JobHandle]: ...
+@overload
+def run(task: Task, job: str, *, model: list[Any], **keywords: Any) -> list[JobHandle]: ...
+@overload
+def run(task: Task, job: str, **keywords: Any) -> JobHandle: ...
+def run(
+    task: Task | Sequence[Task],
+    job: str,
+    *,
+    group_by: str | None = None,
+    metrics: Sequence[str] = (),
+    spec: dict[str, Any] | None = None,
+    client: Client | None = None,
+    exist_ok: bool = False,
+    **options: Any,
+) -> JobHandle | list[JobHandle]:
+    """Submit a job, run the rollouts that it lacks here, save each as it ends, and close the job.
+
+    `group_by` is a key of the samples' metadata. `metrics` are by default the task's scorers. `spec` has
+    further fields of the job, and `options` go to `inspect_ai.eval`. The job's `params` name the model.
+
+    A list of tasks or of models makes a job for each pair, named JOB.TASK.MODEL, and returns a list.
+    If every job has closed already, nothing is run: this raises `Conflict`, unless `exist_ok`.
+    """
+    spec, models = spec or {}, options.get("model")
+    rules = Rules(metrics=tuple(metrics or spec.get("metrics") or ()), group_by=group_by)
+    each_options = [options | {"model": one} for one in models] if isinstance(models, list) else [options]
+    tasks = [task] if isinstance(task, Task) else task
+    runs = [(one, _plan(one, rules, own), own) for one in tasks for own in each_options]
+    if not runs:
+        raise Invalid("the list of tasks or of models is empty")
+    specs, is_sweep = {job: spec}, isinstance(models, list) or not isinstance(task, Task)
+    if is_sweep:
+        labels = sweep(job, [(one.name, plan.model) for one, plan, _ in runs])
+        specs = {id: _spec_in_sweep(spec, id.removeprefix(job), own) for id, own in labels.items()}
+    client = client or Client()
+    handles = [
+        submit(client, id, plan, own, exist_ok or is_sweep)
+        for (id, own), (_, plan, _) in zip(specs.items(), runs, strict=True)
+    ]
+    if is_sweep and not exist_ok and all(handle.status().status != "running" for handle in handles):
+        raise Conflict(f"every job of {job} has closed. Use a new id, or pass exist_ok=True to get them")
+    for handle, (one, plan, own) in zip(handles, runs, strict=True):
+        _run_job(one, plan, client, handle, own)
+    return handles if is_sweep else handles[0]
+
+
+def _plan(task: Task, rules: Rules, options: dict[str, Any]) -> Plan:
+    if task.model and options.get("model") and str(task.model) != str(options["model"]):
+        raise Invalid(
+            f"the task has its own model, {task.model}, which Inspect runs in place of {options['model']}"
+        )
+    return Plan(task, rules, options)
+
+
+def _spec_in_sweep(spec: dict[str, Any], suffix: str, labels: dict[str, str]) -> dict[str, Any]:
+    """A sweep's `from_job` names an earlier sweep."""
+    carried_on = {"from_job": spec["from_job"] + suffix} if spec.get("from_job") else {}
+    return spec | carried_on | {"labels": labels | (spec.get("labels") or {})}

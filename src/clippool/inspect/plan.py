@@ -1,0 +1,184 @@
+"""How a task's samples and epochs map to a job's shards and rollouts."""
+
+import copy
+import json
+import re
+import tempfile
+from collections.abc import Iterable
+from dataclasses import replace
+from typing import Any
+
+import inspect_ai
+from inspect_ai._util.registry import registry_params
+from inspect_ai.dataset import MemoryDataset, Sample
+from inspect_ai.solver import chain
+
+from clippool.formats import Rules, build
+from clippool.formats.readers import inspect_log
+from clippool.formats.readers.inspect_metrics import Log, declared_scores, reducers_of
+from clippool.formats.readers.inspect_scores import Scores
+from clippool.inspect import fingerprint
+from clippool.inspect.epochs import Epoch, Run, reduced
+from clippool.model.errors import Conflict, Invalid
+
+DEFAULT_DEADLINE_S = 7 * 86_400
+NO_SELECTION: dict[str, Any] = dict.fromkeys(("limit", "sample_id", "sample_shuffle"))  # a plan applies these
+DIFFERENCES = {
+    "samples": "other samples under these ids, as after a shuffle with no seed or ids",
+    "answers": "other right answers or pictures under these ids",
+    "settings": "other settings for the model, or other arguments for the task, a solver or a scorer",
+    "solver": "other arguments for a solver",
+    "reducer": "another way to reduce a sample's epochs",
+    "inputs": "other pictures under these ids, or other metadata in their prompts",
+    "options": "other retries for the task, or other values for a reducer's conversion",
+}
+_PLACEHOLDER = re.compile(r"\{(\w+)")
+
+
+class Plan:
+    """The shards, groups and metrics that a task's log will have, found by a run of no samples."""
+
+    def __init__(self, task: inspect_ai.Task, rules: Rules, options: dict[str, Any]) -> None:
+        if getattr(task, "sample_source", None):
+            raise Invalid(
+                "a job's shards are fixed when it is submitted, and a SampleSource adds samples later"
+            )
+        if options.get("sample_shuffle") is True:  # each call would draw its own order, ids and subset
+            if options.get("limit"):
+                raise Invalid(
+                    "with a limit, sample_shuffle needs a seed, so that each run takes the same samples"
+                )
+            options = options | {"sample_shuffle": None}
+        with tempfile.TemporaryDirectory() as folder:
+            preview: dict[str, Any] = options | {"run_samples": False, "display": "none", "log_dir": folder}
+            [log] = inspect_ai.eval(task, **preview)
+        self.header: Log = {"status": "success", "eval": log.eval.model_dump(mode="json", exclude_none=True)}
+        planned = set(map(str, self.header["eval"]["dataset"].pop("sample_ids")))
+        self.samples = {str(sample.id): sample for sample in task.dataset if str(sample.id) in planned}
+        self.model = log.eval.model
+        name = (reducers_of(self.header) or ["mean"])[0]
+        reducer = _reducer_of(task, options, (log.eval.config.epochs_reducer or [name]).index(name))
+        reducer_options = {k: v for k, v in registry_params(reducer).items() if k != "k"} if reducer else {}
+        plan = fingerprint.without_message_ids(log.plan.model_dump(mode="json"))
+        self.settings = fingerprint.digest(fingerprint.settings(self.header, plan, reducer_options))
+        # A task's retries may be further tries at the answer.
+        retries = {key: value for key, value in log.eval.task_args.items() if key.endswith("retries")}
+        self.options = fingerprint.digest([retries, fingerprint.captured(reducer) if reducer_options else {}])
+        self._in_prompts = set(_PLACEHOLDER.findall(json.dumps(plan["steps"])))
+        solver = options.get("solver") or task.solver
+        self.solver = fingerprint.digest(
+            fingerprint.arguments(chain(solver) if isinstance(solver, list) else solver)
+        )
+        self.epochs = log.eval.config.epochs or 1
+        self.is_mean, self._reduce = name == "mean", reducer
+        if reducer_options:
+            self.is_mean, self.header["converts_epochs"] = False, True
+        self.reducer = name if self.is_mean else f"{name} of {self.epochs}"
+        # Any score but 0 or 1 will do here: those would show a range that the real scores may leave.
+        scores = {name: {"value": 0.5} for name in rules.metrics or _declared_metrics(self.header)}
+        samples = [
+            {"id": sample.id, "epoch": 1, "metadata": sample.metadata, "scores": scores}
+            for sample in self.samples.values()
+        ]
+        table = inspect_log.read({"": self.header | {"samples": samples}}, replace(rules, filter_name="mean"))
+        self.reports = build(table, rules)
+        self.rules = replace(rules, metrics=tuple(self.reports.metrics), may_lack_first=True, group_by=None)
+        self.number_of = {name: shard for shard, name in enumerate(self.reports.names or ())}
+        shards = self.reports.rollouts.shard
+        self.shard_of = dict(zip(table.columns["id"], shards.tolist(), strict=True))
+        self._fingerprints: dict[int, dict[str, str]] = {}
+        self.members: list[list[str]] = [[] for _ in range(self.reports.shards)]
+        for id, shard in self.shard_of.items():
+            self.members[shard].append(id)
+
+    def fingerprints(self, known: Any = None) -> dict[str, str]:
+        """Each is "SHARDS:HASH", of as many shards as `known` is. A job that carries on may have more."""
+        shards = self._shards_of(known)
+        if shards not in self._fingerprints:
+            samples = self._samples_of(shards)
+            self._fingerprints[shards] = {
+                "samples": f"{shards}:{fingerprint.of_samples(samples)}",
+                "answers": f"{shards}:{fingerprint.of_answers(samples)}",
+            }
+        return self._fingerprints[shards]
+
+    def _inputs(self, known: Any = None) -> str:
+        """A fingerprint that only a run in progress has, since a user can waive it there."""
+        shards = self._shards_of(known)
+        return f"{shards}:{fingerprint.of_inputs(self._samples_of(shards), self._in_prompts)}"
+
+    def _shards_of(self, known: Any) -> int:
+        count = str(known).partition(":")[0]
+        return int(count) if count.isdecimal() else len(self.members)
+
+    def _samples_of(self, shards: int) -> dict[str, Sample]:
+        return {id: self.samples[id] for ids in self.members[:shards] for id in ids}
+
+    def size(self, shard: int) -> int:
+        """How many rollouts the shard has."""
+        return len(self.members[shard]) * (self.epochs if self.is_mean else 1)
+
+    def runs_of(self, shard: int, rollout: int) -> list[Run]:
+        """A shard's first epochs come first, so that more epochs only add rollouts at its end."""
+        earlier_epochs, member = divmod(rollout, len(self.members[shard]))
+        epochs = [earlier_epochs + 1] if self.is_mean else range(1, self.epochs + 1)
+        return [(self.members[shard][member], epoch) for epoch in epochs]
+
+    def scores(self, epochs: list[Epoch]) -> Scores:
+        """Those of the job's metrics that a rollout has, as the reader of logs would find them."""
+        found = epochs[0].numbers if self.is_mean else reduced(epochs, self._reduce)
+        scores = {}
+        for asked in self.rules.metrics:
+            by_key = [name for name in found if name.endswith(f"/{asked}")]
+            if asked in found or len(by_key) == 1:
+                scores[asked] = found[asked if asked in found else by_key[0]]
+        return scores
+
+    def with_only(self, task: inspect_ai.Task, ids: Iterable[str]) -> inspect_ai.Task:
+        """A copy with these samples, to run with `NO_SELECTION`. Inspect reads `sample_id` as a pattern."""
+        task = copy.copy(task)
+        task.dataset = MemoryDataset(
+            [self.samples[id] for id in ids], task.dataset.name, task.dataset.location
+        )
+        return task
+
+    def spec(self, epochs: int | None = None) -> dict[str, Any]:
+        rollouts = max(map(len, self.members)) * ((epochs or self.epochs) if self.is_mean else 1)
+        fields = self.reports.spec_fields()
+        size = "rollouts_per_shard" if "rollouts_per_shard" in fields else "max_rollouts_per_shard"
+        return fields | {"deadline_s": DEFAULT_DEADLINE_S, size: rollouts}
+
+    def params(self, known: Any) -> dict[str, Any]:
+        """What makes a run this run. Raises if `known`, those of a job that it carries on, show another."""
+        run = {
+            "settings": self.settings,
+            "solver": self.solver,
+            "reducer": self.reducer,
+            "options": self.options,
+        }
+        if type(known) is not dict or known.get("model") != self.model:
+            return {"model": self.model, **self.fingerprints(), **run, "inputs": self._inputs()}
+        fingerprints = self.fingerprints(known.get("samples") or known.get("answers")) | run
+        if "inputs" in known:
+            fingerprints["inputs"] = self._inputs(known["inputs"])
+        if others := {key: known[key] for key, own in fingerprints.items() if known.get(key, own) != own}:
+            raise Conflict(
+                f"the job differs in params: it was run with {DIFFERENCES[next(iter(others))]}. Use a new "
+                f"id, or if that changes no score, pass spec={ {'params': others} }"
+            )
+        return {"model": self.model} | {key: known[key] for key in fingerprints if key in known}
+
+
+def _reducer_of(task: inspect_ai.Task, options: dict[str, Any], index: int) -> Any:
+    """One of its reducers of epochs. No log shows their options, such as their own `value_to_float`."""
+    epochs = options.get("epochs")
+    reducers = epochs.reducer if isinstance(epochs, inspect_ai.Epochs) else task.epochs_reducer
+    return reducers[index] if reducers else None
+
+
+def _declared_metrics(header: Log) -> list[str]:
+    """A scorer's name, or "scorer/key" for each key that it declares metrics for."""
+    names = [f"{name}/{key}" if key else name for name, key in declared_scores(header)]
+    if not names or len(set(names)) < len(names) or any("*" in name for name in names):
+        raise Invalid(f"the task's scorers, {names}, do not show its metrics: name them with metrics=[...]")
+    return names
