@@ -42,6 +42,22 @@ def test_pool_and_report_correct_for_preempted_draws_alike(cluster, client, name
     assert (result.estimate, list(result.interval)) == (pooled["estimate"], pooled["interval"])
 
 
+@pytest.mark.parametrize("epochs", [1, 3])
+def test_a_job_shows_a_files_rollouts_with_their_addresses(cluster, client, name, epochs):
+    rows = [
+        (f"t{task}", epoch, int(task == 2), (task + epoch) % 2, task / 2, f"s3://logs/{task}/{epoch}")
+        for task, epoch in np.ndindex(9, epochs)
+    ]
+    text, options = as_csv("task_id,epoch,attempt,pass,cost,uri", rows), ["--metric=pass", "--metric=cost"]
+    job = client.submit(name, deadline_s=600, **as_json("pool", *options, "--print-spec", stdin=text)[0])
+    assert run("report", "--job", name, stdin=text, env=cluster.env())[0] == 0
+    result, pooled = job.result(timeout=60), as_json("pool", *options, stdin=text)[0]
+    assert (result.estimate, list(result.interval)) == (pooled["estimate"], pooled["interval"])
+    listed = [(len(one.lost), *one.scores.values(), one.uri) for one in job.rollouts()]
+    assert listed == [row[2:] for row in rows]
+    assert "s3://logs/4/0" in run("explain", name, "t4", env=cluster.env())[1]
+
+
 def test_an_unknown_cause_or_an_unlisted_attempt_keeps_the_full_allowance():
     rows = [(task, 0, 0, 1, 5, "") for task in range(3, 9)]
     rows += [(0, 0, 0, "", 2, "OOM"), (0, 0, 0, "", 2, "OOM"), (0, 0, 1, 1, 5, "")]

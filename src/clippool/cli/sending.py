@@ -18,11 +18,11 @@ from clippool.formats import FileReports, Rules, Source
 from clippool.formats.running import fitting
 from clippool.model.errors import ClippoolError, Forbidden, Invalid, NotFound
 from clippool.model.job import Job
-from clippool.model.provenance import Provenance, unpack_seconds
+from clippool.model.provenance import Provenance, extra_bytes, unpack_seconds
 from clippool.model.rows import Rows
 from clippool.model.spec import check_job_id
 
-MAX_PENDING_TIMED = 2_000  # reports with their draws' lengths, which would soon fill a reporter
+MAX_LISTED_BYTES = 4 * 2**20  # of unsaved reports' lists of rollouts, which would soon fill a reporter
 MAX_OPEN_REPORTERS = 64
 
 
@@ -123,15 +123,15 @@ async def _counted_otherwise(part: Part, first_shard: int) -> list[Unsaved]:
 def _draws(part: Part, source: Provenance) -> dict[str, Any]:
     """The keywords with which a reporter sends this provenance."""
     told: dict[str, Any] = {"others": source.others or None}
-    if part.job and part.job.spec.seeded:  # there a retry scores the same
-        return told
-    if source.seconds:
+    if source.scores:
         names = list(part.reports.plan.metrics)
         scores = np.frombuffer(source.scores, "<f8").reshape(-1, len(names))
         rollouts = scores[:, [sorted(names).index(names[at]) for at in part.columns]].tolist()
         told["scores"] = [dict(zip(part.metrics, one, strict=False)) or one[0] for one in rollouts]
-        told["seconds"] = unpack_seconds(source.seconds)
-    return told | {"lost": source.lost}
+        told["uris"] = source.uris or None
+    if part.job and part.job.spec.seeded:  # there a retry scores the same
+        return told
+    return told | {"lost": source.lost, "seconds": unpack_seconds(source.seconds) or None}
 
 
 async def _send(
@@ -158,10 +158,12 @@ async def _send(
         nonlocal saved, conflicting
         for name, batches in workers:
             reporter = client.reporter(name or worker or NOBODY, wait_for_job_s=0, spool=False)
+            listed = 0
             for source, rows in batches:
                 rows["generation"] = generation
                 reporter.report_records(rows, part.metrics, unscored_of=unscored_of, **_draws(part, source))
-                if source.seconds and reporter.pending >= MAX_PENDING_TIMED:
+                if (listed := listed + extra_bytes(source)) > MAX_LISTED_BYTES:
+                    listed = 0
                     await settle(reporter.flush())
             await settle(reporter.close())
             saved += reporter.saved

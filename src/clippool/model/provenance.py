@@ -72,6 +72,7 @@ class Provenance(msgspec.Struct, frozen=True, omit_defaults=True, gc=False, cach
     # Of a single rollout: the name and team of the worker that lost its first draw through no fault of the
     # draw's. A shard is charged to that of its lowest rollout, since it was the one chosen at random.
     dealt_to: tuple[str, str] | None = None
+    uris: tuple[str, ...] = ()  # of a whole report: the `uri` of each rollout of `scores`
 
 
 # What a stored report's `worker` key stands for. A plain name is a worker's, and "" is an anonymous one.
@@ -152,6 +153,8 @@ def extra_bytes(source: Source) -> int:
     size = len(source.seconds) + len(source.scores) + len(source.ran_by) + len(source.uri)
     if source.lost:
         size += _LOST_DRAW_BYTES * len(source.lost)
+    if source.uris:
+        size += sum(map(len, source.uris)) + 2 * len(source.uris)
     if source.others:
         size += sum(map(len, source.others)) + 2 * len(source.others)
     return size and size + _FIXED_BYTES
@@ -165,6 +168,10 @@ def fitted(source: S, shards: int = 1) -> S:
     """
     if isinstance(source, str):
         return source
+    if source.uris and extra_bytes(source) > min(
+        limits.MAX_JOB_DRAWS_BYTES // shards, limits.MAX_PROVENANCE_BYTES
+    ):
+        source = replace(source, uris=())
     listed_bytes = len(source.seconds) + len(source.scores)  # `ran_by` adds half as much at most
     is_over_share = listed_bytes > limits.MAX_JOB_DRAWS_BYTES // shards
     if is_over_share or extra_bytes(source) > limits.MAX_PROVENANCE_BYTES:
@@ -180,7 +187,7 @@ def check_provenance(provenance: Provenance, metrics: int = 1) -> None:
         raise Invalid(f"a worker's name may have {limits.MAX_WORKER_CHARS} characters")
     if len(provenance.others) > limits.MAX_OTHER_WORKERS:
         raise Invalid(f"others may name {limits.MAX_OTHER_WORKERS:,} workers")
-    if len(provenance.uri) > limits.MAX_URI_CHARS:
+    if max(map(len, (provenance.uri, *provenance.uris))) > limits.MAX_URI_CHARS:
         raise Invalid(f"a uri may have {limits.MAX_URI_CHARS:,} characters")
     for draw in provenance.lost or ():
         if not EVERY_ROLLOUT <= draw.rollout <= limits.MAX_UNSCORED:
@@ -198,6 +205,8 @@ def check_provenance(provenance: Provenance, metrics: int = 1) -> None:
         raise Invalid(f"seconds must say how long each draw ran, not {bad[0]}")
     if bad := [score for score in scores if abs(score) >= limits.MAX_ESTIMATE]:
         raise Invalid(f"scores must be finite and under 1e50 in size, not {bad[0]}")
+    if provenance.uris and len(provenance.uris) * metrics != len(scores):
+        raise Invalid("uris must have one for each of the report's scores")
     if provenance.ran_by and (
         len(provenance.ran_by) * metrics != 4 * len(scores)
         or max(unpack_ran_by(provenance.ran_by)) > len(provenance.others)

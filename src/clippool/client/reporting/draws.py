@@ -33,6 +33,7 @@ def provenance_of(
     others: Iterable[str] | None,
     rollouts: Sequence[Any] = (),
     metrics: Sequence[str] = (),
+    uris: Iterable[str] | None = None,
 ) -> Provenance | None:
     """None if they say nothing. `rollouts` has each rollout's scores, if the report came as those."""
     draws = None if lost is None else tuple(map(_lost_draw, _items("lost", lost)))
@@ -40,7 +41,8 @@ def provenance_of(
     if not all(isinstance(name, str) and name.isprintable() for name in names):
         raise Invalid(f"others must be workers' names, not {names!r:.200}")
     lengths = _lengths(seconds)
-    if draws is None and not names and not lengths:
+    links = () if uris is None else tuple(map(checked_uri, _items("uris", uris)))
+    if draws is None and not (names or lengths or links):
         return None
     if len(lengths) > 1 and len(lengths) != len(rollouts):
         each = (
@@ -50,11 +52,13 @@ def provenance_of(
     places = [draw.rollout for draw in draws or () if draw.rollout != EVERY_ROLLOUT]
     if rollouts and max(places, default=0) >= len(rollouts):
         raise Invalid(f"lost names rollout {max(places)}, and the scores are of 0 to {len(rollouts) - 1}")
-    scores: Any = rollouts if places or len(lengths) > 1 else ()
+    scores: Any = rollouts if places or links or len(lengths) > 1 else ()
     if scores and metrics:
         scores = {name: [one.get(name) if one else None for one in rollouts] for name in metrics}
     helpers = tuple(sorted(set(map(plain, names)) - {worker}))
-    provenance = Provenance(worker, helpers, "", draws, pack_seconds(lengths), pack_scores(scores))
+    provenance = Provenance(
+        worker, helpers, "", draws, pack_seconds(lengths), pack_scores(scores), uris=links
+    )
     check_provenance(provenance, len(metrics) or 1)
     return fitted(provenance)
 

@@ -368,12 +368,14 @@ class Reporting:
         seconds: Seconds | None = None,
         scores: Iterable[Score] | None = None,
         others: Iterable[str] | None = None,
+        uris: Iterable[str] | None = None,
     ) -> None:
         """As `report_rows`, for `model.rows.report_dtype`, which has every field of a report.
 
         `metrics` is the sorted names of the columns of `values`, or empty for the one unnamed metric.
         `unscored_of` is the one whose rollouts `unscored` counts, if that may not be the job's first.
         `lost`, `seconds`, `scores` and `others` are as in `report_scores`, and hold for each of the records.
+        `uris` says where the transcript of each of `scores` is.
         """
         names = _checked_names(metrics) if metrics is not None and len(metrics) else ()
         if unscored_of and unscored_of not in names:
@@ -390,9 +392,9 @@ class Reporting:
         if len(records) % (size := record_bytes(names)):
             raise Invalid(f"records must be a whole number of {size}-byte reports, not {len(records)} bytes")
         source = Source(self.worker, names, plain(unscored_of)) if names else None
-        if lost is not None or seconds is not None or others is not None:
+        if lost is not None or seconds is not None or others is not None or uris is not None:
             rollouts = () if scores is None else read_rollouts(scores)
-            provenance = provenance_of(self.worker, lost, seconds, others, rollouts, names)
+            provenance = provenance_of(self.worker, lost, seconds, others, rollouts, names, uris)
             records, source = with_provenance(records, source or Source(self.worker, ()), provenance)
         self._queue("", records, source)
 

@@ -9,7 +9,9 @@ from msgspec.structs import replace
 
 from clippool.formats.running.rollouts import Rollouts
 from clippool.formats.table import Ints
+from clippool.model.errors import Invalid
 from clippool.model.provenance import RETRIED, LossCause, LostDraw, Provenance, fitted, pack_seconds
+from clippool.model.uri import checked_uri
 
 Losses = dict[int, list[tuple[LossCause, float]]]  # by counted row: its lost draws' causes and ages, in order
 
@@ -44,7 +46,7 @@ def _cause(text: str) -> LossCause:
 def with_draws(
     provenance: Provenance, rollouts: Rollouts, rows: Ints, losses: Losses, shards: int
 ) -> Provenance:
-    """The provenance of the report of these rows, with what the `lost` and `seconds` columns add."""
+    """The provenance of the report of these rows, with what the `lost`, `seconds` and `uri` columns add."""
     retried = (
         range(len(rows)) if provenance.lost == (RETRIED,) else {one.rollout for one in provenance.lost or ()}
     )
@@ -55,10 +57,26 @@ def with_draws(
             for loss in losses.get(row) or ([("retried", 0.0)] if place in retried else [])
         )
         provenance = replace(provenance, lost=tuple(lost))
-    if not rollouts.plan.of("seconds"):
+    if rollouts.plan.of("seconds"):
+        provenance = replace(provenance, seconds=pack_seconds(rollouts.seconds[rows].tolist()))
+    if has_uris(rollouts):
+        uris = (_as_uri(rollouts.uri.texts[at]) for at in rollouts.uri.code[rows].tolist())
+        provenance = replace(provenance, uris=tuple(uris))
+    if not (provenance.seconds or provenance.uris):
         return provenance
     values = rollouts.values[rows][:, np.argsort(list(rollouts.plan.metrics))]
     scores = np.where(values[:, :, 2] > 0, values[:, :, 0], math.nan).astype("<f8").tobytes()
-    return fitted(
-        replace(provenance, seconds=pack_seconds(rollouts.seconds[rows].tolist()), scores=scores), shards
-    )
+    return fitted(replace(provenance, scores=scores), shards)
+
+
+def has_uris(rollouts: Rollouts) -> bool:
+    """Whether each row is one rollout, and has a cell for its transcript's address."""
+    return bool(rollouts.plan.of("uri")) and rollouts.plan.has_scores and rollouts.record is None
+
+
+def _as_uri(text: str) -> str:
+    """A score counts even if a job cannot keep its address."""
+    try:
+        return checked_uri(text)
+    except Invalid:
+        return ""

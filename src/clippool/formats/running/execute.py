@@ -10,7 +10,7 @@ from clippool.formats.cells.numbering import groups_of
 from clippool.formats.plan import DRAW_ROLES
 from clippool.formats.rules import Rules
 from clippool.formats.running import ambiguity
-from clippool.formats.running.draws import Losses, losses_of, with_draws
+from clippool.formats.running.draws import Losses, has_uris, losses_of, with_draws
 from clippool.formats.running.reports import FileReports
 from clippool.formats.running.rollouts import Rollouts
 from clippool.formats.table import PLAIN, Floats, Ints, Mask, combined, first_rows, shown
@@ -164,7 +164,7 @@ def _provenance(
     is_shared = np.minimum.reduceat(worker, starts) < np.maximum.reduceat(worker, starts)
     has_attempts = np.logical_or.reduceat(is_retry | (rollouts.attempt[rows] > 0), starts)
     ends = np.append(starts[1:], len(rows))
-    has_draws = any(map(rollouts.plan.of, DRAW_ROLES))
+    has_draws = any(map(rollouts.plan.of, DRAW_ROLES)) or has_uris(rollouts)
     for at in np.flatnonzero(is_shared | has_attempts | has_draws).tolist():
         own = slice(starts[at], ends[at])
         ran = sorted(names[one] for one in worker[own][is_scored[own]].tolist() if names[one])

@@ -60,24 +60,31 @@ def unfolded(layout: Layout, rows: Rows, sizes: Ints, names: dict[int, Source]) 
         if isinstance(source, str) or not (source.scores or source.lost or source.seconds):
             known[key] = source
             continue
-        start, size, ran_by = starts.item(at), sizes.item(at), b""
+        start, size, ran_by, uris = starts.item(at), sizes.item(at), b"", tuple[str, ...]()
         if (scores := _scores_of(rows[at], names, size)) is not None:
-            own, has, ran_by = values[start : start + size], scores == scores, source.ran_by
+            own, has, ran_by, uris = (
+                values[start : start + size],
+                scores == scores,
+                source.ran_by,
+                source.uris,
+            )
             own[:] = 0, 0, UNSCORED
             own[: len(scores), :, 0] = np.where(has, scores, 0)
             own[: len(scores), :, 2] = np.where(has, SCORED, UNSCORED)
             if len(source.seconds) == 4 * len(scores):
                 seconds[start : start + len(scores)] = np.frombuffer(source.seconds, "<f4")
         singles["worker"][start : start + size] = [
-            keys.get(one) or keys.setdefault(one, source_key(one)) for one in _sources(source, size, ran_by)
+            keys.get(one) or keys.setdefault(one, source_key(one))
+            for one in _sources(source, size, ran_by, uris)
         ]
     return Reports(singles.tobytes(), known | {key: one for one, key in keys.items()}, values.shape[1])
 
 
-def _sources(whole: Provenance, size: int, ran_by: bytes) -> Iterator[Provenance]:
+def _sources(whole: Provenance, size: int, ran_by: bytes, uris: tuple[str, ...]) -> Iterator[Provenance]:
     """One for each rollout, or one for all. Without `ran_by`, each keeps all of the report's workers."""
     workers, places = workers_of(whole), np.frombuffer(ran_by.ljust(4 * size, b"\0"), "<u4").tolist()
-    for rollout in range(size if ran_by or whole.lost else 1):
+    for rollout in range(size if ran_by or whole.lost or uris else 1):
+        uri = uris[rollout] if rollout < len(uris) else ""
         lost = whole.lost and tuple(
             LostDraw(rollout, one.cause, one.age_s)
             for one in whole.lost
@@ -85,6 +92,6 @@ def _sources(whole: Provenance, size: int, ran_by: bytes) -> Iterator[Provenance
         )
         if ran_by:
             at = places[rollout]
-            yield Provenance(workers[at], (), whole.token, lost, teams=whole.teams[at : at + 1])
+            yield Provenance(workers[at], (), whole.token, lost, teams=whole.teams[at : at + 1], uri=uri)
         else:
-            yield Provenance(whole.worker, whole.others, whole.token, lost, teams=whole.teams)
+            yield Provenance(whole.worker, whole.others, whole.token, lost, teams=whole.teams, uri=uri)
