@@ -1,27 +1,25 @@
 """The difference between two final jobs, for each metric and group. Loads numpy."""
 
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from contextlib import suppress
-from typing import Any, Literal, NamedTuple
+from typing import Any, Literal
 
 import msgspec
 import numpy as np
 from msgspec.structs import asdict, replace
 
-from clippool.analysis.audit import scores_and_names
-from clippool.analysis.pairing import Match, Tasks, check_same_scale, headlines, match, strata_of
+from clippool.analysis.evaluation import Evaluation, final_result
+from clippool.analysis.pairing import Match, check_same_scale, headlines, match, strata_of
 from clippool.model.errors import Conflict, Invalid
 from clippool.model.job import Job
-from clippool.model.no_result import Incomplete
 from clippool.model.report import CountedReport
 from clippool.model.result import GroupResult, MetricResult, Result
 from clippool.model.shardset import ShardSet
 from clippool.model.stop import Stop
-from clippool.pooling import ESTIMATOR_VERSION, arguments_of
+from clippool.pooling import ESTIMATOR_VERSION
 from clippool.pooling.pairs import MIN_PAIRS, ROUNDING, Paired, Pairs
-from clippool.pooling.sides import Side, pool_sides
-from clippool.stopping import Rule, Scores, unmet_share, widened, with_baseline
+from clippool.stopping import Rule, unmet_share, widened, with_baseline
 from clippool.stopping.baseline import is_read_alike
 
 Z_975 = 1.96
@@ -42,6 +40,7 @@ class Difference(msgspec.Struct, frozen=True, kw_only=True):
     interval: tuple[float, float]
     paired: bool = False
     pairs: int = 0
+    freedom: float | None = None  # the degrees of freedom of a paired `stderr`
     other_reading: float | None = None  # the difference if undecided shards were judged the other way
     widened: dict[str, float] = {}  # the width that "undecided", "sizes", "missing" and "redrawn" each add
     by_group: dict[str, "Difference"] = {}
@@ -102,62 +101,42 @@ class Comparison(Difference, frozen=True, kw_only=True):
         return "\n  ".join(lines)
 
 
-class _Counted(NamedTuple):
-    """A job, with its counted reports judged by this release's estimator."""
-
-    job: Job
-    tasks: Tasks
-    side_at: Callable[[int], Side | None]
-    scores: Scores
-    doubted_workers: list[str]
-
-    @classmethod
-    def of(cls, job: Job, reports: Reports, other: Job) -> "_Counted":
-        result, past = _final(job), np.zeros(job.spec.shards, bool)
-        past[[*result.skipped, *result.unused]] = True
-        shards = np.array([one.shard for one in reports], np.int64)
-        samples = np.array([one.sample for one in reports], np.uint64).view(np.int64)
-        scores, name_of = scores_and_names(job.spec, reports)
-        pooled, sides = pool_sides(
-            *scores, name_of, arguments_of(job.spec) | {"doubted": _doubted(job, other)}
-        )
-        return cls(job, Tasks(job.spec, shards, samples, past), sides, scores, pooled.doubted_workers)
-
-    def side(self, metric: str | None) -> Side | None:
-        return self.side_at(list(self.job.spec.metrics or ()).index(metric) if metric else 0)
-
-
-def _doubted(job: Job, other: Job) -> frozenset[str]:
-    """The workers to doubt in `job`. A fault that only the later job knew of may be in the earlier too."""
-    own = frozenset(_final(job).doubted_workers)
-    if (goal := other.spec.stop) and goal.baseline == job.id:
-        return own.union(goal.baseline_doubted)
-    return own.union(_final(other).doubted_workers) if job.owner == other.owner else own
-
-
 def compare_jobs(a: Job, a_reports: Reports | None, b: Job, b_reports: Reports | None) -> Comparison:
     """B less A, paired where the jobs ran the same tasks. Without both jobs' reports it is unpaired."""
-    first, second = _final(a), _final(b)
-    check_same_scale(a, b, headlines(a, b))
-    wanted = {None: headlines(a, b)} | {
-        name: (name, name) for name in first.metrics if name in second.metrics
-    }
+    return compare(Evaluation.of(a, a_reports), Evaluation.of(b, b_reports))
+
+
+def compare(
+    x: Evaluation, y: Evaluation, /, *, paired: bool = True, metrics: Sequence[str] | None = None
+) -> Comparison:
+    """The second less the first. The first of `metrics` leads, and by default they are all that both have."""
+    a, b, first, second = x.job, y.job, x.result, y.result
+    for own_name in metrics or ():
+        x.place_of(own_name), y.place_of(own_name)
+    lead = (metrics[0], metrics[0]) if metrics else headlines(a, b)
+    check_same_scale(a, b, lead)
+    metrics = [name for name in first.metrics if name in second.metrics] if metrics is None else metrics
+    wanted = {None: lead} | {name: (name, name) for name in metrics}
     found = {
-        name: _unpaired(_figures(first, own[0]), _figures(second, own[1])) for name, own in wanted.items()
+        name: _unpaired(figures_of(first, own[0]), figures_of(second, own[1])) for name, own in wanted.items()
     }
     why = "as asked, or because the counted reports have expired"
     pairing: dict[str, Any] = {}
-    counted: Sequence[_Counted] = ()
+    counted: Sequence[Evaluation] = ()
+    doubted = {*first.doubted_workers, *second.doubted_workers}
     unmet = 0.0
-    if a_reports is not None and b_reports is not None:
-        counted = x, y = _Counted.of(a, a_reports, b), _Counted.of(b, b_reports, a)
+    if paired and x.has_reports and y.has_reports:
+        counted, in_a, in_b = (x, y), x.doubts_from(y), y.doubts_from(x)
+        doubted = {*x.judged(in_a).result.doubted_workers, *y.judged(in_b).result.doubted_workers}
         matched = match(x.tasks, y.tasks)
         if not (why := _why_unpaired(x, y, matched)):
             why = "too few tasks have a score in both jobs"
             at, strata, groups = strata_of(x.tasks, y.tasks, matched)
             by_shard = "shards" in (a.spec.weighting, b.spec.weighting)
             for name, own in wanted.items():
-                if (unpaired := found[name]) and (before := x.side(own[0])) and (after := y.side(own[1])):
+                if not (unpaired := found[name]) or (name and own == lead):
+                    continue
+                if (before := x.side(own[0], in_a)) and (after := y.side(own[1], in_b)):
                     pairs = Pairs(before, after, at, strata, by_shard)
                     found[name] = _paired(unpaired, pairs, groups)
                     if not name:
@@ -165,21 +144,21 @@ def compare_jobs(a: Job, a_reports: Reports | None, b: Job, b_reports: Reports |
                         unmet = _unmet_share(x, y, pairs, by_shard)
     if not (headline := found.pop(None)):
         raise Conflict(f"job {b.id} has no score for the first metric of job {a.id}")
-    headline = _after_looks(headline, a, b, unmet, counted)
-    if headlines(a, b)[0] in found:
-        found[headlines(a, b)[0]] = headline
+    headline = _after_looks(headline, a, b, lead, unmet, counted)
+    if lead[0] in found:
+        found[lead[0]] = headline
     return Comparison(
         **asdict(headline),
         **({"paired_by": "shard"} | pairing if headline.paired else {"why_unpaired": why}),
         stopped=[sentence for job in (a, b) if (sentence := _how_it_stopped(job))],
-        doubted_workers=sorted({name for one in counted or (first, second) for name in one.doubted_workers}),
+        doubted_workers=sorted(doubted),
         a=a.id,
         b=b.id,
         metrics={name: difference for name, difference in found.items() if name and difference},
     )
 
 
-def _unmet_share(a: _Counted, b: _Counted, pairs: Pairs, by_shard: bool) -> float:
+def _unmet_share(a: Evaluation, b: Evaluation, pairs: Pairs, by_shard: bool) -> float:
     """A pair weighs the smaller of its sizes. Past a stop, only the spec limits a shard's."""
     stopped = [bool(one.tasks.past.any()) for one in (a, b)]
     if not any(stopped):
@@ -191,31 +170,40 @@ def _unmet_share(a: _Counted, b: _Counted, pairs: Pairs, by_shard: bool) -> floa
     return unmet_share(pairs.group, pairs.shares, pairs.weights, 1 if by_shard else largest)
 
 
-def _is_verdict_ours(job: Job, baseline: _Counted) -> bool:
+def _is_verdict_ours(own: Evaluation, baseline: Evaluation) -> bool:
     """A job that was open across an upgrade has today's result, but an earlier reading of its baseline."""
-    side = baseline.side(None)
-    return _final(job).estimator_version == ESTIMATOR_VERSION and bool(side and is_read_alike(job.spec, side))
+    job, side = own.job, baseline.side(None, baseline.doubts_from(own))
+    return final_result(job).estimator_version == ESTIMATOR_VERSION and bool(
+        side and is_read_alike(job.spec, side)
+    )
 
 
-def _retaken(own: _Counted, baseline: _Counted, stop: Stop) -> tuple[float, ...]:
+def _retaken(own: Evaluation, baseline: Evaluation, stop: Stop) -> tuple[float, ...]:
     """The ends of today's interval at the look where a goal ended, if it has one."""
     spec = own.job.spec
     with suppress(Invalid):  # a baseline that is refused today can only be read as the spec holds it
-        spec = with_baseline(spec, baseline.job, baseline.scores)
+        spec = with_baseline(spec, baseline.job, baseline.counted.scores)
     rule = Rule(spec)
-    paired = rule.look(rule.order[: stop.shards], own.scores).difference
+    paired = rule.look(rule.order[: stop.shards], own.counted.scores).difference
     return paired.interval if paired else ()
 
 
-def _after_looks(found: Difference, a: Job, b: Job, unmet: float, counted: Sequence[_Counted]) -> Difference:
+def _after_looks(
+    found: Difference,
+    a: Job,
+    b: Job,
+    lead: tuple[str | None, str | None],
+    unmet: float,
+    counted: Sequence[Evaluation],
+) -> Difference:
     """Widen the interval for jobs that could stop early. A verdict against a job's own baseline stands."""
-    stops = [(job, stop) for job in (a, b) if (stop := _final(job).stop)]
+    stops = [(job, stop) for job in (a, b) if (stop := final_result(job).stop)]
     for job, stop in stops:
         other, way = (a, 1) if job is b else (b, -1)
-        is_of_first = headlines(a, b)[job is b] in (None, *list(job.spec.metrics or ())[:1])
+        is_of_first = lead[job is b] in (None, *list(job.spec.metrics or ())[:1])
         if job.spec.stop and job.spec.stop.baseline == other.id and stop.interval and is_of_first:
             low, high = sorted(way * end for end in stop.interval)
-            if found.paired and counted and not _is_verdict_ours(job, counted[job is a]):
+            if found.paired and counted and not _is_verdict_ours(counted[job is b], counted[job is a]):
                 # An earlier estimator lacked some readings, so its interval stands only if it holds ours.
                 retaken = _retaken(counted[job is b], counted[job is a], stop)
                 slack, ours = ROUNDING * (high - low), [*found.interval, *(way * end for end in retaken)]
@@ -223,7 +211,7 @@ def _after_looks(found: Difference, a: Job, b: Job, unmet: float, counted: Seque
                     ends = low, high, *ours, *_with_looks(found, stops, unmet).interval
                     return replace(found, interval=(min(ends), max(ends)))
             if not found.paired:
-                found = replace(found, paired=True, pairs=len(_final(job).counted), widened={})
+                found = replace(found, paired=True, pairs=len(final_result(job).counted), widened={})
             difference = way * (stop.difference or 0)
             return replace(found, difference=difference, stderr=stop.stderr, interval=(low, high))
     return _with_looks(found, stops, unmet)
@@ -241,7 +229,7 @@ def _with_looks(found: Difference, stops: list[tuple[Job, Stop]], unmet: float) 
 
 
 def _how_it_stopped(job: Job) -> str | None:
-    if not job.spec.stop or not (stop := _final(job).stop):
+    if not job.spec.stop or not (stop := final_result(job).stop):
         return None
     where = f"stopped at {stop.shards:,} of" if stop.shards < job.spec.shards else "ran all"
     return (
@@ -250,7 +238,7 @@ def _how_it_stopped(job: Job) -> str | None:
     )
 
 
-def _why_unpaired(a: _Counted, b: _Counted, matched: Match) -> str:
+def _why_unpaired(a: Evaluation, b: Evaluation, matched: Match) -> str:
     """Empty if the jobs can be paired. Raises if their names show that they ran other tasks."""
     pairs = int((np.isin(matched.at[0], a.tasks.shards) & np.isin(matched.at[1], b.tasks.shards)).sum())
     smaller = min(len(a.tasks.shards), len(b.tasks.shards))
@@ -290,15 +278,7 @@ def _pairing(a: Job, b: Job, matched: Match, pairs: Pairs) -> dict[str, Any]:
     }
 
 
-def _final(job: Job) -> Result:
-    if job.result is None:
-        raise Conflict(f"job {job.id} is still running, so it has no estimate to compare")
-    if job.result.estimate is None:
-        raise Incomplete(f"job {job.id} is {job.status}, so it has no estimate to compare", job)
-    return job.result
-
-
-def _figures(result: Result, metric: str | None) -> Result | MetricResult:
+def figures_of(result: Result, metric: str | None) -> Result | MetricResult:
     return result.metrics[metric] if metric else result
 
 

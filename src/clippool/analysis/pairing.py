@@ -97,6 +97,9 @@ def check_same_scale(a: Job, b: Job, names: tuple[str | None, str | None]) -> No
 
 def match(a: Tasks, b: Tasks) -> Match:
     """The shards of each job that ran the same task: by name where both jobs name theirs."""
+    if _are_named_alike(a.spec, b.spec):
+        shards = np.arange(a.spec.shards)
+        return Match("sample", (shards, shards), (shards[:0], shards[:0]), (shards[:0], shards[:0]))
     by: Literal["sample", "shard"] = "shard"
     keys, best = (np.arange(a.spec.shards) + 1, np.arange(b.spec.shards) + 1), -1
     for way in _keys(a, b):
@@ -108,6 +111,12 @@ def match(a: Tasks, b: Tasks) -> Match:
     _, i, j = np.intersect1d(keys[0][named[0]], keys[1][named[1]], return_indices=True)
     at, alone = (named[0][i], named[1][j]), (np.delete(named[0], i), np.delete(named[1], j))
     return Match(by, at, alone, (np.flatnonzero(keys[0] == 0), np.flatnonzero(keys[1] == 0)))
+
+
+def _are_named_alike(a: Spec, b: Spec) -> bool:
+    """So are the jobs of most sweeps, and then no name need be hashed."""
+    is_whole = len(a.shard_names or ()) == a.shards == b.shards
+    return is_whole and a.shard_names == b.shard_names and a.groups == b.groups
 
 
 def _keys(a: Tasks, b: Tasks) -> Iterator[tuple[Ints, Ints]]:

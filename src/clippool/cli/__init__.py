@@ -9,7 +9,19 @@ from typing import Annotated
 import typer
 
 import clippool
-from clippool.cli import access, audit, files, jobs, looking, operate, resend, rollouts, simulation, work
+from clippool.cli import (
+    access,
+    audit,
+    files,
+    jobs,
+    looking,
+    operate,
+    questions,
+    resend,
+    rollouts,
+    simulation,
+    work,
+)
 from clippool.cli.options import EXIT_ERROR, EXIT_INCOMPLETE
 from clippool.cli.render import say
 from clippool.model.errors import ClippoolError
@@ -41,7 +53,7 @@ def _root(
     """
 
 
-for _module in (simulation, files, jobs, looking, rollouts, access, resend, audit, work, operate):
+for _module in (simulation, files, jobs, looking, rollouts, access, resend, audit, questions, work, operate):
     _module.register(app)
 
 

@@ -56,6 +56,7 @@ class Paired(NamedTuple):
     other_reading: float | None
     widened: dict[str, float]
     pairs: int
+    freedom: float  # of `stderr`
 
 
 class _Reading(NamedTuple):
@@ -67,6 +68,7 @@ class _Reading(NamedTuple):
     shares: Floats  # each group's, among those with a pair that is believed
     parts: Floats  # each pair's share of its group's weight
     terms: Floats  # and its part in the error of its group's mean
+    freedom: Floats
 
 
 class Pairs:
@@ -169,6 +171,7 @@ class Pairs:
                 None if other[at] == mean[at] else float(other[at]),
                 {cause: width for cause, width in widths if width > ROUNDING * margin[at]},
                 int(likelier.pairs[at]),
+                float(likelier.freedom[at]),
             )
 
         return [paired(at) if pairs >= MIN_PAIRS else None for at, pairs in enumerate(likelier.pairs)]
@@ -398,10 +401,11 @@ class Pairs:
             by_shares = error_of_shares(self._sum, lambda own: own[group], kept, weights, terms, means - mean)
             job_hidden += total(square * by_shares)
         variance = np.append(variance + hidden * is_tied, total(of_job) + job_hidden)
-        margin = t_975(np.append(freedom, job_freedom)) * np.sqrt(variance + np.append(tails, job_tails))
+        freedom = np.append(freedom, job_freedom)
+        margin = t_975(freedom) * np.sqrt(variance + np.append(tails, job_tails))
         counts = np.append(pairs, total(pairs))
         return _Reading(
-            np.append(means, mean), np.sqrt(variance), margin, counts, usual, shares, parts, terms
+            np.append(means, mean), np.sqrt(variance), margin, counts, usual, shares, parts, terms, freedom
         )
 
     def _room(self, reading: _Reading, beliefs: tuple[Belief, Belief], ends: Floats) -> Floats:

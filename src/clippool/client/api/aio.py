@@ -7,7 +7,6 @@ import os
 import time
 from collections import OrderedDict
 from collections.abc import AsyncIterator, Callable, Iterable, Mapping, Sequence
-from contextlib import suppress
 from functools import partial
 from http import HTTPStatus
 from numbers import Real
@@ -15,7 +14,6 @@ from typing import TYPE_CHECKING, Any, Literal
 from urllib.parse import urlencode
 
 from msgspec import msgpack
-from msgspec.structs import replace
 
 from clippool import program
 from clippool.client.api.arguments import (
@@ -50,7 +48,7 @@ from clippool.client.transport.waits import HeldRequest, Waits
 from clippool.model import labels_filter, limits
 from clippool.model.cluster import ClusterView
 from clippool.model.codec import from_json, to_json
-from clippool.model.errors import ClippoolError, Expired, Invalid, TooLarge, Unavailable
+from clippool.model.errors import ClippoolError, Invalid, TooLarge, Unavailable
 from clippool.model.fleet import WorkerList
 from clippool.model.grants import MAX_TOKENS_PER_CALL, JobTokens
 from clippool.model.job import Job, JobPage, Status
@@ -60,12 +58,13 @@ from clippool.model.report import CountedReports, Refusal
 from clippool.model.result import Redone, Result
 from clippool.model.rollouts import Layout
 from clippool.model.sharing import Shared
-from clippool.model.views import Close, DoubtedWorkers, Explanation, Peek, Redo, Wanted, WantedRollouts
+from clippool.model.views import Close, Explanation, Peek, Redo, Wanted, WantedRollouts
 from clippool.wire.rollouts import PAGE_ROLLOUTS, PAGES_AT_ONCE, PackedPage
 from clippool.wire.stream import Answer, Call, Ping
 
 if TYPE_CHECKING:
     from clippool.analysis.compare import Comparison
+    from clippool.analysis.rank import Ranking
     from clippool.client.api.rollout_table import RolloutTable
 
 DEFAULT_TIMEOUT_S = 30.0
@@ -180,24 +179,33 @@ class AsyncClient(AsyncClosesOnExit):
         It is paired where the jobs ran the same tasks, and their counted reports have not expired. Then it
         also allows for the workers that have come under doubt since the jobs closed.
         """
-        from clippool.analysis.compare import compare_jobs
+        from clippool.analysis.compare import compare
+        from clippool.client.api.questions import evaluations
 
-        handles = self.job(a), self.job(b)
-        first, second = await asyncio.gather(*(handle.status() for handle in handles))
-        comparison = compare_jobs(first, None, second, None)
-        if paired:
-            with suppress(Expired):
-                reports = await asyncio.gather(*(handle.reports() for handle in handles))
-                first, second = await asyncio.gather(*map(self._with_later_doubts, (first, second)))
-                return await asyncio.to_thread(compare_jobs, first, reports[0], second, reports[1])
-        return comparison
+        first, second = await evaluations(self, (a, b), with_reports=paired)
+        return await asyncio.to_thread(compare, first, second)
 
-    async def _with_later_doubts(self, job: Job) -> Job:
-        answer = await self.call("GET", f"/v1/jobs/{job.id}/doubted")
-        if answer.status == HTTPStatus.NOT_FOUND or not job.result:  # a node of 0.9 has no record
-            return job
-        doubted = {*job.result.doubted_workers, *from_json(body_of(answer), DoubtedWorkers).workers}
-        return replace(job, result=replace(job.result, doubted_workers=sorted(doubted)))
+    async def rank(
+        self,
+        jobs: Iterable[str] = (),
+        *,
+        labels: Mapping[str, str] | None = None,
+        metric: str | None = None,
+        lower_is_better: bool = False,
+        within: str | None = None,
+        paired: bool = True,
+    ) -> "Ranking":
+        """The range of ranks of these jobs, and of every final job with these `labels`. Loads numpy.
+
+        With `within`, the jobs for each value of that label are ranked apart.
+        """
+        from clippool.analysis.rank import rank
+        from clippool.client.api.questions import evaluations, to_rank
+
+        found = await evaluations(self, await to_rank(self, jobs, labels), with_reports=paired)
+        return await asyncio.to_thread(
+            rank, found, metric=metric, lower_is_better=lower_is_better, within=within
+        )
 
     async def jobs(
         self,

@@ -1,0 +1,99 @@
+"""A final job with its counted reports, which are judged once however many questions are asked of it."""
+
+from collections.abc import Callable, Sequence
+from functools import cache, cached_property
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from clippool.analysis.audit import scores_and_names
+from clippool.analysis.pairing import Tasks
+from clippool.model.errors import Conflict, Expired, Invalid
+from clippool.model.job import Job
+from clippool.model.no_result import Incomplete
+from clippool.model.report import CountedReport
+from clippool.model.result import Result
+from clippool.pooling import arguments_of
+from clippool.pooling.sides import Side, pool_sides
+from clippool.stopping import Scores
+
+
+class Counted(NamedTuple):
+    """A job's counted reports, in the order of their shards."""
+
+    scores: Scores
+    name_of: Callable[[int], str]  # a worker's name, from its key
+    samples: NDArray[np.uint64]  # each report's `sample_key`, or 0
+
+
+class Judged(NamedTuple):
+    """What this release's estimator makes of those reports."""
+
+    result: Result
+    side_at: Callable[[int], Side | None]
+
+
+class Evaluation:
+    """One model's scores on a set of tasks. `counted` is None if the job's reports have expired."""
+
+    def __init__(self, job: Job, counted: Counted | None) -> None:
+        self.job, self.result, self.has_reports = job, final_result(job), counted is not None
+        self._counted, self._judged = counted, dict[frozenset[str], Judged]()
+
+    @classmethod
+    def of(cls, job: Job, reports: Sequence[CountedReport] | None) -> "Evaluation":
+        if reports is None:
+            return cls(job, None)
+        scores, name_of = scores_and_names(job.spec, reports)
+        samples = {one.shard: one.sample for one in reversed(reports)}
+        return cls(
+            job, Counted(scores, name_of, np.array([samples[at] for at in sorted(samples)], np.uint64))
+        )
+
+    def __repr__(self) -> str:
+        return f"<evaluation {self.job.id}>"
+
+    @property
+    def counted(self) -> Counted:
+        if self._counted is None:
+            raise Expired(f"the counted reports of job {self.job.id} have expired")
+        return self._counted
+
+    @cached_property
+    def tasks(self) -> Tasks:
+        past = np.zeros(self.job.spec.shards, bool)
+        past[[*self.result.skipped, *self.result.unused]] = True
+        return Tasks(self.job.spec, self.counted.scores.shard, self.counted.samples.view(np.int64), past)
+
+    def judged(self, doubted: frozenset[str] = frozenset()) -> Judged:
+        """The reports as they are judged if these workers are doubted, as well as the job's own."""
+        if (doubted := doubted.union(self.result.doubted_workers)) not in self._judged:
+            arguments = arguments_of(self.job.spec) | {"doubted": doubted}
+            result, side_at = pool_sides(*self.counted.scores, self.counted.name_of, arguments)
+            self._judged[doubted] = Judged(result, cache(side_at))
+        return self._judged[doubted]
+
+    def place_of(self, metric: str | None) -> int:
+        """Among the job's metrics. None is the first."""
+        names = list(self.job.spec.metrics or ())
+        if metric and metric not in names:
+            raise Invalid(f"{self.job.id} has no metric named {metric!r}; it has {names or 'one, unnamed'}")
+        return names.index(metric) if metric else 0
+
+    def side(self, metric: str | None, doubted: frozenset[str] = frozenset()) -> Side | None:
+        return self.judged(doubted).side_at(self.place_of(metric))
+
+    def doubts_from(self, other: "Evaluation") -> frozenset[str]:
+        """A fault that only the later of two jobs knew of may be in the earlier too."""
+        if (goal := other.job.spec.stop) and goal.baseline == self.job.id:
+            return frozenset(goal.baseline_doubted)
+        return frozenset(other.result.doubted_workers if self.job.owner == other.job.owner else ())
+
+
+def final_result(job: Job) -> Result:
+    if job.result is None:
+        raise Conflict(f"job {job.id} is still running, so it has no estimate to compare")
+    if job.result.estimate is None:
+        raise Incomplete(f"job {job.id} is {job.status}, so it has no estimate to compare", job)
+    return job.result

@@ -1,0 +1,211 @@
+"""The range of ranks that each of several jobs may have. `docs/ranking.md` has the method."""
+
+from collections import Counter
+from collections.abc import Sequence
+from itertools import combinations
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from clippool.analysis.compare import compare, figures_of
+from clippool.analysis.evaluation import Evaluation
+from clippool.analysis.pairing import check_same_scale
+from clippool.analysis.screen import screen
+from clippool.analysis.significance import LEVEL, Evidence, holm
+from clippool.model.errors import Conflict, Invalid
+
+MAX_JOBS = 500
+FEW_JOBS = 15  # of so many, every pair is compared in full
+STRICTEST = 5.0  # about the most standard errors that a corrected test asks for
+SLACK = 0.05  # of a standard error: a pair that wins by less on the quick look is compared in full
+
+
+class Standing(msgspec.Struct, frozen=True, kw_only=True):
+    """One job in one table. Its true rank is from `best` to `worst`, where 1 is the best."""
+
+    job: str
+    estimate: float
+    stderr: float
+    interval: tuple[float, float]
+    best: int
+    worst: int
+    beats: list[str]
+    labels: dict[str, str] = {}
+
+    @property
+    def ranks(self) -> str:
+        return f"{self.best}" if self.best == self.worst else f"{self.best}-{self.worst}"
+
+
+class Ranking(msgspec.Struct, frozen=True, kw_only=True):
+    """Tables with the best estimate first. With 95% confidence, all of their ranges hold at once."""
+
+    metric: str | None = None
+    overall: list[Standing] = []
+    by_group: dict[str, list[Standing]] = {}
+    by_label: dict[str, "Ranking"] = {}  # in place of the rest, if the jobs were ranked within a label
+
+    def tables(self, title: str = "") -> list[tuple[str, list[Standing]]]:
+        found = [(title or "overall", self.overall)] if self.overall else []
+        found += [(f"{title} group {name}".lstrip(), table) for name, table in self.by_group.items()]
+        return found + [one for value, part in self.by_label.items() for one in part.tables(value)]
+
+    def rows(self) -> list[dict[str, Any]]:
+        """Every table's standings, as `pandas.DataFrame` takes them."""
+        return [{"table": name} | msgspec.structs.asdict(one) for name, own in self.tables() for one in own]
+
+    def __str__(self) -> str:
+        return "\n".join(
+            f"{title}: {lead_of(table)}"
+            + "".join(f"\n  {one.ranks:<7} {one.job}  {one.estimate:.4g}" for one in table)
+            for title, table in self.tables()
+        )
+
+
+def lead_of(table: list[Standing]) -> str:
+    first = [one for one in table if one.best == 1]
+    if len(first) == 1:
+        return f"{first[0].job} is best"
+    return f"no clear best, since any of {len(first) or len(table)} may be"
+
+
+def rank(
+    jobs: Sequence[Evaluation],
+    *,
+    metric: str | None = None,
+    lower_is_better: bool = False,
+    within: str | None = None,
+    paired: bool = True,
+) -> Ranking:
+    """Rank jobs overall and in each group. With `within`, only those with one value of that label meet."""
+    check_count(len(jobs))
+    name, times = Counter(one.job.id for one in jobs).most_common(1)[0]
+    if times > 1:
+        raise Invalid(f"{name} is given {times} times")
+    way = -1 if lower_is_better else 1
+    if within is None:
+        return _ranking(jobs, metric, way, paired, LEVEL)
+    parts: dict[str, list[Evaluation]] = {}
+    for one in jobs:
+        if within not in (labels := one.job.spec.labels or {}):
+            raise Invalid(f"{one.job.id} has no label {within!r}")
+        parts.setdefault(labels[within], []).append(one)
+    level = LEVEL / len(parts)
+    return Ranking(by_label={at: _ranking(parts[at], metric, way, paired, level) for at in sorted(parts)})
+
+
+def check_count(jobs: int) -> None:
+    if not 2 <= jobs <= MAX_JOBS:
+        raise Invalid(f"a ranking takes 2 to {MAX_JOBS} jobs, and has {'more' if jobs > MAX_JOBS else jobs}")
+
+
+def _shared_metric(jobs: Sequence[Evaluation]) -> str | None:
+    """None if some job's metric has no name. It then goes with each other job's first."""
+    named = [one.job.spec.metrics for one in jobs if one.job.spec.metrics]
+    if len(named) < len(jobs) and len({next(iter(own)) for own in named}) <= 1:
+        return None
+    for name in named[0]:
+        if all(name in own for own in named):
+            return name
+    raise Conflict("the jobs have no metric in common")
+
+
+def _ranking(jobs: Sequence[Evaluation], metric: str | None, way: int, paired: bool, level: float) -> Ranking:
+    metric, jobs = metric or _shared_metric(jobs), sorted(jobs, key=lambda one: one.job.id)
+    for one in jobs:
+        one.place_of(metric)
+        check_same_scale(jobs[0].job, one.job, (metric, metric))
+    results = [figures_of(one.result, metric) for one in jobs]
+    groups = list(dict.fromkeys(name for one in results for name in one.by_group))
+    higher = _Tests(jobs, metric, groups, paired).higher(level)
+    wins = higher if way > 0 else higher.swapaxes(1, 2)
+
+    def table(at: int, figures: Sequence[Any]) -> list[Standing]:
+        known = [job for job, one in enumerate(figures) if one and one.estimate is not None]
+        known.sort(key=lambda job: -way * figures[job].estimate)
+        return [
+            Standing(
+                job=jobs[job].job.id,
+                estimate=figures[job].estimate,
+                stderr=figures[job].stderr,
+                interval=figures[job].interval,
+                best=1 + int(wins[at, known, job].sum()),
+                worst=len(known) - int(wins[at, job, known].sum()),
+                beats=[jobs[other].job.id for other in known if wins[at, job, other]],
+                labels=jobs[job].job.spec.labels or {},
+            )
+            for job in known
+        ]
+
+    by_group = {
+        name: table(at, [one.by_group.get(name) for one in results]) for at, name in enumerate(groups)
+    }
+    return Ranking(metric=metric, overall=table(-1, results), by_group=by_group)
+
+
+class _Tests:
+    """A test of every pair of jobs, in each group and then overall."""
+
+    def __init__(self, jobs: Sequence[Evaluation], metric: str | None, groups: list[str], paired: bool):
+        self._jobs, self._metrics, self._groups = jobs, [metric] if metric else [], groups
+        self._paired, self._pairs = paired, list(combinations(range(len(jobs)), 2))
+        self._at = a, b = np.triu_indices(len(jobs), 1)
+        # By field of `Evidence`, pair and figure. A pair's own comparison takes the place of the quick look.
+        self._known = np.full((len(Evidence._fields), len(a), len(groups) + 1), np.nan)
+        if paired and len(jobs) > FEW_JOBS:
+            self._known = np.array(screen(jobs, metric, groups))[:, a, b]
+        self._is_compared = np.zeros(len(a), bool)
+        self._unseen = np.zeros((len(jobs), len(groups) + 1))  # the most room that the look missed for a job
+
+    def higher(self, level: float) -> Any:
+        """By figure, job and other job: 1 if the job is shown to be higher, and else 0."""
+        (a, b), count = self._at, len(self._jobs)
+        wanted = np.isnan(self._known[0, :, -1]) | (b - a == count // 2)  # each job is in one, at least
+        while True:
+            for pair in np.flatnonzero(wanted).tolist():
+                self._compare(pair)
+            room = self._unseen[a] + self._unseen[b] + SLACK * self._known[1]
+            possibly, surely = (self._shown(own * ~self._is_compared[:, None], level) for own in (0, room))
+            is_best = (self._higher(possibly).sum(axis=2) == count - 1).T  # no quick look names a winner
+            surely &= self._is_compared[:, None] | ~(is_best[a] | is_best[b])
+            # If A beats B and B beats C, then A and C need no full comparison.
+            is_open = possibly & ~surely & ~self._is_compared[:, None]
+            if not (wanted := (is_open & ~self._by_two_steps(possibly)).any(axis=1)).any():
+                break
+        while (more := is_open & ~surely & self._by_two_steps(surely)).any():
+            surely |= more
+        return self._higher(surely)
+
+    def _higher(self, shown: Any) -> Any:
+        (a, b), count = self._at, len(self._jobs)
+        found = np.zeros((len(self._groups) + 1, count, count), np.float32)
+        found[:, b, a], found[:, a, b] = (shown & (self._known[0] > 0)).T, (shown & (self._known[0] < 0)).T
+        return found
+
+    def _by_two_steps(self, shown: Any) -> Any:
+        (a, b), higher = self._at, self._higher(shown)
+        chains = higher @ higher > 0
+        return np.where(self._known[0] > 0, chains[:, b, a].T, chains[:, a, b].T)
+
+    def _compare(self, pair: int) -> None:
+        a, b = self._pairs[pair]
+        whole = compare(self._jobs[a], self._jobs[b], metrics=self._metrics, paired=self._paired)
+        parts = [*map(whole.by_group.get, self._groups), whole]
+        own = np.full(self._known[:, pair].shape, np.nan)
+        own[:, [one is not None for one in parts]] = Evidence.of([one for one in parts if one])
+        full, quick = Evidence(*own), Evidence(*self._known[:, pair])
+        missed = np.maximum(full.below - quick.below, full.above - quick.above)
+        missed += np.abs(full.difference - quick.difference) + STRICTEST * np.abs(full.stderr - quick.stderr)
+        self._unseen[[a, b]] += np.fmax(missed - self._unseen[a] - self._unseen[b], 0)
+        self._known[:, pair], self._is_compared[pair] = own, True
+
+    def _shown(self, room: Any, level: float) -> Any:
+        """The overall tests have half of the level between them, and the groups' tests share the rest."""
+        known, is_tested = self._known.copy(), ~np.isnan(self._known[0])
+        known[-2:] += room
+        weights = np.ones(is_tested.shape)
+        weights[:, -1] = len(self._groups) or 1
+        shown = np.zeros_like(is_tested)
+        shown[is_tested] = holm(Evidence(*known[:, is_tested]).p_values(), weights[is_tested]) < level
+        return shown

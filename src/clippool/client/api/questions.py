@@ -1,0 +1,64 @@
+"""Fetches final jobs for `analysis`. Loads numpy."""
+
+import asyncio
+from collections.abc import Iterable, Mapping
+from http import HTTPStatus
+from typing import Any
+
+from msgspec.structs import replace
+
+from clippool.analysis.evaluation import Evaluation, final_result
+from clippool.analysis.rank import MAX_JOBS, check_count
+from clippool.client.errors import body_of
+from clippool.model.codec import from_json
+from clippool.model.errors import Expired, Unavailable
+from clippool.model.job import Job
+from clippool.model.views import DoubtedWorkers
+
+JOBS_AT_ONCE = 8
+
+Client = Any  # an `AsyncClient`, whose module imports this one
+
+
+async def evaluations(client: Client, ids: Iterable[str], with_reports: bool = True) -> list[Evaluation]:
+    turn = asyncio.Semaphore(JOBS_AT_ONCE)
+
+    async def fetch(handle: Any) -> Evaluation:
+        async with turn:
+            alone = Evaluation(await handle.status(), None)
+            if not with_reports:
+                return alone
+            try:
+                job, reports = await asyncio.gather(_with_later_doubts(client, alone.job), handle.reports())
+            except Expired:
+                return alone
+        return await asyncio.to_thread(Evaluation.of, job, reports)
+
+    fetches = [asyncio.create_task(fetch(handle)) for handle in list(map(client.job, ids))]
+    try:
+        return await asyncio.gather(*fetches)
+    finally:
+        for one in fetches:
+            one.cancel()
+
+
+async def _with_later_doubts(client: Client, job: Job) -> Job:
+    answer, result = await client.call("GET", f"/v1/jobs/{job.id}/doubted"), final_result(job)
+    if answer.status == HTTPStatus.NOT_FOUND:  # a node of 0.9 has no record
+        return job
+    doubted = {*result.doubted_workers, *from_json(body_of(answer), DoubtedWorkers).workers}
+    return replace(job, result=replace(result, doubted_workers=sorted(doubted)))
+
+
+async def to_rank(client: Client, jobs: Iterable[str], labels: Mapping[str, str] | None) -> list[str]:
+    """These jobs, and the final ones with these labels."""
+    found, cursor = dict.fromkeys([jobs] if isinstance(jobs, str) else jobs), None
+    while labels and len(found) <= MAX_JOBS:
+        page = await client.jobs(MAX_JOBS, cursor, labels=labels, status="final")
+        if page.partial:
+            raise Unavailable("some of the cluster did not answer, so jobs with these labels may be left out")
+        found |= dict.fromkeys(one.id for one in page.jobs)
+        if not (cursor := page.next):
+            break
+    check_count(len(found))
+    return list(found)

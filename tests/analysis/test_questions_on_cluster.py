@@ -1,0 +1,52 @@
+"""Each question through the SDK and the command line, against real nodes."""
+
+import uuid
+
+import numpy as np
+import pytest
+
+import clippool
+from tests.commands import as_json, run
+
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
+TASKS, ROLLOUTS = 100, 20
+
+
+@pytest.fixture(scope="module")
+def sweep(cluster):
+    """Two equal jobs and a better one, which breaks its first two tasks. Their label is the first's id."""
+    rng, ids = np.random.default_rng(0), [uuid.uuid4().hex for _ in range(3)]
+    rates, (shard, rollout) = rng.uniform(0.2, 0.6, TASKS), np.divmod(np.arange(TASKS * ROLLOUTS), ROLLOUTS)
+    rates[:2] = 1
+    with clippool.Client(cluster.urls, cluster.token) as client:
+        for name, own in zip(ids, [rates, rates, np.where(rates < 1, rates + 0.2, 0)], strict=True):
+            job = client.submit(
+                name,
+                shards=TASKS,
+                rollouts_per_shard=ROLLOUTS,
+                deadline_s=600,
+                labels={"sweep": ids[0]},
+                groups={"math": range(50), "swe": range(50, TASKS)},
+                shard_names=[f"t{at}" for at in range(TASKS)],
+                metrics={"pass": {"value_range": (0, 1)}, "cost": {}},
+            )
+            scores = {"pass": 1.0 * (rng.random(len(shard)) < own[shard]), "cost": 1 + rng.random(len(shard))}
+            links = [f"https://logs.example/{at}" for at in range(len(shard))]
+            with client.reporter() as reporter:
+                reporter.report_rollouts(name, shard, rollout, scores, uris=links, seconds=rollout + 1.0)
+            job.result(60)
+    return ids
+
+
+def test_rank_takes_jobs_or_labels(client, cluster, sweep):
+    found = client.rank(labels={"sweep": sweep[0]})
+    assert found == client.rank(sweep) == client.rank(sweep[:1], labels={"sweep": sweep[0]})
+    assert [one.ranks for one in found.by_group["swe"]] == ["1", "2-3", "2-3"]
+    assert {one.ranks for one in client.rank(sweep, metric="cost").overall} == {"1-3"}
+    assert as_json("rank", *sweep, env=cluster.env())[0]["overall"][0]["beats"] == found.overall[0].beats
+    assert f"overall: {sweep[2]} is best" in run("rank", "--label", f"sweep={sweep[0]}", env=cluster.env())[1]
+    with pytest.raises(clippool.NotFound):
+        client.rank([*sweep, "no-such-job"])
+    with pytest.raises(clippool.Invalid, match="and has 0"):
+        client.rank(labels={"sweep": "none"})
