@@ -160,12 +160,13 @@ class LedgerProcess:
         if cannot_run and guard.may_start_empty(self._node.name, await self._reports(), self._nodes):
             self._folder.set_ledger_aside("they are damaged, and the other member holds everything")
             self._is_unreadable, self._failed_runs = False, 0
-        self._claimed = self.witness.vouches_for(await self._read_log())  # then one poll is enough
+        may_carry_on = len(known.roster.voters) <= guard.MAX_WITNESSED_VOTERS  # which takes only one poll
+        self._claimed = may_carry_on and self.witness.vouches_for(await self._read_log())
         start = await self._decide()
         if self._is_unreadable and start is not Start.JOIN and len(known.roster.voters) > 1:
             return Wait("the ledger's database has an unreadable page, so the other members must start first")
         if start is Start.CARRY_ON and not self._claimed:
-            return Wait("the ledger's log has changed while it was read")
+            return Wait("the ledger's log or members changed while they were read")
         self._claimed = isinstance(start, Start)
         if start in (Start.RESUME, Start.FOUND):
             start = await self._decide(self.witness.announce(resumes=True))
