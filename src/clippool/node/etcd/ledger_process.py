@@ -157,7 +157,11 @@ class LedgerProcess:
         self._is_waiting = True
         await self._check_database()
         cannot_run = self._is_unreadable or self._failed_runs >= FAILING_AFTER_RUNS
-        if cannot_run and guard.may_start_empty(self._node.name, await self._reports(), self._nodes):
+        if (
+            cannot_run
+            and len(known.roster.voters) == 2
+            and guard.may_start_empty(self._node.name, await self._reports(), self._nodes)
+        ):
             self._folder.set_ledger_aside("they are damaged, and the other member holds everything")
             self._is_unreadable, self._failed_runs = False, 0
         may_carry_on = len(known.roster.voters) <= guard.MAX_WITNESSED_VOTERS  # which takes only one poll
