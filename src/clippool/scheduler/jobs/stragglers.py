@@ -103,7 +103,10 @@ class Stragglers:
             if (slowness := self._shown.get(attempt.worker.id) or self._slowness(shard, attempt)) > 1:
                 age_s = attempt.age_s / self._width(attempt)
                 self._lengths.add(age_s, shard.group, shard.index, attempt.worker.id, is_finished=False)
-                shards.stop(attempt, "slow_worker", now, slowness)
+                # With no finished draw, only the least slowness that explained its draws' ages is known. They
+                # have aged since, and must not pass for slow outcomes.
+                is_least = not self._members[attempt.worker.id].draws
+                shards.stop(attempt, "slow_worker", now, slowness * (LAG if is_least else 1))
                 self._members[attempt.worker.id].overtaken += 1
         running = [each for each in running if each[0].state in LIVE]
         laggards = [attempt for attempt, _ in running if self._lags(attempt, is_seeded)]
