@@ -232,7 +232,8 @@ def test_a_worker_that_cannot_work_exits_and_says_why(cluster, options, env, wor
 def test_dispatch_carries_on_when_a_node_is_lost_and_when_it_returns(tmp_path, fault):
     with LocalCluster(tmp_path / "cluster", reducers=1) as cluster, closing(Crew(cluster, tmp_path)) as crew:
         crew.hire("a", "b", "c", options=["--slots", "2"])
-        jobs = [crew.submit(30, {"rollout_s": 0.03}, seed=seed) for seed in range(9)]
+        # A new fleet keeps jobs of this size open, so that all are under way when the fault comes.
+        jobs = [crew.submit(100, {"rollout_s": 0.03}, seed=seed) for seed in range(9)]
         wait_for(lambda: all(job.status().progress.coverage for job in jobs))
         getattr(cluster, fault)("n1")
         wait_for(lambda: all(not (now := job.status().progress) or now.coverage > 0.5 for job in jobs))
