@@ -11,7 +11,10 @@ from typing import TYPE_CHECKING, Any
 from clippool import program
 
 if TYPE_CHECKING:
+    from clippool.analysis.compare import compare
+    from clippool.analysis.rank import rank
     from clippool.client import AsyncClient, AsyncReporter, Client, Reporter, StillRunning, Undelivered
+    from clippool.formats.evaluations import read_files
     from clippool.model.errors import (
         ClippoolError,
         Conflict,
@@ -54,7 +57,10 @@ __all__ = [
     "Unauthorized",
     "Unavailable",
     "Undelivered",
+    "compare",
     "pool",
+    "rank",
+    "read_files",
     "rollout",
 ]
 
@@ -68,6 +74,8 @@ _HOMES = {
     **dict.fromkeys(["Rollout", "Shard", "rollout"], "model.shard"),
     "ShardSet": "model.shardset",
     "pool": "pooling",
+    **{name: f"analysis.{name}" for name in ("compare", "rank")},
+    "read_files": "formats.evaluations",
 }
 
 

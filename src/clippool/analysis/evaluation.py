@@ -14,6 +14,7 @@ from clippool.model.job import Job
 from clippool.model.no_result import Incomplete
 from clippool.model.report import CountedReport
 from clippool.model.result import Result
+from clippool.model.spec import Spec
 from clippool.pooling import arguments_of
 from clippool.pooling.sides import Side, pool_sides
 from clippool.stopping import Scores
@@ -40,6 +41,7 @@ class Evaluation:
     def __init__(self, job: Job, counted: Counted | None) -> None:
         self.job, self.result, self.has_reports = job, final_result(job), counted is not None
         self._counted, self._judged = counted, dict[frozenset[str], Judged]()
+        self.notes: list[str] = []  # of one that was read from files: what was left out, and why
 
     @classmethod
     def of(cls, job: Job, reports: Sequence[CountedReport] | None) -> "Evaluation":
@@ -50,6 +52,16 @@ class Evaluation:
         return cls(
             job, Counted(scores, name_of, np.array([samples[at] for at in sorted(samples)], np.uint64))
         )
+
+    @classmethod
+    def pooled(cls, name: str, spec: Spec, counted: Counted) -> "Evaluation":
+        """Reports that no cluster has seen, such as a file's."""
+        judged = _judge(spec, counted, frozenset())
+        if judged.result.estimate is None:
+            raise Invalid(f"{name} has no score for its first metric")
+        found = cls(Job(id=name, status="final", spec=spec, accepted_at="", result=judged.result), counted)
+        found._judged[frozenset()] = judged
+        return found
 
     def __repr__(self) -> str:
         return f"<evaluation {self.job.id}>"
@@ -69,9 +81,7 @@ class Evaluation:
     def judged(self, doubted: frozenset[str] = frozenset()) -> Judged:
         """The reports as they are judged if these workers are doubted, as well as the job's own."""
         if (doubted := doubted.union(self.result.doubted_workers)) not in self._judged:
-            arguments = arguments_of(self.job.spec) | {"doubted": doubted}
-            result, side_at = pool_sides(*self.counted.scores, self.counted.name_of, arguments)
-            self._judged[doubted] = Judged(result, cache(side_at))
+            self._judged[doubted] = _judge(self.job.spec, self.counted, doubted)
         return self._judged[doubted]
 
     def place_of(self, metric: str | None) -> int:
@@ -89,6 +99,11 @@ class Evaluation:
         if (goal := other.job.spec.stop) and goal.baseline == self.job.id:
             return frozenset(goal.baseline_doubted)
         return frozenset(other.result.doubted_workers if self.job.owner == other.job.owner else ())
+
+
+def _judge(spec: Spec, counted: Counted, doubted: frozenset[str]) -> Judged:
+    result, side_at = pool_sides(*counted.scores, counted.name_of, arguments_of(spec) | {"doubted": doubted})
+    return Judged(result, cache(side_at))
 
 
 def final_result(job: Job) -> Result:

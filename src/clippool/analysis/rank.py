@@ -79,7 +79,8 @@ def rank(
     paired: bool = True,
 ) -> Ranking:
     """Rank jobs overall and in each group. With `within`, only those with one value of that label meet."""
-    check_count(len(jobs))
+    if not 2 <= len(jobs) <= MAX_JOBS:
+        raise Invalid(f"a ranking takes 2 to {MAX_JOBS} jobs, and has {len(jobs)}")
     name, times = Counter(one.job.id for one in jobs).most_common(1)[0]
     if times > 1:
         raise Invalid(f"{name} is given {times} times")
@@ -93,11 +94,6 @@ def rank(
         parts.setdefault(labels[within], []).append(one)
     level = LEVEL / len(parts)
     return Ranking(by_label={at: _ranking(parts[at], metric, way, paired, level) for at in sorted(parts)})
-
-
-def check_count(jobs: int) -> None:
-    if not 2 <= jobs <= MAX_JOBS:
-        raise Invalid(f"a ranking takes 2 to {MAX_JOBS} jobs, and has {'more' if jobs > MAX_JOBS else jobs}")
 
 
 def _shared_metric(jobs: Sequence[Evaluation]) -> str | None:

@@ -2,13 +2,14 @@
 
 import sys
 from functools import partial
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING
 
 import typer
 
 import clippool
 from clippool.cli import render
 from clippool.cli.doubts import NOTICEABLE_STDERRS
+from clippool.cli.evaluations import Reader, Two, Unpaired, with_reader
 from clippool.cli.options import EXIT_ERROR, AsJson, JobId
 from clippool.model.codec import to_json
 from clippool.model.errors import Conflict, Expired, Forbidden, NotFound, Unavailable
@@ -23,7 +24,7 @@ MAX_SHOWN_CHARS = 60
 
 def register(app: typer.Typer) -> None:
     app.command()(verify)
-    app.command()(compare)
+    app.command()(with_reader(compare))
 
 
 def verify(job_id: JobId, as_json: AsJson = False) -> None:
@@ -70,15 +71,11 @@ def _shown(value: object) -> str:
     return text if len(text) <= MAX_SHOWN_CHARS else f"{text[:MAX_SHOWN_CHARS]}..."
 
 
-def compare(
-    a: Annotated[str, typer.Argument(metavar="A", help="The baseline job.")],
-    b: Annotated[str, typer.Argument(metavar="B", help="The job to hold against it.")],
-    unpaired: Annotated[bool, typer.Option("--unpaired", help="Do not pair the jobs' tasks.")] = False,
-    as_json: AsJson = False,
-) -> None:
+def compare(reader: Reader, names: Two, unpaired: Unpaired = False, as_json: AsJson = False) -> None:
     """Give B minus A with a 95% interval, for each metric and group, paired where both ran the same tasks."""
-    with clippool.Client() as client:
-        comparison = client.compare(a, b, paired=not unpaired)
+    comparison = clippool.compare(
+        *reader.read_two(names, not unpaired), paired=not unpaired, metrics=reader.metrics
+    )
     if as_json:
         render.print_json(comparison)
     else:

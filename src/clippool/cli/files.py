@@ -14,7 +14,7 @@ from clippool.model import limits
 from clippool.model.errors import ClippoolError
 from clippool.model.result import Result
 from clippool.model.shardset import ShardSet
-from clippool.model.spec import Spec, check_value_range, key_of
+from clippool.model.spec import Spec, check_value_range
 
 if TYPE_CHECKING:
     from clippool.formats import FileReports, Rules, Source
@@ -65,6 +65,9 @@ OneModel = Annotated[
     bool,
     typer.Option("--one-model", help="The files are of one model, though its settings differ."),
 ]
+ValueRange = Annotated[
+    tuple[float, float] | None, typer.Option(metavar="LOW HIGH", help="The range of the first metric.")
+]
 SkipInvalid = Annotated[bool, typer.Option("--skip-invalid", help="Leave invalid rows out, and go on.")]
 
 
@@ -100,7 +103,7 @@ def _pairs(texts: list[str] | None, option: str, form: str) -> tuple[tuple[str, 
     return tuple((name, value.strip()) for name, _, value in parts)
 
 
-def _rules(options: dict[str, Any]) -> "Rules":
+def rules_of(options: dict[str, Any]) -> "Rules":
     """From the options of `pool` or `report`, by their parameters' names."""
     from clippool.formats import Rules
     from clippool.formats.plan import ROLES
@@ -128,7 +131,7 @@ def register(app: typer.Typer) -> None:
     app.command()(report)
 
 
-def _find(paths: list[str] | None) -> "list[Source]":
+def find(paths: list[str] | None) -> "list[Source]":
     from clippool import formats
 
     paths = paths or ["-"]
@@ -171,9 +174,7 @@ def pool(
     max_rollouts_per_shard: Annotated[
         int | None, typer.Option(min=1, max=10**9, help="For uneven shards. Larger claims are clipped to it.")
     ] = None,
-    value_range: Annotated[
-        tuple[float, float] | None, typer.Option(metavar="LOW HIGH", help="The range of the first metric.")
-    ] = None,
+    value_range: ValueRange = None,
     weighting: Annotated[
         Weighting | None,
         typer.Option(help="As in a job. [default: shards for rollouts and logs, auto for reports]"),
@@ -194,10 +195,10 @@ def pool(
     from clippool.formats import read
     from clippool.formats.running import fitting
 
-    rules = _rules(locals())
+    rules = rules_of(locals())
     if value_range:
         check_value_range(value_range)
-    sources = _find(files)
+    sources = find(files)
     reports = read(sources, rules)
     _explain([reports])
     spec = reports.spec_fields(with_names=print_spec)
@@ -225,19 +226,17 @@ def pool(
 
 
 def _pool(reports: "FileReports", spec: dict[str, Any]) -> Result:
-    import numpy as np
-
+    from clippool.formats.evaluations import counted_of
     from clippool.pooling import arguments_of, pool_counted
-    from clippool.pooling.draws import column_of
 
-    rows, keys = reports.rows, [key_of(one.worker) if one.worker else 0 for one in reports.sources]
+    (shard, values, worker, unscored, provenance), name_of, _ = counted_of(reports, with_samples=False)
     result = pool_counted(
-        rows["shard"],
-        rows["values"],
-        np.array(keys, np.uint64)[reports.source],
-        {key: one.worker for key, one in zip(keys, reports.sources, strict=True)}.__getitem__,
-        provenance=column_of([reports.sources[at] for at in reports.source.tolist()]),
-        unscored=rows["unscored"],
+        shard,
+        values,
+        worker,
+        name_of,
+        provenance=provenance,
+        unscored=unscored,
         conflicting=reports.conflicting,
         **arguments_of(msgspec.convert(spec | {"deadline_s": 1}, Spec)),
     )
@@ -303,8 +302,8 @@ def report(
     from clippool.cli import sending
 
     logging.getLogger("clippool").addHandler(logging.NullHandler())  # each reporter would repeat the error
-    rules = _rules(locals())
-    parts = sending.parts_of(_find(files), rules, first_shard, whole_shards)
+    rules = rules_of(locals())
+    parts = sending.parts_of(find(files), rules, first_shard, whole_shards)
     _explain([part.reports for part in parts])
     saved, refused = 0, list[dict[str, Any]]()
     for part in parts:

@@ -1,4 +1,4 @@
-"""The verbs that ask questions of final jobs."""
+"""The verbs that ask questions of final jobs, or of files."""
 
 from typing import Annotated
 
@@ -6,19 +6,20 @@ import typer
 
 import clippool
 from clippool.cli import render
+from clippool.cli.evaluations import LowerIsBetter, Reader, Unpaired, with_reader
 from clippool.cli.options import AsJson
 from clippool.cli.parsing import labels_in
 
-LowerIsBetter = Annotated[bool, typer.Option("--lower-is-better", help="As for a cost.")]
-Unpaired = Annotated[bool, typer.Option("--unpaired", help="Do not pair the jobs' tasks.")]
-
 
 def register(app: typer.Typer) -> None:
-    app.command()(rank)
+    app.command()(with_reader(rank))
 
 
 def rank(
-    names: Annotated[list[str] | None, typer.Argument(metavar="JOB...")] = None,
+    reader: Reader,
+    names: Annotated[
+        list[str] | None, typer.Argument(metavar="JOB...", help="Jobs, files or folders.")
+    ] = None,
     label: Annotated[
         list[str] | None,
         typer.Option(metavar="KEY=VALUE", help="Also every final job with this label. Repeat it to narrow."),
@@ -26,7 +27,6 @@ def rank(
     within: Annotated[
         str | None, typer.Option(metavar="LABEL", help="Rank the jobs for each value of this label apart.")
     ] = None,
-    metric: Annotated[str | None, typer.Option(help="The metric to rank by.")] = None,
     lower_is_better: LowerIsBetter = False,
     unpaired: Unpaired = False,
     as_json: AsJson = False,
@@ -34,15 +34,10 @@ def rank(
     """Give each job's estimate and the range of its rank, overall and in each group."""
     from clippool.analysis.rank import lead_of
 
-    with clippool.Client() as client:
-        found = client.rank(
-            names or (),
-            labels=labels_in(label or []),
-            metric=metric,
-            lower_is_better=lower_is_better,
-            within=within,
-            paired=not unpaired,
-        )
+    jobs = reader.read(names or (), labels_in(label or []), not unpaired)
+    found = clippool.rank(
+        jobs, metric=reader.metric, lower_is_better=lower_is_better, within=within, paired=not unpaired
+    )
     if as_json:
         render.print_json(found)
         return

@@ -34,6 +34,7 @@ __all__ = [
     "jobs_in",
     "read",
     "read_by_job",
+    "read_split",
 ]
 
 _MAX_SHOWN_JOBS = 10
@@ -49,6 +50,13 @@ def read(sources: Sequence[Source], rules: Rules) -> FileReports:
             )
         [(job, table)] = tables.items()
         return build(table, replace(rules, job=job))
+
+
+def read_split(sources: Sequence[Source], rules: Rules, column: str) -> dict[str, FileReports]:
+    """The rows for each value of a column, such as each model's."""
+    tables = readers.load_split(sources, rules, column)
+    with naming(sources):
+        return {value: build(table, rules) for value, table in tables.items()}
 
 
 def jobs_in(sources: Sequence[Source], rules: Rules) -> list[str]:

@@ -64,6 +64,7 @@ from clippool.wire.stream import Answer, Call, Ping
 
 if TYPE_CHECKING:
     from clippool.analysis.compare import Comparison
+    from clippool.analysis.evaluation import Evaluation
     from clippool.analysis.rank import Ranking
     from clippool.client.api.rollout_table import RolloutTable
 
@@ -185,6 +186,14 @@ class AsyncClient(AsyncClosesOnExit):
         first, second = await evaluations(self, (a, b), with_reports=paired)
         return await asyncio.to_thread(compare, first, second)
 
+    async def evaluations(
+        self, jobs: Iterable[str] = (), *, labels: Mapping[str, str] | None = None, with_reports: bool = True
+    ) -> "list[Evaluation]":
+        """These final jobs, and those with these `labels`, as `clippool.compare` takes them. Loads numpy."""
+        from clippool.client.api.questions import evaluations, with_labels
+
+        return await evaluations(self, await with_labels(self, jobs, labels), with_reports)
+
     async def rank(
         self,
         jobs: Iterable[str] = (),
@@ -200,9 +209,8 @@ class AsyncClient(AsyncClosesOnExit):
         With `within`, the jobs for each value of that label are ranked apart.
         """
         from clippool.analysis.rank import rank
-        from clippool.client.api.questions import evaluations, to_rank
 
-        found = await evaluations(self, await to_rank(self, jobs, labels), with_reports=paired)
+        found = await self.evaluations(jobs, labels=labels, with_reports=paired)
         return await asyncio.to_thread(
             rank, found, metric=metric, lower_is_better=lower_is_better, within=within
         )

@@ -8,10 +8,10 @@ from typing import Any
 from msgspec.structs import replace
 
 from clippool.analysis.evaluation import Evaluation, final_result
-from clippool.analysis.rank import MAX_JOBS, check_count
+from clippool.analysis.rank import MAX_JOBS
 from clippool.client.errors import body_of
 from clippool.model.codec import from_json
-from clippool.model.errors import Expired, Unavailable
+from clippool.model.errors import Expired, Invalid, Unavailable
 from clippool.model.job import Job
 from clippool.model.views import DoubtedWorkers
 
@@ -50,7 +50,7 @@ async def _with_later_doubts(client: Client, job: Job) -> Job:
     return replace(job, result=replace(result, doubted_workers=sorted(doubted)))
 
 
-async def to_rank(client: Client, jobs: Iterable[str], labels: Mapping[str, str] | None) -> list[str]:
+async def with_labels(client: Client, jobs: Iterable[str], labels: Mapping[str, str] | None) -> list[str]:
     """These jobs, and the final ones with these labels."""
     found, cursor = dict.fromkeys([jobs] if isinstance(jobs, str) else jobs), None
     while labels and len(found) <= MAX_JOBS:
@@ -60,5 +60,6 @@ async def to_rank(client: Client, jobs: Iterable[str], labels: Mapping[str, str]
         found |= dict.fromkeys(one.id for one in page.jobs)
         if not (cursor := page.next):
             break
-    check_count(len(found))
+    if len(found) > MAX_JOBS:
+        raise Invalid(f"up to {MAX_JOBS} jobs can be read at once, and these are more")
     return list(found)

@@ -31,6 +31,7 @@ from clippool.wire.stream import Answer
 
 if TYPE_CHECKING:
     from clippool.analysis.compare import Comparison
+    from clippool.analysis.evaluation import Evaluation
     from clippool.analysis.rank import Ranking
     from clippool.client.api.rollout_table import RolloutTable
 
@@ -72,6 +73,9 @@ class Client(process.ClientInProcess, ClosesOnExit):
 
     def compare(self, a: str, b: str, *, paired: bool = True) -> "Comparison":
         return self._run(self._start().compare(a, b, paired=paired))
+
+    def evaluations(self, jobs: Iterable[str] = (), **options: Any) -> "list[Evaluation]":
+        return self._run(self._start().evaluations(jobs, **options))
 
     def rank(self, jobs: Iterable[str] = (), **options: Any) -> "Ranking":
         return self._run(self._start().rank(jobs, **options))

@@ -1,5 +1,6 @@
 """Choosing a table's rows: by `--where`, and by job."""
 
+from dataclasses import replace
 from itertools import pairwise
 
 import numpy as np
@@ -58,6 +59,18 @@ def _check_not_merged(table: Table, heading: str, texts: list[str], value: str, 
             f"{table.place(start + pairs.index((value, '')) + 1)} has no {shown(heading)}, as under a merged "
             f"cell, so it may be {shown(value)} too. Fill in the blank cells"
         )
+
+
+def split_by(table: Table, column: str) -> dict[str, Table]:
+    if not (headings := table.find(column)):
+        raise Invalid(f"no column is named {shown(column)}; found {listed(table.headings)}")
+    labels = names_in(table, headings)
+    if len(blank := np.flatnonzero(~labels.where(bool))):
+        raise Invalid(f"{table.place(blank[0])} has no {shown(column)}")
+    rows: dict[str, list[int]] = {}
+    for row, value in enumerate(labels.at(np.arange(len(table)))):
+        rows.setdefault(value, []).append(row)
+    return {value: replace(take(table, own), notes=[*table.notes]) for value, own in rows.items()}
 
 
 def split_by_job(table: Table, rules: Rules) -> dict[str, Table]:

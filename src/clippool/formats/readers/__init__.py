@@ -7,6 +7,7 @@ from typing import Any
 
 import msgspec
 
+from clippool.formats.cells.selection import select, split_by
 from clippool.formats.readers import (
     delimited,
     folders,
@@ -35,6 +36,24 @@ _HARNESSES: dict[str, Any] = {one.FORMAT: one for one in (gym, harbor, tau2, pro
 
 
 def load(sources: Sequence[Source], rules: Rules) -> Table:
+    return _table(sources, *_contents(sources, rules), rules)
+
+
+def load_split(sources: Sequence[Source], rules: Rules, column: str) -> dict[str, Table]:
+    """A table for each value of a column, in the order in which those first come."""
+    kind, contents, notes = _contents(sources, rules)
+    if kind == inspect_log.FORMAT and column == "model":
+        logs: dict[str, dict[Source, Any]] = {}
+        for source, log in contents.items():
+            logs.setdefault(str(log["eval"].get("model")), {})[source] = log
+        return {model: _table(list(own), kind, own, [*notes], rules) for model, own in logs.items()}
+    table = _table(sources, kind, contents, notes, rules)
+    with naming(sources):
+        return split_by(select(table, rules), column)
+
+
+def _contents(sources: Sequence[Source], rules: Rules) -> tuple[str, dict[Source, Any], list[str]]:
+    """The files' one kind, what each holds, and notes."""
     notes: list[str] = []
     found: dict[str, dict[Source, Any]] = {}
     errors = []
@@ -70,6 +89,12 @@ def load(sources: Sequence[Source], rules: Rules) -> Table:
         kinds = (f"{next(iter(files)).name} has {kind}" for kind, files in found.items())
         raise Invalid(f"the files differ in kind: {'; '.join(kinds)}")
     [(kind, contents)] = found.items()
+    return kind, contents, notes
+
+
+def _table(
+    sources: Sequence[Source], kind: str, contents: dict[Source, Any], notes: list[str], rules: Rules
+) -> Table:
     with naming(sources):
         try:
             table = _read(kind, contents, rules, notes)

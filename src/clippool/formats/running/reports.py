@@ -5,6 +5,7 @@ from dataclasses import dataclass, replace
 from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from clippool.formats.cells.numbering import Groups, short_name
 from clippool.formats.plan import Plan
@@ -104,6 +105,13 @@ class FileReports:
         tasks = dict(zip(shard.tolist(), ids.at(np.arange(len(shard))), strict=True)) if ids else {}
         return [tasks.get(at) or f"shard {at}" for at in range(max(tasks, default=-1) + 1)]
 
+    def samples(self) -> NDArray[np.uint64]:
+        """Each report's key, or 0. These let `compare` pair shards, however each job numbered them."""
+        if not (ids := self._ids()):
+            return np.zeros(len(self.rows), np.uint64)
+        pairs = zip(ids.at(self.firsts), self.rollouts.scope.at(self.firsts), strict=True)
+        return np.array([sample_key(*pair) if pair[0] else 0 for pair in pairs], np.uint64)
+
     def scored_by_first(self) -> "FileReports":
         """Without the reports that have scores only for later metrics."""
         kept = self.rows["values"][:, 0, 2] > 0
@@ -118,9 +126,7 @@ class FileReports:
             rows[name] = self.rows[name]
         rows["job"], rows["values"] = job_key, self.rows["values"][:, columns]
         rows["shard"] += first_shard
-        if ids := self._ids():  # these let `compare` pair shards, however each job numbered them
-            pairs = zip(ids.at(self.firsts), self.rollouts.scope.at(self.firsts), strict=True)
-            rows["sample"] = np.array([sample_key(*pair) if pair[0] else 0 for pair in pairs], np.uint64)
+        rows["sample"] = self.samples()
         order = np.argsort(self.source, kind="stable")
         used, starts = np.unique(self.source[order], return_index=True)
         return zip(

@@ -1,0 +1,111 @@
+"""The arguments of verbs that take jobs, files and folders alike."""
+
+import inspect
+import os
+from collections.abc import Callable, Sequence
+from functools import wraps
+from typing import TYPE_CHECKING, Annotated, Any
+
+import typer
+
+import clippool
+from clippool.cli import files, render
+from clippool.model.errors import Invalid
+from clippool.model.spec import JOB_ID, check_value_range
+
+if TYPE_CHECKING:
+    from clippool.analysis.evaluation import Evaluation
+
+Two = Annotated[
+    list[str], typer.Argument(metavar="A B", help="The baseline and the candidate: jobs, files or folders.")
+]
+LowerIsBetter = Annotated[bool, typer.Option("--lower-is-better", help="As for a cost.")]
+Unpaired = Annotated[bool, typer.Option("--unpaired", help="Do not pair the jobs' tasks.")]
+SplitBy = Annotated[
+    str | None,
+    typer.Option(metavar="COLUMN", help="The files hold several models, which this column tells apart."),
+]
+
+
+def is_path(name: str) -> bool:
+    """With a cluster at hand, a folder that happens to have a job's name needs a slash."""
+    if not JOB_ID.fullmatch(name) or not os.environ.get("CLIPPOOL_URL"):
+        return True
+    return name in ("-", ".", "..") or ("." in name and os.path.isfile(name))
+
+
+class Reader:
+    """Its parameters are the options of every such verb. But for `--metric`, they bear only on files."""
+
+    def __init__(
+        self,
+        *,
+        metrics: files.Metrics = None,
+        split_by: SplitBy = None,
+        filter_name: files.Filter = None,
+        group_by: files.GroupBy = None,
+        shard_by: files.ShardBy = None,
+        columns: files.Columns = None,
+        where: files.Where = None,
+        repeats: files.RepeatsOption = None,
+        value_range: files.ValueRange = None,
+        skip_invalid: files.SkipInvalid = False,
+        one_model: files.OneModel = False,
+        errors_missing: files.ErrorsMissing = False,
+    ) -> None:
+        self._options, self._split_by, self.metrics = dict(locals()), split_by, metrics or None
+        self.metric, self._plans = metrics[0] if metrics else None, set[str]()
+        if value_range:
+            check_value_range(value_range)
+
+    def read(
+        self, names: Sequence[str], labels: dict[str, str] | None = None, with_reports: bool = True
+    ) -> "list[Evaluation]":
+        """In the order of the names, and then the other jobs with these labels."""
+        jobs = {}
+        if (ids := [name for name in names if not is_path(name)]) or labels:
+            with clippool.Client() as client:
+                fetched = client.evaluations(ids, labels=labels, with_reports=with_reports)
+            jobs = {one.job.id: one for one in fetched}
+        found = [one for name in names for one in ([jobs[name]] if name in ids else self._in_files(name))]
+        return found + [one for name, one in jobs.items() if name not in ids]
+
+    def read_two(self, names: Sequence[str], with_reports: bool = True) -> "list[Evaluation]":
+        if len(found := self.read(names, with_reports=with_reports)) != 2:
+            given = render.some([one.job.id for one in found])
+            raise typer.BadParameter(f"it takes two, and has {len(found)}: {given}", param_hint="A B")
+        return found
+
+    def _in_files(self, path: str) -> "list[Evaluation]":
+        from clippool import formats
+        from clippool.formats.evaluations import evaluation_of
+
+        if path != "-" and JOB_ID.fullmatch(path) and not os.path.exists(path):
+            raise Invalid(f"there is no file or folder {path}. If it is a job, set CLIPPOOL_URL")
+        sources, rules = files.find([path]), files.rules_of(self._options)
+        if self._split_by:
+            parts = formats.read_split(sources, rules, self._split_by)
+        else:
+            parts = {path: formats.read(sources, rules)}
+        for name, reports in parts.items():
+            if (plan := str(reports.plan)) not in self._plans:
+                self._plans.add(plan)
+                render.say(f"plan: {plan}")
+            for note in dict.fromkeys(reports.notes):
+                render.say(f"note: {name}: {note}")
+        return [evaluation_of(reports, name) for name, reports in parts.items()]
+
+
+def with_reader(verb: Callable[..., None]) -> Callable[..., None]:
+    """The verb with the options of a `Reader` in place of its first parameter."""
+    own, shared = inspect.signature(verb).parameters, inspect.signature(Reader).parameters
+
+    @wraps(verb)
+    def command(**given: Any) -> None:
+        reader = Reader(**{name: given.pop(name) for name in shared})
+        verb(reader, **given)
+
+    parameters = [*list(own.values())[1:], *shared.values()]
+    command.__signature__ = inspect.Signature(parameters)  # type: ignore[attr-defined]
+    command.__annotations__ = {one.name: one.annotation for one in parameters}
+    return command

@@ -1,0 +1,56 @@
+"""A team's files as evaluations, which `analysis` takes as it does a cluster's jobs."""
+
+import os
+from collections.abc import Mapping, Sequence
+from dataclasses import replace
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from clippool import formats
+from clippool.analysis.evaluation import Counted, Evaluation
+from clippool.formats.running.reports import FileReports
+from clippool.model.spec import Spec, key_of
+from clippool.pooling.draws import column_of
+from clippool.stopping import Scores
+
+
+def counted_of(reports: FileReports, with_samples: bool = True) -> Counted:
+    rows, keys = reports.rows, [key_of(one.worker) if one.worker else 0 for one in reports.sources]
+    scores = Scores(
+        rows["shard"].astype(np.int64),
+        rows["values"],
+        np.array(keys, np.uint64)[reports.source],
+        rows["unscored"],
+        column_of([reports.sources[at] for at in reports.source.tolist()]),
+    )
+    names = {key: one.worker for key, one in zip(keys, reports.sources, strict=True)}
+    return Counted(scores, names.__getitem__, reports.samples() if with_samples else rows["sample"])
+
+
+def evaluation_of(reports: FileReports, name: str) -> Evaluation:
+    spec = msgspec.convert(reports.spec_fields() | {"deadline_s": 1}, Spec)
+    return Evaluation.pooled(name, spec, counted_of(reports))
+
+
+def read_files(
+    path: str | os.PathLike[str],
+    *more: str | os.PathLike[str],
+    name: str | None = None,
+    metrics: str | Sequence[str] = (),
+    where: Mapping[str, str] | None = None,
+    **options: Any,
+) -> Evaluation:
+    """One model's files or folders, read as `clippool pool` reads them. `options` are fields of `Rules`."""
+    paths = [os.fspath(one) for one in (path, *more)]
+    rules = replace(
+        formats.Rules(**options),
+        metrics=(metrics,) if isinstance(metrics, str) else tuple(metrics),
+        where=tuple((where or {}).items()),
+    )
+    notes: list[str] = []
+    reports = formats.read(formats.find(paths, notes), rules)
+    found = evaluation_of(reports, name or paths[0])
+    found.notes = [*notes, *reports.notes]
+    return found

@@ -1,0 +1,115 @@
+"""Each question on files, through the command line, with no server."""
+
+import numpy as np
+import pytest
+from scipy import stats
+
+import clippool
+from tests.commands import as_csv, as_json, run
+
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
+HEADER = "model,suite,task_id,epoch,score,cost,uri"
+
+
+@pytest.fixture
+def scores(tmp_path, monkeypatch):
+    """By model, task and epoch. They are in a.csv, b.csv and c.csv in any order, and all in all.csv."""
+    monkeypatch.chdir(tmp_path)
+    rng = np.random.default_rng(0)
+    rates = rng.uniform(0.1, 0.7, (60, 1)) + np.array([0, 0, 0.2])[:, None, None]
+    rates[:, 7, 0] = 1, 1, 0
+    found, everything = 1 * (rng.random((3, 60, 20)) < rates), []
+    for model, own in zip("abc", found, strict=True):
+        rows = [
+            (
+                model,
+                f"s{task % 2}",
+                f"t{task}",
+                epoch,
+                own[task, epoch],
+                1 + epoch / 10,
+                f"log/{model}/{task}",
+            )
+            for task in rng.permutation(60)
+            for epoch in range(20)
+        ]
+        (tmp_path / f"{model}.csv").write_text(as_csv(HEADER, rows))
+        everything += rows
+    (tmp_path / "all.csv").write_text(as_csv(HEADER, everything))
+    return found
+
+
+def test_files_compare_as_a_paired_t_test_does(scores):
+    found, notes = as_json("compare", "a.csv", "b.csv", "--column", "group=")
+    usual = stats.ttest_rel(scores[1].mean(1), scores[0].mean(1)).confidence_interval()
+    assert found["interval"] == pytest.approx(usual, abs=0.003) and found["paired_by"] == "sample"
+    assert notes.count("plan:") == 1
+    a, b = (clippool.read_files("all.csv", where={"model": model}, group_by="") for model in "ab")
+    assert list(clippool.compare(a, b).interval) == found["interval"]
+
+
+def test_one_table_of_several_models_ranks_as_their_own_files_do(scores):
+    apart, together = (
+        as_json("rank", "a.csv", "b.csv", "c.csv")[0],
+        as_json("rank", "all.csv", "--split-by", "model")[0],
+    )
+    for one, other in zip(apart["overall"], together["overall"], strict=True):
+        assert (one["job"], one["interval"]) == (f"{other['job']}.csv", other["interval"])
+    assert [(one["best"], one["worst"]) for one in together["overall"]] == [(1, 1), (2, 3), (2, 3)]
+
+
+@pytest.mark.parametrize(
+    ("arguments", "code", "why"),
+    [
+        (["a.csv", "nothing.csv"], 1, "no file or folder nothing.csv"),
+        (["a.csv", "no/such.csv"], 1, "No such file"),
+        (["all.csv", "--split-by", "model"], 2, "has 3"),
+        (["all.csv", "--split-by", "colour"], 1, "no column"),
+        (["a.csv", "all.csv"], 1, "model"),
+    ],
+)
+def test_bad_input_gets_a_clear_error(scores, arguments, code, why):
+    found = run("compare", *arguments)
+    assert found[0] == code and why in found[2] and "Traceback" not in found[2]
+
+
+def test_a_file_compares_with_a_job_as_with_that_jobs_file(scores, cluster, name, tmp_path):
+    (tmp_path / "spec.json").write_text(run("pool", "a.csv", "--print-spec")[1])
+    (tmp_path / name).mkdir()  # which must not hide the job
+    for step in (
+        ["submit", name, "--spec", "spec.json", "--deadline-s", 60],
+        ["report", "a.csv", "--job", name],
+        ["result", name],
+    ):
+        assert run(*step, env=cluster.env())[0] == 0
+    mixed = as_json("compare", name, "c.csv", env=cluster.env())[0]
+    assert mixed == as_json("compare", "a.csv", "c.csv")[0] | {"a": name}
+
+
+def test_a_folder_of_inspect_logs_splits_by_model(tmp_path):
+    from inspect_ai import Task, eval
+    from inspect_ai.dataset import Sample
+    from inspect_ai.scorer import Score, accuracy, scorer
+    from inspect_ai.solver import solver
+
+    @solver
+    def idle():
+        async def solve(state, generate):
+            return state
+
+        return solve
+
+    @scorer(metrics=[accuracy()])
+    def solved():
+        async def score(state, target):
+            return Score(value=int(state.sample_id <= int(state.model.name)))
+
+        return score
+
+    task = Task([Sample("?", id=at + 1) for at in range(20)], solver=idle(), scorer=solved(), name="quiz")
+    for solves in 5, 17:
+        eval(task, model=f"mockllm/{solves}", log_dir=str(tmp_path / f"m{solves}"), display="none")
+    found = as_json("compare", tmp_path / "m5", tmp_path / "m17")[0]
+    assert (found["difference"], found["pairs"]) == (pytest.approx(0.6), 20)
+    assert "mockllm/17 is best" in run("rank", tmp_path, "--split-by", "model")[1]
