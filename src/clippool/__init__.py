@@ -12,6 +12,7 @@ from clippool import program
 
 if TYPE_CHECKING:
     from clippool.analysis.compare import compare
+    from clippool.analysis.gate import gate
     from clippool.analysis.rank import rank
     from clippool.client import AsyncClient, AsyncReporter, Client, Reporter, StillRunning, Undelivered
     from clippool.formats.evaluations import read_files
@@ -58,6 +59,7 @@ __all__ = [
     "Unavailable",
     "Undelivered",
     "compare",
+    "gate",
     "pool",
     "rank",
     "read_files",
@@ -74,7 +76,7 @@ _HOMES = {
     **dict.fromkeys(["Rollout", "Shard", "rollout"], "model.shard"),
     "ShardSet": "model.shardset",
     "pool": "pooling",
-    **{name: f"analysis.{name}" for name in ("compare", "rank")},
+    **{name: f"analysis.{name}" for name in ("compare", "gate", "rank")},
     "read_files": "formats.evaluations",
 }
 

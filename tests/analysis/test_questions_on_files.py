@@ -113,3 +113,12 @@ def test_a_folder_of_inspect_logs_splits_by_model(tmp_path):
     found = as_json("compare", tmp_path / "m5", tmp_path / "m17")[0]
     assert (found["difference"], found["pairs"]) == (pytest.approx(0.6), 20)
     assert "mockllm/17 is best" in run("rank", tmp_path, "--split-by", "model")[1]
+
+
+def test_the_gate_has_an_exit_code_for_each_outcome(scores):
+    for a, b, code, outcome in ("a", "c", 0, "pass"), ("c", "a", 4, "worse"), ("a", "b", 5, "cannot tell"):
+        found = run("compare", f"{a}.csv", f"{b}.csv", "--fail-if-worse", 0.001)
+        assert found[0] == code and found[1].splitlines()[-1].startswith(outcome)
+    found = as_json("compare", "c.csv", "a.csv", "--fail-if-worse", 0, "--lower-is-better")[0]
+    assert found["gate"]["outcome"] == "pass" and found["left_out"] == []
+    assert run("compare", "a.csv", "b.csv", "--each-group")[0] == 2

@@ -11,6 +11,7 @@ from msgspec.structs import asdict, replace
 
 from clippool.analysis.evaluation import Evaluation, final_result
 from clippool.analysis.pairing import Match, check_same_scale, headlines, match, strata_of
+from clippool.analysis.significance import LEVEL, Evidence, holm
 from clippool.model.errors import Conflict, Invalid
 from clippool.model.job import Job
 from clippool.model.report import CountedReport
@@ -53,6 +54,14 @@ class Difference(msgspec.Struct, frozen=True, kw_only=True):
         return f"{self.difference:+.4g} (95% interval {self.interval[0]:.4g} to {self.interval[1]:.4g})"
 
 
+def findings(parts: dict[str, Difference], b: str) -> dict[str, str]:
+    """Each one's `finding`, if it stands after Holm's correction for their number."""
+    stands = holm(Evidence.of(list(parts.values())).p_values()) < LEVEL
+    return {
+        name: parts[name].finding(b) if own else NO_FINDING for name, own in zip(parts, stands, strict=True)
+    }
+
+
 class Change(msgspec.Struct, frozen=True, kw_only=True):
     """One task's score in both jobs."""
 
@@ -76,6 +85,7 @@ class Comparison(Difference, frozen=True, kw_only=True):
     changed: list[Change] = []  # the paired tasks that moved most
     only_in_a: int = 0  # tasks that the other job did not plan, which the difference leaves out
     only_in_b: int = 0
+    uncompared_groups: list[str] = []  # of `a`, which are not in `by_group`
     stopped: list[str] = []  # a sentence for each job that has a goal, on where it ended and why
     doubted_workers: list[str] = []  # the interval also holds the difference without them
 
@@ -96,7 +106,9 @@ class Comparison(Difference, frozen=True, kw_only=True):
             *self.stopped,
         ]
         for kind, parts in (("group", self.by_group), ("metric", self.metrics)):
-            lines += [f"{kind} {name!r}: {part}, {part.finding(self.b)}" for name, part in parts.items()]
+            lines += [
+                f"{kind} {name!r}: {parts[name]}, {said}" for name, said in findings(parts, self.b).items()
+            ]
         lines += [f"task {one.name!r}: {one.a:.4g} to {one.b:.4g}" for one in self.changed[:PRINTED_CHANGES]]
         return "\n  ".join(lines)
 
@@ -152,6 +164,7 @@ def compare(
         **({"paired_by": "shard"} | pairing if headline.paired else {"why_unpaired": why}),
         stopped=[sentence for job in (a, b) if (sentence := _how_it_stopped(job))],
         doubted_workers=sorted(doubted),
+        uncompared_groups=[name for name in first.by_group if name not in headline.by_group],
         a=a.id,
         b=b.id,
         metrics={name: difference for name, difference in found.items() if name and difference},

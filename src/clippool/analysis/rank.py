@@ -12,7 +12,7 @@ from clippool.analysis.compare import compare, figures_of
 from clippool.analysis.evaluation import Evaluation
 from clippool.analysis.pairing import check_same_scale
 from clippool.analysis.screen import screen
-from clippool.analysis.significance import LEVEL, Evidence, holm
+from clippool.analysis.significance import LEVEL, Evidence, holm, overall_last
 from clippool.model.errors import Conflict, Invalid
 
 MAX_JOBS = 500
@@ -197,11 +197,9 @@ class _Tests:
         self._known[:, pair], self._is_compared[pair] = own, True
 
     def _shown(self, room: Any, level: float) -> Any:
-        """The overall tests have half of the level between them, and the groups' tests share the rest."""
         known, is_tested = self._known.copy(), ~np.isnan(self._known[0])
         known[-2:] += room
-        weights = np.ones(is_tested.shape)
-        weights[:, -1] = len(self._groups) or 1
+        weights = np.broadcast_to(overall_last(len(self._groups)), is_tested.shape)
         shown = np.zeros_like(is_tested)
         shown[is_tested] = holm(Evidence(*known[:, is_tested]).p_values(), weights[is_tested]) < level
         return shown

@@ -85,6 +85,11 @@ def _incomplete_beta(a: Floats, b: Floats, x: Floats) -> Floats:
     return found
 
 
+def overall_last(groups: int) -> Floats:
+    """Weights for `holm`: the overall test has half of the level, and the groups' tests share the rest."""
+    return np.append(np.ones(groups), groups or 1)
+
+
 def holm(p: Floats, weights: Floats | None = None) -> Floats:
     """Holm's adjusted p-values. The chance that any true hypothesis has one under 0.05 is at most 5%.
 

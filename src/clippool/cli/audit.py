@@ -2,15 +2,16 @@
 
 import sys
 from functools import partial
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Annotated
 
 import typer
+from msgspec.structs import asdict
 
 import clippool
 from clippool.cli import render
 from clippool.cli.doubts import NOTICEABLE_STDERRS
-from clippool.cli.evaluations import Reader, Two, Unpaired, with_reader
-from clippool.cli.options import EXIT_ERROR, AsJson, JobId
+from clippool.cli.evaluations import LowerIsBetter, Reader, Two, Unpaired, with_reader
+from clippool.cli.options import EXIT_ERROR, EXIT_OF_GATE, AsJson, JobId
 from clippool.model.codec import to_json
 from clippool.model.errors import Conflict, Expired, Forbidden, NotFound, Unavailable
 from clippool.model.job import Job
@@ -71,15 +72,43 @@ def _shown(value: object) -> str:
     return text if len(text) <= MAX_SHOWN_CHARS else f"{text[:MAX_SHOWN_CHARS]}..."
 
 
-def compare(reader: Reader, names: Two, unpaired: Unpaired = False, as_json: AsJson = False) -> None:
+def compare(
+    reader: Reader,
+    names: Two,
+    margin: Annotated[
+        float | None,
+        typer.Option(
+            "--fail-if-worse",
+            metavar="MARGIN",
+            help="Exit 0 only if B is shown not to be worse by more than this: 4 if it is, and 5 if unclear.",
+        ),
+    ] = None,
+    each_group: Annotated[
+        bool, typer.Option("--each-group", help="With --fail-if-worse: that must be shown in every group.")
+    ] = False,
+    lower_is_better: LowerIsBetter = False,
+    unpaired: Unpaired = False,
+    as_json: AsJson = False,
+) -> None:
     """Give B minus A with a 95% interval, for each metric and group, paired where both ran the same tasks."""
+    from clippool.analysis.gate import gate
+
+    if margin is None and (each_group or lower_is_better):
+        raise typer.BadParameter("--each-group and --lower-is-better need it", param_hint="--fail-if-worse")
     comparison = clippool.compare(
         *reader.read_two(names, not unpaired), paired=not unpaired, metrics=reader.metrics
     )
+    verdict = None
+    if margin is not None:
+        verdict = gate(comparison, margin, lower_is_better=lower_is_better, each_group=each_group)
     if as_json:
-        render.print_json(comparison)
+        render.print_json(asdict(comparison) | ({} if verdict is None else {"gate": verdict}))
     else:
         _print_comparison(comparison)
+    if verdict is not None:
+        if not as_json:
+            print(f"\n{render.printable(verdict.text)}")
+        raise typer.Exit(EXIT_OF_GATE[verdict.outcome])
 
 
 def _print_comparison(comparison: "Comparison") -> None:
@@ -103,7 +132,7 @@ def _print_comparison(comparison: "Comparison") -> None:
     for heading, parts in (("GROUP", comparison.by_group), ("METRIC", comparison.metrics)):
         header = (heading, "DIFFERENCE", "95% INTERVAL", "FINDING")
         if heading == "GROUP" or len(parts) > 1:
-            render.print_section(header, [_row(name, b, part) for name, part in parts.items()])
+            render.print_section(header, _rows(parts, b))
     moved = [
         [one.name, f"{one.a:.4g}", f"{one.b:.4g}"] for one in comparison.changed[: render.MAX_SHOWN_ITEMS]
     ]
@@ -127,6 +156,10 @@ def _print_comparison(comparison: "Comparison") -> None:
         print("\nThe interval is wide because a job lacks some shards or rollouts: run them again.")
 
 
-def _row(name: str, b: str, part: "Difference") -> list[str]:
-    figures = render.figure(part.difference, part.stderr), render.span(part.interval, part.stderr)
-    return [name, *figures, part.finding(b)]
+def _rows(parts: "dict[str, Difference]", b: str) -> list[list[str]]:
+    from clippool.analysis.compare import findings
+
+    return [
+        [name, render.figure(one.difference, one.stderr), render.span(one.interval, one.stderr), said]
+        for (name, one), said in zip(parts.items(), findings(parts, b).values(), strict=True)
+    ]

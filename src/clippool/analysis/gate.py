@@ -1,0 +1,60 @@
+"""Whether a candidate may ship: a test of non-inferiority on a comparison."""
+
+import math
+from typing import Literal
+
+import msgspec
+
+from clippool.analysis.compare import Comparison
+from clippool.analysis.significance import LEVEL, Evidence, holm, overall_last
+from clippool.model.errors import Invalid
+
+
+class Verdict(msgspec.Struct, frozen=True, kw_only=True):
+    """It is true only if the outcome is "pass"."""
+
+    outcome: Literal["pass", "worse", "cannot_tell"]
+    margin: float
+    text: str
+    groups: list[str] = []  # those that are worse, or else those that could not be cleared
+
+    def __bool__(self) -> bool:
+        return self.outcome == "pass"
+
+    def __str__(self) -> str:
+        return self.text
+
+
+def gate(
+    found: Comparison, margin: float, *, lower_is_better: bool = False, each_group: bool = False
+) -> Verdict:
+    """B passes if it is shown not to be worse than A by more than `margin`, and no group is shown to be.
+
+    With `each_group`, every group must be shown not to be.
+    """
+    if not 0 <= margin < math.inf:
+        raise Invalid(f"the margin must be a number from 0 up, in the metric's own unit, not {margin}")
+    parts, limit = [*found.by_group.values(), found], margin if lower_is_better else -margin
+    evidence = Evidence.of(parts)
+    is_worse = holm(evidence.p_values(limit), overall_last(len(found.by_group))) < LEVEL
+    is_worse &= (evidence.difference > limit) == lower_is_better
+    # To pass, all of these must hold. So more of them make a false pass no likelier, and need no correction.
+    is_clear = [one.interval[1] <= limit if lower_is_better else one.interval[0] >= limit for one in parts]
+    claim = f"worse than {found.a} by more than {margin:g}"
+
+    def where(overall: bool, groups: list[str]) -> str:
+        return ", ".join(["overall"] * overall + [f"in group {name!r}" for name in groups])
+
+    if is_worse.any():
+        groups = [name for name, own in zip(found.by_group, is_worse, strict=False) if own]
+        text = f"worse: {found.b} is {claim} ({where(bool(is_worse[-1]), groups)})"
+        return Verdict(outcome="worse", margin=margin, text=text, groups=groups)
+    groups = [name for name, own in zip(found.by_group, is_clear, strict=False) if not own]
+    groups = groups + found.uncompared_groups if each_group else []
+    if groups or not is_clear[-1]:
+        text = f"cannot tell: {found.b} may be {claim} ({where(not is_clear[-1], groups)})"
+        return Verdict(outcome="cannot_tell", margin=margin, text=text, groups=groups)
+    if found.only_in_a:  # a run that crashed on its hardest tasks leaves just such a file
+        text = f"cannot tell: {found.b} lacks {found.only_in_a:,} of the tasks of {found.a}"
+        return Verdict(outcome="cannot_tell", margin=margin, text=text)
+    return Verdict(outcome="pass", margin=margin, text=f"pass: {found.b} is not {claim}")
