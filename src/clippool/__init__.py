@@ -14,6 +14,7 @@ if TYPE_CHECKING:
     from clippool.analysis.compare import compare
     from clippool.analysis.gate import gate
     from clippool.analysis.rank import rank
+    from clippool.analysis.regressed import regressed
     from clippool.client import AsyncClient, AsyncReporter, Client, Reporter, StillRunning, Undelivered
     from clippool.formats.evaluations import read_files
     from clippool.model.errors import (
@@ -63,6 +64,7 @@ __all__ = [
     "pool",
     "rank",
     "read_files",
+    "regressed",
     "rollout",
 ]
 
@@ -76,7 +78,7 @@ _HOMES = {
     **dict.fromkeys(["Rollout", "Shard", "rollout"], "model.shard"),
     "ShardSet": "model.shardset",
     "pool": "pooling",
-    **{name: f"analysis.{name}" for name in ("compare", "gate", "rank")},
+    **{name: f"analysis.{name}" for name in ("compare", "gate", "rank", "regressed")},
     "read_files": "formats.evaluations",
 }
 

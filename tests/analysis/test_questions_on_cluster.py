@@ -50,3 +50,14 @@ def test_rank_takes_jobs_or_labels(client, cluster, sweep):
         client.rank([*sweep, "no-such-job"])
     with pytest.raises(clippool.Invalid, match="and has 0"):
         client.rank(labels={"sweep": "none"})
+
+
+def test_the_command_that_regressed_offers_reruns_only_the_listed_tasks(client, cluster, sweep):
+    listed = client.regressed(sweep[0], sweep[2]).listed
+    assert [(one.task, one.uri_b) for one in listed] == [
+        (f"t{at}", f"https://logs.example/{at * ROLLOUTS}") for at in (0, 1)
+    ]
+    _, *command = run("regressed", sweep[0], sweep[2], env=cluster.env())[1].splitlines()[-1].split()
+    assert run(*command, env=cluster.env())[0] == 0
+    assert client.job(command[1]).status().progress.missing == {0, 1}
+    client.job(command[1]).cancel()

@@ -1,6 +1,7 @@
 """Each question on files, through the command line, with no server."""
 
 import numpy as np
+import pandas
 import pytest
 from scipy import stats
 
@@ -122,3 +123,12 @@ def test_the_gate_has_an_exit_code_for_each_outcome(scores):
     found = as_json("compare", "c.csv", "a.csv", "--fail-if-worse", 0, "--lower-is-better")[0]
     assert found["gate"]["outcome"] == "pass" and found["left_out"] == []
     assert run("compare", "a.csv", "b.csv", "--each-group")[0] == 2
+
+
+def test_regressed_lists_the_broken_task_with_its_link(scores):
+    code, out, _ = run("regressed", "a.csv", "c.csv", "--out", "tasks.csv")
+    assert code == 0 and "1 of 60 tasks regressed" in out and "log/c/7" in out and "submit" not in out
+    frame = pandas.read_csv("tasks.csv")
+    assert len(frame) == 60 and frame[frame.regressed][["group", "uri_a"]].values.tolist() == [
+        ["s1", "log/a/7"]
+    ]

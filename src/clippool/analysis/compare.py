@@ -19,7 +19,8 @@ from clippool.model.result import GroupResult, MetricResult, Result
 from clippool.model.shardset import ShardSet
 from clippool.model.stop import Stop
 from clippool.pooling import ESTIMATOR_VERSION
-from clippool.pooling.pairs import MIN_PAIRS, ROUNDING, Paired, Pairs
+from clippool.pooling.pairs import MIN_PAIRS, ROUNDING, Paired, Pairs, Strata
+from clippool.pooling.reports import Ints
 from clippool.stopping import Rule, unmet_share, widened, with_baseline
 from clippool.stopping.baseline import is_read_alike
 
@@ -263,6 +264,13 @@ def _why_unpaired(a: Evaluation, b: Evaluation, matched: Match) -> str:
             "name. To compare their estimates all the same, pass --unpaired, or paired=False"
         )
     return "the jobs did not count the same tasks" if pairs < max(MIN_PAIRS, smaller / 2) else ""
+
+
+def paired_shards(a: Evaluation, b: Evaluation) -> tuple[tuple[Ints, Ints], Strata, list[str]]:
+    """As `strata_of`, for a question that has no answer unless the jobs can be paired."""
+    if why := _why_unpaired(a, b, matched := match(a.tasks, b.tasks)):
+        raise Conflict(f"the tasks of {a.job.id} and {b.job.id} cannot be paired: {why}")
+    return strata_of(a.tasks, b.tasks, matched)
 
 
 def _pairing(a: Job, b: Job, matched: Match, pairs: Pairs) -> dict[str, Any]:

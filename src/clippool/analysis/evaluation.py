@@ -16,6 +16,8 @@ from clippool.model.report import CountedReport
 from clippool.model.result import Result
 from clippool.model.spec import Spec
 from clippool.pooling import arguments_of
+from clippool.pooling.interval import Interval
+from clippool.pooling.reports import Floats, Ints
 from clippool.pooling.sides import Side, pool_sides
 from clippool.stopping import Scores
 
@@ -33,6 +35,16 @@ class Judged(NamedTuple):
 
     result: Result
     side_at: Callable[[int], Side | None]
+    intervals: dict[int, Interval]  # by the place of each metric that has an estimate
+
+
+class Singles(NamedTuple):
+    """A job's single rollouts. NaN is no score, or no length."""
+
+    shard: Ints
+    scores: Floats  # by rollout and metric
+    seconds: Floats
+    uri: NDArray[np.object_]
 
 
 class Evaluation:
@@ -41,6 +53,7 @@ class Evaluation:
     def __init__(self, job: Job, counted: Counted | None) -> None:
         self.job, self.result, self.has_reports = job, final_result(job), counted is not None
         self._counted, self._judged = counted, dict[frozenset[str], Judged]()
+        self.singles: Singles | None = None
         self.notes: list[str] = []  # of one that was read from files: what was left out, and why
 
     @classmethod
@@ -94,6 +107,11 @@ class Evaluation:
     def side(self, metric: str | None, doubted: frozenset[str] = frozenset()) -> Side | None:
         return self.judged(doubted).side_at(self.place_of(metric))
 
+    def scored_side(self, metric: str | None, doubted: frozenset[str] = frozenset()) -> Side:
+        if not (side := self.side(metric, doubted)):
+            raise Conflict(f"{self.job.id} has no score for {metric or 'its first metric'}")
+        return side
+
     def doubts_from(self, other: "Evaluation") -> frozenset[str]:
         """A fault that only the later of two jobs knew of may be in the earlier too."""
         if (goal := other.job.spec.stop) and goal.baseline == self.job.id:
@@ -102,8 +120,11 @@ class Evaluation:
 
 
 def _judge(spec: Spec, counted: Counted, doubted: frozenset[str]) -> Judged:
-    result, side_at = pool_sides(*counted.scores, counted.name_of, arguments_of(spec) | {"doubted": doubted})
-    return Judged(result, cache(side_at))
+    intervals: dict[int, Interval] = {}
+    result, side_at = pool_sides(
+        *counted.scores, counted.name_of, arguments_of(spec) | {"doubted": doubted}, intervals
+    )
+    return Judged(result, cache(side_at), intervals)
 
 
 def final_result(job: Job) -> Result:

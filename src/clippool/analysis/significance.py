@@ -100,3 +100,9 @@ def holm(p: Floats, weights: Floats | None = None) -> Floats:
     order = (p / weights).argsort()
     left = weights[order][::-1].cumsum()[::-1]
     return np.minimum(np.maximum.accumulate((p / weights)[order] * left), 1)[order.argsort()]
+
+
+def benjamini_hochberg(p: Floats) -> Floats:
+    """Adjusted p-values. Of the hypotheses that have one under some rate, that share is true on average."""
+    order = p.argsort()[::-1]
+    return np.minimum(np.minimum.accumulate(p[order] * len(p) / np.arange(len(p), 0, -1)), 1)[order.argsort()]

@@ -96,7 +96,7 @@ def compare(
     if margin is None and (each_group or lower_is_better):
         raise typer.BadParameter("--each-group and --lower-is-better need it", param_hint="--fail-if-worse")
     comparison = clippool.compare(
-        *reader.read_two(names, not unpaired), paired=not unpaired, metrics=reader.metrics
+        *reader.read_two(names, with_reports=not unpaired), paired=not unpaired, metrics=reader.metrics
     )
     verdict = None
     if margin is not None:

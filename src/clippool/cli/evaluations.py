@@ -59,19 +59,19 @@ class Reader:
             check_value_range(value_range)
 
     def read(
-        self, names: Sequence[str], labels: dict[str, str] | None = None, with_reports: bool = True
+        self, names: Sequence[str], labels: dict[str, str] | None = None, **parts: bool
     ) -> "list[Evaluation]":
         """In the order of the names, and then the other jobs with these labels."""
         jobs = {}
         if (ids := [name for name in names if not is_path(name)]) or labels:
             with clippool.Client() as client:
-                fetched = client.evaluations(ids, labels=labels, with_reports=with_reports)
+                fetched = client.evaluations(ids, labels=labels, **parts)
             jobs = {one.job.id: one for one in fetched}
         found = [one for name in names for one in ([jobs[name]] if name in ids else self._in_files(name))]
         return found + [one for name, one in jobs.items() if name not in ids]
 
-    def read_two(self, names: Sequence[str], with_reports: bool = True) -> "list[Evaluation]":
-        if len(found := self.read(names, with_reports=with_reports)) != 2:
+    def read_two(self, names: Sequence[str], **parts: bool) -> "list[Evaluation]":
+        if len(found := self.read(names, None, **parts)) != 2:
             given = render.some([one.job.id for one in found])
             raise typer.BadParameter(f"it takes two, and has {len(found)}: {given}", param_hint="A B")
         return found

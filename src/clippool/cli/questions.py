@@ -1,18 +1,23 @@
 """The verbs that ask questions of final jobs, or of files."""
 
+import csv
+from pathlib import Path
 from typing import Annotated
 
 import typer
+from msgspec.structs import astuple
 
 import clippool
 from clippool.cli import render
-from clippool.cli.evaluations import LowerIsBetter, Reader, Unpaired, with_reader
+from clippool.cli.evaluations import LowerIsBetter, Reader, Two, Unpaired, is_path, with_reader
 from clippool.cli.options import AsJson
 from clippool.cli.parsing import labels_in
+from clippool.model.shardset import ShardSet
 
 
 def register(app: typer.Typer) -> None:
-    app.command()(with_reader(rank))
+    for verb in rank, regressed:
+        app.command()(with_reader(verb))
 
 
 def rank(
@@ -34,7 +39,7 @@ def rank(
     """Give each job's estimate and the range of its rank, overall and in each group."""
     from clippool.analysis.rank import lead_of
 
-    jobs = reader.read(names or (), labels_in(label or []), not unpaired)
+    jobs = reader.read(names or (), labels_in(label or []), with_reports=not unpaired)
     found = clippool.rank(
         jobs, metric=reader.metric, lower_is_better=lower_is_better, within=within, paired=not unpaired
     )
@@ -57,3 +62,44 @@ def rank(
         render.print_table(("RANK", "JOB", "ESTIMATE", "95% INTERVAL"), rows)
         print()
     print("With 95% confidence, all of these ranges of ranks hold at once.")
+
+
+def regressed(
+    reader: Reader,
+    names: Two,
+    rate: Annotated[float, typer.Option(help="The share of the listed tasks that may be false.")] = 0.05,
+    out: Annotated[
+        Path | None, typer.Option(metavar="FILE", dir_okay=False, help="Write every paired task as CSV.")
+    ] = None,
+    lower_is_better: LowerIsBetter = False,
+    as_json: AsJson = False,
+) -> None:
+    """List the tasks on which B is worse than A, with links to their transcripts."""
+    from clippool.analysis.regressed import TaskChange
+
+    a, b = reader.read_two(names, with_rollouts=True)
+    found = clippool.regressed(a, b, metric=reader.metric, lower_is_better=lower_is_better, rate=rate)
+    if out:
+        with out.open("w", encoding="utf-8", newline="") as file:
+            csv.writer(file).writerows([TaskChange.__struct_fields__, *map(astuple, found.tasks)])
+    if as_json:
+        render.print_json(found)
+        return
+    print(render.printable(str(found)))
+    rows = [
+        [
+            one.task,
+            f"{one.a:.4g}",
+            f"{one.b:.4g}",
+            f"{one.q:.2g}",
+            one.worker_b + " (in doubt)" * one.doubted,
+            one.uri_b or "",
+        ]
+        for one in found.listed
+    ]
+    render.print_section(("TASK", "A", "B", "Q", "WORKER IN B", "TRANSCRIPT IN B"), rows)
+    if rows and not is_path(names[-1]):
+        ranges = ShardSet.of(found.to_rerun).ranges
+        shards = ",".join(f"{first}" if first == last else f"{first}-{last}" for first, last in ranges)
+        print("\nThis makes a job that keeps the other tasks, and wants only these:")
+        print(f"  clippool submit {found.b[:122]}-again --from {found.b} --without-shards {shards}")

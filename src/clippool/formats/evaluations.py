@@ -9,7 +9,7 @@ import msgspec
 import numpy as np
 
 from clippool import formats
-from clippool.analysis.evaluation import Counted, Evaluation
+from clippool.analysis.evaluation import Counted, Evaluation, Singles
 from clippool.formats.running.reports import FileReports
 from clippool.model.spec import Spec, key_of
 from clippool.pooling.draws import column_of
@@ -31,7 +31,11 @@ def counted_of(reports: FileReports, with_samples: bool = True) -> Counted:
 
 def evaluation_of(reports: FileReports, name: str) -> Evaluation:
     spec = msgspec.convert(reports.spec_fields() | {"deadline_s": 1}, Spec)
-    return Evaluation.pooled(name, spec, counted_of(reports))
+    found, own, rows = Evaluation.pooled(name, spec, counted_of(reports)), reports.rollouts, reports.counted
+    if reports.plan.has_scores:
+        links = np.array(own.uri.texts, object)[own.uri.code[rows]]
+        found.singles = Singles(own.shard[rows], own.scores[rows], own.seconds[rows], links)
+    return found
 
 
 def read_files(

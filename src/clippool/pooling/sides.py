@@ -56,12 +56,14 @@ def pool_sides(
     provenance: Provenances | None,
     name_of: Callable[[int], str],
     arguments: dict[str, Any],
+    intervals: dict[int, Interval] | None = None,
 ) -> tuple[Result, Callable[..., Side | None]]:
     """As `pool_counted`, and a way to get the side of the metric in each place, if it has an estimate.
 
-    That may be given the range of the scores, where another job declares it.
+    That may be given the range of the scores, where another job declares it. The `intervals` behind the
+    sides are put in that dictionary.
     """
-    intervals: dict[int, Interval] = {}
+    intervals = {} if intervals is None else intervals
     unscored = with_plan(values[:, :, 2], unscored, arguments["rollouts_per_shard"])
     result = pool_counted(
         shard,

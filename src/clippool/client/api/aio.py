@@ -66,6 +66,7 @@ if TYPE_CHECKING:
     from clippool.analysis.compare import Comparison
     from clippool.analysis.evaluation import Evaluation
     from clippool.analysis.rank import Ranking
+    from clippool.analysis.regressed import Regressions
     from clippool.client.api.rollout_table import RolloutTable
 
 DEFAULT_TIMEOUT_S = 30.0
@@ -186,13 +187,29 @@ class AsyncClient(AsyncClosesOnExit):
         first, second = await evaluations(self, (a, b), with_reports=paired)
         return await asyncio.to_thread(compare, first, second)
 
+    async def regressed(self, a: str, b: str, **options: Any) -> "Regressions":
+        """Which tasks got worse from job `a` to job `b`. The options are those of `clippool.regressed`."""
+        from clippool.analysis.regressed import regressed
+        from clippool.client.api.questions import evaluations
+
+        first, second = await evaluations(self, (a, b), with_rollouts=True)
+        return await asyncio.to_thread(regressed, first, second, **options)
+
     async def evaluations(
-        self, jobs: Iterable[str] = (), *, labels: Mapping[str, str] | None = None, with_reports: bool = True
+        self,
+        jobs: Iterable[str] = (),
+        *,
+        labels: Mapping[str, str] | None = None,
+        with_reports: bool = True,
+        with_rollouts: bool = False,
     ) -> "list[Evaluation]":
-        """These final jobs, and those with these `labels`, as `clippool.compare` takes them. Loads numpy."""
+        """These final jobs, and those with these `labels`, as `clippool.compare` takes them. Loads numpy.
+
+        Quantiles and links to transcripts need them `with_rollouts`.
+        """
         from clippool.client.api.questions import evaluations, with_labels
 
-        return await evaluations(self, await with_labels(self, jobs, labels), with_reports)
+        return await evaluations(self, await with_labels(self, jobs, labels), with_reports, with_rollouts)
 
     async def rank(
         self,

@@ -2,16 +2,17 @@
 
 import asyncio
 from collections.abc import Iterable, Mapping
+from contextlib import suppress
 from http import HTTPStatus
 from typing import Any
 
 from msgspec.structs import replace
 
-from clippool.analysis.evaluation import Evaluation, final_result
+from clippool.analysis.evaluation import Evaluation, Singles, final_result
 from clippool.analysis.rank import MAX_JOBS
 from clippool.client.errors import body_of
 from clippool.model.codec import from_json
-from clippool.model.errors import Expired, Invalid, Unavailable
+from clippool.model.errors import Expired, Invalid, NotFound, Unavailable
 from clippool.model.job import Job
 from clippool.model.views import DoubtedWorkers
 
@@ -20,7 +21,9 @@ JOBS_AT_ONCE = 8
 Client = Any  # an `AsyncClient`, whose module imports this one
 
 
-async def evaluations(client: Client, ids: Iterable[str], with_reports: bool = True) -> list[Evaluation]:
+async def evaluations(
+    client: Client, ids: Iterable[str], with_reports: bool = True, with_rollouts: bool = False
+) -> list[Evaluation]:
     turn = asyncio.Semaphore(JOBS_AT_ONCE)
 
     async def fetch(handle: Any) -> Evaluation:
@@ -32,7 +35,12 @@ async def evaluations(client: Client, ids: Iterable[str], with_reports: bool = T
                 job, reports = await asyncio.gather(_with_later_doubts(client, alone.job), handle.reports())
             except Expired:
                 return alone
-        return await asyncio.to_thread(Evaluation.of, job, reports)
+        found = await asyncio.to_thread(Evaluation.of, job, reports)
+        if with_rollouts:
+            with suppress(Invalid, NotFound):  # the job takes none, or the node is of 0.9
+                async with turn:
+                    found.singles = Singles(*(await handle.rollouts()).own_scores())
+        return found
 
     fetches = [asyncio.create_task(fetch(handle)) for handle in list(map(client.job, ids))]
     try:

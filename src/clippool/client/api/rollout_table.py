@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from clippool.client.api.tables import library
+from clippool.model.optional import library
 from clippool.model.provenance import LostDraw
 from clippool.model.rollouts import CountedRollout, Layout
 from clippool.model.spec import Spec
@@ -101,6 +101,16 @@ class RolloutTable(Sequence[CountedRollout]):
         metrics = list(spec.metrics or ["score"])
         prefix = "" if (before | after).keys().isdisjoint(metrics) else "scores."
         return before | {prefix + name: rows["scores"][:, at] for at, name in enumerate(metrics)} | after
+
+    def own_scores(self) -> tuple[Column, Column, Column, Column]:
+        """The shard, scores by metric, seconds and uri of each rollout that is not `averaged`."""
+        rows = self._rows[~self._rows["averaged"]]
+        return (
+            rows["number"].astype(np.int64) // self._per_shard,
+            rows["scores"],
+            rows["seconds"],
+            self._uris[rows["uri"]],
+        )
 
     def to_dict(self) -> dict[str, list[Any]]:
         """A list for each column, with None for a gap. The scores are under `score`, or each metric's name.

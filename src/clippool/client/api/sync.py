@@ -33,6 +33,7 @@ if TYPE_CHECKING:
     from clippool.analysis.compare import Comparison
     from clippool.analysis.evaluation import Evaluation
     from clippool.analysis.rank import Ranking
+    from clippool.analysis.regressed import Regressions
     from clippool.client.api.rollout_table import RolloutTable
 
 T = TypeVar("T")
@@ -73,6 +74,9 @@ class Client(process.ClientInProcess, ClosesOnExit):
 
     def compare(self, a: str, b: str, *, paired: bool = True) -> "Comparison":
         return self._run(self._start().compare(a, b, paired=paired))
+
+    def regressed(self, a: str, b: str, **options: Any) -> "Regressions":
+        return self._run(self._start().regressed(a, b, **options))
 
     def evaluations(self, jobs: Iterable[str] = (), **options: Any) -> "list[Evaluation]":
         return self._run(self._start().evaluations(jobs, **options))

@@ -1,10 +1,9 @@
 """A job's counted reports, as a list that can also be a table."""
 
 import math
-from importlib import import_module
 from typing import Any
 
-from clippool.model.errors import ClippoolError
+from clippool.model.optional import library
 from clippool.model.report import CountedReport, Measure
 
 _COLUMNS = ("shard", "attempt", "estimate", "precision", "n", "worker", "unscored", "generation")
@@ -27,10 +26,3 @@ class ReportList(list[CountedReport]):
             if name.rpartition(".")[2] == "precision":
                 column[:] = [math.inf if value is None else value for value in column]
         return pandas.DataFrame(columns)
-
-
-def library(name: str, user: str) -> Any:
-    try:
-        return import_module(name)
-    except ImportError:
-        raise ClippoolError(f"{user} needs {name}: pip install {name}") from None

@@ -1,0 +1,122 @@
+"""Counts each task's rollouts that passed, or that scored up to some value, under the job's own doubts."""
+
+from functools import cached_property
+from typing import NamedTuple
+
+import numpy as np
+
+from clippool.analysis.evaluation import Evaluation
+from clippool.model.errors import Invalid
+from clippool.pooling.reports import Floats, Ints, Mask
+from clippool.pooling.sampling_error import CLAIM_SLACK
+from clippool.pooling.shifts import LYING_SHARE
+
+SECONDS = "seconds"  # stands for how long each rollout ran, unless a metric has that name
+COUNT_SLACK = 0.01  # of a pass, for a file's rounding
+
+
+class Tally(NamedTuple):
+    """By shard: `hits` of the `counted` rollouts, and the fewest and most that all which `ran` may have."""
+
+    hits: Floats
+    counted: Floats
+    ran: Floats
+    fewest: Floats
+    most: Floats
+
+
+class Scored(NamedTuple):
+    """Single rollouts."""
+
+    shard: Ints
+    value: Floats
+    is_counted: Mask  # false if its worker was cut from a shard that it shared
+    is_sure: Mask  # false also if its worker is in doubt, or if it stands in for a lost draw
+
+    @classmethod
+    def plain(cls, shard: Ints, value: Floats) -> "Scored":
+        return cls(shard, value, np.ones(len(shard), bool), np.ones(len(shard), bool))
+
+    def only(self, chosen: Mask) -> "Scored":
+        return Scored._make(column[chosen] for column in self)
+
+
+class Outcomes:
+    """The rollouts behind one metric of a judged job. Its arrays are by shard."""
+
+    def __init__(self, job: Evaluation, metric: str | None, doubted: frozenset[str] = frozenset()) -> None:
+        self._job, self._is_time = job, metric == SECONDS and SECONDS not in (job.job.spec.metrics or ())
+        metric = None if self._is_time else metric
+        self.side, self._place = job.scored_side(metric, doubted), job.place_of(metric)
+        self.interval = job.judged(doubted).intervals[self._place]
+        fit, self._reports = self.interval.fit, self.interval.fit.judge.reports
+        reports = self._reports
+        self.n, self._ran = self._sum(reports.shard, reports.n), self._sum(reports.shard, reports.rollouts)
+        self.variance = self._sum(reports.shard, 1 / reports.precision)  # of each shard's mean
+        unlisted = fit.ages.stand_ins.rollouts.draws.unlisted[reports.rows] if fit.ages else 0 * reports.n
+        self._unlisted = self._sum(reports.shard, unlisted)  # stand-ins that could be any of its rollouts
+
+    def _sum(self, shards: Ints, values: Floats) -> Floats:
+        return np.bincount(shards, values, len(self.side.estimate)).astype(float)
+
+    @cached_property
+    def _listed(self) -> Scored:
+        """Those that the estimator saw one by one, as it does where draws were lost or workers shared."""
+        if not (fit := self.interval.fit).ages:
+            return Scored.plain(np.zeros(0, np.int64), np.zeros(0))
+        rollouts = fit.ages.stand_ins.rollouts
+        (slot, report, _), draws, runners = rollouts.scored, rollouts.draws, rollouts.runners
+        is_counted, is_sure = np.ones(len(slot), bool), ~np.isin(slot, draws.lost.slot)
+        if shared := fit.shared:
+            in_doubt = (shared.suspects.side != 0) | runners.among(fit.judge.survey.settings.doubted)
+            is_counted = ~shared.is_cut[slot]
+            is_sure &= is_counted & ~(in_doubt[runners.of_slot[slot]] & shared.is_shared[report])
+        values = draws.slot_seconds if self._is_time else rollouts.by_slot[0]
+        return Scored(self._reports.shard[report], values[slot].astype(float), is_counted, is_sure)
+
+    def _tally(self, hits: Floats, scored: Floats, rollouts: Scored, is_hit: Mask) -> Tally:
+        """Takes the cut and unsure ones among `rollouts` out of these counts."""
+        shard, is_cut, is_unsure = rollouts.shard, ~rollouts.is_counted, ~rollouts.is_sure
+        sure_hits = np.maximum(hits - self._sum(shard, is_unsure & is_hit) - self._unlisted, 0)
+        sure_misses = np.maximum(scored - hits - self._sum(shard, is_unsure & ~is_hit) - self._unlisted, 0)
+        counted, ran = scored - self._sum(shard, is_cut), np.maximum(self._ran, scored)
+        return Tally(hits - self._sum(shard, is_cut & is_hit), counted, ran, sure_hits, ran - sure_misses)
+
+    @cached_property
+    def passes(self) -> Tally | None:
+        """None unless the scores are 0 or 1. A few workers' reports that cannot be so are left unscored."""
+        x, n, trusted = np.nan_to_num(self.side.estimate), self.n, self.side.trusted
+        spread, passes = x * (1 - x), np.rint(x * n)
+        is_count = (np.abs(x * n - passes) <= COUNT_SLACK) & (spread <= self.variance * n * (1 + CLAIM_SLACK))
+        is_count &= (spread == 0) | (spread >= self.variance * (n - 1) * (1 - CLAIM_SLACK))
+        if (trusted & ~is_count).sum() > LYING_SHARE * trusted.sum() * (not self._job.job.spec.own_scores):
+            return None
+        listed = self._listed.only(is_count[self._listed.shard])
+        return self._tally(passes * is_count, n * is_count, listed, listed.value == 1)
+
+    @cached_property
+    def singles(self) -> Scored:
+        """Every score that is known by itself. A shard with none counts as missing."""
+        found, shards = self._listed.only(~np.isnan(self._listed.value)), np.arange(len(self.n))
+        sources = [] if self._is_time else [Scored.plain(shards, self.side.estimate).only(self.n == 1)]
+        if own := self._job.singles:
+            sources.append(
+                Scored.plain(own.shard, own.seconds if self._is_time else own.scores[:, self._place])
+            )
+        for more in sources:
+            is_wanted = (self._sum(found.shard, None) == 0) & (self.n > 0)
+            more = more.only(is_wanted[more.shard] & ~np.isnan(more.value))
+            found = Scored._make(map(np.append, found, more))
+        if 2 * len(np.unique(found.shard)) < np.count_nonzero(self.n):
+            what = "lengths" if self._is_time else "scores"
+            raise Invalid(
+                f"a quantile needs the {what} of single rollouts, and {self._job.job.id} has them for "
+                f"{len(np.unique(found.shard)):,} of its {np.count_nonzero(self.n):,} counted shards: "
+                "send them with report_rollouts, or give a file with a row for each rollout"
+            )
+        return found
+
+    def up_to(self, value: float) -> Tally:
+        singles = self.singles
+        is_hit = singles.value <= value
+        return self._tally(self._sum(singles.shard, is_hit), self._sum(singles.shard, None), singles, is_hit)
