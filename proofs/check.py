@@ -153,6 +153,7 @@ BUGS = {
     "GROWN_WITHOUT_FLOORS": ("ROLLOUTS", "void_never_counts"),
     "BEATEN_ROLLOUTS_DROPPED": ("ROLLOUTS", "redone_worker_never_counts"),
     "BEATEN_ROLLOUTS_SPARED": ("ROLLOUTS", "redone_worker_never_counts"),
+    "OLD_WHOLE_REPORT_TAKEN": ("ROLLOUTS BAD_WHOLE", "redone_worker_never_counts"),
     "WORKER_VOIDS_SHARD": ("ROLLOUTS", "redo_spares_others"),
     "WITHDRAW_ON_ONE_FENCE": (f"{ENTRY} WITHDRAW", "reads_never_go_back"),
     "WITHDRAW_AFTER_PREPARE": (f"{ENTRY} ROUNDS=3 WITHDRAW NO_READ", "one_decision"),

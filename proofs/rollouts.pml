@@ -26,18 +26,20 @@
 #define COUNTED(set) ((set) & WHOLE -> WHOLE : (set))
 
 byte held[SLOTS], floors[SLOTS], step[SLOTS]; /* `floors` has the cells in which generation 0 is void */
+byte named;                                   /* the replicas that know of a redo of the whole shard */
 byte grown, sealed;                           /* sets of replicas. One that has grown has cells for rollouts */
 byte votes[3], saved;
 byte steps, voided[REDOS + 1];
 byte promised, offered; /* at the latest step */
-byte condemned;         /* the bad worker's rows that were saved before its redo */
+byte condemned;         /* the bad worker's rows that were saved before its redo, and its whole report of those */
+byte named_at;          /* the first step that redid the whole shard */
 bool is_over;
 hidden byte saved_rollout_counts, void_never_counts, redone_worker_never_counts, redo_spares_others;
 
 /* A redo of the shard may come before the table has its rollouts' cells. */
 inline grow(n) {
 #ifndef BUG_GROWN_WITHOUT_FLOORS
-    floors[n] = (!(grown & BIT(n)) && floors[n] -> EVERY : floors[n]);
+    floors[n] = (!(grown & BIT(n)) && (named & BIT(n)) -> EVERY : floors[n]);
 #endif
     grown = grown | BIT(n)
 }
@@ -60,21 +62,26 @@ inline learn(n, at) {
     if
     :: at > step[n] ->
         step[n] = at; sealed = sealed & ~BIT(n);
-        if :: voided[step[n]] && !(voided[step[n]] & WHOLE) -> grow(n) :: else fi;
+        named = named | (named_at && named_at <= at -> BIT(n) : 0);
+        if :: voided[step[n]] && !(named & BIT(n)) -> grow(n) :: else fi;
         floors[n] = floors[n] | (voided[step[n]] & (grown & BIT(n) -> EVERY : WHOLE));
         held[n] = held[n] & ~floors[n]
     :: else
     fi
 }
 
-/* A shard whose whole report is void loses all of its cells. */
+/* A shard whose whole report is void loses all of its cells. One that loses a rollout takes no older whole report. */
 inline redo(cells) {
     voided[steps + 1] = voided[steps] | (cells & WHOLE -> EVERY : cells);
+    named_at = (!named_at && (cells & WHOLE) -> steps + 1 : named_at);
+#ifndef BUG_OLD_WHOLE_REPORT_TAKEN
+    voided[steps + 1] = voided[steps + 1] | (cells && !(offered & WHOLE) -> WHOLE : 0);
+#endif
     steps++; promised = 0; offered = 0
 }
 
 inline redo_worker() {
-    condemned = condemned | (saved & THEIRS);
+    condemned = condemned | (saved & BAD -> THEIRS : saved & THEIRS);
 #if defined(BUG_BEATEN_ROLLOUTS_SPARED)
     redo((COUNTED(offered) & THEIRS));
 #elif defined(BUG_WORKER_VOIDS_SHARD)
@@ -82,7 +89,7 @@ inline redo_worker() {
 #else
     redo((offered & THEIRS));
 #endif
-    redo_spares_others = (THEIRS & WHOLE) || !((voided[steps] ^ voided[steps - 1]) & ~BAD);
+    redo_spares_others = (THEIRS & WHOLE) || !((voided[steps] ^ voided[steps - 1]) & (SOUND | saved & WHOLE));
     assert(redo_spares_others)
 }
 

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from clippool.dispatch.scheduled_jobs import ScheduledJobs
 from clippool.model.errors import Expired, Invalid
+from clippool.model.job import Failure
 from clippool.model.provenance import LostDraw
 from clippool.model.report import packed, summarize
 from clippool.model.rollouts import Packer, ReportedRollout
@@ -202,6 +203,49 @@ async def test_a_workers_redo_voids_only_its_rollouts_and_a_shards_redo_all(worl
     await team.call("end_map")
     assert (await team.result()).redrawn == {"preempted": 1}
     assert await team.send([(0, 2), (0, 3), (9, 0)]) == ["void", "void"]
+
+
+@scenario
+async def test_a_whole_report_from_before_a_workers_redo_cannot_replace_the_reruns(world):
+    team = await Team(world).submit(close="hold", min_coverage=0.1)
+    await team.send(pairs(range(3), [0]), worker="bad")
+    await team.report([1])
+    await team.call("redo", [], ["bad"])
+    assert await team.send(pairs([0]), generation=1) == []
+    assert await team.report([0, 2], worker="bad") == ["void", "void"]
+    assert await team.report([1, 3]) == await team.report([2], generation=1) == []
+    assert await team.send([(0, 1)], scores=None, lost=(LOSS,), is_pending=True) == []
+    await team.call("end_map")
+    result = await team.result()
+    assert (result.rollouts, result.redrawn, result.redone[0].reopened) == (7, {"preempted": 1}, [0, 2])
+    assert await team.report([0, 2], worker="bad") == ["void", "void"]
+    assert await team.report([1, 3]) == await team.send([(0, 1)]) == []
+
+
+@scenario
+async def test_a_rollout_that_lost_nothing_does_not_speak_for_the_others_of_a_failed_shard(world):
+    team = await Team(world).submit()
+    for shard in range(3):
+        await team.call("record_failure", Failure(shard=shard, error="crashed", worker="w", attempt=0))
+    await team.send([(0, 0), *pairs([1])], lost=())
+    await team.send([(2, 3)], attempt=1)
+    await team.send(pairs([0], [1, 2, 3]) + pairs([2], range(3)) + pairs(range(3, 10)))
+    assert (await team.result()).flags["redrawn"] == [0, 2]
+    assert [at for at, one in (await team.rollouts()).items() if one.lost] == [*pairs([0]), (2, 3)]
+
+
+@scenario
+async def test_the_reruns_after_a_failure_stay_reruns_whatever_the_added_rollouts_lose(world):
+    old = await Team(world, "old").submit()
+    for shard in 0, 1, 8, 9:
+        await old.call("record_failure", Failure(shard=shard, error="crashed", worker="w", attempt=0))
+    await old.send(pairs(range(5)))
+    await old.send_whole(range(5, 10))
+    assert (await old.result()).redrawn == {"retried": 16}
+    team = await Team(world).submit(from_job="old", rollouts_per_shard=5)
+    await team.send(pairs([0, 9], [4]), lost=(LostDraw(4, "error"),))
+    await team.send(pairs(range(1, 9), [4]))
+    assert (await team.result()).redrawn == {"retried": 16, "error": 2}
 
 
 @scenario

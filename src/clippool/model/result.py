@@ -45,6 +45,8 @@ class Redone(msgspec.Struct, frozen=True):
     workers: list[str] = []
     # Single rollouts of other shards, each as its shard times `rollouts_per_shard`, plus its index.
     rollouts: ShardSet = msgspec.field(default_factory=ShardSet)
+    # The shards of those that had no whole report. One of an earlier generation is now void.
+    reopened: ShardSet = msgspec.field(default_factory=ShardSet)
 
 
 class Doubt(msgspec.Struct, frozen=True):

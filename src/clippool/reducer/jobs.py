@@ -320,7 +320,7 @@ class Jobs:
             spec = spec_taking_over(asked, old.spec, on_offer)
             tops_up = adds_rollouts(spec, old.spec, [counted.array, late.array], known_format)
             spec = replace(spec, top_ups=old.spec.top_ups + tops_up)
-            taken = taken_over(spec, counted, late, Outdated(old.outdated), old.spec)
+            taken = taken_over(spec, counted, late, Outdated(old.outdated), old.spec, old.failed)
             return spec, taken, task_code_of(old, taken.workers)
 
         return *await self._offload(take), self._state.doubts.in_job(old.summary.owner, sources_in(counted))

@@ -14,12 +14,13 @@ from clippool.model.rollouts import UNSCORED, Layout
 from clippool.model.rows import Rows
 from clippool.model.spec import Spec
 from clippool.model.takeover import are_taken_over
-from clippool.protocol.consensus.carrying_on import in_new_cells
+from clippool.protocol.consensus.carrying_on import in_new_cells, with_reruns_marked
 from clippool.protocol.consensus.state import column_ranges
 from clippool.protocol.reports import values
 from clippool.protocol.reports.duplicates import Outdated, differ
 from clippool.protocol.reports.names import Introductions
 from clippool.protocol.reports.packing import pack_slice
+from clippool.protocol.reports.reruns import Failed
 from clippool.protocol.reports.singles import are_complete, arrived_in, seen_of, shards_of_cells
 from clippool.protocol.reports.values import NO_REPORTS, Reports
 
@@ -35,7 +36,12 @@ class TakenOver(NamedTuple):
 
 
 def taken_over(
-    spec: Spec, counted: Reports, late: Reports, outdated: Outdated | None = None, old: Spec | None = None
+    spec: Spec,
+    counted: Reports,
+    late: Reports,
+    outdated: Outdated | None = None,
+    old: Spec | None = None,
+    failed: Failed = None,
 ) -> TakenOver:
     """For each cell of the `old` job its counted row, or else its best late one, of those that `spec` allows.
 
@@ -77,6 +83,8 @@ def taken_over(
     if not len(places) or not (has_singles or adds_rollouts):
         return _gathered(slices, known, metrics, len(places), len(places) > step)
     chosen = Reports(b"".join([rows.tobytes() for rows in slices]), dict(known), metrics)
+    if adds_rollouts and failed and not spec.task:
+        chosen = with_reruns_marked(old, chosen, failed)
     moved, layout = in_new_cells(spec, old, chosen, adds_rollouts=adds_rollouts), Layout.of(spec)
     rows, step = moved.array, moved.rows_in(values.SLICE_BYTES)
     arrived = arrived_in(layout, seen_of(layout, rows["shard"])) if layout.per_shard else len(rows)

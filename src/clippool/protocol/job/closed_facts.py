@@ -41,6 +41,7 @@ class _Redone(msgspec.Struct):
     generation: int
     shards: msgspec.Raw
     rollouts: msgspec.Raw = msgspec.Raw(b"[]")
+    reopened: msgspec.Raw = msgspec.Raw(b"[]")
 
 
 class _Fates(msgspec.Struct):
@@ -112,6 +113,7 @@ class ClosedFacts(msgspec.Struct, frozen=True, gc=False):
     edges_at: int
     redone: bytes  # as `_floors_of` gives it
     redone_rollouts: bytes  # the same, by their numbers
+    reopened: bytes  # the same, for the whole reports of their shards
     partial: bytes  # as `edges`, for the shards that had only some of their single rollouts
     owner: str | None
     format: int
@@ -150,11 +152,15 @@ class ClosedFacts(msgspec.Struct, frozen=True, gc=False):
         if self.redone_rollouts:
             numbers = np.where(cells < layout.shards, layout.rollouts, cells.astype(np.int64) - layout.shards)
             floors = np.maximum(floors, _floors_at(self.redone_rollouts, numbers))
+        if self.reopened:
+            shards = cells.astype(np.int64).clip(max=layout.shards)
+            floors = np.maximum(floors, _floors_at(self.reopened, shards))
         return floors
 
     @property
     def size_bytes(self) -> int:
-        return BYTES_EACH + len(self.gate) + len(self.redone) + len(self.redone_rollouts) + len(self.partial)
+        parts = self.gate, self.redone, self.redone_rollouts, self.reopened, self.partial
+        return BYTES_EACH + sum(map(len, parts))
 
 
 class FactsCache:
@@ -185,6 +191,7 @@ class FactsCache:
             len(head),
             _floors_of([(one.generation, one.shards) for one in redone], spec.shards),
             _floors_of(singly, Layout.of(spec).rollouts) if singly else b"",
+            _floors_of([(one.generation, one.reopened) for one in redone], spec.shards) if singly else b"",
             _partial_edges(body.result),
             body.owner,
             closed.format,

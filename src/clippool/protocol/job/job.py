@@ -113,7 +113,7 @@ class JobReplica:
             self.redos.append(one)
             self._next_step()
             if one.request:
-                self.table.redo(shards_of(one), now, unpack_ranges(one.rollouts))
+                self.table.redo(shards_of(one), now, unpack_ranges(one.rollouts), unpack_ranges(one.reopened))
                 self._closes_from = self._closes_from if one.keeps_close else self.table.generation
         if self.looks and redos:
             self.looks.on_unsealed()

@@ -53,7 +53,7 @@ def iso_time(at_ms: int) -> str:
 def redone(redos: list[RedoDecision]) -> list[Redone]:
     asked_for = [redo for redo in redos if redo.request]
     return [
-        Redone(generation, shards_of(one), one.workers, unpack_ranges(one.rollouts))
+        Redone(generation, shards_of(one), one.workers, *map(unpack_ranges, (one.rollouts, one.reopened)))
         for generation, one in enumerate(asked_for, 1)
     ]
 

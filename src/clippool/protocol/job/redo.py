@@ -2,6 +2,9 @@
 
 A redo of a worker voids its single rollouts, and leaves the other workers' rollouts of those shards. A shard
 that is named, or whose whole report is voided, loses all of its rollouts and pending losses too.
+
+A shard that loses a rollout and has no whole report is *reopened*: it takes none of an earlier generation,
+which could bring the void scores back and would win over their reruns. With a task, tickets see to that.
 """
 
 from typing import NamedTuple
@@ -69,6 +72,7 @@ def decide_redos(job: JobReplica, names: Names, promised: list[Holders], rulings
             void = left & np.isin(worker, keys)
         paint(void, named, True, first)
         rollouts = _void_singles(layout, void) if has_singles else ShardSet()
+        reopened = _reopened(layout, void, left) if rollouts and not job.spec.task else ShardSet()
         lost = worker[first:end].compress((void & left[first:end])[: layout.losses_from])
         left[first:end] &= ~void
         count -= len(lost)
@@ -85,6 +89,7 @@ def decide_redos(job: JobReplica, names: Names, promised: list[Holders], rulings
                 asked_ms=request.asked_ms,
                 keeps_close=is_held and request.request.startswith(OWN_REDO),
                 rollouts=pack_ranges(rollouts),
+                reopened=pack_ranges(reopened),
             )
         )
         work += (
@@ -108,6 +113,11 @@ def _void_singles(layout: Layout, void: NDArray[np.bool_]) -> ShardSet:
     singles[1:] = False
     singles |= shards
     return rollouts
+
+
+def _reopened(layout: Layout, void: NDArray[np.bool_], seen: NDArray[np.bool_]) -> ShardSet:
+    have_lost = by_rollout(layout, void)[0].any(axis=1)
+    return ShardSet.of_sorted(np.flatnonzero(have_lost & ~void[: layout.shards] & ~seen[: layout.shards]))
 
 
 def _span(shards: ShardSet) -> tuple[int, int]:

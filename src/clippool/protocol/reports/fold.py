@@ -256,8 +256,9 @@ class _Fold:
         """
         by_number, are_told, are_implied = self._losses
         lists = self._any(are_told | are_implied)
-        if not self._spec.task:
-            lists &= self._any(~are_implied)
+        if not self._spec.task and lists.any():
+            are_unexplained = self._losses.are_unexplained(self._layout, self._ranges.scores)
+            lists &= self._any(~are_implied & ~are_unexplained)
         lost = defaultdict[int, list[LostDraw]](list)
         shards = np.fromiter(by_number, np.int64) // self._layout.per_shard
         places = self._shards.searchsorted(shards).clip(max=len(self._shards) - 1)

@@ -103,13 +103,13 @@ def listing_of(
         ranges = Ranges(whole, rows, losses)
     rows = ranges.scores
     keys, places = np.unique(rows["worker"], return_inverse=True)
-    lost, are_told, are_implied = losses_of(spec, ranges, names, keys.tolist(), places)
-    listing = Listing(spec, rows, names, lost)
+    told = losses_of(spec, ranges, names, keys.tolist(), places)
+    listing = Listing(spec, rows, names, lost := told.by_number)
     if failed and not spec.seeded:  # as `with_reruns` does for the shard's report
         shards = listing.numbers // layout.per_shard
         are_reruns = have_failed(failed, spec.shards)[shards]
         if not spec.task:
-            are_reruns &= ~np.isin(shards, shards[are_told | are_implied])
+            are_reruns &= told.are_unexplained(layout, rows)
         for number in listing.numbers[are_reruns].tolist():
             lost.setdefault(number, (LostDraw(number % layout.per_shard, "retried"),))
     return listing

@@ -369,6 +369,7 @@ class Table:
     __slots__ = (
         "_extent",
         "_packed",
+        "_redone",
         "_shortfall",
         "_snapshot",
         "_summed",
@@ -395,6 +396,7 @@ class Table:
         self.outdated = Outdated({}, tables.names.get, base, base + shards)
         self.outranked = Outranked(tables.cell_dtype, min(shards, self._slice_shards))
         self._shortfall: Shortfall | None = None
+        self._redone: NDArray[np.uint32] | None = None  # the shards' floors, but for reopenings
         # Caches, each tagged with its `edit`.
         self._snapshot, self._summed, self._packed = _NO_SNAPSHOT, (-1, b""), _NOT_PACKED
         self._extent: tuple[int, Extent] | None = None
@@ -419,7 +421,8 @@ class Table:
         self.outranked.widen(min(cells, self._slice_shards))
         if self.generation:
             floors = self._own(tables._floors)
-            floors[before:].reshape(-1, self.shards, layout.per_shard)[:] = floors[: self.shards, None]
+            by_shard = floors[: self.shards] if self._redone is None else self._redone
+            floors[before:].reshape(-1, self.shards, layout.per_shard)[:] = by_shard[:, None]
 
     def _counts(self) -> NDArray[np.uint32]:
         """Of each shard's rollouts. A whole report counts as all of them."""
@@ -633,14 +636,20 @@ class Table:
         if self.handle in self.tables._with_duplicates:
             self.tables._settle()
 
-    def redo(self, shards: ShardSet, now: float, rollouts: ShardSet | None = None) -> None:
-        """Void all the cells of these shards, and the scores of the rollouts with these numbers."""
+    def redo(
+        self, shards: ShardSet, now: float, rollouts: ShardSet | None = None, reopened: ShardSet | None = None
+    ) -> None:
+        """Void all the cells of `shards`, the scores of `rollouts`, and the whole reports of `reopened`."""
         tables = self.tables
         self._settle()
         if rollouts:
             self.grow_to(self.shards)
+        if reopened and self._redone is None:
+            self._redone = self._own(tables._floors)[: self.shards].copy()
+        if self._redone is not None:
+            paint(self._redone, shards, self.generation + 1)
         if self.has_singles:
-            shards = self._cells_in(shards, rollouts or ShardSet())
+            shards = self._cells_in(shards, rollouts or ShardSet(), reopened or ShardSet())
         self.outranked.before_redo(shards, self._own(tables._cells), self.outdated)
         self.generation += 1
         paint(self._own(tables._floors), shards, self.generation)
@@ -656,11 +665,12 @@ class Table:
         tables.count[self.handle], tables.edits[self.handle] = np.count_nonzero(seen), tables._edit
         tables.changed_at[self.handle] = now
 
-    def _cells_in(self, shards: ShardSet, rollouts: ShardSet) -> ShardSet:
+    def _cells_in(self, shards: ShardSet, rollouts: ShardSet, reopened: ShardSet) -> ShardSet:
         layout = self.layout
         numbers = shards.edges * layout.per_shard + (0, layout.per_shard - 1)
         ranges = (numbers + start for start in range(self.shards, self.cells, layout.rollouts))
-        return ShardSet.of_edges(np.concatenate([shards.edges, rollouts.edges + self.shards, *ranges]))
+        edges = np.concatenate([shards.edges, reopened.edges, rollouts.edges + self.shards, *ranges])
+        return ShardSet.of_edges(edges)
 
     def _rows(self, wanted: NDArray[np.bool_] | None = None, part: slice = WHOLE) -> Rows:
         self._settle()

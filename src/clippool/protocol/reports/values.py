@@ -115,6 +115,7 @@ class RedoDecision(msgspec.Struct, frozen=True, tag=2):
     asked_ms: int = 0  # the request's
     keeps_close: bool = False  # the service asked for it in a held job, which only its team can close
     rollouts: bytes = b""  # the numbers of the void single rollouts of other shards. See `redone.pack_ranges`
+    reopened: bytes = b""  # as in `Redone`, and packed likewise
 
 
 class _WithSpec(msgspec.Struct):
