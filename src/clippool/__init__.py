@@ -12,6 +12,7 @@ from clippool import program
 
 if TYPE_CHECKING:
     from clippool.analysis.compare import compare
+    from clippool.analysis.figures import compare_figures, figures
     from clippool.analysis.gate import gate
     from clippool.analysis.rank import rank
     from clippool.analysis.regressed import regressed
@@ -60,6 +61,8 @@ __all__ = [
     "Unavailable",
     "Undelivered",
     "compare",
+    "compare_figures",
+    "figures",
     "gate",
     "pool",
     "rank",
@@ -78,7 +81,8 @@ _HOMES = {
     **dict.fromkeys(["Rollout", "Shard", "rollout"], "model.shard"),
     "ShardSet": "model.shardset",
     "pool": "pooling",
-    **{name: f"analysis.{name}" for name in ("compare", "gate", "rank", "regressed")},
+    **{name: f"analysis.{name}" for name in ("compare", "figures", "gate", "rank", "regressed")},
+    "compare_figures": "analysis.figures",
     "read_files": "formats.evaluations",
 }
 

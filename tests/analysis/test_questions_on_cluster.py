@@ -61,3 +61,26 @@ def test_the_command_that_regressed_offers_reruns_only_the_listed_tasks(client, 
     assert run(*command, env=cluster.env())[0] == 0
     assert client.job(command[1]).status().progress.missing == {0, 1}
     client.job(command[1]).cancel()
+
+
+def test_figures_of_a_job_and_their_differences(client, cluster, sweep, name):
+    frame = client.job(sweep[0]).rollouts().to_pandas()
+    found = client.figures(
+        sweep[0], "pass@20", "cost/pass", "p95(cost)", "p90(seconds)", tags={"few": ["t5", 6, 7]}
+    )
+    assert [one.estimate for one in found.values()] == pytest.approx(
+        [1, frame.cost.sum() / frame["pass"].sum(), np.quantile(frame.cost, 0.95, method="inverted_cdf"), 18]
+    )
+    assert found["cost/pass"].by_tag["few"].tasks == 3
+    change = client.compare_figures(sweep[0], sweep[2], "cost/pass")["cost/pass"]
+    printed = as_json("compare", sweep[0], sweep[2], "--figure", "cost/pass", env=cluster.env())[0]
+    assert change.interval[1] < 0 and printed["figures"]["cost/pass"]["interval"] == list(change.interval)
+
+    job = client.submit(name, shards=10, deadline_s=60)
+    with client.reporter() as reporter:
+        for shard in range(10):
+            reporter.report_scores(name, shard, [1, 0, shard % 2, 0])
+    job.result(60)
+    assert client.figures(name, "pass@3")["pass@3"].estimate == pytest.approx(0.875)
+    with pytest.raises(clippool.Invalid, match="needs the scores of single rollouts"):
+        client.figures(name, "median")

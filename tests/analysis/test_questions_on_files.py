@@ -132,3 +132,21 @@ def test_regressed_lists_the_broken_task_with_its_link(scores):
     assert len(frame) == 60 and frame[frame.regressed][["group", "uri_a"]].values.tolist() == [
         ["s1", "log/a/7"]
     ]
+
+
+def test_figures_and_tags_on_files(scores, tmp_path):
+    names = clippool.read_files("a.csv").job.spec.shard_names
+    tagged = [name for name in names if int(name.rpartition("t")[2]) < 20]
+    (tmp_path / "tags.csv").write_text(
+        as_csv("\ufeffTask,Tag", [(name, "early") for name in [*tagged, "t999"]])
+    )
+    options = "--metric", "score", "--metric", "cost", "--tags", "tags.csv"
+    found, notes = as_json("figures", "a.csv", "pass@1", "cost/score", "median(cost)", *options)
+    assert found["pass@1"]["by_tag"]["early"]["estimate"] == pytest.approx(scores[0, :20].mean())
+    assert found["cost/score"]["estimate"] == pytest.approx(1.95 / scores[0].mean())
+    assert found["median(cost)"]["estimate"] == 1.9 and "lacks 1 task of tags.csv: t999" in notes
+    assert "tag early" in run("figures", "a.csv", "p99.9(cost)", *options)[1]
+    lines = run("compare", "a.csv", "c.csv", "--figure", "cost/score", "--figure", "p99.9(cost)", *options)[
+        1
+    ].splitlines()
+    assert any(line.startswith("cost/score  ") and line.endswith("c.csv is lower") for line in lines)

@@ -46,6 +46,7 @@ class Difference(msgspec.Struct, frozen=True, kw_only=True):
     other_reading: float | None = None  # the difference if undecided shards were judged the other way
     widened: dict[str, float] = {}  # the width that "undecided", "sizes", "missing" and "redrawn" each add
     by_group: dict[str, "Difference"] = {}
+    by_tag: dict[str, "Difference"] = {}  # only from `compare_figures`
 
     def finding(self, b: str) -> str:
         low, high = self.interval

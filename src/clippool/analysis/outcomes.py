@@ -1,13 +1,15 @@
 """Counts each task's rollouts that passed, or that scored up to some value, under the job's own doubts."""
 
+import math
 from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
 
+from clippool.analysis.compare import figures_of
 from clippool.analysis.evaluation import Evaluation
 from clippool.model.errors import Invalid
-from clippool.pooling.reports import Floats, Ints, Mask
+from clippool.pooling.reports import Floats, Ints, Mask, Range
 from clippool.pooling.sampling_error import CLAIM_SLACK
 from clippool.pooling.shifts import LYING_SHARE
 
@@ -50,11 +52,30 @@ class Outcomes:
         self.side, self._place = job.scored_side(metric, doubted), job.place_of(metric)
         self.interval = job.judged(doubted).intervals[self._place]
         fit, self._reports = self.interval.fit, self.interval.fit.judge.reports
-        reports = self._reports
+        reports, self._clip_bound = self._reports, figures_of(job.judged(doubted).result, metric).clip_bound
         self.n, self._ran = self._sum(reports.shard, reports.n), self._sum(reports.shard, reports.rollouts)
         self.variance = self._sum(reports.shard, 1 / reports.precision)  # of each shard's mean
         unlisted = fit.ages.stand_ins.rollouts.draws.unlisted[reports.rows] if fit.ages else 0 * reports.n
         self._unlisted = self._sum(reports.shard, unlisted)  # stand-ins that could be any of its rollouts
+
+    @property
+    def limits(self) -> Range:
+        return (0.0, math.inf) if self._is_time else self._reports.value_range or (-math.inf, math.inf)
+
+    @cached_property
+    def faint_bias(self) -> float:
+        """Of the scores, from workers of shared shards that are each off by too little to be named."""
+        return shared.faint_bias() if (shared := self.interval.fit.shared) else 0.0
+
+    @property
+    def bound_of_correction(self) -> float:
+        """The most that one report can move the job's mean through the corrections of its scores.
+
+        Where there are some already, their changes may cancel in the job and not in a part of it.
+        """
+        if not self.interval.fit.ages:
+            return 0.0
+        return math.inf if self.side.correction.any() or self._clip_bound is None else self._clip_bound
 
     def _sum(self, shards: Ints, values: Floats) -> Floats:
         return np.bincount(shards, values, len(self.side.estimate)).astype(float)

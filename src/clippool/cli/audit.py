@@ -11,6 +11,7 @@ import clippool
 from clippool.cli import render
 from clippool.cli.doubts import NOTICEABLE_STDERRS
 from clippool.cli.evaluations import LowerIsBetter, Reader, Two, Unpaired, with_reader
+from clippool.cli.figures import FigureOption, TagsFile, tags_in
 from clippool.cli.options import EXIT_ERROR, EXIT_OF_GATE, AsJson, JobId
 from clippool.model.codec import to_json
 from clippool.model.errors import Conflict, Expired, Forbidden, NotFound, Unavailable
@@ -75,6 +76,8 @@ def _shown(value: object) -> str:
 def compare(
     reader: Reader,
     names: Two,
+    figure: FigureOption = None,
+    tags: TagsFile = None,
     margin: Annotated[
         float | None,
         typer.Option(
@@ -95,16 +98,28 @@ def compare(
 
     if margin is None and (each_group or lower_is_better):
         raise typer.BadParameter("--each-group and --lower-is-better need it", param_hint="--fail-if-worse")
-    comparison = clippool.compare(
-        *reader.read_two(names, with_reports=not unpaired), paired=not unpaired, metrics=reader.metrics
+    if unpaired and (figure or tags):
+        raise typer.BadParameter("--figure and --tags need paired tasks", param_hint="--unpaired")
+    if margin is not None and (figure or tags):
+        raise typer.BadParameter(
+            "it tests a metric's mean, and no figure or tag", param_hint="--fail-if-worse"
+        )
+    a, b = reader.read_two(names, with_reports=not unpaired, with_rollouts=bool(figure))
+    comparison, verdict, figures = (
+        clippool.compare(a, b, paired=not unpaired, metrics=reader.metrics),
+        None,
+        {},
     )
-    verdict = None
+    if figure or tags:
+        figures = clippool.compare_figures(a, b, *figure or (), tags=tags_in(tags, a), metric=reader.metric)
     if margin is not None:
         verdict = gate(comparison, margin, lower_is_better=lower_is_better, each_group=each_group)
     if as_json:
-        render.print_json(asdict(comparison) | ({} if verdict is None else {"gate": verdict}))
+        more = {"gate": verdict, "figures": figures or None}
+        render.print_json(asdict(comparison) | {name: one for name, one in more.items() if one is not None})
     else:
         _print_comparison(comparison)
+        _print_figures(figures, comparison.b)
     if verdict is not None:
         if not as_json:
             print(f"\n{render.printable(verdict.text)}")
@@ -154,6 +169,15 @@ def _print_comparison(comparison: "Comparison") -> None:
         print("\nThe interval is wide because reruns stand in for lost draws: each job's result says why.")
     if "missing" in wide:
         print("\nThe interval is wide because a job lacks some shards or rollouts: run them again.")
+
+
+def _print_figures(figures: "dict[str, Difference]", b: str) -> None:
+    parts: dict[str, Difference] = {}
+    for name, whole in figures.items():
+        parts[name] = whole
+        parts |= {f"{name} of group {group}": one for group, one in whole.by_group.items()}
+        parts |= {f"{name} of tag {tag}": one for tag, one in whole.by_tag.items()}
+    render.print_section(("FIGURE", "DIFFERENCE", "95% INTERVAL", "FINDING"), _rows(parts, b))
 
 
 def _rows(parts: "dict[str, Difference]", b: str) -> list[list[str]]:

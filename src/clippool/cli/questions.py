@@ -10,13 +10,14 @@ from msgspec.structs import astuple
 import clippool
 from clippool.cli import render
 from clippool.cli.evaluations import LowerIsBetter, Reader, Two, Unpaired, is_path, with_reader
+from clippool.cli.figures import figures
 from clippool.cli.options import AsJson
 from clippool.cli.parsing import labels_in
 from clippool.model.shardset import ShardSet
 
 
 def register(app: typer.Typer) -> None:
-    for verb in rank, regressed:
+    for verb in rank, regressed, figures:
         app.command()(with_reader(verb))
 
 

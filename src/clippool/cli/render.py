@@ -60,7 +60,7 @@ def print_fields(title: str | None, fields: Fields) -> None:
 
 def figure(value: float, stderr: float | None) -> str:
     """The value, down to the place of the standard error's second digit."""
-    if not stderr or not math.isfinite(stderr):
+    if not stderr or not math.isfinite(stderr + value):
         return f"{value:.6g}"
     places = 1 - math.floor(math.log10(stderr))
     if -6 <= places <= 9 and abs(value) < 1e12:

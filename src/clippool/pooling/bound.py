@@ -19,7 +19,7 @@ from clippool.pooling import precision
 from clippool.pooling.correction import Sensitivity
 from clippool.pooling.estimator import Fit
 from clippool.pooling.mean import mean_of, mean_size
-from clippool.pooling.reports import WITNESSES, Floats, count, most, total
+from clippool.pooling.reports import WITNESSES, Floats, Mask, count, most, total
 from clippool.pooling.survey import LENIENT, STRICT, Survey
 from clippool.pooling.trust import FENCE_END, Judge
 
@@ -94,8 +94,30 @@ def clip_bound(judges: list[Judge], limits: Limits, fit: Fit, is_whole: bool) ->
     return float(bound * (1 + 1e-9) + 1e-12 * abs(estimate) + 1e-140)  # for rounding
 
 
+def unsteady(judges: list[Judge], limits: Limits) -> tuple[Mask, Mask]:
+    """The reports that count in full on only some neighbours, and those that do if their worker changes."""
+    reports = judges[0].reports
+    least, highest = np.ones(reports.count), np.zeros(reports.count)
+    for judge in judges:
+        kept, _ = _kept(judge, limits)
+        least, highest = np.minimum(least, kept[0]), np.maximum(highest, kept[1])
+    is_unsure = (least * reports.each(limits.low) < 1) & (highest * reports.each(limits.high) >= 1)
+    gap = np.maximum(
+        limits.low - np.minimum(limits.if_losing, limits.if_gaining), limits.if_touched - limits.high
+    )
+    return is_unsure, ~is_unsure & (reports.each(gap) > 0)
+
+
 def _move(judge: Judge, limits: Limits, fit: Fit) -> float:
     """Among the neighbours that have this judge's layout."""
+    kept, fence = _kept(judge, limits)
+    return _move_of_mean(judge, limits, kept, fence, fit.uncorrected) + _move_of_correction(
+        judge, limits, kept, fit
+    )
+
+
+def _kept(judge: Judge, limits: Limits) -> tuple[Pair, float]:
+    """The least and the most that each report keeps at the fence, and the widest fence."""
     survey, reports = judge.survey, judge.reports
     fence = judge.suite_fence(LENIENT) if survey.may_have_suites else judge.fence[LENIENT]
 
@@ -111,9 +133,7 @@ def _move(judge: Judge, limits: Limits, fit: Fit) -> float:
             reports.each(lead > 0), keep(judge.suite_fence(STRICT), STRICT, limits.surely), least
         )
     kept = least, keep(fence, LENIENT, limits.possibly)
-    return _move_of_mean(judge, limits, kept, fence, fit.uncorrected) + _move_of_correction(
-        judge, limits, kept, fit
-    )
+    return kept, fence
 
 
 def _move_of_correction(judge: Judge, limits: Limits, kept: Pair, fit: Fit) -> float:

@@ -260,7 +260,9 @@ def _pool_metrics(
             if reports.count < k:
                 interval.blanks = _blanks(fitted, (n[at] == 0) & ~verdict.false, shard, lacking[at], group)
             is_whole = len(reports.groups.present) == len(groups.present)
-            bound = clip_bound(judges[at], limits, fitted, is_whole and (not listed or listed.is_steady))
+            if is_whole := is_whole and (not listed or listed.is_steady):
+                interval.neighbours = judges[at], limits
+            bound = clip_bound(judges[at], limits, fitted, is_whole)
             found = structs.replace(found, clip_bound=bound, **_figures(interval, plan))
             named[reports.worker[accused(interval)]] = True
         figures.append(found)

@@ -12,12 +12,14 @@ from typing import NamedTuple
 import numpy as np
 
 from clippool.model.result import Doubt, DoubtCause, RangeBasis
+from clippool.pooling.bound import Limits
 from clippool.pooling.correction import Unknown
 from clippool.pooling.estimator import Fit
 from clippool.pooling.mean import mean_size
 from clippool.pooling.reports import WITNESSES, Floats, Ints, Mask, Range, count, most
 from clippool.pooling.sampling_error import Reading, SamplingError
 from clippool.pooling.skew import skewed_ends
+from clippool.pooling.trust import Judge
 
 ALONE = 0.75  # of a group's weight: with more, the group is one worker's word
 
@@ -56,6 +58,7 @@ class Interval:
         self.other_kept: list[Floats] = []
         self.differing = np.zeros(len(fit.kept), bool)  # the reports among whose workers some are shifted
         self.unclipped: Sized | None = None
+        self.neighbours: tuple[list[Judge], Limits] | None = None  # if more than the range bounds a report
         self.blanks: Blanks | None = None
         self.clock_shift: Floats = 0.0 * self.groups.counts  # by group, if all lengths and losses are true
         # By group: how far down and up the readings of single rollouts move the scores.

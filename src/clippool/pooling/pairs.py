@@ -127,6 +127,11 @@ class Pairs:
             parts * (b.estimate + b.correction)[j]
         )
 
+    def by_pair(self) -> tuple[Floats, Floats]:
+        """Each pair's share of the whole weight, and its part in the error of the whole difference."""
+        shares = self.shares[self.group]
+        return shares * self._likelier.parts, shares * self._likelier.terms
+
     def figures(self) -> list[Paired | None]:
         """None for one with too few pairs."""
         likelier = self._likelier

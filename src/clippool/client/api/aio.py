@@ -63,8 +63,9 @@ from clippool.wire.rollouts import PAGE_ROLLOUTS, PAGES_AT_ONCE, PackedPage
 from clippool.wire.stream import Answer, Call, Ping
 
 if TYPE_CHECKING:
-    from clippool.analysis.compare import Comparison
+    from clippool.analysis.compare import Comparison, Difference
     from clippool.analysis.evaluation import Evaluation
+    from clippool.analysis.figures import Figure
     from clippool.analysis.rank import Ranking
     from clippool.analysis.regressed import Regressions
     from clippool.client.api.rollout_table import RolloutTable
@@ -194,6 +195,21 @@ class AsyncClient(AsyncClosesOnExit):
 
         first, second = await evaluations(self, (a, b), with_rollouts=True)
         return await asyncio.to_thread(regressed, first, second, **options)
+
+    async def figures(self, job: str, *names: str, **options: Any) -> "dict[str, Figure]":
+        """Such as "pass@5", "cost/pass" and "p95(seconds)". The options are those of `clippool.figures`."""
+        from clippool.analysis.figures import figures
+
+        [found] = await self.evaluations([job], with_rollouts=bool(names))
+        return await asyncio.to_thread(figures, found, *names, **options)
+
+    async def compare_figures(self, a: str, b: str, *names: str, **options: Any) -> "dict[str, Difference]":
+        """As `figures`, for job `b` less job `a`."""
+        from clippool.analysis.figures import compare_figures
+        from clippool.client.api.questions import evaluations
+
+        first, second = await evaluations(self, (a, b), with_rollouts=bool(names))
+        return await asyncio.to_thread(compare_figures, first, second, *names, **options)
 
     async def evaluations(
         self,

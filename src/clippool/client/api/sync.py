@@ -30,8 +30,9 @@ from clippool.model.views import Explanation, Peek
 from clippool.wire.stream import Answer
 
 if TYPE_CHECKING:
-    from clippool.analysis.compare import Comparison
+    from clippool.analysis.compare import Comparison, Difference
     from clippool.analysis.evaluation import Evaluation
+    from clippool.analysis.figures import Figure
     from clippool.analysis.rank import Ranking
     from clippool.analysis.regressed import Regressions
     from clippool.client.api.rollout_table import RolloutTable
@@ -77,6 +78,12 @@ class Client(process.ClientInProcess, ClosesOnExit):
 
     def regressed(self, a: str, b: str, **options: Any) -> "Regressions":
         return self._run(self._start().regressed(a, b, **options))
+
+    def figures(self, job: str, *names: str, **options: Any) -> "dict[str, Figure]":
+        return self._run(self._start().figures(job, *names, **options))
+
+    def compare_figures(self, a: str, b: str, *names: str, **options: Any) -> "dict[str, Difference]":
+        return self._run(self._start().compare_figures(a, b, *names, **options))
 
     def evaluations(self, jobs: Iterable[str] = (), **options: Any) -> "list[Evaluation]":
         return self._run(self._start().evaluations(jobs, **options))
