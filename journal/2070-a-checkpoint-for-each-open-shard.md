@@ -37,6 +37,7 @@ outcomes, so their reruns are fair. Calling the whole range unknown would give a
 | Draws that a lost zone took together with their scheduler were `unaccounted`, for a bias of +0.59 and -0.51 standard errors | `simulate lab` | A checkpoint has the job's age at each start. In a wave the draw is `preempted`, and is aged up to the take-over |
 | A replaced scheduler's write succeeded with a lower version, and so was not kept | A review | Replicas refuse a writer that has not seen their highest version, and it loads the job anew. The model in `proofs/` does not cover this |
 | A rollout that a lagging replica lacked was taken for redone | Reading the code | A read gives every rollout that any replica has, and the doubtful ones are saved again |
+| After a move, draws were ordered by their attempts' numbers, so a generator's backup that was ahead lost its first draw unseen | A random test with sliced loads | They are ordered by the starts in the checkpoint |
 | Reports were charged to the worker of their first score, which made intervals 3.9 times as wide after a wave | An older test | A rollout names the worker that it was first dealt to |
 
 The age is too high if saves had been failing for long before the take-over.

@@ -29,10 +29,11 @@ they took 1.19 and 1.15. The lease stays, since a shorter one would take a busy 
 |---|---|---|---|
 | Generators, two rounds | 33.7 s, 35.0 s | 0.96, and 0.99 at worst | -0.01 |
 | All at once, warm | 25.2 s, 25.1 s | 1.00 | 0.00 |
+| Again, on the final code | 26.1 s, 24.6 s | 1.06 | 0.00 |
 | All at once, on a new fleet | 29.3 s, 24.2 s | 1.21 | -0.38 |
 | The same seed, with the change below and on later code | 40.4 s, 33.3 s | 1.21 | +0.23 |
 
-The warm run flatters us. Its fault-free time was 19.7 s before ([1732](1732-fleets-of-agents.md)), and its time with slow workers 24.6 s. So the stretch fell because starting 40,000 attempts got slower, and the last row is slower still.
+The warm runs flatter us. Their fault-free time was 19.7 s before ([1732](1732-fleets-of-agents.md)), and their time with slow workers 24.6 s. So the stretch fell because starting 40,000 attempts got slower, and the last row is slower still.
 Checkpoints and the split scheduler came in between, and were not timed apart. It must be run again with cores to spare.
 
 A new fleet cannot reach 1.1 here. Nothing shows a slow worker until the first draws end at 5 s, and a rerun may take 16.5 s, which is the whole job's ideal time.

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from clippool.model.fleet import Verdict
 from clippool.model.provenance import unpack_scores, workers_of
+from clippool.scheduler.jobs import saving, slices
 from tests.scheduler.agents import AgentFleet, losses_of
 from tests.scheduler.test_first_draws import except_first, redo_worker
 
@@ -156,9 +157,27 @@ def test_a_sound_workers_slow_draw_outlasts_the_redo_of_a_worker_that_helped_wit
     assert job.closed_at and all(bad not in workers_of(each.source) for each in job.reports.values())
 
 
+def take_small_slices(fleet, monkeypatch):
+    """Sweep and load small jobs as large ones are, with other events between the slices."""
+
+    def read_slowly(job, saved, _):
+        scheduler = fleet.scheduler
+        for _ in read(job, saved, lambda: fleet.now):
+            yield 0.03
+        scheduler.stepped(job, fleet.now)
+        yield math.inf
+
+    read = saving.read
+    monkeypatch.setattr(slices, "SLICE", 2)
+    monkeypatch.setattr(saving, "read", lambda *given: fleet.spawn(read_slowly(*given)) or ())
+
+
 @pytest.mark.slow
+@pytest.mark.parametrize("is_sliced", [False, True])
 @pytest.mark.parametrize("seed", range(60))
-def test_under_any_faults_no_saved_rollout_runs_again_and_no_attempt_is_dropped_unseen(seed):
+def test_under_any_faults_no_saved_rollout_runs_again_and_no_attempt_is_dropped_unseen(
+    seed, is_sliced, monkeypatch
+):
     random, runs, again = Random(seed), [], []
     function, singly = random.choice(["rollout", "rollout", "generator"]), random.random() < 0.8
 
@@ -171,6 +190,8 @@ def test_under_any_faults_no_saved_rollout_runs_again_and_no_attempt_is_dropped_
 
     fleet = AgentFleet([random.choice([1, 2, 5]) for _ in range(5)], function, draw, seed)
     fleet.SAVES_SINGLY = singly
+    if is_sliced:
+        take_small_slices(fleet, monkeypatch)
     size = {"shards": random.randint(2, 16), "rollouts_per_shard": random.choice([1, 3, 8])}
     job = fleet.submit(**size, redundancy=random.choice(["none", "hedge"]), max_attempts=9, deadline_s=10**5)
     for worker in range(3):

@@ -49,7 +49,8 @@ class Listed(msgspec.Struct, frozen=True, array_like=True, gc=False):
     may_be_batch: bool
     has_started: bool  # or else its assignment may never have arrived
     lost: tuple[LostDraw, ...]
-    began_s: float | None  # the job's age when it began, or None if it has ended
+    began_s: float  # the job's age when it began
+    is_live: bool
 
 
 @lru_cache(maxsize=16_384)
@@ -87,6 +88,7 @@ class Attempt:
     is_noted: bool = False  # the team has been told that it may be hung
     may_be_batch: bool = False  # so all of its rollouts may have started, for all that a checkpoint can say
     listed: Listed | None = None  # an earlier scheduler dealt it, and its worker has yet to tell of it
+    began_s: float | None = None  # as an earlier scheduler's checkpoint has it
     is_trimmed: bool = False
     returned: tuple[int, float] | None = None  # after it was given up: its first unstarted rollout, and when
     is_recalled: bool = False  # it only stands for one saved rollout
@@ -95,7 +97,7 @@ class Attempt:
     def restored(cls, shard: int, listed: Listed, now: float) -> "Attempt":
         worker, first = _unheard(listed.worker, listed.run_id), listed.first
         attempt = cls(shard, listed.number, listed.generation, worker, first, listed.end, now, now, first)
-        attempt.inherited, attempt.listed = OPEN_END, listed
+        attempt.inherited, attempt.listed, attempt.began_s = OPEN_END, listed, listed.began_s
         return attempt
 
     @classmethod
@@ -116,12 +118,6 @@ class Attempt:
     def steps(self) -> int:
         return self.first + len(self.draws)
 
-    @property
-    def began_at(self) -> float:
-        return (
-            max(self.heard_at - self.elapsed_s, self.dealt_at) if self.state == "running" else self.dealt_at
-        )
-
     def apply(self, event: Event) -> None:
         self.state = TRANSITIONS[self.state][event]
 
@@ -132,7 +128,14 @@ class Attempt:
         would not do, since a quick outcome is told sooner.
         """
         if rollout < self.inherited:
-            return _BEFORE_THIS_SCHEDULER + self.number
+            if self.began_s is None:
+                return _BEFORE_THIS_SCHEDULER + self.number
+            return (
+                _BEFORE_THIS_SCHEDULER
+                + self.began_s
+                + self.drawn_s * (not self.is_batch)
+                + 1e-3 * self.number
+            )
         dealt_at = self.dealt_at + 1e-6 * self.number  # copies may be dealt at one instant
         if self.is_batch:
             return dealt_at
@@ -141,6 +144,12 @@ class Attempt:
             # Others were dealt these meanwhile. Their quick draws have counted, so their slow ones must too.
             return max(start, self.returned[1])
         return start
+
+    def note_beginning(self, began_s: float) -> None:
+        """Its checkpoint was read only after its worker had told of it."""
+        draws, self.draws, self.starts, self.drawn_s, self.began_s = self.draws, [], [], 0, began_s
+        for draw in draws:
+            self.add(draw)
 
     def add(self, draw: Draw) -> None:
         self.starts.append(self.start_of(draw.rollout))

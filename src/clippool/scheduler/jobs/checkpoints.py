@@ -61,7 +61,8 @@ def _listed(
         attempt.may_be_batch,
         attempt.state != "dealt",
         lost,
-        float(attempt.began_at - accepted_at) if attempt.state in LIVE else None,
+        float(attempt.dealt_at - accepted_at) if attempt.began_s is None else attempt.began_s,
+        attempt.state in LIVE,
     )
 
 

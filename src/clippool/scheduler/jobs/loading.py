@@ -71,8 +71,7 @@ def load(job: TaskJob, saved: Saved, clock: Callable[[], float]) -> Work:
     yield from each_in_slices(
         [*shards.open.values(), *shards.spent.values()], lambda each: _match(job, each, clock()), weight
     )
-    yield from each_in_slices(redone, lambda index: _keep_losses(job, index), weight)
-    yield from each_in_slices(redone, lambda index: _keep_sound_draws(job, index), weight)
+    yield from each_in_slices(redone, lambda index: _reopen(job, index, clock()), weight)
     if is_first:
         yield from each_in_slices(
             sorted(saved.checkpoints), lambda at: _restore(job, at, saved.checkpoints[at][1], clock()), weight
@@ -80,12 +79,13 @@ def load(job: TaskJob, saved: Saved, clock: Callable[[], float]) -> Work:
         versions = [saved.checkpoints_version, *(version for version, _ in saved.checkpoints.values())]
         outbox.checkpoints.follow(max(versions), saved.age_s)
     job.drop_kept_out(clock())
-    shards.is_loaded = True
-    yield from each_in_slices([*shards.open, *shards.spent], lambda index: _decide(job, index, clock()))
+    shards.is_loaded, shards.to_revisit = True, {*shards.open, *shards.spent}
+    yield from each_in_slices(sorted(shards.to_revisit), lambda index: _decide(job, index, clock()))
 
 
 def _decide(job: TaskJob, index: int, now: float) -> None:
     """Catch up with what was heard of a shard while its job was being loaded."""
+    job.shards.to_revisit.remove(index)
     if shard := job.shards.get(index):
         job.shards.touched[index] = shard
         job.settle(now)
@@ -188,6 +188,12 @@ def _match(job: TaskJob, shard: OpenShard, now: float) -> None:
     job.settle(now)
 
 
+def _reopen(job: TaskJob, index: int, now: float) -> None:
+    _keep_losses(job, index)
+    _keep_sound_draws(job, index)
+    job.settle(now)
+
+
 def _keep_losses(job: TaskJob, index: int) -> None:
     """A redone shard's lost draws are still lost, but for those of a worker that is kept out."""
     job.waived.pop(index, None)
@@ -252,3 +258,9 @@ def _take_up(job: TaskJob, index: int, checkpoint: checkpoints.Checkpoint, now: 
             if is_saved:
                 shard.lose(attempt, each.lost)
                 shards.move(shard, attempt, "fall_silent")
+        elif heard := shard.attempts.get(attempt.id):
+            heard.note_beginning(each.began_s)
+            if heard.lost:
+                shard.lose(heard, [loss for _, loss in heard.lost])
+    if shard.uncounted:
+        shard.take_all_again(len(job.metrics))

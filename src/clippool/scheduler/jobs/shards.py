@@ -28,6 +28,7 @@ class Shards:
     def __init__(self, spec: Spec, mail: list[Mail], checkpoints: Checkpointer) -> None:
         self.saves_singly = False  # each counted rollout, as it comes. If not, each shard once it is decided
         self.is_loaded = False
+        self.to_revisit: set[int] = set()  # the shards that may have become decided while it was not
         self.of_worker = defaultdict[str, dict[OpenShard, None]](
             dict
         )  # the open and spent shards that it ran
@@ -262,6 +263,7 @@ class Shards:
         attempts = [(attempt, shard) for shard in shards for attempt in shard.attempts.values()]
         live = {attempt: shard for attempt, shard in attempts if attempt.state in LIVE}
         placed = [*self.open, *self.spent, *self.done]
+        current = [each for at, each in self.open.items() if self.is_loaded and at not in self.to_revisit]
         invariants = {
             "each shard is in one place": len(placed) == len(set(placed))
             and (not self.deck or len(placed) + self.deck.total == self._spec.shards),
@@ -269,8 +271,7 @@ class Shards:
             and live == {attempt: shard for shard in self.open.values() for attempt in shard.live},
             "an attempt keeps to its range": all(a.first <= a.steps <= a.end for a, _ in attempts),
             "a live attempt has lost nothing": not any(attempt.lost for attempt in live),
-            "no decided shard stays open": not self.is_loaded
-            or not any(shard.is_decided for shard in self.open.values()),
+            "no decided shard stays open": not any(shard.is_decided for shard in current),
             "a counted rollout keeps its draw": all(
                 shard.counted.keys() == shard.earliest.keys() - shard.uncounted for shard in shards
             ),
@@ -278,8 +279,9 @@ class Shards:
                 shard.gaps == shard.find_gaps() and (not shard.gaps or shard.index in self.wanting)
                 for shard in shards
             ),
-            "every open shard can go on": not self.is_loaded
-            or all(s.live or s.gaps or s.retry_at or s.awaits_redo for s in self.open.values()),
+            "every open shard can go on": all(
+                s.live or s.gaps or s.retry_at or s.awaits_redo for s in current
+            ),
         }
         if broken := [name for name, holds in invariants.items() if not holds]:
             raise AssertionError(f"broken invariants: {broken}")

@@ -180,7 +180,7 @@ class Timer:
         if fate.kind == "alive" and not listed.has_started:
             return
         job.shards.lose(shard, attempt, "unaccounted", 0)
-        if fate.kind != "preempted" or listed.began_s is None or len(attempt.lost) != 1:
+        if fate.kind != "preempted" or not listed.is_live or len(attempt.lost) != 1:
             return
         rollout = attempt.lost[0][1].rollout
         before = [shard.counted.get(each) for each in range(listed.first, rollout)]
