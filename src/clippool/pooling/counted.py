@@ -54,6 +54,7 @@ class Plan(Struct, frozen=True):
     metrics: Mapping[str, Range | None] | None
     value_range: Range | None
     judged: Collection[str]  # the metrics that workers are tested on, beside the first
+    has_figures: bool = True
 
 
 def arguments_of(spec: Spec) -> dict[str, Any]:
@@ -100,12 +101,14 @@ def pool_counted(
     doubted: frozenset[str] = frozenset(),
     conflicting: ShardSet = _NONE,
     on_interval: OnInterval | None = None,
+    has_figures: bool = True,
 ) -> Result:
     """Pool valid reports, sorted by shard and one per shard. Never raises.
 
     `values` has the shape (reports, metrics, 3): estimate, precision and n, where an n of 0 is no score.
     Worker key 0 is anonymous. `group` indexes `group_names`, for every planned shard.
-    `on_interval` is given the place and the interval of each metric that has an estimate.
+    `on_interval` is given the place and the interval of each metric that has an estimate. Unless the result
+    `has_figures`, those are all that is found, and they have the readings but no other room.
     """
     if is_scheduled:  # reruns, and a `from_job`'s new shards, are chosen by their content
         assignment = "unknown"
@@ -115,7 +118,13 @@ def pool_counted(
     else:  # it has no groups to weigh alike, so it must not ask that of a job paired with it
         equal_groups = False
     plan = Plan(
-        total_shards, () if of_report is None else tuple(group_names), planned, metrics, value_range, judged
+        total_shards,
+        () if of_report is None else tuple(group_names),
+        planned,
+        metrics,
+        value_range,
+        judged,
+        has_figures,
     )
     unscored = np.zeros(len(shard)) if unscored is None else unscored
     if len(shard):
@@ -255,7 +264,7 @@ def _pool_metrics(
             coverage=(judges[at][0].reports.count if at in judges else 0) / plan.total_shards,
             rollout_coverage=rollout_coverage(n[at], lacking[at], plan.total_shards),
         )
-        if interval := intervals.get(at):
+        if plan.has_figures and (interval := intervals.get(at)):
             fitted, reports = interval.fit, interval.fit.judge.reports
             if reports.count < k:
                 interval.blanks = _blanks(fitted, (n[at] == 0) & ~verdict.false, shard, lacking[at], group)

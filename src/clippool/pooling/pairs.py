@@ -9,6 +9,7 @@ job, and the farthest of both together. An array of figures has a value for ever
 
 import math
 from collections.abc import Iterator
+from functools import partial
 from itertools import product, starmap
 from typing import Any, NamedTuple
 
@@ -265,9 +266,12 @@ class Pairs:
             return None
         if not self.differences[kept].any():  # all agree, and no sign tells the jobs apart
             return None
-        unit, pooled = self._pooled(self.differences[kept], kept, 1.0, worker=workers, weighting="shards")
-        if not any(doubt.cause in _OF_WORKERS for doubt in pooled.doubts):
+        pool = partial(self._pooled, self.differences[kept], kept, 1.0, worker=workers, weighting="shards")
+        found: dict[int, Interval] = {}
+        pool(on_interval=found.__setitem__, has_figures=False)
+        if not any(cause in _OF_WORKERS for interval in found.values() for cause in interval.doubts):
             return None
+        unit, pooled = pool()
         parts: list[Any] = [*pooled.by_group.values(), pooled]
         ends = unit * np.array([part.interval or (None, None) for part in parts], np.float64).T
         estimates = [part.estimate if pooled.suspect_workers else None for part in parts]
@@ -350,6 +354,7 @@ class Pairs:
             own_scores=True,
             equal_groups=self._strata.are_equal,
             on_interval=found.__setitem__,
+            has_figures=False,
         )
         for interval in found.values():
             room = unit * (np.array(skewed_ends(interval.fit, interval.primary)) - interval.primary.mean)
