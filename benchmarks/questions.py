@@ -73,7 +73,19 @@ def gates(rng, tasks, setup):
     }
 
 
-QUESTIONS = {figures: WITH_ROLLOUTS, false_wins: SETUPS, ranks: SETUPS, gates: SETUPS}
+def plans(rng, tasks, setup):
+    [design] = clippool.plan(*sweep(rng, [0, 0.02], tasks, setup), difference=0.02, rollouts=[10]).designs
+    found = clippool.compare(*sweep(rng, [0, 0.02], design.tasks, setup))
+    return {"a run planned for 80% shows its gain": found.interval[0] > 0}
+
+
+QUESTIONS = {
+    plans: ("plain", "groups"),
+    figures: WITH_ROLLOUTS,
+    false_wins: SETUPS,
+    ranks: SETUPS,
+    gates: SETUPS,
+}
 
 
 def _trial(question, tasks, setup, seed):

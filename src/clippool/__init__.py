@@ -14,6 +14,7 @@ if TYPE_CHECKING:
     from clippool.analysis.compare import compare
     from clippool.analysis.figures import compare_figures, figures
     from clippool.analysis.gate import gate
+    from clippool.analysis.plan import plan
     from clippool.analysis.rank import rank
     from clippool.analysis.regressed import regressed
     from clippool.client import AsyncClient, AsyncReporter, Client, Reporter, StillRunning, Undelivered
@@ -64,6 +65,7 @@ __all__ = [
     "compare_figures",
     "figures",
     "gate",
+    "plan",
     "pool",
     "rank",
     "read_files",
@@ -81,7 +83,7 @@ _HOMES = {
     **dict.fromkeys(["Rollout", "Shard", "rollout"], "model.shard"),
     "ShardSet": "model.shardset",
     "pool": "pooling",
-    **{name: f"analysis.{name}" for name in ("compare", "figures", "gate", "rank", "regressed")},
+    **{name: f"analysis.{name}" for name in ("compare", "figures", "gate", "plan", "rank", "regressed")},
     "compare_figures": "analysis.figures",
     "read_files": "formats.evaluations",
 }

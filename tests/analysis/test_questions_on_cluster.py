@@ -84,3 +84,9 @@ def test_figures_of_a_job_and_their_differences(client, cluster, sweep, name):
     assert client.figures(name, "pass@3")["pass@3"].estimate == pytest.approx(0.875)
     with pytest.raises(clippool.Invalid, match="needs the scores of single rollouts"):
         client.figures(name, "median")
+
+
+def test_a_plan_from_two_jobs(client, cluster, sweep):
+    few, many = client.plan(*sweep[:2], difference=0.02, rollouts=[8, 1]).designs
+    out = run("plan", *sweep[:2], "--difference", 0.02, "--rollouts", 1, env=cluster.env())[1]
+    assert few.tasks > 4 * many.tasks and out.splitlines()[2].split()[:2] == ["1", f"{few.tasks:,}"]

@@ -150,3 +150,8 @@ def test_figures_and_tags_on_files(scores, tmp_path):
         1
     ].splitlines()
     assert any(line.startswith("cost/score  ") and line.endswith("c.csv is lower") for line in lines)
+
+
+def test_a_plan_from_one_file(scores):
+    found = as_json("plan", "a.csv", "--difference", 0.05)[0]
+    assert found["within"] == pytest.approx(2 * scores[0].var(axis=1, ddof=1).mean())

@@ -127,8 +127,7 @@ def compare(
     a, b, first, second = x.job, y.job, x.result, y.result
     for own_name in metrics or ():
         x.place_of(own_name), y.place_of(own_name)
-    lead = (metrics[0], metrics[0]) if metrics else headlines(a, b)
-    check_same_scale(a, b, lead)
+    lead = leading(x, y, metrics[0] if metrics else None)
     metrics = [name for name in first.metrics if name in second.metrics] if metrics is None else metrics
     wanted = {None: lead} | {name: (name, name) for name in metrics}
     found = {
@@ -171,6 +170,13 @@ def compare(
         b=b.id,
         metrics={name: difference for name, difference in found.items() if name and difference},
     )
+
+
+def leading(a: Evaluation, b: Evaluation, metric: str | None) -> tuple[str | None, str | None]:
+    """Each job's name for this metric, or for the first that both have. Raises if they cannot be compared."""
+    a.place_of(metric), b.place_of(metric)
+    check_same_scale(a.job, b.job, names := (metric, metric) if metric else headlines(a.job, b.job))
+    return names
 
 
 def _unmet_share(a: Evaluation, b: Evaluation, pairs: Pairs, by_shard: bool) -> float:

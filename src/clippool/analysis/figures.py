@@ -11,10 +11,9 @@ import numpy as np
 from msgspec.structs import replace
 
 from clippool.analysis.columns import Found, Mean, Quantile, Ratio, Statistic, passes_of_k
-from clippool.analysis.compare import Difference, paired_shards
+from clippool.analysis.compare import Difference, leading, paired_shards
 from clippool.analysis.evaluation import Evaluation
 from clippool.analysis.outcomes import Outcomes
-from clippool.analysis.pairing import check_same_scale, headlines
 from clippool.analysis.parts import Part
 from clippool.model.errors import Invalid
 
@@ -73,7 +72,7 @@ def compare_figures(
     by_group: bool = True,
 ) -> dict[str, Difference]:
     """As `figures`, for the second job less the first, on the tasks of both. Tags name the first's."""
-    check_same_scale(a.job, b.job, lead := (metric, metric) if metric else headlines(a.job, b.job))
+    lead = leading(a, b, metric)
     (at, strata, groups), masks = paired_shards(a, b), _masks(a, tags)
 
     def one(name: str) -> Difference:

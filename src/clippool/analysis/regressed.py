@@ -7,10 +7,9 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from clippool.analysis.compare import paired_shards
+from clippool.analysis.compare import leading, paired_shards
 from clippool.analysis.evaluation import Evaluation
 from clippool.analysis.outcomes import Outcomes
-from clippool.analysis.pairing import check_same_scale, headlines
 from clippool.analysis.significance import LEVEL, benjamini_hochberg, t_tails
 from clippool.model.errors import Invalid
 from clippool.model.optional import library
@@ -79,9 +78,7 @@ def regressed(
     """Test each task that both jobs scored for a loss in the second."""
     if not 0 < rate < 1:
         raise Invalid(f"the rate of false discoveries must be between 0 and 1, not {rate}")
-    names = (metric, metric) if metric else headlines(a.job, b.job)
-    a.place_of(metric), b.place_of(metric)
-    check_same_scale(a.job, b.job, names)
+    names = leading(a, b, metric)
     first, second = Outcomes(a, names[0], a.doubts_from(b)), Outcomes(b, names[1], b.doubts_from(a))
     i, j = paired_shards(a, b)[0]
     i, j = (own[(first.n[i] > 0) & (second.n[j] > 0)] for own in (i, j))

@@ -17,7 +17,7 @@ from clippool.model.shardset import ShardSet
 
 
 def register(app: typer.Typer) -> None:
-    for verb in rank, regressed, figures:
+    for verb in rank, regressed, figures, plan:
         app.command()(with_reader(verb))
 
 
@@ -104,3 +104,36 @@ def regressed(
         shards = ",".join(f"{first}" if first == last else f"{first}-{last}" for first, last in ranges)
         print("\nThis makes a job that keeps the other tasks, and wants only these:")
         print(f"  clippool submit {found.b[:122]}-again --from {found.b} --without-shards {shards}")
+
+
+def plan(
+    reader: Reader,
+    names: Annotated[list[str], typer.Argument(metavar="A [B]", help="The pilot: jobs, files or folders.")],
+    difference: Annotated[float, typer.Option(help="The difference to show, in the metric's own unit.")],
+    power: Annotated[float, typer.Option(help="The chance of showing it.")] = 0.8,
+    rollouts: Annotated[
+        list[int] | None, typer.Option(help="Rollouts for each task. Repeat it for more. [default: 1 to 50]")
+    ] = None,
+    as_json: AsJson = False,
+) -> None:
+    """Say how many tasks and rollouts would show a difference, going by a pilot."""
+    from clippool.analysis.plan import USUAL_ROLLOUTS
+
+    if len(pilot := reader.read(names)) > 2:
+        raise typer.BadParameter(f"a pilot is one job or two, not {len(pilot)}", param_hint="A [B]")
+    found = clippool.plan(
+        *pilot, difference=difference, power=power, rollouts=rollouts or USUAL_ROLLOUTS, metric=reader.metric
+    )
+    if as_json:
+        render.print_json(found)
+        return
+    print(f"To show a difference of {difference:g} with a chance of {100 * power:g}%, each job needs:")
+    render.print_table(
+        ("ROLLOUTS A TASK", "TASKS", "ROLLOUTS IN ALL", f"OR {found.pilot_tasks:,} TASKS SHOW"),
+        (
+            (one.rollouts, f"{one.tasks:,}", f"{one.tasks * one.rollouts:,}", f"{one.detectable:.2g}")
+            for one in found.designs
+        ),
+    )
+    for note in found.notes:
+        print(note)

@@ -66,6 +66,7 @@ if TYPE_CHECKING:
     from clippool.analysis.compare import Comparison, Difference
     from clippool.analysis.evaluation import Evaluation
     from clippool.analysis.figures import Figure
+    from clippool.analysis.plan import Plan
     from clippool.analysis.rank import Ranking
     from clippool.analysis.regressed import Regressions
     from clippool.client.api.rollout_table import RolloutTable
@@ -210,6 +211,12 @@ class AsyncClient(AsyncClosesOnExit):
 
         first, second = await evaluations(self, (a, b), with_rollouts=bool(names))
         return await asyncio.to_thread(compare_figures, first, second, *names, **options)
+
+    async def plan(self, a: str, b: str | None = None, **options: Any) -> "Plan":
+        """What would show a `difference`, going by these jobs. The options are those of `clippool.plan`."""
+        from clippool.analysis.plan import plan
+
+        return await asyncio.to_thread(plan, *await self.evaluations([a, b or a]), **options)
 
     async def evaluations(
         self,

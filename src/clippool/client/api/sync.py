@@ -33,6 +33,7 @@ if TYPE_CHECKING:
     from clippool.analysis.compare import Comparison, Difference
     from clippool.analysis.evaluation import Evaluation
     from clippool.analysis.figures import Figure
+    from clippool.analysis.plan import Plan
     from clippool.analysis.rank import Ranking
     from clippool.analysis.regressed import Regressions
     from clippool.client.api.rollout_table import RolloutTable
@@ -84,6 +85,9 @@ class Client(process.ClientInProcess, ClosesOnExit):
 
     def compare_figures(self, a: str, b: str, *names: str, **options: Any) -> "dict[str, Difference]":
         return self._run(self._start().compare_figures(a, b, *names, **options))
+
+    def plan(self, a: str, b: str | None = None, **options: Any) -> "Plan":
+        return self._run(self._start().plan(a, b, **options))
 
     def evaluations(self, jobs: Iterable[str] = (), **options: Any) -> "list[Evaluation]":
         return self._run(self._start().evaluations(jobs, **options))
