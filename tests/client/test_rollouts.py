@@ -71,6 +71,33 @@ def test_a_running_jobs_rollouts_are_a_table(begun):
     assert begun.rollouts()[1].lost == (clippool.LostDraw(1, "preempted", 4),)
 
 
+def test_scores_are_read_as_a_shard_functions_are(client, name):
+    job = submit(client, name, **SUITE)
+    with pytest.raises(clippool.Undelivered, match="and no 'Pass'"), client.reporter() as reporter:
+        reporter.report_rollout(name, 0, 0, {"cost": 2, "tokens": 900, "pass": 1})
+        reporter.report_rollout(name, 0, 1, 0.5)
+        reporter.report_rollout(name, 1, 0, {"Pass": 1})
+    assert [one.scores for one in job.rollouts()] == [{"pass": 1, "cost": 2}, {"pass": 0.5, "cost": None}]
+
+
+def test_a_number_fills_the_column_of_shards_and_seconds_read_as_they_were_given(client, name):
+    job, seconds = submit(client, name, rollouts_per_shard=4), [0.1, 0, None, 12345.67]
+    with client.reporter() as reporter:
+        reporter.report_rollouts(name, 2, range(4), 1, seconds=seconds)
+    assert places(job) == [(2, 0), (2, 1), (2, 2), (2, 3)]
+    assert job.rollouts().to_dict()["seconds"] == [one.seconds for one in job.rollouts()] == seconds
+    assert [one.seconds for one in job.explain(2).rollouts] == seconds
+
+
+def test_explain_says_that_rollouts_had_no_score_or_were_made_void(begun, client):
+    with client.reporter("other") as reporter:
+        reporter.report_rollouts(begun.id, [1, 1], [0, 1], [None, None])
+    assert "2 came in, and none has a score" in begun.explain(1).text
+    begun.redo(workers=["w"])
+    assert [begun.explain(shard).state for shard in range(3)] == ["void", "missing", "void"]
+    assert "Redo 1 made some of its rollouts void" in begun.explain(2).text
+
+
 def test_a_metric_named_like_a_column_hides_nothing(client, name):
     job = submit(client, name, metrics={"seconds": {}})
     assert job.rollouts().to_pandas().empty

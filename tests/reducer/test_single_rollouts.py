@@ -17,6 +17,7 @@ from clippool.model.spec import Spec, key_of
 from clippool.model.stop import Goal
 from clippool.model.submission import Submission
 from clippool.node.backup import copying
+from clippool.protocol.reports import fold
 from clippool.server.wanted import Loop
 from clippool.stopping import order_of
 from clippool.storage.archive import Archive
@@ -246,6 +247,17 @@ async def test_the_reruns_after_a_failure_stay_reruns_whatever_the_added_rollout
     await team.send(pairs([0, 9], [4]), lost=(LostDraw(4, "error"),))
     await team.send(pairs(range(1, 9), [4]))
     assert (await team.result()).redrawn == {"retried": 16, "error": 2}
+
+
+@scenario
+async def test_explaining_a_closed_jobs_shard_folds_no_other(world):
+    team = await Team(world).submit()
+    await team.send(pairs())
+    await team.result()
+    with patch.object(fold, "_summaries", wraps=fold._summaries) as summaries:
+        report = (await team.ask(lambda reducer: reducer.reading.explain("job", 3))).report
+    assert (report.shard, report.estimate) == (3, summarize(score(*at) for at in pairs([3]))[0])
+    assert [len(call.args[0]) for call in summaries.call_args_list] == [1]
 
 
 @scenario

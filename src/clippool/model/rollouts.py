@@ -199,6 +199,7 @@ class Packer:
             _check_lost(one.lost)
 
     def _in_order(self, scores: Score | tuple[float | None, ...]) -> tuple[float | None, ...]:
+        """As from a shard function, extra metrics are dropped, and a plain number is the first metric."""
         if isinstance(scores, tuple):
             if len(scores) != len(self._declared):
                 raise Invalid(f"scores: the job has {len(self._declared)} metrics, not {len(scores)}")
@@ -206,12 +207,10 @@ class Packer:
         if scores is None:
             return (None,) * len(self._declared)
         if isinstance(scores, float | int) or not isinstance(scores, Mapping):
-            if self._names:
-                raise Invalid(f"scores must name the job's metrics, such as {self._declared[0]!r}")
-            return (scores,)
-        if unknown := [name for name in scores if name not in self._names]:
+            return (scores, *[None] * (len(self._declared) - 1)) if self._names else (scores,)
+        if scores and scores.keys().isdisjoint(self._names):
             known = f"{', '.join(map(repr, self._names)):.160}" or "one unnamed metric"
-            raise Invalid(f"metrics: the job has {known}, and no {unknown[0]!r:.160}")
+            raise Invalid(f"metrics: the job has {known}, and no {next(iter(scores))!r:.160}")
         return tuple(map(scores.get, self._declared))
 
     @staticmethod

@@ -50,3 +50,15 @@ def are_valid(
     )
     valid &= (precision > 0) & (n >= 1) & (n < np.inf) & (n == np.floor(n))
     return valid
+
+
+def rounded_seconds(stored: NDArray[np.float32]) -> NDArray[np.float64]:
+    """Rollouts' lengths, to the seven digits that are stored.
+
+    >>> rounded_seconds(np.array([0.1, 0, 310.25], np.float32)).tolist()
+    [0.1, 0.0, 310.25]
+    """
+    seconds = stored.astype(np.float64)
+    scale = np.rint(10 ** (6 - np.floor(np.log10(seconds.clip(1e-9, 9e6)))))
+    rounded: NDArray[np.float64] = np.rint(seconds * scale) / scale
+    return rounded

@@ -26,10 +26,11 @@ from clippool.model.spec import check_job_id, key_of
 from clippool.model.tokens import Caller, may_report, why_not_theirs
 from clippool.protocol.ingest.validation import NO_SUCH_JOB
 from clippool.protocol.reports import values
+from clippool.protocol.reports.fold import folded, rows_of_shard
 from clippool.protocol.reports.listing import Listing, listing_of
 from clippool.protocol.reports.values import Closed, Entry, Reports
 from clippool.reducer.ingest import Ingest
-from clippool.reducer.jobs import Jobs, check_shard, format_of, id_of, owner_of
+from clippool.reducer.jobs import MAX_INLINE_FOLD_BYTES, Jobs, check_shard, format_of, id_of, owner_of
 from clippool.reducer.looking import failed_in, look_at_rollouts, reports_in
 from clippool.reducer.ports import Ports
 from clippool.reducer.quorum import Quorum
@@ -162,12 +163,21 @@ class Rollouts:
             else:
                 reports, failed = reports_in(states), failed_in(found, states)
         if isinstance(found, Closed):
-            reports, failed = (
-                await self._reads.get((key, found.digest), partial(self._stored, found)),
-                found.failed,
-            )
+            reports, failed = await self._shared_read(found), found.failed
         work = partial(listing_of, found.spec, reports, failed, first, end)
         return await self._offload(work) if end - first > MAX_JOBS else work()
+
+    async def reports_with(self, closed: Closed, shard: int) -> Reports:
+        """As `Jobs.counted`, but it may have only this shard's."""
+        if not Layout.of(spec := closed.spec).per_shard:
+            return await self._jobs.counted(closed)
+        own = rows_of_shard(spec, await self._shared_read(closed), shard)
+        work = partial(folded, spec, own, only_complete=closed.summary.stopped_at is not None)
+        return await self._offload(work) if len(own.rows) > MAX_INLINE_FOLD_BYTES else work()
+
+    async def _shared_read(self, closed: Closed) -> Reports:
+        name = key_of(closed.summary.id), closed.digest
+        return await self._reads.get(name, partial(self._stored, closed))
 
     async def _layout(self, job_id: str) -> Layout:
         if why := why_no_single_rollouts(spec := (await self._jobs.find(job_id)).spec):

@@ -118,10 +118,17 @@ def _provenance_text(report: CountedReport | None) -> str:
     return text + (f" The token {report.token} sent it." if report.token else "")
 
 
-def _why_absent(shard: int, failures: list[Failure], redone: list[Redone]) -> tuple[bool, str]:
+def _is_redone(spec: Spec, shard: int, redo: Redone) -> bool:
+    firsts, lasts = redo.rollouts.edges.T // (spec.most_rollouts or 1)
+    return shard in redo.shards or bool(((firsts <= shard) & (shard <= lasts)).any())
+
+
+def _why_absent(spec: Spec, shard: int, failures: list[Failure], redone: list[Redone]) -> tuple[bool, str]:
     """Whether its earlier report is void, and the sentences that say what is known."""
-    void = next((one for one in reversed(redone) if shard in one.shards), None)
-    text = f" Redo {void.generation} made its earlier reports void." if void else ""
+    void, text = next((one for one in reversed(redone) if _is_redone(spec, shard, one)), None), ""
+    if void:
+        what = "its earlier reports" if shard in void.shards else "some of its rollouts"
+        text = f" Redo {void.generation} made {what} void."
     for failure in failures:
         where = f" on {failure.worker}" if failure.worker else ""
         cause = (failure.error.strip().splitlines() or [""])[-1]
@@ -150,7 +157,7 @@ def explain_open(
         text = f"has a report{_by(report)}. It is weighed when the job closes.{_provenance_text(report)}"
         return _explanation(job_id, spec, shard, text, state="counted", report=report)
     failures = [failure for failure in failures if failure.shard == shard]
-    is_void, why = _why_absent(shard, failures, redone)
+    is_void, why = _why_absent(spec, shard, failures, redone)
     state: State = "void" if is_void else "missing"
     return _explanation(job_id, spec, shard, f"has no report yet.{why}", state=state, failures=failures)
 
@@ -189,7 +196,7 @@ def explain_closed(
         past: State = "unused" if shard in result.unused else "late" if report else "skipped"
         return _explanation(job.id, job.spec, shard, text, state=past, report=report)
     failures = [failure for failure in result.failures if failure.shard == shard]
-    is_void, why = _why_absent(shard, failures, result.redone)
+    is_void, why = _why_absent(job.spec, shard, failures, result.redone)
     text = f"had no report when the job closed ({result.closed_by}).{why}{unknown}"
     if report:
         text += f" A report{_by(report)} came later, and a job with from_job would take it over."

@@ -49,7 +49,7 @@ class JobReader:
     ) -> None:
         self._jobs, self._offload, self._fleet = reducer.jobs, reducer.ports.offload, fleet
         self._clock, self._times = reducer.ports.clock, LookTimes()
-        self._doubts, self._maps = reducer.state.doubts, reducer.maps
+        self._doubts, self._maps, self._rollouts = reducer.state.doubts, reducer.maps, reducer.rollouts
 
     async def read(self, job_id: str, wait_s: float = 0) -> Job | Closed:
         found = (await self._jobs.wait(job_id, wait_s) if wait_s else None) or await self._jobs.find(job_id)
@@ -145,7 +145,8 @@ class JobReader:
             result = (job := await self._jobs.decoded(answer)).result
             was_sealed = result and (shard in result.counted or shard in result.unused)
             try:
-                reports = await (self._jobs.counted(answer) if was_sealed else self._jobs.late(answer, shard))
+                read = self._rollouts.reports_with if was_sealed else self._jobs.late
+                reports = await read(answer, shard)
             except LateLost:
                 raise
             except Expired:

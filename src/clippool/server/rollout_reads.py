@@ -11,7 +11,7 @@ from clippool.model.codec import to_json
 from clippool.model.errors import Expired, Invalid
 from clippool.model.job import Job
 from clippool.model.provenance import Provenance
-from clippool.model.rollouts import Layout, why_no_single_rollouts
+from clippool.model.rollouts import CountedRollout, Layout, why_no_single_rollouts
 from clippool.model.shardset import ShardSet
 from clippool.model.views import Explanation, WantedRollouts
 from clippool.protocol.reports.listing import Listing
@@ -65,6 +65,11 @@ async def _wanted(reducer: Reducer, reading: JobReader, job_id: str) -> WantedRo
     return WantedRollouts(ShardSet.of_sorted(np.flatnonzero(is_wanted)), per_shard, progress.generation)
 
 
+def _has_score(rollout: CountedRollout) -> bool:
+    scores = rollout.scores
+    return any(one is not None for one in (scores.values() if isinstance(scores, dict) else [scores]))
+
+
 async def with_rollouts(reducer: Reducer, explanation: Explanation) -> Explanation:
     """The explanation with its shard's first rollouts, if the job has them."""
     per_shard = Layout.of((await reducer.jobs.find(explanation.job)).spec).per_shard
@@ -75,7 +80,8 @@ async def with_rollouts(reducer: Reducer, explanation: Explanation) -> Explanati
         return explanation
     text = explanation.text
     if page.rollouts and not explanation.report and most == per_shard:
-        text += f" Of its {per_shard:,} rollouts, {len(page.rollouts):,} came in."
+        text += f" Of its {per_shard:,} rollouts, {len(page.rollouts):,} came in"
+        text += "." if any(map(_has_score, page.rollouts)) else ", and none has a score."
     return replace(explanation, rollouts=page.rollouts, text=text)
 
 

@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 from clippool.model.optional import library
 from clippool.model.provenance import LostDraw
 from clippool.model.rollouts import CountedRollout, Layout
+from clippool.model.rows import rounded_seconds
 from clippool.model.spec import Spec
 from clippool.wire.rollouts import PackedPage, counted_layout
 
@@ -70,7 +71,7 @@ class RolloutTable(Sequence[CountedRollout]):
             self._workers[rows["sender"]],
             rows["attempt"].tolist(),
             rows["generation"].tolist(),
-            _with_nones(rows["seconds"]),
+            _with_nones(rounded_seconds(rows["seconds"])),
             [uri or "" for uri in self._uris[rows["uri"]]],
             [self._lost.get(number, ()) for number in numbers.tolist()],
             rows["conflicting"].tolist(),
@@ -92,7 +93,7 @@ class RolloutTable(Sequence[CountedRollout]):
             "worker": (self._workers, rows["sender"]),
         }
         after: dict[str, Any] = {
-            "seconds": rows["seconds"].astype(np.float64),
+            "seconds": rounded_seconds(rows["seconds"]),
             "uri": (self._uris, rows["uri"]),
             "redrawn": np.isin(rows["number"], [number for number, draws in self._lost.items() if draws]),
             **{name: rows[name].astype(np.int64) for name in ("attempt", "generation")},

@@ -58,8 +58,9 @@ def pack_rollouts(
     """The records by source. `ids` has the arguments of `with_ids`, and `scores` each metric's column."""
     counts = [(name, "<u4") for name in ("shard", "attempt", "generation", "rollout")]
     layout = np.dtype([("job", "<u8"), *counts, ("seconds", "<f8"), ("scores", "<f8", (len(scores),))])
-    rows = with_ids(layout, *ids)
-    fill(rows["rollout"], "rollouts", ids_in("rollouts", rollouts, limits.MAX_UNSCORED))
+    (key, shards, *more), indexes = ids, ids_in("rollouts", rollouts, limits.MAX_UNSCORED)
+    rows = with_ids(layout, key, np.full(indexes.size, shards) if np.isscalar(shards) else shards, *more)
+    fill(rows["rollout"], "rollouts", indexes)
     fill(rows["seconds"], "seconds", _numbers("seconds", seconds))
     rows["seconds"][np.isnan(rows["seconds"])] = ABSENT  # a data frame's gap
     for target, column in zip(rows["scores"].T, scores, strict=True):

@@ -52,6 +52,13 @@ def folded(spec: Spec, reports: Reports, *, only_complete: bool = False) -> Repo
     return Reports(b"".join(parts), names, reports.metrics)
 
 
+def rows_of_shard(spec: Spec, reports: Reports, shard: int) -> Reports:
+    """All that its fold reads, in a job that takes single rollouts."""
+    layout = Layout.of(spec)
+    ranges = Ranges.of(layout, reports.array, shard * layout.per_shard, (shard + 1) * layout.per_shard)
+    return Reports(b"".join(rows.tobytes() for rows in ranges), reports.names, reports.metrics)
+
+
 def for_folding(spec: Spec, reports: Reports) -> Reports:
     """The same rows, with only the sources that `folded` reads, to pass to another process."""
     if not has_singles(reports, spec.shards):

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from clippool.model.provenance import LostDraw, Provenance, Source, token_of, worker_of
 from clippool.model.rollouts import AVERAGED, UNSCORED, CountedRollout, Layout, ReportedRollout
-from clippool.model.rows import Rows
+from clippool.model.rows import Rows, rounded_seconds
 from clippool.model.spec import Spec
 from clippool.protocol.reports.reruns import Failed, have_failed
 from clippool.protocol.reports.singles import Flags, Ints, Ranges, losses_of, shards_of_cells
@@ -68,7 +68,7 @@ class Listing(NamedTuple):
                 map(self.names.__getitem__, rows["worker"].tolist()),
                 rows["attempt"].tolist(),
                 rows["generation"].tolist(),
-                _with_nones(self.seconds).tolist(),
+                _with_nones(rounded_seconds(self.seconds)).tolist(),
                 self.are_averaged.tolist(),
                 strict=True,
             )
