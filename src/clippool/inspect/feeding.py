@@ -135,6 +135,7 @@ class Feeder(TaskSource):
         self.feeds: dict[str, _Feed] = {}  # by id
         self._waiting: list[_Feed] = []  # not yet given to Inspect
         self._context: contextvars.Context | None = None  # the evaluation's
+        self._evaluation: asyncio.Task[Any] | None = None
         self._serving: asyncio.Task[None] | None = None
 
     @property
@@ -154,7 +155,11 @@ class Feeder(TaskSource):
             self._hand_over()
             self._serving = self._serving or asyncio.create_task(self._serve())
         stamped = sample.model_copy(update={"metadata": (sample.metadata or {}) | {STAMP: stamp}})
-        return await feed.run(run, _Request(stamped, epoch))
+        try:
+            return await feed.run(run, _Request(stamped, epoch))
+        finally:
+            if self._evaluation and not self.feeds:  # its caller may leave before Inspect has cleaned up
+                await asyncio.wait([self._evaluation])
 
     def _hand_over(self) -> None:
         while self._waiting and self._context is not None:
@@ -174,7 +179,8 @@ class Feeder(TaskSource):
         while given := self._waiting.copy():
             _evaluating[:], why = [self], "Inspect's evaluation ended early"
             try:
-                await eval_async(self, **self._options)
+                self._evaluation = asyncio.create_task(eval_async(self, **self._options))
+                await self._evaluation
             except Exception as error:
                 why = repr(error)
             self._context, self._waiting = None, [one for one in self._waiting if one not in given]
