@@ -64,6 +64,20 @@ def test_equal_models_seldom_have_a_winner_in_any_table():
     assert sum(bool(wins(rank(jobs))) for jobs in sweeps) <= 3
 
 
+@pytest.mark.slow
+def test_in_a_large_sweep_no_job_wins_by_workers_that_only_its_pairs_show_to_be_off():
+    rng = np.random.default_rng(7)
+    scores, workers = (
+        rng.normal(rng.normal(10, 3, (1000, 1)), 1, (20, 1000, 20)),
+        rng.integers(50, size=(20, 1000)),
+    )
+    scores[[3, 4]] += 0.8 * (workers[[3, 4], :, None] < 5)
+    assert stats.ttest_rel(scores[3].mean(1), scores[0].mean(1)).pvalue < 1e-5
+    assert not wins(
+        rank([evaluation(f"m{at:02}", scores[at], workers[at], value_range=None) for at in range(20)])
+    )
+
+
 def test_a_lead_that_missing_shards_could_explain_is_no_win():
     scores = 1.0 * (
         np.random.default_rng(4).random((3, 400, 20)) < np.array([0.5, 0.55, 0.55])[:, None, None]

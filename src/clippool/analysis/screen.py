@@ -12,6 +12,8 @@ import numpy as np
 from clippool.analysis.evaluation import Evaluation
 from clippool.analysis.pairing import match
 from clippool.analysis.significance import Evidence
+from clippool.model.spec import Spec
+from clippool.pooling import t_975
 from clippool.pooling.reports import TINY
 from clippool.pooling.sides import Side
 
@@ -47,49 +49,75 @@ def _aligned(jobs: Sequence[Evaluation], metric: str | None, groups: list[str]) 
 def screen(jobs: Sequence[Evaluation], metric: str | None, groups: list[str]) -> Evidence:
     """Arrays by earlier job, later job and figure: each group's, and then the whole's. NaN if not known."""
     found = np.full((len(Evidence._fields), len(jobs), len(jobs), len(groups) + 1), np.nan)
-    if not (sides := _aligned(jobs, metric, groups)):
-        return Evidence(*found)
-    spec, places = jobs[0].job.spec, list(sides)
-    order = (group := spec.group_index()).argsort(kind="stable")
-    planned = np.bincount(group)
-
-    def by_group(values: Any) -> Any:
-        return np.add.reduceat(values, planned.cumsum() - planned, axis=-1)
-
-    def columns(side: Side) -> Any:
-        x, is_gap = np.nan_to_num(side.estimate + side.correction), np.isnan(side.estimate)
-        mean = (np.bincount(group, x * side.trusted) / np.bincount(group, side.trusted))[group]
-        down = np.where(is_gap, mean - side.extremes[0], (x - side.low) * side.trusted)
-        up = np.where(is_gap, side.extremes[1] - mean, (side.high - x) * side.trusted)
-        return np.array([x, side.trusted * (1.0 if side.by_shard else side.size), down, up])[:, order]
-
-    x, size, down, up = np.stack([columns(side) for side in sides.values()], axis=1)
-    down, up = by_group(down) / planned, by_group(up) / planned
-    usual = (x * size).sum(axis=0) / (size.sum(axis=0) + TINY)
-
-    def by_readings(side: Side, own: Any) -> Any:
-        believed = np.array([side.trusted, *side.others])[:, order]
-        moves = by_group(believed * (own - usual)) / np.maximum(by_group(1.0 * believed), 1)
-        whole = np.average(moves, axis=1, weights=None if spec.equal_groups else planned)
-        moves = np.column_stack([moves[:, : len(groups)], whole])
-        return moves[0] - moves.min(axis=0), moves.max(axis=0) - moves[0]
-
-    lower, higher = np.stack(list(map(by_readings, sides.values(), x)), axis=1)
-    for a, place in enumerate(places[:-1]):
-        later = slice(a + 1, None)
-        weights, differences = np.minimum(size[a], size[later]), x[later] - x[a]
-        weight = by_group(weights)
-        means, tasks = by_group(weights * differences) / weight, weight**2 / by_group(weights**2)
-        terms = weights * (differences - means.repeat(planned, axis=1))
-        freedom = np.maximum(tasks - 1, 1)
-        variance = by_group(terms**2) / weight**2 * tasks / freedom
-        shares = 1 + 0 * weight if spec.equal_groups else planned * weight / by_group(np.sign(weights))
-        shares /= shares.sum(axis=1, keepdims=True)
-        below, above, parts = up[a] + down[later], down[a] + up[later], shares**2 * variance + TINY
-        portions = parts / parts.sum(axis=1, keepdims=True)
-        of_groups = np.array([means, np.sqrt(variance), freedom, below, above])
-        whole = (shares * of_groups).sum(axis=2)
-        whole[1:3] = np.sqrt(parts.sum(axis=1)), 1 / (portions**2 / freedom).sum(axis=1)
-        found[:, place, places[later]] = np.dstack([of_groups[..., : len(groups)], whole])
-        found[-2:, place, places[later]] += higher[a] + lower[later], lower[a] + higher[later]
+    if sides := _aligned(jobs, metric, groups):
+        table, places = _Table(jobs[0].job.spec, list(sides.values())), list(sides)
+        for at, place in enumerate(places[:-1]):
+            found[:, place, places[at + 1 :]] = table.against_later(at)[..., -len(groups) - 1 :]
     return Evidence(*found)
+
+
+class _Table:
+    """Jobs by tasks, with the tasks in the order of their groups."""
+
+    def __init__(self, spec: Spec, sides: list[Side]) -> None:
+        order = (group := spec.group_index()).argsort(kind="stable")
+        self._planned, self._are_equal = np.bincount(group), spec.equal_groups
+        self._starts = self._planned.cumsum() - self._planned
+        sides = [side.of_shards(order) for side in sides]
+        self._x = np.array([np.nan_to_num(one.estimate + one.correction) for one in sides])
+        self._is_gap = np.isnan([one.estimate for one in sides])
+        self._size = np.array([np.sign(one.size) if one.by_shard else one.size for one in sides])
+        self._weight = self._size * [one.trusted for one in sides]
+        self._low = np.array([np.where(one.trusted, one.low, one.extremes[0]) for one in sides])
+        self._high = np.array([np.where(one.trusted, one.high, one.extremes[1]) for one in sides])
+        # By way, job and other job: how far that job's readings move the ends of the other less it.
+        self._by_readings = np.stack([self._moves(at, one.others) for at, one in enumerate(sides)], axis=1)
+
+    def _by_group(self, values: Any) -> Any:
+        return np.add.reduceat(values, self._starts, axis=-1)
+
+    def _read(self, weights: Any, differences: Any) -> Any:
+        """The mean, standard error and degrees of freedom: by job, for each group and the whole."""
+        weight = self._by_group(weights) + TINY
+        means = self._by_group(weights * differences) / weight
+        tasks = weight * weight / (self._by_group(weights * weights) + TINY)
+        terms, freedom = (
+            weights * (differences - means.repeat(self._planned, axis=1)),
+            np.maximum(tasks - 1, 1),
+        )
+        variance = self._by_group(terms * terms) / weight / weight * tasks / freedom
+        usual = weight / np.maximum(self._by_group(np.sign(weights)), 1)
+        shares = np.ones_like(usual) if self._are_equal else self._planned * usual
+        shares /= shares.sum(axis=1, keepdims=True)
+        whole = (parts := shares * shares * variance + TINY).sum(axis=1)
+        in_all = (
+            (shares * means).sum(axis=1),
+            np.sqrt(whole),
+            1 / (np.square(parts.T / whole).T / freedom).sum(axis=1),
+        )
+        return np.dstack([np.array([means, np.sqrt(variance), freedom]), np.array(in_all)])
+
+    def _moves(self, job: int, readings: Any) -> Any:
+        if not len(readings):
+            return np.zeros((2, len(self._x), len(self._planned) + 1))
+        ends, differences = [], self._x - self._x[job]
+        for own in self._weight[job], *(readings * self._size[job]):
+            mean, stderr, freedom = self._read(np.minimum(own, self._weight), differences)
+            ends.append(np.where(stderr > 0, t_975(freedom) * stderr + np.array([-mean, mean]), np.nan))
+        return np.nan_to_num(np.fmax.reduce(ends) - ends[0])
+
+    def against_later(self, job: int) -> Any:
+        """The fields of `Evidence`, for each later job less this one."""
+        later = slice(job + 1, None)
+        weights = np.minimum(self._weight[job], self._weight[later])
+        found = self._read(weights, self._x[later] - self._x[job])
+        largest = np.maximum.reduceat(weights, self._starts, axis=1)
+        weights = np.where(
+            self._is_gap[job] | self._is_gap[later], largest.repeat(self._planned, axis=1), weights
+        )
+        least = self._read(weights, self._low[later] - self._high[job])[0]
+        most = self._read(weights, self._high[later] - self._low[job])[0]
+        rooms = np.maximum([found[0] - least, most - found[0]], 0)
+        return np.concatenate(
+            [found, rooms + self._by_readings[:, job, later] + self._by_readings[::-1, later, job]]
+        )

@@ -53,7 +53,9 @@ class Evidence(NamedTuple):
     def p_values(self, value: float = 0.0) -> Floats:
         """Two-sided, for the hypothesis that each true difference is `value`."""
         apart = np.abs(self.difference - value) - np.where(self.difference > value, self.below, self.above)
-        return t_tails(np.maximum(apart, 0) / np.maximum(self.stderr, _TINY + 1e-100 * apart), self.freedom)
+        return t_tails(
+            np.maximum(apart, 0) / np.maximum(self.stderr, _TINY + 1e-100 * abs(apart)), self.freedom
+        )
 
 
 def t_tails(t: Floats, freedom: Floats) -> Floats:

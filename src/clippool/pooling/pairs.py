@@ -327,7 +327,8 @@ class Pairs:
         factor = np.minimum(cost.max() / (level + TINY), min(within, COSTLIEST))
         third = np.sign(mean) * self._sum(likelier.terms * likelier.terms * likelier.terms)
         tasks, distance = np.maximum(likelier.pairs[:-1], 1), np.abs(mean) * np.maximum(factor - 1, 0.0)
-        farther = unseen.room(np, tasks, np.square(likelier.stderr[:-1]), third, distance)
+        with np.errstate(over="ignore"):  # as in pooling: a skewness that overflows is clipped
+            farther = unseen.room(np, tasks, np.square(likelier.stderr[:-1]), third, distance)
         farther *= fade(tasks, FEW_PAIRS, 2.0)
         return np.array([likelier.difference + np.append(np.sign(mean) * farther, 0.0)] * 2)
 
