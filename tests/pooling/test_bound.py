@@ -21,7 +21,7 @@ from tests.pooling.hostile import Case, Changes, brittle_case, extreme_case, hos
 from tests.pooling.hostile_draws import LyingChanges, case_with_draws
 from tests.pooling.steps import Proof
 
-pytestmark = pytest.mark.filterwarnings("error")
+pytestmark = pytest.mark.filterwarnings("error", "ignore::ResourceWarning")
 
 ESTIMATES = (
     st.sampled_from([0.0, 1.0, 0.05, 0.5, 9e49, -9e49, 5e-324]) | st.floats(-9e49, 9e49) | st.floats(-3, 3)

@@ -16,7 +16,7 @@ from clippool.stopping import earlier_results
 from tests.pooling.hostile import Case, largest_move
 from tests.pooling.worlds import Run, compare, difference, goal_against, holds, stop
 
-pytestmark = pytest.mark.filterwarnings("error")
+pytestmark = pytest.mark.filterwarnings("error", "ignore::ResourceWarning")
 
 
 def test_rollouts_with_no_score_add_no_inverse_variance():

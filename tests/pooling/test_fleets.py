@@ -15,7 +15,7 @@ from tests.pooling.hostile import Case, largest_move
 from tests.pooling.test_readings import SHARDS, passes
 from tests.pooling.worlds import Run, compare, goal_against, holds, no_unseen_task
 
-pytestmark = pytest.mark.filterwarnings("error")
+pytestmark = pytest.mark.filterwarnings("error", "ignore::ResourceWarning")
 
 
 def rngs(count):

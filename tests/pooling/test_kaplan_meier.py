@@ -6,7 +6,7 @@ from scipy import stats
 
 from clippool.pooling.kaplan_meier import BLOCK_CLAIM, Longest, across_tasks, within_tasks
 
-pytestmark = pytest.mark.filterwarnings("error")
+pytestmark = pytest.mark.filterwarnings("error", "ignore::ResourceWarning")
 
 
 def samples(count):

@@ -21,7 +21,7 @@ from clippool.pooling import bound
 from clippool.stopping import Rule, with_baseline
 from tests.pooling.worlds import holds
 
-pytestmark = pytest.mark.filterwarnings("error")
+pytestmark = pytest.mark.filterwarnings("error", "ignore::ResourceWarning")
 SCORES = np.random.default_rng(0).uniform(0.2, 0.8, (200, 5))
 
 

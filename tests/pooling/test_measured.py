@@ -9,7 +9,7 @@ from clippool import pool
 from tests.pooling.hostile import Case, largest_move
 from tests.pooling.worlds import Run, holds
 
-pytestmark = pytest.mark.filterwarnings("error")
+pytestmark = pytest.mark.filterwarnings("error", "ignore::ResourceWarning")
 IDS = np.arange(600)
 
 

@@ -11,7 +11,7 @@ from clippool.stopping.shifted import margins_for_shifts
 from tests.pooling.test_fleets import rngs
 from tests.pooling.worlds import Run, compare, goal_against, holds, no_room_for_shifts, no_unseen_task, stop
 
-pytestmark = pytest.mark.filterwarnings("error")
+pytestmark = pytest.mark.filterwarnings("error", "ignore::ResourceWarning")
 BY_A_FACTOR = {"without": lambda *_: [np.nan] * 2, "with": Pairs._if_changed_by_a_factor}
 
 

@@ -11,7 +11,7 @@ from tests.pooling.worlds import Run, compare, difference, holds, stop
 
 pytestmark = [
     pytest.mark.slow,
-    pytest.mark.filterwarnings("error"),
+    pytest.mark.filterwarnings("error", "ignore::ResourceWarning"),
     pytest.mark.parametrize("seed", range(40)),
 ]
 

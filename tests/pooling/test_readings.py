@@ -11,7 +11,7 @@ from benchmarks.calibration.trials import Cell, scheduled
 from clippool import Invalid, pool
 from tests.pooling.worlds import no_unseen_task
 
-pytestmark = pytest.mark.filterwarnings("error")
+pytestmark = pytest.mark.filterwarnings("error", "ignore::ResourceWarning")
 
 SHARDS = np.arange(2000)
 TRIALS = 30

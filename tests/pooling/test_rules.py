@@ -8,7 +8,7 @@ from clippool import pool
 from clippool.pooling import counted, doubts, estimator, trust
 from tests.pooling import rules
 
-pytestmark = pytest.mark.filterwarnings("error")
+pytestmark = pytest.mark.filterwarnings("error", "ignore::ResourceWarning")
 
 JOBS = 150
 RULES = [

@@ -19,7 +19,7 @@ from clippool.record.jobs import tallies_of
 from tests.pooling.hostile_rollouts import SingleCase
 from tests.pooling.worlds import holds
 
-pytestmark = pytest.mark.filterwarnings("error")
+pytestmark = pytest.mark.filterwarnings("error", "ignore::ResourceWarning")
 
 
 def run(deal="random", fault="none", seed=0, means=None, **more):

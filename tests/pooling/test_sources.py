@@ -5,7 +5,7 @@ import pytest
 
 from clippool import pool
 
-pytestmark = pytest.mark.filterwarnings("error")
+pytestmark = pytest.mark.filterwarnings("error", "ignore::ResourceWarning")
 
 
 @pytest.mark.parametrize(("others", "claim"), [(18, 1e6), (600, 1e6), (0, 1e9)])

@@ -14,7 +14,7 @@ from clippool.protocol.reports.values import CONFLICTING, Reports, row_dtype
 from clippool.storage import late as stored
 from clippool.storage.archive import Archive
 from clippool.storage.late_tags import tag_of
-from tests.reducer.staging import run, submit
+from tests.reducer.staging import run, submit, until
 from tests.reducer.test_blobs import spy_on
 from tests.reducer.test_late_reports import KEY, close_with_shard_0, send
 from tests.seeded import fakes
@@ -51,9 +51,12 @@ def test_a_read_of_one_shard_moves_only_its_rows(wait_s, monkeypatch):
         await submit(world, "old", shards=1000)
         await world.call(lambda reducer: reducer.jobs.cancel("old"), "n1/0")
         rows = b"".join(packed().pack(KEY, at, 0, 0, 0, 0, at, math.inf, 1) for at in range(999))
-        await world.call(lambda reducer: reducer.ingest.save("slow", rows, ()), "n1/0")
-        await asyncio.sleep(wait_s)
         frames = spy_on(monkeypatch, fakes.Network, "send")
+        await world.call(lambda reducer: reducer.ingest.save("slow", rows, ()), "n1/0")
+        # The save returns on a quorum. Its own large frames are an append and an answer for each peer.
+        await until(lambda: sum(len(frame) > len(rows) / 10 for frame in frames) >= 4)
+        await asyncio.sleep(wait_s)
+        frames.clear()
         found, missing = await asyncio.gather(explain(world, 5), explain(world, 999))
         assert (found.state, found.report.estimate, found.report.worker) == ("late", 5, "slow")
         assert missing.state == "missing"
