@@ -46,3 +46,15 @@ matcher's answer, for 0.5 s at most.
 drops those of a grant that it has given up. So a late host cannot break a limit.
 
 A name that was never set lets nothing run, since it is most likely a typo, and running with no cap is the costly mistake. Refusing the submit would have made it depend on the ledger.
+
+## Two whole runs
+
+Both are `clippool simulate lab --scale 0.01 --rollout-s 4 --hold-s 50 --broken 0.03 --slow 0.02`, and lose a zone. The fixes above were made on the first seed.
+
+| Seed and reducers | Results that pass the audit | Bias, in standard errors | p99 in jobs that gave up no draw | p99 in all |
+|---|---|---|---|---|
+| 764969216, three | 45 of 45 | +0.13 and +0.05, ± 0.1 | 0.11 s | 1.2 s |
+| 445785873, six | 43 of 44 | +0.13 and -0.35, ± 0.09 | 0.13 s | 1.3 s |
+
+In the second, one first draw of 81,476 ran for 33 ms, and its rerun counted with no loss listed. The cause was not found. A guess is that its attempt was stopped on the rollout
+before, and started this one while the order was on its way. The bias of -0.35 is not explained either.
