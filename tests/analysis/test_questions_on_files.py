@@ -155,3 +155,8 @@ def test_figures_and_tags_on_files(scores, tmp_path):
 def test_a_plan_from_one_file(scores):
     found = as_json("plan", "a.csv", "--difference", 0.05)[0]
     assert found["within"] == pytest.approx(2 * scores[0].var(axis=1, ddof=1).mean())
+
+
+def test_passes_of_k_refuse_shards_of_several_tasks(scores):
+    with pytest.raises(clippool.Invalid, match="one task a shard"):
+        clippool.figures(clippool.read_files("a.csv", shard_by="suite", group_by=""), "pass@2")

@@ -73,6 +73,16 @@ def _column(
     )
 
 
+def _end(part: Part, column: Side, way: int) -> float:
+    """The upper end of a column's mean, or the lower if `way` is -1, with each unknown score at that extreme.
+
+    Lost draws gather in some tasks, so the scores then scatter more than those that were reported.
+    """
+    extreme = np.where(np.isnan(column.estimate), np.nan, column.high if way > 0 else column.low)
+    found = part.mean(column._replace(estimate=extreme - column.correction)).figures()[-1]
+    return found.interval[way > 0] if found else way * math.inf
+
+
 class Mean:
     """A metric's own mean, or that of another `column` from 0 to 1."""
 
@@ -90,9 +100,10 @@ class Mean:
             return None
         value = min(max(mean.difference, self.limits[0]), self.limits[1])
         bound = self.bound(part.at_stake(self.column, [self.judged]), mean.pairs)
-        return _found(value, _within(mean.interval, self.limits, value), pairs, mean, bound)._replace(
-            stderr=mean.stderr
-        )
+        ends = (*mean.interval, _end(part, self.column, -1), _end(part, self.column, 1))
+        return _found(
+            value, _within((min(ends), max(ends)), self.limits, value), pairs, mean, bound
+        )._replace(stderr=mean.stderr)
 
 
 @lru_cache(maxsize=65_536)
@@ -148,10 +159,7 @@ class Ratio:
 
         def end(way: int) -> float:
             def slack(apart: float) -> float:
-                return (
-                    way
-                    * (part.mean(self._column(value + way * apart)).figures()[-1] or mean).interval[way > 0]
-                )
+                return way * _end(part, self._column(value + way * apart), way)
 
             return value + way * _first_zero(slack, way * mean.interval[way > 0], bottom)
 
@@ -218,9 +226,9 @@ class Quantile:
 
         def end(way: int) -> float:
             def is_far_enough(score: float) -> bool:
-                own = part.mean(self._column(score if way > 0 else math.nextafter(score, -math.inf)))
-                low, high = (own.figures()[-1] or mean).interval
-                return low >= share if way > 0 else high < share
+                if way > 0:
+                    return _end(part, self._column(score), -1) >= share
+                return _end(part, self._column(math.nextafter(score, -math.inf)), 1) < share
 
             beyond = self._values[way * self._values >= way * value][::way]
             steps = np.geomspace(1, len(beyond), 2 + int(math.log(len(beyond), RANK_STEP)))

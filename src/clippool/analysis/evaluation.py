@@ -54,6 +54,7 @@ class Evaluation:
         self.job, self.result, self.has_reports = job, final_result(job), counted is not None
         self._counted, self._judged = counted, dict[frozenset[str], Judged]()
         self.singles: Singles | None = None
+        self.has_clusters = False  # whether some shard is known to hold several tasks
         self.notes: list[str] = []  # of one that was read from files: what was left out, and why
 
     @classmethod

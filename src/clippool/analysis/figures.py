@@ -136,6 +136,8 @@ def _statistic(name: str, job: Evaluation, default: str | None, doubted: frozens
         outcomes = Outcomes(job, metric, doubted)
         if not sign:
             return Mean(outcomes)
+        if job.has_clusters:
+            raise Invalid(f"{text} needs one task a shard, and the shards of {job.job.id} hold several")
         if not outcomes.passes:
             raise Invalid(f"{text} needs scores of 0 or 1, and {job.job.id} has others")
         most = min(outcomes.n.max(), MAX_K)

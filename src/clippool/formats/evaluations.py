@@ -11,6 +11,7 @@ import numpy as np
 from clippool import formats
 from clippool.analysis.evaluation import Counted, Evaluation, Singles
 from clippool.formats.running.reports import FileReports
+from clippool.formats.table import distinct
 from clippool.model.spec import Spec, key_of
 from clippool.pooling.draws import column_of
 from clippool.stopping import Scores
@@ -33,6 +34,8 @@ def evaluation_of(reports: FileReports, name: str) -> Evaluation:
     spec = msgspec.convert(reports.spec_fields() | {"deadline_s": 1}, Spec)
     found, own, rows = Evaluation.pooled(name, spec, counted_of(reports)), reports.rollouts, reports.counted
     if reports.plan.has_scores:
+        tasks = distinct(own.shard[rows], own.task.code[rows])
+        found.has_clusters = reports.plan.by_rollout or tasks > distinct(own.shard[rows])
         links = np.array(own.uri.texts, object)[own.uri.code[rows]]
         found.singles = Singles(own.shard[rows], own.scores[rows], own.seconds[rows], links)
     return found
