@@ -76,6 +76,15 @@ export async function getJob(id) {
   return job;
 }
 
+// A page of the jobs that match the search in a page's address.
+export function getJobs(query, changes) {
+  const asked = { search: query.get("search"), status: query.get("status"), ...changes };
+  if (query.get("days") > 0)
+    asked.since = new Date(Math.max(Date.now() - query.get("days") * 86_400_000, 0)).toISOString();
+  const pairs = [...Object.entries(asked), ...query.getAll("label").map((label) => ["label", label])];
+  return get(`jobs?${new URLSearchParams(pairs.filter(([, value]) => value))}`);
+}
+
 // A look at a running job: its latest `peek` and when that came, and the `problem` if the last try failed.
 export const look = (id, last = {}) =>
   get(`jobs/${encodeURIComponent(id)}/peek`).then(

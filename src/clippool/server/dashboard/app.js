@@ -37,6 +37,16 @@ function say(problem, ...links) {
   patch(byId("problem"), problem ? [html("span", {}, problem), ...present(links)] : []);
 }
 
+// Each label of a search has a field, and an empty one takes the next.
+function showLabels(labels) {
+  const fields = [...filters.querySelectorAll("[name=label]")];
+  for (const spare of fields.splice(labels.length + 1)) spare.remove();
+  [...labels, ""].forEach((label, at) => {
+    if (!fields[at]) fields[at - 1].after((fields[at] = fields[0].cloneNode()));
+    fields[at].value = label;
+  });
+}
+
 function pageOf(hash) {
   const [, kind, name] = hash.match(/^#\/(jobs|workers|before)(?:\/(.+))?$/) ?? [];
   document.title = kind === "jobs" && name ? `${name} · clippool` : "clippool";
@@ -45,6 +55,7 @@ function pageOf(hash) {
   const query = new URLSearchParams(kind === "before" ? `cursor=${name}` : hash.split("?")[1]);
   filters.hidden = false;
   for (const field of filters.elements) if (field.name) field.value = query.get(field.name) ?? "";
+  showLabels(query.getAll("label"));
   return overviewPage(query);
 }
 

@@ -32,14 +32,12 @@ export const jobLink = (id) => html("a", { href: `#/jobs/${id}` }, id);
 export const uriLink = (uri) =>
   /^https?:\/\//i.test(uri) ? html("a", { href: uri, target: "_blank", rel: "noopener noreferrer" }, uri) : uri;
 const labelFilter = (name, value) => (name.includes("=") ? JSON.stringify({ [name]: value }) : `${name}=${value}`);
-export const labelBadges = (labels) =>
-  Object.entries(labels ?? {}).map(([name, value]) =>
-    html(
-      "a",
-      { class: "badge label", href: `#/?${new URLSearchParams({ label: labelFilter(name, value) })}` },
-      `${name}=${value}`,
-    ),
-  );
+// Each links to a search for itself and the labels that are `kept`.
+export const labelBadges = (labels, kept = []) =>
+  Object.entries(labels ?? {}).map(([name, value]) => {
+    const wanted = [...new Set([...kept, labelFilter(name, value)])].map((label) => ["label", label]);
+    return html("a", { class: "badge label", href: `#/?${new URLSearchParams(wanted)}` }, `${name}=${value}`);
+  });
 
 // A row is its cells, or {key, cells}. A cell carries its heading, which a narrow screen shows beside it.
 export function table(headings, rows) {

@@ -1,6 +1,7 @@
 // One job's page.
 
 import { OLD_LOOK_MS, get, getJob, look, rationed } from "./api.js";
+import { barredCard, barredIn, barredWorkers } from "./barred.js";
 import { MAX_ROWS, ago, badge, button, card, count, html, idsIn, inParts, labelBadges, notice, quiet } from "./dom.js";
 import { shardLabel, short, sizeOf, table, time, warning, withCode } from "./dom.js";
 import { doubtCard, groupsCard, metricsCard, provisionalCards, tiles } from "./figures.js";
@@ -49,9 +50,10 @@ function lookNote({ peek, at, problem }) {
   return peek && Date.now() - at > OLD_LOOK_MS && warning(age);
 }
 
-function workersCard(view, { result, progress }, peek) {
+function workersCard(view, { result, progress }, { peek, barred, isKnown }) {
   const lists = result
     ? [
+        ["barred", "bad", barred, "Counted, and banned or convicted since:"],
         ["suspect", "bad", result.suspect_workers, "Its reports are unlike the others':"],
         ["convicted", "bad", result.convicted_workers, "Convicted on the evidence of many jobs:"],
         ["doubted", "warn", result.doubted_workers, "Counted, though unlike the rest in other jobs:"],
@@ -80,7 +82,7 @@ function workersCard(view, { result, progress }, peek) {
     });
   const live =
     typeof progress?.workers === "number" && quiet(`Live for this task: ${count(progress.workers, "worker")}.`);
-  const none = quiet(result || peek ? "None." : "Not known yet.");
+  const none = quiet(isKnown || peek ? "None." : "Not known yet.");
   return card(result ? "Suspect workers" : "Slow and suspect workers", parts.length ? parts : none, live);
 }
 
@@ -119,6 +121,8 @@ export function jobPage(id) {
   const { shardCards, refreshAnswer } = shardsPart(id);
   let job, metric, reports, reportsNote;
   let seen = {};
+  const fleet = barredWorkers();
+  const loadFleet = rationed((view) => fleet.refresh(view).then(() => true));
 
   // The rest of the page does not wait for a large job's reports.
   async function loadReports(view) {
@@ -142,12 +146,14 @@ export function jobPage(id) {
   });
 
   async function load(view) {
+    if (job?.status === "final") loadFleet(view);
     if (job?.result) return false;
     job = await getJob(id);
     if (job.progress) loadPeek(view);
     await refreshAnswer();
     if (job.status === "final") {
       [metric] = job.metricNames;
+      loadFleet(view);
       const size = sizeOf(job.result.counted);
       if (size <= MAX_REPORTS_LOADED_UNASKED) loadReports(view);
       else offerReports(view, `${count(size, "report")} are a large download.`, "Load them");
@@ -177,7 +183,8 @@ export function jobPage(id) {
         ? funnelPlot(own, flags, figures.estimate, job.spec)
         : reportsNote();
     const [shards, failures] = shardCards(view, job);
-    const side = [hasFigures && card("Estimate and plain mean", intervalPlot(figures)), workersCard(view, job), shards];
+    const workers = workersCard(view, job, { barred: barredIn(fleet, id, reports), isKnown: fleet.isKnown });
+    const side = [hasFigures && card("Estimate and plain mean", intervalPlot(figures)), workers, shards];
     return [
       metricsCard(job.result, job.metricNames),
       metricChoice(view),
@@ -199,6 +206,7 @@ export function jobPage(id) {
     const peek = job.progress && seen.peek;
     const top = [
       heading(job),
+      job.status === "final" && barredCard(fleet, [id], reports),
       waitingCard(job),
       job.progress && lookNote(seen),
       stopCard(job),
@@ -206,7 +214,7 @@ export function jobPage(id) {
     ];
     if (job.status === "final") return [top, finalParts(view)];
     const figures = job.result ? metricsCard(job.result, job.metricNames) : provisionalCards(view, peek, job.metricNames);
-    return [top, figures, shardCards(view, job), job.progress && workersCard(view, job, peek)];
+    return [top, figures, shardCards(view, job), job.progress && workersCard(view, job, { peek })];
   }
   return { load, draw };
 }

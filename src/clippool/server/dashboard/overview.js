@@ -1,26 +1,19 @@
 // The first page: jobs and the search among them, nodes, and the workers that need a look.
 
-import { OLD_LOOK_MS, get, getJob, look, rationed } from "./api.js";
+import { OLD_LOOK_MS, get, getJob, getJobs, look, rationed } from "./api.js";
+import { barredIn } from "./barred.js";
 import { ago, badge, card, count, figure, html, inParts, jobLink, labelBadges, percent, quiet } from "./dom.js";
 import { scaleOf, span, table, time, warning, whole, withCode } from "./dom.js";
 import { leastCoverage } from "./figures.js";
+import { historyCard } from "./history.js";
 import { nodesCard } from "./nodes.js";
-import { historyPlot } from "./plots.js";
 import { FLEET_IS_PARTIAL, getWorkers, isTroubled, standingBadge } from "./workers.js";
 
 const JOBS_PER_PAGE = 50;
 const JOBS_IN_HISTORY = 500;
-const JOBS_ASKED_FOR_WORKERS = 20;
 const RUNNING_JOBS_PEEKED = 200;
 const FIRST_WORKERS = 6;
 const FILTERS = ["search", "label", "status", "days"];
-
-function getJobs(query, changes) {
-  const asked = { search: query.get("search"), label: query.get("label"), status: query.get("status"), ...changes };
-  if (query.get("days") > 0)
-    asked.since = new Date(Math.max(Date.now() - query.get("days") * 86_400_000, 0)).toISOString();
-  return get(`jobs?${new URLSearchParams(Object.entries(asked).filter(([, value]) => value))}`);
-}
 
 // `looks` has the latest look at each running job.
 function workersCard(view, jobs, looks, fleet) {
@@ -65,7 +58,7 @@ function workersCard(view, jobs, looks, fleet) {
   );
 }
 
-function jobRow(job, progress) {
+function jobRow(job, progress, fleet, query) {
   const waitingFor = progress?.waiting_for;
   const coverage = progress ? leastCoverage(progress) : Math.min(job.coverage, job.rollout_coverage ?? 1);
   const isBound = job.status === "running" && !progress && coverage; // the list counts shards, and not scores
@@ -73,8 +66,12 @@ function jobRow(job, progress) {
   const meter = html("progress", { value: coverage, class: job.status, "aria-hidden": true });
   const metric = job.metric && html("span", { class: "quiet" }, ` ${job.metric}`);
   const cells = [
-    [jobLink(job.id), labelBadges(job.labels), waitingFor && quiet(withCode(waitingFor))],
-    [badge(job.status), job.stopped_at && quiet(`stopped at ${count(job.stopped_at, "shard")}`)],
+    [jobLink(job.id), labelBadges(job.labels, query.getAll("label")), waitingFor && quiet(withCode(waitingFor))],
+    [
+      badge(job.status),
+      job.stopped_at && quiet(`stopped at ${count(job.stopped_at, "shard")}`),
+      barredIn(fleet, job.id).length && badge("needs a redo", "bad"),
+    ],
     job.coverage === null ? "unknown" : [meter, isBound && "up to ", percent(coverage)],
     whole(job.shards),
     job.estimate === null ? "" : [figure(job.estimate, scale), metric],
@@ -84,13 +81,13 @@ function jobRow(job, progress) {
   return { key: job.id, cells };
 }
 
-function jobsCard(page, jobs, query, isFiltered) {
+function jobsCard(page, jobs, fleet, query, isFiltered) {
   const link = (cursor, label) => {
     const kept = [...query].filter(([name]) => name !== "cursor");
     return html("a", { href: `#/?${new URLSearchParams(cursor ? [...kept, ["cursor", cursor]] : kept)}` }, label);
   };
   const progressOf = new Map(jobs.map(({ id, progress }) => [id, progress]));
-  const rows = page.jobs.map((job) => jobRow(job, job.status === "running" ? progressOf.get(job.id) : null));
+  const rows = page.jobs.map((job) => jobRow(job, job.status === "running" ? progressOf.get(job.id) : null, fleet, query));
   const none = isFiltered
     ? quiet("None matches.")
     : quiet("None yet. Start one with ", html("code", {}, "clippool submit"), ".");
@@ -102,20 +99,9 @@ function jobsCard(page, jobs, query, isFiltered) {
   );
 }
 
-function historyCard(label, { jobs, next }) {
-  const which = `${next ? "The latest " : ""}${count(jobs.length, "final job")} with ${label}`;
-  const scored = jobs.filter(({ estimate }) => estimate !== null).reverse();
-  const metrics = [...new Set(scored.map(({ metric }) => metric ?? null))];
-  const plots = metrics.map((metric) => {
-    const own = scored.filter((job) => (job.metric ?? null) === metric);
-    const name = metric === null ? "Jobs of an older release, whose metrics may differ" : metric || "Unnamed metric";
-    return [(metric !== "" || metrics.length > 1) && html("h3", {}, name), historyPlot(own, metric !== null)];
-  });
-  return card("Results over time", quiet(`${which}. Bars are 95% intervals.`), plots);
-}
-
 export function overviewPage(query) {
   const isFiltered = FILTERS.some((name) => query.get(name));
+  const hasHistory = query.get("label") && (query.get("status") || "final") === "final";
   let [page, history, jobs] = [null, null, []];
   let fleet = { workers: [], partial: false };
   const looks = new Map();
@@ -151,18 +137,16 @@ export function overviewPage(query) {
   async function loadJobs(view) {
     [page, history] = await Promise.all([
       getJobs(query, { limit: JOBS_PER_PAGE, cursor: query.get("cursor") }),
-      query.get("label") && getJobs(query, { limit: JOBS_IN_HISTORY, status: "final" }),
+      hasHistory && getJobs(query, { limit: JOBS_IN_HISTORY, status: "final" }),
     ]);
     view.redraw();
     if (!isFiltered) loadRunning(view);
-    const asked = page.jobs
-      .filter(({ status }, at) => at < JOBS_ASKED_FOR_WORKERS || status === "running")
-      .map((job) => getJob(job.id));
+    const asked = page.jobs.map((job) => getJob(job.id));
     jobs = (await Promise.allSettled(asked)).flatMap((answer) => answer.value ?? []);
   }
 
   async function load(view) {
-    const loadingFleet = isFiltered || loadFleet(view);
+    const loadingFleet = loadFleet(view);
     await loadJobs(view).finally(() => loadingFleet);
     return true;
   }
@@ -170,8 +154,8 @@ export function overviewPage(query) {
     !isFiltered &&
       view.cluster &&
       html("div", { class: "columns" }, nodesCard(view), (page || fleet.partial) && workersCard(view, jobs, looks, fleet)),
-    history?.jobs.length && historyCard(query.get("label"), history),
-    page && jobsCard(page, jobs, query, isFiltered),
+    history?.jobs?.length && historyCard(view, query.getAll("label"), history),
+    page && jobsCard(page, jobs, fleet, query, isFiltered),
   ];
   return { load, draw, showsNodes: true, isList: true };
 }

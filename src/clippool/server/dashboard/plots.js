@@ -1,6 +1,6 @@
 // Scales and axes, and the two small plots.
 
-import { date, figure, html, short, svg, time, whole } from "./dom.js";
+import { figure, html, short, svg, whole } from "./dom.js";
 
 const CHARACTER_PX = 8; // at most, of a label
 const STRIP_CELLS = 100;
@@ -24,8 +24,8 @@ export function ticks({ low, high }, most) {
 export const line = (x1, y1, x2, y2, kind) => svg("line", { x1, y1, x2, y2, class: kind });
 export const text = (x, y, content, kind = "") => svg("text", { x, y, class: kind }, content);
 
-const tickLabel = (value) => short(value, 12);
-const labelWidth = (value) => tickLabel(value).length * CHARACTER_PX;
+export const tickLabel = (value) => short(value, 12);
+export const labelWidth = (value) => tickLabel(value).length * CHARACTER_PX;
 
 // A label near the edge moves in, so as not to be cut.
 export function xAxis(x, top, bottom, most, width) {
@@ -65,7 +65,7 @@ export function intervalPlot({ estimate, stderr, interval, interval_with_missing
   return svg("svg", attributes, xAxis(x, 0, bottom, 4, width), marks);
 }
 
-const endsOf = ({ estimate, interval }) => interval ?? (estimate === null ? [] : [estimate]);
+export const endsOf = ({ estimate, interval }) => interval ?? (estimate === null ? [] : [estimate]);
 
 // A table's cells, all on one scale.
 export function intervalBars(figures) {
@@ -81,52 +81,6 @@ export function intervalBars(figures) {
         interval && line(x(interval[0]), 6, x(interval[1]), 6, "bar"),
         svg("circle", { cx: x(estimate), cy: 6, r: 4.5 }),
       ),
-  );
-}
-
-function stepBetweenMarks(event) {
-  const next = { ArrowLeft: event.target.previousSibling, ArrowRight: event.target.nextSibling }[event.key];
-  if (next?.nodeName !== "a") return;
-  event.preventDefault();
-  next.focus();
-}
-
-// Final jobs of one metric, oldest first. Each mark is a link to its job. Tab stops at the latest, and the
-// arrow keys reach the others.
-export function historyPlot(jobs, isJoined) {
-  const [width, bottom] = [plotWidth(1200), 200];
-  const ends = jobs.flatMap(endsOf);
-  const y = scale(Math.min(...ends), Math.max(...ends), bottom, 8);
-  const left = Math.max(52, ...ticks(y, 5).map((value) => labelWidth(value) + 8));
-  const times = jobs.map((job) => Date.parse(job.accepted_at));
-  const x = jobs.length > 1 ? scale(times[0], times.at(-1), left, width - 8, 0.03) : () => (left + width) / 2;
-  const marks = jobs.map(({ id, estimate, interval }, at) => {
-    const [px, label] = [x(times[at]), `${id}: ${short(estimate)}`];
-    const bar = interval && line(px, y(interval[0]), px, y(interval[1]), "bar thin");
-    const dot = svg("circle", { cx: px, cy: y(estimate), r: 5 });
-    const tabindex = at === jobs.length - 1 ? 0 : -1;
-    return svg(
-      "a",
-      { href: `#/jobs/${id}`, "aria-label": label, "data-key": id, class: "ours", tabindex },
-      svg("title", {}, label),
-      bar,
-      dot,
-    );
-  });
-  const attributes = { role: "group", "aria-label": "Estimates by the time of their jobs" };
-  const points = jobs.map((job, at) => `${x(times[at])},${y(job.estimate)}`).join(" ");
-  const when = width < 480 ? date : time;
-  return svg(
-    "svg",
-    { ...attributes, viewBox: `0 0 ${width} ${bottom + 24}`, onkeydown: stepBetweenMarks },
-    ticks(y, 5).map((value) => [
-      line(left, y(value), width, y(value), "grid"),
-      text(left - 8, y(value) + 4, tickLabel(value), "end"),
-    ]),
-    isJoined && svg("polyline", { points, class: "trend" }),
-    marks,
-    text(left, bottom + 18, when(times[0]), "begin"),
-    jobs.length > 1 && text(width, bottom + 18, when(times.at(-1)), "end"),
   );
 }
 

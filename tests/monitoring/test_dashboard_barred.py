@@ -1,0 +1,34 @@
+"""A final job that counted a worker who was banned later."""
+
+import os
+import shlex
+import subprocess
+import sys
+
+from playwright.sync_api import expect
+
+from tests.monitoring.browsing import MARKUP, needs_chromium, region, sign_in
+
+pytestmark = needs_chromium
+
+
+def test_a_later_ban_shows_with_a_command_that_redoes_the_job(page, cluster, client, name):
+    job, worker = client.submit(name, shards=20, deadline_s=600), f"{name} it's {MARKUP}"
+    for sender, shards in ("sound", range(15)), (worker, range(15, 20)):
+        with client.reporter(sender) as reporter:
+            reporter.report_many(name, shards, 0.5, 80, 20)
+    job.result(60)
+    sign_in(page, cluster, f"jobs/{name}")
+    expect(suspects := region(page, "Suspect workers")).to_contain_text("None.")
+    notice = region(page, "Counted a worker who is now banned or convicted")
+    client.ban(worker)
+    try:
+        expect(suspects).to_contain_text(worker)
+        expect(suspects).not_to_contain_text("None.")
+        command = shlex.split(notice.locator("code").inner_text())
+        subprocess.run([sys.executable, "-m", *command], env=os.environ | cluster.env(), check=True)
+        assert list(client.job(f"{name}.redo").status().progress.missing) == [*range(15, 20)]
+        client.job(f"{name}.redo").cancel()
+    finally:
+        client.clear(worker)
+    expect(notice).to_have_count(0)
