@@ -43,6 +43,38 @@ def test_nodes_restart_on_their_witnesses_word_while_another_is_down(own, writer
     assert voters(own, first) == {first, second, down}
 
 
+@pytest.mark.parametrize("fault", ["old", "empty"])
+def test_a_lagging_member_that_carries_on_does_not_lead_a_bad_disk(own, writer, fault):
+    holder, victim, lagging = by_rank(own)
+    await_witnesses(own, *own.names)
+    spoil = prepare(fault, own, victim)
+    own.kill(lagging)
+    writer.advance(100)
+    own.kill(holder, victim)
+    spoil()
+    own.start(victim, lagging)
+    eventually(lambda: f"and {holder} must answer" in waiting(own, victim) and own.ledger_pid(lagging))
+    assert own.ledger_pid(victim) is None
+    own.start(holder)
+    settle(own)
+    writer.advance()
+    writer.check()
+
+
+def test_two_empty_disks_beside_a_member_that_carries_on_wait_for_an_operator(own, writer):
+    survivor, *wiped = by_rank(own)
+    await_witnesses(own, survivor)
+    own.kill(*own.names)
+    for name in wiped:
+        own.wipe(name)
+    own.start(*own.names)
+    eventually(lambda: all("clippool cluster recover" in waiting(own, name) for name in wiped))
+    cli("cluster", "recover", own.dir)
+    settle(own)
+    writer.advance()
+    writer.check()
+
+
 def test_nodes_reboot_beside_a_fenced_one_unless_a_disk_is_from_before_the_fence(tmp_path):
     with LocalCluster(tmp_path, reducers=1, tuning=TOO_FAST) as own, Writer(own) as writer:
         writer.advance()
@@ -102,6 +134,12 @@ def test_a_spare_takes_a_dead_members_seat(tmp_path):
 
 def test_an_empty_ledger_is_not_founded_beside_a_node_that_has_data(tmp_path):
     with LocalCluster(tmp_path, nodes=4, reducers=1) as own:
+        with Writer(own) as writer:
+            writer.advance(100)
+        own.stop(leader := by_rank(own)[0])  # so that the lost ledger has a later term than the new one
+        own.start(leader)
+        own.wait_healthy()
+        to_the_lost_ledger = copy_disk(own, "n1")
         own.kill(*own.names)
         for name in (members := ["n1", "n2", "n3"]):
             own.wipe(name)
@@ -112,3 +150,9 @@ def test_an_empty_ledger_is_not_founded_beside_a_node_that_has_data(tmp_path):
         assert not any(map(own.ledger_pid, members))
         cli("cluster", "recover", own.dir)
         settle(own, *members)
+        cli("cluster", "token", "add", own.dir, "afterwards")
+        to_the_lost_ledger()
+        own.start("n1")
+        settle(own, *members)
+        assert (own.data_dir("n1") / "ledger.aside").exists()
+        assert "afterwards" in cli("cluster", "token", "list", own.dir).stdout

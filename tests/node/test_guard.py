@@ -200,3 +200,10 @@ def test_a_seat_goes_only_to_a_running_spare_that_keeps_the_rule_on_zones():
 
     assert members(["a1", "b1", "c1"]) == ["a0", "b0", "c1"]
     assert members(["a1", "b1"]) == ["a0", "b0", "c0"]
+
+
+def test_no_witness_counts_beside_a_member_of_an_earlier_release():
+    """One that was given up may return after the upgrade. It would resume on an old disk, and tell nobody."""
+    mine = {"starts": {"n0": 7}}
+    heard = changed(reports((2, 5), (2, 9), (2, 3), witnessed="n0", claimed="n2"), n0=mine, n1=mine)
+    assert "a quorum with n1 must form first" in decide("n0", heard).reason

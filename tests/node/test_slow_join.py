@@ -115,7 +115,7 @@ def test_a_voter_starts_only_after_a_commit_without_it_and_the_end_of_that_term(
     member._reports, member._read_nodes = gathered, mock.AsyncMock()
     member._choose_etcd = mock.AsyncMock(return_value=None)
     monkeypatch.setattr(admin, "connect", lambda *_: ledger)
-    monkeypatch.setattr(admin, "members_known_to", known_to)
+    monkeypatch.setattr(ledger_process_module, "members_known_to", known_to)
     assert asyncio.run(member._join()).members == voters
     assert [call[0] for call in ledger.method_calls] == ["leader", "confirm", last_step]
     for step in "confirm", last_step:

@@ -63,6 +63,12 @@ def broken(*more, end=None, at=10, sent=REPORTS, counted=REPORTS):
     return {violation.rule for violation in rules.violations(History(calls))}
 
 
+def test_a_rule_that_was_judged_without_a_jobs_reports_says_so():
+    history = History([call("put", 0, 201, RUNNING), call("get", 10, 200, closed())])
+    details = [violation.detail for violation in rules.violations(history) if violation.job]
+    assert details and all("without the counted reports of j" in detail for detail in details)
+
+
 def test_right_histories_pass():
     assert broken() == set()
     assert broken(call("get", 10.2, 200, RUNNING), call("get", 0.2, 404), call("cancel", 7, 0)) == set()

@@ -5,12 +5,11 @@ import contextlib
 import time
 from collections.abc import AsyncIterator, Callable, Mapping
 from typing import Any, NamedTuple
-from urllib.parse import urlsplit
 
 from aetcd import rpc
 
 from clippool.ledger.etcd import FENCE_KEY, EtcdStore, abandon
-from clippool.ledger.members import Member
+from clippool.ledger.members import Member, MemberInfo, members_known_to
 from clippool.ledger.membership import pack_membership, read_membership
 from clippool.ledger.store import MEMBERSHIP_KEY, Txn
 from clippool.model.cluster import Membership, Node, Tls
@@ -19,19 +18,6 @@ from clippool.model.errors import Conflict, Unavailable
 MAX_SWAP_TRIES = 10
 NEW_TERM_TIMEOUT_S, NEW_TERM_POLL_S = 5.0, 0.02
 SLOW_COMMIT_S, ASK_AGAIN_S = 25.0, 0.5  # a commit may wait for five syncs of a disk that is not yet hung
-
-
-class MemberInfo(NamedTuple):
-    """A member as etcd lists it. Only `node`'s address is reliable, since etcd names a member once it has
-    run."""
-
-    id: int
-    node: Node
-    learner: bool
-
-    @property
-    def has_started(self) -> bool:
-        return self.node.name != f"{self.id:x}"
 
 
 class Leader(NamedTuple):
@@ -56,17 +42,6 @@ def peer_url(node: Node) -> str:
 
 def member_of(node: Node, infos: list[MemberInfo]) -> MemberInfo | None:
     return next((info for info in infos if peer_url(info.node).lower() == peer_url(node).lower()), None)
-
-
-async def members_known_to(member: Member) -> list[MemberInfo]:
-    listed = await member.call(rpc.MemberListRequest())
-    infos = []
-    for each in listed.members:
-        url = urlsplit(each.peerURLs[0])
-        name = each.name or f"{each.ID:x}"
-        node = Node(name=name, host=url.hostname, port=url.port - 2, reducers=0, ledger=True)
-        infos.append(MemberInfo(each.ID, node, each.isLearner))
-    return sorted(infos, key=lambda info: info.node.name)
 
 
 class LedgerAdmin(EtcdStore):
@@ -147,17 +122,6 @@ class LedgerAdmin(EtcdStore):
         return int((await self.leader()).status.header.revision)
 
     async def stored_membership(self, *, fresh: bool) -> tuple[Membership, int] | None:
-        """As `read_membership`. Spares may have taken the seats of all the members known here but one."""
-        try:
-            return await read_membership(self, fresh=fresh)
-        except Unavailable:
-            lists = await asyncio.gather(*map(members_known_to, self.members), return_exceptions=True)
-            listed = [info.node for infos in lists if isinstance(infos, list) for info in infos]
-            if {node.address(node.ledger_client_port) for node in listed} <= {
-                one.address for one in self.members
-            }:
-                raise
-        self.set_nodes(listed)
         return await read_membership(self, fresh=fresh)
 
     async def membership(self, default: list[Node]) -> tuple[Membership, int]:
@@ -179,8 +143,8 @@ class LedgerAdmin(EtcdStore):
 
 
 @contextlib.asynccontextmanager
-async def connect(nodes: list[Node], tls: Tls) -> AsyncIterator[LedgerAdmin]:
-    admin = LedgerAdmin(nodes, tls)
+async def connect(nodes: list[Node], tls: Tls, *, searches: bool = False) -> AsyncIterator[LedgerAdmin]:
+    admin = LedgerAdmin(nodes, tls, searches=searches)
     try:
         yield admin
     finally:

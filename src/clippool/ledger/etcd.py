@@ -13,7 +13,7 @@ from typing import Any, TypeVar
 
 from aetcd import rpc
 
-from clippool.ledger.members import Member
+from clippool.ledger.members import Member, members_known_to
 from clippool.ledger.store import Stored, Txn
 from clippool.model.cluster import Node, Tls
 from clippool.model.errors import Unavailable
@@ -24,6 +24,8 @@ AFTER_FAILURE_S = 0.02
 ASK_THE_LOG_AFTER_S = 0.25
 GLIMPSE_TIMEOUT_S = 0.5
 SCAN_PAGE_KEYS = 2000
+SEARCH_AFTER_S, SEARCH_TIMEOUT_S = 0.5, 1.0
+SEARCHED_NODES = 16  # at a time
 
 # Members are started with these limits.
 MAX_TXN_OPS = 2048
@@ -47,9 +49,16 @@ class EtcdStore:
     scans of single keys are cached for `trust_s` after any such scan has found the ledger's revision
     unchanged. Such a scan also shows that it is recent: two members of five that are cut off together would
     agree on stale values for good.
+
+    Spare nodes take the seats of silent members by themselves, so `nodes` may mark none of the present ones.
+    A store that `searches` asks all the nodes who those are, whenever a call goes unanswered.
     """
 
-    def __init__(self, nodes: list[Node], tls: Tls, prefer: str = "", trust_s: float = 0) -> None:
+    def __init__(
+        self, nodes: list[Node], tls: Tls, prefer: str = "", trust_s: float = 0, *, searches: bool = False
+    ) -> None:
+        self._searches, self._searched = searches, 0
+        self._search: asyncio.Task[None] | None = None
         self._trust_s, self._trusted_until, self._scanned_revision = trust_s, 0.0, 0
         self._scanned: dict[bytes, list[Stored]] = {}  # single keys, as of that revision
         self.give_up_after_s = GIVE_UP_AFTER_S
@@ -60,7 +69,11 @@ class EtcdStore:
         self.set_nodes(nodes)
 
     def set_nodes(self, nodes: list[Node]) -> None:
-        wanted = {node.address(node.ledger_client_port): node for node in nodes if node.ledger}
+        self._nodes = nodes
+        self._set_members(node for node in nodes if node.ledger)
+
+    def _set_members(self, nodes: Iterable[Node]) -> None:
+        wanted = {node.address(node.ledger_client_port): node for node in nodes}
         kept = [member for member in self.members if wanted.pop(member.address, None)]
         for gone in set(self.members) - set(kept):
             self._closing.add(task := asyncio.create_task(gone.close()))
@@ -68,7 +81,29 @@ class EtcdStore:
         new = sorted(wanted.values(), key=lambda node: node.name != self._prefer)
         self.members = kept + [Member(node, self._tls) for node in new]
 
+    async def _find_members(self) -> None:
+        async def voters_known_on(node: Node) -> list[Node]:
+            member = Member(node, self._tls)
+            try:
+                infos = await members_known_to(member, SEARCH_TIMEOUT_S)
+                return [info.node for info in infos if not info.learner]
+            except Unavailable:
+                return []
+            finally:
+                await member.close()
+
+        first = self._searched if self._searched < len(self._nodes) else 0
+        self._searched = first + SEARCHED_NODES
+        lists = await asyncio.gather(*map(voters_known_on, self._nodes[first : self._searched]))
+        known, listed = {member.address for member in self.members}, list(itertools.chain(*lists))
+        if any(node.address(node.ledger_client_port) not in known for node in listed):
+            self._set_members(listed)
+        await asyncio.sleep(SEARCH_AFTER_S)
+
     async def close(self) -> None:
+        if self._search:
+            self._search.cancel()
+            await asyncio.wait([self._search])
         await asyncio.gather(*self._closing, *map(Member.close, self.members))
 
     async def commit(self, txn: Txn) -> list[Stored | None]:
@@ -179,11 +214,17 @@ class EtcdStore:
         members, now = self.members, asyncio.get_running_loop().time
         turns, needed = itertools.cycle(members), min(needed, len(members))
         give_up_at, trouble = now() + self.give_up_after_s, "the ledger is not answering"
-        is_behind = False
+        is_behind, search_at = False, now() + SEARCH_AFTER_S
         asking: dict[asyncio.Task[Any], Member] = {}
         answers: list[tuple[Member, T, int]] = []
 
         def ask() -> None:
+            nonlocal members, turns
+            if self._searches and now() > search_at:
+                if not self._search or self._search.done():
+                    self._search = asyncio.create_task(self._find_members())
+                if set(self.members) - set(members):
+                    members, turns = self.members, itertools.cycle(self.members)
             member = next(turns)
             asking[asyncio.create_task(member.call(request, self.give_up_after_s))] = member
 

@@ -3,7 +3,8 @@
 import asyncio
 import os
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
+from urllib.parse import urlsplit
 
 import grpc
 from aetcd import rpc
@@ -74,3 +75,27 @@ class Member:
 
     async def close(self) -> None:
         await self._channel.close()
+
+
+class MemberInfo(NamedTuple):
+    """A member as etcd lists it. Only `node`'s address is reliable, since etcd names a member once it has
+    run."""
+
+    id: int
+    node: Node
+    learner: bool
+
+    @property
+    def has_started(self) -> bool:
+        return self.node.name != f"{self.id:x}"
+
+
+async def members_known_to(member: Member, timeout_s: float = CALL_TIMEOUT_S) -> list[MemberInfo]:
+    listed = await member.call(rpc.MemberListRequest(), timeout_s)
+    infos = []
+    for each in listed.members:
+        url = urlsplit(each.peerURLs[0])
+        name = each.name or f"{each.ID:x}"
+        node = Node(name=name, host=url.hostname, port=url.port - 2, reducers=0, ledger=True)
+        infos.append(MemberInfo(each.ID, node, each.isLearner))
+    return sorted(infos, key=lambda info: info.node.name)

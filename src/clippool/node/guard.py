@@ -130,6 +130,8 @@ def decide(
 
 
 def _is_witnessed(me: str, reports: Mapping[str, MemberReport], voters: list[str]) -> bool:
+    if any(reports[name].starts is None for name in voters if name in reports):
+        return False  # an earlier release resumes with no announcement
     heard = {name: (reports[name].starts or {}).get(me) for name in voters if name in reports}
     start = heard.pop(me, None)
     return bool(

@@ -133,7 +133,7 @@ async def _serve(settings: ReducerSettings) -> None:
     witness = LogWitness(OffDiskNote(wal.parent.parent, wal.parent.name), settings.supervision_id)
     log = FileLog(wal, lambda error: _die(EXIT_LOG_UNTRUSTED, "the log failed", error), LogEnd(wal, witness))
     archive = DiskArchive(Path(settings.data_dir, "archive"), lambda: _die(1, "the archive is damaged", None))
-    store = EtcdStore(settings.nodes, settings.ledger_tls, settings.node, TRUST_LEDGER_S)
+    store = EtcdStore(settings.nodes, settings.ledger_tls, settings.node, TRUST_LEDGER_S, searches=True)
     network = TcpNetwork(name, settings.secret, settings.tls)
     processor = SystemProcessor(node, settings.nodes)
     ports = Ports(

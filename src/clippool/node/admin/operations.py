@@ -466,7 +466,7 @@ class Operator:
 
 @contextlib.asynccontextmanager
 async def operate(config: Config, say: Callable[[str], None], timeout_s: float) -> AsyncIterator[Operator]:
-    async with admin.connect(config.nodes, config.tls()) as ledger:
+    async with admin.connect(config.nodes, config.tls(), searches=True) as ledger:
         ledger.give_up_after_s = LEDGER_TIMEOUT_S
         yield Operator(config, ledger, say, timeout_s)
 

@@ -14,7 +14,7 @@ import msgspec
 from aetcd import rpc
 
 from clippool.ledger import admin
-from clippool.ledger.members import Member
+from clippool.ledger.members import Member, MemberInfo, members_known_to
 from clippool.ledger.partitions import read_map
 from clippool.model.cluster import Node
 from clippool.model.errors import Unavailable
@@ -55,6 +55,7 @@ MIN_FREE_BYTES = 160 * 2**20  # etcd sets aside two log segments of 64 MB
 class Launch(NamedTuple):
     members: list[Node]
     state: str = "existing"
+    replaces_lost: bool = False
 
 
 class LedgerProcess:
@@ -75,6 +76,7 @@ class LedgerProcess:
         self._has_rotted = self._gives_way = False
         self._is_unreadable = False
         self._is_unfit = False  # no etcd here can open its data
+        self._has_had_ledger = False  # some node has data, as of the last decision
         self._forced_without: tuple[list[str], float] = ([], 0)
         self._log_lock = asyncio.Lock()
         self._log: tuple[object, wal.Log] = (None, wal.Log())
@@ -199,7 +201,7 @@ class LedgerProcess:
             "starting the ledger member",
             extra={"how": start.value, "position": own.position, "etcd": self._etcd.path},
         )
-        return launch._replace(state="new") if start is Start.FOUND else launch
+        return Launch(launch.members, "new", self._has_had_ledger) if start is Start.FOUND else launch
 
     async def _check_database(self) -> None:
         self._is_unreadable = await asyncio.to_thread(etcd_program.has_unreadable_page, self._folder.ledger)
@@ -243,13 +245,14 @@ class LedgerProcess:
                 self.witness.hear(Announcement(name, start, resumes=False))
         return reports
 
-    def _see_members(self, earliest: int, latest: int, infos: list[admin.MemberInfo]) -> None:
+    def _see_members(self, earliest: int, latest: int, infos: list[MemberInfo]) -> None:
         voters = [info.node for info in infos if not info.learner]
         joining = [info.node.name for info in infos if info.learner and info.has_started]
         self._folder.adopt(self._folder.known.roster.followed_by(earliest, latest, voters, joining))
 
     async def _decide(self, announcement: Announcement | None = None) -> Start | Wait:
         reports = await self._reports(announcement)
+        self._has_had_ledger = any(report.has_data for report in reports.values())
         gone, until = self._forced_without
         return guard.decide(self._node.name, reports, gone if time.monotonic() < until else None, self._nodes)
 
@@ -267,7 +270,7 @@ class LedgerProcess:
             index = leader.status.raftAppliedIndex
             before = await self._reports()
             await ledger.confirm(leader)
-            infos = await admin.members_known_to(leader.member)
+            infos = await members_known_to(leader.member)
             voters = [info.node for info in infos if not info.learner]
             self._see_members(index, (await leader.member.call(rpc.StatusRequest())).raftIndex, infos)
             info, own = admin.member_of(self._node, infos), await self._read_log()
@@ -463,7 +466,7 @@ class LedgerProcess:
             async with admin.connect(self._folder.known.roster.voters, self._tls) as ledger:
                 await ledger.promote(own_id)
             return
-        infos = await admin.members_known_to(member)
+        infos = await members_known_to(member)
         later = await member.call(rpc.StatusRequest())  # the list may show a removal since the first status
         self._see_members(status.raftAppliedIndex, later.raftIndex, infos)
         # etcd refuses writes from when it passes its quota until told otherwise, even if the quota is raised.

@@ -88,7 +88,9 @@ class Seats:
         running = await self._link.reports(node for node in nodes if node.ledger or node.name in heirs | due)
         absent = due.difference(running)
         changed = reseated(nodes, absent, running.keys() & heirs)
-        staying = sum(node.ledger and node.name in running for node in changed)
+        # A supervisor also answers while its member cannot run, as on a full disk.
+        able = {name for name, one in running.items() if (one.claimed or one.waiting) and not one.failing}
+        staying = sum(node.ledger and node.name in able | heirs for node in changed)
         if staying < fewest_members(len(partition_map.placements[0].target)):
             return
         infos = await ledger.list_members() if absent else []

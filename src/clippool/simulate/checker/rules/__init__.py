@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from typing import Any, NamedTuple
 
-from clippool.simulate.checker.history import History
+from clippool.simulate.checker.history import History, JobHistory
 from clippool.simulate.checker.rules import (
     answers,
     closing,
@@ -59,6 +59,13 @@ def _chosen(rules: list[Any], only: str) -> list[Any]:
     return [rule for rule in rules if only in ("", rule.__name__)]
 
 
+def _caveat(job: JobHistory, history: History) -> str:
+    """The rules take unread reports for none, so a run that stalls before its last reads breaks several."""
+    needed = [job, counting.source_of(job, history)]
+    unread = [one.id for one in needed if one and one.closed_views and not one.of("counted", 200)]
+    return f" (judged without the counted reports of {unread[0]}, which no node served)" if unread else ""
+
+
 def violations(history: History, part: int = 0, parts: int = 1, only: str = "") -> Iterator[Violation]:
     """Each of `parts` processes may take one part of the jobs. A job breaks a rule at most once."""
     for whole in [] if part else _chosen(FOR_HISTORY, only):
@@ -72,4 +79,4 @@ def violations(history: History, part: int = 0, parts: int = 1, only: str = "") 
             except Exception as error:  # an answer so wrong that the rule cannot read it
                 detail = f"it cannot be judged: {error!r}"
             if detail:
-                yield Violation(rule.__name__, job.id, detail)
+                yield Violation(rule.__name__, job.id, detail + _caveat(job, history))
