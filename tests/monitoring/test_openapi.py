@@ -109,6 +109,12 @@ def test_real_answers_of_every_route_fit_it(cluster, fetch, document):
     call("POST /v1/jobs/{id}/close", 202)
     call("GET /v1/jobs/{id}", 200, query="?wait=30")
     call("GET /v1/jobs/{id}/reports", 200)
+    call("PUT /v1/jobs/{id}", 201, spec, job="api-doc-rival")
+    rivals = [report | {"job": "api-doc-rival", "shard": shard} for shard in range(5)]
+    call("POST /v1/reports", 200, {"reports": rivals})
+    call("GET /v1/jobs/{id}", 200, job="api-doc-rival", query="?wait=30")
+    for path in "rank", "compare":
+        call(f"POST /v1/{path}", 200, {"jobs": ["api-doc", "api-doc-rival"]})
     call("PUT /v1/jobs/{id}", 201, spec | {"task": worker["task"], "params": {"k": [1]}}, job="api-doc-task")
     planned = {"rollouts_per_shard": 2, "shard_names": list("abcde")}
     call("PUT /v1/jobs/{id}", 201, spec | planned, job="api-doc-singly")

@@ -44,7 +44,7 @@ class Access:
             ) from None
         return share.teams if share else sorted(set(job.spec.shared_with or ()))
 
-    async def _check_reads(self, caller: Caller, job: Entry | Closed, field: str = "") -> None:
+    async def check_reads(self, caller: Caller, job: Entry | Closed, field: str = "") -> None:
         if may_read(caller.reads_as, owner := owner_of(job)):
             return
         if not may_read(caller.reads_as, owner, await self._shared_with(job)):
@@ -60,7 +60,7 @@ class Access:
                 continue
             if not (source := await self._jobs.with_key(key_of(source_id))):
                 raise Invalid(f"{field}: job {source_id} does not exist")
-            await self._check_reads(caller, source, f"{field}: ")
+            await self.check_reads(caller, source, f"{field}: ")
 
     async def page(self, caller: Caller, search: Search) -> JobPage:
         """Without the ledger, the page is `partial`, and has no other team's job."""
@@ -104,7 +104,7 @@ class Access:
 
         async def handle(request: Request) -> Response:
             if not request.caller.reads_all:
-                await self._check_reads(request.caller, await self._jobs.find(request.params["id"]))
+                await self.check_reads(request.caller, await self._jobs.find(request.params["id"]))
             return await route.handler(request)
 
         return route._replace(handler=handle)

@@ -31,6 +31,7 @@ from clippool.server.access import Access
 from clippool.server.auth import REPORTERS
 from clippool.server.bodies import Body, LargeBody, Turns
 from clippool.server.offload import work_on
+from clippool.server.questions import Questions
 from clippool.server.reading import JobReader, with_progress
 from clippool.server.routing import Request, Response, Route
 from clippool.server.wanted import LOOP_FORMAT, MAX_POSITION, Loop
@@ -257,5 +258,6 @@ def routes(reducer: Reducer, reading: JobReader, access: Access) -> list[Route]:
         *rollout_reads.routes(reducer, reading),
         Route("GET", "/v1/jobs", "read", page, bulky=True, query=_FILTERS),
         *access.routes(),
+        *Questions(reducer, reading, access).routes(),
     ]
     return list(map(access.guard, unguarded))

@@ -12,10 +12,11 @@ import signal
 import subprocess
 import sys
 from collections.abc import Awaitable, Callable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
-from typing import TypeVar
+from typing import IO, TypeVar, cast
 
 from clippool import __version__
 from clippool.model.errors import Unavailable
@@ -23,7 +24,10 @@ from clippool.protocol.job.costs import Heavy
 
 MAX_INLINE_BODY_BYTES = 2**18
 NICENESS = 5  # it yields to reducers, but still gets a quarter of a busy core
+NICEST = 19
 MOST_KILLABLE = "1000"  # so a machine that runs out of memory kills it, and not a reducer
+_CHILD_ERRORS = OSError, EOFError, pickle.UnpicklingError
+_SPARE_THREAD = ThreadPoolExecutor(1)  # so that such work holds none of the threads that close jobs
 
 T = TypeVar("T")
 logger = logging.getLogger(__name__)
@@ -39,31 +43,46 @@ async def work_on(body: bytes, work: Callable[[], T]) -> T:
     return await offload(work) if len(body) > MAX_INLINE_BODY_BYTES else work()
 
 
-def _in_process(work: Callable[[], T]) -> T:
-    """Large bytes go from their object straight into the pipe, with no copy that would hold the GIL.
+def in_spare_time(work: Callable[[], T], limit_s: int) -> Awaitable[T]:
+    """Work that no job waits for. It yields to all else, and raises `TimeoutError` past its limit."""
+    return asyncio.get_running_loop().run_in_executor(_SPARE_THREAD, _in_child, work, NICEST, limit_s)
 
-    Work that got its process killed might do the same to the reducer, so the caller must try again.
-    """
-    command, child = [sys.executable, "-P", __file__, __version__], None
+
+def _in_process(work: Callable[[], T]) -> T:
+    """Work that got its process killed might do the same to the reducer, so the caller must try again."""
     try:
-        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as child:
-            if child.stdin and child.stdout:
-                pickle.dump(work, child.stdin, pickle.HIGHEST_PROTOCOL)
-                child.stdin.close()
-                done: T = pickle.load(child.stdout)
-                return done
-    except (OSError, EOFError, pickle.UnpicklingError) as error:
-        if child and child.returncode < 0:
-            raise Unavailable(f"the process that pools was killed by signal {-child.returncode}") from None
+        return _in_child(work, NICENESS)
+    except _CHILD_ERRORS as error:
         logger.warning("a helper process failed, so its work runs in the reducer: %r", error)
     return work()
+
+
+def _in_child(work: Callable[[], T], niceness: int, limit_s: int = 0) -> T:
+    """Large bytes go from their object straight into the pipe, with no copy that would hold the GIL."""
+    command, child = [sys.executable, "-P", __file__, __version__, str(niceness), str(limit_s)], None
+    try:
+        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as child:
+            to_child, from_child = cast(IO[bytes], child.stdin), cast(IO[bytes], child.stdout)
+            pickle.dump(work, to_child, pickle.HIGHEST_PROTOCOL)
+            to_child.close()
+            return cast(T, pickle.load(from_child))
+    except _CHILD_ERRORS:
+        if limit_s and child and child.returncode == -signal.SIGALRM:
+            raise TimeoutError from None
+        if child and child.returncode < 0:
+            raise Unavailable(f"the process that pools was killed by signal {-child.returncode}") from None
+        raise
 
 
 if __name__ == "__main__":
     if sys.argv[1] != __version__:
         sys.exit("another release was installed after this reducer started")
     signal.signal(signal.SIGINT, signal.SIG_DFL)
-    os.nice(NICENESS)
+    os.nice(int(sys.argv[2]))
+    if int(sys.argv[2]) == NICEST and sys.platform == "linux":
+        with suppress(OSError):  # its core then counts as idle for any process that wakes
+            os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+    signal.alarm(int(sys.argv[3]))
     with suppress(OSError):
         Path("/proc/self/oom_score_adj").write_text(MOST_KILLABLE)
     try:

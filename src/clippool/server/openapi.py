@@ -9,6 +9,7 @@ from typing import Any, NamedTuple, get_args
 import msgspec
 
 import clippool
+from clippool.analysis.rank import Ranking
 from clippool.model import limits
 from clippool.model.cluster import ClusterView
 from clippool.model.codec import to_json
@@ -34,6 +35,7 @@ from clippool.model.views import (
     Wanted,
     WantedRollouts,
 )
+from clippool.server.answering import Compared, CompareRequest, RankRequest
 from clippool.server.auth import any_of
 from clippool.server.health import Health
 from clippool.server.reports import Batch, Report, Unsaved
@@ -56,6 +58,7 @@ class Operation(NamedTuple):
 
 _NO_JOB = {404: "No job has this id"}
 _CLOSED = {409: "The job is closed"}
+_UNLIKE = _NO_JOB | {409: "A job is not final, or the jobs cannot be compared"}
 
 OPERATIONS = {
     "PUT /v1/jobs/{id}": Operation(
@@ -132,6 +135,12 @@ OPERATIONS = {
     ),
     "GET /v1/jobs": Operation(
         "listJobs", "List the jobs that the token may read, newest first", {200: JobPage}
+    ),
+    "POST /v1/rank": Operation(
+        "rankJobs", "Give the range of ranks of each final job", {200: Ranking}, RankRequest, _UNLIKE
+    ),
+    "POST /v1/compare": Operation(
+        "compareJobs", "Give the second final job less the first", {200: Compared}, CompareRequest, _UNLIKE
     ),
     "POST /v1/reports": Operation(
         "saveReports",

@@ -66,13 +66,17 @@ class JobReader:
         is_large = cells > MAX_INLINE_SHARDS or len(answer[0].note.failures) > MAX_INLINE_FAILURES
         return await self._offload(work) if is_large else work()
 
-    async def with_reports(self, job_id: str) -> Closed:
-        """The closed job. Raises if it is still running, or if its counted reports have expired."""
+    async def closed(self, job_id: str) -> Closed:
+        """Raises if the job is still running."""
         found = await self._jobs.find(job_id)
         closed = found if isinstance(found, Closed) else await self._jobs.look(key_of(job_id), "count")
         if not isinstance(closed, Closed):
             raise Conflict(f"job {job_id} is still running; its counted reports are fixed when it closes")
-        self._jobs.check_kept(closed)
+        return closed
+
+    async def with_reports(self, job_id: str) -> Closed:
+        """The closed job. Raises if its counted reports have expired."""
+        self._jobs.check_kept(closed := await self.closed(job_id))
         return closed
 
     async def peek(self, job_id: str) -> Peek:

@@ -2,6 +2,7 @@
 
 const TOKEN_KEY = "clippool-token";
 const TIMEOUT_MS = 10_000;
+const POST_TIMEOUT_MS = 120_000;
 const MAX_CACHED_JOBS = 100;
 
 const closedJobs = new Map();
@@ -41,13 +42,16 @@ export function forgetToken() {
   closedJobs.clear();
 }
 
-export async function get(path, timeoutMs = TIMEOUT_MS, parse = JSON.parse) {
+export const get = (path, timeoutMs = TIMEOUT_MS, parse = JSON.parse) => call(path, {}, timeoutMs, parse);
+export const post = (path, body) => call(path, { method: "POST", body: JSON.stringify(body) }, POST_TIMEOUT_MS, JSON.parse);
+
+async function call(path, request, timeoutMs, parse) {
   const token = sessionStorage.getItem(TOKEN_KEY) ?? "";
   if (!/^[!-~]+$/.test(token)) throw new Problem(401, "a token has only printable ASCII characters");
   let answer, body;
   try {
     const headers = { Authorization: `Bearer ${token}` };
-    answer = await fetch(`v1/${path}`, { headers, cache: "no-store", signal: AbortSignal.timeout(timeoutMs) });
+    answer = await fetch(`v1/${path}`, { ...request, headers, cache: "no-store", signal: AbortSignal.timeout(timeoutMs) });
     body = (answer.ok ? parse : JSON.parse)(await answer.text());
   } catch {
     throw new Problem(answer?.status ?? 0, "this node does not answer");

@@ -4,11 +4,13 @@
 // patched into the document. Both get a `view`: the cluster as last seen, and what the reader has opened.
 
 import { Problem, forgetToken, get, hasToken, setToken } from "./api.js";
+import { comparisonPage } from "./comparison.js";
 import { html, present } from "./dom.js";
 import { jobPage } from "./job.js";
 import { healthBadge, otherNodeLinks } from "./nodes.js";
 import { overviewPage } from "./overview.js";
 import { patch } from "./patch.js";
+import { ranksPage } from "./ranks.js";
 import { workersPage } from "./workers.js";
 
 const REFRESH_MS = 2000;
@@ -48,15 +50,17 @@ function showLabels(labels) {
 }
 
 function pageOf(hash) {
-  const [, kind, name] = hash.match(/^#\/(jobs|workers|before)(?:\/(.+))?$/) ?? [];
+  const [, kind, name] = hash.match(/^#\/(jobs|workers|before|rank|compare)(?:\/(.+)|\?.*)?$/) ?? [];
   document.title = kind === "jobs" && name ? `${name} · clippool` : "clippool";
   if (kind === "jobs" && name) return jobPage(name);
   if (kind === "workers") return workersPage();
   const query = new URLSearchParams(kind === "before" ? `cursor=${name}` : hash.split("?")[1]);
+  if (kind === "compare") return comparisonPage(query);
   filters.hidden = false;
+  filters.elements.status.hidden = kind === "rank";
   for (const field of filters.elements) if (field.name) field.value = query.get(field.name) ?? "";
   showLabels(query.getAll("label"));
-  return overviewPage(query);
+  return kind === "rank" ? ranksPage(query) : overviewPage(query);
 }
 
 // A 403 for a page means another team's job. Only one for the cluster means that the token cannot read.
@@ -80,7 +84,7 @@ function open() {
   byId("health").replaceChildren();
   byId("sign-in").hidden = hasToken();
   byId("sign-out").hidden = byId("find").hidden = byId("pages").hidden = !hasToken();
-  if (!hasToken() || !/^(#\/?(\?.*)?)?$/.test(location.hash)) filters.hidden = true;
+  if (!hasToken() || !/^(#\/?(rank)?(\?.*)?)?$/.test(location.hash)) filters.hidden = true;
   if (!hasToken()) {
     places.clear();
     cluster = lostWith = null;
@@ -150,7 +154,9 @@ function onSubmit(id, action) {
 function search(event) {
   event.preventDefault();
   const given = [...new FormData(filters)].map(([name, value]) => [name, value.trim()]).filter(([, value]) => value);
-  location.hash = `#/?${new URLSearchParams(given)}`;
+  const [path, before] = location.hash.startsWith("#/rank") ? location.hash.split("?") : ["#/", ""];
+  const options = [...new URLSearchParams(before)].filter(([name]) => !filters.elements.namedItem(name));
+  location.hash = `${path}?${new URLSearchParams([...given, ...options])}`;
 }
 
 onSubmit("sign-in", (token) => {

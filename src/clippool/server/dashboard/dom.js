@@ -39,6 +39,14 @@ export const labelBadges = (labels, kept = []) =>
     return html("a", { class: "badge label", href: `#/?${new URLSearchParams(wanted)}` }, `${name}=${value}`);
   });
 
+export const labelOf = ({ labels }, name) => (Object.hasOwn(labels ?? {}, name) ? labels[name] : undefined);
+export const varies = (jobs, valueOf) => new Set(jobs.map(valueOf)).size > 1;
+
+export function varyingLabels(jobs) {
+  const names = new Set(jobs.flatMap(({ labels }) => Object.keys(labels ?? {})));
+  return [...names].filter((name) => varies(jobs, (job) => labelOf(job, name))).sort();
+}
+
 // A row is its cells, or {key, cells}. A cell carries its heading, which a narrow screen shows beside it.
 export function table(headings, rows) {
   const head = html(

@@ -32,7 +32,7 @@ const DOUBTS_WITH_GROUPS = {
   far_counted: "A set of far reports was counted, but may be lies. Run those shards again.",
 };
 
-function tile(name, value, detail) {
+export function tile(name, value, detail) {
   const parts = [html("h2", {}, name), html("strong", {}, value), quiet(detail)];
   return html("section", { class: "card tile", "aria-label": name, "data-key": name }, parts);
 }

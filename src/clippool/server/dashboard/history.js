@@ -1,19 +1,12 @@
 // Results over time. A series is the jobs that agree on every label, apart from those that the reader lets vary.
 
-import { button, card, count, date, html, inParts, quiet, short, svg, time } from "./dom.js";
+import { button, card, count, date, html, inParts, labelOf, quiet, short, svg, time, varies, varyingLabels } from "./dom.js";
 import { endsOf, labelWidth, line, plotWidth, scale, text, tickLabel, ticks } from "./plots.js";
 
 const FIRST_SERIES = 24;
 const GOLDEN_ANGLE = 137.5; // keeps any number of hues apart
 
 const colorOf = (at) => `oklch(${at % 2 ? 0.68 : 0.56} 0.17 ${(260 + at * GOLDEN_ANGLE) % 360})`;
-export const labelOf = ({ labels }, name) => (Object.hasOwn(labels ?? {}, name) ? labels[name] : undefined);
-const varies = (jobs, valueOf) => new Set(jobs.map(valueOf)).size > 1;
-
-export function varyingLabels(jobs) {
-  const names = new Set(jobs.flatMap(({ labels }) => Object.keys(labels ?? {})));
-  return [...names].filter((name) => varies(jobs, (job) => labelOf(job, name))).sort();
-}
 
 function seriesOf(jobs, names) {
   const hasTeams = varies(jobs, ({ owner }) => owner);

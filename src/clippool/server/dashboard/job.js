@@ -37,6 +37,7 @@ function heading({ id, status, spec, accepted_at, owner, result, progress }) {
       progress?.map_ended && " The map phase has ended.",
       spec.own_scores && " Its scores are the team's own, so far ones are flagged and not cut.",
       spec.equal_groups && " Its groups weigh alike, whatever their sizes.",
+      status === "final" && [" ", html("a", { href: `#/compare?b=${id}` }, "Compare with another job")],
     ),
   );
 }

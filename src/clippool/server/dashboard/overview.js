@@ -88,12 +88,15 @@ function jobsCard(page, jobs, fleet, query, isFiltered) {
   };
   const progressOf = new Map(jobs.map(({ id, progress }) => [id, progress]));
   const rows = page.jobs.map((job) => jobRow(job, job.status === "running" ? progressOf.get(job.id) : null, fleet, query));
+  const finals = page.jobs.filter(({ status }) => status === "final");
+  const search = new URLSearchParams([...query].filter(([name]) => !["cursor", "status"].includes(name)));
   const none = isFiltered
     ? quiet("None matches.")
     : quiet("None yet. Start one with ", html("code", {}, "clippool submit"), ".");
   return card(
     "Jobs",
     page.partial && warning("Part of the cluster did not answer, so some jobs may be left out."),
+    isFiltered && finals.length > 1 && html("a", { href: `#/rank?${search}` }, "Rank these jobs"),
     rows.length ? table(["Job", "Status", "Coverage", "Shards", "Estimate", "95% interval", "Accepted"], rows) : none,
     html("nav", {}, query.has("cursor") && link(null, "Newest"), page.next && link(page.next, "Older")),
   );

@@ -67,9 +67,9 @@ export function intervalPlot({ estimate, stderr, interval, interval_with_missing
 
 export const endsOf = ({ estimate, interval }) => interval ?? (estimate === null ? [] : [estimate]);
 
-// A table's cells, all on one scale.
-export function intervalBars(figures) {
-  const ends = figures.flatMap(endsOf);
+// A table's cells, all on one scale, which may have a line at `mark`.
+export function intervalBars(figures, mark = null) {
+  const ends = figures.flatMap(endsOf).concat(mark ?? []);
   const x = scale(Math.min(...ends), Math.max(...ends), 4, 156);
   return figures.map(
     ({ estimate, interval }) =>
@@ -78,6 +78,7 @@ export function intervalBars(figures) {
         "svg",
         { viewBox: "0 0 160 12", class: "ours in-cell", "aria-hidden": true },
         line(0, 6, 160, 6, "grid"),
+        mark !== null && line(x(mark), 0, x(mark), 12, "cursor"),
         interval && line(x(interval[0]), 6, x(interval[1]), 6, "bar"),
         svg("circle", { cx: x(estimate), cy: 6, r: 4.5 }),
       ),

@@ -1,0 +1,92 @@
+"""Rankings and comparisons of stored jobs. `answer` runs in a process of its own."""
+
+from typing import Annotated, NamedTuple
+
+import msgspec
+from msgspec.structs import replace
+
+from clippool.analysis.compare import Comparison, compare, findings
+from clippool.analysis.evaluation import Evaluation, final_result
+from clippool.analysis.rank import Ranking, rank
+from clippool.model.codec import to_json
+from clippool.model.errors import ClippoolError
+from clippool.protocol.job.outcome import without_unused
+from clippool.protocol.reports.fold import folded
+from clippool.protocol.reports.reruns import with_reruns
+from clippool.protocol.reports.values import Closed, Reports
+from clippool.server.explaining import counted_reports
+
+MAX_JOBS = 200
+
+
+class _Question(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    metric: str | None = None
+    paired: bool = True
+
+
+class RankRequest(_Question, frozen=True, kw_only=True):
+    """With `within`, only jobs that have the same value for that label are ranked against each other."""
+
+    jobs: Annotated[list[str], msgspec.Meta(min_length=2, max_length=MAX_JOBS)]
+    within: str | None = None
+    lower_is_better: bool = False
+
+    def of(self, jobs: list[Evaluation]) -> Ranking:
+        return rank(
+            jobs,
+            metric=self.metric,
+            lower_is_better=self.lower_is_better,
+            within=self.within,
+            paired=self.paired,
+        )
+
+
+class Compared(msgspec.Struct, frozen=True):
+    """The second job less the first, with the sentences that `clippool compare` prints."""
+
+    comparison: Comparison
+    method: str
+    finding: str
+    group_findings: dict[str, str]
+    metric_findings: dict[str, str]
+
+
+class CompareRequest(_Question, frozen=True, kw_only=True):
+    jobs: Annotated[list[str], msgspec.Meta(min_length=2, max_length=2)]
+
+    def of(self, jobs: list[Evaluation]) -> Compared:
+        found = compare(jobs[0], jobs[1], paired=self.paired, metrics=[self.metric] if self.metric else None)
+        groups, metrics = (findings(parts, found.b) for parts in (found.by_group, found.metrics))
+        return Compared(found, found.method, found.finding(found.b), groups, metrics)
+
+
+Question = RankRequest | CompareRequest
+
+
+class Stored(NamedTuple):
+    closed: Closed
+    rows: Reports | None  # None if they have expired, or are not needed
+    doubted: list[str]  # the workers that are in doubt today
+
+    def evaluation(self) -> Evaluation:
+        closed, job = self.closed, self.closed.job
+        if self.rows is None:
+            return Evaluation(job, None)
+        result, spec = final_result(job), closed.spec
+        whole = folded(spec, self.rows, only_complete=closed.summary.stopped_at is not None)
+        counted = with_reruns(spec, without_unused(closed, whole), closed.failed)
+        result = replace(result, doubted_workers=sorted({*result.doubted_workers, *self.doubted}))
+        reports = list(counted_reports(spec, counted, 0, len(counted.array)))
+        return Evaluation.of(replace(job, result=result), reports)
+
+
+class Refusal(NamedTuple):
+    code: str
+    detail: str
+
+
+def answer(question: Question, jobs: list[Stored]) -> bytes | Refusal:
+    try:
+        return to_json(question.of([one.evaluation() for one in jobs]))
+    except ClippoolError as error:
+        return Refusal(error.code, str(error))
