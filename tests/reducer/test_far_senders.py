@@ -11,6 +11,7 @@ from clippool.model.report import packed
 from clippool.model.spec import key_of
 from clippool.protocol.job.closing import MAX_DRAIN_S
 from clippool.server import reports
+from clippool.server.packed import routes as packed_routes
 from clippool.server.routing import Request
 from clippool.wire.stream import Records, encode
 from tests.reducer.staging import run
@@ -39,7 +40,8 @@ async def close_beside(world, kind, trip_s, via="n1/0"):
     await team.report(range(8))
 
     def post(reducer):
-        (route,) = (one for one in reports.routes(reducer, "secret") if one.pattern == path)
+        routes = *reports.routes(reducer, "secret"), *packed_routes(reducer)
+        (route,) = (one for one in routes if one.pattern == path)
         return route.handler(Request({}, {}, body, presence=Far(trip_s)))
 
     posting = asyncio.ensure_future(world.call(post, via))

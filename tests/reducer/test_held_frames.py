@@ -20,6 +20,7 @@ def hold(world):
         peers.handle(Append, handle)
         handle(*held[0])
 
+    release.held = held
     return release
 
 
@@ -31,13 +32,14 @@ async def late_shards(world, closed):
 @pytest.mark.slow
 @pytest.mark.parametrize("skew_s", [0, 100, -100])
 @pytest.mark.parametrize("misses_the_close", [False, True])
-def test_a_outranked_report_is_not_kept_as_late_and_later_ones_are(misses_the_close, skew_s):
+def test_an_outranked_report_is_not_kept_as_late_and_later_ones_are(misses_the_close, skew_s):
     async def scenario(world):
         world.machines["n0"].skew_s = skew_s
         team = await Team(world).submit(close="hold")
         await team.report([0, 1], worker="first")
         release = hold(world)
         await team.report([0], worker="outranked")
+        await until(lambda: release.held)
         world.cuts.update(links_of(world, "n2") if misses_the_close else ())
         closed = await team.call("cancel")
         await asyncio.sleep(5)
@@ -56,6 +58,7 @@ def test_a_refused_report_is_not_kept_by_a_replica_that_knows_its_job_only_from_
     async def scenario(world):
         team, release = Team(world), hold(world)
         assert await team.report([0]) == ["unknown_job"]
+        await until(lambda: release.held)
         world.cuts.update(links_of(world, "n2"))
         await asyncio.sleep(1)
         closed = await (await team.submit()).call("cancel")
