@@ -12,7 +12,7 @@ def test_a_second_backup_to_a_name_is_refused_while_the_first_is_written(tmp_pat
         for _ in range(2):
             with pytest.raises(Conflict, match="another backup"), backup_file.writing(path):
                 pass
-    assert backup_file.read_ledger(path) == {b"of": b"the first"}
+    assert backup_file.read_header(path).ledger == {b"of": b"the first"}
     assert list(tmp_path.iterdir()) == [path]
 
 

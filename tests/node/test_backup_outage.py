@@ -3,8 +3,6 @@
 import asyncio
 from types import SimpleNamespace
 
-import pytest
-
 from clippool.model.cluster import Node, Tuning
 from clippool.model.errors import Unavailable
 from clippool.node.backup import copying
@@ -38,7 +36,8 @@ def test_it_waits_for_the_nodes_and_calls_no_job_damaged(monkeypatch):
     assert summary.damaged == 0 and saved == [WHOLE]
 
 
-def test_it_fails_if_they_stay_away(monkeypatch):
+def test_it_names_them_if_they_stay_away_and_calls_no_job_damaged(monkeypatch):
     monkeypatch.setattr(copying, "RESTART_TIMEOUT_S", 0.01)
-    with pytest.raises(Unavailable, match="n1 has stopped answering"):
-        finish(monkeypatch, silent_calls=10**9)
+    summary, saved = finish(monkeypatch, silent_calls=10**9)
+    assert summary.lacks == ["the jobs and reports that only n1, n2 can read"]
+    assert summary.damaged == 0 and not saved

@@ -38,6 +38,7 @@ _HISTORY = {
     "rollouts_run",
     "earlier_results",
     "partial",
+    "interrupted",
 }
 # A job that is not final publishes no figure but these.
 _COUNTS = ("coverage", "counted", "missing")

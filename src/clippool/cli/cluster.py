@@ -12,9 +12,10 @@ from clippool.cli.render import count, print_json, print_table, say, some
 from clippool.model.errors import ClippoolError, Invalid
 
 if TYPE_CHECKING:
-    from clippool.model.cluster import ClusterView, Node, PartitionCounts
+    from clippool.model.cluster import BackupView, ClusterView, Node, PartitionCounts
     from clippool.node.admin.operations import Operator
     from clippool.node.backup.copying import Summary
+    from clippool.node.backup.series import Series
 
 TIMEOUT_S = 3600.0
 
@@ -30,6 +31,9 @@ Zone = Annotated[
 ]
 Timeout = Annotated[float, typer.Option("--timeout", help="Seconds to wait.", min=0)]
 Backup = Annotated[Path, typer.Argument(metavar="FILE", help="The backup.")]
+Source = Annotated[
+    str, typer.Argument(metavar="BACKUP", help="A file, or a continuous backup's folder or s3:// address.")
+]
 
 verbs = typer.Typer(rich_markup_mode=None)
 
@@ -56,6 +60,8 @@ def status(as_json: AsJson = False) -> None:
     print_table(header, (_row(view, node) for node in view.nodes))
     if view.partitions:
         print(_about_partitions(view.partitions))
+    if view.backup:
+        print(_about_backup(view.backup))
     print(f"{count(view.open_jobs, 'open job')}.")
 
 
@@ -199,18 +205,55 @@ def backup(folder: Folder, file: Backup, as_json: AsJson = False) -> None:
 @verbs.command()
 def restore(
     folder: Folder,
-    file: Backup,
+    source: Source,
     current: Annotated[
         bool, typer.Option("--current", help="No token was revoked since the backup, so turn its tokens on.")
     ] = False,
     as_json: AsJson = False,
 ) -> None:
     """Load a backup into a running cluster. It replaces no job, and is safe to repeat."""
-    from clippool.node.backup import copying
+    from clippool.node.backup import copying, recovery
 
-    _print_summary(
-        "Restored", _run(folder, lambda operator: copying.restore(operator, file, current)), as_json
-    )
+    if "://" in source or Path(source).is_dir():
+        series = _series_at(source)
+        summary = _run(folder, lambda operator: recovery.restore(operator, series, current, say))
+    else:
+        summary = _run(folder, lambda operator: copying.restore(operator, Path(source), current))
+    if summary.interrupted and not as_json:
+        command = shlex.join(["clippool", "cluster", "resume", str(folder), series.location])
+        print(f"Interrupted {count(len(summary.interrupted), 'open job')}: {some(summary.interrupted)}")
+        print(f"To carry on with new ids, run:\n  {command}")
+    _print_summary("Restored", summary, as_json)
+
+
+@verbs.command()
+def resume(
+    folder: Folder,
+    source: Annotated[str, typer.Argument(metavar="BACKUP", help="The continuous backup that was restored.")],
+    jobs: Annotated[list[str] | None, typer.Argument(metavar="[JOB]...", help="Only these jobs.")] = None,
+    as_json: AsJson = False,
+) -> None:
+    """Carry on each job that a restore interrupted, as JOB-resumed. It is safe to repeat."""
+    from clippool.node.backup import recovery
+
+    series = _series_at(source)
+    resumed = _run(folder, lambda operator: recovery.resume(operator, series, jobs or ()))
+    if as_json:
+        print_json(resumed)
+    else:
+        for old, new in sorted(resumed.jobs.items()):
+            print(f"{old} goes on as {new}.")
+        for old, why in sorted(resumed.refused.items()):
+            print(f"{old} was not resumed: {why}")
+        print(f"Resumed {count(len(resumed.jobs), 'job')}.")
+    if resumed.refused:
+        raise ClippoolError(f"could not resume {count(len(resumed.refused), 'job')}")
+
+
+def _series_at(source: str) -> "Series":
+    from clippool.node.backup import series, stores
+
+    return series.find(stores.open_store(source if "://" in source else str(Path(source).resolve())))
 
 
 token_verbs = typer.Typer(rich_markup_mode=None, help="Make, list, rotate and revoke named tokens.")
@@ -344,6 +387,11 @@ def _about_partitions(counts: "PartitionCounts") -> str:
     return f"{count(counts.total, 'partition')}: {', '.join(states)}."
 
 
+def _about_backup(backup: "BackupView") -> str:
+    age = "not known to be whole yet" if backup.age_s is None else f"{backup.age_s:,.0f} s old"
+    return f"The backup in {backup.location} is {age}{f', and {backup.problem}' if backup.problem else ''}."
+
+
 def _how_to_start(folder: Path, node: "Node") -> str:
     command = f"clippool node {shlex.quote(str(folder))} --name {node.name}"
     return f"Added {node.name}. Copy {folder} to {node.host}, without data/, and run there:\n  {command}"
@@ -354,6 +402,8 @@ def _print_summary(verb: str, summary: "Summary", as_json: bool) -> None:
         print_json(summary)
     else:
         print(f"{verb} {count(summary.jobs, 'closed job')}.")
+        if summary.whole_at:
+            print(f"The backup was last whole at {summary.whole_at}.")
         if summary.open:
             print(f"Left out {count(len(summary.open), 'open job')}: {some(summary.open)}")
         if summary.tokens_off:
@@ -361,6 +411,9 @@ def _print_summary(verb: str, summary: "Summary", as_json: bool) -> None:
                 f"These tokens are off, as any may have been revoked since: {some(summary.tokens_off)}. "
                 "Turn the good ones on with `clippool cluster token confirm`."
             )
+    if summary.lacks:
+        where = f" is in {summary.file}, and" if summary.file else ""
+        raise ClippoolError(f"the backup{where} may lack {'; and '.join(summary.lacks)}")
     if summary.damaged:
         raise ClippoolError(f"{count(summary.damaged, 'job')} failed a checksum, in whole or in part")
     if summary.conflicting:

@@ -238,7 +238,8 @@ def print_result(
         fields.append(("short", f"{shard_list(result.short)}  (some rollouts lack a score)"))
     fields += _worker_fields(result) + _failure_fields(result.failures, result.failed_shards)
     if result.closed_by:
-        fields.append(("closed", f"{result.closed_at}  ({_CLOSED_BY[result.closed_by]})"))
+        why = "it was open in a restored backup" if result.interrupted else _CLOSED_BY[result.closed_by]
+        fields.append(("closed", f"{result.closed_at}  ({why})"))
     print_fields(title, fields)
     _print_parts("GROUP", result.by_group)
     _print_parts("METRIC", result.metrics if len(result.metrics) > 1 else {})

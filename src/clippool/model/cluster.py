@@ -130,6 +130,15 @@ class PartitionCounts(msgspec.Struct, frozen=True, kw_only=True):
     moving: int = 0
 
 
+class BackupView(msgspec.Struct, frozen=True, kw_only=True):
+    """The state of the continuous backup."""
+
+    location: str
+    node: str | None = None  # that writes it
+    age_s: float | None = None  # it has all that was confirmed until so long ago. None until that is known
+    problem: str | None = None
+
+
 class ClusterView(msgspec.Struct, frozen=True, kw_only=True):
     """The answer to `GET /v1/cluster`."""
 
@@ -139,3 +148,4 @@ class ClusterView(msgspec.Struct, frozen=True, kw_only=True):
     open_jobs_by_node: dict[str, int]
     ledger_bytes: int
     partitions: PartitionCounts | None = None  # None from a node of release 0.9
+    backup: BackupView | None = None  # None if the node's config asks for none

@@ -142,3 +142,5 @@ class Result(msgspec.Struct, frozen=True, kw_only=True):
     unbounded: bool = False  # scores are missing or unknown, and no range limits them
     doubted_workers: list[str] = []  # counted, though their scores in other recent jobs were unlike the rest
     failed_shards: int = 0  # the missing shards at which some attempt failed, be they in `failures` or not
+    # Only in a job that was open in a backup, and that its restore cancelled.
+    interrupted: bool | msgspec.UnsetType = msgspec.UNSET

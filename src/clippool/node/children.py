@@ -20,19 +20,21 @@ STEADY_AFTER_S = 10
 async def running(
     command: list[str],
     env: dict[str, str],
-    lock_fd: int,
+    lock_fd: int | None,
     stop_timeout_s: float,
     stderr: int | None = None,
     stdin: int = subprocess.DEVNULL,
     cwd: Path | None = None,
+    stdout: int | None = None,
 ) -> AsyncIterator[asyncio.subprocess.Process]:
-    """The child shares the lock on the data folder, so no supervisor can start while it lives."""
+    """A child that uses the data folder shares its lock, so no supervisor can start while it lives."""
     child = await asyncio.create_subprocess_exec(
         *ending_with_parent(command, signal.SIGKILL),
         stdin=stdin,
+        stdout=stdout,
         stderr=stderr,
         env=env,
-        pass_fds=[lock_fd],
+        pass_fds=[] if lock_fd is None else [lock_fd],
         cwd=cwd,
     )
     try:

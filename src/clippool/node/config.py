@@ -7,7 +7,7 @@ import secrets
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Literal, TypeVar
+from typing import Annotated, Literal, TypeVar
 
 import msgspec
 from msgspec.structs import replace
@@ -38,6 +38,11 @@ _HOST_NAME = re.compile(r"[A-Za-z0-9_][A-Za-z0-9._-]{0,252}")
 T = TypeVar("T")
 
 
+class BackupSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    to: str  # s3://BUCKET/PREFIX, or a folder
+    every_s: Annotated[float, msgspec.Meta(ge=0.1, le=3600)] = 10
+
+
 class Settings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """`cluster.json`"""
 
@@ -47,6 +52,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     founded: bool = False  # set by the first change of nodes: only the first members may start from nothing
     nodes: list[Node]
     tuning: Tuning = Tuning()
+    backup: BackupSettings | msgspec.UnsetType = msgspec.UNSET
 
 
 class Secrets(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

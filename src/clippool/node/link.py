@@ -43,7 +43,11 @@ class ForceStart(msgspec.Struct, tag="waive"):
     gone: list[str]
 
 
-Request = Ask | ForceStart | supervised.Request
+class AskKeeper(msgspec.Struct, tag="keeper"):
+    """Answered with the `Standing` of the node's part in the continuous backup."""
+
+
+Request = Ask | ForceStart | AskKeeper | supervised.Request
 
 
 async def serve(
@@ -74,12 +78,12 @@ async def serve(
 
 
 class Link:
-    def __init__(self, tls: Tls) -> None:
+    def __init__(self, tls: Tls, timeout_s: float = TRANSFER_TIMEOUT_S) -> None:
+        self._timeout_s = timeout_s
         self._context = tls_context(tls, ssl.PROTOCOL_TLS_CLIENT)
 
-    async def call(
-        self, node: Node, request: Request, kind: type[T], timeout_s: float = TRANSFER_TIMEOUT_S
-    ) -> T:
+    async def call(self, node: Node, request: Request, kind: type[T], timeout_s: float = 0) -> T:
+        timeout_s = timeout_s or self._timeout_s
         try:
             async with asyncio.timeout(min(timeout_s, HANDSHAKE_TIMEOUT_S)):
                 reader, writer = await hosts.connect(

@@ -7,14 +7,16 @@ import os
 import resource
 import signal
 import socket
+import time
 from functools import partial
 
 import msgspec
 
 from clippool.ledger import admin
-from clippool.model.cluster import Node
+from clippool.model.cluster import BackupView, Node
 from clippool.model.errors import Conflict, Unavailable
 from clippool.node import link
+from clippool.node.backup.keeper import Keeper
 from clippool.node.config import Config
 from clippool.node.etcd import etcd_program
 from clippool.node.etcd.ledger_process import LedgerProcess
@@ -59,8 +61,11 @@ async def _supervise(config: Config, node: Node, folder: DataFolder, etcds: list
     member = LedgerProcess(config, node, folder, etcds)
     reducers = [ReducerProcess(config, node, folder, index) for index in range(node.reducers)]
 
+    backup = config.settings.backup
+    keepers = [Keeper(config, backup, node, folder, partial(_show_backup, reducers))] if backup else []
+
     names = PeerNames(tls := config.tls(node.name), folder.possible_nodes)
-    server = await link.serve(node, tls, names, partial(_answer, reducers, member))
+    server = await link.serve(node, tls, names, partial(_answer, reducers, member, keepers))
 
     async def until_succeeded() -> None:
         successor = await _follow(config, node, folder, member)
@@ -75,14 +80,26 @@ async def _supervise(config: Config, node: Node, folder: DataFolder, etcds: list
             task.cancel()
 
     async with asyncio.TaskGroup() as group:
-        jobs = *(reducer.run() for reducer in reducers), member.run(), until_succeeded()
+        jobs = [*(reducer.run() for reducer in reducers), member.run(), until_succeeded()]
+        jobs += [keeper.run() for keeper in keepers]
         tasks = [group.create_task(job) for job in jobs]
         await stop.wait()
         end()
     log.info("stopped")
 
 
-async def _answer(reducers: list[ReducerProcess], member: LedgerProcess, request: link.Request) -> object:
+async def _show_backup(reducers: list[ReducerProcess], view: BackupView) -> None:
+    at = time.monotonic()
+    for index, reducer in enumerate(reducers):
+        with contextlib.suppress(Unavailable):
+            await reducer.call(supervised.ShowBackup(index, view, at))
+
+
+async def _answer(
+    reducers: list[ReducerProcess], member: LedgerProcess, keepers: list[Keeper], request: link.Request
+) -> object:
+    if isinstance(request, link.AskKeeper):
+        return keepers[0].standing() if keepers else "its config asks for no backup"
     if isinstance(request, supervised.Request):
         return msgspec.Raw(await reducers[request.reducer].call(request))
     if isinstance(request, link.ForceStart):

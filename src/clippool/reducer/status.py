@@ -1,8 +1,9 @@
 """A reducer's health, and the cluster's as it sees it: for heartbeats, `/healthz` and `/v1/cluster`."""
 
 from collections import Counter
+from collections.abc import Callable
 
-from clippool.model.cluster import ClusterView, PartitionCounts, ReducerHealth
+from clippool.model.cluster import BackupView, ClusterView, PartitionCounts, ReducerHealth
 from clippool.model.files import LACK_OF_ROOM
 from clippool.protocol.consensus.replica import Replica
 from clippool.protocol.messages import Heartbeat
@@ -38,6 +39,7 @@ class Status:
         self.preparing: str | None = None  # what the reducer's `prepare` waits for
         self._cut_off_from: str | None = "its own start"
         self._disk_is_low = self.is_stopping = False
+        self.backup: Callable[[], BackupView | None] = lambda: None  # as its supervisor tells of it
 
     def check_links(self) -> bool:
         """Call at each tick. Returns whether this process is cut off."""
@@ -161,6 +163,7 @@ class Status:
             open_jobs_by_node={node.name: by_node[node.name] for node in self._maps.membership.nodes},
             ledger_bytes=0,
             partitions=self.partition_counts(),
+            backup=self.backup(),
         )
 
     def partition_counts(self) -> PartitionCounts:

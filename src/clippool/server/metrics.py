@@ -69,12 +69,15 @@ class _State(Collector):
             ("clients_dropped", dropped, "Connections ended to free memory, or refused for lack of files"),
         ):
             yield CounterMetricFamily(f"clippool_{name}", meaning, value)
-        partitions = reducer.status.partition_counts()
+        partitions, backup = reducer.status.partition_counts(), reducer.status.backup()
+        backup_age_s = backup.age_s if backup and backup.age_s is not None else float("inf")
         for name, level, meaning in (
             ("partitions_unavailable", partitions.unavailable, "Partitions with no majority that can vote"),
             ("partitions_under_replicated", partitions.under_replicated, "Partitions short of a replica"),
             ("partitions_crowded", partitions.crowded, "Partitions with most of their replicas in one zone"),
             ("partitions_moving", partitions.moving, "Partitions that are changing replicas"),
+            ("backup_age_seconds", backup_age_s, "How much work the continuous backup may lack"),
+            ("backup_problem", bool(backup and backup.problem), "1 if that backup fails or lacks something"),
             ("reducer_ready", not reducer.status.waiting_for(), "1 if it is caught up and can serve"),
             ("reducer_strained", bool(peers.heartbeats[reducer.name].short_of), "1 if it takes no new jobs"),
             ("reducer_slow", peers.heartbeats[reducer.name].stays_slow, "1 if the others work around it"),

@@ -18,13 +18,18 @@ from typing import Literal, NamedTuple, TypeVar
 import msgspec
 import numpy as np
 
+from clippool.model.cluster import BackupView
+from clippool.model.codec import to_json
 from clippool.model.errors import ClippoolError
 from clippool.model.spec import key_of
+from clippool.model.submission import Submission
 from clippool.protocol.placement.partitions import PARTITIONS
 from clippool.protocol.reports.late import awaiting
 from clippool.protocol.reports.values import Closed, Reports, Unreadable
 from clippool.protocol.timing import CALL_TIMEOUT_S, TICK_S
 from clippool.reducer.process import Reducer
+from clippool.server import changes
+from clippool.server.changes import ExportOpen, ListRecords, Survey
 from clippool.storage.archive import Item
 from clippool.storage.encoding import (
     PackedJob,
@@ -41,7 +46,8 @@ from clippool.wire.frames import LENGTH, with_length
 
 MAX_LISTED_KEYS = 65_536
 MAX_EXPORTED_BYTES = 4 * 2**20  # an answer ends with the job that passes this
-RESTORED_AT_ONCE = 32
+RESTORED_AT_ONCE = 32  # or more, up to the next two limits, if they are small
+MAX_RESTORED_AT_ONCE, RESTORED_BYTES = 250, 2**19
 REST_PER_CPU_S = 2
 
 LostLate = dict[int, tuple[int, int]]  # by key: when the job closed, and its nonce
@@ -55,6 +61,7 @@ class ListJobs(msgspec.Struct, tag="list"):
 
     reducer: int
     start: int
+    only: bytes | None = None  # ascending uint64: the keys to look for. All those are in the first listing
 
 
 class Listing(msgspec.Struct):
@@ -90,7 +97,27 @@ class Restore(msgspec.Struct, tag="restore"):
     debts: list[Debt] = []  # late reports that the backup knows of, in jobs that it has no reports of
 
 
-Request = ListJobs | Export | Restore
+class Resume(msgspec.Struct, tag="resume"):
+    """Carry on a job under a new id, if a restore interrupted it. Answered with whether one did."""
+
+    reducer: int
+    old_id: str
+    new_id: str
+    shared_with: list[str] | None  # if that has changed since its submit
+
+
+class ShowBackup(msgspec.Struct, tag="show_backup"):
+    reducer: int
+    view: BackupView
+    at: float  # by the machine's monotonic clock
+
+    def now(self) -> BackupView:
+        if self.view.age_s is None:
+            return self.view
+        return msgspec.structs.replace(self.view, age_s=self.view.age_s + time.monotonic() - self.at)
+
+
+Request = ListJobs | Export | Restore | Resume | ShowBackup | Survey | ListRecords | ExportOpen
 # mended: the other replicas must be sent the job too. lacks: so too, and it may have lost other late reports
 Outcome = Literal["stands", "mended", "lacks", "conflicts"]
 
@@ -116,11 +143,22 @@ def _relay(reducer: Reducer, loop: asyncio.AbstractEventLoop) -> None:
 
 
 async def _answer(reducer: Reducer, request: Request) -> object:
+    if isinstance(request, ShowBackup):
+        reducer.status.backup = request.now
+        return True
     if not reducer.replica.has_claimed:
         return f"{reducer.name} waits for {reducer.status.waiting_for()}"
     try:
         if isinstance(request, ListJobs):
-            return await _listing(reducer, request.start)
+            return await _listing(reducer, request.start, request.only)
+        if isinstance(request, Survey):
+            return await changes.survey(reducer, request)
+        if isinstance(request, ListRecords):
+            return await changes.list_records(reducer, request)
+        if isinstance(request, ExportOpen):
+            return await changes.export_open(reducer, request)
+        if isinstance(request, Resume):
+            return await _resume(reducer, request)
         if isinstance(request, Export):
             return await _paced(reducer, reducer.ports.archive.export_jobs(request.keys, MAX_EXPORTED_BYTES))
         if request.debts:
@@ -141,7 +179,7 @@ async def _paced(reducer: Reducer, work: Awaitable[T]) -> T:
     return done
 
 
-async def _listing(reducer: Reducer, start: int) -> Listing:
+async def _listing(reducer: Reducer, start: int, only: bytes | None) -> Listing:
     jobs, open_ids = reducer.state.jobs, {}
     if not start:
         # Wait for results that were accepted here to be decided, since their teams may have seen them.
@@ -149,16 +187,32 @@ async def _listing(reducer: Reducer, start: int) -> Listing:
         for _ in range(round(CALL_TIMEOUT_S / TICK_S)):
             if accepted := [key for key in accepted if key in jobs and jobs[key].register.accepted]:
                 await asyncio.sleep(TICK_S)
-        open_ids = {key: job.entry.id for key, job in jobs.items() if job.entry}
+        if only is None:
+            open_ids = {key: job.entry.id for key, job in jobs.items() if job.entry}
         await reducer.archiver.archive()
-    version = reducer.replica.map.version
-    voting = [partition for partition, epoch in enumerate(reducer.replica.epochs) if epoch <= version]
-    archive = reducer.ports.archive
-    keys, places = archive.index("results").scan(range(PARTITIONS), start, MAX_LISTED_KEYS)
+    voting, archive = changes.voting_in(reducer), reducer.ports.archive
+    if only is None:
+        keys, places = archive.index("results").scan(range(PARTITIONS), start, MAX_LISTED_KEYS)
+    else:
+        places = archive.index("results").get_many(keys := np.frombuffer(only, np.uint64))
+        keys, places = keys[places != 0], places[places != 0]
     late = await asyncio.to_thread(archive.index("late").get_many, keys)
     gaps = archive.doubts_late, archive.late_from_ms, [] if start else await archive.restored_late()
     unpaid = await archive.unpaid_late(keys)
     return Listing(keys.tobytes(), places.tobytes(), voting, open_ids, late.tobytes(), *gaps, unpaid)
+
+
+async def _resume(reducer: Reducer, request: Resume) -> bool:
+    found = await reducer.jobs.find(request.old_id)
+    old = await reducer.jobs.decoded(found) if isinstance(found, Closed) else None
+    if not (old and old.result and old.result.interrupted):
+        return False
+    fields = msgspec.to_builtins(found.spec) | {"without_workers": None, "without_shards": None}
+    if request.shared_with is not None:
+        fields["shared_with"] = request.shared_with or None
+    asked = Submission.parse(to_json(fields | {"from_job": old.id}))
+    await reducer.jobs.submit(request.new_id, asked, old.owner)
+    return True
 
 
 async def _note_lost_late(reducer: Reducer, jobs: LostLate, tags: LateTags) -> None:
@@ -195,10 +249,10 @@ async def _restore_all(
 ) -> list[Outcome]:
     outcomes: list[Outcome] = []
     archive, direct = reducer.ports.archive, _Direct([], [], [])
-    for at in range(0, len(jobs), RESTORED_AT_ONCE):
-        some = asyncio.gather(
-            *(_restore(reducer, job, direct, lost_late) for job in jobs[at : at + RESTORED_AT_ONCE])
-        )
+    size = sum(len(job.closed) + len(job.counted or b"") for job in jobs)
+    step = min(max(RESTORED_AT_ONCE, len(jobs) * RESTORED_BYTES // (size or 1)), MAX_RESTORED_AT_ONCE)
+    for at in range(0, len(jobs), step):
+        some = asyncio.gather(*(_restore(reducer, job, direct, lost_late) for job in jobs[at : at + step]))
         outcomes += await _paced(reducer, some)
     await archive.absorb("counted", direct.counted)
     await archive.put(direct.jobs)

@@ -25,6 +25,7 @@ from typing import Literal, Protocol, TypeVar, get_args
 import numpy as np
 
 from clippool.model.files import is_for_lack_of_room, why_unwritable
+from clippool.model.rows import Rows
 from clippool.protocol.reports import values
 from clippool.protocol.reports.crowding import Crowded
 from clippool.protocol.reports.late import LateGaps, LateOfJob, LateRows
@@ -37,7 +38,7 @@ from clippool.storage.late import Chain, Doubts, LateReports
 from clippool.storage.late_owed import Debt
 from clippool.storage.old_rows import have_digest
 from clippool.storage.results import LostResult, Matches, Remains, Results
-from clippool.storage.segment import MARK_BYTES, Record, Slice
+from clippool.storage.segment import MARK_BYTES, TABLE, Record, Slice
 from clippool.storage.store import MAX_SEGMENT_RECORDS, SegmentStore
 from clippool.storage.witness import Witness
 
@@ -446,6 +447,28 @@ class Archive:
     def added_since(self, position: int) -> tuple[int, list[int] | None]:
         """`added`, and the keys stored since it was `position`, or None if that is too long ago."""
         return self._results.added_since(position)
+
+    async def records_after(
+        self, kind: Kind, read: Mapping[int, int], limit: int
+    ) -> tuple[Rows, dict[int, int]]:
+        """Table rows of the records that are new since the call that returned `read`, the latest first.
+
+        It ends with the segment that reaches `limit`. `read` counts each segment's rows, or is -1 for all.
+        """
+        store = {"results": self._results.store, "counted": self._counted.store, "late": self._late.store}[
+            kind
+        ]
+
+        def find() -> tuple[Rows, dict[int, int]]:
+            active, found = store.active, [np.zeros(0, TABLE)]
+            counts = {number: read.get(number, 0) for number in sorted(store.spans.copy(), reverse=True)}
+            for number, count in counts.items():
+                if count >= 0 and sum(map(len, found)) < limit:
+                    found.append((table := store.table(number))[count:][::-1])
+                    counts[number] = -1 if number < active else len(table)
+            return np.concatenate(found), counts
+
+        return await self._read(find)
 
     async def lacking_among(self, keys: Sequence[int]) -> list[int]:
         """Those of these jobs whose counted reports should be here and are not."""

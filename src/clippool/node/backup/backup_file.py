@@ -5,6 +5,7 @@ always noticed, and costs only the jobs that it hits.
 """
 
 import contextlib
+import itertools
 import os
 import sqlite3
 import struct
@@ -56,6 +57,20 @@ class Header(msgspec.Struct):
     # By row: digests that replicas had of its late reports. It has all those, unless it is in `lacking_late`.
     late_tags: dict[int, list[int]] = {}
     digest_blocks: int = 0  # each is stored twice. Releases before 0.9 have none
+    lacks: list[str] = []  # in words: what an outage kept out of it
+
+
+class InMemory(msgspec.Struct):
+    """A backup file's contents."""
+
+    name: str
+    data: bytes
+
+    def __str__(self) -> str:
+        return self.name
+
+
+Source = Path | InMemory
 
 
 def _row(number: int, job: PackedJob) -> list[bytes]:
@@ -82,12 +97,25 @@ def _fingerprint(number: int, late: bytes | None) -> tuple[int, ...]:
 class Writer:
     def __init__(self, db: sqlite3.Connection) -> None:
         self._db, self.header = db, Header()
+        self.size_bytes, self.has_reports = 0, False
+        db.executescript(_SCHEMA)
 
     def add(self, jobs: Sequence[PackedJob]) -> None:
         first = self.header.jobs + 1
         rows = [(number, *_row(number, job)) for number, job in enumerate(jobs, first)]
         self._db.executemany("INSERT INTO jobs VALUES (?, ?, ?, ?)", rows)
         self.header.jobs += len(rows)
+        self.size_bytes += sum(len(value) for job in jobs for value in job if value)
+        self.has_reports |= any(job.counted or job.late for job in jobs)
+
+    def finish(self) -> None:
+        self._db.execute("INSERT INTO header VALUES (?)", [twice(msgspec.msgpack.encode(self.header))])
+        self._db.commit()
+
+    def contents(self) -> bytes:
+        """Finishes the backup."""
+        self.finish()
+        return self._db.serialize()
 
     def closed(self, number: int) -> Closed:
         return unpack_closed(self._read_back(number, "closed"))
@@ -117,15 +145,25 @@ class Writer:
 
 
 @contextlib.contextmanager
+def writing_in_memory() -> Iterator[Writer]:
+    with contextlib.closing(sqlite3.connect(":memory:")) as db:
+        yield Writer(db)
+
+
+def incomplete(path: Path) -> Path:
+    """A free name for a backup that an outage cut short. An earlier one may hold more, so it stays."""
+    ends = (f".incomplete{number or ''}" for number in itertools.count())
+    return next(one for end in ends if not (one := path.with_name(path.name + end)).exists())
+
+
+@contextlib.contextmanager
 def writing(path: Path) -> Iterator[Writer]:
-    """The file appears only once it is whole and durable."""
+    """The file appears only once it is durable, and as `incomplete` if its header `lacks` anything."""
     with _partial_of(path) as partial:
         with _opened(partial, "rw") as db:
-            db.executescript(_SCHEMA)
             yield (writer := Writer(db))
-            db.execute("INSERT INTO header VALUES (?)", [twice(msgspec.msgpack.encode(writer.header))])
-            db.commit()
-        partial.replace(path)
+            writer.finish()
+        partial.replace(incomplete(path) if writer.header.lacks else path)
         sync_folder(path.parent)
 
 
@@ -151,7 +189,7 @@ def _require_new(path: Path) -> None:
         raise Conflict(f"{path} exists: give a new name")
 
 
-def _header(path: Path, db: sqlite3.Connection) -> Header | None:
+def _header(path: Source, db: sqlite3.Connection) -> Header | None:
     """The backup's header, or None for format 1, which has none."""
     [(application,)], [(version,)] = db.execute("PRAGMA application_id"), db.execute("PRAGMA user_version")
     if application != APPLICATION_ID:
@@ -166,12 +204,12 @@ def _header(path: Path, db: sqlite3.Connection) -> Header | None:
     return msgspec.msgpack.decode(header, type=Header)
 
 
-def read_ledger(path: Path) -> dict[bytes, bytes]:
+def read_header(path: Source) -> Header:
     with _opened(path, "ro") as db:
-        return (_header(path, db) or Header()).ledger
+        return _header(path, db) or Header()
 
 
-def read_digests(path: Path) -> Rows:
+def read_digests(path: Source) -> Rows:
     def block(number: int) -> Rows:
         with contextlib.suppress(sqlite3.DatabaseError):
             for (stored,) in db.execute("SELECT CAST(block AS BLOB) FROM digests WHERE number = ?", [number]):
@@ -184,7 +222,7 @@ def read_digests(path: Path) -> Rows:
     return np.concatenate([sound_rows(b""), *blocks])
 
 
-def read(path: Path) -> Iterator[CheckedJob | None]:
+def read(path: Source) -> Iterator[CheckedJob | None]:
     """Each job whose result is sound, and a None for each job with any damage."""
     with _opened(path, "ro") as db:
         if not (header := _header(path, db)):
@@ -234,9 +272,13 @@ def _read_format_1(db: sqlite3.Connection) -> Iterator[CheckedJob | None]:
 
 
 @contextlib.contextmanager
-def _opened(path: Path, mode: str) -> Iterator[sqlite3.Connection]:
+def _opened(path: Source, mode: str) -> Iterator[sqlite3.Connection]:
+    """Threads may take turns with it."""
+    uri = f"{path.resolve().as_uri()}?mode={mode}" if isinstance(path, Path) else ":memory:"
     try:
-        with contextlib.closing(sqlite3.connect(f"{path.resolve().as_uri()}?mode={mode}", uri=True)) as db:
+        with contextlib.closing(sqlite3.connect(uri, uri=True, check_same_thread=False)) as db:
+            if isinstance(path, InMemory):
+                db.deserialize(path.data or b"\0")
             yield db
     except (sqlite3.Error, UnicodeDecodeError) as error:  # SQLite's message may quote a damaged schema
         raise Invalid(f"{path}: {error}") from None

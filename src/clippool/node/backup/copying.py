@@ -1,16 +1,19 @@
 """Backs closed jobs up into one file, and restores them into any running cluster.
 
 A closed job never changes, so a backup needs no pause and no snapshot. It takes the jobs of a majority of
-each partition's replicas, and merges their late reports. Open jobs are left out.
+each partition's replicas, and merges their late reports. Open jobs are left out. The parts of a continuous
+backup are made and restored by the same code.
 """
 
 import asyncio
+import random
 import time
 from array import array
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -19,11 +22,13 @@ from clippool.ledger.partitions import read_map
 from clippool.model.cluster import Node
 from clippool.model.errors import Unavailable
 from clippool.model.provenance import PROVENANCE_FORMAT, Provenance
+from clippool.model.rows import Rows
 from clippool.model.spec import key_of
 from clippool.node.admin.operations import Operator
 from clippool.node.backup import backup_file, backup_ledger
 from clippool.node.backup.backup_file import Writer
 from clippool.node.backup.backup_late import LateCopies
+from clippool.node.backup.reach import Reach, about_short, reach
 from clippool.protocol.placement.layout import reducers_of
 from clippool.protocol.placement.partitions import PARTITIONS, PartitionMap, majority
 from clippool.protocol.reports.late import are_awaited
@@ -31,15 +36,18 @@ from clippool.protocol.reports.values import NO_REPORTS, Closed
 from clippool.server.supervised import Export, LateTags, Listing, ListJobs, LostLate, Outcome, Restore
 from clippool.storage.encoding import CheckedJob, PackedJob, checked, pack_closed, unpack_reports
 from clippool.storage.index import Keys
-from clippool.storage.late_owed import Debt, debts_in
+from clippool.storage.late_owed import Debt, debts_in, table_of
 from clippool.storage.late_tags import tag_of
 
 PAGE_JOBS = 1000
 PAGE_DEBTS = 30_000
-PAGE_SHARDS = 200_000  # shards in one page of a restore
+PAGE_SHARDS = 200_000  # of the jobs with reports, in one page of a restore
+PAGE_BYTES = 16 * 2**20
+PAGES_AT_ONCE = 6  # so that each reducer has its next page waiting
 LIST_TIMEOUT_S = 5
 RESTART_TIMEOUT_S = 30  # for reducers that are restarting
 RESTART_POLL_S = 0.5
+WITHOUT_LEDGER = "the latest tokens, shares, limits and bans, since the ledger has no quorum"
 
 Home = tuple[Node, int]
 
@@ -53,6 +61,17 @@ class Summary(msgspec.Struct):
     too_new: list[str] = []  # in a restore: left out, as some node runs a release that cannot read them
     tokens_off: list[str] = []  # in a restore: named tokens that wait for an operator to confirm them
     damaged: int = 0  # jobs of which no good copy was found
+    lacks: list[str] = []  # in words: what an outage kept out of the backup
+    file: str | None = None  # in a backup: where it went
+    interrupted: list[str] = []  # in a restore: they were open in the backup, and are now cancelled
+    whole_at: str | None = None  # a continuous backup has all that was confirmed by then
+
+
+class Copied(NamedTuple):
+    summary: Summary
+    listed: Keys  # the jobs that some replica has
+    tried: Keys  # of those, the ones that there was room for
+    written: Keys
 
 
 async def _cluster(operator: Operator) -> tuple[dict[str, Home], PartitionMap]:
@@ -62,12 +81,12 @@ async def _cluster(operator: Operator) -> tuple[dict[str, Home], PartitionMap]:
     return homes, partition_map
 
 
-def _expired_before_ms(operator: Operator) -> float:
+def expired_before_ms(operator: Operator) -> float:
     return (time.time() - operator.config.settings.tuning.keep_reports_s) * 1000
 
 
 def _has_expired(operator: Operator, closed: Closed) -> bool:
-    return closed.closed_ms < _expired_before_ms(operator)
+    return closed.closed_ms < expired_before_ms(operator)
 
 
 def _lacks_reports(operator: Operator, job: CheckedJob) -> bool:
@@ -86,15 +105,30 @@ def _as_first_closed(job: CheckedJob) -> PackedJob:
 
 
 async def back_up(operator: Operator, path: Path) -> Summary:
+    """In an outage it saves what it can, under another name."""
     with backup_file.writing(path) as writer:
         summary = await _Backup(operator, writer).run()
-        writer.header.ledger = await backup_ledger.read(operator.ledger)
+        try:
+            writer.header.ledger = await backup_ledger.read(operator.ledger)
+        except Unavailable:
+            summary.lacks.append(WITHOUT_LEDGER)
+        writer.header.lacks = summary.lacks
+        summary.file = str(backup_file.incomplete(path) if summary.lacks else path)
         return summary
 
 
+async def copy_some(operator: Operator, writer: Writer, now: Reach, keys: Keys, max_bytes: int) -> Copied:
+    """Copy these ascending jobs, and wait for no reducer. One that fails is dropped from `now`."""
+    return await _Backup(operator, writer, keys, max_bytes).run_once(now)
+
+
 class _Backup:
-    def __init__(self, operator: Operator, writer: Writer) -> None:
-        self._operator, self._writer = operator, writer
+    def __init__(
+        self, operator: Operator, writer: Writer, only: Keys | None = None, max_bytes: float = float("inf")
+    ) -> None:
+        self._operator, self._writer, self._only, self._max_bytes = operator, writer, only, max_bytes
+        self._listed: Keys = np.zeros(0, np.uint64)  # of `only`
+        self._silent: set[str] = set()  # nodes that stopped answering, and may have had better copies
         # Ascending: the jobs that are saved, or are in `_incomplete`.
         self._seen: Keys = np.zeros(0, np.uint64)
         self._incomplete: set[int] = set()  # the copies so far were bad, or had no reports
@@ -106,15 +140,16 @@ class _Backup:
         self._is_usable = array("B")
         self._late_before_ns = array("Q")  # not in the file, since each restore sets it anew
         self._late = LateCopies()
+        self._nodes: list[Node] = []  # as the reducers know them
 
     async def run(self) -> Summary:
         copied: dict[str, set[int]] = {}  # by reducer, the partitions that were copied from it
-        give_up_at = None
+        give_up_at, has_given_up = None, False
         while True:
-            homes, partition_map = await _cluster(self._operator)
-            trouble, votes = "they are catching up", Counter(p for some in copied.values() for p in some)
+            homes, partition_map = await self._cluster()
+            votes = Counter(p for some in copied.values() for p in some)
             short = {p for p in range(PARTITIONS) if votes[p] < partition_map.placement(p).quorum}
-            if not short:
+            if not short or has_given_up:
                 break
             if give_up_at:
                 await asyncio.sleep(RESTART_POLL_S)
@@ -123,16 +158,37 @@ class _Backup:
                     name in partition_map.placement(p).reducers for p in short - copied[name]
                 ):
                     continue
-                try:
+                with suppress(Unavailable):
                     copied[name] = copied.get(name, set()) | await self._copy_from(name, home)
-                except Unavailable as error:
-                    trouble = str(error)
-            if give_up_at and time.monotonic() > give_up_at:
-                raise Unavailable(f"too few replicas of {len(short)} partitions can answer: {trouble}")
+            has_given_up = bool(give_up_at and time.monotonic() > give_up_at)
             give_up_at = give_up_at or time.monotonic() + RESTART_TIMEOUT_S
+        if not copied:
+            raise Unavailable("no reducer can answer")
         summary = await self._finish([homes[name] for name in copied if name in homes])
         summary.without_late = await self._copy_late(homes, partition_map)
+        summary.lacks += [about_short(short, partition_map, copied)] if short else []
         return summary
+
+    async def _cluster(self) -> tuple[dict[str, Home], PartitionMap]:
+        """Once the ledger has failed to say, the reducers are asked."""
+        if not self._nodes:
+            with suppress(Unavailable):
+                return await _cluster(self._operator)
+        now = await reach(self._operator.link, self._nodes or self._operator.config.nodes)
+        self._nodes = now.nodes
+        return reducers_of(now.nodes), now.map
+
+    async def run_once(self, now: Reach) -> Copied:
+        homes = {name: home for name, home in reducers_of(now.nodes).items() if name in now.answers}
+        for name in random.sample(list(homes), len(homes)):  # the first to be asked does most of the work
+            try:
+                voting = await self._copy_from(name, homes[name])
+                now.answers[name].partitions = list(voting.intersection(now.answers[name].partitions))
+            except Unavailable:
+                del now.answers[name]
+        summary = await self._finish([homes[name] for name in now.answers])
+        summary.without_late = await self._copy_late(homes, now.map)
+        return Copied(summary, self._listed, self._seen, np.array(self._written, np.uint64))
 
     def _add(self, jobs: dict[int, CheckedJob]) -> None:
         self._writer.add([_as_first_closed(job) for job in jobs.values()])
@@ -166,7 +222,7 @@ class _Backup:
         is_usable = np.frombuffer(self._is_usable, np.bool_).take(order)
         before_ns = np.frombuffer(self._late_before_ns, np.uint64).take(order)
         is_kept = has_counted & (closed_ms >= self._late.latest_from_ms())
-        has_expired = (closed_ms < _expired_before_ms(self._operator)) & ~is_kept
+        has_expired = (closed_ms < expired_before_ms(self._operator)) & ~is_kept
         is_short = self._late.are_short(ascending, closed_ms, partition_map)
         for at in np.flatnonzero(before_ns).tolist():  # its restore may have been cut short
             is_short[at] |= are_awaited(int(before_ns[at]), self._writer.late(int(order[at]) + 1))
@@ -197,22 +253,31 @@ class _Backup:
 
     async def _copy_from(self, name: str, home: Home) -> set[int]:
         pages: list[Listing] = []
-        while not pages or pages[-1].keys:
+        only = None if self._only is None else self._only.tobytes()
+        while not pages or (pages[-1].keys and only is None):
             start = int.from_bytes(pages[-1].keys[-8:], "little") + 1 if pages else 0
             pages.append(
-                await self._operator.link.call(home[0], ListJobs(home[1], start), Listing, LIST_TIMEOUT_S)
+                await self._operator.link.call(
+                    home[0], ListJobs(home[1], start, only), Listing, LIST_TIMEOUT_S
+                )
             )
         self._open |= pages[0].open
         keys = np.frombuffer(b"".join(page.keys for page in pages), np.uint64)
         places = np.frombuffer(b"".join(page.places for page in pages), np.uint64)
         voting = set(pages[0].partitions).intersection(*(page.partitions for page in pages))
-        self._late.note_listing(name, keys, pages, voting, max(int(_expired_before_ms(self._operator)), 0))
+        self._late.note_listing(name, keys, pages, voting, max(int(expired_before_ms(self._operator)), 0))
+        if only is not None:
+            self._listed = np.union1d(self._listed, keys)
         is_new = ~np.isin(keys, self._seen, assume_unique=True)
         keys, done = keys[is_new][places[is_new].argsort()], 0
+        if self._writer.size_bytes >= self._max_bytes:
+            return voting
         fetching = asyncio.create_task(self._fetch(home, keys[:PAGE_JOBS].tolist()))
         try:
             while done < len(keys):
                 jobs = await fetching
+                if self._writer.size_bytes >= self._max_bytes:
+                    keys = keys[: done + len(jobs)]
                 after = keys[done + len(jobs) : done + len(jobs) + PAGE_JOBS]
                 fetching = asyncio.create_task(self._fetch(home, after.tolist()))
                 page = await asyncio.to_thread(_checked, jobs)
@@ -240,13 +305,15 @@ class _Backup:
             best = await self._best_copies(homes, incomplete[at : at + PAGE_JOBS])
             found = [saved for saved in best.values() if saved]
             self._add({key: saved for key, saved in best.items() if saved})
-            summary.damaged += len(best) - len(found)
+            summary.damaged += 0 if self._silent else len(best) - len(found)
             summary.without_reports += [
                 s.closed.summary.id for s in found if _lacks_reports(self._operator, s)
             ]
         keys = np.fromiter(self._open, np.uint64, len(self._open))
         summary.open = sorted(self._open[key] for key in keys[~np.isin(keys, self._seen)].tolist())
         summary.jobs = self._writer.header.jobs
+        if self._silent:
+            summary.lacks.append(f"the jobs and reports that only {', '.join(sorted(self._silent))} can read")
         return summary
 
     async def _best_copies(self, homes: list[Home], keys: list[int]) -> dict[int, CheckedJob | None]:
@@ -264,47 +331,69 @@ class _Backup:
                     unasked.remove(home)
             if not unasked or all(saved and saved.packed.counted for saved in best.values()):
                 return best
-            if time.monotonic() > give_up_at:
-                raise Unavailable(f"{unasked[0][0].name} has stopped answering, and may have the only copies")
+            if time.monotonic() > give_up_at or self._silent or self._only is not None:
+                self._silent.update(node.name for node, _ in unasked)
+                return best
             await asyncio.sleep(RESTART_POLL_S)
 
 
 async def restore(operator: Operator, path: Path, is_current: bool = False) -> Summary:
     """Safe to repeat. It replaces no job, and repairs lost reports of those that the cluster already has."""
-    summary, silent = Summary(), set[str]()
-    settled = array("Q")  # the jobs that come with their late reports, or with word of their loss
-    summary.tokens_off = await backup_ledger.restore(
-        operator.ledger, backup_file.read_ledger(path), is_current
-    )
-    homes, partition_map = await _cluster(operator)
-    for page in _pages(backup_file.read(path), summary):
-        settled.extend(key_of(one.closed.summary.id) for one in page if one.packed.late or one.lacks_late)
-        while page:
-            groups = _by_replicas(page, partition_map, summary)
-            outcomes = await asyncio.gather(
-                *(
-                    _restore_to(
-                        operator,
-                        {n: homes[n] for n in names if n in homes},
-                        majority(len(names)),
-                        jobs,
-                        silent,
-                    )
-                    for names, jobs in groups.items()
-                )
-            )
-            (homes, partition_map), page = await _cluster(operator), []
-            for (names, jobs), some in zip(groups.items(), outcomes, strict=True):
-                for saved, outcome in zip(jobs, some, strict=True):
-                    if _replicas_of(saved, partition_map) == names:
-                        _count(operator, saved, outcome, summary)
-                    else:  # what went straight into archives may have gone to replicas that had left
-                        page.append(saved)
-    digests = backup_file.read_digests(path)
-    digests = digests[~np.isin(digests["key"], np.array(settled, np.uint64))]
-    for at in range(0, len(digests), PAGE_DEBTS):
-        await _send_debts(operator, debts_in(digests[at : at + PAGE_DEBTS]), silent)
+    header = backup_file.read_header(path)
+    summary = Summary(lacks=header.lacks)
+    summary.tokens_off = await backup_ledger.restore(operator.ledger, header.ledger, is_current)
+    await load(operator, backup_file.read(path), [backup_file.read_digests(path)], summary)
     return summary
+
+
+async def load(
+    operator: Operator, jobs: Iterator[CheckedJob | None], digests: list[Rows], summary: Summary
+) -> None:
+    """Restore the jobs, which a thread reads, and then the `digests` of the late reports that they lack."""
+    pages, turn, silent = _pages(jobs, summary), asyncio.Lock(), set[str]()
+    settled = array("Q")  # the jobs that come with their late reports, or with word of their loss
+
+    async def work(lane: int) -> None:
+        while True:
+            async with turn:
+                if not (page := await asyncio.to_thread(lambda: next(pages, None))):
+                    return
+            settled.extend(key_of(one.closed.summary.id) for one in page if one.packed.late or one.lacks_late)
+            await _load_page(operator, page, lane, silent, summary)
+
+    lanes = [asyncio.create_task(work(lane)) for lane in range(PAGES_AT_ONCE)]
+    try:
+        await asyncio.gather(*lanes)
+    finally:
+        for lane in lanes:
+            lane.cancel()
+    debts = np.concatenate([table_of([]), *digests])
+    debts = debts[~np.isin(debts["key"], np.array(settled, np.uint64))]
+    for at in range(0, len(debts), PAGE_DEBTS):
+        await _send_debts(operator, debts_in(debts[at : at + PAGE_DEBTS]), silent)
+
+
+async def _load_page(
+    operator: Operator, page: list[CheckedJob], lane: int, silent: set[str], summary: Summary
+) -> None:
+    """Each lane asks another of a partition's replicas first."""
+
+    async def send(names: tuple[str, ...], jobs: list[CheckedJob]) -> list[Outcome]:
+        first = lane % len(names)
+        replicas = {name: homes[name] for name in (*names[first:], *names[:first]) if name in homes}
+        return await _restore_to(operator, replicas, majority(len(names)), jobs, silent)
+
+    homes, partition_map = await _cluster(operator)
+    while page:
+        groups = _by_replicas(page, partition_map, summary)
+        outcomes = await asyncio.gather(*map(send, groups, groups.values()))
+        (homes, partition_map), page = await _cluster(operator), []
+        for (names, jobs), some in zip(groups.items(), outcomes, strict=True):
+            for saved, outcome in zip(jobs, some, strict=True):
+                if _replicas_of(saved, partition_map) == names:
+                    _count(operator, saved, outcome, summary)
+                else:  # what went straight into archives may have gone to replicas that had left
+                    page.append(saved)
 
 
 async def _send_debts(operator: Operator, debts: list[Debt], silent: set[str]) -> None:
@@ -355,16 +444,17 @@ def _count(operator: Operator, saved: CheckedJob, outcome: Outcome, summary: Sum
 
 
 def _pages(jobs: Iterator[CheckedJob | None], summary: Summary) -> Iterator[list[CheckedJob]]:
-    page, shards = [], 0
+    page, shards, size = [], 0, 0
     for saved in jobs:
         if not saved:
             summary.damaged += 1
             continue
         page.append(saved)
-        shards += saved.closed.summary.shards
-        if len(page) >= PAGE_JOBS or shards >= PAGE_SHARDS:
+        shards += saved.closed.summary.shards if saved.packed.counted or saved.packed.late else 0
+        size += len(saved.closed.body)
+        if len(page) >= PAGE_JOBS or shards >= PAGE_SHARDS or size >= PAGE_BYTES:
             yield page
-            page, shards = [], 0
+            page, shards, size = [], 0, 0
     if page:
         yield page
 

@@ -1,0 +1,111 @@
+"""Turns a series' open jobs into closed ones, which a restore can load and a `from_job` can carry on.
+
+Such a job may have had a result that is lost, so it is *interrupted*: cancelled, with no estimate. Any
+rollout that it lacks may have run after the backup, so each is marked as an unknown draw. That covers every
+start in the scheduler's checkpoints, so a series does not hold those.
+"""
+
+from collections.abc import Iterator
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from clippool.model import limits
+from clippool.model.codec import to_json
+from clippool.model.note import Note
+from clippool.model.provenance import LostDraw, Provenance, source_key
+from clippool.model.rollouts import Packer, ReportedRollout
+from clippool.node.backup import packs
+from clippool.node.backup.packs import Piece, Standing
+from clippool.node.backup.series import OPEN, Series
+from clippool.protocol.consensus.state import State
+from clippool.protocol.job.job import JobReplica
+from clippool.protocol.job.outcome import Sealed, conclude
+from clippool.protocol.messages import Copy
+from clippool.protocol.reports.names import Names
+from clippool.protocol.reports.reruns import FailedShards
+from clippool.protocol.reports.singles import Flags, are_partial, by_rollout
+from clippool.protocol.reports.values import Closed, Entry, Reports
+from clippool.storage.encoding import CheckedJob, PackedJob, pack_closed, pack_reports, unpack_reports
+
+
+def read_pieces(series: Series) -> tuple[dict[int, list[Piece]], int]:
+    """By key, and how many were damaged. Of two jobs that had one id, it keeps the later."""
+    found, damaged = dict[int, list[Piece]](), 0
+    for _, data in series.each(OPEN):
+        for piece in packs.unpack(data):
+            if piece:
+                found.setdefault(piece.key, []).append(piece)
+            else:
+                damaged += 1
+    for pieces in found.values():
+        pieces.sort(key=lambda one: one.at_ms)
+        pieces[:] = [one for one in pieces if one.nonce == pieces[-1].nonce]
+    return found, damaged
+
+
+def entry_in(pieces: list[Piece]) -> Entry | None:
+    values = (one.value for one in pieces if one.kind == "entry")
+    return next((msgspec.msgpack.decode(value, type=Entry) for value in values), None)
+
+
+def close_all(jobs: dict[int, list[Piece]], at_ms: int) -> Iterator[CheckedJob]:
+    """The pieces are merged as a replica would merge them."""
+    state = State(lambda key: None)
+    for key, pieces in jobs.items():
+        if not (entry := entry_in(pieces)):
+            continue
+        job = state.merge(Copy(key, entry, [], Reports(), Note(), 0), 0)
+        for value in dict.fromkeys(one.value for one in pieces if one.kind == "standing"):
+            redos, note = msgspec.msgpack.decode(value, type=Standing)
+            state.merge(Copy(key, entry, redos, Reports(), note, 0), 0)
+        for reports in (unpack_reports(one.value) for one in pieces if one.kind == "reports"):
+            state.merge(Copy(key, entry, [], reports, Note(), 0), 0)
+        yield _close(job, entry, state.names, max(at_ms, pieces[-1].at_ms))
+        state.drop(job)
+        state.prune_names()
+
+
+def _close(job: JobReplica, entry: Entry, names: Names, at_ms: int) -> CheckedJob:
+    are_unknown = ~job.table.are_complete()
+    if job.spec.planned_rollouts and job.table.has_singles:
+        are_unknown &= ~_lose_rollouts(job, names)
+    reports, digest = job.table.snapshot(names)
+    closed = conclude(Sealed(entry, reports, digest, job.redos, job.note(), "cancelled", False), at_ms)
+    assert isinstance(closed, Closed)
+    failed, shown = FailedShards(), closed.job
+    failed.merge(closed.failed)
+    failed.add(are_unknown.nonzero()[0].tolist())
+    if shown.result and not job.notes.cancelled:
+        shown = replace(shown, result=replace(shown.result, interrupted=True))
+    # With the job's nonce it would pass for its result, and close it in a cluster that still runs it.
+    closed = replace(closed, body=to_json(shown), nonce=entry.nonce ^ 1, failed=failed.packed, checkpoints={})
+    counted = pack_reports(reports) if reports.rows else None
+    return CheckedJob(closed, PackedJob(pack_closed(closed), counted, None))
+
+
+def _lose_rollouts(job: JobReplica, names: Names) -> Flags:
+    """Add a lost draw to each rollout that a partial shard lacks. Returns those shards."""
+    table, layout = job.table, job.table.layout
+    partial = are_partial(layout, seen := table.seen())
+    cells = layout.losses_from + np.flatnonzero(~by_rollout(layout, seen)[0] & partial[:, None])
+    pending = table.copy(names, part=slice(layout.losses_from, None))
+    sources = np.zeros(layout.cells, np.uint64)
+    sources[pending.array["shard"]] = pending.array["worker"]
+    cells = cells[sources[cells].argsort(kind="stable")]
+    keys, starts = np.unique(sources[cells], return_index=True)
+    packer = Packer(0, job.spec)
+    for key, some in zip(keys.tolist(), np.split(cells, starts[1:]), strict=False):
+        known = pending.names.get(key)
+        source = known if isinstance(known, Provenance) else Provenance("")
+        earlier = (source.lost or ())[: limits.MAX_LOST_DRAWS - 1]
+        for index in np.unique(indexes := (some - layout.losses_from) % layout.per_shard).tolist():
+            new = replace(source, lost=(*earlier, LostDraw(index, "unaccounted")))
+            loss = ReportedRollout("", 0, 0, generation=table.generation, lost=new.lost, is_pending=True)
+            own = some[indexes == index]
+            rows = np.frombuffer(bytearray(packer.pack(loss) * len(own)), table.tables.dtype)
+            rows["shard"], rows["worker"] = own, source_key(new)
+            names.add({source_key(new): new})
+            table.merge(Reports(rows.tobytes(), {}, table.tables.metrics), 0)
+    return partial

@@ -1,0 +1,166 @@
+"""A series' closed jobs. Each *part* is a small backup file, and is numbered by when its newest job closed.
+
+A *mark* is a hash that stands for one record of an archive: a result, its counted reports, or a state of its
+late reports. Each part has a list of its jobs and their marks. So what is saved, and where a job lies, is
+known without reading any part.
+"""
+
+from collections import Counter
+from collections.abc import Iterable, Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+
+import numpy as np
+
+from clippool.model.errors import Invalid
+from clippool.model.rows import Rows
+from clippool.model.spec import key_of
+from clippool.node.backup import backup_file
+from clippool.node.backup.backup_file import InMemory
+from clippool.node.backup.series import CLOSED, MARKS, Series, number_of
+from clippool.protocol.reports.late import ranked
+from clippool.storage.archive import Kind
+from clippool.storage.encoding import CheckedJob, pack_reports, unpack_reports
+from clippool.storage.folder import verified, with_checksum
+from clippool.storage.index import mixed
+from clippool.storage.late_tags import unfound
+from clippool.storage.segment import TABLE
+
+MARK = np.dtype([("key", "<u8"), ("closed_ms", "<u8"), ("mark", "<u8")])
+PART_BYTES = 32 * 2**20  # a part ends with the page that passes this
+MERGED_AT_ONCE = 16
+TIERS_BYTES = 2**18, 2**21, PART_BYTES // 2  # only parts of like sizes are merged, so few bytes move twice
+READERS = 16
+WITH_REPORTS = "-reports"
+
+
+def no_marks() -> Rows:
+    return np.zeros(0, MARK)
+
+
+def marks_of(kind: Kind, records: Rows) -> Rows:
+    marks = np.zeros(len(records), MARK)
+    marks["key"], marks["closed_ms"] = records["key"], records["closed_ms"]
+    state = records["tag"] if kind == "late" else np.uint64(key_of(kind))
+    marks["mark"] = mixed(mixed(mixed(records["key"]) ^ records["closed_ms"]) ^ state)
+    return marks
+
+
+def distinct(marks: Iterable[Rows]) -> Rows:
+    joined = np.concatenate([no_marks(), *marks])
+    return joined.take(np.unique(joined["mark"], return_index=True)[1])
+
+
+def add(series: Series, data: bytes, marks: Rows, has_reports: bool) -> str:
+    name = series.add(CLOSED, int(marks["closed_ms"].max()), data, WITH_REPORTS * has_reports)
+    series.put(MARKS, name, with_checksum(marks.tobytes()))
+    return name
+
+
+def read_marks(series: Series, names: Iterable[str]) -> dict[str, Rows]:
+    """A part whose list is lost is read instead, and vouches only for its results. A gone one is left out."""
+
+    def read(name: str) -> tuple[str, Rows | None]:
+        with suppress(FileNotFoundError):
+            if data := verified(series.get(MARKS, name)):
+                return name, np.frombuffer(data, MARK)
+        with suppress(FileNotFoundError):
+            jobs = (job.closed for job in _jobs_in(InMemory(name, series.get(CLOSED, name)), []) if job)
+            records = [(key_of(one.summary.id), one.closed_ms, 0, 0, 0) for one in jobs]
+            return name, marks_of("results", np.array(records, TABLE))
+        return name, None
+
+    with ThreadPoolExecutor(READERS) as pool:
+        return {name: marks for name, marks in pool.map(read, names) if marks is not None}
+
+
+def all_marks(series: Series) -> dict[str, Rows]:
+    """Of every part, even while a writer merges some."""
+    found = dict[str, Rows]()
+    while True:
+        names = series.sizes(CLOSED).keys()
+        found |= read_marks(series, names - found.keys())
+        if names <= found.keys():
+            return {name: found[name] for name in names}
+
+
+def _jobs_in(part: InMemory, digests: list[Rows]) -> Iterator[CheckedJob | None]:
+    try:
+        digests.append(backup_file.read_digests(part))
+        yield from backup_file.read(part)
+    except Invalid:
+        yield None
+
+
+def read(
+    parts: Iterable[tuple[str, bytes]], marks: Mapping[str, Rows], digests: list[Rows]
+) -> Iterator[CheckedJob | None]:
+    """As `backup_file.read`, with each job's copies merged. `digests` gets those of the parts."""
+    keys = np.concatenate([no_marks()["key"], *(np.unique(one["key"]) for one in marks.values())])
+    keys, copies = np.unique(keys, return_counts=True)
+    to_come = Counter(dict(zip(keys[copies > 1].tolist(), copies[copies > 1].tolist(), strict=True)))
+    held: dict[int, dict[int, CheckedJob]] = {}  # by key and nonce, since a lost job's id may be used again
+    for name, data in parts:
+        for job in _jobs_in(InMemory(name, data), digests):
+            if not job or (key := key_of(job.closed.summary.id)) not in to_come:
+                yield job
+                continue
+            earlier = held.setdefault(key, {}).get(job.closed.nonce)
+            held[key][job.closed.nonce] = _merged(earlier, job) if earlier else job
+            to_come[key] -= 1
+            if to_come[key] <= 0:
+                yield from held.pop(key).values()
+    for jobs in held.values():
+        yield from jobs.values()
+
+
+def _merged(one: CheckedJob, other: CheckedJob) -> CheckedJob:
+    if one.closed.body != other.closed.body:  # it closed again after `accept-loss`, and the first stands
+        return min(one, other, key=lambda job: job.closed.closed_ms)
+    lates = [unpack_reports(job.packed.late) for job in (one, other) if job.packed.late]
+    late = ranked(lates)
+    packed = one.packed._replace(
+        counted=one.packed.counted or other.packed.counted,
+        late=pack_reports(late, with_stamps=True) if lates else None,
+    )
+    lacked = unfound({tag for job in (one, other) if job.lacks_late for tag in job.late_tags}, [late])
+    if lacked or (one.lacks_late and other.lacks_late):
+        return CheckedJob(one.closed, packed, True, tuple(lacked))
+    return CheckedJob(one.closed, packed, False, tuple({*one.late_tags, *other.late_tags}))
+
+
+def next_to_compact(sizes: Mapping[str, int], expired_before_ms: float) -> list[str]:
+    """Some small parts, or else one whose reports have all expired."""
+    for low, high in zip((0, *TIERS_BYTES), TIERS_BYTES, strict=False):
+        chosen, total = [], 0
+        for name in (name for name, size in sizes.items() if low <= size < high):
+            chosen.append(name)
+            if (total := total + sizes[name]) >= PART_BYTES or len(chosen) == MERGED_AT_ONCE:
+                return chosen
+    return [name for name in sizes if name.endswith(WITH_REPORTS) and number_of(name) < expired_before_ms][:1]
+
+
+def compact(series: Series, names: list[str], expired_before_ms: float) -> tuple[str | None, list[str]]:
+    """Rewrite the parts as one, without expired reports. Returns its name, or else the damaged parts."""
+    parts, digests = [(name, series.get(CLOSED, name)) for name in names], list[Rows]()
+    marks = read_marks(series, names)
+    if not all(found := list(read(parts, marks, digests))):
+        return None, [name for name, data in parts if not all(_jobs_in(InMemory(name, data), []))]
+    jobs = [
+        job._replace(packed=job.packed._replace(counted=None, late=None))
+        if job.closed.closed_ms < expired_before_ms
+        else job
+        for job in sorted(filter(None, found), key=lambda job: -job.closed.closed_ms)
+    ]
+    with backup_file.writing_in_memory() as writer:
+        writer.add([job.packed for job in jobs])
+        for number, job in enumerate(jobs, 1):
+            writer.header.lacking_late += [number] * job.lacks_late
+            if job.late_tags and (job.packed.late or job.lacks_late):
+                writer.header.late_tags[number] = list(job.late_tags)
+        writer.add_digests(np.unique(np.concatenate(digests)))
+        name = add(series, writer.contents(), distinct(marks.values()), writer.has_reports)
+    for old in names:
+        series.delete(CLOSED, old)
+        series.delete(MARKS, old)
+    return name, []

@@ -1,0 +1,168 @@
+"""Keeps a series' parts up to date with the cluster's archives.
+
+Each reducer lists its new records. A job is copied if one of its records has a mark that the series lacks.
+"""
+
+import asyncio
+import time
+from contextlib import suppress
+
+import numpy as np
+from numpy.typing import NDArray
+
+from clippool.model.errors import Unavailable
+from clippool.model.rows import Rows
+from clippool.model.spec import key_of
+from clippool.node.admin.operations import Operator
+from clippool.node.backup import backup_file, copying, parts
+from clippool.node.backup.reach import Reach
+from clippool.node.backup.series import CLOSED, MARKS, Series
+from clippool.protocol.placement.layout import reducers_of
+from clippool.server.changes import ListRecords, Records
+from clippool.storage.index import Keys, partitions_of
+from clippool.storage.segment import TABLE
+
+PART_JOBS = 10_000
+MAX_RECENT = 2**18
+MAX_RETRY_S = 86_400
+
+
+class _Numbers:
+    """A set in 8 bytes a member. Recent ones are kept apart, so that adding a few does not move them all."""
+
+    def __init__(self) -> None:
+        self._old = self._recent = np.zeros(0, np.uint64)
+
+    def add(self, numbers: Keys) -> None:
+        self._recent = np.sort(np.append(self._recent, numbers))
+        if len(self._recent) > MAX_RECENT:
+            both = np.sort(np.append(self._old, self._recent), kind="stable")
+            self._old, self._recent = both[np.append(True, both[1:] != both[:-1])], both[:0].copy()
+
+    def has(self, numbers: Keys) -> NDArray[np.bool_]:
+        found = np.zeros(len(numbers), bool)
+        for held in filter(len, (self._old, self._recent)):
+            found |= held.take(held.searchsorted(numbers), mode="clip") == numbers
+        return found
+
+
+class ClosedSaver:
+    def __init__(self, series: Series, operator: Operator, every_s: float) -> None:
+        self._series, self._operator, self._every_s = series, operator, every_s
+        self.damaged_parts: set[str] = set()
+        self._forget()
+
+    def _forget(self) -> None:
+        self._parts: set[str] = set()
+        self._marks, self._keys = _Numbers(), _Numbers()
+        self._cursors: dict[str, ListRecords] = {}
+        self._unsaved = parts.no_marks()
+        # By key, the jobs that could not be saved whole: when to try again, and the last pause.
+        self.troubled: dict[int, tuple[float, float]] = {}
+        self._ids: dict[int, str] = {}  # of those, where known
+
+    def have_results(self, keys: set[int]) -> set[int]:
+        asked = np.fromiter(keys, np.uint64, len(keys))
+        return set(asked[self._keys.has(asked)].tolist())
+
+    def troubled_ids(self) -> list[str]:
+        return sorted(self._ids.get(key) or f"key {key:016x}" for key in self.troubled)
+
+    async def save(self, reach: Reach) -> bool:
+        """Work for about one interval, newest jobs first. Returns whether it has caught up.
+
+        A reducer that fails is dropped from `reach`.
+        """
+        await asyncio.to_thread(self._read_marks)
+        until = time.monotonic() + self._every_s
+        unlisted = list(reach.answers)
+        while True:
+            have_more = await asyncio.gather(*(self._list(reach, name) for name in unlisted))
+            unlisted = [name for name, has_more in zip(unlisted, have_more, strict=True) if has_more]
+            if len(keys := self._due()):
+                await self._save_part(reach, keys)
+            if (is_done := not unlisted and not len(self._due())) or time.monotonic() > until:
+                return is_done
+
+    def _read_marks(self) -> None:
+        names = self._series.sizes(CLOSED).keys()
+        if self._parts - names:
+            self._forget()
+        found = parts.read_marks(self._series, names - self._parts)
+        self._parts.update(found)
+        self._note_saved(np.concatenate([parts.no_marks(), *found.values()]))
+
+    def _note_saved(self, marks: Rows) -> None:
+        if len(marks):
+            self._marks.add(marks["mark"])
+            self._keys.add(marks["key"])
+            self._unsaved = self._unsaved[~self._marks.has(self._unsaved["mark"])]
+
+    async def _list(self, reach: Reach, name: str) -> bool:
+        node, index = reducers_of(reach.nodes)[name]
+        try:
+            listed = await self._operator.link.call(
+                node, self._cursors.get(name, ListRecords(index)), Records
+            )
+        except Unavailable:
+            reach.answers.pop(name, None)
+            return False
+        self._cursors[name] = ListRecords(index, listed.run, listed.read)
+        for kind, table in listed.tables.items():
+            records = np.frombuffer(table, TABLE)
+            latest = records.take(np.unique(records["key"], return_index=True)[1])
+            marks = parts.marks_of(kind, latest)
+            if len(new := marks[~self._marks.has(marks["mark"])]):
+                self._unsaved = parts.distinct([self._unsaved, new])
+        return listed.has_more
+
+    def _due(self) -> Keys:
+        now, rows = time.monotonic(), self._unsaved
+        if resting := [key for key, (retry_at, _) in self.troubled.items() if now < retry_at]:
+            rows = rows[~np.isin(rows["key"], np.array(resting, np.uint64))]
+        if len(rows) > PART_JOBS:
+            rows = rows.take(rows["closed_ms"].argpartition(-PART_JOBS)[-PART_JOBS:])
+        return np.unique(rows["key"])
+
+    async def _save_part(self, reach: Reach, keys: Keys) -> None:
+        asked = len(reach.answers)
+        with backup_file.writing_in_memory() as writer:
+            copied = await copying.copy_some(self._operator, writer, reach, keys, parts.PART_BYTES)
+            data = writer.contents()
+        ids = {key_of(one): one for one in copied.summary.without_late + copied.summary.without_reports}
+        is_whole = np.isin(keys, copied.written) & ~np.isin(keys, np.array(list(ids), np.uint64))
+        is_gone = ~np.isin(keys, copied.listed) & ~np.isin(partitions_of(keys), list(reach.short()))
+        is_tried = np.isin(keys, copied.tried) | ~np.isin(keys, copied.listed)
+        if len(reach.answers) < asked:  # one that failed meanwhile may have had the records that were marked
+            is_whole[:] = is_gone[:] = is_tried[:] = False
+        marks = self._unsaved[np.isin(self._unsaved["key"], copied.written)]
+        is_short = ~np.isin(marks["key"], keys[is_whole])
+        marks["mark"][is_short] = marks["key"][is_short]  # which says where the job lies, and no more
+        if len(marks):
+            self._parts.add(await asyncio.to_thread(parts.add, self._series, data, marks, writer.has_reports))
+        self._note_saved(marks)
+        self._unsaved = self._unsaved[~np.isin(self._unsaved["key"], keys[is_gone])]
+        self._ids |= ids
+        for key in self.troubled.keys() & keys[is_whole | is_gone].tolist():
+            del self.troubled[key]
+            self._ids.pop(key, None)
+        for key in keys[is_tried & ~is_whole & ~is_gone].tolist():
+            pause_s = min(2 * self.troubled.get(key, (0, self._every_s / 2))[1], MAX_RETRY_S)
+            self.troubled[key] = time.monotonic() + pause_s, pause_s
+
+    def retry_now(self) -> None:
+        self.troubled = dict.fromkeys(self.troubled, (0.0, self._every_s / 2))
+
+    def tidy(self, expired_before_ms: float) -> None:
+        """One step of compaction. A damaged part stays as it is, and the cluster's copies are saved anew."""
+        sizes = self._series.sizes(CLOSED)
+        sizes = {name: sizes[name] for name in sorted(sizes.keys() & self._parts - self.damaged_parts)}
+        if names := parts.next_to_compact(sizes, expired_before_ms):
+            with suppress(FileNotFoundError):  # another writer has merged one
+                merged, damaged = parts.compact(self._series, names, expired_before_ms)
+                if merged:
+                    self._parts = self._parts.difference(names) | {merged}
+                else:
+                    self.damaged_parts.update(damaged)
+                    self._series.delete(MARKS, *damaged)
+                    self._forget()

@@ -1,0 +1,163 @@
+"""What a continuous backup asks of a reducer: all that has changed since it last asked.
+
+The caller holds the cursors. So a reducer keeps nothing for a backup, however far that falls behind.
+"""
+
+import asyncio
+import secrets
+from typing import get_args
+
+import msgspec
+import xxhash
+
+from clippool.model.cluster import Node
+from clippool.model.note import Note
+from clippool.protocol.job.comparing import from_bitmap, to_bitmap
+from clippool.protocol.job.job import JobReplica
+from clippool.protocol.placement.partitions import PartitionMap
+from clippool.protocol.reports.names import Names
+from clippool.protocol.reports.tables import Table
+from clippool.protocol.reports.values import Entry, RedoDecision, Reports
+from clippool.reducer.process import Reducer
+from clippool.reducer.tasks import sweep
+from clippool.storage.archive import Kind
+
+SLICE_CELLS = 8192  # are read between two turns of the event loop
+MAX_ANSWER_BYTES = 2 * 2**20  # an answer ends with the slice that passes this
+MAX_RECORDS = 65_536  # of each kind, in one answer
+_RUN = secrets.randbits(63)  # a cursor holds for one run of the process, since a disk may be swapped between
+
+Read = dict[Kind, dict[int, int]]  # as in `Archive.records_after`
+Slices = dict[int, tuple[bytes, int]]  # by first cell: a bitmap of the cells that were sent, and their hash
+
+
+class Survey(msgspec.Struct, tag="survey"):
+    """Answered with a `Surveyed`."""
+
+    reducer: int
+    map_version: int = 0  # that the caller has
+    min_age_s: float = float("inf")  # of the open jobs to list
+
+
+class Surveyed(msgspec.Struct):
+    nodes: list[Node]
+    map: PartitionMap | None  # if it is later than the caller's
+    partitions: list[int]  # those in which it votes
+    open: dict[int, int]  # by key, a number that changes whenever the job does
+    unlisted_s: float  # the age of the oldest open job that was too young to list
+
+
+class ListRecords(msgspec.Struct, tag="records"):
+    """Answered with the `Records` that the archive has gained. `run` and `read` are the last answer's."""
+
+    reducer: int
+    run: int = 0
+    read: Read = {}
+
+
+class Records(msgspec.Struct):
+    tables: dict[Kind, bytes]  # as `segment.TABLE`
+    run: int
+    read: Read
+    has_more: bool
+
+
+class Cursor(msgspec.Struct, array_like=True):
+    """What one replica has sent of an open job."""
+
+    key: int
+    nonce: int | None = None
+    slices: Slices = {}
+    start: int = 0  # the cell to go on from, if the last answer was cut short
+
+
+class ExportOpen(msgspec.Struct, tag="export_open"):
+    """Answered with a `Change` for each of the first jobs, or None for one that is no longer open."""
+
+    reducer: int
+    cursors: list[Cursor]
+
+
+class Change(msgspec.Struct):
+    cursor: Cursor
+    entry: Entry | None  # unless the caller has it
+    reports: list[Reports]
+    redos: list[RedoDecision]
+    note: Note
+
+
+def voting_in(reducer: Reducer) -> list[int]:
+    version = reducer.replica.map.version
+    return [partition for partition, epoch in enumerate(reducer.replica.epochs) if epoch <= version]
+
+
+async def survey(reducer: Reducer, asked: Survey) -> Surveyed:
+    voting, versions, unlisted_s = set(voting_in(reducer)), {}, 0.0
+    async for keys in sweep(reducer.state.jobs):
+        now = reducer.ports.clock.now()
+        for job in map(reducer.state.jobs.get, keys):
+            if not job or not job.entry:
+                continue
+            if (age_s := job.age_s(now)) < asked.min_age_s:
+                unlisted_s = max(unlisted_s, age_s)
+            else:
+                versions[job.key] = hash((_RUN, job.entry.nonce, job.step, job.table.edit, job.noted_at))
+    latest = reducer.replica.map if reducer.replica.map.version > asked.map_version else None
+    partitions = list(voting.intersection(voting_in(reducer)))
+    return Surveyed(reducer.maps.membership.nodes, latest, partitions, versions, unlisted_s)
+
+
+async def list_records(reducer: Reducer, asked: ListRecords) -> Records:
+    await reducer.archiver.archive()
+    answer = Records({}, _RUN, asked.read if asked.run == _RUN else {}, has_more=False)
+    for kind in get_args(Kind):
+        read = answer.read.get(kind, {})
+        rows, answer.read[kind] = await reducer.ports.archive.records_after(kind, read, MAX_RECORDS)
+        answer.tables[kind] = rows.tobytes()
+        answer.has_more |= len(rows) >= MAX_RECORDS
+    return answer
+
+
+async def export_open(reducer: Reducer, asked: ExportOpen) -> list[Change | None]:
+    changes, room = list[Change | None](), MAX_ANSWER_BYTES
+    for cursor in asked.cursors:
+        job = reducer.state.jobs.get(cursor.key)
+        changes.append(change := await _change(reducer, job, cursor, room) if job else None)
+        if change:
+            room -= sum(one.size_bytes for one in change.reports)
+            room -= sum(len(one.error) for one in change.note.failures)
+            room -= len(change.entry.stored.packed) if change.entry else 0
+        if room <= 0:
+            break
+    return changes
+
+
+async def _change(reducer: Reducer, job: JobReplica, cursor: Cursor, room: int) -> Change | None:
+    if not (entry := job.entry):
+        return None
+    is_new = cursor.nonce != entry.nonce
+    slices, start = ({}, 0) if is_new else (dict(cursor.slices), cursor.start)
+    found = []
+    while start < job.table.cells and room > 0:
+        if (reports := _unsent(job.table, reducer.state.names, start, slices)).rows:
+            found.append(reports)
+        start, room = start + SLICE_CELLS, room - reports.size_bytes
+        await asyncio.sleep(0)
+        if reducer.state.jobs.get(job.key) is not job:  # it has closed, and its table is freed
+            return None
+    cursor = Cursor(job.key, entry.nonce, slices, start if start < job.table.cells else 0)
+    return Change(cursor, entry if is_new else None, found, job.redos[:], job.note(with_checkpoints=False))
+
+
+def _unsent(table: Table, names: Names, start: int, slices: Slices) -> Reports:
+    """The slice's new rows, or all of them if one that was sent has changed. It updates `slices`."""
+    part, (bitmap, sent_hash) = slice(start, start + SLICE_CELLS), slices.get(start, (b"", 0))
+    wanted = table.seen()
+    words, seen = table.words(wanted, part), wanted[part]
+    sent = from_bitmap(bitmap, len(seen))
+    slices[start] = to_bitmap(seen), xxhash.xxh3_64_intdigest(words.tobytes())
+    if slices[start][1] == sent_hash:
+        return Reports()
+    if xxhash.xxh3_64_intdigest(words.compress(sent[seen], axis=0).tobytes()) == sent_hash:
+        seen &= ~sent
+    return table.copy(names, wanted, part)
