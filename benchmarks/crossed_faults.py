@@ -71,7 +71,7 @@ class Hands:
         self.stage.sandbox.drop(names, far)
 
     def lag(self, *names: str) -> None:
-        """The latest reports are then only on the other nodes."""
+        """The latest reports are then only on the other nodes. It ends every cut."""
         self.cut(*names)
         time.sleep(LAG_S)
         self.stage.sandbox.heal()
@@ -213,7 +213,9 @@ def five(do: Hands) -> None:
     do.cut("n5")
     time.sleep(FENCED_S)
     after = {name: do.copy(name) for name in ("n1", "n2")}
-    do.lag("n3")
+    with copies.paused(do.cluster, "n3"):
+        time.sleep(LAG_S)
+        do.cluster.power_off(*after)
     for name, copy in after.items():
         do.swap(name, copy)
     do.healthy("two copies from after the fence", "n1", "n2", "n3", "n4")

@@ -16,6 +16,7 @@ import pytest
 from clippool.ledger.store import Txn
 from clippool.migration.disk import FENCE
 from clippool.node.local import LocalCluster
+from clippool.node.ports import LOOPBACK, reserve_free_block
 from tests.migration.old_release import call
 from tests.migration.releases import prefix_of, python_of
 from tests.migration.stored import from_fixture, ledger_keys, on_ledger
@@ -175,26 +176,30 @@ def test_a_node_that_is_gone_for_good_can_be_given_up(old):
     check_whole(old, "n1", "n2")
 
 
+@pytest.fixture
+def create_old(tmp_path):
+    """Has release 0.3 make a cluster's folder. Its ports stay reserved here, also while no node runs."""
+
+    def create(nodes=3, reducers=2, ledger=3):
+        options = f"port={port}, reducers={reducers}, ledger_members={ledger}"
+        code = f"from clippool.node import config; config.create(folder, [{LOOPBACK!r}] * {nodes}, {options})"
+        prelude = "import pathlib, sys; folder = pathlib.Path(sys.argv[1])"
+        subprocess.run(python_of(OLD, "-c", f"{prelude}; {code}", tmp_path), check=True)
+
+    port, reservation = reserve_free_block()
+    with reservation:
+        yield create
+
+
 def written_by_old_release(folder, *options):
     script = Path(__file__).with_name("old_release.py")
     subprocess.run(python_of(OLD, script, folder, *options), check=True)
 
 
 @pytest.mark.parametrize(("nodes", "reducers", "ledger"), [(3, 1, 3), (3, 3, 3), (5, 2, 3), (5, 2, 5)])
-def test_real_folders_open_whole_through_crashes(tmp_path, nodes, reducers, ledger):
-    written_by_old_release(
-        tmp_path,
-        "--nodes",
-        nodes,
-        "--reducers",
-        reducers,
-        "--ledger",
-        ledger,
-        "--shards",
-        1000,
-        "--seconds",
-        6,
-    )
+def test_real_folders_open_whole_through_crashes(tmp_path, create_old, nodes, reducers, ledger):
+    create_old(nodes, reducers, ledger)
+    written_by_old_release(tmp_path, "--shards", 1000, "--seconds", 6)
     cluster = LocalCluster(tmp_path)
     try:
         crash_until_upgraded(cluster, random.Random())
@@ -204,10 +209,11 @@ def test_real_folders_open_whole_through_crashes(tmp_path, nodes, reducers, ledg
         cluster.close()
 
 
-def test_old_programs_run_until_the_last_is_replaced_and_never_again(tmp_path):
+def test_old_programs_run_until_the_last_is_replaced_and_never_again(tmp_path, create_old):
     def program(name):
         return prefix_of(OLD) if name in still_old else []
 
+    create_old()
     written_by_old_release(tmp_path)
     cluster, still_old = LocalCluster(tmp_path, prefix=program), {"n2", "n3"}
     try:
@@ -241,10 +247,9 @@ def test_old_programs_run_until_the_last_is_replaced_and_never_again(tmp_path):
 
 
 @pytest.fixture
-def real(tmp_path):
+def real(tmp_path, create_old):
     """Four nodes of the real 0.3. One starts on this release once its name has left `real.prefixes`."""
-    create = "import sys; from clippool.node.local import LocalCluster; LocalCluster(sys.argv[1], 4, 1)"
-    subprocess.run(python_of(OLD, "-c", create, tmp_path), check=True)
+    create_old(nodes=4, reducers=1)
     cluster = LocalCluster(tmp_path, prefix=lambda name: cluster.prefixes.get(name, []))
     cluster.prefixes, cluster.addresses = dict.fromkeys(cluster.names, prefix_of(OLD)), cluster.urls[:3]
     with cluster:
