@@ -132,6 +132,19 @@ def test_a_spare_takes_a_dead_members_seat(tmp_path):
         cli("cluster", "token", "add", own.dir, "team")  # though the config names only one member that runs
 
 
+def test_nodes_and_commands_find_a_ledger_whose_seats_have_all_moved(tmp_path):
+    with LocalCluster(tmp_path, reducers=1, tuning=TOO_FAST, zones="abcabc") as own:
+        members = {"n1", "n2", "n3"}
+        for leaver, heir in ("n1", "n4"), ("n2", "n5"), ("n3", "n6"):
+            own.power_off(leaver)
+            await_voters(own, *(members := members ^ {leaver, heir}))
+            own.wait_healthy()
+        own.wipe("n4")
+        own.start("n1", "n4")  # which know only of the first members, as `cluster.json` does
+        own.wait_healthy()
+        cli("cluster", "token", "add", own.dir, "team")
+
+
 def test_an_empty_ledger_is_not_founded_beside_a_node_that_has_data(tmp_path):
     with LocalCluster(tmp_path, nodes=4, reducers=1) as own:
         with Writer(own) as writer:

@@ -121,12 +121,9 @@ class LedgerAdmin(EtcdStore):
         await self.read([])
         return int((await self.leader()).status.header.revision)
 
-    async def stored_membership(self, *, fresh: bool) -> tuple[Membership, int] | None:
-        return await read_membership(self, fresh=fresh)
-
     async def membership(self, default: list[Node]) -> tuple[Membership, int]:
         """The membership and the revision of its last change; `default` and 0 if none is stored."""
-        return await self.stored_membership(fresh=True) or (Membership(nodes=default), 0)
+        return await read_membership(self, fresh=True) or (Membership(nodes=default), 0)
 
     async def change_membership(
         self, default: list[Node], change: Callable[[Membership], Membership], puts: Mapping[bytes, bytes]

@@ -13,6 +13,7 @@ from functools import partial
 import msgspec
 
 from clippool.ledger import admin
+from clippool.ledger.membership import read_membership
 from clippool.model.cluster import BackupView, Node
 from clippool.model.errors import Conflict, Unavailable
 from clippool.node import link
@@ -114,7 +115,7 @@ async def _follow(config: Config, node: Node, folder: DataFolder, member: Ledger
 
     Returns only if another node has taken this one's name.
     """
-    async with admin.connect(_nodes_to_try(config, folder), config.tls(node.name)) as ledger:
+    async with admin.connect(_nodes_to_try(config, folder), config.tls(node.name), searches=True) as ledger:
         read_at_index = None
         while True:
             for _ in range(1 + MAX_SKIPPED_READS):
@@ -122,9 +123,9 @@ async def _follow(config: Config, node: Node, folder: DataFolder, member: Ledger
                 if (index := member.applied_index) is None or index != read_at_index:
                     break
             with contextlib.suppress(Unavailable):
-                stored, read_at_index = await ledger.stored_membership(fresh=False), index
+                stored, read_at_index = await read_membership(ledger, fresh=False), index
                 if stored and node.successor_among(stored[0].nodes):
-                    stored = await ledger.stored_membership(fresh=True)
+                    stored = await read_membership(ledger, fresh=True)
                 if stored and (successor := node.successor_among(stored[0].nodes)):
                     return successor
                 if stored and stored[0].nodes != folder.known.nodes:
@@ -134,4 +135,4 @@ async def _follow(config: Config, node: Node, folder: DataFolder, member: Ledger
 
 def _nodes_to_try(config: Config, folder: DataFolder) -> list[Node]:
     """The nodes of both the config and the data folder, since either may be out of date."""
-    return list({node.name: node for node in (*config.nodes, *folder.known.nodes) if node.ledger}.values())
+    return list({node.name: node for node in (*config.nodes, *folder.known.nodes)}.values())
