@@ -166,7 +166,11 @@ def draw_spec(random, form, is_new):
     if spec.get("seeded"):
         params["seeded"] = True
         spec.pop("rollout_timeout_s", None)
-    if shards == 20 and not {"groups", "close", "limits", "max_running"} & spec.keys() and random.random() < 0.5:
+    if (
+        shards == 20
+        and not {"groups", "close", "limits", "max_running"} & spec.keys()
+        and random.random() < 0.5
+    ):
         spec |= {"shards": 200, "rollouts_per_shard": 2, "redundancy": "hedge", "stop": {"half_width": 0.25}}
     return spec
 
@@ -218,7 +222,7 @@ def lane(world, name, form, ended):
     with clippool.Client(token=world.team_token if random.random() < 0.5 else None, timeout=90) as client:
         while not ended.is_set():
             act = random.choice(["run", "resume", "redo", *["add"] * world.is_new])
-            stories.append(story := oracle.Story(draw_spec(random, form, world.is_new), act))
+            stories.append(story := oracle.Story(draw_spec(random, form, world.is_new), act, world.is_new))
             try:
                 tell_story(world, client, story, f"{name}-{len(stories)}", random)
             except (clippool.ClippoolError, TimeoutError) as error:
@@ -264,7 +268,9 @@ def run(world, seed, seconds, names):
         set_limit(world)
     forms = ["single"] * 3 + ["generator", "generator", "listed"]
     with ThreadPoolExecutor(len(forms)) as pool:
-        lanes = [pool.submit(lane, world, f"{form}-{seed}-{at}", form, ended) for at, form in enumerate(forms)]
+        lanes = [
+            pool.submit(lane, world, f"{form}-{seed}-{at}", form, ended) for at, form in enumerate(forms)
+        ]
         try:
             if world.old_nodes:
                 roll(world, random, names, seconds)
@@ -288,7 +294,10 @@ def judge(world, stories, troubles):
             most, at = oracle.most_at_once([draw for draw in log if draw.job == id])
             if most > story.spec["max_running"]:
                 troubles.append((story, f"{most} ran at {at}"))
-    lines = [f"{story.ids} {story.act} {story.spec}: {words}" for story, words in troubles]
+    firsts = {
+        story.ids[0]: f"{story.ids} {story.act} {story.spec}: {words}" for story, words in troubles[::-1]
+    }
+    lines = list(firsts.values())
     limited = {"last", *(id for story in stories if "limits" in story.spec for id in story.ids)}
     for ids in limited, {"last"}:
         most, at = oracle.most_at_once([draw for draw in log if draw.job in ids])

@@ -28,6 +28,7 @@ class Story:
 
     spec: dict
     act: str
+    is_new: bool  # it began once no node ran 0.9
     ids: list = field(default_factory=list)
     seen: dict = field(default_factory=dict)  # (shard, index, score, worker) -> when it was first seen saved
     redone: set = field(default_factory=set)
@@ -86,11 +87,14 @@ def troubles_of(story, log, banned_at, tally: Counter):
         yield f"it is incomplete: {result.failures}"
     for report in story.reports:
         draws, lost = by_shard[report.shard], {each.rollout for each in report.lost or ()}
+        if story.act == "add" and not report.scores and any(each.job == story.ids[-1] for each in draws):
+            draws = [each for each in draws if each.job == story.ids[-1]]  # one draw replaces the whole shard
         if (scores := _scores_of(report, draws)) is None:
             tally["untraced shards"] += 1
             continue
         for index, score in enumerate(scores):
-            counted[report.shard, index] = score
+            if report.scores or not spec["task"].endswith("listed"):
+                counted[report.shard, index] = score
             own = [draw for draw in draws if draw.index == index]
             is_listed = bool({index, -1} & lost)
             tally["counted"] += 1
@@ -100,12 +104,14 @@ def troubles_of(story, log, banned_at, tally: Counter):
             if not (same := [draw for draw in own if draw.score == score and draw.worker not in barred]):
                 yield f"{report.shard}.{index} counts {score}, which no sound worker drew: {own}"
                 continue
-            hidden = [draw for draw in own if draw.worker not in void and draw.start < same[0].start - TIE_S]
-            if not hidden or is_listed or spec.get("seeded"):
+            hidden = [draw for draw in own if draw.start < same[0].start - TIE_S]
+            if not hidden or hidden[0].worker in void or is_listed or spec.get("seeded"):
+                continue
+            if index and not report.scores:  # the shard is one draw, which started with its first rollout
                 continue
             first = hidden[0]
-            if report.lost is None:
-                tally["unlisted by 0.9"] += 1
+            if not story.is_new:
+                tally["unlisted in a job from before the upgrade"] += 1
             elif any(
                 (each.job, each.attempt, each.worker) == (first.job, first.attempt, first.worker)
                 and each.index < index

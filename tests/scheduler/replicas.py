@@ -14,6 +14,7 @@ from clippool.model.report import Refusal
 from clippool.model.rollouts import Packer, why_no_single_rollouts
 from clippool.model.spec import Spec, key_of
 from clippool.protocol.job.checkpoints import merge_into
+from clippool.protocol.reports.reruns import lost_with
 from clippool.scheduler.jobs import saving
 from clippool.scheduler.jobs.checkpoints import WriteCheckpoints
 from clippool.scheduler.jobs.loading import Saved
@@ -38,6 +39,7 @@ class Replicas:
     without: list = field(default_factory=list)
     void_before: dict = field(default_factory=dict)  # by shard, or by shard and rollout
     generation: int = 0
+    voided_losses: dict = field(default_factory=dict)  # by generation and shard
     failures: dict = field(default_factory=dict)
     convicted: set = field(default_factory=set)
     unvouched: set = field(default_factory=set)
@@ -117,9 +119,14 @@ class Replicas:
 
     def redo_workers(self, names):
         whole = [each for each in self.reports.values() if each.shard not in self.rollouts]
-        self.redo([each.shard for each in whole if set(names).intersection(workers_of(each.source))])
+        whole = [each for each in whole if set(names).intersection(workers_of(each.source))]
+        self.redo([each.shard for each in whole])
+        losses = {each.shard: list(lost) for each in whole if (lost := lost_with(each.source))}
+        self.voided_losses[self.generation] = losses
         for one in [one for own in self.rollouts.values() for one in own.values() if one.worker in names]:
             del self.rollouts[one.shard][one.rollout]
+            if one.lost:
+                losses.setdefault(one.shard, []).extend(one.lost)
             self.reports.pop(one.shard, None)
             self.void_before[one.shard, one.rollout] = self.generation
 
@@ -139,6 +146,7 @@ class Replicas:
             self.checkpoints_version,
             self.unsure,
             self.takes_rollouts and not why_no_single_rollouts(self.spec),
+            [self.voided_losses.get(each, {}) for each in range(self.generation + 1)],
         )
 
     def take_step(self, job, step, now):

@@ -157,6 +157,32 @@ def test_a_sound_workers_slow_draw_outlasts_the_redo_of_a_worker_that_helped_wit
     assert job.closed_at and all(bad not in workers_of(each.source) for each in job.reports.values())
 
 
+@SINGLY
+@pytest.mark.parametrize("moves_at", [20, 20.005, 20.5])
+def test_a_lost_draw_outlasts_a_redo_of_its_stand_in_that_no_scheduler_saw(singly, moves_at):
+    usual = except_first([(1, 0)], (1.0, 50), lambda *_: (1.0, 1))
+    fleet = AgentFleet([1] * 4, "rollout", except_first([(0, 0)], (None, 1), usual))
+    fleet.SAVES_SINGLY = singly
+    job = fleet.submit(shards=2, rollouts_per_shard=1, redundancy="none")
+    fleet.at(20, lambda: redo_worker(fleet, job, job.reports[0].source.worker))
+    fleet.at(moves_at, fleet.move_scheduler)
+    assert fleet.run().rollouts == 4 and losses_of(job) == {"crashed": 1}
+
+
+@pytest.mark.parametrize("function", ["rollout", "generator"])
+@pytest.mark.parametrize("is_seeded", [True, False])
+def test_seeded_is_checked_only_on_the_rollouts_that_a_job_adds(function, is_seeded):
+    def draw(_, given, rollout):
+        return Random(f"{given.seed} {given.shard} {rollout} {is_seeded or given.attempt}").random(), 1
+
+    fleet = AgentFleet([2] * 3, function, draw)
+    old = fleet.submit(shards=30, rollouts_per_shard=20, seeded=True)
+    fleet.run()._open_jobs += 1
+    job = resume(fleet, old, rollouts_per_shard=24, seeded=True, top_ups=1)
+    seeding = fleet.run(until=fleet.now + 1).scheduler.jobs[job.id].seeding
+    assert fleet.run() and seeding.holds == seeding.allows_races == is_seeded
+
+
 def take_small_slices(fleet, monkeypatch):
     """Sweep and load small jobs as large ones are, with other events between the slices."""
 

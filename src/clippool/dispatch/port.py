@@ -12,7 +12,7 @@ import msgspec
 from clippool.dispatch.places import Places
 from clippool.dispatch.verdicts import Verdicts
 from clippool.model.note import Note
-from clippool.model.provenance import Source
+from clippool.model.provenance import LostDraw, Source
 from clippool.model.report import Refusal
 from clippool.model.rollouts import ReportedRollout
 from clippool.model.rows import Rows
@@ -50,6 +50,8 @@ class SoFar(NamedTuple):
     checkpoints_version: int = 0
     unsure: Sequence[tuple[int, int]] = ()  # the shard and index of each of `rollouts` that a quorum may lack
     takes_rollouts: bool = False  # singly. If not, its shards are saved whole
+    # By generation and then by shard: the lost draws that were listed in the reports that it left out.
+    voided_losses: Sequence[Mapping[int, Sequence[LostDraw]]] = ()
 
 
 class FleetView(msgspec.Struct, frozen=True):

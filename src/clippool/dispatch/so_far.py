@@ -42,6 +42,7 @@ def so_far_of(entry: Entry, states: list[JobState]) -> SoFar:
         max(one.note.checkpoints_version for one in states),
         [divmod(number, layout.per_shard) for number in unsure.tolist()],
         takes_rollouts=not why_no_single_rollouts(spec, entry.stored.format),
+        voided_losses=[entry.losses, *(one.losses for one in states[0].redos if one.request)],
     )
 
 

@@ -27,7 +27,7 @@ from clippool.model.submission import Submission, check_goal, check_rollout_rule
 from clippool.model.takeover import adds_rollouts, spec_taking_over
 from clippool.protocol.admission.door import Door
 from clippool.protocol.consensus.state import State
-from clippool.protocol.consensus.taking_over import TakenOver, taken_over
+from clippool.protocol.consensus.taking_over import TakenOver, losses_left_out, taken_over
 from clippool.protocol.ingest.validation import out_of_range
 from clippool.protocol.job.closing import check_expected
 from clippool.protocol.job.costs import Heavy
@@ -279,7 +279,9 @@ class Jobs:
         # While older nodes remain, the job takes only the reports that they can pool too.
         stored = StoredSpec.of(spec, min(FORMAT, self._maps.current.known_format))
         count, now_ms = int(taken.shards), self._clock.wall_ns() // 10**6
-        entry = Entry(job_id, stored, now_ms, nonce, owner, taken.digest, task_code, count)
+        entry = Entry(
+            job_id, stored, now_ms, nonce, owner, taken.digest, task_code, count, losses=taken.losses
+        )
         if (failed.packed or doubted or checkpoints) and stored.format >= PROVENANCE_FORMAT:
             entry = replace(
                 entry, failed=failed.packed, doubted=tuple(sorted(doubted)), checkpoints=checkpoints
@@ -321,6 +323,7 @@ class Jobs:
             tops_up = adds_rollouts(spec, old.spec, [counted.array, late.array], known_format)
             spec = replace(spec, top_ups=old.spec.top_ups + tops_up)
             taken = taken_over(spec, counted, late, Outdated(old.outdated), old.spec, old.failed)
+            taken = taken._replace(losses=losses_left_out(spec, old.spec, counted))
             return spec, taken, task_code_of(old, taken.workers)
 
         return *await self._offload(take), self._state.doubts.in_job(old.summary.owner, sources_in(counted))

@@ -7,6 +7,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from clippool.model.provenance import Source, workers_of
@@ -20,9 +21,9 @@ from clippool.protocol.reports import values
 from clippool.protocol.reports.duplicates import Outdated, differ
 from clippool.protocol.reports.names import Introductions
 from clippool.protocol.reports.packing import pack_slice
-from clippool.protocol.reports.reruns import Failed
+from clippool.protocol.reports.reruns import Failed, losses_listed_in
 from clippool.protocol.reports.singles import are_complete, arrived_in, seen_of, shards_of_cells
-from clippool.protocol.reports.values import NO_REPORTS, Reports
+from clippool.protocol.reports.values import NO_REPORTS, Losses, Reports
 
 
 class TakenOver(NamedTuple):
@@ -33,6 +34,17 @@ class TakenOver(NamedTuple):
     digest: bytes = NO_REPORTS
     shards: float = 0  # with a single rollout as its share of one
     workers: frozenset[str] = frozenset()
+    losses: Losses = {}
+
+
+def losses_left_out(spec: Spec, old: Spec, counted: Reports) -> Losses:
+    """The lost draws that the reports of `without_workers` list. Those of `without_shards` start afresh."""
+    if not (spec.task and spec.without_workers and counted.rows):
+        return {}
+    shards, keys = shards_of_cells(Layout.of(old), counted.array["shard"]), counted.array["worker"]
+    are_out = ~are_taken_over(spec, shards, keys, counted.names) & (shards < spec.shards)
+    are_out &= are_taken_over(replace(spec, without_workers=None), shards, keys)
+    return losses_listed_in(shards[are_out], keys[are_out], counted.names)
 
 
 def taken_over(

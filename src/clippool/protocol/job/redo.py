@@ -21,9 +21,10 @@ from clippool.protocol.job.verdicts import OWN_REDO, Rulings
 from clippool.protocol.register import Proposal
 from clippool.protocol.reports.names import Names, distinct
 from clippool.protocol.reports.redone import fields_of, pack_ranges, paint, shards_of
-from clippool.protocol.reports.singles import arrived_in, by_rollout, padded
+from clippool.protocol.reports.reruns import losses_listed_in
+from clippool.protocol.reports.singles import arrived_in, by_rollout, padded, shards_of_cells
 from clippool.protocol.reports.tables import Table
-from clippool.protocol.reports.values import CONFLICTING, RedoDecision, Reports
+from clippool.protocol.reports.values import CONFLICTING, Losses, RedoDecision, Reports
 
 # A decision takes redos until their work reaches this. Work is in shards passed over.
 MAX_BATCH_WORK, REDO_WORK, RANGE_WORK = 50_000_000, 50_000, 500
@@ -65,11 +66,14 @@ def decide_redos(job: JobReplica, names: Names, promised: list[Holders], rulings
         request = rulings.in_force(asked, job.entry.owner if job.entry else None)
         named = shards_of(request)
         first, end = (0, len(left)) if request.workers or not named or has_singles else _span(named)
-        void = np.zeros(end - first, bool)
+        void, losses = np.zeros(end - first, bool), Losses()
         if request.workers:
             is_unsure = _unsure_winners(job.table, worker, promised) if is_unsure is None else is_unsure
             keys = names.keys_of(request.workers)
             void = left & np.isin(worker, keys)
+            if job.spec.task:
+                cells = void[: layout.losses_from].nonzero()[0]
+                losses = losses_listed_in(shards_of_cells(layout, cells), worker[cells], names.by_key)
         paint(void, named, True, first)
         rollouts = _void_singles(layout, void) if has_singles else ShardSet()
         reopened = _reopened(layout, void, left) if rollouts and not job.spec.task else ShardSet()
@@ -90,13 +94,14 @@ def decide_redos(job: JobReplica, names: Names, promised: list[Holders], rulings
                 keeps_close=is_held and request.request.startswith(OWN_REDO),
                 rollouts=pack_ranges(rollouts),
                 reopened=pack_ranges(reopened),
+                losses=losses,
             )
         )
         work += (
             REDO_WORK
             + end
             - first
-            + RANGE_WORK * (shards.range_count + rollouts.range_count + len(request.workers))
+            + RANGE_WORK * (shards.range_count + rollouts.range_count + len(request.workers) + len(losses))
         )
         if work >= MAX_BATCH_WORK:
             break

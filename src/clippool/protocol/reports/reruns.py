@@ -5,19 +5,21 @@ fair draw of the same rollouts, and the interval must allow for the first attemp
 """
 
 import zlib
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from clippool.model.note import Note
-from clippool.model.provenance import PROVENANCE_FORMAT, RETRIED, Provenance, Source, source_key
+from clippool.model.provenance import PROVENANCE_FORMAT, RETRIED, LostDraw, Provenance, Source, source_key
 from clippool.model.spec import Spec
-from clippool.protocol.reports.values import CONFLICTING, Entry, Reports
+from clippool.protocol.reports.values import CONFLICTING, Entry, Losses, Reports
 
 # A job's packed `FailedShards`. None for a job from before format 8, in which no report is taken for a rerun.
 Failed = bytes | None
+
+MAX_KEPT_LOSSES = 100_000  # they go in one decision, which replicas send whole
 
 
 class FailedShards:
@@ -79,6 +81,31 @@ def failed_at_close(entry: Entry, note: Note, counted: Reports) -> Failed:
     are_left = have_failed(note.failed, entry.spec.shards)
     are_left[counted.array["shard"]] = are_left[list(note.checkpoints)] = False
     return _compressed(np.packbits(are_left | have_failed(entry.failed, entry.spec.shards)).tobytes())
+
+
+def lost_with(source: Source) -> tuple[LostDraw, ...]:
+    """The draws that are lost once this report is left out: those that it lists, and other workers' in it."""
+    if isinstance(source, str):
+        return ()
+    is_one_draw = source.seconds and not source.scores
+    return (*(source.lost or ()), *[RETRIED] * bool(source.others and not is_one_draw))
+
+
+def losses_listed_in(
+    shards: NDArray[np.int64], keys: NDArray[np.uint64], sources: Mapping[int, Source]
+) -> Losses:
+    """The lost draws in the rows of these shards and sources, which are being left out with their worker.
+
+    A stand-in's row is the only record of the draws that other workers lost before it. Those stay lost, so
+    the scheduler must list them again with the next stand-in.
+    """
+    listing = {key: lost for key in np.unique(keys).tolist() if (lost := lost_with(sources[key]))}
+    has_lost, found, room = np.isin(keys, np.fromiter(listing, np.uint64)), Losses(), MAX_KEPT_LOSSES
+    for shard, key in zip(shards[has_lost].tolist(), keys[has_lost].tolist(), strict=True):
+        if (room := room - len(listing[key])) < 0:
+            break
+        found.setdefault(shard, []).extend(listing[key])
+    return found
 
 
 def with_reruns(spec: Spec, reports: Reports, failed: Failed) -> Reports:

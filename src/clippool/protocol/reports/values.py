@@ -14,7 +14,7 @@ import numpy as np
 from clippool.model.codec import decode_extra
 from clippool.model.job import Job, JobSummary
 from clippool.model.note import Checkpoints
-from clippool.model.provenance import Source, extra_bytes
+from clippool.model.provenance import LostDraw, Source, extra_bytes
 from clippool.model.rows import Rows, report_dtype
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import FORMAT, PLAN_FORMAT, Spec, StoredSpec
@@ -23,6 +23,8 @@ from clippool.protocol.reports.names import names_of
 CONFLICTING = 1 << 31  # set in `attempt` once reports of the shard have differed
 SLICE_BYTES = 2**20  # of reports. More are copied, logged and sent in slices, so that no other job waits long
 SAMPLED_SOURCES = 32  # to estimate the size of a set's provenance, which may be a million records
+
+Losses = dict[int, list[LostDraw]]  # by shard. See `reruns.losses_listed_in`
 
 
 @cache
@@ -90,6 +92,7 @@ class Entry(msgspec.Struct, frozen=True, tag=1):
     doubted: tuple[str, ...] = ()  # the workers whose reports were in doubt when it took them over
     checkpoints: Checkpoints = {}  # that its `from_job` left
     arrived: float = 0  # `taken_over` unrounded, if single rollouts make it a fraction
+    losses: Losses = {}  # listed in the reports of its `without_workers`
 
     @property
     def spec(self) -> Spec:
@@ -116,6 +119,7 @@ class RedoDecision(msgspec.Struct, frozen=True, tag=2):
     keeps_close: bool = False  # the service asked for it in a held job, which only its team can close
     rollouts: bytes = b""  # the numbers of the void single rollouts of other shards. See `redone.pack_ranges`
     reopened: bytes = b""  # as in `Redone`, and packed likewise
+    losses: Losses = {}  # listed in the reports of `without`
 
 
 class _WithSpec(msgspec.Struct):

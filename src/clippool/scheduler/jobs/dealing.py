@@ -91,6 +91,8 @@ class Dealer:
         else:
             if is_held or not shards.deck or shards.undealt <= keep_last:
                 return None
+            if is_choosy and job.spec.top_ups and self._would_replace_scores(worker):
+                return None
             shard = shards.opened(
                 shards.deck.draw(4 * max(fleet.slots - worker.info.slots, 0) + 1, job.random)
             )
@@ -107,6 +109,10 @@ class Dealer:
         self._list_if_unvouched(worker, member, fleet, now)
         return self._start(shard, rollouts, worker, fleet, now)
 
+    def _would_replace_scores(self, worker: Profile) -> bool:
+        """A worker of release 0.9 gives one record for a shard, though others could add to its scores."""
+        return worker.info.form == "record" and not self._job.starts_in_batches
+
     def _offer(
         self, shard: OpenShard, worker: Profile, member: Member, fleet: Census, now: float, is_choosy: bool
     ) -> Range | None:
@@ -116,6 +122,9 @@ class Dealer:
         """
         is_own = any(attempt.worker.id == worker.id for attempt in shard.live)
         if is_choosy and worker.is_suspect and not is_own:
+            return None
+        has_draws = shard.earliest or not all(each.is_batch for each in shard.live)
+        if has_draws and (is_choosy or not shard.gaps) and self._would_replace_scores(worker):
             return None
         has_failed = shard.has_failed or shard.died_on
         if is_choosy and has_failed and not self._job.retries.allows(shard, worker.id, member, fleet, now):
@@ -200,17 +209,19 @@ class Dealer:
         purpose: Literal["slow", "failing", "seeded"],
         shard: int,
         now: float,
-        expected: Outcomes = (),
+        expected: Outcomes | None = None,
     ) -> Dealt | None:
         """A worker runs one trial at a time."""
         job, form = self._job, worker.info.form
         if worker.id in job.trials:
             return None
         is_whole = form == "record" or (form == "shard" and job.starts_in_batches)
-        rollouts = job.shards.rollouts if is_whole else max(len(expected), 1)
+        first = min(expected) if expected and form == "rollout" else 0
+        end = job.shards.rollouts if is_whole else max(expected or [0]) + 1
+        rollouts = end - first
         job.trials[worker.id] = trial = Trial(
             purpose, shard, FIRST_TRIAL + job.random.getrandbits(29), now, expected
         )
         job.outbox.rollouts += 1 if purpose == "failing" else rollouts
         self._trial_budget -= rollouts * (purpose == "slow")
-        return Dealt(shard, trial.number, 0, rollouts if rollouts < job.shards.rollouts else OPEN_END)
+        return Dealt(shard, trial.number, first, end if end < job.shards.rollouts else OPEN_END)

@@ -11,7 +11,7 @@ from clippool.scheduler.jobs.closing import PASS_FAIL
 from clippool.scheduler.jobs.draws import OpenShard
 from clippool.scheduler.jobs.lengths import MIN_SLOW_S, SLOW
 from clippool.scheduler.jobs.state import JobState, why_unfit
-from clippool.scheduler.jobs.trials import Trial
+from clippool.scheduler.jobs.trials import Outcomes
 from clippool.scheduler.messages import FIRST_TRIAL, PATIENCE, Ended, Profile, Recovered
 from clippool.wire.work import MAX_BEAT_S, Draw, News
 
@@ -138,7 +138,7 @@ def _hear_progress(job: JobState, shard: OpenShard, attempt: Attempt, news: News
         for draw in new:
             if not PASS_FAIL.issuperset(draw.scores):
                 job.closing.is_pass_fail = False
-            if rival := shard.earliest.get(draw.rollout):
+            if (rival := shard.earliest.get(draw.rollout)) and job.seeding.can_repeat(rival):
                 job.compare_copies(shard.index, rival.draw.scores, draw.scores)
         job.note_speed(shard.index, worker, [draw.seconds for draw in new], 1, now)
         job.has_heard_draws = True
@@ -245,8 +245,8 @@ def _hear_trial(job: JobState, worker: Profile, news: News, now: float) -> Reply
             return Reply(MAX_BEAT_S)
     del job.trials[worker.id]
     has_scored = news.state == "finished" and _has_valid_score(job, news, news.draws)
-    if trial.purpose == "seeded":
-        _check_seeding(job, trial, news)
+    if trial.expected:
+        _check_seeding(job, trial.shard, trial.expected, news)
     elif trial.purpose == "slow":
         draw_s = news.elapsed_s / (job.shards.rollouts if news.record else max(news.steps, 1))
         is_quick = (
@@ -267,8 +267,8 @@ def _hear_trial(job: JobState, worker: Profile, news: News, now: float) -> Reply
     return Reply()
 
 
-def _check_seeding(job: JobState, trial: Trial, news: News) -> None:
+def _check_seeding(job: JobState, shard: int, expected: Outcomes, news: News) -> None:
     if news.record and not news.draws:
-        job.compare_copies(trial.shard, trial.expected[0], news.record.values(job.metrics), _begun(job, news))
-    for expected, draw in zip(trial.expected, news.draws, strict=False):
-        job.compare_copies(trial.shard, expected, draw.scores)
+        job.compare_copies(shard, expected[0], news.record.values(job.metrics), _begun(job, news))
+    for draw in news.draws:
+        job.compare_copies(shard, expected.get(draw.rollout, ()), draw.scores)

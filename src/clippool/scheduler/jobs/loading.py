@@ -9,7 +9,9 @@ from msgspec.structs import replace
 
 from clippool.model.fleet import Subject
 from clippool.model.provenance import (
+    EVERY_ROLLOUT,
     RETRIED,
+    LostDraw,
     Source,
     unpack_ran_by,
     unpack_scores,
@@ -43,6 +45,7 @@ class Saved(NamedTuple):
     checkpoints_version: int = 0
     unsure: Sequence[tuple[int, int]] = ()  # the shard and index of each of `rollouts` that a quorum may lack
     takes_rollouts: bool = False
+    voided_losses: Sequence[Mapping[int, Sequence[LostDraw]]] = ()  # by generation and then by shard
 
 
 def load(job: TaskJob, saved: Saved, clock: Callable[[], float]) -> Work:
@@ -58,6 +61,7 @@ def load(job: TaskJob, saved: Saved, clock: Callable[[], float]) -> Work:
     yield from each_in_slices(
         range(len(saved.shards)), lambda at: _learn_from(job, saved, at, is_first, clock())
     )
+    voided = saved.voided_losses[0 if is_first else job.generation + 1 :]
     if saved.generation > job.generation:
         shards.retry_spent()
     job.generation = max(saved.generation, job.generation)
@@ -78,6 +82,12 @@ def load(job: TaskJob, saved: Saved, clock: Callable[[], float]) -> Work:
         )
         versions = [saved.checkpoints_version, *(version for version, _ in saved.checkpoints.values())]
         outbox.checkpoints.follow(max(versions), saved.age_s)
+    unknown = {index: lost for each in voided for index, lost in each.items() if index not in shards.done}
+    for index in () if is_first else (*redone, *shards.open, *shards.spent):
+        unknown.pop(index, None)
+    yield from each_in_slices(
+        sorted(unknown), lambda at: _recall_losses(job, at, unknown[at], clock()), weight
+    )
     job.drop_kept_out(clock())
     shards.is_loaded, shards.to_revisit = True, {*shards.open, *shards.spent}
     yield from each_in_slices(sorted(shards.to_revisit), lambda index: _decide(job, index, clock()))
@@ -201,6 +211,17 @@ def _keep_losses(job: TaskJob, index: int) -> None:
     if losses := [loss for loss, id in lost if id is None or not excludes(*subject_of(id))]:
         (shard := job.shards.opened(index)).earlier_losses = losses
         job.shards.note_change(shard)
+
+
+def _recall_losses(job: TaskJob, index: int, lost: Sequence[LostDraw], now: float) -> None:
+    """As `_keep_losses`, for reports that this scheduler never saw. A checkpoint may have some of these."""
+    shard = job.shards.opened(index)
+    listed = (loss for each in shard.valid() if each.listed for loss in each.listed.lost)
+    known = {loss.rollout for loss in (*shard.losses(), *listed)}
+    if EVERY_ROLLOUT not in known:
+        shard.earlier_losses += [loss for loss in lost if loss.rollout not in known]
+    job.shards.note_change(shard)
+    job.settle(now)
 
 
 def _keep_sound_draws(job: TaskJob, index: int) -> None:

@@ -4,16 +4,16 @@ They show whether a slow or failing worker has recovered, and whether a `seeded`
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import Literal
 
 from clippool.model.spec import Spec
-from clippool.scheduler.jobs.draws import OpenShard
+from clippool.scheduler.jobs.draws import Earliest, OpenShard
 
 MAX_CHECKS, CHECKED_SHARE = 16, 0.125  # of a seeded job's rollouts
 
-Outcomes = Sequence[Sequence[float | None]]  # each rollout's scores, or else the values of one record
+Outcomes = Mapping[int, Sequence[float | None]]  # scores by rollout, or else at 0 the values of one record
 
 
 @dataclass(slots=True)
@@ -22,7 +22,7 @@ class Trial:
     shard: int
     number: int
     heard_at: float
-    expected: Outcomes = ()
+    expected: Outcomes | None = None
 
 
 class Seeding:
@@ -34,7 +34,8 @@ class Seeding:
 
     def __init__(self, spec: Spec) -> None:
         self.holds = spec.seeded
-        self.to_check: list[tuple[int, Outcomes]] = []  # by shard, from its first rollout on
+        self.to_check: list[tuple[int, Outcomes]] = []  # by shard
+        self._has_new_seeds = spec.top_ups > 0
         rollouts = spec.shards * (spec.most_rollouts or 1)
         checks = min(MAX_CHECKS, int(CHECKED_SHARE * rollouts)) if spec.policy.kind != "none" else 0
         self._checks = self._unconfirmed = checks
@@ -44,13 +45,19 @@ class Seeding:
     def allows_races(self) -> bool:
         return self.holds and self._unconfirmed <= 0
 
+    def can_repeat(self, earlier: Earliest) -> bool:
+        """A job that adds rollouts has other seeds than those with which its saved ones may have run."""
+        return not (self._has_new_seeds and earlier.attempt.is_recalled)
+
     def plan_check(self, shard: OpenShard, values: Sequence[float]) -> None:
         if not self.holds or self._unplanned <= 0 or self.allows_races or shard.given_up:
             return
-        count = min(shard.size, self._checks)
-        outcomes = [values] if shard.whole else [shard.earliest[at].draw.scores for at in range(count)]
-        self.to_check.append((shard.index, outcomes))
-        self._unplanned -= min(max(int(values[2]), 1), self._checks) if shard.whole else count
+        if shard.whole:
+            self.to_check.append((shard.index, {0: values}))
+            self._unplanned -= min(max(int(values[2]), 1), self._checks)
+        elif own := [at for at in range(shard.size) if self.can_repeat(shard.earliest[at])][: self._checks]:
+            self.to_check.append((shard.index, {at: shard.earliest[at].draw.scores for at in own}))
+            self._unplanned -= len(own)
 
     def compare(self, one: Sequence[float | None], other: Sequence[float | None], rollouts: int = 1) -> bool:
         """Take in two draws of the same rollouts. Returns whether they withdraw the team's word."""

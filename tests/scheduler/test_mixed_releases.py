@@ -1,0 +1,35 @@
+"""Workers of release 0.9 give a shard as one record, which replaces any scores that it has."""
+
+import pytest
+from msgspec.structs import replace
+
+from tests.scheduler.agents import AgentFleet, losses_of
+from tests.scheduler.test_paying_once import resume, saved_of
+
+
+def join_old(fleet, slots):
+    function, fleet.function = fleet.function, "list"
+    fleet.join(slots)
+    fleet.function, uplink = function, fleet.workers[-1].machine._uplinks["t"]
+    uplink.info = replace(uplink.info, form="record", can_be_quiet=False)
+
+
+@pytest.mark.parametrize("redundancy", ["hedge", "replicate:2"])
+def test_an_old_workers_copy_does_not_replace_a_generators_first_draws(redundancy):
+    fleet = AgentFleet([4], "generator", lambda worker, given, _: (1.0, 1 if worker or given.shard else 20))
+    job = fleet.submit(shards=4, rollouts_per_shard=5, redundancy=redundancy)
+    fleet.at(1, lambda: join_old(fleet, 4))
+    assert fleet.run() and job.closed_at and not losses_of(job)
+
+
+@pytest.mark.parametrize("stays", [True, False])
+def test_an_old_worker_replaces_saved_rollouts_only_if_no_other_serves_the_job(stays):
+    fleet = AgentFleet([2], "generator", lambda *_: (1.0, 1))
+    old = fleet.submit(shards=6, rollouts_per_shard=2)
+    fleet.run()._open_jobs += 1
+    join_old(fleet, 2)
+    if not stays:
+        fleet.kill(0, is_replaced=False)
+    job = resume(fleet.run(until=fleet.now + 10), old, rollouts_per_shard=3, top_ups=1)
+    assert fleet.run(until=fleet.now + 30) and job.closed_at and not losses_of(job)
+    assert len(saved_of(job)) == 18 * stays
