@@ -121,9 +121,8 @@ def troubles_of(story, log, banned_at, tally: Counter):
                 tally["dropped after a listed loss"] += 1
             else:
                 yield f"a silent rerun: {same[0]} counts, after {hidden}; {report.lost}"
-    if result.estimate is not None and not spec.get("stop"):
-        if any(report.lost for report in story.reports) and not result.redrawn:
-            yield "its reports have lost draws, and it has none in `redrawn`"
+    if any(report.lost for report in story.reports) and not (result.redrawn or "stop" in spec):
+        yield "its reports have lost draws, and it has none in `redrawn`"
     runs_once = spec["task"].endswith("single") and spec["redundancy"] == "none"
     for (shard, index, score, worker), at in story.seen.items():
         if worker in void or score is None:

@@ -34,7 +34,7 @@ class TakenOver(NamedTuple):
     digest: bytes = NO_REPORTS
     shards: float = 0  # with a single rollout as its share of one
     workers: frozenset[str] = frozenset()
-    losses: Losses = {}
+    losses: Losses = Losses()
 
 
 def losses_left_out(spec: Spec, old: Spec, counted: Reports) -> Losses:
