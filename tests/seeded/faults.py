@@ -104,6 +104,13 @@ class Faults:
             kind in VOTES and random.random() < chance and self._strike(process.machine)
         )
 
+    def _aim_at_saves(self):
+        """The case of `_aim_at_votes` in which the vote is for a report, and the disk that has it is lost."""
+        self._aim_at_votes()
+        self._kinds = ["empty_disk", "old_disk"]
+        self._keep_gaps(held=("Append",))
+        self._world.on_activity = lambda process, kind: kind == "Ack" and self._strike(process.machine)
+
     def _aim_at_disks(self):
         """A disk that has one of only two copies is lost, and its peers may have lost power."""
         kind = self._random.choice(("old_disk", "old_disk", "corrupt_disk", "empty_disk", "two_empty_disks"))

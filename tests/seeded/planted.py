@@ -214,8 +214,8 @@ def takes_a_short_report_for_whole(real, table, *args):
 
 
 @planted(Table, "redo", "void report counts|wrong receipt")
-def takes_void_reports_again(real, table, ranges, now):
-    real(table, ranges, now)
+def takes_void_reports_again(real, table, *arguments):
+    real(table, *arguments)
     table._own(table.tables._floors)[:] = 0
 
 

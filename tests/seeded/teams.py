@@ -24,6 +24,7 @@ MAX_TRIES = 12
 STALE_S = 2.0
 ANY_WIDTH = 0.5  # the first look always meets it
 TASK_SHARES = 0, 0, 0, 0.5
+CHANGES = ("close", 0.5), ("cancel", 0.15), ("_redo", 0.35), ("_redo", 0.15)  # to a job, with their chances
 WORKERS = "w0", "w1", "w2"
 METRICS = {
     "pass": {"value_range": [0, 1]},
@@ -134,9 +135,9 @@ class Teams:
             if random.random() < chance:
                 self._spawn(self._later((map_s + 1) * random.random(), action, story))
         story.expect = random.choice((None, len(shards), shards or None))
-        for action, chance in (self.close, 0.5), (self.cancel, 0.15), (self._redo, 0.35), (self._redo, 0.15):
+        for action, chance in CHANGES:
             if random.random() < chance:
-                self._spawn(self._later(map_s * random.uniform(0.4, 1.2), action, story))
+                self._spawn(self._later(map_s * random.uniform(0.4, 1.2), getattr(self, action), story))
 
     async def _ask(self, story, work, check=answers.check_view, name=None, allowed=()):
         """Make a call about the job, and check its answer the moment that it is given."""

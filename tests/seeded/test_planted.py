@@ -15,33 +15,39 @@ QUICKEST_WITH = {
     "trusts_any_disk_until_a_reboot": "_aim_at_disks",
     "trusts_a_fence_without_marks": "_aim_at_absences",
     "goes_on_with_two_disks_lost": "_aim_at_disks",
-    "counts_votes_across_epochs": "_aim_at_votes",
+    "counts_votes_across_epochs": "_aim_at_saves",
     "answers_before_the_disk": "_aim_at_votes",
     "accepts_any_ballot": "_aim_at_votes",
     "does_not_keep_the_chosen_set": "_aim_at_disks",
     "recovers_no_closed_jobs": "_aim_at_disks",
 }
+NEED_REDOS = {"takes_void_reports_again", "closes_in_any_generation", "redoes_only_a_shards_own_worker"}
 # Where each was last found. The other seeds are still searched if a change has shifted the schedules.
 TRIED_FIRST = {
     "trusts_a_fence_without_marks": 6,
     "trusts_any_disk_until_a_reboot": 14,
     "does_not_keep_the_chosen_set": 71,
-    "counts_votes_across_epochs": 259,
-    "closes_in_any_generation": 299,
     "accepts_any_ballot": 19,
     "recovers_no_closed_jobs": 72,
     "goes_on_with_two_disks_lost": 80,
 }
 
 
-@pytest.mark.timeout(900)
-@pytest.mark.parametrize("bug", BUGS)
-def test_a_planted_bug_is_found(bug, monkeypatch):
-    """The search goes on past other harm that the bug does, which would not prove the check in question."""
+def aim_at(bug, monkeypatch):
+    """Make the schedules that can show this bug the usual ones."""
     if bug in QUICKEST_WITH:
         monkeypatch.setattr(faults, "AIMS", [QUICKEST_WITH[bug]])
     if bug == "never_gives_up_on_a_dead_worker":
         monkeypatch.setattr(teams, "TASK_SHARES", [1])
+    if bug in NEED_REDOS:
+        monkeypatch.setattr(teams, "CHANGES", [("close", 1), *[("_redo", 1)] * 4])
+
+
+@pytest.mark.timeout(900)
+@pytest.mark.parametrize("bug", BUGS)
+def test_a_planted_bug_is_found(bug, monkeypatch):
+    """The search goes on past other harm that the bug does, which would not prove the check in question."""
+    aim_at(bug, monkeypatch)
     with plant(bug), pytest.raises(Violation, match=BUGS[bug].breaks):
         for seed in sorted(range(MAX_SEEDS_TO_FIND), key=lambda seed: seed != TRIED_FIRST.get(bug)):
             try:
