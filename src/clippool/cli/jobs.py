@@ -1,6 +1,7 @@
 """The verbs of a job's life: submit, status, result, close, redo and cancel."""
 
 import os
+from contextlib import suppress
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -8,12 +9,13 @@ import typer
 
 import clippool
 from clippool.cli import render
+from clippool.cli.looking import forecast_fields
 from clippool.cli.options import EXIT_INCOMPLETE, AsJson, JobId
 from clippool.cli.parsing import labels_in, metrics_in, named_shards_in, shards_in
 from clippool.cli.waiting import wait_for
 from clippool.model import limits
 from clippool.model.codec import from_json
-from clippool.model.errors import Invalid
+from clippool.model.errors import Conflict, Invalid, Unavailable
 from clippool.model.job import Job
 
 Wait = Annotated[bool, typer.Option("--wait", help="Wait until the job closes, and print its result.")]
@@ -228,9 +230,13 @@ def submit(
 
 
 def status(job_id: JobId, as_json: AsJson = False) -> None:
-    """Show a job as it stands: its progress, or its result."""
+    """Show a job as it stands: its progress and time left, or its result."""
     with clippool.Client() as client:
-        _show(client.job(job_id).status(), as_json)
+        _show(job := client.job(job_id).status(), as_json)
+        if job.progress and not as_json:
+            with suppress(Conflict, Unavailable):  # it has closed since, or the node is too busy to look
+                fields = forecast_fields(client.job(job_id).peek(), with_outlook=not job.progress.waiting_for)
+                render.print_fields("forecast", fields)
 
 
 def result(job_id: JobId, timeout: Timeout = None, as_json: AsJson = False) -> None:

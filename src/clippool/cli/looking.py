@@ -16,7 +16,7 @@ from clippool.model.errors import Forbidden
 from clippool.model.job import JobPage
 from clippool.model.report import CountedReport, Measure
 from clippool.model.rollouts import CountedRollout
-from clippool.model.views import Peek, Provisional
+from clippool.model.views import Peek, Provisional, duration
 
 
 def register(app: typer.Typer) -> None:
@@ -44,21 +44,23 @@ def _so_far(figures: Provisional) -> str:
     return f"{render.figure(figures.provisional_estimate, scale)}  ({span}{covered})"
 
 
-def _duration(seconds: float) -> str:
-    for unit, size_s in (("d", 86_400), ("h", 3600), ("min", 60)):
-        if seconds >= 2 * size_s:
-            return f"{seconds / size_s:.0f} {unit}"
-    return f"{max(seconds, 0):.0f} s"
-
-
 def _peek_fields(seen: Peek) -> render.Fields:
     fields = [("so far", _so_far(seen))]
     fields += [(f"metric {render.printable(name)}", _so_far(one)) for name, one in seen.metrics.items()]
     fields += [(f"group {render.printable(name)}", _so_far(one)) for name, one in seen.by_group.items()]
     if seen.suspect_workers:
         fields.append(("suspect workers", render.some(seen.suspect_workers)))
-    left = "unknown" if seen.time_left_s is None else f"about {_duration(seen.time_left_s)}"
-    return [*fields, ("time left", f"{left}  (the deadline is in {_duration(seen.deadline_in_s)})")]
+    return fields + forecast_fields(seen)
+
+
+def forecast_fields(seen: Peek, *, with_outlook: bool = True) -> render.Fields:
+    left = "unknown" if seen.time_left_s is None else f"about {duration(seen.time_left_s)}"
+    if seen.next_look_s is not None:
+        left += f", or {duration(seen.next_look_s)} if it meets its goal at the next look"
+    fields = [("time left", f"{left}  (the deadline is in {duration(seen.deadline_in_s)})")]
+    if with_outlook and seen.outlook and seen.outlook_text:
+        fields.append((seen.outlook, seen.outlook_text))
+    return fields
 
 
 def wanted(
@@ -117,7 +119,7 @@ def explain(
         fields += [("failed", f"attempt {failure.attempt}{on}: {first}"), *(("", line) for line in rest)]
     for one in explanation.running:
         what = "the whole shard" if one.rollout is None else f"rollout {one.rollout}"
-        fields.append(("running", f"{what} on {one.worker} for {_duration(one.seconds)}"))
+        fields.append(("running", f"{what} on {one.worker} for {duration(one.seconds)}"))
     render.print_fields(f"{explanation.job} shard {explanation.shard}: {explanation.state}", fields)
     if explanation.rollouts:
         print()

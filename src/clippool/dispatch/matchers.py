@@ -14,6 +14,7 @@ from clippool.dispatch.post import PostOffice, TaskPost
 from clippool.model.errors import ClippoolError, NotFound, Unavailable
 from clippool.model.fleet import WorkerStatus
 from clippool.model.spec import key_of
+from clippool.scheduler.backlog import Backlog
 from clippool.scheduler.identities import subject_of
 from clippool.scheduler.letters import CALL_S, Beats, ToldReplays, Want
 from clippool.scheduler.matcher import Matcher, ToMatcher
@@ -98,6 +99,10 @@ class Matchers:
             raise Unavailable(f"the scheduler of task {worker.task} is moving", 0.1)
         task = self._tasks.get(worker.task)
         return task.matcher.fleet.parity_peers(worker) if task else []
+
+    def backlog(self, name: str, job: str) -> Backlog | None:
+        task = self._tasks.get(name)
+        return task.matcher.listings.backlog(job, self._port.now()) if task else None
 
     def statuses(self) -> list[WorkerStatus]:
         return [status for task in self._tasks.values() for status in task.matcher.standings.statuses()]

@@ -22,6 +22,7 @@ from clippool.model.errors import BY_CODE, ClippoolError, Overloaded, Unavailabl
 from clippool.model.fleet import Verdict, WorkerChoice, WorkerList, WorkerStatus
 from clippool.model.presence import PRESENT, Presence
 from clippool.model.spec import Spec, key_of
+from clippool.scheduler.backlog import Backlog
 from clippool.wire.work import MAX_POLL_S, Order, Take, Tell, WorkerInfo, encode
 
 ASK_TIMEOUT_S = 1.0
@@ -65,6 +66,11 @@ class _Fleet(_Message):
     shard: int | None = None
 
 
+class _Backlog(_Message):
+    task: str
+    job: str
+
+
 class _Statuses(_Message):
     pass
 
@@ -85,7 +91,7 @@ class _Answer(Struct, array_like=True):
 _QueuedTell = tuple[bytes, tuple[str | None, str], asyncio.Future[_Answer]]  # with its team and token
 
 _pack = msgspec.msgpack.Encoder().encode
-_message = msgspec.msgpack.Decoder(_Tells | _Take | _ParityPeers | _Fleet | _Statuses).decode
+_message = msgspec.msgpack.Decoder(_Tells | _Take | _ParityPeers | _Fleet | _Backlog | _Statuses).decode
 _answers = msgspec.msgpack.Decoder(list[_Answer]).decode
 
 
@@ -122,6 +128,15 @@ class Scheduling:
                 return msgspec.json.decode(answer, type=FleetView)
         return FleetView()
 
+    async def backlog(self, task: str, job: str) -> Backlog | None:
+        """None if the task's matcher does not answer, or may be of release 0.9."""
+        with suppress(Unavailable):
+            if self._port.places.is_split and (reducer := self._port.places.owner_of(task)):
+                answer = await self._ask(reducer, _Backlog(task, job), FLEET_TIMEOUT_S)
+                found: Backlog | None = msgspec.json.decode(answer, type=Backlog | None)
+                return found
+        return None
+
     async def on_ask(self, body: bytes) -> bytes:
         message = _message(body)
         if isinstance(message, _Tells):
@@ -147,6 +162,8 @@ class Scheduling:
             return encode(await self._schedulers.take(Take(message.worker, message.number)))
         if isinstance(message, _ParityPeers):
             return encode(self._schedulers.matchers.parity_peers(message.worker))
+        if isinstance(message, _Backlog):
+            return encode(self._schedulers.matchers.backlog(message.task, message.job))
         if isinstance(message, _Fleet):
             return encode(
                 self._schedulers.hosts.fleet(message.task, message.version, message.job, message.shard)

@@ -57,6 +57,16 @@ class ProvisionalMetric(Provisional, frozen=True, kw_only=True):
     by_group: dict[str, Provisional] = {}
 
 
+Outlook = Literal["waiting", "stalled", "late"]
+
+
+def duration(seconds: float) -> str:
+    for unit, size_s in (("d", 86_400), ("h", 3600), ("min", 60)):
+        if seconds >= 2 * size_s:
+            return f"{seconds / size_s:.0f} {unit}"
+    return f"{max(seconds, 0):.0f} s"
+
+
 class Peek(Provisional, frozen=True, kw_only=True):
     """Provisional figures for a running job, from its reports so far."""
 
@@ -65,8 +75,11 @@ class Peek(Provisional, frozen=True, kw_only=True):
     suspect_workers: list[str] = []
     by_group: dict[str, Provisional] = {}
     metrics: dict[str, ProvisionalMetric] = {}
-    time_left_s: float | None = None  # until the last shard, at the pace so far
+    time_left_s: float | None = None  # until the last shard, by the queue and the recent pace
     deadline_in_s: float = 0
+    next_look_s: float | None = None  # until a job with a goal may next stop
+    outlook: Outlook | None = None  # "late" means that it is likely to miss its deadline
+    outlook_text: str | None = None
 
 
 class Wanted(msgspec.Struct, frozen=True, kw_only=True):

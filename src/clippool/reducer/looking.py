@@ -37,15 +37,16 @@ async def look(quorum: Quorum, key: int, detail: Detail, shard: int | None) -> C
         seen = _times_held(first) > 0
         row_bytes = max(one.reports.array.itemsize for one in first if one.reports)
         with room_for(int(np.count_nonzero(seen)) * row_bytes) as rows:
-            names, page = dict[int, Source](), first
+            names, stamps, page = dict[int, Source](), list[bytes](), first
             while page[0].step == first[0].step:  # after a redo, it starts again
                 end = min(len(seen), *(one.next or len(seen) for one in page))
                 part = _merged_before(page, end, seen, first[0].redos)
                 rows.write(part.rows)
                 names |= part.names
+                stamps.append(part.stamps)
                 if end == len(seen):
                     rows.truncate()
-                    whole = Reports(contents_of(rows), names, part.metrics)
+                    whole = Reports(contents_of(rows), names, part.metrics, b"".join(stamps))
                     return [replace(one, reports=None if at else whole) for at, one in enumerate(first)]
                 more = await ask("more_short" if detail == "progress" else "more", end)
                 if isinstance(more, Closed):

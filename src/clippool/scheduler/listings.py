@@ -3,6 +3,7 @@
 from collections import Counter
 from dataclasses import dataclass, field
 
+from clippool.scheduler.backlog import Backlog, Flow, shards_ahead
 from clippool.scheduler.letters import Offer, Post, Supply
 from clippool.scheduler.limits import Loan
 from clippool.scheduler.messages import LEASE_S, Eligibility
@@ -35,6 +36,7 @@ class Listings:
         self.deals = 0
         self._post, self._fleet = post, fleet
         self._hosts: dict[str, _Host] = {}
+        self._flows: dict[str | None, Flow] = {}  # by each owner whose jobs both run and wait
         self._orphans: dict[str, float] = {}  # current jobs that their host has dropped, and until when
         self._held: dict[str, int] = {}  # with the number of deals when the hold began
 
@@ -54,6 +56,8 @@ class Listings:
                 self._list(job)
         if not job:
             return
+        if flow := self._flows.get(job.owner):
+            flow.shards += max(job.supply.undealt - offer.supply.undealt, 0)
         job.supply, job.hold_until = offer.supply, now + offer.hold_s
         is_current = self.current.get(job.id) is job
         for worker, count in offer.busy.items():
@@ -142,6 +146,23 @@ class Listings:
     def room_of(self, job: ListedJob) -> int:
         return min([job.room, *(self.loans[name].room for name in job.terms.limits)])
 
+    def note_deal(self, job: ListedJob) -> None:
+        self.deals += 1
+        if flow := self._flows.get(job.owner):
+            flow.attempts += 1
+
+    def backlog(self, id: str, now: float) -> Backlog | None:
+        if not (job := self.current.get(id)):
+            return None
+        if min(job.undealt, self.room_of(job)) <= 0:  # it is not waiting for its turn
+            return Backlog(max(job.undealt, 0), job.counted)
+        alike = (one for one in self.current.values() if one.terms.invited == job.terms.invited)
+        ahead = shards_ahead(
+            job, (one for one in alike if self.room_of(one) > 0 and one.id not in self._held)
+        )
+        pace = self._flows.get(job.owner, Flow()).pace(self.queue.running[job.owner], now)
+        return Backlog(job.undealt, job.counted, ahead, *pace)
+
     def weigh_hosts(self, slots: int, now: float) -> None:
         most = max(CROWDED_SHARE * slots / max(len(self._post.reducers()), 1), MIN_CROWDED)
         for host in self._hosts.values():
@@ -163,3 +184,6 @@ class Listings:
         for id in [id for id, until in self._orphans.items() if now > until]:
             self._unlist(self.current[id])
         self.invited = +self.invited
+        self._flows = {owner: self._flows.get(owner) or Flow() for owner in self.queue.busy_owners()}
+        for flow in self._flows.values():
+            flow.sample(now)

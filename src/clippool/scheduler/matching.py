@@ -194,7 +194,7 @@ class Matching:
                 self._params.clear()
             given.params = self._params.get(job.id) or self._params.setdefault(job.id, given.params.copy())
             request.given.append(given)
-            self._listings.deals += 1
+            self._listings.note_deal(job)
             self._probation.note_deal()
         if len(granted.assignments) < grant.slots:
             self._budget -= 1

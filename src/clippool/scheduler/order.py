@@ -132,6 +132,10 @@ class JobQueue:
             return queues
         return [one for one in queues if all(self._loans[name].room > 0 for name in one.limits)]
 
+    def busy_owners(self) -> list[str | None]:
+        """Those that hold slots, and wait for more."""
+        return [one.owner for one in self._queues.values() if self.running[one.owner]]
+
     def has_work_for(self, version: str | None, team: str | None) -> bool:
         return bool(self._queues_for(version, team))
 

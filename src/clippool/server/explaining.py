@@ -72,8 +72,7 @@ def _by_group(pooled: Result | MetricResult) -> dict[str, Provisional]:
     return {name: Provisional(**_figures(group)) for name, group in pooled.by_group.items()}
 
 
-def peek(job_id: str, spec: Spec, pooled: Result, age_s: float, taken_over: int = 0) -> Peek:
-    arrived = len(pooled.counted) - taken_over
+def peek(job_id: str, spec: Spec, pooled: Result, age_s: float) -> Peek:
     return Peek(
         id=job_id,
         suspect_workers=pooled.suspect_workers,
@@ -82,7 +81,6 @@ def peek(job_id: str, spec: Spec, pooled: Result, age_s: float, taken_over: int 
             name: ProvisionalMetric(by_group=_by_group(metric), **_figures(metric))
             for name, metric in pooled.metrics.items()
         },
-        time_left_s=age_s * len(pooled.missing) / arrived if arrived > 0 else None if pooled.missing else 0,
         deadline_in_s=max(spec.deadline_s - age_s, 0),
         **_figures(pooled),
     )

@@ -100,14 +100,14 @@ def _on_loop_error(_loop: asyncio.AbstractEventLoop, context: dict[str, Any]) ->
 
 def _router(reducer: Reducer, settings: ReducerSettings) -> Router:
     router, scheduled = Router(Auth(settings.tokens, secret=settings.secret)), ScheduledJobs(reducer)
-    access = Access(reducer)
+    access, scheduling = Access(reducer), Scheduling(scheduled, settings.secret)
     router.add(
         [*reports.routes(reducer, settings.secret), *rollouts.routes(reducer), *packed.routes(reducer)]
     )
-    router.add(jobs.routes(reducer, JobReader(reducer, scheduled.fleet), access))
+    router.add(jobs.routes(reducer, JobReader(reducer, scheduled.fleet, scheduling.backlog), access))
     router.add(job_tokens.routes(reducer, settings.secret))
     router.add(health.routes(reducer, Path(settings.data_dir).parent, router))
-    router.add(workers.routes(Scheduling(scheduled, settings.secret), reducer, access))
+    router.add(workers.routes(scheduling, reducer, access))
     Record(reducer, scheduled.scheduler_of, router.auth.is_team)
     router.add(
         [

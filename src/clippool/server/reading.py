@@ -32,7 +32,9 @@ from clippool.reducer.jobs import check_shard, owner_of
 from clippool.reducer.late import LateLost
 from clippool.reducer.looking import failed_in, reports_in
 from clippool.reducer.process import Reducer
+from clippool.scheduler.backlog import Backlog
 from clippool.server import explaining
+from clippool.server.forecast import Moment, forecast
 from clippool.server.look_times import Cursor, LookTimes, guess_longest_s
 from clippool.server.wanted import Delays, Loop, are_redone, wanted
 from clippool.stopping import looks_of
@@ -45,10 +47,13 @@ NO_FLEET = FleetView()
 
 class JobReader:
     def __init__(
-        self, reducer: Reducer, fleet: Callable[[str, Spec, int | None], Awaitable[FleetView]]
+        self,
+        reducer: Reducer,
+        fleet: Callable[[str, Spec, int | None], Awaitable[FleetView]],
+        backlog: Callable[[str, str], Awaitable[Backlog | None]] | None = None,
     ) -> None:
         self._jobs, self._offload, self._fleet = reducer.jobs, reducer.ports.offload, fleet
-        self._clock, self._times = reducer.ports.clock, LookTimes()
+        self._clock, self._times, self._backlog = reducer.ports.clock, LookTimes(), backlog
         self._doubts, self._maps, self._rollouts = reducer.state.doubts, reducer.maps, reducer.rollouts
 
     async def read(self, job_id: str, wait_s: float = 0) -> Job | Closed:
@@ -85,8 +90,9 @@ class JobReader:
         if isinstance(answer, Closed) or isinstance(found, Closed):
             raise Conflict(f"job {job_id} is closed: read its result")
         reports, age_s = reports_in(answer), max(one.age_s for one in answer)
+        wall_ns, redone_ms = self._clock.wall_ns(), max((one.asked_ms for one in answer[0].redos), default=0)
+        backlog = await self._backlog(spec.task, job_id) if self._backlog and spec.task else None
         facts = (
-            found.taken_over,
             _failed_before(found, answer),
             self._doubts.in_job(found.owner, sources_in(reports), found.doubted),
         )
@@ -98,7 +104,7 @@ class JobReader:
                 job_id,
                 spec,
                 reports,
-                age_s,
+                Moment(wall_ns, age_s, backlog, redone_ms),
                 *facts,
             )
         )
@@ -179,12 +185,12 @@ def _peek(
     job_id: str,
     spec: Spec,
     reports: Reports,
-    age_s: float,
-    taken_over: int = 0,
+    now: Moment,
     failed: Failed = None,
     doubted: frozenset[str] = frozenset(),
 ) -> Peek:
-    return explaining.peek(job_id, spec, pool_reports(spec, reports, failed, doubted), age_s, taken_over)
+    pooled = pool_reports(spec, reports, failed, doubted)
+    return replace(explaining.peek(job_id, spec, pooled, now.age_s), **forecast(spec, reports, now)._asdict())
 
 
 def _waiting_for_limit(spec: Spec, name: str | None) -> str | None:

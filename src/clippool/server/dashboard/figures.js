@@ -62,14 +62,19 @@ function redrawnTile({ redrawn = {}, age_correction }) {
   return tile("Stand-ins", whole(causes.reduce((sum, [, own]) => sum + own, 0)), `For lost draws: ${why}${moved}`);
 }
 
+function timeLeftTile({ time_left_s, next_look_s, deadline_in_s }) {
+  const sooner = next_look_s && `Or ${duration(next_look_s)}, if it meets its goal at the next look. `;
+  const left = time_left_s === null ? "Unknown" : duration(time_left_s);
+  return time_left_s !== 0 && tile("Time left", left, [sooner, `The deadline is in ${duration(deadline_in_s)}`]);
+}
+
 export function tiles(job, peek) {
   const { status, spec, result } = job;
   if (status !== "final") {
     const needs = `${percent(spec.min_coverage)} coverage`;
     const hasEnough = job.progress && leastCoverage(job.progress) >= spec.min_coverage;
     const why = status === "cancelled" ? "The job was cancelled" : hasEnough ? `It has the ${needs} it needs` : `Needs ${needs}`;
-    const left = peek?.time_left_s && tile("Time left", duration(peek.time_left_s), "If the pace so far holds");
-    return [tile("Estimate", result ? "None" : "Not yet", why), coverageTile(job), left];
+    return [tile("Estimate", result ? "None" : "Not yet", why), coverageTile(job), peek && timeLeftTile(peek)];
   }
   const { estimate, stderr, interval, plain_mean, clip_bound, other_reading, interval_these_tasks: narrower } = result;
   const [first] = job.metricNames;

@@ -15,6 +15,7 @@ const REPORTS_TIMEOUT_MS = 120_000;
 const FIRST_REPORTS = 20;
 const FIRST_WORKERS = 30;
 
+const OUTLOOKS = { waiting: "Waiting", stalled: "Stalled", late: "Likely to miss its deadline" };
 const CLOSED_BY = {
   all_shards: "every shard reported",
   map_ended: "the map phase ended",
@@ -42,8 +43,10 @@ function heading({ id, status, spec, accepted_at, owner, result, progress }) {
   );
 }
 
-const waitingCard = ({ progress }) =>
-  progress?.waiting_for && notice("Waiting", html("p", {}, withCode(progress.waiting_for)));
+function waitingCard({ progress }, peek) {
+  if (progress?.waiting_for) return notice("Waiting", html("p", {}, withCode(progress.waiting_for)));
+  return peek?.outlook && notice(OUTLOOKS[peek.outlook], html("p", {}, peek.outlook_text));
+}
 
 function lookNote({ peek, at, problem }) {
   const age = peek ? `Provisional figures and suspects are from ${ago(at)}.` : "Suspects are not known yet.";
@@ -208,7 +211,7 @@ export function jobPage(id) {
     const top = [
       heading(job),
       job.status === "final" && barredCard(fleet, [id], reports),
-      waitingCard(job),
+      waitingCard(job, peek),
       job.progress && lookNote(seen),
       stopCard(job),
       html("div", { class: "tiles", "data-key": "tiles" }, tiles(job, peek)),

@@ -58,8 +58,9 @@ function workersCard(view, jobs, looks, fleet) {
   );
 }
 
-function jobRow(job, progress, fleet, query) {
-  const waitingFor = progress?.waiting_for;
+function jobRow(job, progress, { fleet, looks }, query) {
+  const peek = progress && !progress.waiting_for ? looks.get(job.id)?.peek : null;
+  const waitingFor = progress?.waiting_for ?? peek?.outlook_text;
   const coverage = progress ? leastCoverage(progress) : Math.min(job.coverage, job.rollout_coverage ?? 1);
   const isBound = job.status === "running" && !progress && coverage; // the list counts shards, and not scores
   const scale = scaleOf(job.interval, job.estimate);
@@ -69,6 +70,7 @@ function jobRow(job, progress, fleet, query) {
     [jobLink(job.id), labelBadges(job.labels, query.getAll("label")), waitingFor && quiet(withCode(waitingFor))],
     [
       badge(job.status),
+      peek?.outlook && badge(peek.outlook, "warn"),
       job.stopped_at && quiet(`stopped at ${count(job.stopped_at, "shard")}`),
       barredIn(fleet, job.id).length && badge("needs a redo", "bad"),
     ],
@@ -81,13 +83,13 @@ function jobRow(job, progress, fleet, query) {
   return { key: job.id, cells };
 }
 
-function jobsCard(page, jobs, fleet, query, isFiltered) {
+function jobsCard(page, jobs, known, query, isFiltered) {
   const link = (cursor, label) => {
     const kept = [...query].filter(([name]) => name !== "cursor");
     return html("a", { href: `#/?${new URLSearchParams(cursor ? [...kept, ["cursor", cursor]] : kept)}` }, label);
   };
   const progressOf = new Map(jobs.map(({ id, progress }) => [id, progress]));
-  const rows = page.jobs.map((job) => jobRow(job, job.status === "running" ? progressOf.get(job.id) : null, fleet, query));
+  const rows = page.jobs.map((job) => jobRow(job, job.status === "running" ? progressOf.get(job.id) : null, known, query));
   const finals = page.jobs.filter(({ status }) => status === "final");
   const search = new URLSearchParams([...query].filter(([name]) => !["cursor", "status"].includes(name)));
   const none = isFiltered
@@ -158,7 +160,7 @@ export function overviewPage(query) {
       view.cluster &&
       html("div", { class: "columns" }, nodesCard(view), (page || fleet.partial) && workersCard(view, jobs, looks, fleet)),
     history?.jobs?.length && historyCard(view, query.getAll("label"), history),
-    page && jobsCard(page, jobs, fleet, query, isFiltered),
+    page && jobsCard(page, jobs, { fleet, looks }, query, isFiltered),
   ];
   return { load, draw, showsNodes: true, isList: true };
 }

@@ -1,0 +1,121 @@
+"""A running job's time left, and whether it is waiting, stalled or late. See docs/dashboard.md."""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from clippool.model.rollouts import Layout
+from clippool.model.spec import Spec
+from clippool.model.views import Outlook, duration
+from clippool.protocol.reports.values import Reports
+from clippool.scheduler.backlog import Backlog
+from clippool.stopping import looks_of, order_of
+
+RECENT_SHARE, MIN_RECENT = 0.5, 20  # of a group's reports, which give its pace
+MIN_FLOW_S = 10  # reports that have kept coming for so long show that the time before them was a wait
+MIN_STALL_S, STALL_PAUSES = 60, 5
+
+Floats = NDArray[np.float64]
+
+
+class Moment(NamedTuple):
+    wall_ns: int
+    age_s: float
+    backlog: Backlog | None = None
+    redone_ms: int = 0  # when shards were last redone
+
+
+class Forecast(NamedTuple):
+    """These fields of `Peek`."""
+
+    time_left_s: float | None = None
+    next_look_s: float | None = None
+    outlook: Outlook | None = None
+    outlook_text: str | None = None
+
+
+def _shares(spec: Spec, reports: Reports) -> tuple[NDArray[np.int64], Floats]:
+    """Each row's shard, and the share of that shard that it stands for."""
+    layout, cell = Layout.of(spec), reports.array["shard"].astype(np.int64)
+    is_whole, per_shard = cell < spec.shards, layout.per_shard or 1
+    shard = np.where(is_whole, cell, (cell - spec.shards) // per_shard % spec.shards)
+    return shard, np.where(is_whole, 1, (cell < layout.losses_from) / per_shard)
+
+
+def _seconds_per_shard(groups: int, group: NDArray[np.int64], pause_s: Floats, share: Floats) -> Floats:
+    """By group, from reports in the order of their coming. Each is charged the pause before it."""
+
+    def recent(own: NDArray[np.intp]) -> float:
+        own = own[-max(int(RECENT_SHARE * len(own)), MIN_RECENT) :]
+        return float(pause_s[own].sum() / share[own].sum())
+
+    overall, ends = recent(np.arange(len(group))), np.bincount(group, minlength=groups).cumsum()
+    by_group = np.split(group.argsort(kind="stable"), ends[:-1])
+    return np.array([recent(own) if len(own) else overall for own in by_group])
+
+
+class _Pace:
+    """From the times at which a job's reports came. Those taken over from another job have none."""
+
+    def __init__(self, spec: Spec, reports: Reports, now: Moment) -> None:
+        (shard, share), group = _shares(spec, reports), spec.group_index()
+        self.to_do = np.maximum(1 - np.bincount(shard, share, spec.shards), 0).round(9)  # by shard
+        self.seconds: Floats | None = None  # that each shard will still take
+        self.stalled_s = 0.0
+        self.work = float(self.to_do.sum())  # that is left, in shards like the latest
+        stamps = np.frombuffer(reports.stamps, np.int64)
+        if not len(timed := np.flatnonzero((stamps > 0) & (share[: len(stamps)] > 0))):
+            return
+        timed = timed[stamps[timed].argsort()]
+        came_s = np.clip(now.age_s - (now.wall_ns - stamps[timed]) / 1e9, 0, now.age_s)
+        times, batch, sizes = np.unique(came_s.round(2), return_inverse=True, return_counts=True)
+        pauses = np.diff(times, prepend=0)
+        quiet_s = min(now.age_s - came_s[-1], now.wall_ns / 1e9 - now.redone_ms / 1e3)
+        usual_s = max(2 * pauses[0], STALL_PAUSES * pauses[1:].max(initial=0))
+        if quiet_s > max(usual_s, min(MIN_STALL_S, spec.deadline_s / 10)):
+            self.stalled_s = quiet_s
+        if times[-1] - times[0] >= MIN_FLOW_S:
+            pauses[0] = sizes[0] * pauses[1:].sum() / sizes[1:].sum()
+        pauses[-1] += max(quiet_s, 0)
+        each_s = _seconds_per_shard(
+            len(spec.groups or ()), group[shard[timed]], (pauses / sizes)[batch], share[timed]
+        )
+        self.seconds = self.to_do * each_s[group]
+        if latest_s := each_s[group[shard[timed[-MIN_RECENT:]]]].mean():
+            self.work = float(self.seconds.sum() / latest_s)
+
+
+def forecast(spec: Spec, reports: Reports, now: Moment) -> Forecast:
+    pace, backlog = _Pace(spec, reports, now), now.backlog or Backlog(0, 0)
+    if not (to_do := float(pace.to_do.sum())):
+        return Forecast(0)
+    found, queued_s = (
+        Forecast(None if pace.seconds is None or backlog.ahead else float(pace.seconds.sum())),
+        0.0,
+    )
+    if backlog.undealt and (
+        rate := backlog.shards_per_s
+    ):  # its own pace may be that of its time in the queue
+        queued_s = backlog.ahead / rate
+        found = Forecast(queued_s + (to_do if backlog.ahead else pace.work) / rate + backlog.draining_s)
+    if backlog.ahead:
+        text = f"It is queued behind {backlog.ahead:,} of other jobs' shards."
+        found = found._replace(outlook="waiting", outlook_text=text)
+    elif backlog.undealt and not backlog.running:
+        return Forecast(None, None, "waiting", "None of its shards is running: it waits for a free slot.")
+    elif pace.stalled_s:
+        text = f"No report has come for {duration(pace.stalled_s)}, which is far longer than usual for it."
+        return Forecast(None, None, "stalled", text)
+    if found.time_left_s is None:
+        return found
+    own_s = found.time_left_s - queued_s
+    needed_s = queued_s + own_s * (1 - (spec.shards - spec.min_shards) / to_do)
+    if spec.stop:
+        up_to = pace.to_do[order_of(spec)].cumsum()[np.array(looks_of(spec)) - 1]
+        next_look_s = queued_s + own_s * float(up_to[up_to > 0][0]) / to_do
+        found, needed_s = found._replace(next_look_s=next_look_s), min(needed_s, next_look_s)
+    if needed_s <= (has_s := max(spec.deadline_s - now.age_s, 0)):
+        return found
+    text = f"A result will take about {duration(needed_s)}, and the deadline is in {duration(has_s)}."
+    return found._replace(outlook="late", outlook_text=f"{text} {found.outlook_text or ''}".rstrip())
