@@ -92,9 +92,17 @@ class Evaluation:
         past[[*self.result.skipped, *self.result.unused]] = True
         return Tasks(self.job.spec, self.counted.scores.shard, self.counted.samples.view(np.int64), past)
 
+    @cached_property
+    def _workers(self) -> set[str]:
+        scores, name_of, _ = self.counted
+        shared = () if scores.provenance is None else (one.others for one in scores.provenance if one)
+        return set(map(name_of, np.unique(scores.worker).tolist())).union(*shared)
+
     def judged(self, doubted: frozenset[str] = frozenset()) -> Judged:
         """The reports as they are judged if these workers are doubted, as well as the job's own."""
-        if (doubted := doubted.union(self.result.doubted_workers)) not in self._judged:
+        if doubted := doubted.union(self.result.doubted_workers):
+            doubted &= self._workers
+        if doubted not in self._judged:
             self._judged[doubted] = _judge(self.job.spec, self.counted, doubted)
         return self._judged[doubted]
 
