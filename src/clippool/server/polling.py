@@ -14,6 +14,7 @@ from clippool.reducer.ingest import Reporters
 from clippool.server.presence import has_hung_up
 
 READ_BYTES = 16 * 2**10  # a client that sends more at a time goes back to the event loop
+SOCKETS_PER_TURN = 10000
 
 
 class Poller(Reporters):
@@ -63,7 +64,8 @@ class Poller(Reporters):
         if self._is_reading:
             return
         self._is_reading, sockets = True, self._sockets
-        for descriptor, events in self._epoll.poll(0, max(len(sockets), 1)):
+        most = max(len(sockets), 1) if self._is_paused else int(SOCKETS_PER_TURN)
+        for descriptor, events in self._epoll.poll(0, most):
             if not (entry := sockets.get(descriptor)):
                 continue
             transport, receive = entry

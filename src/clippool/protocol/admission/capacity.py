@@ -17,6 +17,9 @@ WORK_PER_SYSTEM_CALL = 11  # what a small message costs
 AVERAGE_S, DELAY_AVERAGE_S = 4.0, 1.0
 STEP = 0.55  # of the speed that is left over
 MAX_SAFE_SHARE = 0.875  # queues stay short until about 0.92, and then grow too fast to stop
+# Small messages merge only once queues are long. With short ones, more load wins back only this much of their
+# time, and a surge may use most of the speed that follows from that. See journal/2190.
+REGAINED_SHARE, MAX_FIRM_SHARE = 1 / 3, 0.92
 LONG_DELAY_S = 0.12  # with queues this long, nothing is left over
 DRAIN_S = 4.0  # a queue of this length halves both rates
 
@@ -62,4 +65,6 @@ class Capacity:
         # offered.
         self._safe_share += change * weight * (1 if change > 0 else queued**2)
         self.peak_rate = self.speed / (1 + self.delay_s / DRAIN_S)
-        self.safe_rate = self.peak_rate * min(max(self._safe_share, 1 - self.busy), MAX_SAFE_SHARE)
+        firm_share = MAX_FIRM_SHARE * (shown + REGAINED_SHARE * (1 - shown))
+        share = max(min(self._safe_share, firm_share), 1 - self.busy)
+        self.safe_rate = self.peak_rate * min(share, MAX_SAFE_SHARE)

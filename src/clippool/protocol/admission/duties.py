@@ -19,9 +19,14 @@ class Peers(PeerHealth, Protocol):
 
 
 def duties(replica: Replica, peers: Peers) -> tuple[list[Led], float]:
-    """What it leads, and the largest share of the cluster's jobs that one loss would add to that."""
-    led, inherited = [], defaultdict[str, float](float)
+    """What it leads now, and the most that one loss adds to what it usually leads, as a share of that."""
+    led, usual, inherited = [], 0, defaultdict[str, float](float)
     for placement, partitions in replica.held():
+        if (first := placement.reducers[0]) == replica.name:
+            usual += len(partitions)
+        elif len(placement.slots) > placement.quorum:
+            lost = replica.map.zones.get(node_of(first)) or node_of(first)
+            inherited[lost] += len(partitions) / (len(placement.slots) - 1)
         needed = needed_among(peers, placement.reducers, partitions[0])
         voters = {name for name in needed if peers.is_able(name, partitions[0])}
         for key in range(orders := max(len(placement.slots) - 1, 1)):
@@ -32,7 +37,5 @@ def duties(replica: Replica, peers: Peers) -> tuple[list[Led], float]:
             if able[:1] == [replica.name]:
                 paces = [pace for name in able[1:] if (pace := peers.heartbeats[name].pace)]
                 led.append(Led(share, paces, not all(map(peers.is_started, placement.reducers))))
-            elif able[1:2] == [replica.name] and len(able) > placement.quorum:
-                node = node_of(able[0])
-                inherited[replica.map.zones.get(node) or node] += share
-    return led, max(inherited.values(), default=0)
+    most = max(inherited.values(), default=0)
+    return led, most / max(usual, most, 1)

@@ -12,11 +12,10 @@ from typing import NamedTuple
 
 from clippool.model.cluster import Tuning
 from clippool.model.spec import Spec, StoredSpec
-from clippool.protocol.admission.capacity import AVERAGE_S, Capacity, Usage
+from clippool.protocol.admission.capacity import Capacity, Usage
 from clippool.protocol.consensus.state import State
 from clippool.protocol.job.work import LARGE_CELLS, cells_of, work_of
 from clippool.protocol.messages import Busy, Pace
-from clippool.protocol.placement.partitions import PARTITIONS
 
 DEPTH_S = 0.5  # jobs that get in together close together, so the buckets are shallow
 IDLE_BURST = 250 * work_of(Spec(2000, 1))  # but an idle cluster takes so much more at once
@@ -81,9 +80,10 @@ class Admission:
         """Refill the buckets. `held` is the share of the cluster's jobs that this reducer replicates.
 
         A job's work cannot be refused once a node has died. So a surge's credits are for what this reducer
-        could do if it led the share `inherited` too.
+        could do if it led `inherited` as much again. After a loss, that room is for the return's copies.
         """
         self.capacity.observe(usage)
+        self._cost_after_loss = 1 + LED_PART * inherited
         kept = math.exp(-usage.elapsed_s / RECENT_S)
         self._recent = {owner: work * kept for owner, work in self._recent.items() if work > 1}
         self._share, self._led_share, self._own_rate = held or 1, 0, 0
@@ -92,9 +92,6 @@ class Admission:
             self._own_rate += share * _agreed([self.pace, *others]) * (1 - RETURN_SHARE * has_replica_down)
             self._led_share += share
             self._are_others_outrun |= any(pace.is_outrun for pace in others)
-        # After a loss, the measured speed falls as this does, and so takes its place.
-        cost = 1 + LED_PART * inherited / max(self._led_share, inherited, 1 / PARTITIONS)
-        self._cost_after_loss += (cost - self._cost_after_loss) * (1 - math.exp(-usage.elapsed_s / AVERAGE_S))
         self._peak_tokens = min(self._peak_tokens + self.capacity.peak_rate * usage.elapsed_s, self._depth)
         earned, most = self._own_rate * usage.elapsed_s, DEPTH_S * self._own_rate
         repaid = min(self._owed, max(earned / 2, self._own_tokens + earned - most))
