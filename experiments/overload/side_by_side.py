@@ -14,6 +14,11 @@ from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+SURGE = (
+    "finished {finished_share_of_capacity}, p99 {accepted_latency[p99_s]}, max {accepted_latency[max_s]}, "
+    "unanswered {unanswered_submits}, refused until {refused_after_s}, normal after {normal_after_s},"
+)
+
 
 def command_of(kind, options, cpus, all_cpus):
     simulate, seed = f"{sys.executable} -m clippool simulate", random.getrandbits(30)
@@ -59,9 +64,9 @@ def trial(place, name):
     if not done.stdout.startswith("{"):
         return f"{name}: {done.stdout[-330:]} {done.stderr[-250:]}"
     run = json.loads(done.stdout, parse_float=lambda text: round(float(text), 2))
-    figures = run.get("surge") or {"p99_s": run["latency"]["p99_s"], "not_final": run["not_final"]}
+    figures = SURGE.format(**run["surge"]) if "surge" in run else (run["latency"], run["not_final"])
     failed = [gate["detail"] for gate in run["gates"] if not gate["passed"]]
-    said = f"{name[-40:]}: {figures} submit p99 {run['submits']['p99_s']} {failed=} starved={run['starved']}"
+    said = f"{name[-28:]}: {figures} submit p99 {run['submits']['p99_s']} {failed=} starved={run['starved']}"
     return "\n".join([said.replace("'", ""), *lines])
 
 

@@ -420,6 +420,7 @@ class Heartbeat(Message, tag=26):
     stays_slow: bool = False
     sheds_schedulers: bool = False
     release: str = ""  # empty before 0.10.0
+    takers: int = 0  # its siblings that are catching up, and so share the time that it has for copies
 
 
 class GetMap(Message, tag=27):

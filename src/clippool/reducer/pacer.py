@@ -4,17 +4,22 @@ import asyncio
 from collections.abc import Callable
 
 from clippool.protocol.consensus.replica import Replica
+from clippool.protocol.messages import Heartbeat
 from clippool.protocol.reports.tables import NEVER
 from clippool.protocol.timing import SLOW_TICK_S
 from clippool.reducer.peers import Peers
 
 BUSY_SHARE = 0.75  # of a reducer's time. Below it, copies go at full speed
-# How much of a busy reducer's time the copies for one sibling may take.
+# How much of a busy reducer's time the copies for all its siblings may take.
 RECOVERY_SHARE = 0.15  # until the sibling votes again, one more failure would stop jobs
 REPAIR_SHARE = 0.05
 IDLE_WORK_SHARE = 0.02  # for what nobody waits for, even of an idle reducer
 HALVING_DELAY_S = 0.05  # a donor's queue of this length halves those two shares
 MAX_REST_S = SLOW_TICK_S
+
+
+def takers_of(peers: Peers) -> int:
+    return sum(bool(peers.heartbeats[one].waiting_for) for one in peers.siblings if peers.is_started(one))
 
 
 class Pacer:
@@ -32,6 +37,7 @@ class Pacer:
         # No job waits for a reducer that votes nowhere.
         if self.is_busy(donor) or (replica.earliest_epoch != NEVER and self.is_busy(replica.name)):
             share = RECOVERY_SHARE if replica.behind else REPAIR_SHARE
+            share /= max(self._peers.heartbeats.get(donor, Heartbeat()).takers, 1)
             await self._rest(donor, work_s, share / (1 + self._peers.delay_s(donor) / HALVING_DELAY_S))
 
     async def rest_long(self, donor: str, work_s: float) -> None:

@@ -40,6 +40,8 @@ HEARD_WITHIN_S = 8  # of this process's start, if a peer runs at all
 RETURNS_WITHIN_S = 20  # a peer that has run since then, and has crashed
 FORGET_CALL_AFTER_S = 30 * CALL_TIMEOUT_S
 MAX_ARRIVING_S = 10 * FORGET_CALL_AFTER_S  # the longest that a call waits on a slow link
+# Clients are asked to wait so many lags before they ping or move. Under load, they sent as many pings as batches.
+PATIENCE_LAGS, MAX_PATIENCE_S = 8, 0.5
 
 Reply = Callable[[Any], None]
 Handler = Callable[[str, Any, Reply], None]
@@ -67,6 +69,7 @@ class Peers:
         self.siblings: set[str] = set()
         self.version = self.known_format = 0
         self.links = Links()
+        self.patience_s = 0.0  # that this reducer asks of its clients
         self.heartbeats: dict[str, Heartbeat] = {name: Heartbeat(format=FORMAT)}
         self.on_newer_map: Callable[[str], None] = lambda sender: None
         # For large proposals. `unwrap` calls back with the whole message, or with None if it cannot get that.
@@ -296,6 +299,9 @@ class Peers:
             release=self._release,
         )
         self._on_heartbeat(self.name, heartbeat, _ignore)
+        # A client gains by leaving a reducer that lags alone, so only the lag that a sibling shares counts.
+        shared_lag_s = min(heartbeat.lag_s, max(map(self.lag_s, self.siblings & self._live), default=0))
+        self.patience_s = min(PATIENCE_LAGS * shared_lag_s, MAX_PATIENCE_S)
         for reducer in self.everyone if to_everyone else self.siblings:
             self._note_arriving(reducer, now)
         for reducer in sorted(self._heard - {self.name} if to_everyone else self._heard & self.siblings):

@@ -26,6 +26,7 @@ class Clock(Protocol):
 
 class Processor(Protocol):
     cores: float  # this reducer's part of its machine
+    quickness: float  # of a core, as a multiple of that for which `FIRST_SPEED_PER_CORE` was measured
     cpus: bytes  # as in its heartbeat
 
     def share_with(self, heartbeats: Mapping[str, Heartbeat]) -> None:
@@ -41,7 +42,7 @@ class Processor(Protocol):
 class OwnCore:
     """A `Processor` that never waits for its core, for simulations."""
 
-    cores, cpus = 1.0, b""
+    cores, quickness, cpus = 1.0, 1.0, b""
 
     def share_with(self, heartbeats: Mapping[str, Heartbeat]) -> None:
         pass

@@ -42,7 +42,7 @@ from clippool.reducer.listing import JobLister
 from clippool.reducer.maps import Maps
 from clippool.reducer.meter import Meter
 from clippool.reducer.mover import Mover
-from clippool.reducer.pacer import BUSY_SHARE
+from clippool.reducer.pacer import BUSY_SHARE, takers_of
 from clippool.reducer.peers import HEARD_WITHIN_S, Peers
 from clippool.reducer.ports import Ports
 from clippool.reducer.quorum import WATCH_AGAIN_S, Quorum
@@ -91,7 +91,7 @@ class Reducer:
         self.replica = Replica(name, state)
         self.quorum = Quorum(peers, maps, ports.clock)
         self.driver = driver = Driver(self.replica, peers, ports, tasks, self.quorum.on_result)
-        self.admission = Admission(state, tuning, ports.processor.cores)
+        self.admission = Admission(state, tuning, ports.processor.cores, ports.processor.quickness)
         self.archiver = archiver = Archiver(driver, history, ports, tasks)
         self.ingest, self.lobby = Ingest(peers, ports.clock), Lobby(peers)
         late = LateReads(self.replica, self.quorum, peers, ports)
@@ -348,6 +348,7 @@ class Reducer:
             settled_version=replica.settled_version,
             format=FORMAT,
             is_slow=self._slowness.is_slow,
+            takers=takers_of(self.peers),
             stays_slow=self._slowness.stays_slow,
             sheds_schedulers=self._slowness.sheds_schedulers,
         )

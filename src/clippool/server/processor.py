@@ -1,12 +1,21 @@
 """What the kernel says of a reducer's processor."""
 
 import os
+import timeit
 from collections.abc import Mapping, Sequence
 from functools import lru_cache
 
 from clippool.model.cluster import Node
 from clippool.protocol.messages import Heartbeat
 from clippool.protocol.placement.layout import reducers_of
+
+PROBE_STEPS, USUAL_STEP_S = 5000, 30e-9
+
+
+def _quickness() -> float:
+    """From a few milliseconds of plain Python. A low figure may be only a busy start, so none is under 1."""
+    best_s = min(timeit.repeat(lambda: sum(one * one for one in range(PROBE_STEPS)), number=1, repeat=20))
+    return max(PROBE_STEPS * USUAL_STEP_S / max(best_s, 1e-5), 1)
 
 
 def _open(name: str) -> int | None:
@@ -36,6 +45,7 @@ class SystemProcessor:
         self.cpus = bytes(cpu in allowed for cpu in range(max(allowed) + 1))
         self._on_this_machine = list(reducers_of([other for other in nodes if other.host == node.host]))
         self.share_with({})
+        self.quickness = _quickness()
         self._schedstat, self._io = _open("schedstat"), _open("io")
 
     def share_with(self, heartbeats: Mapping[str, Heartbeat]) -> None:

@@ -200,7 +200,7 @@ class Stream(Framed):
             elif not request.id and (reason := self._reducer.status.why_avoided()):
                 raise Unavailable(f"this node is waiting for {reason}")  # the client moves, if it can
             else:
-                self._answer(request.id, Response(b""))
+                self._answer(request.id, Response(b"", retry_after_s=self._reducer.peers.patience_s))
         except ClippoolError as error:
             self._answer(request.id, problem(error))
 

@@ -52,6 +52,7 @@ def judge_surge(done: Round, capacity: float) -> Summary:
     accepted = [one.latency_s for one in during if one.is_owed(load)]
     finished = sum(latency_s < math.inf for latency_s in accepted) / load.surge_s
     upset = [load.start_s(one.job) - end_s for one in done.outcomes if one.latency_s >= MAX_P99_S]
+    refused = [load.start_s(one.job) - end_s for one in done.outcomes if not one.is_owed(load)]
     latency = percentiles(accepted or [math.inf])
     figures = {
         "offered_per_s": len(during) / load.surge_s,
@@ -60,6 +61,7 @@ def judge_surge(done: Round, capacity: float) -> Summary:
         "finished_share_of_capacity": finished / capacity,
         "accepted_latency": latency,
         "unanswered_submits": sum(one.status == "unavailable" for one in done.outcomes),
+        "refused_after_s": max([0, *refused]),
         "normal_after_s": max([0, *upset]),
     }
     met = finished >= MIN_FINISHED_SHARE * capacity and latency["p99_s"] <= MAX_SURGE_P99_S

@@ -76,7 +76,11 @@ class Call(msgspec.Struct, array_like=True, tag=2, gc=False):
 
 
 class Ping(msgspec.Struct, array_like=True, tag=3, gc=False):
-    """Answered at once: 200 if this process can reach enough of the cluster to serve, else 503."""
+    """Answered at once: 200 if this process can reach enough of the cluster to serve, else 503.
+
+    With 200, `retry_after_s` is how long the client should wait for an answer before it sends anything for
+    the lack of one: a ping, a further batch, or a copy to another node. Release 0.9 ignores that.
+    """
 
     id: int
 

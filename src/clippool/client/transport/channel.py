@@ -30,7 +30,7 @@ USUAL_MARGIN, MAX_USUAL_S = 1.5, 0.15  # nor is it overdue within its recent rec
 MAX_PING_GAP_S = 0.15  # the longest gap between pings during a long poll
 PING_TIMEOUT_S = 0.04  # the least wait for a ping's answer; it doubles each time that a request is moved
 MAX_BUSY_S = 0.5  # a slower ping met a stopped node, so it is no measure of load
-BUSY_HALF_LIFE_S = 2
+BUSY_HALF_LIFE_S = PATIENCE_LASTS_S = 2
 DEAD_S = 5  # a connection silent for this long is closed
 AVOID_S = 1  # after a node fails, others are preferred for this long
 RETURN_S = 30  # how often a client that has moved tries its first node, so that load evens out again
@@ -141,7 +141,7 @@ class Channel:
         self._returning = False
         self._home_at = time.monotonic()  # when it last used or tried its first node
         self._slow_ping_s, self._slow_ping_at = 0.0, 0.0
-        self._usual_s = 0.0
+        self._usual_s = self._granted_s = self._granted_at = 0.0
         self._tries = OpenTries()
         self.due = 0.0
         self.closed = False
@@ -301,7 +301,12 @@ class Channel:
         """The time-out for a ping: twice the slowest recent one, so that busy nodes are not taken for
         dead."""
         fading = 0.5 ** ((time.monotonic() - self._slow_ping_at) / BUSY_HALF_LIFE_S)
-        return max(PING_TIMEOUT_S, 2 * self._slow_ping_s * float(fading))
+        return max(PING_TIMEOUT_S, 2 * self._slow_ping_s * float(fading), self._patience_s)
+
+    @property
+    def _patience_s(self) -> float:
+        """What a busy cluster has lately asked for. See `Ping`."""
+        return self._granted_s if time.monotonic() - self._granted_at < PATIENCE_LASTS_S else 0
 
     def _is_silent(self, node: _Node) -> bool:
         return node.link is not None and node.link.silent_s(self._ticker.now) > self._ping_timeout_s()
@@ -355,6 +360,11 @@ class Channel:
         if request is None:
             link.stranded.pop(answer.id, None)
             if answer.id == PING_ID:
+                if isinstance(answer, Answer) and not link.unfit and link is self._current.link:
+                    self._granted_s, self._granted_at = (
+                        min(answer.retry_after_s or 0, MAX_BUSY_S),
+                        time.monotonic(),
+                    )
                 self._ping_answered(link)
         elif isinstance(answer, Saved) or answer.status not in (Unavailable.status, Overloaded.status):
             del self._requests[answer.id]
@@ -458,7 +468,7 @@ class Channel:
     @property
     def late_after_s(self) -> float:
         """The time after which a receipt is later than usual."""
-        return USUAL_MARGIN * self._usual_s
+        return max(USUAL_MARGIN * self._usual_s, self._patience_s)
 
     def _check_on(self, link: Link, overdue: list[Request]) -> None:
         now = self._ticker.now
@@ -466,7 +476,7 @@ class Channel:
             # The gap between pings doubles for as long as no new request falls overdue.
             waited_s = link.pinged_at - max(request.sent_at for request in overdue)
             if now - link.pinged_at >= max(
-                min(waited_s, MAX_PING_GAP_S), OVERDUE_S, link.transport.min_ping_gap_s
+                min(waited_s, MAX_PING_GAP_S), OVERDUE_S, link.transport.min_ping_gap_s, self._patience_s
             ):
                 link.ping(now)
         if not (link.unfit or link.silent_s(now) > PING_TIMEOUT_S):

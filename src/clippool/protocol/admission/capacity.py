@@ -35,15 +35,16 @@ class Usage(NamedTuple):
 
 
 class Capacity:
-    def __init__(self, cores: float) -> None:
+    def __init__(self, cores: float, quickness: float = 1) -> None:
         self.cores = cores  # this reducer's part of its machine
+        self._quickness = quickness
         self.speed = self.peak_rate = self.safe_rate = self._first_speed
         self.done = self.busy = self._lost = self.delay_s = 0.0  # moving averages
         self._safe_share = 0.0
 
     @property
     def _first_speed(self) -> float:
-        return FIRST_SPEED_PER_CORE * min(self.cores, 1)
+        return FIRST_SPEED_PER_CORE * self._quickness * min(self.cores, 1)
 
     def observe(self, usage: Usage) -> None:
         weight = 1 - math.exp(-usage.elapsed_s / AVERAGE_S)

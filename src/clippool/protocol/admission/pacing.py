@@ -58,8 +58,8 @@ def _leeway(by_owner: Mapping[str | None, float], owner: str | None) -> float:
 
 
 class Admission:
-    def __init__(self, state: State, tuning: Tuning, cores: float) -> None:
-        self._state, self._tuning, self.capacity = state, tuning, Capacity(cores)
+    def __init__(self, state: State, tuning: Tuning, cores: float, quickness: float = 1) -> None:
+        self._state, self._tuning, self.capacity = state, tuning, Capacity(cores, quickness)
         state.most_cells = (1 + 2 * RESERVE) * tuning.max_open_shards_per_reducer
         self._share = self._led_share = self._cost_after_loss = 1.0
         self._peak_tokens, self._own_tokens, self._own_rate, self._owed = self._depth, 0.0, 0.0, 0.0
