@@ -14,7 +14,7 @@ from clippool.reducer.tasks import Tasks
 
 # Pooling gets the loop for as long as other work has had it since the last turn, within these limits.
 # A submit takes a dozen turns of the loop, and its caller repeats it if they are long. See journal/1260.
-MIN_TURN_S, MAX_TURN_S = 0.005, 0.015
+MIN_TURN_S, MAX_TURN_S = 0.005, 0.005
 MIN_LONG_S = 0.5  # longer jobs queue apart, so that the others need not wait for them
 MAX_PASSED_SOURCES = 20_000
 

@@ -14,7 +14,7 @@ from clippool.reducer.ingest import Reporters
 from clippool.server.presence import has_hung_up
 
 READ_BYTES = 16 * 2**10  # a client that sends more at a time goes back to the event loop
-SOCKETS_PER_TURN = 10000
+SOCKETS_PER_TURN = 100
 
 
 class Poller(Reporters):

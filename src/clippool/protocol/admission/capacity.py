@@ -21,6 +21,7 @@ MAX_SAFE_SHARE = 0.875  # queues stay short until about 0.92, and then grow too 
 # time, and a surge may use most of the speed that follows from that. See journal/2190.
 REGAINED_SHARE, MAX_FIRM_SHARE = 1 / 3, 0.92
 LONG_DELAY_S = 0.12  # with queues this long, nothing is left over
+PROVEN_S, PROVEN_MARGIN = 600, 1.1
 DRAIN_S = 4.0  # a queue of this length halves both rates
 
 
@@ -40,7 +41,7 @@ class Capacity:
         self._quickness = quickness
         self.speed = self.peak_rate = self.safe_rate = self._first_speed
         self.done = self.busy = self._lost = self.delay_s = 0.0  # moving averages
-        self._safe_share = 0.0
+        self._safe_share = self._proven = 0.0
 
     @property
     def _first_speed(self) -> float:
@@ -59,6 +60,13 @@ class Capacity:
         # Time that went to small messages, such as a new cluster's first submits, is no evidence of speed.
         shown = self.done / measured if measured else 1
         self.speed = (shown * measured + guessed * self._first_speed) / (shown * self.busy + guessed)
+        # With less work, small messages fill more time than is counted, and the speed would seem to fall. So
+        # a rate that it has held stands, until long queues say otherwise.
+        is_long = self.delay_s > LONG_DELAY_S
+        fading = weight if is_long else 1 - math.exp(-usage.elapsed_s / PROVEN_S)
+        self._proven += (self.done - self._proven) * (fading if self.done < self._proven else not is_long)
+        if not is_long:
+            self.speed = max(self.speed, PROVEN_MARGIN * self._proven)
 
         used = min(self.done / self.speed, 1)
         change = used + STEP * (1 - used) * (1 - queued) - self._safe_share
