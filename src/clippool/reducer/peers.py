@@ -40,7 +40,7 @@ HEARD_WITHIN_S = 8  # of this process's start, if a peer runs at all
 RETURNS_WITHIN_S = 20  # a peer that has run since then, and has crashed
 FORGET_CALL_AFTER_S = 30 * CALL_TIMEOUT_S
 MAX_ARRIVING_S = 10 * FORGET_CALL_AFTER_S  # the longest that a call waits on a slow link
-# Clients are asked to wait so many lags before they ping or move. Under load, they sent as many pings as batches.
+# Clients are asked to wait so many lags before they ping or move, or pings would outnumber batches.
 PATIENCE_LAGS, MAX_PATIENCE_S = 8, 0.5
 
 Reply = Callable[[Any], None]

@@ -14,6 +14,7 @@ from clippool.reducer.ingest import Reporters
 from clippool.server.presence import has_hung_up
 
 READ_BYTES = 16 * 2**10  # a client that sends more at a time goes back to the event loop
+# Reports' share of a busy loop's turn, which takes about 5 ms. The kernel goes round the sockets in order.
 SOCKETS_PER_TURN = 100
 
 
@@ -64,7 +65,7 @@ class Poller(Reporters):
         if self._is_reading:
             return
         self._is_reading, sockets = True, self._sockets
-        most = max(len(sockets), 1) if self._is_paused else int(SOCKETS_PER_TURN)
+        most = max(len(sockets), 1) if self._is_paused else SOCKETS_PER_TURN
         for descriptor, events in self._epoll.poll(0, most):
             if not (entry := sockets.get(descriptor)):
                 continue

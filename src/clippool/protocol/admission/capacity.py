@@ -17,11 +17,7 @@ WORK_PER_SYSTEM_CALL = 11  # what a small message costs
 AVERAGE_S, DELAY_AVERAGE_S = 4.0, 1.0
 STEP = 0.55  # of the speed that is left over
 MAX_SAFE_SHARE = 0.875  # queues stay short until about 0.92, and then grow too fast to stop
-# Small messages merge only once queues are long. With short ones, more load wins back only this much of their
-# time, and a surge may use most of the speed that follows from that. See journal/2190.
-REGAINED_SHARE, MAX_FIRM_SHARE = 1 / 3, 0.92
 LONG_DELAY_S = 0.12  # with queues this long, nothing is left over
-PROVEN_S, PROVEN_MARGIN = 600, 1.1
 DRAIN_S = 4.0  # a queue of this length halves both rates
 
 
@@ -41,7 +37,7 @@ class Capacity:
         self._quickness = quickness
         self.speed = self.peak_rate = self.safe_rate = self._first_speed
         self.done = self.busy = self._lost = self.delay_s = 0.0  # moving averages
-        self._safe_share = self._proven = 0.0
+        self._safe_share = 0.0
 
     @property
     def _first_speed(self) -> float:
@@ -60,13 +56,6 @@ class Capacity:
         # Time that went to small messages, such as a new cluster's first submits, is no evidence of speed.
         shown = self.done / measured if measured else 1
         self.speed = (shown * measured + guessed * self._first_speed) / (shown * self.busy + guessed)
-        # With less work, small messages fill more time than is counted, and the speed would seem to fall. So
-        # a rate that it has held stands, until long queues say otherwise.
-        is_long = self.delay_s > LONG_DELAY_S
-        fading = weight if is_long else 1 - math.exp(-usage.elapsed_s / PROVEN_S)
-        self._proven += (self.done - self._proven) * (fading if self.done < self._proven else not is_long)
-        if not is_long:
-            self.speed = max(self.speed, PROVEN_MARGIN * self._proven)
 
         used = min(self.done / self.speed, 1)
         change = used + STEP * (1 - used) * (1 - queued) - self._safe_share
@@ -74,6 +63,4 @@ class Capacity:
         # offered.
         self._safe_share += change * weight * (1 if change > 0 else queued**2)
         self.peak_rate = self.speed / (1 + self.delay_s / DRAIN_S)
-        firm_share = MAX_FIRM_SHARE * (shown + REGAINED_SHARE * (1 - shown))
-        share = max(min(self._safe_share, firm_share), 1 - self.busy)
-        self.safe_rate = self.peak_rate * min(share, MAX_SAFE_SHARE)
+        self.safe_rate = self.peak_rate * min(max(self._safe_share, 1 - self.busy), MAX_SAFE_SHARE)
