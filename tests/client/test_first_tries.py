@@ -4,7 +4,6 @@ import asyncio
 
 import pytest
 
-import clippool
 from tests.client.fake_node import on_fakes, until
 from tests.client.test_failover import client_of
 

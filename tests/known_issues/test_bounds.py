@@ -15,7 +15,6 @@ from clippool.protocol.reports.late import LateRows
 from clippool.reducer import tasks
 from clippool.storage.encoding import unpack_reports
 from clippool.storage.repair import Repair
-from tests.protocol.test_admission import USUAL_CAPACITY, Reducer
 from tests.reducer.staging import restart, run, submit, until
 from tests.reducer.test_blobs import most_calls_at_one_instant, spy_on
 from tests.reducer.test_large_jobs import ROW_BYTES, SHARDS, report
@@ -37,12 +36,6 @@ def test_every_submit_is_accepted_or_refused_while_the_replicas_queues_are_secon
         assert all(isinstance(one, tuple | Overloaded) for one in answers)
 
     run(scenario)
-
-
-@known("a reducer goes by a fixed guess of its speed until it has been busy")
-def test_a_new_reducer_on_a_fast_machine_refuses_nothing_below_its_capacity():
-    capacity = 2.5 * USUAL_CAPACITY
-    assert Reducer(capacity).run(0.95 * capacity, 60)[1] == 0
 
 
 @known("a result is one value, which is sent, logged and read whole")

@@ -26,9 +26,9 @@ def large(shards, metrics=1):
 class Reducer:
     """Half of a job's work comes during its map phase, and half at the end."""
 
-    def __init__(self, capacity=USUAL_CAPACITY, maps_s=(10,), cores=1):
+    def __init__(self, capacity=USUAL_CAPACITY, maps_s=(10,), cores=1, quickness=1):
         self.state, self.others, self.has_replica_down = State(lambda key: None), [], False
-        self.admission = Admission(self.state, Tuning(), cores)
+        self.admission = Admission(self.state, Tuning(), cores, quickness)
         self.speed, self.maps_s, self.random = capacity * work_of(SPEC), maps_s, Random(1)
         self.coming, self.queued, self.due = deque([0.0] * 2000), 0.0, 0.0
 
@@ -147,6 +147,11 @@ def test_the_busiest_replica_sets_the_pace_but_a_sick_one_only_halves_it():
 def test_a_new_reducer_refuses_nothing_below_its_capacity(machine):
     capacity = machine * USUAL_CAPACITY
     assert Reducer(capacity).run(0.95 * capacity, 60)[1] == 0
+
+
+def test_a_new_reducer_on_a_fast_machine_refuses_nothing_below_its_capacity():
+    capacity = 2.5 * USUAL_CAPACITY
+    assert Reducer(capacity, quickness=2.5).run(0.95 * capacity, 60)[1] == 0
 
 
 # A new reducer's trace, every 2 s: work done and lost, in thousands a second, and its busy share.

@@ -12,9 +12,9 @@ from clippool.protocol.reports.fold import for_folding
 from clippool.reducer.ports import Ports
 from clippool.reducer.tasks import Tasks
 
-# Pooling's share of each turn of the loop, which it is sure of however much else there is to do.
-# A submit takes a dozen turns, and its caller repeats it if they are long. See journal/2190.
-TURN_S = 0.005
+# Pooling gets this share of the time that other work has had since the last turn, within these limits.
+# A submit takes a dozen turns of the loop, and its caller repeats it if they are long. See journal/2190.
+SHARE, MIN_TURN_S, MAX_TURN_S = 1 / 6, 0.005, 0.015
 MIN_LONG_S = 0.5  # longer jobs queue apart, so that the others need not wait for them
 MAX_PASSED_SOURCES = 20_000
 
@@ -30,6 +30,7 @@ class Pooler:
         self._on_pooled, self._ports, self._tasks = on_pooled, ports, tasks
         self._loop, self._now = asyncio.get_running_loop(), ports.clock.now
         self._waiting: deque[tuple[float, Round, Sealed]] = deque()
+        self._turn_ended_at = 0.0
         self._short, self._long = asyncio.Lock(), asyncio.Lock()
 
     @property
@@ -53,11 +54,14 @@ class Pooler:
             return error
 
     def _take_turn(self) -> None:
-        until = self._now() + TURN_S
+        now = self._now()
+        others_s = now - max(self._waiting[0][0], self._turn_ended_at)
+        until = now + min(max(SHARE * others_s, MIN_TURN_S), MAX_TURN_S)
         while self._waiting and self._now() < until:
             _, asker, sealed = self._waiting.popleft()
             if asker.needs(sealed):
                 self._on_pooled(asker.job.key, sealed, self._conclude(sealed))
+        self._turn_ended_at = self._now()
         if self._waiting:
             self._loop.call_soon(self._take_turn)
 
