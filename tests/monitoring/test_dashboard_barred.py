@@ -4,10 +4,12 @@ import os
 import shlex
 import subprocess
 import sys
+from contextlib import closing
 
 from playwright.sync_api import expect
 
 from tests.monitoring.browsing import MARKUP, needs_chromium, region, sign_in
+from tests.worker.crew import Crew
 
 pytestmark = needs_chromium
 
@@ -32,3 +34,18 @@ def test_a_later_ban_shows_with_a_command_that_redoes_the_job(page, cluster, cli
     finally:
         client.clear(worker)
     expect(notice).to_have_count(0)
+
+
+def test_the_list_and_the_ranks_warn_of_a_job_with_a_task(page, cluster, client, name, tmp_path):
+    with closing(Crew(cluster, tmp_path)) as crew:
+        crew.hire(name)
+        for at in range(2):
+            client.submit(f"{name}-{at}", shards=5, deadline_s=600, task=crew.task).result(60)
+    client.ban(name)
+    try:
+        sign_in(page, cluster, f"?search={name}")
+        expect(region(page, "Jobs").get_by_text("needs a redo")).to_have_count(2)
+        page.get_by_role("link", name="Rank these jobs").click()
+        expect(page.locator(".command")).to_contain_text([f"--without-worker {name}"] * 2)
+    finally:
+        client.clear(name)

@@ -9,7 +9,7 @@ import { html, present } from "./dom.js";
 import { jobPage } from "./job.js";
 import { healthBadge, otherNodeLinks } from "./nodes.js";
 import { overviewPage } from "./overview.js";
-import { patch } from "./patch.js";
+import { patch, patchKeepingFocus } from "./patch.js";
 import { ranksPage } from "./ranks.js";
 import { workersPage } from "./workers.js";
 
@@ -96,7 +96,7 @@ function open() {
   const { page, shown, top } = places.get(key) ?? fresh;
   let left = false;
   const view = { cluster, isLost: lostWith !== null, shown, hasLeft: () => left };
-  redraw = view.redraw = () => left || patch(main, present(page.draw(view)));
+  redraw = view.redraw = () => left || patchKeepingFocus(main, present(page.draw(view)));
   leave = () => {
     if (!left && page.isList) places.set(key, { page, shown, top: scrollY });
     if (places.size > MAX_PLACES) places.delete(places.keys().next().value);

@@ -15,7 +15,7 @@ export const svg = (tag, attributes, ...children) =>
   fill(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 
 export const card = (title, ...children) =>
-  html("section", { class: "card", "aria-label": title, "data-key": title }, html("h2", {}, title), children);
+  html("section", { class: "card", "aria-label": title, "data-key": title, tabindex: -1 }, html("h2", {}, title), children);
 export function notice(title, ...children) {
   const element = card(title, children);
   element.classList.add("notice");
@@ -67,13 +67,17 @@ export function table(headings, rows) {
   );
 }
 
+export const PHONE = matchMedia("(max-width: 640px)");
+export const PHONE_ROWS = 10;
+
 // Long lists start short. `view` remembers how much of each the reader has asked for. Where an item
 // stands for several things, as a range does for its shards, `size` counts those. A browser takes seconds to
-// lay out many thousands of rows, so past `most` the earliest leave the page.
+// lay out many thousands of rows, so past `most` the earliest leave the page. On a phone a row takes several
+// lines, so lists there start shorter, and grow by less.
 export function inParts(view, name, items, first, draw, { size = (some) => some.length, most = Infinity } = {}) {
-  const shown = view.shown.get(name) ?? first;
+  const shown = view.shown.get(name) ?? (PHONE.matches ? Math.min(first, PHONE_ROWS) : first);
   const left = items.length - shown;
-  const [start, step] = [Math.max(shown - most, 0), Math.min(left, Math.max(3 * shown, 1000), most)];
+  const [start, step] = [Math.max(shown - most, 0), Math.min(left, Math.max(3 * shown, PHONE.matches ? 0 : 1000), most)];
   const moveBy = (change) => () => {
     view.shown.set(name, shown + change);
     view.redraw();

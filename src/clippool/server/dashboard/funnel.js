@@ -1,12 +1,13 @@
 // Each report's estimate against the standard error that it claims. Honest ones fall inside the funnel.
 // Reports that land on one spot share a mark, so the drawing's size does not grow with the job.
 
-import { count, html, shardLabel, short, svg, whole } from "./dom.js";
+import { count, html, inParts, shardLabel, short, svg, whole } from "./dom.js";
 import { line, plotWidth, scale, text, ticks, xAxis } from "./plots.js";
 
 const [HEIGHT, LEFT, TOP, BOTTOM] = [400, 58, 12, 356];
 const SPOT_PX = 6;
 const REACH_PX = 24;
+const FIRST_GROUPS = 4;
 const MAX_LINES = 6;
 const Z_95 = 1.96;
 const CLIPPING_FLAGS = ["precision_clipped", "n_clipped", "downweighted"];
@@ -153,18 +154,14 @@ function reading(spots, flags, spec) {
   return { onpointerdown, onpointermove: onpointerdown, onkeydown, tabindex: 0 };
 }
 
-export function funnelPlot(reports, flags, center, spec) {
+function funnelPlot(reports, flags, center, spec, label = "Estimates by claimed error") {
   const width = plotWidth(720);
   const right = width - 12;
   const [low, high] = extent(reports, flags, ({ estimate }) => estimate);
   const x = scale(Math.min(low, center), Math.max(high, center), LEFT, right);
   const y = scale(0, extent(reports, flags, errorOf)[1] || (x.high - x.low) / 4, TOP, BOTTOM);
   const [spots, totals] = gather(reports, flags, x, y, right);
-  const attributes = {
-    viewBox: `0 0 ${width} ${HEIGHT}`,
-    role: "application",
-    "aria-label": "Estimates by claimed error",
-  };
+  const attributes = { viewBox: `0 0 ${width} ${HEIGHT}`, role: "application", "aria-label": label };
   const cursor = svg("path", { class: "cursor" });
   const plot = svg(
     "svg",
@@ -174,4 +171,25 @@ export function funnelPlot(reports, flags, center, spec) {
     cursor,
   );
   return [legend(totals), plot, html("p", { class: "quiet readout", role: "status" }, HINT)];
+}
+
+// A spec's ranges are ids, [first, last] and [first, last, step].
+function reportsIn(ranges, byShard) {
+  const found = [];
+  for (const [first, last = first, step = 1] of ranges.map((range) => [range].flat())) {
+    for (let shard = first; shard <= last; shard += step) if (byShard.has(shard)) found.push(byShard.get(shard));
+  }
+  return found;
+}
+
+// Groups differ in their scores, so each has a funnel around its own estimate.
+export function funnelPlots(view, reports, flags, { estimate, by_group = {} }, spec) {
+  const groups = Object.entries(by_group).filter(([, one]) => one.estimate !== null);
+  if (!groups.length) return funnelPlot(reports, flags, estimate, spec);
+  const byShard = new Map(reports.map((report) => [report.shard, report]));
+  function ofGroup([name, { estimate }]) {
+    const own = reportsIn(spec.groups[name], byShard);
+    return own.length && [html("h3", {}, name), funnelPlot(own, flags, estimate, spec, `Estimates of ${name} by claimed error`)];
+  }
+  return inParts(view, "funnels", groups, FIRST_GROUPS, (some) => some.map(ofGroup), { most: 5 * FIRST_GROUPS });
 }

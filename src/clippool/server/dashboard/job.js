@@ -5,7 +5,7 @@ import { barredCard, barredIn, barredWorkers } from "./barred.js";
 import { MAX_ROWS, ago, badge, button, card, count, html, idsIn, inParts, labelBadges, notice, quiet } from "./dom.js";
 import { shardLabel, short, sizeOf, table, time, warning, withCode } from "./dom.js";
 import { doubtCard, groupsCard, metricsCard, provisionalCards, tiles } from "./figures.js";
-import { funnelPlot } from "./funnel.js";
+import { funnelPlots } from "./funnel.js";
 import { intervalPlot } from "./plots.js";
 import { shardsPart } from "./shards.js";
 import { stopCard } from "./stop.js";
@@ -22,12 +22,13 @@ const CLOSED_BY = {
   inferred: "reports stopped arriving",
   deadline: "the deadline passed",
   cancelled: "it was cancelled",
+  interrupted: "it was open in a restored backup",
   stopped: "it met its goal",
 };
 
 function heading({ id, status, spec, accepted_at, owner, result, progress }) {
   const story = result
-    ? `Closed ${time(result.closed_at)}: ${CLOSED_BY[result.closed_by]}.`
+    ? `Closed ${time(result.closed_at)}: ${CLOSED_BY[result.interrupted ? "interrupted" : result.closed_by]}.`
     : `Deadline ${time(Date.parse(accepted_at) + 1000 * spec.deadline_s)}.`;
   return html(
     "div",
@@ -184,7 +185,7 @@ export function jobPage(id) {
     const funnel = !hasFigures
       ? quiet("No report scored this metric.")
       : own
-        ? funnelPlot(own, flags, figures.estimate, job.spec)
+        ? funnelPlots(view, own, flags, figures, job.spec)
         : reportsNote();
     const [shards, failures] = shardCards(view, job);
     const workers = workersCard(view, job, { barred: barredIn(fleet, id, reports), isKnown: fleet.isKnown });

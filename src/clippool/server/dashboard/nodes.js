@@ -1,6 +1,6 @@
 // The nodes' health, as the serving node sees it. Once that one stops answering, nothing is known of any.
 
-import { badge, card, count, html, quiet, table, whole } from "./dom.js";
+import { badge, card, count, duration, html, quiet, table, warning, whole } from "./dom.js";
 
 function nodeHealth(node, { cluster, isLost }) {
   if (isLost) return { state: "unknown", kind: "warn", why: "" };
@@ -47,5 +47,7 @@ export function nodesCard(view) {
     "Nodes",
     table(["Node", "Address", "State", "Open jobs"], rows),
     quiet(`${whole(cluster.open_jobs)} running in all.`),
+    typeof cluster.backup?.age_s === "number" && quiet(`The backup is ${duration(cluster.backup.age_s)} behind.`),
+    cluster.backup?.problem && warning(`The backup has a problem: ${cluster.backup.problem}`),
   );
 }

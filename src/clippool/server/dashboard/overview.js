@@ -3,7 +3,7 @@
 import { OLD_LOOK_MS, get, getJob, getJobs, look, rationed } from "./api.js";
 import { barredIn } from "./barred.js";
 import { ago, badge, card, count, figure, html, inParts, jobLink, labelBadges, percent, quiet } from "./dom.js";
-import { scaleOf, span, table, time, warning, whole, withCode } from "./dom.js";
+import { PHONE, PHONE_ROWS, scaleOf, span, table, time, warning, whole, withCode } from "./dom.js";
 import { leastCoverage } from "./figures.js";
 import { historyCard } from "./history.js";
 import { nodesCard } from "./nodes.js";
@@ -35,16 +35,19 @@ function workersCard(view, jobs, looks, fleet) {
     add("slow", id, progress?.slow_workers);
   }
   const ofJobs = [...found.values()].sort((a, b) => b.ids.length - a.ids.length);
+  // What can still be stopped comes first, and mere doubts about the fleet last.
   const rows = [
     ...fleet.workers.filter(isTroubled).map((worker) => ({
       key: `${worker.name} ${worker.task ?? ""} ${worker.team ?? ""}`,
+      place: ["banned", "convicted"].includes(worker.standing) ? 1 : 4,
       cells: [worker.name, standingBadge(worker), html("a", { href: "#/workers" }, "across jobs")],
     })),
     ...ofJobs.map(({ key, name, kind, ids }) => ({
       key,
+      place: { "suspect so far": 0, slow: 2, suspect: 3 }[kind],
       cells: [name, badge(kind, kind === "slow" ? "warn" : "bad"), [jobLink(ids[0]), ids.length > 1 && ` and ${ids.length - 1} more`]],
     })),
-  ];
+  ].sort((a, b) => a.place - b.place);
   return card(
     "Slow and suspect workers",
     fleet.partial && warning(FLEET_IS_PARTIAL),
@@ -141,7 +144,7 @@ export function overviewPage(query) {
 
   async function loadJobs(view) {
     [page, history] = await Promise.all([
-      getJobs(query, { limit: JOBS_PER_PAGE, cursor: query.get("cursor") }),
+      getJobs(query, { limit: PHONE.matches ? PHONE_ROWS : JOBS_PER_PAGE, cursor: query.get("cursor") }),
       hasHistory && getJobs(query, { limit: JOBS_IN_HISTORY, status: "final" }),
     ]);
     view.redraw();

@@ -31,3 +31,20 @@ export function patch(parent, children) {
     else parent.insertBefore(old ?? fresh, next);
   }
 }
+
+const nameOf = (element) => `${kindOf(element)} ${element.getAttribute("aria-label") ?? element.textContent}`;
+
+// A browser takes the focus from an element that moves. If it has gone, its like in the same card gets the
+// focus, or else the card.
+export function patchKeepingFocus(parent, children) {
+  const focused = document.activeElement;
+  const card = parent.contains(focused) && focused.closest(".card");
+  patch(parent, children);
+  if (!card || document.activeElement === focused) return;
+  const like = (old, root) =>
+    old.isConnected ? old : [...root.querySelectorAll(old.localName)].find((one) => nameOf(one) === nameOf(old));
+  const home = like(card, parent);
+  const next = home && like(focused, home);
+  if (next && focused.localName === "input") next.value = focused.value;
+  (next ?? home)?.focus({ preventScroll: true });
+}
