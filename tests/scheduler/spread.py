@@ -7,25 +7,36 @@ import pytest
 
 from clippool.model.provenance import EVERY_ROLLOUT, unpack_scores
 from clippool.scheduler.limits import GATHER_S, Keeper
+from clippool.scheduler.messages import FIRST_TRIAL
 from tests.scheduler.agents import AgentFleet
 
 
 class SpreadFleet(AgentFleet):
-    """A share `loss` of the letters is lost, and as many come twice. Each link keeps their order."""
+    """A share `loss` of the letters is lost, and as many come twice. Each link keeps their order.
+
+    `queue_s` adds a delay, by sender and receiver.
+    """
 
     REDUCERS = 6
 
     def __init__(self, slots, draw, seed=0, loss=0.0):
         self.loss, self.sent, self.limits = loss, [], {}
         self._network, self._arrivals, self._keepers, self._keepers_open_at = Random(seed), {}, {}, 0
+        self.first_attempts, self.queue_s, self._has_lost_a_host = {}, {}, False
         super().__init__(slots, "rollout", draw, seed)
+
+    def _draw(self, worker, given, rollout):
+        if given.attempt < FIRST_TRIAL:
+            self.first_attempts.setdefault((given.job, given.shard, rollout), (worker, given.attempt))
+        return super()._draw(worker, given, rollout)
 
     def delay_s(self, sender, to, letter):
         self.sent.append((to, letter))
         if sender == to:
             return [0]
         at = self._arrivals[sender, to] = max(
-            self.now + self._network.expovariate(200), self._arrivals.get((sender, to), self.now) + 1e-6
+            self.now + self._network.expovariate(200) + self.queue_s.get((sender, to), 0),
+            self._arrivals.get((sender, to), self.now) + 1e-6,
         )
         luck = self._network.random()
         return [at - self.now] * (0 if luck < self.loss else 2 if luck < 2 * self.loss else 1)
@@ -39,6 +50,7 @@ class SpreadFleet(AgentFleet):
         if self.scheduler.matcher_at in names:
             self._keepers, self._keepers_open_at = {}, self.now + GATHER_S
         self.scheduler.kill(*names)
+        self._has_lost_a_host = True
         for job in self.jobs.values():
             if job.closed_at is None:
                 self.announce(job)
@@ -56,7 +68,8 @@ class SpreadFleet(AgentFleet):
     def check_first_draws(self):
         """Every job has closed, and counts each rollout's first draw or lists it as lost.
 
-        An attempt's draws after an `unaccounted` one are dropped whatever their outcomes, and are not listed.
+        A dead worker's draws that follow a listed one of the same attempt are dropped whatever their
+        outcomes, and need not be listed.
         """
         for job in self.jobs.values():
             assert job.closed_at is not None
@@ -64,7 +77,9 @@ class SpreadFleet(AgentFleet):
                 lost = {loss.rollout for loss in report.source.lost}
                 scores = unpack_scores(report.source.scores)
                 assert len(scores) == job.spec.rollouts_per_shard
-                unseen = [loss.rollout for loss in report.source.lost if loss.cause == "unaccounted"]
-                for rollout, score in enumerate(scores[: min(unseen, default=None)]):
-                    if not {rollout, EVERY_ROLLOUT} & lost:
+                dropped = {self.first_attempts.get((job.id, shard, rollout)): rollout for rollout in lost}
+                for rollout, score in enumerate(scores):
+                    worker, _ = attempt = self.first_attempts[job.id, shard, rollout]
+                    is_dropped = worker in self.dead and dropped.get(attempt, rollout) < rollout
+                    if not ({rollout, EVERY_ROLLOUT} & lost or (is_dropped and self._has_lost_a_host)):
                         assert score == pytest.approx(self.first_draws[job.id][shard, rollout][0], abs=1e-6)

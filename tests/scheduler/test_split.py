@@ -6,6 +6,7 @@ from random import Random
 import pytest
 
 from clippool.scheduler import letters, listings, quiet
+from clippool.simulate.lab.tasks import overdue_after_s
 from tests.scheduler.agents import losses_of
 from tests.scheduler.spread import SpreadFleet
 
@@ -101,12 +102,55 @@ def test_a_slow_workers_quiet_draws_are_stopped():
     assert len(fleet.workers[0].runner.running) <= len(jobs)  # its trials
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_a_draw_that_starts_while_its_stop_is_on_the_way_is_listed_as_lost(seed):
+    fleet = SpreadFleet([8] * 6, drawing(4, seed), seed)
+    (job,) = submit(fleet, 1, 60, rollouts_per_shard=10)
+
+    def stop_all():
+        hosted = fleet.scheduler.jobs[job.id]
+        for attempt in list(hosted.shards.live):
+            hosted.shards.stop(attempt, "slow_worker", fleet.now)
+        hosted.settle(fleet.now)
+
+    for at in 9, 17, 25:
+        fleet.at(at, stop_all)
+    fleet.run().check_first_draws()
+
+
+def test_letters_that_wait_in_queues_add_nothing_to_the_ages_of_draws():
+    fleet = SpreadFleet([4] * 12, drawing(0.25))
+    submit(fleet, 8, 200, rollouts_per_shard=20)
+    fleet.run(until=5).queue_s = {link: 0.4 for other in "12345" for link in (("0", other), (other, "0"))}
+    for step in range(24, 64):
+        jobs = fleet.run(until=step / 4).scheduler.jobs.values()
+        assert max(each.age_s for job in jobs for each in job.shards.live) < 0.4
+
+
 def test_the_quiet_attempts_of_a_cancelled_job_stop():
     fleet = SpreadFleet([8] * 4, drawing(1000))
     (job,) = submit(fleet, 1, 100)
     assert fleet.run(until=20).running().total() == 32
     fleet.scheduler.close(job.id)
     assert not fleet.run(until=23).running()
+
+
+@pytest.mark.parametrize("moves_at", [None, 10])
+def test_a_job_closes_just_as_its_last_draw_becomes_overdue(moves_at):
+    def draw(_worker, given, rollout):
+        if given.shard == 0 and rollout == 1:
+            hung_at.append(fleet.now)
+            return 1.0, 10**6
+        lengths.append(min(random.lognormvariate(1, 0.8), 25))
+        return float(random.random() < 0.5), lengths[-1]
+
+    random, lengths, hung_at = Random(1), [], []
+    fleet = SpreadFleet([30] * 4, draw)
+    (job,) = submit(fleet, 1, 150, rollouts_per_shard=10, min_coverage=0.9, deadline_s=86_400)
+    if moves_at:
+        fleet.at(moves_at, lambda: fleet.kill_reducers(fleet.scheduler.host_of(job.id)))
+    fleet.run(until=400)
+    assert job.closed_at == pytest.approx(hung_at[0] + overdue_after_s(lengths), abs=0.2)
 
 
 def test_an_instant_worker_gets_only_its_share():

@@ -44,7 +44,8 @@ async def _take_step(port: SchedulingPort, job: TaskJob, step: Step) -> None:
         elif isinstance(step, WriteCheckpoints):
             await port.note(job.id, step.note)
         elif isinstance(step, EndMap):
-            await port.note(job.id, Note(map_ended=True, generation=job.generation))
+            expect = len(job.shards.done)  # so the replicas need not wait for reports in flight
+            await port.note(job.id, Note(map_ended=True, expect=expect, generation=job.generation))
         else:
             await port.note(job.id, step)
         job.outbox.done(step, port.now())

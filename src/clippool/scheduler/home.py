@@ -13,7 +13,7 @@ from clippool.scheduler.jobs.hearing import RESEND_S
 from clippool.scheduler.letters import CALL_S, Beat, Post, Told, ToldReplays, Want
 from clippool.scheduler.messages import FIRST_REPLAY, LEASE_S
 from clippool.scheduler.tickets import order_for
-from clippool.wire.work import MAX_BEAT_S, MAX_POLL_S, Order, Take, Tell, WorkerInfo
+from clippool.wire.work import MAX_BEAT_S, MAX_POLL_S, Order, Take, Tell
 
 BEATS_S_PER_WORKER, MAX_BEATS_S = 0.005, 0.5  # how long signs of life wait, to go to the matcher together
 GAPS_KEPT_S = 2 * MAX_BEAT_S
@@ -26,6 +26,7 @@ Answer = Callable[[list[Order] | None], None]  # None if this reducer is cut off
 class _Guest:
     beat: Beat
     heard_at: float = -math.inf
+    told_at: float = 0  # when its latest `Tell` came
     known_for_s: float = 0  # up to `GAPS_KEPT_S`
     quiet_s: float = 0
     pokes: list[Order] = field(default_factory=list)
@@ -73,7 +74,9 @@ class Home:
         """Its tickets must have been checked. `answer` is called once."""
         info, wants, call = tell.worker, tell.wants or 0, _Call(answer)
         id = id_of(info.name, info.team)
-        guest = self._greet(id, info, max(tell.free, wants), tell.round_trip_s, tell.leaving, now)
+        beat = Beat(info, max(tell.free, wants), tell.round_trip_s, 0, tell.leaving, 0, tell.clock_s)
+        guest = self._greet(id, beat, now)
+        guest.told_at = now
         if guest.pokes:
             told = {news.ticket for news in tell.news}  # their hosts will give newer orders
             call.orders, guest.pokes = [order for order in guest.pokes if order.ticket not in told], []
@@ -91,8 +94,11 @@ class Home:
     def take(self, take: Take, answer: Answer, now: float) -> int:
         """`answer` gets one start or none. Returns a number for `withdraw`."""
         id = id_of(take.worker.name, take.worker.team)
-        round_trip_s = known.beat.round_trip_s if (known := self._guests.get(id)) else 0
-        want = Want(0, self._greet(id, take.worker, 1, round_trip_s, False, now).beat, take.number, 1, True)
+        beat = Beat(take.worker, 1, 0, 0)
+        if (known := self._guests.get(id)) and known.beat.worker.run_id == take.worker.run_id:
+            beat.round_trip_s, beat.clock_s = known.beat.round_trip_s, known.beat.clock_s
+            beat.since_tell_s = now - known.told_at
+        want = Want(0, self._greet(id, beat, now).beat, take.number, 1, True)
         self._ask(_Call(answer), self._post.matcher(), want, now + MAX_POLL_S + CALL_S / 2)
         return want.call
 
@@ -100,17 +106,14 @@ class Home:
         if part := self._parts.pop(number, None):
             self._post.send(part.reducer, letters.Withdrawn(number))
 
-    def _greet(
-        self, id: str, info: WorkerInfo, free: int, round_trip_s: float, is_leaving: bool, now: float
-    ) -> _Guest:
-        beat = Beat(info, free, round_trip_s, 0, is_leaving)
+    def _greet(self, id: str, beat: Beat, now: float) -> _Guest:
         if guest := self._guests.get(id):
             self._guests.move_to_end(id)
         else:
             guest = self._guests[id] = _Guest(beat)
-        if now - guest.heard_at > LEASE_S or guest.beat.worker.run_id != info.run_id:
+        if now - guest.heard_at > LEASE_S or guest.beat.worker.run_id != beat.worker.run_id:
             self._beats_at = now
-        guest.hear(round_trip_s, now)
+        guest.hear(beat.round_trip_s, now)
         guest.beat, beat.quiet_s = beat, guest.quiet_s
         return guest
 
@@ -118,7 +121,7 @@ class Home:
         host_of, by_host = self._post.host_of, dict[str | None, Told]()
 
         def told_to(host: str | None) -> Told:
-            return by_host.get(host) or by_host.setdefault(host, Told(0, tell.worker, [], []))
+            return by_host.get(host) or by_host.setdefault(host, Told(0, tell.worker, [], [], tell.clock_s))
 
         replays = []
         for news in tell.news:

@@ -278,8 +278,8 @@ class Host:
 
     def _told(self, told: Told, now: float) -> list[Order]:
         worker = self._profile(told.worker)
-        run = quiet.key_of_run(worker.id, worker.info) if worker.info.can_be_quiet else 0
-        orders = [order for news in told.news if (order := self._hear(worker, run, news, now))]
+        speaker = quiet.Speaker(quiet.key_of_run(worker.id, worker.info), told.clock_s)
+        orders = [order for news in told.news if (order := self._hear(worker, speaker, news, now))]
         for job in filter(None, map(self.jobs.get, {news.job: None for news in told.news})):
             if job.mail or job.shards.wanting or job.id not in self._owing or job.id in self._stops:
                 self._changed(job, now, worker.id)
@@ -287,8 +287,8 @@ class Host:
             self._assemble(fragment, now)
         return orders
 
-    def _hear(self, worker: Profile, run: int, news: News, now: float) -> Order | None:
-        """`run` is the worker's `key_of_run`, or 0 if its attempts must all beat."""
+    def _hear(self, worker: Profile, speaker: quiet.Speaker | None, news: News, now: float) -> Order | None:
+        """There is no `speaker` if the news came through parity peers."""
         job, info, is_running, reply = self.jobs.get(news.job), worker.info, news.state == "running", Reply()
         if not job:
             if news.job not in self._closed:
@@ -305,10 +305,10 @@ class Host:
                 stops.hear(worker.id, news, is_to_stop := is_running and not reply.beat_s, now)
                 if is_to_stop:
                     return replace(order_for(news, None), confirm=True)
-            if run and is_running and self._offering.is_busy and reply.end is None:
+            if speaker and info.can_be_quiet and is_running and self._offering.is_busy and reply.end is None:
                 lazy_s = self._lazy_s(job)
                 is_calm = reply.beat_s == (job.beat_s if lazy_s else MAX_BEAT_S)
-                if is_calm and self._quiet.add(run, job, info.name, news, lazy_s, now):
+                if is_calm and self._quiet.add(speaker, job, info.name, news, lazy_s, now):
                     return order_for(news, quiet.QUIET_S, reply.have, lazy_s=lazy_s)
         return order_for(news, *reply) if is_running or reply.beat_s else None
 
@@ -322,7 +322,7 @@ class Host:
         else:
             team = job.owner if id_of(fragment.worker, job.owner) in job.members else None
             info = WorkerInfo(fragment.worker, job.spec.task or "", fragment.worker, team=team)
-        self._hear(worker := self._profile(info), 0, news, now)
+        self._hear(worker := self._profile(info), None, news, now)
         self._changed(job, now, worker.id)
 
     # Time, and the replicas

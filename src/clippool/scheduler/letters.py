@@ -30,6 +30,7 @@ class Told(_Letter):
     worker: WorkerInfo
     news: list[News]
     fragments: list[Fragment]
+    clock_s: float = 0  # as in the `Tell`
 
 
 class ToldReplays(Told):
@@ -50,6 +51,8 @@ class Beat(Struct, array_like=True, gc=False):
     quiet_s: float  # the mean time since its last message. A moment at which it could send none counts as 0
     is_leaving: bool = False
     ago_s: float = 0
+    clock_s: float = 0  # as in its latest `Tell`
+    since_tell_s: float = 0  # from that to this sign of life
 
 
 class Beats(_Letter):
@@ -185,10 +188,11 @@ class View(_Letter):
 
 
 class Alive(_Letter):
-    """When each busy worker was last heard: its `quiet.key_of_run` as 8 bytes, and seconds ago as 4."""
+    """Each busy worker's latest `Tell`, in columns."""
 
-    keys: bytes
+    keys: bytes  # its `quiet.key_of_run`
     ago_s: bytes
+    clocks_s: bytes
 
 
 # Between a matcher and the keeper of a named limit

@@ -117,6 +117,8 @@ class Matcher:
         if beat.ago_s and at <= worker.heard_at:
             return worker
         worker.home, worker.round_trip_s, worker.quiet_s = home, beat.round_trip_s, beat.quiet_s
+        if beat.clock_s and beat.clock_s != worker.clock_s:
+            worker.clock_s, worker.told_at = beat.clock_s, at - beat.since_tell_s
         if beat.is_leaving:
             if worker.id in fleet.live:
                 self._matching.release(worker)
@@ -244,7 +246,7 @@ class Matcher:
         ):
             self._alive_at = now + ALIVE_S
             alive = quiet.alive(
-                (one.run, now - one.heard_at) for one in self.fleet.live.values() if one.running
+                (one.run, now - one.told_at, one.clock_s) for one in self.fleet.live.values() if one.running
             )
             for host in hosts:
                 self._post.send(host, alive)

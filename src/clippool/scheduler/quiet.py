@@ -2,7 +2,8 @@
 
 A heartbeat for each of 400,000 attempts would cost twenty times what their scores do. So a busy host tells
 workers to speak of an attempt only when something happens to it. A worker that was heard at some moment, and
-has said nothing of such an attempt, was still running the same draw then. The host *vouches* for that.
+has said nothing of such an attempt, was still running the same draw then. The host *vouches* for that. It
+takes the moment from the worker's own clock, or a letter's wait in a queue would add to the draw's age.
 
 While other jobs wait for slots, most quiet attempts are also *lazy*: their news waits for the worker's next
 message. A job's last attempts are never lazy. Nor does the start of a further rollout wait long, unless the
@@ -27,6 +28,7 @@ MIN_ATTEMPTS = 256  # a host with fewer lets them all beat, since that gives the
 BRIEF_S, BRIEF_GAP_S = 0.5, 2.0  # a job's draws that are briefer on average are told only so often
 LAST_ATTEMPTS, SHORT_S = 48, 3.0  # a job with fewer attempts left, or shorter draws, may soon close
 SLICES, MIN_SLICE = 32, 500  # a pass over all quiet attempts takes at most so many ticks
+_NEVER = math.inf, 0.0
 
 
 def key_of_run(id: str, info: WorkerInfo) -> int:
@@ -45,14 +47,22 @@ def lazy_s_of(job: TaskJob) -> float:
     return BRIEF_GAP_S if 0 < job.lengths.mean_s < BRIEF_S else DRAW_GAP_S
 
 
-def alive(heard: Iterable[tuple[int, float]]) -> Alive:
-    """From each worker's `key_of_run`, and how long ago it was heard."""
-    by_key = dict(heard)
-    return Alive(array("Q", by_key).tobytes(), array("f", by_key.values()).tobytes())
+def alive(told: Iterable[tuple[int, float, float]]) -> Alive:
+    """From each worker's `key_of_run`, how long ago its latest `Tell` was heard, and that one's `clock_s`."""
+    keys, ago_s, clocks_s = list(zip(*told, strict=True)) or [(), (), ()]
+    return Alive(array("Q", keys).tobytes(), array("f", ago_s).tobytes(), array("d", clocks_s).tobytes())
+
+
+class Speaker(NamedTuple):
+    """The sender of a `Tell`."""
+
+    run: int  # its `key_of_run`
+    clock_s: float
 
 
 class _Quiet(NamedTuple):
     run: int
+    clock_s: float
     job: TaskJob
     attempt: Attempt
     told_at: float
@@ -62,24 +72,22 @@ class _Quiet(NamedTuple):
 
 
 class QuietAttempts:
-    """A `run` is a `key_of_run`."""
-
     def __init__(self) -> None:
         self._by_worker: dict[str, dict[str, _Quiet]] = {}  # and then by ticket
-        self._ago_s: dict[int, float] = {}
+        self._latest: dict[int, tuple[float, float]] = {}  # by run, as in `Alive`
         self._listed_at = -math.inf
         self._to_visit: list[str] = []
 
     def __bool__(self) -> bool:
         return bool(self._by_worker)
 
-    def add(self, run: int, job: TaskJob, worker: str, news: News, lazy_s: float, now: float) -> bool:
+    def add(self, speaker: Speaker, job: TaskJob, worker: str, news: News, lazy_s: float, now: float) -> bool:
         """Returns whether the attempt may be quiet. A trial may not, nor one of a `parity` job."""
         shard = job.shards.open.get(news.shard)
         attempt = shard and shard.attempts.get((news.attempt, generation_of(news.ticket), worker))
         if not attempt or attempt.state != "running" or job.policy.kind == "parity":
             return False
-        quiet = _Quiet(run, job, attempt, now, attempt.elapsed_s, attempt.age_s, lazy_s)
+        quiet = _Quiet(*speaker, job, attempt, now, attempt.elapsed_s, attempt.age_s, lazy_s)
         self._by_worker.setdefault(attempt.worker.id, {})[news.ticket] = quiet
         return True
 
@@ -95,12 +103,12 @@ class QuietAttempts:
             attempt, passed_s = quiet.attempt, heard_at - quiet.told_at
             is_last = attempt.started >= min(attempt.end, job.shards.rollouts)
             if quiet.job is job and passed_s > -MAX_BEAT_S and quiet.lazy_s > DRAW_GAP_S * (not is_last):
-                attempt.age_s = quiet.age_s + passed_s * (passed_s > quiet.lazy_s)
                 attempt.heard_at = max(attempt.heard_at, fate.watched_until)
 
     def hear(self, letter: Alive, now: float) -> None:
         if self._by_worker:
-            self._ago_s = dict(zip(array("Q", letter.keys), array("f", letter.ago_s), strict=True))
+            times = zip(array("f", letter.ago_s), array("d", letter.clocks_s), strict=True)
+            self._latest = dict(zip(array("Q", letter.keys), times, strict=True))
             self._listed_at, self._to_visit = now, self._to_visit or list(self._by_worker)
 
     def vouch(self, running: int, jobs: Mapping[str, TaskJob]) -> Iterator[tuple[str, Order]]:
@@ -112,14 +120,16 @@ class QuietAttempts:
         while self._to_visit and left > 0:
             attempts = self._by_worker[worker := self._to_visit.pop()]
             left -= len(attempts) + 1
-            for ticket, (run, job, attempt, told_at, elapsed_s, age_s, lazy_s) in list(attempts.items()):
-                heard_at = self._listed_at - self._ago_s.get(run, math.inf)
+            for ticket, quiet in list(attempts.items()):
+                run, told_s, job, attempt, told_at, elapsed_s, age_s, lazy_s = quiet
+                ago_s, clock_s = self._latest.get(run, _NEVER)
+                heard_at, passed_s = self._listed_at - ago_s, clock_s - told_s
                 is_running = attempt.state == "running" and jobs.get(job.id) is job
                 if not is_running or self._listed_at > told_at + QUIET_S + LEASE_S:
                     attempt.elapsed_s = elapsed_s
                     del attempts[ticket]
-                elif heard_at > attempt.heard_at and heard_at > told_at + lazy_s:
-                    attempt.heard_at, passed_s = heard_at, heard_at - told_at
+                elif heard_at > attempt.heard_at and lazy_s < passed_s < QUIET_S + LEASE_S:
+                    attempt.heard_at = heard_at
                     attempt.elapsed_s, attempt.age_s = elapsed_s + passed_s, age_s + passed_s
                     job.shards.live.move_to_end(attempt)
                     if attempt.asked_end is not None:

@@ -177,6 +177,7 @@ class Tell(Struct, omit_defaults=True, gc=False):
     number: Serial = 0
     free: Count = 0  # its idle slots. One that still cleans up after a stopped attempt is not idle
     round_trip_s: Seconds = 0  # of its last `Tell`, with the retries. Meanwhile it could send no other
+    clock_s: float = 0  # when it was sent, by a clock of the worker's own that never jumps
 
 
 class Order(Struct, omit_defaults=True, gc=False):

@@ -297,7 +297,8 @@ class WorkerMachine:
         self, uplink: Uplink, attempt: Attempt, news: News | None, order: Order | None, now: float
     ) -> None:
         was_last = news is not None and news.state != "running"
-        if order and order.confirm:
+        has_untold_start = news and news.started and (attempt.started or 0) > news.started
+        if order and (order.confirm or (order.beat_s is None and has_untold_start)):
             attempt.beat_s = MAX_BEAT_S
             if attempt.state == "running":
                 self._interrupt(attempt, STOPPED, now)

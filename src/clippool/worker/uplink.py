@@ -105,7 +105,7 @@ class Uplink:
         number = next(self.numbers) if wants else 0
         told = [news for _, news in self.told]
         round_trip_s = round(min(max(self._round_trip_s, now - self.unanswered_since), MAX_ROUND_TRIP_S), 3)
-        return Tell(self.info, told, fragments, is_leaving, wants, number, free, round_trip_s)
+        return Tell(self.info, told, fragments, is_leaving, wants, number, free, round_trip_s, round(now, 4))
 
     def unanswered(self, now: float) -> None:
         told, self.told, self._quiet_until = self.told or [], None, now + RESEND_S

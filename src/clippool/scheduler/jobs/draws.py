@@ -126,6 +126,17 @@ class OpenShard:
         attempt.lost = [(attempt.start_of(attempt.steps), loss) for loss in lost]
         self.losers[attempt] = None
 
+    def lose_late_starts(self, attempt: Attempt, started: int) -> None:
+        """A stopped attempt went on to the rollout before `started`, while the order was on its way.
+
+        Those draws were given up before they began, so their ages must say nothing.
+        """
+        start, last = attempt.lost[-1]
+        cause = last.cause if last.cause in CENSORING_CAUSES else "preempted"
+        late = range(attempt.started, min(started, attempt.end, self.size))
+        attempt.lost += [(start, LostDraw(rollout, cause, MIN_AGE_S)) for rollout in late]
+        attempt.started += len(late)
+
     def running_as_lost(self, attempt: Attempt, cause: LossCause, age_s: float) -> list[LostDraw]:
         rollouts: Sequence[int] = range(attempt.steps, attempt.started)
         if len(rollouts) == self.size > 1:

@@ -47,6 +47,9 @@ def hear(job: JobState, worker: Profile, news: News, now: float) -> Reply:
             _hear_end(job, shard, attempt, news, now)
         job.count(shard)
         job.settle(now)
+    elif attempt.state == "stopped" and attempt.lost and news.started and news.started > attempt.started:
+        shard.lose_late_starts(attempt, news.started)
+        job.outbox.checkpoints.note_change(shard)
     if shard.index in job.shards.done:
         return _reply_once_done(job, news)
     if attempt.state == "running":

@@ -131,6 +131,8 @@ def _learn_from(job: TaskJob, saved: Saved, at: int, is_first: bool, now: float)
     name, team = subjects[0]
     member = job.members[worker := id_of(name, None if team == ANY_TEAM else team)]
     member.taken += not job.spec.from_job
+    if not (isinstance(source, str) or job.spec.from_job):
+        job.closing.lengths.note_shard(shard, source.seconds)
     if at % max(len(saved.shards) * rollouts // MAX_RECALLED_DRAWS, 1) or isinstance(source, str):
         return
     job.closing.is_pass_fail &= bool(source.scores) and PASS_FAIL.issuperset(unpack_scores(source.scores))
@@ -269,6 +271,8 @@ def _take_up(job: TaskJob, index: int, checkpoint: checkpoints.Checkpoint, now: 
                 shard.earlier_losses += [*each.lost, *shard.unseen(each, "retried", shards.saves_singly)]
         return
     shard.next_attempt = max(shard.next_attempt, checkpoint.next_attempt)
+    for rollout, saved in shard.counted.items():
+        job.closing.lengths.note(index, rollout, saved.seconds)
     for each in checkpoint.attempts:
         is_saved = all(at in shard.counted for at in range(each.first, each.end))
         if (attempt := Attempt.restored(index, each, now)).id not in shard.attempts and (

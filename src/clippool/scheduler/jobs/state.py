@@ -205,6 +205,7 @@ class JobState:
     def queue_rollout(self, shard: OpenShard, rollout: ReportedRollout) -> None:
         shard.counted[rollout.rollout] = rollout
         shard.uncounted.discard(rollout.rollout)
+        self.closing.lengths.note(shard.index, rollout.rollout, rollout.seconds)
         if rollout.lost and self.seeding.holds:
             self.waived[shard.index], rollout = shard, replace(rollout, lost=(), dealt_to=None)
         self.outbox.unsaved_rollouts.setdefault(shard.index, {})[rollout.rollout] = rollout
@@ -215,6 +216,7 @@ class JobState:
             (each.generation for each in counted if not each.is_recalled), default=self.generation
         )
         shard.is_saved_whole = True
+        self.closing.lengths.note_shard(shard.index, folded.provenance.seconds)
         self.shared.pop(shard.index, None)
         if folded.provenance.others:
             self.shared[shard.index] = folded.provenance

@@ -24,7 +24,7 @@ COPY_BUDGET, MIN_COPIED_SHARDS = 0.03, 4  # the share of a job's rollouts that i
 MAX_BACKUPS = 2  # of one shard function
 LAG = 2  # times the usual time
 TELLING_DRAWS = 2
-TRUSTED_S = 2.0  # a draw that has been unheard of for longer may have died with its worker
+TRUSTED_S = 3.0  # a draw that has been unheard of for longer may have died with its worker
 CHANCE = 0.06  # that a sound worker's draws of a shard are all longer than the others'
 MIN_AT_ONCE, CHANCE_AT_ONCE = 4, 0.001
 
@@ -217,20 +217,32 @@ class Stragglers:
         for unstarted, attempt in tails[: max(idle_slots, 0)]:
             attempt.asked_end = attempt.started + unstarted // (1 + max(idle_slots // len(tails), 1))
 
-    def give_up_overdue(self, closing: Closing, now: float) -> list[Attempt]:
-        """Stop the job's last draws, if all are overdue and it can spare them. Returns their attempts."""
-        shards, unknown = self._shards, set[tuple[int, int]]()
-        self.overdue_at = math.inf
-        for attempt, shard in shards.live.items():
-            usual = self._lengths.usual.get(shard.group)
-            limit_s = max(OVERDUE * usual.p99_s * self._width(attempt), MIN_OVERDUE_S) if usual else math.inf
+    def _overdue(self, limit_s_of: Callable[[int], float], now: float) -> set[tuple[int, int]]:
+        """The shard and rollout of each awaited draw, if all are past their groups' limits."""
+        unknown = set[tuple[int, int]]()
+        for attempt, shard in self._shards.live.items():
             for rollout in shard.awaited(attempt):
                 if rollout >= attempt.started or attempt.state == "dealt":
-                    return []
-                if (left_s := limit_s - attempt.age_at(min(now, attempt.heard_at + TRUSTED_S))) >= 0:
+                    return set()
+                limit_s = limit_s_of(shard.group) if shard.group in self._lengths.usual else math.inf
+                age_s = attempt.age_at(min(now, attempt.heard_at + TRUSTED_S))
+                if (left_s := max(limit_s * self._width(attempt), MIN_OVERDUE_S) - age_s) >= 0:
                     self.overdue_at = now + left_s
-                    return []
+                    return set()
                 unknown.add((shard.index, rollout))
+        return unknown
+
+    def give_up_overdue(self, closing: Closing, now: float) -> list[Attempt]:
+        """Stop the job's last draws, if all are overdue and it can spare them. Returns their attempts.
+
+        Ranking all of a large job's draws is dear, so it waits until these are long among the recent ones.
+        """
+        shards, usual, self.overdue_at = self._shards, self._lengths.usual, math.inf
+        if not self._overdue(lambda group: usual[group].p99_s, now):
+            return []
+        unknown = self._overdue(
+            lambda group: OVERDUE * (closing.lengths.p99_s(group, now) or usual[group].p99_s), now
+        )
         if not unknown or not shards.done or (len(shards.done), len(unknown)) == self._unspared:
             return []
         if any(each.gaps or each.retry_at for each in shards.open.values()):

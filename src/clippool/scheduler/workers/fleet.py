@@ -74,6 +74,8 @@ class Worker:
     heard_at: float = -math.inf
     round_trip_s: float = 0
     quiet_s: float = 0  # as in a `Beat`
+    told_at: float = -math.inf  # when its latest `Tell` was heard of
+    clock_s: float = 0  # as in that `Tell`
     home: str = ""  # the reducer that it last called
     run: int = 0  # its `key_of_run`
     is_silent: bool = False

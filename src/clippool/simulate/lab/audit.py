@@ -45,6 +45,7 @@ class Audit:
     wrong: str | None = None
     latency_s: float = math.inf
     shift_se: float | None = None  # from the fault-free estimate
+    false_se: float = 0  # the part of that shift that broken workers' counted scores make
     covers: dict[str, bool] = field(default_factory=dict)  # for each of `INTERVALS`
     widths: dict[str, float] = field(default_factory=dict)  # over the fault-free ones
     redrawn: dict[str, int] = field(default_factory=dict)
@@ -112,7 +113,7 @@ def check(lab: Lab, audit: Audit, read: Job, reports: list[CountedReport], draws
     )
     audit.latency_s = max(audit.seen.at - map_end(job, draws, draws[counted]), 0)
     audit.redrawn, audit.convicted = result.redrawn, result.convicted_workers
-    _compare(audit, result, draws[is_first])
+    _compare(audit, result, draws[is_first], draws[counted])
     _check_losses(lab, audit, reports, replaced[~is_redone])
 
 
@@ -199,7 +200,7 @@ def _check_losses(lab: Lab, audit: Audit, reports: list[CountedReport], replaced
         raise Wrong(f"{declared} reruns count, but redrawn has only {redrawn}")
 
 
-def _compare(audit: Audit, result: Result, firsts: Draws) -> None:
+def _compare(audit: Audit, result: Result, firsts: Draws, counted: Draws) -> None:
     """With the truth, and with the fault-free run, in which each first draw ends on a sound worker."""
     job, tasks = audit.seen.job, tasks_of(audit.seen.job.seed)
     rates = tasks.task(np.arange(job.shards, dtype=np.uint64))[0]
@@ -208,6 +209,7 @@ def _compare(audit: Audit, result: Result, firsts: Draws) -> None:
     base = pool(*summarize_each(scores), job.rollouts, rollouts_per_shard=job.rollouts, value_range=(0, 1))
     if result.estimate is not None and base.estimate is not None and base.stderr:
         audit.shift_se = (result.estimate - base.estimate) / base.stderr
+        audit.false_se = float(counted["score"].mean() - counted["passes"].mean()) / base.stderr
     for name, truth in zip(INTERVALS, (tasks.truth, float(rates.mean())), strict=True):
         if fault_free := getattr(base, name):
             low, high = getattr(result, name) or result.interval or (math.inf, math.inf)

@@ -143,9 +143,11 @@ def _latency(audits: list[Audit]) -> Named:
 def _truth(audits: list[Audit]) -> Named:
     """Jobs whose passes are slow are judged apart from the others, so that opposite biases cannot cancel."""
     for parity, name in enumerate(("bias_se_slow_failures", "bias_se_slow_passes")):
-        own = (audit.shift_se for audit in audits if audit.seen.job.seed % 2 == parity)
-        shifts = [shift for shift in own if shift is not None]
+        own = [audit for audit in audits if audit.seen.job.seed % 2 == parity]
+        shifts = [audit.shift_se for audit in own if audit.shift_se is not None]
         note = f"± {statistics.stdev(shifts) / math.sqrt(len(shifts)):.3f}" if len(shifts) > 1 else ""
+        if note and (false_se := sum(audit.false_se for audit in own)):
+            note += f"; false scores make {false_se / len(shifts):.3f} of it"
         yield name, Figure.of(statistics.fmean(shifts or [math.nan]), "within", MAX_BIAS_SE, note)
     for name in INTERVALS:
         covers = [
