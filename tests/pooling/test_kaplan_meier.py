@@ -57,7 +57,7 @@ def test_the_weights_within_tasks_are_scipys():
 
 
 def test_the_weights_across_tasks_are_those_of_passing_each_on_in_turn():
-    for _, sample in samples(100):
+    for _, sample in samples(200):
         (found, total), (inherited, left_over) = passed(sample), passed_one_by_one(sample)
         assert found.inherited * sample.kept == pytest.approx(inherited, abs=1e-9)
         assert found.left_over * sample.kept == pytest.approx(left_over, abs=1e-9)
@@ -67,8 +67,30 @@ def test_the_weights_across_tasks_are_those_of_passing_each_on_in_turn():
         assert found.influence @ sample.kept == pytest.approx(total, abs=1e-9)
 
 
+def test_the_weights_across_tasks_of_one_rollout_are_scipys():
+    rng, zeros, ones = np.random.default_rng(0), np.zeros(300, int), np.ones(300)
+    seconds, lost = np.sort(rng.random(300)), np.append(rng.random(299) < 0.2, False)
+    found, _ = passed(Longest(zeros, zeros, 0 * ones, seconds, ones, ones, ones, seconds, lost))
+    curve = stats.ecdf(stats.CensoredData.right_censored(seconds, lost)).cdf
+    assert ((1 + found.inherited) * ~lost).cumsum() / 300 == pytest.approx(curve.evaluate(seconds))
+
+
+def test_a_rollouts_influence_is_the_derivative_by_its_kept_share():
+    """With several blocks in a stratum, it leaves out the change in the share that a block takes."""
+    checked = 0
+    for rng, sample in samples(400):
+        sample = sample._replace(block=sample.stratum, kept=0.1 + 0.8 * rng.random(len(sample.kept)))
+        found, total = passed(sample)
+        if sample.is_censored.any() and not found.left_over.any():
+            step = 1e-7 * rng.random(len(sample.kept))
+            moved = passed(sample._replace(kept=sample.kept + step))[1] - total
+            assert moved == pytest.approx(found.influence @ step, abs=1e-11)
+            checked += 1
+    assert checked > 50
+
+
 def test_other_weights_move_the_sum_by_no_more_than_their_price():
-    for rng, sample in samples(200):
+    for rng, sample in samples(1000):
         kept = np.where(rng.random(len(sample.kept)) < 0.1, rng.choice([0, 0.5, 1]), sample.kept)
         (found, total), (_, other) = passed(sample), passed(sample._replace(kept=kept))
         price = sample.is_censored * sample.weight + 2 * found.diverted

@@ -144,13 +144,14 @@ def test_failing_shards_cost_three_attempts_and_their_errors_reach_the_team(crew
     ways = {"1": "raise", "2": "crash", "3": "exit", "4": "nan", "5": "1e9"}
     job = crew.submit(20, ways, min_coverage=0.75, value_range=(0, 1))
     result = job.result(TIMEOUT_S)
-    failed = sorted({*result.partial, *result.missing})  # each scores once before it fails
-    assert (failed, result.closed_by) == ([1, 2, 3, 4, 5], "map_ended")
+    failed = list(result.partial)  # each scores once before it fails
+    assert (failed, list(result.missing), result.closed_by) == ([1, 2, 3, 4], [5], "map_ended")
+    assert [report.n for report in job.reports()] == [5] + [1] * 4 + [5] * 14
     lost = {report.shard: {draw.cause for draw in report.lost} for report in job.reports()}
-    assert [lost[shard] for shard in (1, 2, 3, 4)] == [{"error"}, {"crashed"}, {"crashed"}, {"error"}]
+    assert [lost[shard] for shard in failed] == [{"error"}, {"crashed"}, {"crashed"}, {"error"}]
     words = ["ValueError: the sandbox is full (at tasks.py:", "signal 9", "code 3", "finite", "value_range"]
     assert all(word in failure.error for word, failure in zip(words, result.failures, strict=True))
-    assert all(3 <= Counter(shard for shard, *_ in crew.attempts())[shard] <= 7 for shard in failed)
+    assert all(3 <= Counter(shard for shard, *_ in crew.attempts())[shard] <= 7 for shard in range(1, 6))
 
 
 def test_a_shard_that_fails_or_hangs_once_is_retried(crew):
@@ -229,12 +230,13 @@ def test_a_worker_that_cannot_work_exits_and_says_why(cluster, options, env, wor
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])
-def test_dispatch_carries_on_when_a_node_is_lost_and_when_it_returns(tmp_path, fault):
+@pytest.mark.parametrize(("shards", "begun"), [(30, any), (100, all)])
+def test_dispatch_carries_on_when_a_node_is_lost_and_when_it_returns(tmp_path, fault, shards, begun):
+    """Small jobs finish in turn, so most are waiting at the fault. A new fleet keeps larger ones open."""
     with LocalCluster(tmp_path / "cluster", reducers=1) as cluster, closing(Crew(cluster, tmp_path)) as crew:
         crew.hire("a", "b", "c", options=["--slots", "2"])
-        # A new fleet keeps jobs of this size open, so that all are under way when the fault comes.
-        jobs = [crew.submit(100, {"rollout_s": 0.03}, seed=seed) for seed in range(9)]
-        wait_for(lambda: all(job.status().progress.coverage for job in jobs))
+        jobs = [crew.submit(shards, {"rollout_s": 0.03}, seed=seed) for seed in range(9)]
+        wait_for(lambda: begun(job.status().progress.coverage for job in jobs))
         getattr(cluster, fault)("n1")
         wait_for(lambda: all(not (now := job.status().progress) or now.coverage > 0.5 for job in jobs))
         cluster.start("n1")
