@@ -105,8 +105,10 @@ def troubles_of(story, log, banned_at, tally: Counter):
                 yield f"{report.shard}.{index} counts {score}, which no sound worker drew: {own}"
                 continue
             hidden = [draw for draw in own if draw.start < same[0].start - TIE_S]
-            if not hidden or hidden[0].worker in void or is_listed or spec.get("seeded"):
+            if not hidden or is_listed or spec.get("seeded"):
                 continue
+            if any(draw.worker in void and draw.start < own[0].start + TIE_S for draw in own):
+                continue  # the others were copies of a void draw
             if index and not report.scores:  # the shard is one draw, which started with its first rollout
                 continue
             first = hidden[0]

@@ -147,6 +147,7 @@ class Replicas:
             self.unsure,
             self.takes_rollouts and not why_no_single_rollouts(self.spec),
             [self.voided_losses.get(each, {}) for each in range(self.generation + 1)],
+            [set(self.void_before)],
         )
 
     def take_step(self, job, step, now):

@@ -169,6 +169,17 @@ def test_a_lost_draw_outlasts_a_redo_of_its_stand_in_that_no_scheduler_saw(singl
     assert fleet.run().rollouts == 4 and losses_of(job) == {"crashed": 1}
 
 
+@pytest.mark.parametrize("moves", [False, True])
+def test_a_copy_of_a_redone_workers_shard_keeps_its_slow_first_draw(moves):
+    draws = {(0, 0): (1.0, 1), (0, 1): (1.0, 100), (1, 0): (1.0, 20), (1, 1): (0.0, 30)}
+    fleet = AgentFleet([1, 1], "generator", lambda _, given, at: draws.get((given.attempt, at), (1.0, 1)))
+    job = fleet.submit(shards=1, rollouts_per_shard=2, redundancy="replicate:2")
+    fleet.at(5, lambda: redo_worker(fleet, job, job.rollouts[0][0].worker))
+    if moves:
+        fleet.at(10, fleet.move_scheduler)
+    assert fleet.run().rollouts == 4 and unpack_scores(job.reports[0].source.scores) == [1, 0]
+
+
 @pytest.mark.parametrize("function", ["rollout", "generator"])
 @pytest.mark.parametrize("is_seeded", [True, False])
 def test_seeded_is_checked_only_on_the_rollouts_that_a_job_adds(function, is_seeded):

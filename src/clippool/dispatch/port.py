@@ -4,7 +4,7 @@ Any call that waits may raise `Unavailable`, and is then safe to repeat. A call 
 raises `Conflict`, and one about a job that never was raises `NotFound`.
 """
 
-from collections.abc import Coroutine, Mapping, Sequence
+from collections.abc import Container, Coroutine, Mapping, Sequence
 from typing import Any, NamedTuple, Protocol
 
 import msgspec
@@ -52,6 +52,7 @@ class SoFar(NamedTuple):
     takes_rollouts: bool = False  # singly. If not, its shards are saved whole
     # By generation and then by shard: the lost draws that were listed in the reports that it left out.
     voided_losses: Sequence[Mapping[int, Sequence[LostDraw]]] = ()
+    redone_shards: Sequence[Container[int]] = ()  # by redo: the shards that it made void as a whole
 
 
 class FleetView(msgspec.Struct, frozen=True):

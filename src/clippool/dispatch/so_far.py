@@ -29,8 +29,9 @@ def so_far_of(entry: Entry, states: list[JobState]) -> SoFar:
     are_open[reports.array["shard"]] = False
     sources = list(map(reports.names.__getitem__, reports.array["worker"].tolist()))
     singles = _only(stored, is_single & are_open[shards_of_cells(layout, cells)])
+    redos = redone(states[0].redos)
     return SoFar(
-        len(redone(states[0].redos)),
+        len(redos),
         reports.array["shard"].tolist(),
         list(map(worker_of, sources)),
         max(one.age_s for one in states),
@@ -43,6 +44,7 @@ def so_far_of(entry: Entry, states: list[JobState]) -> SoFar:
         [divmod(number, layout.per_shard) for number in unsure.tolist()],
         takes_rollouts=not why_no_single_rollouts(spec, entry.stored.format),
         voided_losses=[entry.losses, *(one.losses for one in states[0].redos if one.request)],
+        redone_shards=[one.shards for one in redos if one.shards],
     )
 
 

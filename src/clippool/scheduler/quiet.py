@@ -132,6 +132,9 @@ class QuietAttempts:
                     attempt.heard_at = heard_at
                     attempt.elapsed_s, attempt.age_s = elapsed_s + passed_s, age_s + passed_s
                     job.shards.live.move_to_end(attempt)
+                    if (shard := job.shards.live[attempt]).uncounted:  # it may now be too late to come first
+                        job.shards.touch(shard)
+                        job.settle(self._listed_at)
                     if attempt.asked_end is not None:
                         order = Order(
                             job.id,

@@ -1,7 +1,7 @@
 """Brings a job into line with what its replicas hold: when a scheduler takes it up, and after each redo."""
 
 from collections import ChainMap
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Container, Mapping, Sequence
 from itertools import islice, zip_longest
 from typing import NamedTuple
 
@@ -46,6 +46,7 @@ class Saved(NamedTuple):
     unsure: Sequence[tuple[int, int]] = ()  # the shard and index of each of `rollouts` that a quorum may lack
     takes_rollouts: bool = False
     voided_losses: Sequence[Mapping[int, Sequence[LostDraw]]] = ()  # by generation and then by shard
+    redone_shards: Sequence[Container[int]] = ()  # by redo: those that it made void as a whole
 
 
 def load(job: TaskJob, saved: Saved, clock: Callable[[], float]) -> Work:
@@ -57,6 +58,7 @@ def load(job: TaskJob, saved: Saved, clock: Callable[[], float]) -> Work:
             job.adviser.add_saved(saved.rows, saved.sources)
     if is_first:
         shards.saves_singly = saved.takes_rollouts
+        shards.note_earlier_redos(saved.generation, saved.redone_shards)
         _learn_range(job, saved)
     yield from each_in_slices(
         range(len(saved.shards)), lambda at: _learn_from(job, saved, at, is_first, clock())

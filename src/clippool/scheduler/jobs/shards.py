@@ -5,7 +5,7 @@ Every change of an attempt's state goes through `Shards.move`.
 
 import heapq
 from collections import OrderedDict, defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Container, Mapping, Sequence
 from functools import cached_property
 
 import numpy as np
@@ -43,7 +43,8 @@ class Shards:
         self.live: OrderedDict[Attempt, OpenShard] = OrderedDict()  # the longest silent first
         self.stopped: dict[tuple[int, int], int] = {}  # `begun`, by shard and attempt, until its last news
         self.rollouts = spec.most_rollouts or 1  # of one shard
-        self._gap_rollouts = 0
+        self._gap_rollouts = self._first_generation = 0
+        self._redone_earlier: Sequence[Container[int]] = ()
         self._stopping: dict[str, list[OpenShard]] = {}  # by worker
         self._spec, self._mail, self._runs_once = spec, mail, spec.policy.kind == "none"
         self._checkpoints = checkpoints
@@ -81,6 +82,7 @@ class Shards:
         if not (shard := self.get(index)):
             most = self._spec.most_rollouts or OPEN_END
             shard = OpenShard(index, self.group_of[index], most, most, self.void_before.get(index, 0))
+            self._outlast_earlier_redos(shard)
             for saved in self.partial.get(index, ()):
                 if saved.is_pending:
                     shard.earlier_losses += [
@@ -92,6 +94,17 @@ class Shards:
             if self.deck:
                 self.deck.remove(index)
         return shard
+
+    def note_earlier_redos(self, generation: int, redone: Sequence[Container[int]]) -> None:
+        """The job had so many before this scheduler read it, and they made these shards void as a whole."""
+        self._first_generation, self._redone_earlier = generation, redone
+        for shard in self.open.values():
+            self._outlast_earlier_redos(shard)
+
+    def _outlast_earlier_redos(self, shard: OpenShard) -> None:
+        """A worker's redo leaves the others' attempts valid, so their copies of its rollouts may count."""
+        if self._first_generation and not any(shard.index in each for each in self._redone_earlier):
+            shard.least_generation = self._first_generation
 
     def recall(self, shard: OpenShard, saved: ReportedRollout) -> None:
         shard.recall(saved, len(self._spec.metrics or ()))

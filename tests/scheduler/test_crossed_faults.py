@@ -1,0 +1,86 @@
+"""Random faults of workers, reducers and letters, crossed with bans, limits and a `from_job`."""
+
+from random import Random
+
+import pytest
+
+from clippool.model.fleet import Verdict
+from clippool.model.provenance import EVERY_ROLLOUT, unpack_scores
+from clippool.scheduler import quiet
+from clippool.scheduler.messages import FIRST_TRIAL
+from tests.scheduler.spread import SpreadFleet
+from tests.scheduler.test_paying_once import resume, saved_of
+
+# Starts are timed from the deal. An assignment takes time to arrive, and longer if a letter is lost.
+TIE_S, LOSSY_TIE_S = 0.3, 3.0
+
+
+def run_fleet(seed):
+    """A draw is (time, attempt, worker, score). `unheard` has the scores of those that began cut off."""
+    random, draws, jobs, unheard = Random(seed), {}, [], set()
+
+    def draw(worker, given, rollout):
+        score, attempt = random.random(), (given.job, given.ticket)
+        if worker in fleet.cut_off:
+            unheard.add(score)
+        if given.attempt < FIRST_TRIAL:
+            draws.setdefault((given.shard, rollout), []).append((fleet.now, attempt, str(worker), score))
+        return None if random.random() < 0.02 else score, 0.2 + 8 * score**3
+
+    def signal(number, how):
+        if number not in fleet.dead:
+            fleet.workers[number].feed(getattr(fleet.workers[number].machine, how))
+
+    def ban():
+        fleet.verdicts["4"] = Verdict(worker="4", kind="banned", reason="")
+        fleet.scheduler.set_verdicts(fleet.verdicts.values(), fleet.now)
+        jobs[-1].redo_workers(["4"])
+        fleet.announce(jobs[-1])
+
+    fleet = SpreadFleet([], draw, seed, loss=random.choice([0, 0, 0.01]))
+    fleet.function, fleet.limits["x"] = random.choice(["rollout", "rollout", "generator"]), 6
+    for _ in range(6):
+        fleet.join(random.choice([1, 2, 5]))
+    spec = random.choice([{}, {}, {"max_running": 4}, {"limits": ("x",)}])
+    spec |= {"redundancy": random.choice(["none", "hedge", "replicate:2"]), "max_attempts": 9}
+    size = {"shards": random.randint(2, 16), "rollouts_per_shard": random.choice([1, 3, 8])}
+    jobs.append(fleet.submit(**size, **spec))
+    for first, then in [
+        (lambda: fleet.kill(0), lambda: fleet.kill_reducers(*random.sample("012345", 2))),
+        (lambda: signal(1, random.choice(["drain", "abandon"])), lambda: fleet.kill(1)),
+        (lambda: fleet.cut_off.add(2), lambda: fleet.cut_off.remove(2)),
+        (lambda: fleet.cut_off.add(3), lambda: fleet.kill(3)),
+        (ban, fleet.move_scheduler),
+    ]:
+        fleet.at(at := random.uniform(0, 30), first)
+        fleet.at(at + random.choice([0.001, 0.05, 3, 5.2, 8]), then)
+    fleet.at(random.uniform(0, 60), lambda: jobs.append(resume(fleet, jobs[0], **spec)))
+    fleet.run(until=800)
+    return fleet, jobs[-1], draws, unheard
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", range(30))
+def test_a_job_closes_with_its_first_draws_or_lists_their_loss(seed, monkeypatch):
+    if seed % 2:
+        monkeypatch.setattr(quiet, "MIN_ATTEMPTS", 0)
+    fleet, job, draws, unheard = run_fleet(seed)
+    dropped, tie_s = set(), LOSSY_TIE_S if fleet.loss else TIE_S
+    assert job.closed_at
+    assert not fleet.verdicts.keys() & {one.worker for one in saved_of(job).values()}
+    for (shard, rollout), own in sorted(draws.items()):
+        source, firsts = job.reports[shard].source, [each for each in own if each[0] < own[0][0] + tie_s]
+        _, attempts, workers, scores = zip(*firsts, strict=True)
+        if {rollout, EVERY_ROLLOUT} & {loss.rollout for loss in source.lost}:
+            dropped.update(attempt for _, attempt, _, _ in own)  # nobody may hear of their later draws
+        elif "4" not in workers and dropped.isdisjoint(attempts) and unheard.isdisjoint(scores):
+            assert unpack_scores(source.scores)[rollout] in scores
+
+
+def test_a_first_draw_counts_while_its_copy_is_quiet(monkeypatch):
+    monkeypatch.setattr(quiet, "MIN_ATTEMPTS", 0)
+    fleet = SpreadFleet([], lambda _, given, at: (1.0, 500 if given.attempt else [20, 0.1][at]))
+    fleet.function = "generator"
+    fleet.join(1), fleet.join(1)
+    job = fleet.submit(shards=1, rollouts_per_shard=2, redundancy="replicate:2")
+    assert fleet.run() and job.closed_at < 25
