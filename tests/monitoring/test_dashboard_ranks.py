@@ -119,6 +119,16 @@ def test_a_rerun_a_lone_job_and_jobs_of_one_shard(page, cluster, client, name):
     expect(region(page, "A")).to_contain_text(f"{name}-1")
 
 
+def test_jobs_of_different_sizes_get_a_warning(page, cluster, client, name):
+    for shards in 20, 30:
+        job = client.submit(f"{name}-{shards}", shards=shards, deadline_s=600)
+        with client.reporter() as reporter:
+            reporter.report_many(job.id, range(shards), np.linspace(0, 1, shards), 80, 20)
+        job.result(60)
+    sign_in(page, cluster, f"rank?search={name}")
+    expect(page.locator(".warning")).to_contain_text("different numbers of tasks")
+
+
 def test_an_answer_is_only_for_those_who_may_read_all_of_its_jobs(cluster, sweep, name, ask):
     red, blue = (make_token(cluster, f"ranks-{team}") for team in ("red", "blue"))
     with clippool.Client(cluster.urls, red) as client:

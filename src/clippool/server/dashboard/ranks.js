@@ -9,6 +9,9 @@ const JOBS_LISTED = 500;
 const MAX_JOBS = 200;
 const MAX_NAMED = 3;
 const FIRST_ROWS = 50;
+const UNEVEN =
+  "Jobs in one column have different numbers of tasks, so their estimates do not compare. " +
+  "Paired jobs are ranked only on the tasks that both have.";
 
 const distinct = (values) => [...new Set(values)];
 const cellOf = (job, { rows, columns }) => [rows ? labelOf(job, rows) : job.id, columns && labelOf(job, columns)];
@@ -106,7 +109,10 @@ export function ranksPage(query) {
     const columns = columnsOf(ranked.answer)
       .filter(({ standings }) => standings?.length)
       .map((one) => ({ ...one, title: one.metric ? `${one.title} (${one.metric})` : one.title }));
+    const sizes = new Map(jobs.map(({ id, shards }) => [id, shards]));
+    const isUneven = ({ standings }) => distinct(standings.map(({ job }) => sizes.get(job))).length > 1;
     return [
+      columns.some(isUneven) && warning(UNEVEN),
       barredCard(fleet, jobs.map(({ id }) => id)),
       leadsCard(view, query, columns, nameOf),
       ranksCard(view, axes.rows || "Job", columns, nameOf),
