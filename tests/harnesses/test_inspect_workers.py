@@ -82,6 +82,36 @@ def test_an_error_reaches_the_scheduler_and_a_rollout_can_run_twice_at_once(monk
     assert [read_eval_log(one.uri).samples[0].metadata["clippool"]["attempt"] for one in rollouts] == [0, 1]
 
 
+@pytest.mark.parametrize("raises_at", [0, 2])
+def test_a_reduced_rollouts_epochs_share_a_log_that_gives_its_score(monkeypatch, raises_at):
+    monkeypatch.setenv("RAISES_AT", str(raises_at))
+    run = function("max")
+    if raises_at:
+        with pytest.raises(RuntimeError, match="the sandbox went away"):
+            asyncio.run(run(first_rollout(run)))
+    assert asyncio.run(run(rollout := first_rollout(run))) == {"match": 1}  # only its first epoch passes
+    assert len(noted("started")) == raises_at + 4
+    log = read_eval_log(rollout.uri)
+    assert [one.epoch for one in log.samples] == [1, 2, 3, 4]
+    assert log.results.scores[0].metrics["accuracy"].value == 1
+    pooled, _ = as_json("pool", options()["log_dir"])
+    assert (pooled["estimate"], pooled["rollouts"]) == (1, 1)
+
+
+def test_a_reduced_rollout_that_is_stopped_runs_no_further_epoch(monkeypatch):
+    async def stop_in_the_second():
+        running = asyncio.ensure_future(run(rollout))
+        await asyncio.to_thread(wait_for, lambda: len(noted("started")) == 2)
+        running.cancel()
+        await asyncio.wait([running])
+        assert running.cancelled()
+
+    monkeypatch.setenv("STALLS_AT", "1")
+    rollout = first_rollout(run := function("max"))
+    asyncio.run(stop_in_the_second())
+    assert (noted("started"), noted("cleaned")) == ([(1, 1), (1, 2)], [(1, 2)])
+
+
 def test_a_second_function_waits_its_turn_and_a_samples_picture_is_read(tmp_path):
     async def in_turn():
         first, second = await asyncio.gather(one(rollouts[0]), other(rollouts[1]), return_exceptions=True)

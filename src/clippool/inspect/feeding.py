@@ -22,14 +22,27 @@ MAX_LOG_EPOCHS = 1000  # Inspect writes a log whole each time, and keeps some of
 UNLIMITED = 4096  # the worker decides how much runs at once
 
 
-@dataclass
+@dataclass(eq=False)
 class _Request:
+    """One rollout. Its epochs run in turn, in one log, up to the first that gets no score."""
+
     sample: Sample
-    epoch: int
+    epochs: list[int]
     ended: asyncio.Event = field(default_factory=asyncio.Event)
-    result: Epoch | None = None
+    results: list[Epoch] = field(default_factory=list)
     active: ActiveSample | None = None
     is_stopped: bool = False
+
+    @property
+    def runs(self) -> list[Run]:
+        return [(str(self.sample.id), epoch) for epoch in self.epochs]
+
+    @property
+    def is_done(self) -> bool:
+        return len(self.results) == len(self.epochs) or any(not one.numbers for one in self.results[-1:])
+
+    def enqueue_next(self) -> None:
+        enqueue_sample(self.sample, epoch=self.epochs[len(self.results)])
 
 
 class _Feed(SampleSource):
@@ -46,14 +59,14 @@ class _Feed(SampleSource):
         self._idle, self._written = asyncio.Event(), asyncio.Event()
         self._uri, self._why_no_result = "", "Inspect cancelled the sample"
 
-    def takes(self, run: Run) -> bool:
-        return not self._idle.is_set() and run not in self._taken and len(self._taken) < MAX_LOG_EPOCHS
+    def takes(self, runs: list[Run]) -> bool:
+        return not self._idle.is_set() and self._taken.isdisjoint(runs) and len(self._taken) < MAX_LOG_EPOCHS
 
-    async def run(self, run: Run, request: _Request) -> tuple[Epoch, str]:
-        self._taken.add(run)
-        self._running[run] = request
+    async def run(self, request: _Request) -> tuple[list[Epoch], str]:
+        self._taken.update(request.runs)
+        self._running |= dict.fromkeys(request.runs, request)
         if self._context is not None:
-            self._context.run(enqueue_sample, request.sample, epoch=request.epoch)
+            self._context.run(request.enqueue_next)
         try:
             await request.ended.wait()
         except asyncio.CancelledError:
@@ -63,13 +76,14 @@ class _Feed(SampleSource):
             await request.ended.wait()  # for its sandbox to go
             raise
         finally:
-            del self._running[run]
+            for run in request.runs:
+                del self._running[run]
             if not self._running:
                 self._idle.set()
                 await self._written.wait()
-        if request.result is None:
+        if not request.is_done:
             raise RuntimeError(self._why_no_result)
-        return request.result, self._uri
+        return request.results, self._uri
 
     def end(self, why: str) -> None:
         self._why_no_result = why
@@ -89,16 +103,20 @@ class _Feed(SampleSource):
     async def next_samples(self) -> list[Sample] | None:
         if self._context is None:
             self._context = contextvars.copy_context()
-            for request in self._running.values():
-                enqueue_sample(request.sample, epoch=request.epoch)
+            for request in dict.fromkeys(self._running.values()):
+                request.enqueue_next()
             return []
         self._close()  # Inspect asks only when nothing is running or queued
         return None
 
     async def sample_complete(self, sample: EvalSample) -> None:
         request = self._running[str(sample.id), sample.epoch]
-        request.result = Epoch.of(sample)
-        request.ended.set()
+        request.results.append(Epoch.of(sample))
+        request.active = None
+        if request.is_done or self._context is None:
+            request.ended.set()
+        else:  # even if it is stopped, so that the log shows it as cut short
+            self._context.run(request.enqueue_next)
 
     async def sample_abandoned(self, sample: Sample, epoch: int) -> None:
         if request := self._running.get((str(sample.id), epoch)):
@@ -143,20 +161,20 @@ class Feeder(TaskSource):
         return self._serving is not None
 
     async def run(
-        self, make_task: Callable[[], Task], sample: Sample, epoch: int, stamp: Stamp
-    ) -> tuple[Epoch, str]:
-        """The outcome, and the address of its log. `make_task` gives the job's task, with no samples."""
-        run, job = (str(sample.id), epoch), stamp["job"]
-        feed = next((one for one in self.feeds.values() if one.job == job and one.takes(run)), None)
+        self, make_task: Callable[[], Task], sample: Sample, epochs: list[int], stamp: Stamp
+    ) -> tuple[list[Epoch], str]:
+        """The outcomes, and the address of their log. `make_task` gives the job's task, with no samples."""
+        stamped = sample.model_copy(update={"metadata": (sample.metadata or {}) | {STAMP: stamp}})
+        request, job = _Request(stamped, epochs), stamp["job"]
+        feed = next((one for one in self.feeds.values() if one.job == job and one.takes(request.runs)), None)
         if not feed:
             feed = _Feed(make_task(), job)
             self.feeds[feed.id] = feed
             self._waiting.append(feed)
             self._hand_over()
             self._serving = self._serving or asyncio.create_task(self._serve())
-        stamped = sample.model_copy(update={"metadata": (sample.metadata or {}) | {STAMP: stamp}})
         try:
-            return await feed.run(run, _Request(stamped, epoch))
+            return await feed.run(request)
         finally:
             if self._evaluation and not self.feeds:  # its caller may leave before Inspect has cleaned up
                 await asyncio.wait([self._evaluation])

@@ -164,17 +164,16 @@ class _Rollouts(_Suite):
             _check_runs_singly(task, plan)
 
     async def _run(self, one: Rollout) -> Scores:
-        plan, epochs = self.plan_of(one.params), []
+        plan = self.plan_of(one.params)
         stamp = {"job": one.job, "shard": one.shard, "rollout": one.index, "attempt": one.attempt}
-        for id, number in plan.runs_of(one.shard, one.index):
-            # Inspect reads the pictures of a task's own samples, and leaves it to whoever adds one later.
-            sample = plan.samples[id]
-            sample = await materialize_sample_input(sample, capture_task_input_media([sample]))
-            epoch, uri = await self._feeder.run(partial(self.task_of, one.params), sample, number, stamp)
-            one.set_uri(uri)
-            epochs.append(epoch)
-            if not epoch.numbers:
-                raise RuntimeError(epoch.error or "the sample has no score")
+        runs = plan.runs_of(one.shard, one.index)  # all of one sample
+        sample, numbers = plan.samples[runs[0][0]], [number for _, number in runs]
+        # Inspect reads the pictures of a task's own samples, and leaves it to whoever adds one later.
+        sample = await materialize_sample_input(sample, capture_task_input_media([sample]))
+        epochs, uri = await self._feeder.run(partial(self.task_of, one.params), sample, numbers, stamp)
+        one.set_uri(uri)
+        if not epochs[-1].numbers:
+            raise RuntimeError(epochs[-1].error or "the sample has no score")
         return plan.scores(epochs)
 
 
