@@ -41,6 +41,13 @@ def scores(tmp_path, monkeypatch):
     return found
 
 
+def test_a_quantile_of_seconds_says_how_to_name_their_column(scores):
+    code, _, error = run("figures", "a.csv", "median(seconds)")
+    assert code == 1 and "--column seconds=NAME" in error
+    found, _ = as_json("figures", "a.csv", "p92(seconds)", "--column", "seconds=cost")
+    assert found["p92(seconds)"]["estimate"] == pytest.approx(2.8)
+
+
 def test_files_compare_as_a_paired_t_test_does(scores):
     found, notes = as_json("compare", "a.csv", "b.csv", "--column", "group=")
     usual = stats.ttest_rel(scores[1].mean(1), scores[0].mean(1)).confidence_interval()
