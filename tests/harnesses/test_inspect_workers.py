@@ -60,6 +60,8 @@ def test_one_worker_runs_a_sweep_with_each_jobs_options_and_then_more_epochs(cli
     more = client.submit(f"{name}-more", from_job=jobs[2].id, **run.spec(MODEL, task="even", epochs=6))
     assert more.result(90).estimate == pytest.approx(1 / 3)
     assert sorted(noted("started")[128:]) == [(id, epoch) for id in range(1, 9) for epoch in (5, 6)]
+    pooled, _ = as_json("pool", *{one.uri for one in more.rollouts()})
+    assert (pooled["estimate"], pooled["rollouts"]) == (pytest.approx(1 / 3), 48)
     for kind, result in zip(kinds, results, strict=True):
         [log] = inspect_ai.eval(task(kind), model=MODEL, **options())
         pooled, _ = as_json("pool", log.location)
@@ -89,7 +91,8 @@ def test_a_reduced_rollouts_epochs_share_a_log_that_gives_its_score(monkeypatch,
     if raises_at:
         with pytest.raises(RuntimeError, match="the sandbox went away"):
             asyncio.run(run(first_rollout(run)))
-    assert asyncio.run(run(rollout := first_rollout(run))) == {"match": 1}  # only its first epoch passes
+    rollout = first_rollout(run)
+    assert asyncio.run(run(rollout)) == {"match": 1}  # only its first epoch passes
     assert len(noted("started")) == raises_at + 4
     log = read_eval_log(rollout.uri)
     assert [one.epoch for one in log.samples] == [1, 2, 3, 4]

@@ -134,7 +134,8 @@ class Outcomes:
                 f"a quantile needs the {what} of single rollouts, and {self._job.job.id} has them for "
                 f"{len(np.unique(found.shard)):,} of its {np.count_nonzero(self.n):,} counted shards: "
                 "send them with report_rollouts, or give a file with a row for each rollout"
-                + " and pass --column seconds=NAME" * self._is_time
+                + " and pass --column seconds=NAME"
+                * self._is_time
             )
         return found
 

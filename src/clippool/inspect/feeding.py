@@ -16,7 +16,7 @@ from inspect_ai.log._samples import ActiveSample, sample_active
 
 from clippool.formats.readers.inspect_tasks import STAMP
 from clippool.inspect.epochs import Epoch, Run
-from clippool.inspect.evaluating import Stamp
+from clippool.model.shard import Rollout
 
 MAX_LOG_EPOCHS = 1000  # Inspect writes a log whole each time, and keeps some of each epoch in memory
 UNLIMITED = 4096  # the worker decides how much runs at once
@@ -48,11 +48,12 @@ class _Request:
 class _Feed(SampleSource):
     """One log. It ends as soon as it is idle, since a worker's process may be killed from then on."""
 
-    def __init__(self, task: Task, job: str) -> None:
-        self.task, self.job, self.id = task, job, uuid.uuid4().hex
+    def __init__(self, task: Task, one: Rollout) -> None:
+        self.task, self.job, self.id = task, one.job, uuid.uuid4().hex
         self.eval_id: str | None = None
         task.sample_source = self
-        task.metadata = (task.metadata or {}) | {STAMP: {"job": job, "part": self.id}}
+        stamp = {"job": one.job, "from_job": one.from_job, "part": self.id}
+        task.metadata = (task.metadata or {}) | {STAMP: stamp}
         self._running: dict[Run, _Request] = {}
         self._taken: set[Run] = set()
         self._context: contextvars.Context | None = None  # the task's, once it runs
@@ -161,14 +162,15 @@ class Feeder(TaskSource):
         return self._serving is not None
 
     async def run(
-        self, make_task: Callable[[], Task], sample: Sample, epochs: list[int], stamp: Stamp
+        self, make_task: Callable[[], Task], sample: Sample, epochs: list[int], one: Rollout
     ) -> tuple[list[Epoch], str]:
         """The outcomes, and the address of their log. `make_task` gives the job's task, with no samples."""
+        stamp = {"job": one.job, "shard": one.shard, "rollout": one.index, "attempt": one.attempt}
         stamped = sample.model_copy(update={"metadata": (sample.metadata or {}) | {STAMP: stamp}})
-        request, job = _Request(stamped, epochs), stamp["job"]
-        feed = next((one for one in self.feeds.values() if one.job == job and one.takes(request.runs)), None)
-        if not feed:
-            feed = _Feed(make_task(), job)
+        request = _Request(stamped, epochs)
+        fitting = (feed for feed in self.feeds.values() if feed.job == one.job and feed.takes(request.runs))
+        if not (feed := next(fitting, None)):
+            feed = _Feed(make_task(), one)
             self.feeds[feed.id] = feed
             self._waiting.append(feed)
             self._hand_over()

@@ -165,12 +165,11 @@ class _Rollouts(_Suite):
 
     async def _run(self, one: Rollout) -> Scores:
         plan = self.plan_of(one.params)
-        stamp = {"job": one.job, "shard": one.shard, "rollout": one.index, "attempt": one.attempt}
         runs = plan.runs_of(one.shard, one.index)  # all of one sample
         sample, numbers = plan.samples[runs[0][0]], [number for _, number in runs]
         # Inspect reads the pictures of a task's own samples, and leaves it to whoever adds one later.
         sample = await materialize_sample_input(sample, capture_task_input_media([sample]))
-        epochs, uri = await self._feeder.run(partial(self.task_of, one.params), sample, numbers, stamp)
+        epochs, uri = await self._feeder.run(partial(self.task_of, one.params), sample, numbers, one)
         one.set_uri(uri)
         if not epochs[-1].numbers:
             raise RuntimeError(epochs[-1].error or "the sample has no score")

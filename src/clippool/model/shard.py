@@ -30,7 +30,7 @@ class Rollout:
     """The argument of a rollout function: rollout number `index` of shard number `shard`.
 
     `name` is the shard's, from the job's `shard_names`. A job's rollouts share `params`, so do not change it.
-    `attempt` tells one run of a rollout from another.
+    `attempt` tells one run of a rollout from another. `from_job` is the job that this one carries on.
     """
 
     job: str
@@ -40,6 +40,7 @@ class Rollout:
     seed: int
     params: Any
     attempt: int = 0
+    from_job: str | None = None
     uri: str = field(default="", init=False, compare=False)
 
     def set_uri(self, uri: str | os.PathLike[str] | None) -> None:

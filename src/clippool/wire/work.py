@@ -81,6 +81,7 @@ class Assignment(Struct, omit_defaults=True, gc=False):
     first: int = 0
     end: int | None = None  # by default, the shard's end
     name: str | None = None  # from the spec's `shard_names`
+    from_job: str | None = None
     timeout_s: float | None = None  # the declared limit on one draw, which the worker enforces
     cleanup_s: float | None = None  # by default, the worker's own
     # Above 0, its news may wait for the worker's next message, but that of a further rollout's start

@@ -59,7 +59,7 @@ class Run:
             index = self.cursor.position
             [seed] = rollout_seeds(given.seed, given.shard, given.rollouts, [index])
             self._rollout = Rollout(
-                given.job, given.shard, index, given.name, seed, self._params, given.attempt
+                given.job, given.shard, index, given.name, seed, self._params, given.attempt, given.from_job
             )
             yield self._rollout
 

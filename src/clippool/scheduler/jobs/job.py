@@ -127,6 +127,7 @@ class TaskJob(JobState):
             first=dealt.first,
             end=None if dealt.end == OPEN_END else dealt.end,
             name=spec.name_of(dealt.shard),
+            from_job=spec.from_job,
             timeout_s=hangs.declared_limit_s(spec, self.group_names[self.shards.group_of[dealt.shard]]),
             cleanup_s=spec.cleanup_s,
         )
