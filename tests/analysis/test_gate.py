@@ -3,8 +3,9 @@ import pytest
 from statsmodels.stats.weightstats import ttost_paired
 
 from benchmarks.sweeps import evaluation, groups_of
-from clippool import Invalid, compare, gate
+from clippool import Invalid, compare, gate, read_files
 from clippool.analysis.compare import NO_FINDING, findings
+from tests.commands import as_csv
 
 
 def compared(a, b, **fields):
@@ -52,3 +53,18 @@ def test_a_candidate_that_skipped_tasks_does_not_pass():
         evaluation("a", scores, shard_names=names), evaluation("b", scores[:90], shard_names=names[:90])
     )
     assert not gate(found, 0.05) and "lacks 10 of the tasks" in str(gate(found, 0.05))
+
+
+@pytest.mark.parametrize("paired", [True, False])
+def test_a_file_that_lacks_its_failed_rollouts_or_some_tasks_does_not_pass(tmp_path, paired):
+    scores = 1 * (np.random.default_rng(4).random((300, 10)) < 0.6)
+
+    def verdict(is_kept):
+        for name, kept in ("a", scores >= 0), ("b", is_kept & (scores >= 0)):
+            rows = [(f"t{task}", epoch, scores[task, epoch]) for task, epoch in np.argwhere(kept)]
+            (tmp_path / name).write_text(as_csv("task_id,epoch,score", rows))
+        return gate(compare(read_files(tmp_path / "a"), read_files(tmp_path / "b"), paired=paired), 0.04)
+
+    assert "rollouts that only one has" in str(verdict((scores == 1) | (np.arange(10) > 2)))
+    assert "lacks 30 of the tasks" in str(verdict(np.arange(300)[:, None] >= 30))
+    assert verdict(np.arange(10) < 8) and verdict(np.arange(3000).reshape(300, 10) > 0)

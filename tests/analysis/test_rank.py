@@ -11,6 +11,7 @@ from clippool.analysis.rank import rank
 from clippool.analysis.screen import screen
 from clippool.analysis.significance import Evidence, holm, t_tails
 from clippool.model.errors import Conflict, Invalid
+from tests.commands import as_csv, run
 
 
 def wins(found):
@@ -123,3 +124,16 @@ def test_jobs_of_other_tasks_meet_only_within_a_label():
     ]:
         with pytest.raises(Invalid, match=why):
             rank(given, **options)
+
+
+@pytest.mark.integration
+def test_split_paths_are_read_together_and_unlike_jobs_are_pointed_out(tmp_path):
+    for suite in "xy":
+        rows = [
+            (model, suite, at, int(model == "b" or at < 5))
+            for model in "ab"
+            for at in range(model == "a", 30)
+        ]
+        (tmp_path / suite).write_text(as_csv("model,suite,task_id,score", rows))
+    out = run("rank", tmp_path / "x", tmp_path / "y", "--split-by", "model")[1]
+    assert "overall: b is best" in out and "have 58 to 60 tasks" in out

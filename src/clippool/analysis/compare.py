@@ -87,6 +87,8 @@ class Comparison(Difference, frozen=True, kw_only=True):
     changed: list[Change] = []  # the paired tasks that moved most
     only_in_a: int = 0  # tasks that the other job did not plan, which the difference leaves out
     only_in_b: int = 0
+    absent_rollouts: int = 0  # that a task has in one job and not in the other, though no plan says so
+    absent_effect: float = 0.0  # the most that those could move the difference. `interval` has no room for it
     uncompared_groups: list[str] = []  # of `a`, which are not in `by_group`
     stopped: list[str] = []  # a sentence for each job that has a goal, on where it ended and why
     doubted_workers: list[str] = []  # the interval also holds the difference without them
@@ -97,6 +99,8 @@ class Comparison(Difference, frozen=True, kw_only=True):
             return f"unpaired ({self.why_unpaired})"
         alone = [(self.only_in_a, self.a), (self.only_in_b, self.b)]
         rest = "".join(f", without {count:,} that only {job} has" for count, job in alone if count)
+        if count := self.absent_rollouts:
+            rest += f"; {count:,} rollouts that only one has could move it by {self.absent_effect:.2g}"
         return f"paired on {self.pairs:,} {self.paired_by}s{rest}"
 
     def __str__(self) -> str:
@@ -162,7 +166,8 @@ def compare(
         found[lead[0]] = headline
     return Comparison(
         **asdict(headline),
-        **({"paired_by": "shard"} | pairing if headline.paired else {"why_unpaired": why}),
+        **({"paired_by": "shard"} | pairing if headline.paired else _apart(a, b, why)),
+        **_absent(x, y, lead),
         stopped=[sentence for job in (a, b) if (sentence := _how_it_stopped(job))],
         doubted_workers=sorted(doubted),
         uncompared_groups=[name for name in first.by_group if name not in headline.by_group],
@@ -177,6 +182,33 @@ def leading(a: Evaluation, b: Evaluation, metric: str | None) -> tuple[str | Non
     a.place_of(metric), b.place_of(metric)
     check_same_scale(a.job, b.job, names := (metric, metric) if metric else headlines(a.job, b.job))
     return names
+
+
+def _apart(a: Job, b: Job, why: str) -> dict[str, Any]:
+    """Without pairs, only the jobs' sizes show tasks that one lacks."""
+    more = a.spec.shards - b.spec.shards
+    return {"why_unpaired": why, "only_in_a": max(more, 0), "only_in_b": max(-more, 0)}
+
+
+def _absent(a: Evaluation, b: Evaluation, lead: tuple[str | None, str | None]) -> dict[str, Any]:
+    """A file has no plan, and a rollout that crashed may leave no row.
+
+    So a task may lack as many as it has in the other job, up to the most that any task has in its own.
+    """
+    if not (a.has_reports and b.has_reports and (x := a.side(lead[0])) and (y := b.side(lead[1]))):
+        return {}
+    if not any(np.ptp(one.size[one.size > 0]) for one in (x, y)):
+        return {}
+    i, j = match(a.tasks, b.tasks).at
+    sizes = np.array([x.size[i], y.size[j]])[:, x.trusted[i] & y.trusted[j]]
+    whole = np.minimum(sizes.max(axis=0), [[x.size.max()], [y.size.max()]])
+    if not (count := int((whole - sizes).sum())):
+        return {}
+    shares = np.maximum((1 - sizes / whole).mean(axis=1), 1 - sizes.sum(axis=1) / whole.sum(axis=1))
+    return {
+        "absent_rollouts": count,
+        "absent_effect": float(shares @ np.ptp([x.extremes, y.extremes], axis=1)),
+    }
 
 
 def _unmet_share(a: Evaluation, b: Evaluation, pairs: Pairs, by_shard: bool) -> float:

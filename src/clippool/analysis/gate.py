@@ -57,4 +57,7 @@ def gate(
     if found.only_in_a:  # a run that crashed on its hardest tasks leaves just such a file
         text = f"cannot tell: {found.b} lacks {found.only_in_a:,} of the tasks of {found.a}"
         return Verdict(outcome="cannot_tell", margin=margin, text=text)
+    if abs(found.interval[lower_is_better] - limit) < found.absent_effect:
+        text = f"cannot tell: {found.absent_rollouts:,} rollouts that only one has could hide a loss"
+        return Verdict(outcome="cannot_tell", margin=margin, text=text)
     return Verdict(outcome="pass", margin=margin, text=f"pass: {found.b} is not {claim}")

@@ -31,6 +31,7 @@ class Standing(msgspec.Struct, frozen=True, kw_only=True):
     best: int
     worst: int
     beats: list[str]
+    tasks: int = 0  # that it planned
     labels: dict[str, str] = {}
 
     @property
@@ -57,7 +58,7 @@ class Ranking(msgspec.Struct, frozen=True, kw_only=True):
 
     def __str__(self) -> str:
         return "\n".join(
-            f"{title}: {lead_of(table)}"
+            f"{title}: {'. '.join(filter(None, [lead_of(table), warning_of(table)]))}"
             + "".join(f"\n  {one.ranks:<7} {one.job}  {one.estimate:.4g}" for one in table)
             for title, table in self.tables()
         )
@@ -68,6 +69,15 @@ def lead_of(table: list[Standing]) -> str:
     if len(first) == 1:
         return f"{first[0].job} is best"
     return f"no clear best, since any of {len(first) or len(table)} may be"
+
+
+def warning_of(table: list[Standing]) -> str | None:
+    if len(sizes := {one.tasks for one in table}) < 2:
+        return None
+    return (
+        f"These jobs have {min(sizes):,} to {max(sizes):,} tasks, so their estimates do not compare. "
+        "A pair that can be paired is tested only on the tasks that both have."
+    )
 
 
 def rank(
@@ -117,6 +127,11 @@ def _ranking(jobs: Sequence[Evaluation], metric: str | None, way: int, paired: b
     higher = _Tests(jobs, metric, groups, paired).higher(level)
     wins = higher if way > 0 else higher.swapaxes(1, 2)
 
+    specs = [one.job.spec for one in jobs]
+    sizes = [
+        dict(zip(one.groups or (), np.bincount(one.group_index()).tolist(), strict=False)) for one in specs
+    ]
+
     def table(at: int, figures: Sequence[Any]) -> list[Standing]:
         known = [job for job, one in enumerate(figures) if one and one.estimate is not None]
         known.sort(key=lambda job: -way * figures[job].estimate)
@@ -129,6 +144,7 @@ def _ranking(jobs: Sequence[Evaluation], metric: str | None, way: int, paired: b
                 best=1 + int(wins[at, known, job].sum()),
                 worst=len(known) - int(wins[at, job, known].sum()),
                 beats=[jobs[other].job.id for other in known if wins[at, job, other]],
+                tasks=sizes[job][groups[at]] if at >= 0 else jobs[job].job.spec.shards,
                 labels=jobs[job].job.spec.labels or {},
             )
             for job in known

@@ -67,7 +67,14 @@ class Reader:
             with clippool.Client() as client:
                 fetched = client.evaluations(ids, labels=labels, **parts)
             jobs = {one.job.id: one for one in fetched}
-        found = [one for name in names for one in ([jobs[name]] if name in ids else self._in_files(name))]
+        found, paths = [], [name for name in names if name not in ids]
+        for name in names:
+            if name in ids:
+                found.append(jobs[name])
+            elif not self._split_by:
+                found += self._in_files([name])
+            elif paths:  # one model's rows may be in several of them
+                found, paths = found + self._in_files(paths), []
         return found + [one for name, one in jobs.items() if name not in ids]
 
     def read_two(self, names: Sequence[str], **parts: bool) -> "list[Evaluation]":
@@ -76,17 +83,18 @@ class Reader:
             raise typer.BadParameter(f"it takes two, and has {len(found)}: {given}", param_hint="A B")
         return found
 
-    def _in_files(self, path: str) -> "list[Evaluation]":
+    def _in_files(self, paths: list[str]) -> "list[Evaluation]":
         from clippool import formats
         from clippool.formats.evaluations import evaluation_of
 
-        if path != "-" and JOB_ID.fullmatch(path) and not os.path.exists(path):
-            raise Invalid(f"there is no file or folder {path}. If it is a job, set CLIPPOOL_URL")
-        sources, rules = files.find([path]), files.rules_of(self._options)
+        for path in paths:
+            if path != "-" and JOB_ID.fullmatch(path) and not os.path.exists(path):
+                raise Invalid(f"there is no file or folder {path}. If it is a job, set CLIPPOOL_URL")
+        sources, rules = files.find(paths), files.rules_of(self._options)
         if self._split_by:
             parts = formats.read_split(sources, rules, self._split_by)
         else:
-            parts = {path: formats.read(sources, rules)}
+            parts = {paths[0]: formats.read(sources, rules)}
         for name, reports in parts.items():
             if (plan := str(reports.plan)) not in self._plans:
                 self._plans.add(plan)

@@ -38,7 +38,7 @@ def rank(
     as_json: AsJson = False,
 ) -> None:
     """Give each job's estimate and the range of its rank, overall and in each group."""
-    from clippool.analysis.rank import lead_of
+    from clippool.analysis.rank import lead_of, warning_of
 
     jobs = reader.read(names or (), labels_in(label or []), with_reports=not unpaired)
     found = clippool.rank(
@@ -55,12 +55,15 @@ def rank(
             (
                 one.ranks,
                 one.job,
+                f"{one.tasks:,}",
                 render.figure(one.estimate, one.stderr),
                 render.span(one.interval, one.stderr),
             )
             for one in table
         )
-        render.print_table(("RANK", "JOB", "ESTIMATE", "95% INTERVAL"), rows)
+        render.print_table(("RANK", "JOB", "TASKS", "ESTIMATE", "95% INTERVAL"), rows)
+        if warning := warning_of(table):
+            print(warning)
         print()
     print("With 95% confidence, all of these ranges of ranks hold at once.")
 

@@ -14,7 +14,6 @@ from clippool.client.errors import body_of
 from clippool.model.codec import from_json
 from clippool.model.errors import Expired, Invalid, NotFound, Unavailable
 from clippool.model.job import Job
-from clippool.model.report import CountedReport
 from clippool.model.views import DoubtedWorkers
 
 JOBS_AT_ONCE = 8
@@ -36,7 +35,7 @@ async def evaluations(
                 job, reports = await asyncio.gather(_with_later_doubts(client, alone.job), handle.reports())
             except Expired:
                 return alone
-        found = await asyncio.to_thread(_judged, job, reports)
+        found = await asyncio.to_thread(Evaluation.of, job, reports)
         if with_rollouts:
             with suppress(Invalid, NotFound):  # the job takes none, or the node is of 0.9
                 async with turn:
@@ -49,13 +48,6 @@ async def evaluations(
     finally:
         for one in fetches:
             one.cancel()
-
-
-def _judged(job: Job, reports: list[CountedReport]) -> Evaluation:
-    """Judging it now uses the time in which the cluster reads the next job."""
-    found = Evaluation.of(job, reports)
-    found.judged()
-    return found
 
 
 async def _with_later_doubts(client: Client, job: Job) -> Job:
