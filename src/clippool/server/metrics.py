@@ -126,7 +126,7 @@ class _Closings:
         reducer.driver.on_decided.append(self._on_decided)
 
     def _on_decided(self, key: int, value: Decision) -> None:
-        if isinstance(value, Closed):
+        if isinstance(value, Closed) and not value.is_restored:
             reducers = self._reducer.replica.map.placement_of(key).reducers
             if next(filter(self._reducer.peers.is_live, reducers), None) == self._reducer.name:
                 asyncio.get_running_loop().call_later(TALLY_DELAY_S, self._tally, value)

@@ -52,6 +52,8 @@ class Reports(msgspec.Struct, frozen=True, gc=False):
     @property
     def size_bytes(self) -> int:
         """Of its rows, and by estimate of its provenance."""
+        if not self.names:
+            return len(self.rows)
         sampled = sum(map(extra_bytes, islice(self.names.values(), SAMPLED_SOURCES)))
         return len(self.rows) + sampled * max(len(self.names), SAMPLED_SOURCES) // SAMPLED_SOURCES
 
