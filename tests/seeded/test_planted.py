@@ -55,3 +55,4 @@ def test_a_planted_bug_is_found(bug, monkeypatch):
             except Violation as violation:
                 if re.search(BUGS[bug].breaks, str(violation)):
                     raise
+    run_schedule(seed)  # with no bug. Some aims are used only here, so nothing else shows that this passes
