@@ -19,8 +19,10 @@ the nodes roll from 0.9.0, and two workers stay on 0.9.0 throughout.
 | 5 | | 69 | 2,692 | The same |
 | 6 | yes | 99 | 4,364 | Nothing |
 | 7 | | 78 | 2,932 | Nothing |
+| 8 | yes | 129 | 3,553 | The last job reached 6 under a limit of 7. It ran wholly within the 5 s for which a closed job still counts, so it now has 200 shards, not 40 |
+| 8, with that | yes | 133 | 3,669 | Nothing |
 
-In none did a limit run over or leak, a saved rollout of a `@clippool.rollout` function run again under `none`, or a node raise. Two jobs stayed open, as
+In none did a limit run over, a saved rollout of a `@clippool.rollout` function run again under `none`, or a node raise. Two jobs stayed open, as
 the manual says they must: the script had declared a score for only one of two metrics, with a `min_coverage` of 1.
 
 A real run tries about 15 faults a minute, so the rare crossings came from virtual time. `tests/scheduler/test_crossed_faults.py` found bugs 2 and 5 in 306

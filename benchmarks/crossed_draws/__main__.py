@@ -279,8 +279,8 @@ def run(world, seed, seconds, names):
             strike(world, random, names, seconds)
         finally:
             ended.set()
-    with clippool.Client() as client:
-        spec = {"shards": 40, "rollouts_per_shard": 1, "deadline_s": 600, "params": {}, "limits": ["model"]}
+    with clippool.Client() as client:  # this job outlasts the 5 s for which a closed one counts
+        spec = {"shards": 200, "rollouts_per_shard": 1, "deadline_s": 600, "params": {}, "limits": ["model"]}
         client.submit("last", task="draws:single", **spec).result(STALL_S)
     return [[each for one in lanes for each in one.result()[part]] for part in (0, 1)]
 
