@@ -41,7 +41,7 @@ So first tries and short turns are what answer the submits. Patience showed no g
 
 ## The goals
 
-Three runs each of the code as it stands, with every result checked. No result was wrong, and no accepted job was lost.
+Three runs each of the code as it stands, with every result checked. No result was wrong, and every job that got 201 became final.
 
 | Trial | Runs | |
 |---|---|---|
@@ -54,6 +54,7 @@ and pooling has its sixth. We suspect the longer catch-up. In a profile, catchin
 In the short surges that stopped refusing at once, "normal" was often put off to 13 s by one slow job, which by its place in the schedule had 100,000 shards.
 
 **Cost.** `burst` had p99s of 294, 270 and 277 ms, against 488, 260 and 266 before. `staggered --slow-share 0` had 96, 86 and 87, against 134, 58 and 85. Other changes lie between those commits too.
+On one commit, `burst` had 279, 294 and 245 ms with shares and patience, and 326, 274 and 244 without.
 At 95 jobs a second, one hold refused 4% of its jobs, where one before shares had refused none at a p99 of 1.24 s.
 
 ## Dropped, or not built

@@ -39,7 +39,11 @@ for setting in filter(None, os.environ.get("OVERLOAD_SET", "").split(",")):
         importlib.import_module("clippool.server._arenas")
         name, _, value = setting.partition("=")
         module, _, constant = name.rpartition(".")
-        setattr(importlib.import_module(f"clippool.{module}"), constant, float(value))
+        setattr(
+            importlib.import_module(f"clippool.{module}"),
+            constant,
+            float(value) if "." in value else int(value),
+        )
 if "clippool.server" in sys.orig_argv and "OVERLOAD_TRACE" in os.environ:
     importlib.import_module("clippool.server._arenas")
     trace(os.environ["OVERLOAD_TRACE"])
