@@ -83,7 +83,7 @@ def test_a_new_matcher_sees_the_wave_that_took_the_last_one():
     jobs = submit(fleet, 12, 10)
     fleet.at(8, lambda: [fleet.kill_reducers("0", "1"), *map(fleet.kill, range(8))])
     fleet.run().check_first_draws()
-    assert {"preempted"} <= sum(map(losses_of, jobs), Counter()).keys() <= {"preempted", "unaccounted"}
+    assert sum(map(losses_of, jobs), Counter()) == {"preempted": fleet.interrupted}
 
 
 def test_a_broken_worker_is_convicted_on_the_evidence_of_many_hosts():

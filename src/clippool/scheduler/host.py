@@ -27,7 +27,7 @@ from clippool.scheduler.tickets import generation_of, order_for
 from clippool.wire.work import MAX_BEAT_S, Assignment, Fragment, News, Order, WorkerInfo
 
 REVIEW_S = 0.5
-FLUSH_S = 0.1  # no slot waits for a save, and a batch costs about as much as one report
+FLUSH_S = 0.1  # a batch costs about as much as one report. Only a lazy attempt's start waits for it
 FIRST_RECHECK_S, MAX_RECHECK_S = 2.0, 60.0
 MAX_CLOSED_JOBS = 10_000
 NOBODY = Census(0, 0, 0, 0, 0, 0)
@@ -162,7 +162,8 @@ class Host:
         job.review(self.census(job.invited, now), now)
         self._offering.note(job, speaker, now)
         is_settled, outbox = job.shards.is_settled, job.outbox
-        if is_settled or outbox.must_read or outbox.checkpoints.is_awaited or job.policy.kind == "parity":
+        is_awaited = outbox.checkpoints.is_awaited and not self._lazy_s(job)
+        if is_settled or outbox.must_read or is_awaited or job.policy.kind == "parity":
             self._urgent[job.id] = job
         if is_settled:
             self._recheck.setdefault(job.id, (now, now + FIRST_RECHECK_S))
@@ -241,7 +242,8 @@ class Host:
             for one in given:
                 one.params, one.lazy_s = params, lazy_s
             job.outbox.checkpoints.after_saved(partial(self._offering.answer, grant, given))
-            self._urgent[job.id] = job
+            if not lazy_s:
+                self._urgent[job.id] = job
         else:
             self._offering.answer(grant, given, False)
 

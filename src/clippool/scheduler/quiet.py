@@ -18,6 +18,7 @@ from typing import NamedTuple
 from clippool.model.spec import key_of
 from clippool.scheduler.jobs.attempts import Attempt
 from clippool.scheduler.jobs.job import TaskJob
+from clippool.scheduler.jobs.timing import LAST_ATTEMPTS
 from clippool.scheduler.letters import Alive
 from clippool.scheduler.messages import LEASE_S, Fate
 from clippool.scheduler.tickets import generation_of
@@ -26,7 +27,7 @@ from clippool.wire.work import DRAW_GAP_S, MAX_BEAT_S, News, Order, WorkerInfo
 QUIET_S = 60.0  # even a quiet attempt is told of this often
 MIN_ATTEMPTS = 256  # a host with fewer lets them all beat, since that gives their ages sooner
 BRIEF_S, BRIEF_GAP_S = 0.5, 2.0  # a job's draws that are briefer on average are told only so often
-LAST_ATTEMPTS, SHORT_S = 48, 3.0  # a job with fewer attempts left, or shorter draws, may soon close
+SHORT_S = 3.0  # a job with shorter draws may soon close, once all are dealt
 SLICES, MIN_SLICE = 32, 500  # a pass over all quiet attempts takes at most so many ticks
 _NEVER = math.inf, 0.0
 

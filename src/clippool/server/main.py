@@ -49,6 +49,7 @@ from clippool.server.auth import Auth
 from clippool.server.bodies import LargeBody
 from clippool.server.draining import drain
 from clippool.server.following import Follower
+from clippool.server.garbage import collect_in_small_passes
 from clippool.server.http import Http
 from clippool.server.network import TcpNetwork
 from clippool.server.offload import offload
@@ -67,7 +68,6 @@ TRUST_LEDGER_S = 0.9
 LISTEN_BACKLOG = 4096
 WARM_HEAP_BYTES = 32 * 2**20
 M_TRIM_THRESHOLD, M_MMAP_THRESHOLD = -1, -3  # glibc's names
-GC_THRESHOLDS = 10_000, 10, 100
 SWITCH_INTERVAL_S = 0.0002  # the log's thread must not wait long for a busy event loop
 
 logger = logging.getLogger("clippool.server")
@@ -167,8 +167,8 @@ async def _serve(settings: ReducerSettings) -> None:
     importlib.import_module("numpy.ma")  # or the first pooling would, in a stall of up to 0.2 s
     gc.collect()
     gc.freeze()
-    gc.set_threshold(*GC_THRESHOLDS)
     running = [asyncio.create_task(work) for work in (reducer.run(), Follower(reducer, router.auth).run())]
+    running.append(asyncio.create_task(collect_in_small_passes()))
     if processor.cores < SPARE_CORES:
         running.append(asyncio.create_task(Affinity().run(processor.waited_s)))
     for task in running:

@@ -12,7 +12,7 @@ from itertools import chain, takewhile
 
 from clippool.model.provenance import EVERY_ROLLOUT, LossCause, LostDraw
 from clippool.scheduler.jobs import hangs, hearing, retries
-from clippool.scheduler.jobs.attempts import LIVE, Attempt, Listed
+from clippool.scheduler.jobs.attempts import Attempt, Listed
 from clippool.scheduler.jobs.draws import MIN_AGE_S, OpenShard
 from clippool.scheduler.jobs.lengths import Floats
 from clippool.scheduler.jobs.slices import SLICE, Work, in_slices
@@ -22,7 +22,9 @@ from clippool.scheduler.messages import LEASE_S, PATIENCE, SLOW_EVIDENCE, Census
 from clippool.wire.work import DEFAULT_CLEANUP_S, MAX_BEAT_S
 
 SWEEP_S_PER_DRAW = 1e-5  # the least pause between sweeps, for each draw that one looks at
-SWEEPS_PER_DRAW = 16
+SWEEPS_PER_DRAW, UNHURRIED_SWEEPS_PER_DRAW = 16, 3  # the second while other jobs keep the slots busy
+LAST_ATTEMPTS = 48  # a job with no more left may soon close
+SWEPT = 1_000  # attempts at a tick
 MAX_SWEEP_S = 5.0
 TAKE_OVER_S = 0.3  # from the end of the last draw that a dying scheduler saves to its successor's start
 MIN_LAST_CALL_S, LAST_CALL_S = 1.0, 2 * MAX_SWEEP_S
@@ -71,10 +73,17 @@ class Timer:
         return self._stragglers.overdue_at
 
     def _each_live(self, act: Callable[[Running], object]) -> Work:
-        live = self._job.shards.live
-        return in_slices(
-            list(live), lambda some: act([(each, live[each]) for each in some if each.state in LIVE])
-        )
+        """It goes by shard, since even copying a large job's list of attempts takes too long."""
+        shards, some = self._job.shards.open, list[tuple[Attempt, OpenShard]]()
+        for index in list(shards):
+            if shard := shards.get(index):
+                for attempt in shard.live:
+                    some.append((attempt, shard))
+            if len(some) >= SWEPT:
+                act(some)
+                some = []
+                yield
+        act(some)
 
     def _sweep(self, has_backlog: bool) -> Work:
         job, shards = self._job, self._job.shards
@@ -99,7 +108,9 @@ class Timer:
         if not shards.undealt and (job.seeding.allows_races or is_last_call):
             yield from self._each_live(self._take_stand_ins)
         job.beat_s = self._beat_s(has_backlog)
-        pause_s = min(max(job.lengths.mean_s / SWEEPS_PER_DRAW, self._lease_s - LEASE_S), MAX_SWEEP_S)
+        is_unhurried = has_backlog and len(shards.live) > LAST_ATTEMPTS
+        sweeps = UNHURRIED_SWEEPS_PER_DRAW if is_unhurried else SWEEPS_PER_DRAW
+        pause_s = min(max(job.lengths.mean_s / sweeps, self._lease_s - LEASE_S), MAX_SWEEP_S)
         self._sweep_at = self._now + max(
             job.beat_s, pause_s, SWEEP_S_PER_DRAW * (len(job.lengths) + len(shards.live))
         )

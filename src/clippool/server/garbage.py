@@ -1,0 +1,30 @@
+"""Keeps the garbage collector's pauses short.
+
+Python starts a pass when allocations outnumber frees by some count. A scheduler in a steady state frees an
+old object for each new one, so its young objects would pile up uncounted, and one pass would visit them all.
+"""
+
+import asyncio
+import gc
+import sys
+
+YOUNG_OBJECTS = 10_000
+CHECK_S = 0.1
+PASSES_PER_WEIGHING = 100
+SPARE_BLOCKS = 4_000_000  # of Python's allocator: a few hundred MB
+NEVER = 2**31 - 1
+
+
+async def collect_in_small_passes() -> None:
+    """A full pass stops everything, so it comes only when the heap has more than doubled since the last."""
+    gc.set_threshold(YOUNG_OBJECTS, 0, NEVER)
+    blocks, weighed_at = sys.getallocatedblocks(), 0
+    while True:
+        await asyncio.sleep(CHECK_S)
+        if 2 * len(gc.get_objects(0)) > YOUNG_OBJECTS:
+            gc.collect(1)
+        if (passes := gc.get_count()[2]) >= weighed_at + PASSES_PER_WEIGHING:
+            weighed_at = passes
+            if sys.getallocatedblocks() > 2 * blocks + SPARE_BLOCKS:
+                gc.collect()
+                blocks, weighed_at = sys.getallocatedblocks(), 0
