@@ -49,3 +49,7 @@ A test on single rollouts would need its own proof of a fair deal, and was not b
 - The test of a new matcher's wave allowed any number of `unaccounted` draws. All 32 are `preempted`, and it now says so.
 
 A bound on news for each rollout had also gone from 0.25 to 0.5. It is a cost, and measures 0.26.
+
+## Afterwards
+
+With these fixes and [2331](2331-closes-pauses-and-cost.md), one more run passed the audit in 44 of 44 jobs. Its biases were -0.02 and -0.25, of which false scores made -0.17 and -0.14. Nothing was done for the bias, so that is noise.
