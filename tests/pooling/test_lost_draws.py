@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 from msgspec import structs
 
+from benchmarks import unknown_draws
 from benchmarks.lost_draws import Job, World, measure
 from clippool import pool
 from clippool.analysis.audit import pool_reports, scores_and_names, verify
@@ -39,7 +40,12 @@ def pooled(lost, scores=SCORES, listed=True, seconds=(), **settings):
 
 
 def added(result, plain, field="interval"):
-    return pytest.approx(np.subtract(getattr(result, field), getattr(plain, field)), abs=1e-12)
+    """The room for unknown draws. Each end moves by that, and by some more for their scatter."""
+    (doubt,) = (one for one in result.doubts if one.cause == "redrawn")
+    room = np.array([-doubt.below, doubt.above])
+    moved = np.subtract(getattr(result, field), getattr(plain, field)) / room
+    assert moved.min() > 1 - 1e-9 and moved.max() < 2
+    return pytest.approx(room, abs=1e-12)
 
 
 @pytest.mark.parametrize("cause", ["crashed", "error", "timeout", "unaccounted", "retried"])
@@ -85,7 +91,26 @@ def test_a_lost_draw_with_no_stand_in_is_only_missing(listed):
 def test_only_the_group_that_lost_draws_is_wider():
     result, plain = (pooled(lost, groups=np.arange(200) // 100) for lost in ({0: [RETRIED]}, {}))
     assert result.by_group["1"] == plain.by_group["1"]
-    assert np.ptp(result.by_group["0"].interval) - np.ptp(plain.by_group["0"].interval) == pytest.approx(0.01)
+    for end in 0, 1:
+        extreme = pooled(
+            {}, np.vstack([np.full(5, end), SCORES[1:]]), groups=np.arange(200) // 100, own_scores=True
+        )
+        assert result.by_group["0"].interval[end] == pytest.approx(extreme.by_group["0"].interval[end])
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    "world",
+    [
+        unknown_draws.Crashes("every failure crashes", 1, 0.4),
+        unknown_draws.Crashes("every failure crashes", 4, 0.4, "gathered"),
+        unknown_draws.Crashes("cost", 4, 0.4, "gathered"),
+    ],
+    ids=str,
+)
+def test_intervals_cover_when_every_unknown_draw_had_the_worst_score(world):
+    covers, widths = unknown_draws.measure(world, trials=100, seed=0)
+    assert covers.min() >= 0.93 and widths.max() < 1.25 * world.share
 
 
 def test_each_metric_takes_its_own_column_and_says_if_no_range_bounds_it():

@@ -70,6 +70,7 @@ class _Table:
         self._weight = self._size * [one.trusted for one in sides]
         self._low = np.array([np.where(one.trusted, one.low, one.extremes[0]) for one in sides])
         self._high = np.array([np.where(one.trusted, one.high, one.extremes[1]) for one in sides])
+        self._has_unknown = np.array([one.redrawn.any() for one in sides])
         # By way, job and other job: how far that job's readings move the ends of the other less it.
         self._by_readings = np.stack([self._moves(at, one.others) for at, one in enumerate(sides)], axis=1)
 
@@ -115,9 +116,11 @@ class _Table:
         weights = np.where(
             self._is_gap[job] | self._is_gap[later], largest.repeat(self._planned, axis=1), weights
         )
-        least = self._read(weights, self._low[later] - self._high[job])[0]
-        most = self._read(weights, self._high[later] - self._low[job])[0]
-        rooms = np.maximum([found[0] - least, most - found[0]], 0)
+        least = self._read(weights, self._low[later] - self._high[job])
+        most = self._read(weights, self._high[later] - self._low[job])
+        rooms = np.maximum([found[0] - least[0], most[0] - found[0]], 0)
+        scatter = t_975(found[2]) * np.maximum([least[1] - found[1], most[1] - found[1]], 0)
+        rooms += scatter * (self._has_unknown[job] | self._has_unknown[later])[:, None]
         return np.concatenate(
             [found, rooms + self._by_readings[:, job, later] + self._by_readings[::-1, later, job]]
         )

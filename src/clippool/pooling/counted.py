@@ -295,8 +295,7 @@ def _figures(interval: Interval, plan: Plan) -> dict[str, Any]:
     absent_groups, fixed = len(plan.group_shards) - len(reports.groups.present), for_these_tasks(interval)
     if not interval.is_bounded:
         interval.allow_for_skew()
-    interval.allow_for_lost()
-    fixed.allow_for_lost()
+    interval.allow_for_lost(interval.scatter_of_lost())
     if is_missing := interval.allow_for_missing(absent_shards, absent_groups):
         fixed.allow_for_missing(absent_shards, absent_groups)
     unknown = total(interval.unknown.share * survey.believed_n * fit.kept) if interval.unknown else 0.0

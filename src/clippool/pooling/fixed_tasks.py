@@ -12,7 +12,7 @@ from copy import copy
 
 import numpy as np
 
-from clippool.pooling.interval import Interval
+from clippool.pooling.interval import Extreme, Interval
 from clippool.pooling.reports import Floats, count, most, total
 from clippool.pooling.sampling_error import t_975
 
@@ -27,6 +27,7 @@ def for_these_tasks(interval: Interval) -> Interval:
     if interval.is_bounded and groups.total(groups.planned) == 1:  # it has only its rollouts' error already
         same = copy(interval)
         same.doubts = {}
+        same.allow_for_lost(interval.scatter_of_lost())
         return same
     margin, share = groups.of_job(primary.margin), groups.each(primary.planned)
     errors = share * primary.parts * survey.error / survey.root
@@ -35,6 +36,7 @@ def for_these_tasks(interval: Interval) -> Interval:
     variance, claims = total(errors * errors), survey.claimed
     if fit.correction:
         variance += max(total(np.square(share * primary.parts) * fit.correction.noise * (reports.n > 1)), 0.0)
+    is_silent = np.zeros(reports.count, bool)
     if claims < reports.count:
         # With no precision, a shard's noise is unknown, unless its several rollouts all pass or all fail.
         is_silent = ~survey.has_claim & ((reports.n < 2) | ~np.isin(reports.x, reports.scale_ends))
@@ -62,6 +64,17 @@ def for_these_tasks(interval: Interval) -> Interval:
 
     narrowed.low = primary.mean - side(primary.mean - interval.low, primary.below)
     narrowed.high = primary.mean + side(interval.high - primary.mean, primary.above)
+
+    def scatter(extreme: Extreme) -> float:
+        """How much the margin grows with the unknown draws at that end."""
+        between = np.square(extreme.reading.terms) - np.square(primary.terms)
+        added = total(share * share * np.where(is_silent, between, np.square(primary.parts) * extreme.noise))
+        return math.sqrt(own + t_975(reports.count) * t_975(reports.count) * max(added, 0.0)) - math.sqrt(own)
+
     if not is_narrower:  # all of the scatter may be the rollouts'
         narrowed.allow_for_skew()
+    if is_narrower and interval.extremes:
+        narrowed.allow_for_lost((scatter(interval.extremes[0]), scatter(interval.extremes[1])))
+    else:
+        narrowed.allow_for_lost(interval.scatter_of_lost())
     return narrowed

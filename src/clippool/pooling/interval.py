@@ -16,7 +16,7 @@ from clippool.pooling.bound import Limits
 from clippool.pooling.correction import Unknown
 from clippool.pooling.estimator import Fit
 from clippool.pooling.mean import mean_size
-from clippool.pooling.reports import WITNESSES, Floats, Ints, Mask, Range, count, most
+from clippool.pooling.reports import TINY, WITNESSES, Floats, Ints, Mask, Range, count, most
 from clippool.pooling.sampling_error import Reading, SamplingError
 from clippool.pooling.skew import skewed_ends
 from clippool.pooling.trust import Judge
@@ -30,6 +30,13 @@ class Sized(NamedTuple):
     reading: Reading
     kept: Floats
     size: Floats
+
+
+class Extreme(NamedTuple):
+    """The figures with every unknown draw at one end of the range."""
+
+    reading: Reading
+    noise: Floats  # what that adds to the variance of each report's mean, were the same task run again
 
 
 class Blanks(NamedTuple):
@@ -190,8 +197,41 @@ class Interval:
         below, above = self.unknown.rooms(x, ends or self.possible[0]) if self.unknown else (0.0, 0.0)
         return below + np.maximum(-shift, 0.0), above + np.maximum(shift, 0.0)
 
-    def allow_for_lost(self) -> None:
-        """The ends move as far as they would if each unknown draw had had the least score, or the most."""
+    @cached_property
+    def extremes(self) -> list[Extreme]:
+        """The job if each unknown draw had had the least score, and the most. Empty if there are none."""
+        if not (unknown := self.unknown):
+            return []
+        fit, reports, ends = self.fit, self.fit.judge.reports, self.possible[0]
+        scored, found = reports.n / (reports.n + reports.unscored), []
+        for way, end, room in zip((-1, 1), ends, unknown.rooms(reports.x, ends), strict=True):
+            # The change in a report's variance is largest if the scores that move were all alike.
+            spread = room * (2 * way * (end - reports.x) - room - room / (unknown.share + TINY))
+            reading = self.read(fit.kept, fit.full, shift=way * room * scored)
+            found.append(Extreme(reading, spread * scored * scored / np.maximum(reports.n - 1, 1)))
+        return found
+
+    def scatter_of_lost(self) -> tuple[Floats, Floats]:
+        """How much larger each extreme's margin is than that of the reported scores: below, and above."""
+        if not self.extremes:
+            return 0.0, 0.0
+        maximum = self.groups.ops.maximum
+
+        def margin(reading: Reading, side: int) -> Floats:
+            skewed = reading.mean if self.is_bounded else skewed_ends(self.fit, reading)[side]
+            return maximum((reading.below, reading.above)[side], abs(skewed - reading.mean))
+
+        below, above = (
+            maximum(margin(extreme.reading, side) - margin(self.primary, side), 0.0)
+            for side, extreme in enumerate(self.extremes)
+        )
+        return below, above
+
+    def allow_for_lost(self, scatter: tuple[Floats, Floats]) -> None:
+        """The ends move as far as they would if each unknown draw had had the least score, or the most.
+
+        That moves the mean. Which draws get lost is itself chance, so it also adds `scatter` to the margins.
+        """
         if not (rooms := self.rooms_for_lost()):
             return
         reports, groups, primary = self.fit.judge.reports, self.groups, self.primary
@@ -201,7 +241,7 @@ class Interval:
             for room in rooms
         )
         self.doubts["redrawn"] = Doubt("redrawn", groups.of_job(below), groups.of_job(above))
-        self.low, self.high = self.low - below, self.high + above
+        self.low, self.high = self.low - below - scatter[0], self.high + above + scatter[1]
 
     def allow_for_missing(self, absent_shards: int, absent_groups: int) -> bool:
         """Shards and rollouts with no score may be the failing ones, so they may lie anywhere in the range.

@@ -167,6 +167,7 @@ class Pairs:
         redrawn = np.minimum(width_of(*(side.redrawn for side in self.sides)), spans[-1])
         disputed = np.minimum(width_of(*(side.disputed for side in self.sides)), spans[-1] - redrawn)
         spans = np.array([spans[0] + disputed, spans[1], spans[2] - redrawn - disputed, redrawn])
+        whole = whole + self._scatter_of_lost(np.abs(by_chance - mean))
 
         def paired(at: int) -> Paired:
             widths = zip(("undecided", "sizes", "missing", "redrawn"), spans[:, at].tolist(), strict=True)
@@ -181,6 +182,19 @@ class Pairs:
             )
 
         return [paired(at) if pairs >= MIN_PAIRS else None for at, pairs in enumerate(likelier.pairs)]
+
+    def _scatter_of_lost(self, margins: Floats) -> Floats:
+        """Down and up: how far the margin with every unknown draw at that extreme exceeds `margins`."""
+        (a, b), (i, j), kept = self.sides, self.at, np.flatnonzero(self.trusted)
+        if not (a.redrawn[i].any() or b.redrawn[j].any()):
+            return 0.0
+        found = []
+        for side, extreme in enumerate((b.low[j] - a.high[i], b.high[j] - a.low[i])):
+            margin = self._read(self.trusted, self.weights, differences=extreme).margin
+            if not self._is_look and extreme[kept].any():
+                margin = np.maximum(margin, np.abs(self._room_for_skew(kept, extreme[kept])[side]))
+            found.append(np.maximum(margin - margins[side], 0.0))
+        return np.array([-found[0], found[1]])
 
     def _readings(self) -> Iterator[tuple[_Reading, tuple[Belief, Belief]]]:
         """Either job may have judged its undecided shards wrongly, and so may both. The likelier is first."""
@@ -375,7 +389,9 @@ class Pairs:
         ends = alike.difference - alike.margin, alike.difference + alike.margin
         return np.where(is_other, ends, by_size.difference)
 
-    def _read(self, kept: Mask, weights: Floats, alike: bool = False) -> _Reading:
+    def _read(
+        self, kept: Mask, weights: Floats, alike: bool = False, differences: Floats | None = None
+    ) -> _Reading:
         """The weighted means, their sandwich standard errors, and 95% margins from Student's t."""
         group, strata, pairs = self.group, self._strata, self._sum(kept)
         usual = self._sum(weights * kept) / np.maximum(pairs, 1)
@@ -383,9 +399,10 @@ class Pairs:
         shares /= total(shares) or 1
         parts = kept * (1.0 if alike else weights)
         parts = parts / (self._sum(parts) + TINY)[group]
-        means = self._sum(parts * self.differences)
+        differences = self.differences if differences is None else differences
+        means = self._sum(parts * differences)
         mean, is_single = total(shares * means), pairs == 1  # such a group shows no spread of its own
-        terms = parts * (self.differences - np.where(is_single, mean, means)[group])
+        terms = parts * (differences - np.where(is_single, mean, means)[group])
         effective = 1 / np.maximum(self._sum(parts * parts), 1e-12)  # the pairs, were their weights equal
         squares = terms * terms * np.where(is_single, 1, effective / np.maximum(effective - 1, 0.5))[group]
         variance, freedom, square = self._sum(squares), np.maximum(effective - 1, 1), shares * shares
