@@ -35,6 +35,6 @@ The profile at scale 0.06 is flat: sweeps 11%, hearing news 11%, the log's commi
 We had expected 7% of the first, and do not know why it gave none. The second keeps a worker's call open for up to 0.1 s more, so its next starts are told later. The lab's `untold` draws were 26 of 81,000 with it, and 7 and 10 before.
 
 At scale 0.06, about 1,650 draws a second took 1.68 cores with all of these changes, and 1.90 in an earlier run with none. That is 970 a second for each core, a fifth of the roofline. Pauses of up to 20 ms between turns gave 1.60,
-which is within the noise, and would slow every close. A later run on starved cores fell to 1,070 draws a second, and `scheduling_cluster cost` did not end there within 85 s. Neither was repeated.
+which is within the noise, and would slow every close. A later run on starved cores fell to 1,070 draws a second, and `scheduling_cluster cost` did not end there within 85 s. A last run of the lab held its rate, and took 1.89 cores. So the gain at this scale is not established.
 
 **Not tried.** Keeping leases by worker, not by attempt, would remove vouching. Nothing was done for the matcher, idle workers' polls, brief rollouts or a small job's turnaround.
