@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 import clippool
-from clippool.node.backup import backup_file, parts, series
+from clippool.node.backup import backup_file, interrupted, parts, series
 from clippool.node.backup.stores import open_store
 from tests.backup.site import PLAN, Site, finish, report, survive_the_loss_of_every_disk
 from tests.node.harness import cli, eventually
@@ -113,3 +113,30 @@ def test_faults_of_the_store_hurt_no_job_and_an_outage_is_named(tmp_path, store)
         site.lose_every_disk()
         restored = site.verb("restore", told["file"], code=1)
         assert (restored["jobs"], restored["lacks"]) == (len(jobs), told["lacks"])
+
+
+def test_the_next_writer_mends_damage_and_deletes_what_a_killed_one_left(tmp_path, store):
+    with Site(tmp_path / "cluster", store) as site, site.client() as client:
+        finish(client, "victim-closed")
+        client.submit("victim-open", shards=3, **PLAN)
+        report(client, "victim-open", [1])
+        backup = site.wait_for_backup()
+        site.power_off(*site.names)
+        for path, data in files_in(backup.location).items():
+            path.write_bytes(data.replace(b"victim", b"victor"))
+        (left := Path(backup.location, "open", "1-a.v1.partial")).write_bytes(b"half")
+        site.start(*site.names)
+
+        def is_mended():
+            jobs, damaged = interrupted.read_pieces(series.find(open_store(backup.location)))
+            return not damaged and any(map(interrupted.entry_in, jobs.values())) and not left.exists()
+
+        eventually(is_mended, "the open job to be saved again")
+        eventually(lambda: "damaged" in (site.backup().problem or ""), "the damaged part to be named")
+        Path(backup.location, site.wait_for_backup().problem.split()[-1]).unlink()
+        eventually(lambda: not site.backup().problem, "the problem to end")
+        site.wait_for_backup()
+        site.lose_every_disk()
+        restored = site.verb("restore", backup.location)
+        assert (restored["jobs"], restored["interrupted"]) == (1, ["victim-open"])
+        assert [one.shard for one in client.job("victim-open").reports()] == [1]

@@ -10,6 +10,7 @@ from collections.abc import Iterator
 import msgspec
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from clippool.model import limits
 from clippool.model.codec import to_json
@@ -25,7 +26,7 @@ from clippool.protocol.job.outcome import Sealed, conclude
 from clippool.protocol.messages import Copy
 from clippool.protocol.reports.names import Names
 from clippool.protocol.reports.reruns import FailedShards
-from clippool.protocol.reports.singles import Flags, are_partial, by_rollout
+from clippool.protocol.reports.singles import Flags, Ints, are_partial, by_rollout
 from clippool.protocol.reports.values import Closed, Entry, Reports
 from clippool.storage.encoding import CheckedJob, PackedJob, pack_closed, pack_reports, unpack_reports
 
@@ -70,7 +71,11 @@ def close_all(jobs: dict[int, list[Piece]], at_ms: int) -> Iterator[CheckedJob]:
 def _close(job: JobReplica, entry: Entry, names: Names, at_ms: int) -> CheckedJob:
     are_unknown = ~job.table.are_complete()
     if job.spec.planned_rollouts and job.table.has_singles:
-        are_unknown &= ~_lose_rollouts(job, names)
+        if job.spec.task:  # our scheduler adds a shard's failure to its rollouts' losses, so it gets only one
+            _lose_rollouts(job, names, partial := are_partial(job.table.layout, job.table.seen()))
+            are_unknown &= ~partial
+        else:  # a whole report reads only the failure, and a rollout that lists any loss hides it
+            _lose_rollouts(job, names, are_unknown)
     reports, digest = job.table.snapshot(names)
     closed = conclude(Sealed(entry, reports, digest, job.redos, job.note(), "cancelled", False), at_ms)
     assert isinstance(closed, Closed)
@@ -85,27 +90,27 @@ def _close(job: JobReplica, entry: Entry, names: Names, at_ms: int) -> CheckedJo
     return CheckedJob(closed, PackedJob(pack_closed(closed), counted, None))
 
 
-def _lose_rollouts(job: JobReplica, names: Names) -> Flags:
-    """Add a lost draw to each rollout that a partial shard lacks. Returns those shards."""
+def _lose_rollouts(job: JobReplica, names: Names, shards: Flags) -> None:
+    """Add a lost draw to each rollout that these shards lack."""
     table, layout = job.table, job.table.layout
-    partial = are_partial(layout, seen := table.seen())
-    cells = layout.losses_from + np.flatnonzero(~by_rollout(layout, seen)[0] & partial[:, None])
+    cells = layout.losses_from + np.flatnonzero(~by_rollout(layout, table.seen())[0] & shards[:, None])
     pending = table.copy(names, part=slice(layout.losses_from, None))
     sources = np.zeros(layout.cells, np.uint64)
     sources[pending.array["shard"]] = pending.array["worker"]
-    cells = cells[sources[cells].argsort(kind="stable")]
-    keys, starts = np.unique(sources[cells], return_index=True)
     packer = Packer(0, job.spec)
-    for key, some in zip(keys.tolist(), np.split(cells, starts[1:]), strict=False):
+    for key, some in _grouped(cells, sources[cells]):
         known = pending.names.get(key)
         source = known if isinstance(known, Provenance) else Provenance("")
         earlier = (source.lost or ())[: limits.MAX_LOST_DRAWS - 1]
-        for index in np.unique(indexes := (some - layout.losses_from) % layout.per_shard).tolist():
+        for index, own in _grouped(some, (some - layout.losses_from) % layout.per_shard):
             new = replace(source, lost=(*earlier, LostDraw(index, "unaccounted")))
             loss = ReportedRollout("", 0, 0, generation=table.generation, lost=new.lost, is_pending=True)
-            own = some[indexes == index]
             rows = np.frombuffer(bytearray(packer.pack(loss) * len(own)), table.tables.dtype)
             rows["shard"], rows["worker"] = own, source_key(new)
             names.add({source_key(new): new})
             table.merge(Reports(rows.tobytes(), {}, table.tables.metrics), 0)
-    return partial
+
+
+def _grouped(cells: Ints, by: NDArray[np.integer]) -> Iterator[tuple[int, Ints]]:
+    keys, starts = np.unique(by[order := by.argsort(kind="stable")], return_index=True)
+    return zip(keys.tolist(), np.split(cells[order], starts[1:]), strict=False)

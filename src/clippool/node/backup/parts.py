@@ -92,6 +92,10 @@ def _jobs_in(part: InMemory, digests: list[Rows]) -> Iterator[CheckedJob | None]
         yield None
 
 
+def is_sound(name: str, data: bytes) -> bool:
+    return all(_jobs_in(InMemory(name, data), []))
+
+
 def read(
     parts: Iterable[tuple[str, bytes]], marks: Mapping[str, Rows], digests: list[Rows]
 ) -> Iterator[CheckedJob | None]:
@@ -145,7 +149,7 @@ def compact(series: Series, names: list[str], expired_before_ms: float) -> tuple
     parts, digests = [(name, series.get(CLOSED, name)) for name in names], list[Rows]()
     marks = read_marks(series, names)
     if not all(found := list(read(parts, marks, digests))):
-        return None, [name for name, data in parts if not all(_jobs_in(InMemory(name, data), []))]
+        return None, [name for name, data in parts if not is_sound(name, data)]
     jobs = [
         job._replace(packed=job.packed._replace(counted=None, late=None))
         if job.closed.closed_ms < expired_before_ms

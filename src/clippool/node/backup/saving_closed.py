@@ -86,6 +86,7 @@ class ClosedSaver:
 
     def _read_marks(self) -> None:
         names = self._series.sizes(CLOSED).keys()
+        self.damaged_parts.intersection_update(names)
         if self._parts - names:
             self._forget()
         found = parts.read_marks(self._series, names - self._parts)
@@ -163,6 +164,13 @@ class ClosedSaver:
                 if merged:
                     self._parts = self._parts.difference(names) | {merged}
                 else:
-                    self.damaged_parts.update(damaged)
-                    self._series.delete(MARKS, *damaged)
-                    self._forget()
+                    self._save_again(damaged)
+
+    def check(self, name: str) -> None:
+        if name not in self.damaged_parts and not parts.is_sound(name, self._series.get(CLOSED, name)):
+            self._save_again([name])
+
+    def _save_again(self, damaged: list[str]) -> None:
+        self.damaged_parts.update(damaged)
+        self._series.delete(MARKS, *damaged)
+        self._forget()

@@ -64,6 +64,7 @@ class OpenSaver:
         self._jobs: dict[int, _Job] = {}
         self._packs: dict[str, list[Head]] = {}
         self._unsaved: list[Piece] = []
+        self._damaged: set[str] = set()
 
     async def save(self, reach: Reach, at_ms: int) -> None:
         """A reducer that fails is dropped from `reach`, and another is asked in its place."""
@@ -131,10 +132,15 @@ class OpenSaver:
             self._packs[name] = _heads(pieces)
 
     def _read(self, name: str) -> list[Piece]:
-        """After damage, every open job is saved again."""
+        """After damage, every open job is saved again, and the next `tidy` rewrites the pack."""
         if not all(pieces := packs.unpack(self._series.get(OPEN, name))):
-            self._jobs = {key: _Job() for key in self._jobs}
+            if name not in self._damaged:
+                self._jobs = {key: _Job() for key in self._jobs}
+            self._damaged.add(name)
         return list(filter(None, pieces))
+
+    def check(self, name: str) -> None:
+        self._read(name)
 
     def tidy(self, have_results: Callable[[set[int]], set[int]], lost_before_ms: float) -> None:
         """Delete the packs that nothing needs, and rewrite some that are small or mostly needless.
@@ -151,7 +157,7 @@ class OpenSaver:
                 heads = self._packs[name]
                 if not (needed := sum(size for piece, size in heads if is_needed(piece))):
                     self._delete([name])
-                elif 2 * needed < sum(size for _, size in heads):
+                elif name in self._damaged or 2 * needed < sum(size for _, size in heads):
                     stale.append(name)
                 elif sizes[name] < SMALL_PACK_BYTES:
                     small.append(name)

@@ -54,14 +54,21 @@ class Series:
         return name
 
     def put(self, folder: str, name: str, data: bytes) -> None:
-        self._store.put(f"{self._prefix}{folder}/{name}{_END}", data)
+        self._store.put(self._prefix + path_of(folder, name), data)
 
     def get(self, folder: str, name: str) -> bytes:
-        return self._store.get(f"{self._prefix}{folder}/{name}{_END}")
+        return self._store.get(self._prefix + path_of(folder, name))
 
     def delete(self, folder: str, *names: str) -> None:
         for name in names:
-            self._store.delete(f"{self._prefix}{folder}/{name}{_END}")
+            self._store.delete(self._prefix + path_of(folder, name))
+
+    def delete_unfinished(self) -> None:
+        """Those that a killed writer left in a folder. A writer that is still at one only fails its round."""
+        for folder in FOLDERS:
+            for path in self._store.sizes(self._prefix + folder):
+                if path.endswith(f"{_END}.partial"):
+                    self._store.delete(path)
 
     def each(self, folder: str) -> Iterator[tuple[str, bytes]]:
         """Every object, highest number first. If a writer merges some meanwhile, the merged one follows."""
@@ -94,6 +101,10 @@ class Series:
     def last_round(self) -> Round:
         rounds = filter(None, self.values(ROUNDS, Round))
         return max(rounds, key=lambda one: (one.whole_at_ms, one.at_ms), default=Round())
+
+
+def path_of(folder: str, name: str) -> str:
+    return f"{folder}/{name}{_END}"
 
 
 def number_of(name: str) -> int:

@@ -22,7 +22,8 @@ from clippool.node.backup.keeper import Order, Progress
 from clippool.node.backup.reach import Reach, about_short, reach
 from clippool.node.backup.saving_closed import ClosedSaver
 from clippool.node.backup.saving_open import OpenSaver
-from clippool.node.backup.series import LEDGER, ROUNDS, Round, Series
+from clippool.node.backup.scrubbing import Scrubber
+from clippool.node.backup.series import CLOSED, LEDGER, OPEN, ROUNDS, Round, Series, path_of
 from clippool.node.backup.stores import open_store
 from clippool.node.link import Link
 
@@ -49,6 +50,7 @@ class Shipper:
         self._closed = ClosedSaver(series, operator, self._every_s)
         self._ledger: tuple[list[str], dict[bytes, bytes]] = [], {}  # its object's name, and its contents
         self._last = series.last_round()
+        self._scrubber = Scrubber(series, {OPEN: self._open.check, CLOSED: self._closed.check})
 
     async def save(self) -> Progress:
         """Open jobs go first, so that one which closes meanwhile is found in the archive.
@@ -73,7 +75,7 @@ class Shipper:
             more = f" and {len(ids) - NAMED_JOBS:,} more" * (len(ids) > NAMED_JOBS)
             lacks.append(f"all or part of these jobs: {', '.join(ids[:NAMED_JOBS])}{more}")
         if damaged := sorted(self._closed.damaged_parts):
-            lacks.append(f"any jobs that only its damaged parts hold, such as closed/{damaged[0]}")
+            lacks.append(f"any jobs that only its damaged parts hold, such as {path_of(CLOSED, damaged[0])}")
         is_whole &= not short
         whole_at_ms = at_ms - round(unlisted_s * 1000) if is_whole else self._last.whole_at_ms
         self._last = Round(at_ms, whole_at_ms, lacks)
@@ -96,6 +98,7 @@ class Shipper:
         expired_ms = copying.expired_before_ms(self._operator)
         self._open.tidy(self._closed.have_results, expired_ms - limits.MAX_DEADLINE_S * 1000)
         self._closed.tidy(expired_ms)
+        self._scrubber.step(time.monotonic())
 
 
 def _tell(progress: Progress) -> None:
