@@ -1,6 +1,7 @@
 """Real older releases, built from this repository's history."""
 
 import atexit
+import contextlib
 import functools
 import io
 import os
@@ -13,6 +14,8 @@ import tempfile
 from pathlib import Path
 
 import pytest
+
+from clippool.node.ports import LOOPBACK, reserve_free_block
 
 COMMITS = {
     "0.3.0": "2ec590d",
@@ -48,3 +51,18 @@ def prefix_of(release):
 
 def python_of(release, *arguments):
     return [*prefix_of(release), sys.executable, "-P", *map(str, arguments)]
+
+
+@contextlib.contextmanager
+def creator(release, folder):
+    """Yields a function that has the release make a cluster's folder, on ports that stay reserved."""
+
+    def create(nodes=3, reducers=2, ledger=3):
+        options = f"port={port}, reducers={reducers}, ledger_members={ledger}"
+        code = f"from clippool.node import config; config.create(folder, [{LOOPBACK!r}] * {nodes}, {options})"
+        prelude = "import pathlib, sys; folder = pathlib.Path(sys.argv[1])"
+        subprocess.run(python_of(release, "-c", f"{prelude}; {code}", folder), check=True)
+
+    port, reservation = reserve_free_block()
+    with reservation:
+        yield create

@@ -14,7 +14,7 @@ import pytest
 import clippool
 from clippool.node.local import LocalCluster
 from clippool.simulate.checker.programs import reporters
-from tests.migration.releases import prefix_of, python_of
+from tests.migration.releases import creator, prefix_of, python_of
 from tests.migration.sdk_load import KINDS, TASK
 from tests.node.harness import cli, eventually
 from tests.plain_http import Api, report
@@ -55,14 +55,14 @@ class Load:
 @contextlib.contextmanager
 def cluster_of(release, tmp_path):
     """A node starts on the old release while its name is in `cluster.still_old`."""
-    create = "import sys; from clippool.node.local import LocalCluster; LocalCluster(sys.argv[1], reducers=1)"
-    subprocess.run(python_of(release, "-c", create, tmp_path / "cluster"), check=True)
-    cluster = LocalCluster(
-        tmp_path / "cluster", prefix=lambda name: prefix_of(release) if name in cluster.still_old else []
-    )
-    cluster.still_old = set(cluster.names)
-    with cluster:
-        yield cluster
+    with creator(release, tmp_path / "cluster") as create:
+        create(reducers=1)
+        cluster = LocalCluster(
+            tmp_path / "cluster", prefix=lambda name: prefix_of(release) if name in cluster.still_old else []
+        )
+        cluster.still_old = set(cluster.names)
+        with cluster:
+            yield cluster
     shutil.rmtree(cluster.dir / "data")
 
 

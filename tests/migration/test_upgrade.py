@@ -16,9 +16,8 @@ import pytest
 from clippool.ledger.store import Txn
 from clippool.migration.disk import FENCE
 from clippool.node.local import LocalCluster
-from clippool.node.ports import LOOPBACK, reserve_free_block
 from tests.migration.old_release import call
-from tests.migration.releases import prefix_of, python_of
+from tests.migration.releases import creator, prefix_of, python_of
 from tests.migration.stored import from_fixture, ledger_keys, on_ledger
 from tests.node.harness import cli, command, eventually
 
@@ -178,16 +177,7 @@ def test_a_node_that_is_gone_for_good_can_be_given_up(old):
 
 @pytest.fixture
 def create_old(tmp_path):
-    """Has release 0.3 make a cluster's folder. Its ports stay reserved here, also while no node runs."""
-
-    def create(nodes=3, reducers=2, ledger=3):
-        options = f"port={port}, reducers={reducers}, ledger_members={ledger}"
-        code = f"from clippool.node import config; config.create(folder, [{LOOPBACK!r}] * {nodes}, {options})"
-        prelude = "import pathlib, sys; folder = pathlib.Path(sys.argv[1])"
-        subprocess.run(python_of(OLD, "-c", f"{prelude}; {code}", tmp_path), check=True)
-
-    port, reservation = reserve_free_block()
-    with reservation:
+    with creator(OLD, tmp_path) as create:
         yield create
 
 
