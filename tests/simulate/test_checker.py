@@ -69,6 +69,30 @@ def test_a_rule_that_was_judged_without_a_jobs_reports_says_so():
     assert details and all("without the counted reports of j" in detail for detail in details)
 
 
+def submit(at, status, client):
+    return edit(call("put", at, status, RUNNING), client=client)
+
+
+@pytest.mark.parametrize(
+    ("submits", "rule"),
+    [
+        ([submit(0, 201, 1), submit(6, 429, 2)], None),
+        ([submit(0, 201, 1), submit(6, 429, 1)], None),
+        ([submit(0, 0, 1), submit(1, 429, 2)], None),
+        ([submit(0, 429, 1), submit(1, 201, 1)], None),
+        ([submit(0, 429, 1), submit(1, 0, 1), submit(2, 200, 1)], None),
+        ([submit(0, 0, 1), submit(6, 429, 1), submit(7, 200, 1)], "never_lost"),
+        ([submit(0, 429, 1)], "refusal_leaves_no_trace"),
+        ([submit(0, 0, 1), submit(1, 429, 1)], "refusal_leaves_no_trace"),
+        ([submit(0, 429, 1), submit(6, 200, 1)], "refusal_leaves_no_trace"),
+        ([submit(0, 429, 1), submit(6, 0, 2)], "refusal_leaves_no_trace"),
+    ],
+)
+def test_a_429_to_the_sdk_speaks_for_that_clients_own_tries(submits, rule):
+    found = {one.rule for one in rules.violations(History([*submits, call("get", 5, 200, RUNNING)]))}
+    assert found & {"never_lost", "refusal_leaves_no_trace"} == {rule} - {None}
+
+
 def test_right_histories_pass():
     assert broken() == set()
     assert broken(call("get", 10.2, 200, RUNNING), call("get", 0.2, 404), call("cancel", 7, 0)) == set()

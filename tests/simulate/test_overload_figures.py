@@ -85,10 +85,21 @@ def test_refused_jobs_get_no_reports_whenever_the_refusal_is_learned():
 
 
 @pytest.mark.parametrize(
-    ("every", "latency_s", "refused_until_s", "met"),
-    [(7, 1.4, 23, True), (8, 0.5, 14, False), (5, 1.6, 14, False), (5, 0.5, 25, False)],
+    ("kill", "every", "latency_s", "refused_until_s", "met"),
+    [
+        (False, 5, 0.5, 14, True),
+        (False, 6, 0.5, 14, False),
+        (False, 5, 1.4, 14, False),
+        (False, 5, 0.5, 20, False),
+        (True, 7, 1.4, 23, True),
+        (True, 8, 0.5, 14, False),
+        (True, 5, 1.6, 14, False),
+        (True, 5, 0.5, 25, False),
+    ],
 )
-def test_a_surge_is_met_only_if_accepted_jobs_finish_and_calm_returns(every, latency_s, refused_until_s, met):
+def test_a_surge_is_met_only_if_accepted_jobs_finish_and_calm_returns(
+    kill, every, latency_s, refused_until_s, met
+):
     def outcome(job):
         at_s = float(SURGE.start_s(job))
         if 10 <= at_s < refused_until_s and job % every:
@@ -96,7 +107,8 @@ def test_a_surge_is_met_only_if_accepted_jobs_finish_and_calm_returns(every, lat
         return Outcome(job, "final", "map_ended", at_s, at_s + (latency_s if 10 <= at_s < 14 else 0.1), b"")
 
     outcomes = list(map(outcome, range(SURGE.total_jobs + 40)))  # 5 s more of calm
-    assert capacity.judge_surge(Round(SURGE, None, 1, None, outcomes, *[None] * 5), 10)["met"] == met
+    done = Round(SURGE, None, 1, None, outcomes, *[None] * 5)
+    assert capacity.judge_surge(done, 10, lost_a_node=kill)["met"] == met
 
 
 def test_jobs_planned_in_another_process_get_the_same_phases(monkeypatch):

@@ -98,4 +98,4 @@ def surge(
             steps.append((calm_s + surge_s / 3, lambda: cluster.kill(name)))
             steps.append((calm_s + 2 * surge_s / 3, lambda: cluster.start(name)))
         done = run.run_round(load, where, cluster, say, steps)
-        shared.show(run.summarize([done]) | {"surge": judge_surge(done, capacity)}, as_json)
+        shared.show(run.summarize([done]) | {"surge": judge_surge(done, capacity, lost_a_node=kill)}, as_json)

@@ -11,7 +11,8 @@ MAX_P99_S = 1.0
 MAX_GROWTH, GROWTH_SLACK_MB = 1.1, 20
 STEP = 1.5
 MIN_RATE = 1
-MIN_FINISHED_SHARE, MAX_SURGE_P99_S, MAX_RECOVERY_S = 0.7, 1.5, 10.0
+# The share of capacity that must finish, the p99 of accepted jobs, and the seconds until all is normal.
+SURGE_TARGET, SURGE_TARGET_WITH_KILL = (0.9, MAX_P99_S, 5.0), (0.7, 1.5, 10.0)
 
 Summary = dict[str, Any]
 
@@ -44,7 +45,7 @@ def search(holds: Callable[[int], bool], rate: int, within: float, most: int) ->
     return held
 
 
-def judge_surge(done: Round, capacity: float) -> Summary:
+def judge_surge(done: Round, capacity: float, *, lost_a_node: bool = False) -> Summary:
     """A job belongs to the phase in which its map starts."""
     load: Workload = done.load
     start_s, end_s = load.surge_at_s, load.surge_at_s + load.surge_s
@@ -64,6 +65,7 @@ def judge_surge(done: Round, capacity: float) -> Summary:
         "refused_after_s": max([0, *refused]),
         "normal_after_s": max([0, *upset]),
     }
-    met = finished >= MIN_FINISHED_SHARE * capacity and latency["p99_s"] <= MAX_SURGE_P99_S
-    met = met and not figures["unanswered_submits"] and max([0, *upset]) <= MAX_RECOVERY_S
+    share, p99_s, recovery_s = SURGE_TARGET_WITH_KILL if lost_a_node else SURGE_TARGET
+    met = finished >= share * capacity and latency["p99_s"] <= p99_s
+    met = met and not figures["unanswered_submits"] and max([0, *upset]) <= recovery_s
     return figures | {"met": met}

@@ -42,7 +42,7 @@ class Call:
     sent: Any = None
     retry_after: str | None = None
     wrong: str | None = None  # why it must be refused: "spec", its token's role, "scope" or "time"
-    is_first: bool = False  # a submit that may be marked as a first try, so its 429 speaks for no other call
+    client: int = 0  # which SDK client made a submit, or 0 for plain HTTP, which marks no first try
 
     @cached_property
     def json(self) -> Any:

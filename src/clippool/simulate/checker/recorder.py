@@ -104,7 +104,7 @@ class Recorder(Record):
         """Over plain HTTP, or through an SDK client, whose own retries then lie within the call's times."""
         method, path, role = ROUTES[op]
         call = Call(op, job, node, time.monotonic(), 0, NO_ANSWER, "", sent, wrong=wrong)
-        call.is_first = bool(sdk) and method == "PUT"
+        call.client = id(sdk) if sdk and method == "PUT" else 0
         target, body = path.format(job) + query, b"" if sent is None else msgspec.json.encode(sent)
         try:
             if sdk:
@@ -147,3 +147,5 @@ class Recorder(Record):
             if call.status not in (NO_ANSWER, 429) and call.status < 500:
                 return call
             await asyncio.sleep(1 if call.status == 429 else REPEAT_CALL_S)
+            if call.client and call.status == 429:  # the repeat would hide a job that it made
+                await self.once(self.pick(), "get", job)

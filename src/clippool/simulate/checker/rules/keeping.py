@@ -2,7 +2,7 @@
 
 import collections
 
-from clippool.simulate.checker.history import History, JobHistory, Json
+from clippool.simulate.checker.history import Call, History, JobHistory, Json
 from clippool.simulate.checker.rules.registry import Findings, for_closed_jobs, for_history, for_jobs
 
 DEFAULTS = {"min_coverage": 0.98, "weighting": "auto"} | dict.fromkeys(
@@ -37,11 +37,25 @@ def never_running_again(job: JobHistory, _: History) -> Findings:
             yield f"{call} and said running, after {first} and showed it closed"
 
 
+def _may_overlook(refused: Call, job: JobHistory) -> bool:
+    """A 429 to the SDK rules out only the tries of that client that were refused or had no answer."""
+    return (
+        refused.op == "put"
+        and refused.client != 0
+        and any(
+            other.client != refused.client or (other.status in (200, 201, 409) and other.t0 < refused.t1)
+            for other in job.of("put")
+            if other.status != 429 and other.t0 <= job.views[0].t1
+        )
+    )
+
+
 @for_jobs
 def never_lost(job: JobHistory, _: History) -> Findings:
     first = job.views[0]
     for call in job.calls:
-        if call.t0 > first.t1 and call.status in ((404, 201) if call.is_first else (404, 201, 429)):
+        denies = call.status in (404, 201) or (call.status == 429 and not _may_overlook(call, job))
+        if call.t0 > first.t1 and denies:
             yield f"{call}, after {first}"
 
 
@@ -83,12 +97,13 @@ def closes_in_the_end(job: JobHistory, _: History) -> Findings:
 
 @for_jobs
 def refusal_leaves_no_trace(job: JobHistory, history: History) -> Findings:
-    """Nor does any submit that had ended before it, unless the refused one was marked as a first try."""
+    """Nor does any submit that had ended before it, of those for which it speaks."""
     others = [call for call in job.of("put") if call.status != 429]
-    if not others:
+    if all(other.t0 > job.views[0].t1 for other in others):
         yield f"no submission was accepted, but {job.views[0]}"
     for call in [] if history.had_older_release else job.of("put", 429):
-        if not call.is_first and call.t0 <= job.views[0].t1 and all(other.t1 < call.t0 for other in others):
+        is_last = all(other.t1 < call.t0 for other in others)
+        if is_last and call.t0 <= job.views[0].t1 and not _may_overlook(call, job):
             yield f"{call} after every other submission, but {job.views[0]}"
 
 
