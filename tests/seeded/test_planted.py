@@ -24,12 +24,15 @@ QUICKEST_WITH = {
 NEED_REDOS = {"takes_void_reports_again", "closes_in_any_generation", "redoes_only_a_shards_own_worker"}
 # Where each was last found. The other seeds are still searched if a change has shifted the schedules.
 TRIED_FIRST = {
-    "trusts_a_fence_without_marks": 6,
-    "trusts_any_disk_until_a_reboot": 14,
-    "does_not_keep_the_chosen_set": 71,
-    "accepts_any_ballot": 19,
-    "recovers_no_closed_jobs": 72,
-    "goes_on_with_two_disks_lost": 80,
+    "trusts_a_fence_without_marks": 26,
+    "trusts_any_disk_until_a_reboot": 84,
+    "does_not_keep_the_chosen_set": 14,
+    "accepts_any_ballot": 16,
+    "recovers_no_closed_jobs": 9,
+    "goes_on_with_two_disks_lost": 7,
+    "counts_votes_across_epochs": 60,
+    "trusts_an_old_disk": 14,
+    "takes_a_short_report_for_whole": 12,
 }
 
 

@@ -1,5 +1,6 @@
 """Where two features meet: a `close` and a redo, coverage and metrics, rivals and a `from_job`."""
 
+import asyncio
 import os
 import random
 
@@ -9,8 +10,15 @@ from clippool.simulate.checker.team import Team
 
 
 async def closed_then_redone(team: Team) -> None:
-    """A `close` leaves the job open, and a redo undoes it. The reruns bring it over its minimum."""
-    close = random.choice(["hold", "hold", "manual", "auto"])
+    """A `close` leaves the job open, and a redo undoes it. The reruns bring it over its minimum.
+
+    One of the two jobs is always held, since on a slow machine an `auto` one may close before it is read.
+    """
+    closes = "hold", random.choice(["manual", "auto"])
+    await asyncio.gather(*(_closed_then_redone(team, close) for close in closes))
+
+
+async def _closed_then_redone(team: Team, close: str) -> None:
     job = await team.submit(new_spec(shards=20, min_coverage=0.7, close=close))
     await team.send(reports_of(job, range(10)))
     await team.later(0, "close", job, {"generation": 0})
