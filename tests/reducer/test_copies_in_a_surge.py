@@ -11,6 +11,7 @@ from clippool.model.spec import Spec, key_of
 from clippool.model.submission import Submission
 from clippool.protocol.admission.pacing import Admission
 from clippool.protocol.messages import Busy, ReadJob, Submit
+from clippool.protocol.timing import FAILURE_TIMEOUT_S
 from clippool.reducer.peers import Poll
 from clippool.reducer.refusals import Witnesses
 from tests.reducer.staging import run, submit, until
@@ -81,6 +82,23 @@ def test_a_refusal_that_waits_in_a_live_replicas_queue_takes_no_more_messages(sl
         asked = spy_on(monkeypatch, Poll, "ask"), spy_on(monkeypatch, Witnesses, "_ask")
         assert isinstance(await submit(world, "job", via), Overloaded)
         assert [len(one) for one in asked] == [1, 1]
+
+    monkeypatch.setattr(Admission, "refusal", lambda *_, **__: Busy("a surge", 2))
+    run(scenario)
+
+
+def test_a_reducer_that_has_just_stalled_waits_for_no_dead_witness(monkeypatch):
+    async def scenario(world):
+        process, stall_s = world.processes["n1/0"], 0.22
+        world.shut_down(world.machines["n2"])
+        await until(lambda: process.reducer.peers.is_lost("n2/0"))
+        assert isinstance(await submit(world, "other"), Overloaded)
+        answers = asyncio.gather(*(submit(world, f"job{number}") for number in range(20)))
+        await asyncio.sleep(0.001)  # they now wait for their round
+        began = world.now
+        process.loop.call_soon(process.loop.spend, stall_s)
+        assert all(isinstance(one, Overloaded) for one in await answers)
+        assert world.now - began < stall_s + FAILURE_TIMEOUT_S
 
     monkeypatch.setattr(Admission, "refusal", lambda *_, **__: Busy("a surge", 2))
     run(scenario)

@@ -93,7 +93,10 @@ class Witnesses:
         return not self._is_enough_without(list(filter(self._peers.is_lost, self._placement.reducers)))
 
     def ask_beside(self, submit: Call) -> None:
-        """Ask the fewest that will do if the one replica that has the submit refuses it."""
+        """Ask the fewest that will do if the one replica that has the submit refuses it.
+
+        If too few seem able, ask all: after this process has stalled, a sound peer looks like a dead one.
+        """
         if self._submit or submit.tries > 1 or len(submit.unasked) < len(self._unsure) - 1:
             return
         peers, partition, self._submit = self._peers, partition_of(self._read.key), submit
@@ -103,7 +106,8 @@ class Witnesses:
             key=lambda name: (peers.is_able(name, partition), not peers.is_slow(name), name == peers.name),
             default="",
         )
-        self._ask([name for name in submit.unasked if name != left_out])
+        fewest = [name for name in submit.unasked if name != left_out]
+        self._ask(fewest if all(peers.is_able(name, partition) for name in fewest) else submit.unasked)
 
     async def confirm_beside(self, submit: Call) -> bool:
         """Call once the submit is refused."""
