@@ -2,8 +2,8 @@
 
 **Problem.** In `tests/reducer/test_copies_in_a_surge.py`, with the third node returning, one refusal took 1.14 s against a limit of 0.9 s. Nine of 40 other seeds failed too, at up to 3 s.
 
-**Cause.** The frames of all ten failures show one pattern: a reducer stalls for about 0.2 s, and then sends its only witness read to the dead node.
-Its sound peer has timed it out meanwhile, and says so in its heartbeats. So for a moment neither peer is live, and `Witnesses.ask_beside` chose between them by their order.
+**Cause.** In nine of the ten failures, a reducer stalls for about 0.2 s, and then sends its only witness read to the dead node.
+Its sound peer has timed it out meanwhile, and says so in its heartbeats. So for a moment neither peer is live, and `Witnesses.ask_beside` chose between them by their order. In the tenth, the sound peer had stalled, with the same effect.
 The dead node returns before that read times out. It is then live, so its silence is taken for a queue, and the stall's own lag has stretched the wait.
 
 The flaw is older than the failure. That code is the same at `172ea476`, where the test's own seed passed and two of the 40 failed. We did not find which change made it more frequent.
