@@ -56,11 +56,11 @@ def doubted_in_a_new_job(client, lab, sender=None):
     return set(finish(client, [lab.job()], sender)[0].result().doubted_workers)
 
 
-def saved_doubts(cluster):
+def saved_record(cluster):
     async def read():
         return await read_record(EtcdStore(cluster.config.nodes, cluster.config.tls()), "")
 
-    return {one.name for one in asyncio.run(read()).doubted()}
+    return asyncio.run(read())
 
 
 def team_of(cluster):
@@ -134,8 +134,13 @@ def test_the_record_outlasts_restarts_and_each_nodes_loss_until_a_worker_is_clea
         LocalCluster(tmp_path, reducers=1) as cluster,
         clippool.Client(cluster.urls, cluster.token) as client,
     ):
-        finish(client, [lab.job() for _ in range(30)])
-        wait_for(lambda: saved_doubts(cluster) >= FAULTY)
+        finish(client, runs := [lab.job() for _ in range(30)])
+        # With fewer jobs in the record, a lucky score can end a doubt. A job may also miss the record.
+        for run in runs:
+            if saved_record(cluster).rows["jobs"].max(initial=0) < len(runs):
+                finish(client, [run])
+        wait_for(lambda: saved_record(cluster).rows["jobs"].max(initial=0) >= len(runs))
+        wait_for(lambda: {one.name for one in saved_record(cluster).doubted()} >= FAULTY)
         cluster.kill(*cluster.names)
         cluster.start(*cluster.names)
         for name, worker in zip(cluster.names, ["w0", "w1", "w2"], strict=True):

@@ -12,6 +12,7 @@ from clippool.model.result import Failure
 from clippool.node.local import LocalCluster
 from clippool.stopping import order_of
 from tests.commands import run
+from tests.record.test_cluster import team_of
 from tests.stopping.test_stop_on_cluster import NEW, send, submit
 from tests.worker.crew import TIMEOUT_S, Crew, wait_for
 
@@ -22,6 +23,13 @@ pytestmark = pytest.mark.integration
 def crew(cluster, tmp_path):
     with closing(Crew(cluster, tmp_path)) as crew:
         yield crew
+
+
+@pytest.fixture
+def own_team(cluster):
+    """A client whose jobs have a record of their own, so that other tests' workers are not avoided."""
+    with team_of(cluster)[1] as client:
+        yield client
 
 
 def run_wanted(client, job, **options):
@@ -68,8 +76,8 @@ def test_wanted_on_asyncio_goes_past_failed_shards_and_ends(cluster, name):
     assert (sorted(ran), sorted(again)) == ([*range(300)], [*range(0, 300, 5)])
 
 
-def test_wanted_over_http_lists_a_redone_shard_again(client, name):
-    job, order = submit(client, name)
+def test_wanted_over_http_lists_a_redone_shard_again(own_team, name):
+    job, order = submit(client := own_team, name)
 
     def ask(query):
         return json.loads(client.call("GET", f"/v1/jobs/{name}/wanted?{query}").body)
