@@ -35,6 +35,7 @@ the steps to take and the results that may be wrong, which left 4,000 words. The
 - Two tests failed by the order of the run. A shared cluster's record doubted workers whose names other tests had used, so those names are now each job's own.
   And the estimator's tests turn warnings into errors, which caught another test's unclosed socket when it was collected.
 - A test of the record killed its nodes as soon as every faulty worker was doubted, when the saved record could still lack some jobs. A later score then ended one
-  doubt, as designed. With no cluster, that same worker was freed in 6 of 150 orders of the jobs, and none was once the record had all 30. The test now waits for 30.
+  doubt, as designed. With no cluster, that same worker was freed in 6 of 150 orders of the jobs, and none was once the record had all 30. The test still demands every doubt
+  from its first 30 jobs. It then repeats them, up to once each, until the saved record has 30.
 - Three planted bugs showed in few seeded schedules, and one in none of the first 300 after the protocol changed. Their searches now draw more of
   what each needs: redos, or a lost disk just after a vote. Each was then found twice in its first 27 seeds.

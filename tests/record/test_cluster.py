@@ -135,6 +135,7 @@ def test_the_record_outlasts_restarts_and_each_nodes_loss_until_a_worker_is_clea
         clippool.Client(cluster.urls, cluster.token) as client,
     ):
         finish(client, runs := [lab.job() for _ in range(30)])
+        wait_for(lambda: {one.name for one in saved_record(cluster).doubted()} >= FAULTY)
         # With fewer jobs in the record, a lucky score can end a doubt. A job may also miss the record.
         for run in runs:
             if saved_record(cluster).rows["jobs"].max(initial=0) < len(runs):
