@@ -10,7 +10,13 @@ from pathlib import Path
 
 MODEL = Path(__file__).with_name("partition.pml")
 # By an instance's first setting.
-OTHER_MODELS = {"RIVALS": "rivals.pml", "LEDGER": "ledger.pml", "ROLLOUTS": "rollouts.pml"}
+OTHER_MODELS = {
+    "RIVALS": "rivals.pml",
+    "LEDGER": "ledger.pml",
+    "ROLLOUTS": "rollouts.pml",
+    "DEADLINE": "deadline.pml",
+    "DELETION": "deletion.pml",
+}
 ENTRY = "LAST_STEP=0"  # only the first register
 RESULT = "FIRST_STEP=1"  # the job starts out accepted
 REDO = "FIRST_STEP=1 LAST_STEP=2"
@@ -44,6 +50,8 @@ SMALL = {
     "ledger": "LEDGER ENTRIES=2",
     "rollouts, redo": "ROLLOUTS",
     "rollouts, bad whole report": "ROLLOUTS BAD_WHOLE",
+    "longer deadline, close, empty disk": "DEADLINE",
+    "delete, three faults": "DELETION",
 }
 
 LARGE = {
@@ -185,6 +193,13 @@ BUGS = {
     "FENCED_STILL_AWAITED": ("LEDGER", "restart_needs_nobody"),
     "BOOT_ID_VOUCHES": ("LEDGER", "commits_last"),
     "WITNESS_LAGS": ("LEDGER", "commits_last"),
+    "SEALED_TAKES_DEADLINE": ("DEADLINE", "lengthened_deadline_holds"),
+    "DEADLINE_NOT_COPIED": ("DEADLINE", "lengthened_deadline_holds"),
+    "PROMISE_WITHOUT_DEADLINE": ("DEADLINE", "lengthened_deadline_holds"),
+    "SERVES_BEFORE_READING": ("DELETION", "deleted_stays_deleted"),
+    "ONLY_INDEXED_IS_ERASED": ("DELETION", "every_copy_is_erased"),
+    "ERASES_ONCE": ("DELETION", "every_copy_is_erased"),
+    "NO_TOMBSTONE": ("DELETION", "id_stays_taken"),
     "RESUME_SPARES_WITNESSES": ("LEDGER", "commits_last"),
     "WITNESS_NEEDS_NO_PEER": ("LEDGER MACHINES", "commits_last"),
 }
