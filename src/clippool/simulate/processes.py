@@ -18,6 +18,7 @@ from typing import Any
 
 import uvloop
 
+from clippool import program
 from clippool.model.errors import ClippoolError
 
 SPAWN = multiprocessing.get_context("spawn")
@@ -68,6 +69,11 @@ def _is_worth_printing(record: logging.LogRecord) -> bool:
     """uvloop logs a traceback for each TLS connection that a fault cuts. Its client is told anyway."""
     error = record.exc_info[1] if record.exc_info else None
     return not isinstance(error, ConnectionResetError) and not str(error).endswith("the handler is closed")
+
+
+def answer_for_own_reports() -> None:
+    """Keep this process's ancestors from sending its reports again, and from raising their refusals."""
+    program.lineage = program.lineage[-1:]
 
 
 def allow_many_connections() -> None:

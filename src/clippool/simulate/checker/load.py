@@ -33,7 +33,7 @@ from clippool.simulate.checker.recorder import REPEAT_CALL_S, Recorder
 from clippool.simulate.checker.samples import draw
 from clippool.simulate.checker.steady import Steady
 from clippool.simulate.checker.team import Team
-from clippool.simulate.processes import Child, receive
+from clippool.simulate.processes import Child, answer_for_own_reports, receive
 from clippool.simulate.workload import Workload
 
 Scenario = Callable[[Team], Coroutine[Any, Any, None]]
@@ -119,6 +119,7 @@ def recording(plan: Plan) -> Iterator[None]:
 
 async def _run(parent: Connection, plan: Plan, index: int) -> None:
     logging.getLogger("clippool.reporter").disabled = True  # refusals are in the record
+    answer_for_own_reports()
     random.seed(f"{plan.steady.seed}/{index}")
     urls, token, ca = Access.of(None, None, None)
     rec = Recorder(plan.folder / f"load-{index}.gz", urls, {"admin": token, **plan.tokens}, ca)

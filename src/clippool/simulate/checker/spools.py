@@ -9,9 +9,8 @@ from pathlib import Path
 from typing import Any
 
 import clippool
-from clippool import program
 from clippool.model.errors import ClippoolError, Overloaded, Unavailable
-from clippool.simulate.processes import SPAWN
+from clippool.simulate.processes import SPAWN, answer_for_own_reports
 
 SHARDS, WORKERS, LIVES = 120_000, 4, 5
 SHARE = SHARDS // (WORKERS * LIVES)
@@ -23,7 +22,7 @@ def _estimate(shard: int) -> float:
 
 
 def _work(url: str, spool: Path, job: str, life: int, returned: Any) -> None:
-    program.lineage = program.lineage[-1:]  # or the parent would send what the spool had lost
+    answer_for_own_reports()  # or the parent would send what the spool had lost
     reporter = clippool.Client(url).reporter(f"life-{life}", spool=spool)
     for shard in range(life * SHARE, (life + 1) * SHARE - 1):
         reporter.report(job, shard, _estimate(shard), 50.0, 20)
