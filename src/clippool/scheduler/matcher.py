@@ -24,6 +24,7 @@ from clippool.scheduler.messages import (
     Eligibility,
     Fate,
     ScoredBlock,
+    Screened,
     Silent,
     Stopping,
 )
@@ -61,7 +62,7 @@ class Matcher:
     ) -> None:
         self.fleet = Fleet()
         self.standings = Standings(task, self.fleet, random)
-        self.replays = Replays(self.standings, secret, random)
+        self.replays = Replays(self.fleet, self.standings, secret, random)
         self.listings = Listings(post, self.fleet)
         self._post, self._run_id = post, run_id
         self._crews = Crews(self.fleet, self.standings, doubts)
@@ -198,6 +199,8 @@ class Matcher:
             if isinstance(observation, ScoredBlock):
                 self.standings.score(offer.job, observation, now)
                 has_blocks = True
+            elif isinstance(observation, Screened):
+                self.replays.suspicions.add(offer.job, observation)
             elif isinstance(observation, Stopping):
                 worker = self.fleet.by_id(observation.worker)
                 if not (worker.info and worker.info.can_be_quiet):  # or else it confirms the stop to the host
@@ -255,6 +258,7 @@ class Matcher:
         self._reviewed_at = now
         self._review_at = now + max(REVIEW_S, REVIEW_S_PER_WORKER * len(self.fleet.live))
         self._crews.forget()
+        self.replays.suspicions.review(now)
         self.replays.forget_unused()
         self.standings.review(now)
         for host in [name for name, channel in self._channels.items() if now - channel.heard_at > LEASE_S]:

@@ -18,6 +18,7 @@ MAX_SCAN = 64  # jobs or shards that one deal looks at
 MIN_WORKERS = 3  # to tell which is the odd one. Of two that differ, either may be
 SLOW_EVIDENCE = 12.0  # the log likelihood ratio at which a worker is taken to be slow
 MIN_EVIDENCE = -3.0  # from one job. The floor keeps a large job from hiding a later change
+SHIFTS = 0.25, 0.5, 1, -0.25, -0.5, -1  # in deviations of one score: the faults that workers are screened for
 
 
 class Eligibility(NamedTuple):
@@ -141,5 +142,15 @@ class ScoredBlock(_Observation, frozen=True):
     params: str = ""  # a digest of the job's
 
 
-Observation = Ended | Stopping | Paces | Recovered | TooFast | ScoredBlock
+class Screened(_Observation, frozen=True):
+    """What some counted draws of one group say of their workers."""
+
+    group: int
+    metric: str
+    draws: float
+    workers: list[str]
+    logs: bytes  # by worker, the log likelihood ratio for each of `SHIFTS`, as 32-bit floats
+
+
+Observation = Ended | Stopping | Paces | Recovered | TooFast | ScoredBlock | Screened
 Mail = Busy | Silent | Observation

@@ -37,14 +37,6 @@ MAX_TICK_S = 0.25
 ANY_TEAM = " "  # of a worker whose report does not say. No token has this name
 
 
-def _judged_columns(spec: Spec) -> dict[str, int]:
-    """The metrics that workers are tested on, headline first. Honest machines may differ in the others."""
-    metrics, names = spec.metrics or {}, spec.metric_names
-    return {name: names.index(name) for at, name in enumerate(metrics) if not at or metrics[name].judge} or {
-        "": 0
-    }
-
-
 class TaskJob(JobState):
     def __init__(
         self,
@@ -61,7 +53,7 @@ class TaskJob(JobState):
         without = frozenset((name, None) for name in spec.without_workers or ())
         self.invited = Eligibility(spec.task_version, owner, without)
         self.eligibility, self._barred = self.invited, frozenset[Subject]()  # less those that have a verdict
-        self.judged = _judged_columns(spec)
+        self.judged = {name: spec.metric_names.index(name) if name else 0 for name in self.screened}
         self.opens_at = self.tick_at = self.hold_until = now
         self._dealer, self._timer = Dealer(self), Timer(self, now)
         self.is_superseded = False  # another scheduler has had the job since, so all this is out of date
@@ -160,6 +152,8 @@ class TaskJob(JobState):
             self._judge_speeds(fleet, now)
         self._was_settled = shards.is_settled
         self._send_blocks(now)
+        if self.screening.is_due(len(shards.live), shards.is_settled, now):
+            self.mail += self.screening.weigh(shards.group_of, shards.done, now)
         self.outbox.may_close = bool(spec.stop) or len(shards.done) >= spec.min_shards
         is_settled = self._was_settled and shards.deal_to == spec.shards
         has_ended = is_settled and bool(shards.spent) and spec.close != "hold"
@@ -255,6 +249,7 @@ class TaskJob(JobState):
             if team == ANY_TEAM or excludes(name, team):
                 self.contributors.remove((name, team))
                 self.members.pop(id_of(name, team), None)
+                self.screening.forget(id_of(name, team))
                 self.outbox.void(name, is_verdict=(name, None) not in self.invited.without)
         self.settle(now)
 

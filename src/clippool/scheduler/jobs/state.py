@@ -28,6 +28,7 @@ from clippool.scheduler.jobs.lengths import Lengths
 from clippool.scheduler.jobs.members import Member
 from clippool.scheduler.jobs.outbox import JobOutbox, ShardReport
 from clippool.scheduler.jobs.retries import Retries
+from clippool.scheduler.jobs.screening import Screening
 from clippool.scheduler.jobs.shards import Shards
 from clippool.scheduler.jobs.share import Shares
 from clippool.scheduler.jobs.trials import Seeding, Trial
@@ -78,6 +79,21 @@ class JobState:
     @cached_property
     def blocks(self) -> Blocks:
         return Blocks(self.shards.group_of)
+
+    @cached_property
+    def screened(self) -> dict[str, int]:
+        """The metrics that workers are tested on, with their places in a draw's scores.
+
+        Honest machines may differ in the others.
+        """
+        metrics = self.spec.metrics or {}
+        return {name: at for at, name in enumerate(metrics) if not at or metrics[name].judge} or {"": 0}
+
+    @cached_property
+    def screening(self) -> Screening:
+        """A cross-check's replays would pass a limit, and run one rollout twice at once."""
+        may_replay = not (self.spec.limits or self.spec.max_running or self.policy.kind == "none")
+        return Screening(self.screened if may_replay else {})
 
     @cached_property
     def closing(self) -> Closing:
@@ -193,7 +209,9 @@ class JobState:
             if shard.is_first(rollout) and all(
                 each is None or low <= each <= high for each, (low, high) in scores
             ):
-                self._note_contributor(shard.earliest[rollout].attempt)
+                start, draw, attempt = shard.earliest[rollout]
+                self._note_contributor(attempt)
+                self.screening.add(attempt.worker.id, shard.index, start, draw)
                 self.queue_rollout(shard, shard.single(self.id, rollout, self.slowness))
 
     def _note_contributor(self, attempt: Attempt) -> None:

@@ -1,4 +1,4 @@
-"""Deals the replays of a probation, and hears how they end. Their job may have closed long ago."""
+"""Deals the replays of probations and cross-checks, and hears how they end. Their job may have closed."""
 
 from random import Random
 
@@ -10,13 +10,14 @@ from clippool.scheduler.jobs.job import TaskJob
 from clippool.scheduler.jobs.state import why_unfit
 from clippool.scheduler.letters import wrap_params
 from clippool.scheduler.tickets import order_for
-from clippool.scheduler.workers.fleet import Worker
+from clippool.scheduler.workers.fleet import Fleet, Worker
 from clippool.scheduler.workers.standing import Standings
+from clippool.scheduler.workers.suspicions import Suspicions
 from clippool.wire.work import MAX_BEAT_S, Assignment, News, Order, WorkerInfo
 
 
 class Replays:
-    def __init__(self, standings: Standings, secret: str, random: Random) -> None:
+    def __init__(self, fleet: Fleet, standings: Standings, secret: str, random: Random) -> None:
         self._standings, self._probation, self._secret, self._random = (
             standings,
             standings.probation,
@@ -24,20 +25,28 @@ class Replays:
             random,
         )
         self._jobs: dict[str, TaskJob | None] = {}  # None: no such job is stored
+        self.suspicions = Suspicions(fleet, standings, self._jobs, secret, random)
+
+    def _jobs_in_use(self) -> set[str]:
+        return self._probation.jobs_in_evidence() | self.suspicions.jobs_in_use()
 
     @property
     def wanted_specs(self) -> set[str]:
         """Answer each with `recall`."""
-        return self._probation.jobs_in_evidence() - self._jobs.keys()
+        return self._jobs_in_use() - self._jobs.keys()
 
     def recall(self, id: str, spec: Spec | None, owner: str | None, now: float) -> None:
         self._jobs[id] = TaskJob(id, spec, 0, owner, self._random, 0, now) if spec else None
 
     def forget_unused(self) -> None:
-        for id in self._jobs.keys() - self._probation.jobs_in_evidence():
+        for id in self._jobs.keys() - self._jobs_in_use():
             del self._jobs[id]
 
     def deal(self, worker: Worker, info: WorkerInfo, now: float) -> Assignment | None:
+        given = self._deal_probation(worker, info, now) or self.suspicions.deal(worker, info, now)
+        return given and replace(given, params=wrap_params(given.params))
+
+    def _deal_probation(self, worker: Worker, info: WorkerInfo, now: float) -> Assignment | None:
         """A convicted worker's own replay, or a trusted worker's control of another's."""
         if worker.verdict:
             due = self._probation.due(worker.id, now)
@@ -49,11 +58,12 @@ class Replays:
             job = self._jobs.get(evidence.job)
             if job and job.params_digest == evidence.params and job.invited.admits(info):
                 replay = self._probation.deal(convict, now)
-                given = job.assignment(Dealt(replay.shard, replay.attempt), info.name, self._secret)
-                return replace(given, params=wrap_params(given.params))
+                return job.assignment(Dealt(replay.shard, replay.attempt), info.name, self._secret)
         return None
 
     def hear(self, worker: str, news: News, now: float) -> Order | None:
+        if self.suspicions.is_running(worker, news.attempt):
+            return self.suspicions.hear(worker, news, now)
         replay, is_running = self._probation.find(worker, news.attempt), news.state == "running"
         if replay and (job := self._jobs.get(replay.job)):
             if is_running and news.elapsed_s < job.spec.deadline_s:

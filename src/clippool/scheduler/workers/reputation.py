@@ -22,7 +22,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from clippool.scheduler.messages import MIN_WORKERS, Scored
+from clippool.scheduler.messages import MIN_WORKERS, SHIFTS, Scored
 from clippool.scheduler.odds import LOSS_ODDS, UNEVEN, loss_payoffs
 
 Floats = NDArray[np.float64]
@@ -131,6 +131,7 @@ class Reputation:
         self._free_rows: list[int] = []
         self._capacity = 0
         self._sums: dict[str, Floats] = {}  # by metric: by row, R and then C for each bet
+        self._suspicions: dict[str, Floats] = {}  # by metric: by row, as in `suspicions.py`
         self._losses = np.zeros((0, len(LOSS_ODDS)))  # by row: C for each bet on its losses
         self._tallies = np.zeros(
             (0, 3)
@@ -153,8 +154,9 @@ class Reputation:
                 self._capacity += more
                 self._losses = np.vstack([self._losses, np.zeros((more, len(LOSS_ODDS)))])
                 self._tallies = np.vstack([self._tallies, np.zeros((more, 3))])
-                for metric, sums in self._sums.items():
-                    self._sums[metric] = np.vstack([sums, np.zeros((more, 2 * BETS))])
+                for by_metric in self._sums, self._suspicions:
+                    for metric, sums in by_metric.items():
+                        by_metric[metric] = np.vstack([sums, np.zeros((more, sums.shape[1]))])
             self._rows[worker] = self._free_rows.pop()
         return self._rows[worker]
 
@@ -163,14 +165,33 @@ class Reputation:
             if len(self._sums) >= MAX_METRICS:
                 del self._sums[oldest := next(iter(self._sums))]
                 self._judged.discard(oldest)
+                del self._suspicions[oldest]
             self._sums[metric] = np.zeros((self._capacity, 2 * BETS))
+            self._suspicions[metric] = np.zeros((self._capacity, len(SHIFTS)))
         return self._sums[metric]
 
     def forget(self, worker: str) -> None:
         if (row := self._rows.pop(worker, None)) is not None:
             self._free_rows.append(row)
-            for sums in self._losses, self._tallies, *self._sums.values():
+            for sums in self._losses, self._tallies, *self._sums.values(), *self._suspicions.values():
                 sums[row] = 0
+
+    def suspect(self, metric: str, workers: Sequence[str], logs: Floats) -> Floats:
+        """Add a screening's evidence to these workers' suspicions, and return those."""
+        rows = [self._row(worker) for worker in workers]
+        self._sums_of(metric)
+        sums: Floats = np.maximum(self._suspicions[metric][rows] + logs, 0)
+        self._suspicions[metric][rows] = sums
+        return sums
+
+    def lift_suspicion(self, worker: str) -> None:
+        for sums in self._suspicions.values():
+            sums[self._rows.get(worker, [])] = 0
+
+    def lift_opposite_suspicions(self, metric: str, bet: int) -> None:
+        """A worker that this bet convicted has made the others seem to err the other way."""
+        if bet < len(TILTS) and metric in self._suspicions:
+            self._suspicions[metric][:, np.multiply(SHIFTS, TILTS[bet]) < 0] = 0
 
     def _losses_after(self, rows: NDArray[np.int64], dealt: list[int], lost: list[int]) -> Floats:
         """Shards that no machine can run fall on all workers alike, and leave the rest a fair deal.
@@ -231,6 +252,10 @@ class Reputation:
                 self._sums_of(metric)[rows] = sums
             self._losses[rows], self._tallies[rows] = losses, tallies
             return
+
+    def evidence(self, worker: str) -> float:
+        row = self._row(worker)
+        return sum(float(sums[row, :BETS].mean()) for sums in self._judged_sums().values())
 
     def doubts(self, workers: Sequence[str]) -> Floats:
         rows = [self._row(worker) for worker in workers]

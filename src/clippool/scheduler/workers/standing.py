@@ -6,10 +6,12 @@ from collections.abc import Iterable
 from random import Random
 
 import msgspec
+import numpy as np
+from msgspec import UnsetType
 
 from clippool.model.fleet import Evidence, Standing, Subject, Verdict, WorkerStatus
 from clippool.scheduler.identities import id_of, subject_of
-from clippool.scheduler.messages import MIN_WORKERS, ScoredBlock
+from clippool.scheduler.messages import MIN_WORKERS, Eligibility, ScoredBlock
 from clippool.scheduler.workers.fleet import Fleet, Worker
 from clippool.scheduler.workers.probation import Probation
 from clippool.scheduler.workers.reputation import FINDINGS, SUSPECT, Reputation, is_alarming
@@ -30,6 +32,7 @@ class Standings:
         self.to_store: dict[str, Verdict | None] = {}  # None: it has passed its probation
         self._task, self._fleet = task, fleet
         self.reputation = Reputation()
+        self.checked: dict[str, float] = {}  # by each worker in a cross-check, what that has won so far
         self._verdicts: dict[str, Verdict] = {}  # by the worker's id, as is `to_store`
         self.convicted_elsewhere = frozenset[Subject]()  # teams' workers, by other tasks
 
@@ -73,30 +76,43 @@ class Standings:
             self._fleet.recount(worker)
 
     def score(self, job: str, block: ScoredBlock, now: float) -> None:
-        """The test tells only who differs, so it never quarantines half of a job's workers."""
-        fleet = self._fleet
         convictions = self.reputation.score(
-            block.entries, block.judged, lambda id: bool(fleet.by_id(id).verdict)
+            block.entries, block.judged, lambda id: bool(self._fleet.by_id(id).verdict)
         )
         for id, metric, bet in convictions:
-            live = sum(bool(one.info and block.invited.admits(one.info)) for one in fleet.live.values())
-            if 2 * (len(fleet.able(block.invited)) - 1) > live:
-                shown = [each for each in block.entries if each.reporter][:MAX_EVIDENCE_SHARDS]
-                scores = tuple(each.values[3 * block.judged.get(metric, 0)] for each in shown)
-                reason = f"its {metric or 'score'} was {FINDINGS[bet]} other workers'"
-                name, team = subject_of(id)
-                verdict = Verdict(
-                    worker=name,
-                    kind="convicted",
-                    reason=reason,
-                    task=self._task,
-                    metric=metric,
-                    bet=bet,
-                    team=team,
-                    group=block.group,
-                    exhibit=Evidence(job, block.params, tuple(each.shard for each in shown), scores),
-                )
-                self._find(id, verdict, now)
+            shown = [each for each in block.entries if each.reporter][:MAX_EVIDENCE_SHARDS]
+            scores = tuple(each.values[3 * block.judged.get(metric, 0)] for each in shown)
+            evidence = Evidence(job, block.params, tuple(each.shard for each in shown), scores)
+            self.convict(id, metric, bet, block.group, evidence, block.invited, now)
+
+    def convict(
+        self,
+        id: str,
+        metric: str,
+        bet: int,
+        group: str | UnsetType,
+        evidence: Evidence,
+        invited: Eligibility,
+        now: float,
+    ) -> None:
+        """A test tells only who differs, so it never quarantines half of the workers that a job invites."""
+        fleet = self._fleet
+        live = sum(bool(one.info and invited.admits(one.info)) for one in fleet.live.values())
+        if 2 * (fleet.count(invited).workers - 1) > live:
+            name, team = subject_of(id)
+            verdict = Verdict(
+                worker=name,
+                kind="convicted",
+                reason=f"its {metric or 'score'} was {FINDINGS[bet]} other workers'",
+                task=self._task,
+                metric=metric,
+                bet=bet,
+                team=team,
+                group=group,
+                exhibit=evidence,
+            )
+            self._find(id, verdict, now)
+            self.reputation.lift_opposite_suspicions(metric, bet)
 
     def end_replay(self, convict: str, score: float | None, now: float) -> None:
         if self.probation.judge(convict, score, now):
@@ -113,6 +129,8 @@ class Standings:
             self.reputation.forget(name)
         workers = [worker for worker, _ in self._fleet.able()]
         doubts = self.reputation.doubts([worker.id for worker in workers])
+        if self.checked:  # a sound worker is in a check about as seldom as its doubt is twice `SUSPECT`
+            doubts = np.maximum(doubts, [2 * SUSPECT * self.checked.get(worker.id, 0) for worker in workers])
         for worker, is_suspect in zip(workers, (doubts > SUSPECT).tolist(), strict=True):
             worker.is_suspect = is_suspect
         # Workers that are soon preempted never get a record, so those that have just gone count too.

@@ -1,0 +1,155 @@
+"""A quick, approximate test of each worker on every draw that counts. It never convicts.
+
+It only says whom to put through a cross-check (`workers/crosschecks.py`). So it may use moved rollouts, which
+are no random sample, and need not wait for a job's longest draws.
+
+The model is that of random effects. A *run* is one worker's draws of one shard. Two draws of a run have the
+correlation r, since they share a task. With n draws whose standardized scores add up to s, a shift of t
+deviations has the log likelihood ratio (t s - t^2 n / 2) / (1 + (n - 1) r). So evidence grows with a run's
+draws until the differences between tasks are all that is left. The mean and r come from the other workers.
+
+A worker's quick outcomes come first, so a draw is held back until most that started with it have ended.
+"""
+
+import heapq
+import math
+from collections import defaultdict
+from collections.abc import Container, Iterator, Mapping, Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from clippool.scheduler.messages import MIN_WORKERS, SHIFTS, Screened
+from clippool.wire.work import Draw
+
+Floats = NDArray[np.float64]
+_Run = tuple[str, int]  # a worker and a shard
+
+HELD, BATCHED = 2.5, 0.5  # in mean lengths: until what age a draw is held back, and how often any are weighed
+MIN_BATCHED_S = 0.25
+MIN_OTHERS = 24  # draws to compare with
+MAX_DRAW_Z, MAX_RUN_Z = 1.5, 4.0  # in deviations. A rare score, or one odd task, must not count for more
+MIN_KEPT_RUNS = 1_024
+MAX_WEIGHED = 2_000  # draws in one go
+_SHIFTS = np.array(SHIFTS)
+
+
+def _evidence(n: Floats, total: Floats, correlation: Floats) -> Floats:
+    """By run and shift, from the runs' sums of standardized scores."""
+    spread = 1 + np.maximum(n - 1, 0) * correlation
+    most = np.minimum(MAX_DRAW_Z * n, MAX_RUN_Z * np.sqrt(n * spread))
+    won = np.minimum(np.outer(total, _SHIFTS), np.outer(most, abs(_SHIFTS)))
+    logs: Floats = (won - np.outer(n, _SHIFTS**2 / 2)) / spread[:, None]
+    return logs
+
+
+class _Scores:
+    """Those of one group and metric.
+
+    A worker's *sums* are of 1, x and x^2 over its scores, and of 1, (x + y) / 2 and x y over the pairs of
+    scores within each of its runs.
+    """
+
+    def __init__(self) -> None:
+        self.new = defaultdict[_Run, list[float]](list)
+        self._runs: dict[_Run, tuple[int, float]] = {}  # the number and the sum of the scores
+        self._most_runs = MIN_KEPT_RUNS
+        self._rows: dict[str, int] = {}
+        self._sums = np.zeros((0, 6))
+
+    def forget(self, worker: str) -> None:
+        self._sums[self._rows.get(worker, [])] = 0
+
+    def prune(self, done: Container[int]) -> None:
+        if len(self._runs) > self._most_runs:
+            self._runs = {run: sums for run, sums in self._runs.items() if run[1] not in done}
+            self._most_runs = max(2 * len(self._runs), MIN_KEPT_RUNS)
+
+    def weigh(self) -> tuple[list[str], Floats]:
+        """The workers of the new scores, and what those add to the evidence for each shift."""
+        table = []
+        for run, scores in self.new.items():
+            had = self._runs.get(run, (0, 0.0))
+            has = self._runs[run] = had[0] + len(scores), had[1] + sum(scores)
+            row = self._rows.setdefault(run[0], len(self._rows))
+            table.append((row, *had, *has, sum([score * score for score in scores])))
+        whose, had_n, had_total, n, total, squares = np.array(table).T
+        rows, names = whose.astype(int), [worker for worker, _ in self.new]
+        self.new.clear()
+        self._sums = np.vstack([self._sums, np.zeros((len(self._rows) - len(self._sums), 6))])
+        added = (
+            n - had_n,
+            total - had_total,
+            squares,
+            (n * (n - 1) - had_n * (had_n - 1)) / 2,
+            ((n - 1) * total - (had_n - 1) * had_total) / 2,
+            (total**2 - had_total**2 - squares) / 2,
+        )
+        np.add.at(self._sums, rows, np.transpose(added))
+        all_sums = self._sums.sum(0)
+        square = all_sums[2] / all_sums[0]
+        variance = square - (all_sums[1] / all_sums[0]) ** 2
+        if len(self._rows) < MIN_WORKERS or variance <= 1e-12 * square:
+            return [], np.empty(0)
+        others, their_total, _, pairs, middles, products = (all_sums - self._sums[rows]).T
+        mean, deviation = their_total / np.maximum(others, 1), math.sqrt(variance)
+        correlation = (products - 2 * mean * middles + mean**2 * pairs) / np.maximum(pairs, 1) / variance
+        few = (n * (n - 1) / 2 / np.maximum(pairs, 1)) ** 2  # near 1 if hardly any other run is so long
+        correlation = np.minimum(np.maximum(correlation, 0) + few, 1)
+        logs = _evidence(n, (total - n * mean) / deviation, correlation)
+        logs -= _evidence(had_n, (had_total - had_n * mean) / deviation, correlation)
+        _, firsts, places = np.unique(rows, return_index=True, return_inverse=True)
+        by_worker = np.zeros((len(firsts), len(SHIFTS)))
+        np.add.at(by_worker, places, logs * (others >= MIN_OTHERS)[:, None])
+        return [names[first] for first in firsts.tolist()], by_worker
+
+
+class Screening:
+    """One job's. `columns` has the place in a draw's scores of each metric to test on."""
+
+    def __init__(self, columns: Mapping[str, int]) -> None:
+        self._columns = columns
+        self._held: list[tuple[float, int, str, int, Draw]] = []  # a heap, by start
+        self._scores = defaultdict[tuple[int, str], _Scores](_Scores)
+        self._draws = self._running = 0
+        self._busy_s = 0.0  # of all slots. Over `_draws`, it is a mean length that allows for running draws
+        self._seen_at = self._weighed_at = 0.0
+
+    def add(self, worker: str, shard: int, start: float, draw: Draw) -> None:
+        if self._columns:
+            self._draws += 1
+            heapq.heappush(self._held, (start, self._draws, worker, shard, draw))
+
+    def forget(self, worker: str) -> None:
+        """Its scores are no standard for the others."""
+        self._held = sorted(each for each in self._held if each[2] != worker)
+        for scores in self._scores.values():
+            scores.forget(worker)
+
+    def is_due(self, running: int, is_settled: bool, now: float) -> bool:
+        """Call it after any change to the number of running attempts."""
+        self._busy_s += self._running * (now - self._seen_at)
+        self._running, self._seen_at = running, now
+        return bool(self._held) and (
+            is_settled or now - self._weighed_at > max(BATCHED * self._busy_s / self._draws, MIN_BATCHED_S)
+        )
+
+    def weigh(self, group_of: Sequence[int], done: Container[int], now: float) -> Iterator[Screened]:
+        self._weighed_at, held = now, self._held
+        until = now - HELD * self._busy_s / self._draws if self._running else math.inf
+        for _ in range(MAX_WEIGHED):
+            if not held or held[0][0] > until:
+                break
+            _, _, worker, shard, draw = heapq.heappop(held)
+            for metric, column in self._columns.items():
+                if (score := draw.scores[column]) is not None:
+                    self._scores[group_of[shard], metric].new[worker, shard].append(score)
+        else:
+            self._weighed_at = -math.inf
+        for (group, metric), scores in self._scores.items():
+            if len(scores.new) >= (MIN_WORKERS if self._running else 1):
+                draws = sum(map(len, scores.new.values())) / len(self._columns)
+                workers, logs = scores.weigh()
+                scores.prune(done)
+                if workers:
+                    yield Screened(group, metric, draws, workers, logs.astype(np.float32).tobytes())

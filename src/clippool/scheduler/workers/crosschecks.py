@@ -1,0 +1,141 @@
+"""A cross-check: an experiment on a worker whose counted scores look wrong. No replay counts for any job.
+
+The *suspect* and a *control*, which is any other sound worker, each replay the same rollouts. If both are
+sound, either is as likely to score higher, however hard the task is and whatever raised the suspicion. With d
+the number of rollouts that bear the suspicion out, less those that go against it, a bet of 1 + tanh(t d) on a
+pair therefore pays 1 on average. By Ville's inequality, the product of such bets ever reaches `ODDS` with a
+chance of at most 1 / `ODDS`.
+
+Three things would break that symmetry:
+
+- A slower worker's quick outcomes come first. So pairs count in the order of dealing, and one that is still
+  running counts as the worst that it can be.
+- A lost draw is more often a long one. So a pair counts only if both workers outlived both replays.
+- Failures may go with the outcome. So they are read as the lowest scores and as the highest, and the reading
+  that wins less is taken.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass, field
+
+import numpy as np
+from numpy.typing import NDArray
+
+from clippool.scheduler.workers.fleet import Worker
+
+Floats = NDArray[np.float64]
+Scores = Sequence[float | None]
+
+ODDS = 10_000
+ODDS_WITHOUT_BEST = 100  # the other controls must win this without the best one, which may be the broken one
+CLEARED_AT = 0.1
+BETS = np.array([0.3, 0.6, 1.4])
+MAX_PAIRS, MAX_OPEN, MAX_UNPAIRED = 1_000, 160, 64
+
+
+@dataclass(slots=True, eq=False)
+class Pair:
+    shard: int
+    lap: int  # how often the check has been through its shards. Each lap has other seeds
+    control: Worker | None = None
+    scores: dict[str, Scores] = field(default_factory=dict)  # by worker
+    ended_at: float = math.inf
+    leads: tuple[int, int] | None = None  # d in each reading of failures, once the pair is decided
+
+
+def _lead(own: Scores, others: Scores, failure: float) -> int:
+    pairs = ([failure if score is None else score for score in two] for two in zip(own, others, strict=True))
+    return sum((one > other) - (one < other) for one, other in pairs)
+
+
+def _mean_over_bets(logs: Floats) -> Floats:
+    """Of winnings whose last two axes are the reading and the bet."""
+    odds: Floats = np.exp(np.minimum(logs.min(-2), 100)).mean(-1)
+    return odds
+
+
+@dataclass(slots=True, eq=False)
+class CrossCheck:
+    suspect: Worker
+    job: str
+    group: int
+    metric: str
+    sign: int  # 1 if its scores look too high, and -1 if too low
+    shards: Sequence[int]
+    rollouts: int  # in one replay
+    moved_at: float  # when a replay was last dealt or heard of
+    odds: float = 1  # what the decided pairs have won
+    pairs: list[Pair] = field(default_factory=list)
+    open: dict[Pair, None] = field(default_factory=dict)
+    unpaired: list[Pair] = field(default_factory=list)
+    controls: Counter[Worker] = field(default_factory=Counter)
+
+    def deal_own(self) -> Pair | None:
+        if len(self.pairs) >= MAX_PAIRS or len(self.open) >= MAX_OPEN or len(self.unpaired) >= MAX_UNPAIRED:
+            return None
+        lap, place = divmod(len(self.pairs), len(self.shards))
+        self.pairs.append(pair := Pair(self.shards[place], lap))
+        self.open[pair] = None
+        self.unpaired.append(pair)
+        return pair
+
+    def deal_control(self, control: Worker) -> Pair | None:
+        """No control gets much over half of the pairs."""
+        if not self.unpaired or 2 * self.controls[control] > len(self.pairs) - len(self.unpaired) + 2:
+            return None
+        self.controls[control] += 1
+        (pair := self.unpaired.pop(0)).control = control
+        return pair
+
+    def end_replay(self, pair: Pair, worker: str, scores: Scores | None, now: float) -> None:
+        """There are no `scores` if it was lost."""
+        if scores is None:
+            self._decide(pair, (0, 0))
+        else:
+            pair.scores[worker] = scores
+            pair.ended_at = now if len(pair.scores) == 2 else math.inf
+
+    def _decide(self, pair: Pair, leads: tuple[int, int]) -> None:
+        if self.open.pop(pair, False) is None:
+            pair.leads = leads
+            if not pair.control:
+                self.unpaired.remove(pair)
+
+    def settle(self, is_live: Callable[[str], bool]) -> None:
+        """Decide the pairs whose workers have outlived them, or have gone."""
+        for pair in list(self.open):
+            if not (control := pair.control):
+                continue
+            if not is_live(control.id):
+                self._decide(pair, (0, 0))
+            elif min(control.heard_at, self.suspect.heard_at) >= pair.ended_at:
+                own, others = pair.scores[self.suspect.id], pair.scores[control.id]
+                low, high = (self.sign * _lead(own, others, failure) for failure in (-math.inf, math.inf))
+                self._decide(pair, (low, high))
+
+    def _leads(self, is_trusted: Callable[[Worker], bool]) -> Iterator[tuple[int, int, int]]:
+        """Each pair's leads, and its control's number. That is 0 while the pair is open."""
+        numbers = {each: number for number, each in enumerate(self.controls, 1) if is_trusted(each)}
+        for pair in self.pairs:
+            if not pair.leads:
+                yield -self.rollouts, -self.rollouts, 0
+            elif pair.control in numbers:
+                yield *pair.leads, numbers[pair.control]
+
+    def finding(self, is_trusted: Callable[[Worker], bool], needed: float = ODDS) -> tuple[bool, int | None]:
+        """Whether it is over, and the bet that convicts the suspect, if one does."""
+        table = np.array([(0, 0, 1), *self._leads(is_trusted)])
+        logs = math.log(2) - np.logaddexp(0, -2 * table[:, :2, None] * BETS)  # of 1 + tanh
+        by_control = np.zeros((len(self.controls) + 2, *logs.shape[1:]))
+        np.add.at(by_control, table[:, 2], logs)
+        decided = by_control[1:].sum(0)
+        self.odds = float(_mean_over_bets(decided))
+        if (
+            _mean_over_bets(logs.cumsum(0)).max() >= needed
+            and _mean_over_bets(decided - by_control[1:]).min() >= ODDS_WITHOUT_BEST
+        ):
+            return True, int(decided.min(0).argmax())
+        is_spent = len(self.pairs) >= MAX_PAIRS and not self.open
+        return is_spent or self.odds < CLEARED_AT, None

@@ -1,0 +1,191 @@
+"""Adds up what jobs' screenings say of each worker, and runs a cross-check of those that look wrong.
+
+A worker's *suspicion* is a CUSUM of the screenings' log likelihood ratios, for each metric and shift. The
+screening is only approximate, so the level that starts a check rises with the replays spent on workers that
+were not convicted. Those therefore cost at most `BUDGET` in the long run, whatever the scores are like.
+"""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+from random import Random
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from clippool.model.fleet import Evidence
+from clippool.model.spec import key_of
+from clippool.scheduler.jobs.attempts import OPEN_END
+from clippool.scheduler.jobs.dealing import Dealt
+from clippool.scheduler.jobs.hearing import declared_scores
+from clippool.scheduler.jobs.job import TaskJob
+from clippool.scheduler.messages import FIRST_REPLAY, MIN_WORKERS, SHIFTS, Screened
+from clippool.scheduler.tickets import order_for
+from clippool.scheduler.workers.crosschecks import ODDS, CrossCheck, Pair, Scores
+from clippool.scheduler.workers.fleet import Fleet, Worker
+from clippool.scheduler.workers.reputation import LIMIT, TILTS
+from clippool.scheduler.workers.standing import MAX_EVIDENCE_SHARDS, Standings
+from clippool.wire.work import MAX_BEAT_S, Assignment, News, Order, WorkerInfo
+
+LEVEL = 11.0
+BUDGET = 0.005  # replayed draws for each that was screened
+DRAWS_PER_LEVEL, USUAL_DRAWS = 600, 400  # the second is what a check is taken to cost while it runs
+SHARD_FUNCTION_ROLLOUTS = 4  # in one replay, since such a function may have much to set up
+QUIET_BEAT_S = 10.0
+STALLED_S = 600.0
+PROBATION_TILTS = 0.25, 0.5, 1  # for a worker that each of a cross-check's bets convicted
+
+
+class _Alarm(NamedTuple):
+    level: float
+    sign: int
+    job: str
+    group: int
+    metric: str
+
+
+@dataclass(slots=True)
+class _Replay:
+    check: CrossCheck
+    pair: Pair
+    beat_s: float
+    heard_at: float
+
+
+class Suspicions:
+    def __init__(
+        self,
+        fleet: Fleet,
+        standings: Standings,
+        jobs: Mapping[str, TaskJob | None],
+        secret: str,
+        random: Random,
+    ) -> None:
+        self.checks: dict[str, CrossCheck] = {}  # by suspect
+        self._fleet, self._standings, self._jobs = fleet, standings, jobs
+        self._secret, self._random = secret, random
+        self._alarms: dict[str, _Alarm] = {}  # of the workers that await a check
+        self._wanting: dict[CrossCheck, None] = {}  # the checks that may lack a control
+        self._replays: dict[tuple[str, int], _Replay] = {}  # by worker and attempt
+        self._debt = 0.0  # in draws
+
+    def jobs_in_use(self) -> set[str]:
+        return {each.job for each in self._alarms.values()} | {each.job for each in self.checks.values()}
+
+    @property
+    def _level(self) -> float:
+        return LEVEL + (self._debt + USUAL_DRAWS * len(self.checks)) / DRAWS_PER_LEVEL
+
+    def add(self, job: str, screened: Screened) -> None:
+        self._debt = max(self._debt - BUDGET * screened.draws, 0)
+        logs = np.frombuffer(screened.logs, np.float32).reshape(-1, len(SHIFTS)).astype(float)
+        sums = self._standings.reputation.suspect(screened.metric, screened.workers, logs)
+        for at in np.flatnonzero(sums.max(1) > self._level).tolist():
+            shift = int(sums[at].argmax())
+            if logs[at, shift] > 0 and (worker := screened.workers[at]) not in self.checks:
+                sign = 1 if SHIFTS[shift] > 0 else -1
+                self._alarms[worker] = _Alarm(sums[at, shift], sign, job, screened.group, screened.metric)
+
+    def review(self, now: float) -> None:
+        lease_s = self._fleet.lease_s
+        for key in [key for key, one in self._replays.items() if now - one.heard_at > one.beat_s + lease_s]:
+            replay = self._replays.pop(key)
+            replay.check.end_replay(replay.pair, key[0], None, now)
+        for check in list(self.checks.values()):
+            self._judge(check, now)
+        for id, alarm in sorted(self._alarms.items(), key=lambda item: -item[1].level):
+            if alarm.job in self._jobs:
+                self._begin(id, self._alarms.pop(id), now)
+
+    def _begin(self, id: str, alarm: _Alarm, now: float) -> None:
+        """At most a third of a job's workers are suspects, so that the rest can be their controls."""
+        worker, job = self._fleet.live.get(id), self._jobs[alarm.job]
+        if not (job and worker and worker.info and worker.is_sound and not worker.verdict):
+            return
+        has_controls = self._fleet.census(job.invited, now).workers >= MIN_WORKERS * (len(self.checks) + 1)
+        if has_controls and alarm.level > self._level:
+            own = np.flatnonzero(job.spec.group_index() == alarm.group)
+            shards = own[self._random.sample(range(len(own)), min(len(own), MAX_EVIDENCE_SHARDS))].tolist()
+            rollouts = 1 if worker.info.form == "rollout" else SHARD_FUNCTION_ROLLOUTS
+            rollouts = min(rollouts, job.shards.rollouts)
+            self.checks[id] = CrossCheck(
+                worker, job.id, alarm.group, alarm.metric, alarm.sign, shards, rollouts, now
+            )
+
+    def _is_trusted(self, worker: Worker) -> bool:
+        return not (worker.verdict or worker.is_suspect or worker.is_too_fast or worker.id in self.checks)
+
+    def _judge(self, check: CrossCheck, now: float) -> None:
+        worker, job, reputation = check.suspect, self._jobs[check.job], self._standings.reputation
+        check.settle(self._fleet.live.__contains__)
+        # The bets on ranks are fair too, so what they have won may be staked on the check.
+        needed = min(ODDS, LIMIT / max(reputation.evidence(worker.id), 1))
+        is_over, bet = check.finding(self._is_trusted, needed)
+        self._standings.checked[worker.id] = check.odds
+        if job and bet is not None and not worker.verdict:
+            tilt = TILTS.tolist().index(check.sign * PROBATION_TILTS[bet])
+            evidence = Evidence(job.id, job.params_digest, tuple(check.shards), ())
+            group = job.group_names[check.group]
+            self._standings.convict(worker.id, check.metric, tilt, group, evidence, job.invited, now)
+        has_gone = worker.verdict or worker.id not in self._fleet.live or not worker.is_sound
+        if is_over or has_gone or now - check.moved_at > STALLED_S:
+            del self.checks[worker.id], self._standings.checked[worker.id]
+            self._wanting.pop(check, None)
+            self._replays = {key: one for key, one in self._replays.items() if one.check is not check}
+            reputation.lift_suspicion(worker.id)
+            if not worker.verdict:
+                self._debt += 2 * len(check.pairs) * check.rollouts
+
+    def deal(self, worker: Worker, info: WorkerInfo, now: float) -> Assignment | None:
+        """A suspect's own replay, or a trusted worker's control of another's."""
+        if info.form == "record":
+            return None
+        if check := self.checks.get(worker.id):
+            job = self._jobs[check.job]
+            if job and job.invited.admits(info) and (pair := check.deal_own()):
+                self._wanting[check] = None
+                return self._assign(check, pair, job, worker.id, info, now)
+        elif self._wanting and worker.is_sound and self._is_trusted(worker):
+            for check in list(self._wanting):
+                job = self._jobs[check.job]
+                if job and job.invited.admits(info) and (pair := check.deal_control(worker)):
+                    return self._assign(check, pair, job, worker.id, info, now)
+                if not check.unpaired:
+                    del self._wanting[check]
+        return None
+
+    def _assign(
+        self, check: CrossCheck, pair: Pair, job: TaskJob, worker: str, info: WorkerInfo, now: float
+    ) -> Assignment:
+        number, check.moved_at = FIRST_REPLAY + self._random.getrandbits(28), now
+        beat_s = QUIET_BEAT_S if info.can_be_quiet else MAX_BEAT_S
+        self._replays[worker, number] = _Replay(check, pair, beat_s, now)
+        end = check.rollouts if check.rollouts < job.shards.rollouts else OPEN_END
+        given = job.assignment(Dealt(pair.shard, number, 0, end), info.name, self._secret)
+        seed = key_of(f"{given.seed} lap {pair.lap}") >> 11 if pair.lap else given.seed
+        return replace(given, seed=seed, beat_s=beat_s, parity=None)
+
+    def is_running(self, worker: str, attempt: int) -> bool:
+        return (worker, attempt) in self._replays
+
+    def hear(self, worker: str, news: News, now: float) -> Order | None:
+        """It acknowledges no draw, so a replay's last news has them all."""
+        replay = self._replays[worker, news.attempt]
+        check, job = replay.check, self._jobs[replay.check.job]
+        check.moved_at = replay.heard_at = now
+        if job and news.state == "running" and news.elapsed_s < job.spec.deadline_s:
+            return order_for(news, replay.beat_s)
+        del self._replays[worker, news.attempt]
+        check.end_replay(replay.pair, worker, _scores_of(news, job, check) if job else None, now)
+        return order_for(news, None) if news.state == "running" else None
+
+
+def _scores_of(news: News, job: TaskJob, check: CrossCheck) -> Scores | None:
+    """One for each rollout of a replay that has ended, or None if it was lost."""
+    if news.state == "released" or news.cause == "preempted" or news.record:
+        return None
+    column, width = job.screened[check.metric], max(len(job.metrics), 1)
+    rows = {draw.rollout: draw.scores for draw in news.draws if len(draw.scores) == width}
+    if news.cause and (declared := declared_scores(job.spec, news.cause)):
+        rows.setdefault(news.steps, declared)
+    return [rows[rollout][column] if rollout in rows else None for rollout in range(check.rollouts)]

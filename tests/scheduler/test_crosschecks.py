@@ -1,0 +1,117 @@
+"""Single draws raise a suspicion, and only an experiment convicts."""
+
+import math
+from random import Random
+
+import numpy as np
+import pytest
+
+from clippool.scheduler.jobs.screening import Screening
+from clippool.scheduler.messages import SHIFTS
+from clippool.scheduler.workers import crosschecks, suspicions
+from clippool.scheduler.workers.crosschecks import CrossCheck
+from clippool.scheduler.workers.fleet import Worker
+from clippool.wire.work import Draw
+from tests.scheduler.agents import AgentFleet, mean_of
+from tests.scheduler.faulty import Faulty
+
+
+@pytest.fixture(autouse=True)
+def no_invariants(monkeypatch):
+    monkeypatch.setattr(AgentFleet, "CHECK_COST", math.inf)
+
+
+def half_broken(**spec):
+    random = Random(0)
+    fleet = AgentFleet(
+        [1] * 8, "generator", lambda worker, *_: (float(random.random() < (0.6 if worker else 0.3)), 0.2)
+    )
+    job = fleet.submit(shards=32, rollouts_per_shard=100, value_range=(0, 1), **spec)
+    return fleet.run(), job
+
+
+@pytest.mark.slow
+def test_a_worker_that_fails_half_its_passes_is_convicted_within_400_rollouts():
+    fleet, job = half_broken()
+    assert [worker for worker, *_ in fleet.convictions] == [0]
+    assert job.convicted == {"0"} and mean_of(job) == pytest.approx(0.6, abs=0.025)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("spec", [{"max_running": 8}, {"redundancy": "none"}])
+def test_a_job_that_limits_what_runs_is_not_replayed(spec):
+    assert not half_broken(**spec)[0].trials
+
+
+@pytest.mark.slow
+def test_evidence_adds_up_over_jobs_whose_few_shards_are_shared_out():
+    run = Faulty(jobs=((4, 20),) * 40, slots=(16,) * 8, lost_passes=1, draw_s=2, preempted=0).run()
+    assert run.convicted == [0] and run.delays[0] < 200
+
+
+@pytest.mark.slow
+def test_false_alarms_convict_nobody_and_keep_to_their_budget(monkeypatch):
+    monkeypatch.setattr(suspicions, "LEVEL", 0)
+    monkeypatch.setattr(suspicions, "DRAWS_PER_LEVEL", 50)
+    jobs = ((30, 10),) * 12
+    run = Faulty("all or nothing", jobs=jobs, slots=(8,) * 9, speeds=(1, 0.5, 2), broken=0, draw_s=2).run()
+    assert run.convicted == [] and 0 < run.replays < 1500
+
+
+def screened(rates, rollouts):
+    """The most evidence against worker 0. Shard s has the pass rate `rates[s]`, and runs on worker s % 8."""
+    screening, random = Screening({"": 0}), Random(0)
+    for shard, rate in enumerate(rates):
+        for rollout in range(rollouts):
+            screening.add(str(shard % 8), shard, 0, Draw(rollout, 1, (float(random.random() < rate),)))
+    total = np.zeros(len(SHIFTS))
+    while screening.is_due(0, True, 1):
+        for found in screening.weigh(bytes(len(rates)), (), 1):
+            logs = np.frombuffer(found.logs, np.float32).reshape(-1, len(SHIFTS))
+            total = np.maximum(total + logs[np.equal(found.workers, "0")].sum(0), 0)
+    return total.max()
+
+
+def test_evidence_grows_with_rollouts_until_the_differences_between_tasks_are_all_that_is_left():
+    alike, unlike = [0.3, *[0.6] * 7] * 4, [0.3, 0.9, 0.3, 0.9, 0.3, 0.9, 0.3, 0.6] * 4
+    assert screened(alike, 4) < screened(alike, 20) < screened(alike, 100) > 2 * suspicions.LEVEL
+    assert screened(unlike, 1000) < 4
+
+
+def test_one_impossible_task_raises_no_alarm():
+    assert 4 < screened([*[0.95] * 64, 0], 500) < suspicions.LEVEL
+
+
+def convicts(pairs, needed=crosschecks.ODDS):
+    """Each pair is a control's number, its score and the suspect's. With no number, the pair is running."""
+    suspect, *controls = (Worker(name, name, heard_at=1) for name in "s012")
+    check = CrossCheck(suspect, "job", 0, "", -1, [0], 1, 0)
+    for number, theirs, own in pairs:
+        pair = check.deal_own()
+        control = controls[len(check.pairs) % 3 if number is None else number]
+        assert check.deal_control(control)
+        if number is not None:
+            check.end_replay(pair, suspect.id, [own], 0)
+            check.end_replay(pair, control.id, [theirs], 0)
+        check.settle(lambda _: True)
+    return check.finding(lambda _: True, needed)[1] is not None
+
+
+def test_a_sound_worker_loses_a_check_no_more_often_than_its_odds_say(monkeypatch):
+    monkeypatch.setattr(crosschecks, "ODDS_WITHOUT_BEST", 0)
+    draw = Random(0).random
+    lost = sum(convicts([(at % 3, draw(), draw()) for at in range(50)], needed=5) for _ in range(300))
+    assert 20 < lost <= 300 / 5
+
+
+def test_quick_outcomes_do_not_convict_while_the_slow_ones_are_running():
+    assert convicts([(at % 3, 1, 0) for at in range(30)])
+    assert not convicts([(at % 3 if at % 2 else None, 1, 0) for at in range(120)])
+
+
+def test_a_worker_whose_passes_time_out_is_not_convicted_for_the_rest():
+    assert not convicts([(at % 3, at // 2 % 2, None if at % 2 else 0) for at in range(400)])
+
+
+def test_one_control_alone_convicts_nobody():
+    assert not convicts([(at % 2, at % 2, 0) for at in range(200)])
