@@ -13,6 +13,7 @@ from clippool.cli import (
     access,
     audit,
     files,
+    housekeeping,
     jobs,
     looking,
     operate,
@@ -53,7 +54,20 @@ def _root(
     """
 
 
-for _module in (simulation, files, jobs, looking, rollouts, access, resend, audit, questions, work, operate):
+for _module in (
+    simulation,
+    files,
+    jobs,
+    looking,
+    rollouts,
+    access,
+    housekeeping,
+    resend,
+    audit,
+    questions,
+    work,
+    operate,
+):
     _module.register(app)
 
 

@@ -270,7 +270,8 @@ def _progress_fields(job: Job, progress: Progress) -> Fields:
         fields.append(("map phase", f"ended; a final result needs {percent(job.spec.min_coverage)}"))
     if progress.waiting_for:
         fields.append(("waiting", progress.waiting_for))
-    return [*fields, ("accepted", f"{job.accepted_at}  (deadline {job.spec.deadline_s:g} s later)")]
+    deadline_s = progress.deadline_s or job.spec.deadline_s
+    return [*fields, ("accepted", f"{job.accepted_at}  (deadline {deadline_s:g} s later)")]
 
 
 def print_job(job: Job, *, as_json: bool = False) -> None:

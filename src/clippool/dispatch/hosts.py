@@ -13,6 +13,7 @@ from clippool.model.views import RunningRollout
 from clippool.scheduler.host import Host, ToHost
 from clippool.scheduler.jobs.job import TaskJob
 from clippool.scheduler.jobs.outbox import Step
+from clippool.scheduler.jobs.saving import lengthen
 from clippool.scheduler.messages import Eligibility
 
 RETIRE_AFTER_S = 60.0
@@ -84,6 +85,8 @@ class Hosts:
                 job.doubted,
                 self._port.places.moved_at,
             )
+            if job.deadline_s and (opened := hosted.host.jobs.get(job.id)):
+                lengthen(opened, job.deadline_s)
         elif hosted:
             hosted.host.drop(job.id)
         if hosted:

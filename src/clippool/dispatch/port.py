@@ -29,6 +29,7 @@ class OpenJob(msgspec.Struct, frozen=True):
     generation: int = 0
     taken_over: int = 0  # reports, from an earlier job
     doubted: tuple[str, ...] = ()  # the workers of those reports that were in doubt
+    deadline_s: float = 0  # if it was lengthened
 
 
 class SoFar(NamedTuple):
@@ -53,6 +54,7 @@ class SoFar(NamedTuple):
     # By generation and then by shard: the lost draws that were listed in the reports that it left out.
     voided_losses: Sequence[Mapping[int, Sequence[LostDraw]]] = ()
     redone_shards: Sequence[Container[int]] = ()  # by redo: the shards that it made void as a whole
+    deadline_s: float = 0  # if it was lengthened
 
 
 class FleetView(msgspec.Struct, frozen=True):

@@ -3,6 +3,7 @@
 import asyncio
 from collections import defaultdict
 from collections.abc import Coroutine, Sequence
+from contextlib import suppress
 from functools import partial
 from itertools import islice
 from typing import Any
@@ -43,6 +44,7 @@ class Announcement(msgspec.Struct):
 
     opened: list[tuple[Entry, int]]  # with its generation
     closed: list[str]
+    deadlines_s: dict[str, float] = {}  # of the jobs whose deadlines were lengthened
 
 
 class _Audience:
@@ -70,6 +72,7 @@ class ScheduledJobs:
     def listen(self, listener: Listener) -> None:
         reducer, self._listener = self._reducer, listener
         reducer.driver.on_decided.append(self._on_decided)
+        reducer.replica.on_lengthened = self._announce_soon
         self._peers.handle_extension("scheduling", listener.on_ask)
         self._peers.handle_extension("announce", self._on_announcement)
         self._peers.handle(Letters, lambda sender, letters, _: listener.on_letters(sender, letters.frame))
@@ -129,6 +132,9 @@ class ScheduledJobs:
     def _on_decided(self, key: int, value: Decision) -> None:
         if isinstance(value, Entry) and value.spec.task:
             self._task_of[key] = value.spec.task, value.id
+        self._announce_soon(key)
+
+    def _announce_soon(self, key: int) -> None:
         if key in self._task_of and (name := self._queue(key)):
             self._reducer.tasks.once(("announce", name), self._announce, name)
 
@@ -149,6 +155,8 @@ class ScheduledJobs:
                 if (job := state.jobs.get(key)) and job.entry:
                     news.opened.append((job.entry, job.table.generation))
                     size += len(job.entry.stored.packed)
+                    if job.notes.deadline_s:
+                        news.deadlines_s[job_id] = job.notes.deadline_s
                 elif key in state.unarchived or key in self._reducer.ports.archive:
                     news.closed.append(job_id)
             try:
@@ -170,10 +178,22 @@ class ScheduledJobs:
     async def _on_announcement(self, body: bytes) -> bytes:
         news = msgspec.msgpack.decode(body, type=Announcement)
         for entry, generation in news.opened:
-            self._listener.on_job(_open_job(entry, generation))
+            job = _open_job(entry, generation)
+            if deadline_s := news.deadlines_s.get(entry.id):
+                job = replace(job, deadline_s=deadline_s)
+                self._reducer.tasks.once((entry.id, deadline_s), self._secure_deadline, entry.id, deadline_s)
+            self._listener.on_job(job)
         for job_id in news.closed:
             self._listener.on_closed(job_id)
         return self._term
+
+    async def _secure_deadline(self, job: str, deadline_s: float) -> None:
+        """A call that failed may have left it on one replica, and the host no longer prepares for the old."""
+        while True:
+            with suppress(Unavailable):
+                await self._jobs.note(key_of(job), Note(deadline_s=deadline_s))
+                return
+            await asyncio.sleep(CONFIRM_EVERY_S)
 
     # The rest of `SchedulingPort`
 

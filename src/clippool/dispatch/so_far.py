@@ -45,6 +45,7 @@ def so_far_of(entry: Entry, states: list[JobState]) -> SoFar:
         takes_rollouts=not why_no_single_rollouts(spec, entry.stored.format),
         voided_losses=[entry.losses, *(one.losses for one in states[0].redos if one.request)],
         redone_shards=[one.shards for one in redos if one.shards],
+        deadline_s=max(one.note.deadline_s for one in states),
     )
 
 

@@ -30,7 +30,7 @@ def _unpack(stored: Stored | None) -> Tokens:
 def _pack(tokens: Tokens) -> bytes:
     """The commands of 0.9 would write the tokens back without `teams` and `previous`, and so free a fleet of
     its limits. So tokens that use those fields are wrapped in a list, which that release refuses to read."""
-    has_new_fields = any(one.teams or one.previous for one in tokens.values())
+    has_new_fields = any(one.teams or one.previous or one.quota for one in tokens.values())
     return zlib.compress(msgspec.msgpack.encode([tokens] if has_new_fields else tokens))
 
 

@@ -52,6 +52,19 @@ class Expired(ClippoolError):
     code = "expired"
 
 
+class Deleted(Expired):
+    """The job was deleted, and its id cannot be used again."""
+
+    code = "deleted"
+
+
+class OverQuota(ClippoolError):
+    """The job would take its team past a quota, and was not made."""
+
+    status = 403
+    code = "over_quota"
+
+
 class Unavailable(ClippoolError):
     """The service cannot be sure of the answer now. The same call is safe to repeat."""
 
@@ -82,6 +95,6 @@ BY_CODE: dict[str, type[ClippoolError]] = {
     kind.code: kind
     for kind in (
         *(Invalid, Malformed, TooLarge, Unauthorized, Forbidden),
-        *(NotFound, Conflict, Expired, Unavailable, Overloaded),
+        *(NotFound, Conflict, Expired, Deleted, OverQuota, Unavailable, Overloaded),
     )
 }

@@ -31,6 +31,7 @@ class Progress(msgspec.Struct, frozen=True, kw_only=True):
     void: ShardSet = msgspec.field(default_factory=ShardSet)  # missing, since a redo voided their reports
     ever_failed: ShardSet = msgspec.field(default_factory=ShardSet)  # also in a `from_job`, or before a redo
     partial: ShardSet = msgspec.field(default_factory=ShardSet)  # missing, with some of their single rollouts
+    deadline_s: float | msgspec.UnsetType = msgspec.UNSET  # in place of the spec's, once it is lengthened
 
 
 class Job(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):

@@ -11,6 +11,7 @@ from clippool.model.cluster import Role
 from clippool.model.errors import Forbidden, Invalid
 from clippool.model.grants import Grant
 from clippool.model.provenance import Source, stamped
+from clippool.model.quotas import Quota
 from clippool.model.spec import key_of
 
 MAX_TOKENS = 1_000
@@ -26,6 +27,7 @@ class NamedToken(msgspec.Struct, frozen=True, omit_defaults=True):
     made_at: str
     teams: tuple[str, ...] = ()  # sorted. If there are any, it works for these teams and no others
     previous: bytes = b""  # the hash of the token that this one replaces, while that works too
+    quota: Quota | None = None
 
     @property
     def hashes(self) -> list[bytes]:
@@ -41,6 +43,7 @@ class Caller:
     teams: tuple[str, ...] = ()
     grant: Grant | None = field(default=None, compare=False)
     sha256: bytes = field(default=b"", compare=False, repr=False)  # of its token, unless that is a job token
+    quota: Quota | None = field(default=None, compare=False)
 
     def owns(self, owner: str | None) -> bool:
         return self.name == owner or "admin" in self.roles

@@ -5,8 +5,8 @@ import hashlib
 import io
 import itertools
 from collections import OrderedDict
-from collections.abc import Sequence
-from contextlib import suppress
+from collections.abc import Callable, Sequence
+from contextlib import AbstractAsyncContextManager, nullcontext, suppress
 from functools import partial
 from typing import cast
 
@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from clippool.model import limits
 from clippool.model.cluster import Tuning
-from clippool.model.errors import Conflict, Expired, Invalid, NotFound, Overloaded, Unavailable
+from clippool.model.errors import Conflict, Expired, Invalid, NotFound, Overloaded, OverQuota, Unavailable
 from clippool.model.job import Failure, Job
 from clippool.model.note import Checkpoints, Note, RedoRequest, keep_end
 from clippool.model.presence import PRESENT, Presence
@@ -222,6 +222,7 @@ class Jobs:
         presence: Presence = PRESENT,
         *,
         is_first: bool = False,
+        room_for: Callable[[int, int], AbstractAsyncContextManager[None]] | None = None,
     ) -> tuple[bool, Entry | Closed]:
         """Whether this call or one with the same nonce created the job, and the job as `find` gives it.
 
@@ -235,8 +236,10 @@ class Jobs:
                 )  # do not send them again
             try:
                 proposal = await self._proposal(job_id, asked, owner, nonce)
-                found = await self._offer(key, proposal, presence, is_first)
-            except (Expired, Invalid):  # a repeat of an existing job must not be refused
+                entry = cast(Entry, proposal.value)
+                async with room_for(key, entry.spec.shards) if room_for else nullcontext():
+                    found = await self._offer(key, proposal, presence, is_first)
+            except (Expired, Invalid, OverQuota):  # a repeat of an existing job must not be refused
                 if not (found := await self._look_up(key)):
                     raise
             self._remember(key, found)
@@ -482,6 +485,16 @@ class Jobs:
         if closed := closed or await self._quorum.wait_closed(key, CALL_TIMEOUT_S + _transfer_s(spec)):
             return closed
         raise self._quorum.unavailable(key)
+
+    async def lengthen(self, job_id: str, deadline_s: float) -> float:
+        """Returns the deadline that then holds, which is the longest that anyone has asked for."""
+        key, found = key_of(job_id), await self.find(job_id)
+        states = found if isinstance(found, Closed) else await self.look(key, "progress", 0)
+        if not isinstance(states, Closed):
+            deadline_s = max(deadline_s, found.spec.deadline_s, *(one.note.deadline_s for one in states))
+            if not await self.note(key, Note(deadline_s=deadline_s)):
+                return deadline_s
+        raise Conflict(f"job {job_id} is closed; submit another with from_job to carry it on")
 
     async def _check_workers(self, job_id: str, workers: Sequence[str]) -> None:
         """A mistyped name would quietly keep the very reports that the team meant to discard."""

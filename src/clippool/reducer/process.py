@@ -46,6 +46,7 @@ from clippool.reducer.pacer import BUSY_SHARE, takers_of
 from clippool.reducer.peers import HEARD_WITHIN_S, Peers
 from clippool.reducer.ports import Ports
 from clippool.reducer.quorum import WATCH_AGAIN_S, Quorum
+from clippool.reducer.quotas import QuotaKeeper
 from clippool.reducer.rejoin import Rejoin
 from clippool.reducer.rollouts import Rollouts
 from clippool.reducer.status import Status
@@ -98,6 +99,7 @@ class Reducer:
         self.jobs = Jobs(state, self.quorum, late, maps, peers, ports, tuning)
         self.rollouts = Rollouts(self.jobs, self.ingest, self.quorum, ports)
         self.listing = JobLister(self.jobs, maps, peers)
+        self.quotas = QuotaKeeper(self.replica, peers, ports, tasks)
         self._answers = Answers(driver, self.admission, late, peers, ports)
         driver.on_uncounted = LateLimit(state, archiver, ports, tasks).answer
         Rivals(driver, self._answers.counted, tasks, ports.clock, tuning.keep_reports_s)

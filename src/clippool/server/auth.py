@@ -54,7 +54,7 @@ class Auth:
 
     def set_named(self, tokens: Mapping[str, NamedToken]) -> None:
         self._callers = {
-            sha256: Caller(_with_implied(one.roles), name, one.teams, sha256=sha256)
+            sha256: Caller(_with_implied(one.roles), name, one.teams, sha256=sha256, quota=one.quota)
             for name, one in tokens.items()
             for sha256 in one.hashes
         } | self._own
@@ -86,10 +86,13 @@ class Auth:
         if self._now() - self._confirmed_at > within_s:  # a 401 would make a worker with a good token give up
             raise Unavailable("this node cannot confirm the named tokens with the ledger or the other nodes")
 
+    def identify(self, credential: bytes) -> Caller | None:
+        return self._callers.get(credential) or self._holder_of(credential)
+
     def require(self, credential: bytes, needed: Needed) -> Caller:
         if needed is None:
             return NOBODY
-        caller = self._callers.get(credential) or self._holder_of(credential)
+        caller = self.identify(credential)
         if caller is None:
             if credential:
                 self._check_confirmed(COMPLETE_FOR_S)

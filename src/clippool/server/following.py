@@ -21,6 +21,7 @@ from clippool.protocol.messages import Extension
 from clippool.protocol.placement.layout import reducers_of
 from clippool.protocol.placement.partitions import majority
 from clippool.reducer.process import Reducer
+from clippool.server import audit
 from clippool.server.auth import Auth
 
 READ_EVERY_S = 0.25  # most of these reads are answered by the store itself
@@ -62,6 +63,8 @@ class Follower:
     def _take(self, tokens: Tokens, revision: int) -> None:
         if tokens != self._tokens:
             self._auth.set_named(tokens)
+            if self._revision != UNREAD and self._peers.name.endswith("/0"):  # once for each node
+                audit.note_tokens(self._tokens, tokens)
         self._tokens, self._revision = tokens, revision
 
     async def _follow_ledger(self) -> None:

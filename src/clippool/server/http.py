@@ -111,6 +111,7 @@ class Http:
             head_bytes=head_bytes,
             presence=presence,
             is_first=request.headers.get(FIRST_TRY_HEADER) == "1",
+            address=request.remote or "",
         )
         connection.answered_at = time.monotonic()
         if sent_bytes := presence.begin_answer():

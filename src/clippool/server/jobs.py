@@ -132,9 +132,16 @@ def routes(reducer: Reducer, reading: JobReader, access: Access) -> list[Route]:
         began_ms = reducer.peers.clock.ms()
         taken = f"job {job_id} exists, and belongs to another token; choose another id"
         await access.check_sources(caller, job_id, asked.spec)
+        room_for = partial(reducer.quotas.room_for, caller.name or "", caller.quota) if caller.quota else None
         try:
             created, job = await jobs.submit(
-                job_id, asked, caller.name, _nonce(request), request.presence, is_first=request.is_first
+                job_id,
+                asked,
+                caller.name,
+                _nonce(request),
+                request.presence,
+                is_first=request.is_first,
+                room_for=room_for,
             )
         except (Conflict, Invalid):  # which would tell another team how its guess at the spec is wrong
             if (found := await jobs.with_key(key_of(job_id))) and not caller.owns(owner_of(found)):

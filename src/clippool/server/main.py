@@ -31,6 +31,7 @@ from clippool.protocol.timing import SLOW_TICK_S
 from clippool.reducer.ports import Ports
 from clippool.reducer.process import Reducer
 from clippool.server import (
+    amending,
     dashboard,
     health,
     job_tokens,
@@ -38,6 +39,7 @@ from clippool.server import (
     metrics,
     openapi,
     packed,
+    quotas,
     reports,
     rollouts,
     supervised,
@@ -106,6 +108,7 @@ def _router(reducer: Reducer, settings: ReducerSettings) -> Router:
     )
     router.add(jobs.routes(reducer, JobReader(reducer, scheduled.fleet, scheduling.backlog), access))
     router.add(job_tokens.routes(reducer, settings.secret))
+    router.add([*map(access.guard, amending.routes(reducer)), *quotas.routes(reducer)])
     router.add(health.routes(reducer, Path(settings.data_dir).parent, router))
     router.add(workers.routes(scheduling, reducer, access))
     Record(reducer, scheduled.scheduler_of, router.auth.is_team)

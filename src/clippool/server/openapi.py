@@ -11,12 +11,14 @@ import msgspec
 import clippool
 from clippool.analysis.rank import Ranking
 from clippool.model import limits
+from clippool.model.amendments import Deadline
 from clippool.model.cluster import ClusterView
 from clippool.model.codec import to_json
 from clippool.model.fleet import WorkerChoice, WorkerList
 from clippool.model.grants import JobTokens, TokenRequests
 from clippool.model.job import Job, JobPage, Status
 from clippool.model.named_limits import Limit, LimitChoice, Limits
+from clippool.model.quotas import Quota, Quotas
 from clippool.model.report import CountedReports, Receipt
 from clippool.model.result import Redone
 from clippool.model.rollouts import CountedRollouts
@@ -126,6 +128,13 @@ OPERATIONS = {
     "POST /v1/jobs/{id}/unshare": Operation(
         "unshareJob", "Stop sharing a job with these teams", {200: Shared}, Shared, _NO_JOB
     ),
+    "POST /v1/jobs/{id}/deadline": Operation(
+        "extendJob", "Lengthen an open job's deadline", {200: Deadline}, Deadline, _NO_JOB | _CLOSED
+    ),
+    "GET /v1/quotas": Operation("listQuotas", "List the quotas that the token may see", {200: Quotas}),
+    "POST /v1/teams/{team}/quota": Operation(
+        "setQuota", "Replace a team's quota", {200: Quota}, Quota, {404: "No token has this name"}
+    ),
     "POST /v1/jobs/{id}/tokens": Operation(
         "makeJobTokens",
         "Make tokens that can only report some shards, as one worker, until they expire",
@@ -200,6 +209,7 @@ OPERATIONS = {
 _PARAMETERS: dict[str, Json] = {
     "id": {"type": "string", "pattern": f"^{JOB_ID.pattern}$"},
     "name": {"type": "string"},
+    "team": {"type": "string"},
     "wait": {
         "type": "number",
         "minimum": 0,

@@ -19,6 +19,7 @@ from clippool.server.polling import Poller, receiver_of
 from clippool.server.posts import MAX_HEAD_BYTES, Posts, in_http, plain_head
 from clippool.server.routing import Response, Router, problem
 from clippool.server.stream import Stream
+from clippool.wire.sockets import address_of
 from clippool.wire.stream import FORMAT_HEADER, REQUEST_LINE, SWITCHED
 
 OPENING_TIMEOUT_S = 30
@@ -150,6 +151,7 @@ class _Opening(asyncio.Protocol):
                 raise Forbidden("this cluster no longer serves the SDK of release 0.3: upgrade clippool")
             port.router.auth.require(credential, ("read", "submit", *REPORTERS))
         except ClippoolError as error:
+            port.router.note_refused(error, "stream", credential, address_of(transport))
             transport.write(_as_last(problem(error)))
             transport.close()
         else:

@@ -5,6 +5,7 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 
 import numpy as np
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from clippool.dispatch.port import FleetView
@@ -90,6 +91,7 @@ class JobReader:
         if isinstance(answer, Closed) or isinstance(found, Closed):
             raise Conflict(f"job {job_id} is closed: read its result")
         reports, age_s = reports_in(answer), max(one.age_s for one in answer)
+        spec = _with_deadline(spec, answer)
         wall_ns, redone_ms = self._clock.wall_ns(), max((one.asked_ms for one in answer[0].redos), default=0)
         backlog = await self._backlog(spec.task, job_id) if self._backlog and spec.task else None
         facts = (
@@ -118,7 +120,9 @@ class JobReader:
         count, newest_ns = len(reports.array), int(np.frombuffer(reports.stamps, np.uint64).max(initial=0))
         quiet_s = max(self._clock.wall_ns() - newest_ns, 0) / 1e9
         cursor = Cursor(job_id, loop.start, loop.generation)
-        guess_s = guess_longest_s(age_s := max(one.age_s for one in answer), spec.deadline_s)
+        guess_s = guess_longest_s(
+            age_s := max(one.age_s for one in answer), _with_deadline(spec, answer).deadline_s
+        )
         is_overdue = bool(spec.stop) and self._times.is_overdue(cursor, count, quiet_s, now, guess_s)
         delays = Delays(quiet_s, is_overdue, is_overdue and self._times.is_rerun_overdue(cursor, age_s, now))
         doubted = self._doubts.in_job(found.owner, sources_in(reports), found.doubted)
@@ -179,6 +183,11 @@ class JobReader:
 
 def _failed_before(found: Entry | Closed, states: list[JobState]) -> Failed:
     return found.failed if isinstance(found, Closed) else failed_in(found, states)
+
+
+def _with_deadline(spec: Spec, states: list[JobState]) -> Spec:
+    deadline_s = max(one.note.deadline_s for one in states)
+    return replace(spec, deadline_s=deadline_s) if deadline_s > spec.deadline_s else spec
 
 
 def _peek(
@@ -246,6 +255,7 @@ def with_progress(entry: Entry, states: list[JobState], fleet: FleetView = NO_FL
         metric_coverage=dict(zip(spec.metric_names, shares, strict=False)),
         void=void,
         partial=begun,
+        deadline_s=note.deadline_s or UNSET,
         ever_failed=ShardSet.of_sorted(have_failed(failed, spec.shards).nonzero()[0])
         if failed
         else ShardSet(),

@@ -1,5 +1,6 @@
 """Routes, roles and problem documents, the same over HTTP and over the SDK's stream."""
 
+import asyncio
 import logging
 import math
 import re
@@ -12,9 +13,10 @@ from urllib.parse import parse_qsl, unquote
 import msgspec
 
 from clippool.model.codec import to_json
-from clippool.model.errors import ClippoolError, Invalid, NotFound, Unavailable
+from clippool.model.errors import ClippoolError, Invalid, NotFound, Unauthorized, Unavailable
 from clippool.model.presence import PRESENT, Presence
 from clippool.model.tokens import Caller
+from clippool.server.audit import Audit
 from clippool.server.auth import NOBODY, Auth, Needed
 from clippool.server.bodies import SLICE_BYTES, Body
 from clippool.server.buffers import Buffers
@@ -62,6 +64,11 @@ class Route(NamedTuple):
     query: tuple[str, ...] = ()  # under /v1/, any other parameter is an error
     at_once: int = 1
 
+    @property
+    def is_audited(self) -> bool:
+        """Whether it is a change that a person makes, unlike a worker's."""
+        return self.method != "GET" and self.role in ("submit", "admin")
+
 
 class WrongMethod(Invalid):
     status = 405
@@ -106,6 +113,7 @@ class Router:
         self.routes: list[Route] = []
         self.auth, self.arriving, self.unread = auth, Buffers(), Buffers(SLICE_BYTES)
         self.calls = Calls()
+        self.audit = Audit(lambda delay_s, then: asyncio.get_running_loop().call_later(delay_s, then))
         self.readiness_asked_at = -math.inf
         self.is_finishing = False  # streams then take no new requests
         self.is_closing = False  # each HTTP connection then ends after its next answer
@@ -140,6 +148,7 @@ class Router:
         head_bytes: int = 0,
         presence: Presence = PRESENT,
         is_first: bool = False,
+        address: str = "",
     ) -> Response:
         """A body that has yet to arrive is read only once the caller has proved its role.
 
@@ -148,17 +157,51 @@ class Router:
         path, _, query = target.partition("?")
         try:
             route, params = self._match(method, path)
+        except ClippoolError as error:
+            return problem(error)
+        try:
             caller = self.auth.require(credential, route.role)
             parameters, labels = _query(route, query)
             content = body if isinstance(body, bytes) else await body()
             request = Request(params, parameters, content, caller, labels, nonce, presence, is_first)
             with self.calls.holding(caller, len(content) + len(target) + len(nonce) + head_bytes, method):
+                if route.is_audited:
+                    return await self._audited(route, request, address)
                 if not route.bulky:
                     return await route.handler(request)
                 async with turn(route.at_once):
                     return await route.handler(request)
+        except Unauthorized as error:
+            self.note_refused(error, f"{method} {route.pattern}", credential, address, params)
+            return problem(error)
         except ClippoolError as error:
             return problem(error)
         except Exception:
             logger.exception("%s %s failed", method, path[:200])
             return problem(ClippoolError("the call failed inside the service; its log has the cause"))
+
+    def note_refused(
+        self,
+        error: ClippoolError,
+        call: str,
+        credential: bytes,
+        address: str,
+        params: dict[str, str] | None = None,
+    ) -> None:
+        if isinstance(error, Unauthorized):
+            self.audit.refused(call, params or {}, self.auth.identify(credential), address, error.status)
+
+    async def _audited(self, route: Route, request: Request, address: str) -> Response:
+        status = None
+        try:
+            status = (response := await route.handler(request)).status
+            return response
+        except ClippoolError as error:
+            status = error.status
+            raise
+        finally:
+            if not status or not 400 <= status < 500:
+                # A spec may hold secrets, and a large body would take long to read again.
+                body = b"" if route.method == "PUT" or len(request.body) > SLICE_BYTES else request.body
+                call = f"{route.method} {route.pattern}"
+                self.audit.changed(call, request.params, body, request.caller, address, status)

@@ -25,6 +25,7 @@ from clippool.server.polling import READ_BYTES, Poller
 from clippool.server.presence import OnStream
 from clippool.server.routing import Response, Router, problem
 from clippool.wire.frames import LENGTH, Framed
+from clippool.wire.sockets import address_of
 from clippool.wire.stream import (
     PROMPT,
     Answer,
@@ -56,6 +57,7 @@ class Stream(Framed):
         self._poller, self._socket, self._is_polled = poller, socket, False
         self._reducer, self._router, self._credential = reducer, router, credential
         self._room, self._heard_at = room, time.monotonic()
+        self._address = address_of(socket)
         self._unsent: deque[Body] = deque()  # waiting for the client to read
         self._unsent_bytes = self._writing_bytes = 0
         self._writer: asyncio.Task[None] | None = None
@@ -202,6 +204,7 @@ class Stream(Framed):
             else:
                 self._answer(request.id, Response(b"", retry_after_s=self._reducer.peers.patience_s))
         except ClippoolError as error:
+            self._router.note_refused(error, "stream", self._credential, self._address)
             self._answer(request.id, problem(error))
 
     def _start_call(
@@ -228,7 +231,13 @@ class Stream(Framed):
             OnStream(self._socket, partial(self.send_frame, PROMPT)),
         )
         response = await self._router.serve(
-            self._credential, *asked, self._turn, call.nonce, presence=presence, is_first=call.is_first
+            self._credential,
+            *asked,
+            self._turn,
+            call.nonce,
+            presence=presence,
+            is_first=call.is_first,
+            address=self._address,
         )
         self._answer(call.id, response)
 

@@ -54,3 +54,8 @@ def probe_when_idle(listener: socket.socket | TransportSocket) -> None:
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, IDLE_S)
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, PROBE_EVERY_S)
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 1000 * VANISHED_S)
+
+
+def address_of(transport: asyncio.BaseTransport) -> str:
+    """The other end's IP address, or "" if it has gone."""
+    return str(peer[0]) if (peer := transport.get_extra_info("peername")) else ""

@@ -11,7 +11,7 @@ from functools import partial
 from http import HTTPStatus
 from numbers import Real
 from typing import TYPE_CHECKING, Any, Literal
-from urllib.parse import urlencode
+from urllib.parse import quote, urlencode
 
 from msgspec import msgpack
 
@@ -46,6 +46,7 @@ from clippool.client.transport.address import Access
 from clippool.client.transport.channel import Channel, Outcome, Request
 from clippool.client.transport.waits import HeldRequest, Waits
 from clippool.model import labels_filter, limits
+from clippool.model.amendments import Deadline
 from clippool.model.cluster import ClusterView
 from clippool.model.codec import from_json, to_json
 from clippool.model.errors import ClippoolError, Invalid, TooLarge, Unavailable
@@ -54,6 +55,7 @@ from clippool.model.grants import MAX_TOKENS_PER_CALL, JobTokens
 from clippool.model.job import Job, JobPage, Status
 from clippool.model.named_limits import Limits
 from clippool.model.no_result import Cancelled, Incomplete
+from clippool.model.quotas import Quota, Quotas
 from clippool.model.report import CountedReports, Refusal
 from clippool.model.result import Redone, Result
 from clippool.model.rollouts import Layout
@@ -306,6 +308,16 @@ class AsyncClient(AsyncClosesOnExit):
     async def remove_limit(self, name: str) -> None:
         """The jobs that name it go on without a cap."""
         await self._rule("limits/remove", name=name)
+
+    async def quotas(self) -> dict[str, Quota]:
+        """By team. A team's token gets only its own, and a team with no quota is left out."""
+        return from_json(body_of(await self.call("GET", "/v1/quotas")), Quotas).quotas
+
+    async def set_quota(
+        self, team: str, *, open_jobs: int | None = None, open_shards: int | None = None
+    ) -> None:
+        """Limit a team's open jobs, and the shards in them. What is left out has no limit any more."""
+        await self._rule(f"teams/{quote(team, safe='')}/quota", open_jobs=open_jobs, open_shards=open_shards)
 
     async def _rule(self, path: str, **body: object) -> None:
         """The nonce keeps a try that was held up on some node from undoing a later call."""
@@ -562,6 +574,12 @@ class AsyncJobHandle:
 
     async def _share(self, method: str, verb: str, body: bytes) -> list[str]:
         return from_json(body_of(await self._client.call(method, f"{self._path}/{verb}", body)), Shared).teams
+
+    async def extend(self, *, deadline_s: float) -> float:
+        """Move the deadline to `deadline_s` after the job's acceptance, unless it is later. Returns it."""
+        body = to_json({"deadline_s": deadline_s})
+        answer = await self._client.call("POST", f"{self._path}/deadline", body)
+        return from_json(body_of(answer), Deadline).deadline_s
 
     async def token(self, *, shards: Shards, worker: str, ttl_s: float) -> str:
         """A token for a sandbox. It can only report these shards of this job, as `worker`, for `ttl_s`."""

@@ -25,6 +25,7 @@ from clippool.model import limits
 from clippool.model.cluster import ClusterView
 from clippool.model.fleet import WorkerList
 from clippool.model.job import Job, JobPage, Status
+from clippool.model.quotas import Quota
 from clippool.model.result import Redone, Result
 from clippool.model.views import Explanation, Peek
 from clippool.wire.stream import Answer
@@ -138,6 +139,12 @@ class Client(process.ClientInProcess, ClosesOnExit):
     def set_limit(self, name: str, max_running: int) -> None:
         self._run(self._start().set_limit(name, max_running))
 
+    def quotas(self) -> dict[str, Quota]:
+        return self._run(self._start().quotas())
+
+    def set_quota(self, team: str, *, open_jobs: int | None = None, open_shards: int | None = None) -> None:
+        self._run(self._start().set_quota(team, open_jobs=open_jobs, open_shards=open_shards))
+
     def remove_limit(self, name: str) -> None:
         self._run(self._start().remove_limit(name))
 
@@ -228,6 +235,9 @@ class JobHandle:
 
     def unshare(self, *teams: str) -> list[str]:
         return self._client._run(self._handle().unshare(*teams))
+
+    def extend(self, *, deadline_s: float) -> float:
+        return self._client._run(self._handle().extend(deadline_s=deadline_s))
 
     def shared_with(self) -> list[str]:
         return self._client._run(self._handle().shared_with())

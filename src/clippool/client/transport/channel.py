@@ -40,7 +40,18 @@ LONE_GAP_S = 0.06  # the silence before that, for each that was added
 MIN_BACKOFF_S = 0.025
 MAX_BACKOFF_S = 1
 # How the paths end of the calls that name no generation.
-UNFENCED = "/ban", "/clear", "/redo", "/cancel", "/share", "/unshare", "/limits/set", "/limits/remove"
+UNFENCED = (
+    "/ban",
+    "/clear",
+    "/redo",
+    "/cancel",
+    "/share",
+    "/unshare",
+    "/limits/set",
+    "/limits/remove",
+    "/labels",
+    "/quota",
+)
 LAST_TRY_S = 0.25  # a refused submit is tried again only if this much of its time would be left
 
 Outcome = Saved | Answer | ClippoolError

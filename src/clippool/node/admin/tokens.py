@@ -56,7 +56,7 @@ async def _check_upgraded(ledger: Store, feature: str) -> None:
 
 async def _check_all_can_read(ledger: Store, tokens: Tokens) -> None:
     for name, one in tokens.items():
-        if one.teams or one.previous or "read_all" in one.roles:
+        if one.teams or one.previous or one.quota or "read_all" in one.roles:
             await _check_upgraded(ledger, f"the token {name}")
 
 

@@ -70,6 +70,7 @@ class Replica:
         self.recovered: dict[int, int] = {}  # partition -> the tenure for which it has recovered
         self.behind: list[tuple[Placement, list[int]]] = []  # the partitions that it has yet to recover
         self.rulings = Rulings()
+        self.on_lengthened: Callable[[int], object] = lambda key: None  # a job has got a longer deadline
         self.spared: set[int] = set()  # partitions whose new jobs it leaves to the others, to spare its disk
         self._disk_works = True
         self._undecided: dict[int, JobReplica] = {}  # new jobs that it voted on under an earlier map
@@ -322,6 +323,8 @@ class Replica:
             elif not job.is_sealed or (note.redos and note == Note(redos=note.redos)):
                 if not request.names_generation:
                     note = replace(note, generation=job.table.generation)
+                if note.deadline_s > job.notes.deadline_s:
+                    self.on_lengthened(job.key)
                 job.take_note(note, now)
                 self.out.records.append(AddNote(request.version, job.key, note))
                 self.touch(job)

@@ -381,4 +381,4 @@ def _cause(job: JobReplica, reason: Reason | None, end_in_s: float, now: float) 
     )
     if may_close and (reason == "map_ended" or (reason == "inferred" and end_in_s <= MAX_END_GAP_S)):
         return reason
-    return "deadline" if now >= job.opened_at + job.spec.deadline_s else None
+    return "deadline" if now >= job.deadline_at else None

@@ -211,6 +211,10 @@ class JobReplica:
         floors = self.table.generation if self.spec.task else self.table.floors(shards)
         return np.broadcast_to(floors > generation, shards.shape)
 
+    @property
+    def deadline_at(self) -> float:
+        return self.opened_at + max(self.spec.deadline_s, self.notes.deadline_s)
+
     def age_s(self, now: float) -> float:
         return (now if self.stopped_at is None else self.stopped_at) - self.opened_at
 
@@ -350,7 +354,7 @@ class JobReplica:
         if self.notes.cancelled or self.notes.redos:
             return -math.inf, "cancelled" if self.notes.cancelled else "redo"
         if self.spec.close == "hold" and self.ending.ended_at is None:
-            return self.opened_at + self.spec.deadline_s, "deadline"
+            return self.deadline_at, "deadline"
         due = self._due_with_no_goal(now)
         # A job that is sure to close needs no look here, since pooling checks its goal whatever sealed it.
         if self.looks and self.entry and (due[0] > now or due[1] == "inferred"):
@@ -360,7 +364,7 @@ class JobReplica:
 
     def _due_with_no_goal(self, now: float) -> tuple[float, Reason]:
         table = self.table
-        deadline: tuple[float, Reason] = self.opened_at + self.spec.deadline_s, "deadline"
+        deadline: tuple[float, Reason] = self.deadline_at, "deadline"
         if self._lacking() > 0:
             if self.ending.expect is not None:
                 self.arrivals()  # to tell a straggler from a stream of reports

@@ -23,6 +23,7 @@ class Notes:
 
     def __init__(self) -> None:
         self.cancelled = False
+        self.deadline_s: float = 0
         self.redos: dict[str, RedoRequest] = {}
         self.failures, self.failed = Failures(), FailedShards()
         self.checkpoints: Checkpoints = {}
@@ -34,6 +35,7 @@ class Notes:
 
     def add(self, note: Note) -> None:
         self.cancelled |= note.cancelled
+        self.deadline_s = max(self.deadline_s, note.deadline_s)
         for redo in note.redos:
             if redo.asked_ms > self.redos.setdefault(redo.request, redo).asked_ms:
                 self.redos[redo.request] = redo
@@ -62,7 +64,7 @@ class Notes:
         )
         scheduled = self._task_code or self._convicted or self._unvouched or self._rollouts_run or checkpoints
         if not (failures or self.failed.packed or self.cancelled or self.redos or scheduled or version):
-            return _NO_NOTE
+            return Note(deadline_s=self.deadline_s) if self.deadline_s else _NO_NOTE
         return Note(
             cancelled=self.cancelled,
             redos=[self.redos[request] for request in sorted(self.redos)],
@@ -74,6 +76,7 @@ class Notes:
             failed=self.failed.packed,
             checkpoints=checkpoints,
             checkpoints_version=version,
+            deadline_s=self.deadline_s,
         )
 
 

@@ -47,6 +47,7 @@ class Saved(NamedTuple):
     takes_rollouts: bool = False
     voided_losses: Sequence[Mapping[int, Sequence[LostDraw]]] = ()  # by generation and then by shard
     redone_shards: Sequence[Container[int]] = ()  # by redo: those that it made void as a whole
+    deadline_s: float = 0  # if it was lengthened
 
 
 def load(job: TaskJob, saved: Saved, clock: Callable[[], float]) -> Work:

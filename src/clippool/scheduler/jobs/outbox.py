@@ -81,6 +81,7 @@ class JobOutbox:
         self.to_redo: dict[str, bool] = {}  # by worker: whether for a verdict
         self.to_amend: list[int] = []  # shards
         self.must_read = True
+        self.added_s = 0.0  # to the spec's deadline, as the job's replicas have said
         self.must_end_map = False
         self.is_failing = False
         self.retry_at = 0.0

@@ -46,8 +46,15 @@ def read(job: TaskJob, saved: Saved, clock: Callable[[], float]) -> Work:
         return
     now = clock()
     job.outbox.checkpoints.accepted_at = now - saved.age_s
-    job.deadline_at = now - saved.age_s + job.spec.deadline_s
+    job.deadline_at = now - saved.age_s + job.spec.deadline_s + job.outbox.added_s
+    lengthen(job, saved.deadline_s)
     if not job.shards.deck:
         job.hold_until = now - saved.age_s + MAX_HOLD * job.spec.deadline_s
     yield from load(job, saved, clock)
     job.outbox.done(Read(), clock())
+
+
+def lengthen(job: TaskJob, deadline_s: float) -> None:
+    if (more_s := deadline_s - job.spec.deadline_s - job.outbox.added_s) > 0:
+        job.outbox.added_s += more_s
+        job.deadline_at += more_s

@@ -29,7 +29,7 @@ const CLOSED_BY = {
 function heading({ id, status, spec, accepted_at, owner, result, progress }) {
   const story = result
     ? `Closed ${time(result.closed_at)}: ${CLOSED_BY[result.interrupted ? "interrupted" : result.closed_by]}.`
-    : `Deadline ${time(Date.parse(accepted_at) + 1000 * spec.deadline_s)}.`;
+    : `Deadline ${time(Date.parse(accepted_at) + 1000 * (progress?.deadline_s ?? spec.deadline_s))}.`;
   return html(
     "div",
     { class: "heading", "data-key": "heading" },

@@ -1,0 +1,76 @@
+"""The verbs that change a job after its submit, and those for teams' quotas."""
+
+from typing import Annotated
+
+import typer
+
+import clippool
+from clippool.cli.options import AsJson, JobId
+from clippool.cli.render import print_json, print_table, say
+
+Team = Annotated[str, typer.Argument(metavar="TEAM", help="The name of its token.")]
+
+
+def register(app: typer.Typer) -> None:
+    app.command()(extend)
+    verbs = typer.Typer(rich_markup_mode=None)
+    verbs.callback(invoke_without_command=True)(quotas)
+    verbs.command("set")(set_quota)
+    verbs.command("remove")(remove_quota)
+    app.add_typer(verbs, name="quotas")
+
+
+def extend(
+    job_id: JobId,
+    deadline_s: Annotated[
+        float, typer.Option("--deadline", metavar="SECONDS", help="From when the job was accepted.")
+    ],
+    as_json: AsJson = False,
+) -> None:
+    """Lengthen an open job's deadline."""
+    with clippool.Client() as client:
+        deadline_s = client.job(job_id).extend(deadline_s=deadline_s)
+    if as_json:
+        print_json({"deadline_s": deadline_s})
+    else:
+        print(f"The deadline of {job_id} is {deadline_s:,.10g} s after it was accepted.")
+
+
+def quotas(context: typer.Context, as_json: AsJson = False) -> None:
+    """List, set or remove the limits on what a team may have open."""
+    if context.invoked_subcommand:
+        return
+    with clippool.Client() as client:
+        found = client.quotas()
+    if as_json:
+        print_json({"quotas": found})
+    elif found:
+        rows = [
+            (team, *("any" if most is None else f"{most:,}" for most in (one.open_jobs, one.open_shards)))
+            for team, one in found.items()
+        ]
+        print_table(("team", "open jobs", "open shards"), rows)
+    else:
+        say("No quota is set. An admin sets one with `clippool quotas set TEAM --open-jobs N`.")
+
+
+def set_quota(
+    team: Team,
+    open_jobs: Annotated[int | None, typer.Option(metavar="N", show_default="any")] = None,
+    open_shards: Annotated[
+        int | None, typer.Option(metavar="N", help="Over all of its open jobs.", show_default="any")
+    ] = None,
+) -> None:
+    """Replace a team's quota. Jobs that are open go on."""
+    if open_jobs is None and open_shards is None:
+        raise typer.BadParameter("give --open-jobs, --open-shards or both")
+    with clippool.Client() as client:
+        client.set_quota(team, open_jobs=open_jobs, open_shards=open_shards)
+    say(f"The quota of {team} is set")
+
+
+def remove_quota(team: Team) -> None:
+    """Lift a team's quota."""
+    with clippool.Client() as client:
+        client.set_quota(team)
+    say(f"The quota of {team} is removed")

@@ -1,0 +1,40 @@
+"""The routes for teams' quotas. A quota is kept with its team's token, so every node follows it."""
+
+import asyncio
+
+from msgspec.structs import replace
+
+from clippool.ledger.tokens import Tokens, change_tokens
+from clippool.model.codec import from_json, to_json
+from clippool.model.errors import NotFound
+from clippool.model.quotas import Quota, Quotas
+from clippool.reducer.process import Reducer
+from clippool.server.amending import check_upgraded
+from clippool.server.auth import COMPLETE_FOR_S
+from clippool.server.routing import Request, Response, Route
+
+
+def routes(reducer: Reducer) -> list[Route]:
+    async def read(request: Request) -> Response:
+        tokens, caller = await change_tokens(reducer.ports.store, lambda tokens: tokens), request.caller
+        shown = sorted(tokens if caller.reads_all else tokens.keys() & caller.reads_as)
+        return Response(to_json(Quotas({name: quota for name in shown if (quota := tokens[name].quota)})))
+
+    async def change(request: Request) -> Response:
+        team, quota = request.params["team"], from_json(request.body, Quota)
+        check_upgraded(reducer)
+
+        async def with_it(tokens: Tokens) -> Tokens:
+            if team not in tokens:
+                raise NotFound(f"no token is named {team[:80]!r}")
+            await request.presence.confirm()
+            return tokens | {team: replace(tokens[team], quota=None if quota == Quota() else quota)}
+
+        await change_tokens(reducer.ports.store, with_it)
+        await asyncio.sleep(COMPLETE_FOR_S)  # for the other nodes to read it
+        return Response(to_json(quota))
+
+    return [
+        Route("GET", "/v1/quotas", ("read", "submit"), read),
+        Route("POST", "/v1/teams/{team}/quota", "admin", change),
+    ]

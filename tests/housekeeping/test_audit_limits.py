@@ -1,0 +1,15 @@
+from clippool.server.audit import MAX_REFUSALS, MAX_REFUSALS_EACH, Audit
+
+
+def test_a_flood_of_refusals_is_counted_and_hides_no_other_address(caplog):
+    timers = []
+    audit = Audit(lambda _, then: timers.append(then))
+    for address in ["flood"] * 5000 + [f"host-{number}" for number in range(500)]:
+        audit.refused("GET /v1/jobs", {}, None, address, 401)
+    addresses = [one.address for one in caplog.records]
+    assert (len(addresses), addresses.count("flood")) == (MAX_REFUSALS, MAX_REFUSALS_EACH)
+    (end_window,) = timers
+    end_window()
+    assert caplog.records[-1].count == 5500 - MAX_REFUSALS
+    audit.refused("GET /v1/jobs", {}, None, "flood", 401)
+    assert caplog.records[-1].address == "flood"
