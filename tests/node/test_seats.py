@@ -13,22 +13,47 @@ from clippool.node.guard import MemberReport, Roster
 from clippool.protocol.placement.layout import plan
 from clippool.protocol.placement.partitions import PartitionMap
 
-NODES = [Node(name=f"n{at}", host="h", port=16 * at, reducers=1, ledger=True) for at in range(5)]
+NODES = [Node(name=f"n{at}", host="h", port=16 * at, reducers=1, ledger=at < 5) for at in range(7)]
 
 
 @pytest.mark.parametrize(
-    ("returned", "is_removed"),
-    [({"waiting": True}, True), ({"waiting": False}, False), ({"waiting": True, "failing": True}, False)],
-    ids=["ready to join", "its disk is full", "its etcd cannot run"],
+    ("states", "replicas", "removed"),
+    [
+        ("vote vote vote vote dead", 5, [4]),
+        ("vote vote vote vote dead wait", 5, [4]),
+        ("vote vote vote dead dead", 5, []),
+        ("vote vote vote dead dead wait", 5, []),
+        ("vote vote vote dead dead wait wait", 5, []),
+        ("wait vote vote vote dead", 5, []),
+        ("learn vote vote vote dead", 5, []),
+        ("full vote vote vote dead", 5, []),
+        ("fail vote vote vote dead", 5, []),
+        ("vote vote dead", 3, [2]),
+    ],
 )
-def test_one_of_four_voters_leaves_only_if_another_node_can_join(returned, is_removed, monkeypatch):
-    """n0 was taken out earlier, and its supervisor runs again. Now n4 is silent."""
-    roster = Roster(9, NODES[1:])
-    running = {node.name: MemberReport(roster=roster, claimed=True, led=True) for node in NODES[1:4]}
-    running["n0"] = MemberReport(roster=roster, **returned)
+def test_a_silent_member_leaves_only_if_enough_voters_stay(states, replicas, removed, monkeypatch):
+    """A node that waits is no member yet. One that is full or fails is a voter whose etcd cannot run."""
+    state_of = dict(zip(NODES, states.split(), strict=False))
+    nodes = list(state_of)
+    roster = Roster(9, [node for node in nodes if state_of[node] not in ("wait", "learn")])
+    running = {
+        node.name: MemberReport(
+            roster=roster,
+            claimed=state in ("vote", "learn"),
+            waiting=state in ("wait", "fail"),
+            failing=state == "fail",
+        )
+        for node, state in state_of.items()
+        if state != "dead"
+    }
     monkeypatch.setattr(seats, "Link", lambda _: mock.Mock(reports=mock.AsyncMock(return_value=running)))
     ledger = mock.AsyncMock()
-    ledger.list_members.return_value = [MemberInfo(at, node, False) for at, node in enumerate(roster.voters)]
-    keeper = seats.Seats(SimpleNamespace(known=SimpleNamespace(nodes=NODES, roster=roster)), None, Tuning())
-    asyncio.run(keeper._unseat(ledger, {"n4"}, PartitionMap.first(plan(NODES, 5))))
-    assert ledger.remove.called == is_removed
+    ledger.list_members.return_value = [
+        MemberInfo(at, node, state == "learn")
+        for at, (node, state) in enumerate(state_of.items())
+        if state != "wait"
+    ]
+    keeper = seats.Seats(SimpleNamespace(known=SimpleNamespace(nodes=nodes, roster=roster)), None, Tuning())
+    dead = {node.name for node in nodes} - running.keys()
+    asyncio.run(keeper._unseat(ledger, dead, PartitionMap.first(plan(nodes, replicas))))
+    assert [call.args[0] for call in ledger.remove.call_args_list] == removed

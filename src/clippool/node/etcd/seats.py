@@ -90,14 +90,16 @@ class Seats:
         changed = reseated(nodes, absent, running.keys() & heirs)
         # A supervisor also answers while its member cannot run, as on a full disk.
         able = {name for name, one in running.items() if (one.claimed or one.waiting) and not one.failing}
-        staying = sum(node.ledger and node.name in able | heirs for node in changed)
-        if staying < fewest_members(len(partition_map.placements[0].target)):
-            return
         infos = await ledger.list_members() if absent else []
-        for node in nodes:
-            if node.name in absent and (info := admin.member_of(node, infos)):
-                log.warning("taking a silent node out of the ledger", extra={"silent": node.name})
-                await ledger.remove(info.id)
+        seated = {node.name: info for node in nodes if (info := admin.member_of(node, infos))}
+        leaving = {name: info for name, info in seated.items() if name in absent}
+        # A spare does not count: etcd takes it in only once every silent member is out. See journal/2651.
+        staying = sum(name in able and not info.learner for name, info in seated.items())
+        if leaving and staying < fewest_members(len(partition_map.placements[0].target)):
+            return
+        for name, info in leaving.items():
+            log.warning("taking a silent node out of the ledger", extra={"silent": name})
+            await ledger.remove(info.id)
         if changed != nodes:
             names = [node.name for node in changed if node.ledger]
             log.warning("a spare node takes a seat in the ledger", extra={"members": names})

@@ -107,6 +107,19 @@ def _backup(jobs: int, held: Callable[[str], Json | None]) -> Forge:
     return _noted("backup", lambda job: {"told": told, "code": 0, "held": held(job.id)})
 
 
+def _backup_without_late(*struck: str) -> Forge:
+    told = {"jobs": 9, "open": [], "without_reports": []}
+    backup = _noted(
+        "backup", lambda job: {"told": told | {"without_late": [job.id]}, "code": 1, "held": None}
+    )
+
+    def forge(calls: list[Call], job: JobHistory) -> list[Call]:
+        calls = backup(calls, job)
+        return calls + [replace(calls[-1], op="fault", node=node, sent={"name": "kill"}) for node in struck]
+
+    return forge
+
+
 def _restored_without_rollouts(calls: list[Call], job: JobHistory) -> list[Call]:
     digests = digest_of(job.closed.text), digest_of(job.of("counted", 200)[0].text)
     return _backup(9, lambda id: {id: digests})(calls, job)
@@ -393,6 +406,8 @@ FORGERIES: list[tuple[str, Callable[[JobHistory], Any], Forge]] = [
     ("listing_is_whole", _final, _walk(lambda row: [row, row])),
     ("listing_is_whole", _final, _walk(lambda row: [row, ["another", "9999"]])),
     ("backup_is_whole", _final, _backup(0, lambda _: None)),
+    ("backup_is_whole", _final, _backup_without_late()),
+    ("backup_is_whole", _final, _backup_without_late("n0")),
     ("backup_is_whole", _final, _backup(9, lambda _: {})),
     ("backup_is_whole", _final, _backup(9, lambda job: {job: ["other", "bytes"]})),
     ("healthy_means_copied", _final, _noted("disk", lambda _: {"held": {}})),

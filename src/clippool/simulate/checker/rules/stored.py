@@ -21,6 +21,13 @@ def _lacking(history: History, when: float, held: Json) -> tuple[set[str], set[s
     return results, reports
 
 
+def _struck_around(history: History, start: float, end: float) -> set[str]:
+    """The nodes with a fault in that time, and those of the fault before it, which may still catch up."""
+    faults = sorted(history.faults, key=lambda fault: fault.t0)
+    met = {at for at, fault in enumerate(faults) if fault.t0 < end and start < fault.t1}
+    return {node for at, fault in enumerate(faults) if met & {at, at + 1} for node in fault.node.split(",")}
+
+
 @for_history
 def listing_is_whole(history: History) -> Findings:
     """Unless it says that it is partial."""
@@ -48,9 +55,8 @@ def backup_is_whole(history: History) -> Findings:
         partial = [*told["without_reports"], *told.get("without_late", ())]
         if bool(partial) != bool(backup.sent["code"]):
             yield f"{backup} and exit code {backup.sent['code']}, with {some(partial)} in part"
-        met_a_fault = any(fault.t0 < backup.t1 and backup.t0 < fault.t1 for fault in history.faults)
-        if told.get("without_late") and not met_a_fault:
-            yield f"{backup} without the late reports of {some(told['without_late'])}, and met no fault"
+        if told.get("without_late") and len(_struck_around(history, backup.t0, backup.t1)) < 2:
+            yield f"{backup} without the late reports of {some(told['without_late'])}, beside a sound quorum"
         if held is None:
             continue
         results, reports = _lacking(history, backup.t1, held)
