@@ -112,8 +112,10 @@ def troubles_of(story, log, banned_at, tally: Counter):
             if index and not report.scores:  # the shard is one draw, which started with its first rollout
                 continue
             first = hidden[0]
-            if not story.is_new:
-                tally["unlisted in a job from before the upgrade"] += 1
+            if not story.is_new and result.estimator_version == 8:
+                tally["unlisted in a result that 0.9 made"] += 1
+            elif not story.is_new and result.untracked_draws:
+                tally["unlisted in a result that has untracked_draws"] += 1
             elif any(
                 (each.job, each.attempt, each.worker) == (first.job, first.attempt, first.worker)
                 and each.index < index

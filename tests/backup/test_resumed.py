@@ -1,5 +1,6 @@
 """Jobs of many kinds are open in one disaster, and are then resumed."""
 
+import json
 from contextlib import suppress
 
 import pytest
@@ -22,9 +23,16 @@ def report_rollouts(client, job, numbers, worker="w", **options):
 def client(tmp_path_factory):
     with Site(tmp_path_factory.mktemp("site") / "cluster", tmp_path_factory.mktemp("store")) as site:
         with site.client() as client:
-            for name in "then-whole", "then-lost", "redone":
+            for name in "then-whole", "then-lost", "redone", "pending":
                 client.submit(name, **SINGLY)
                 report_rollouts(client, name, range(2))
+            report_rollouts(client, "then-lost", [2], uri="https://logs.example/2")
+            pending = {"job": "pending", "shard": 0, "rollout": 2, "scores": None, "pending": True}
+            body = {"rollouts": [pending | {"lost": [{"cause": "error"}]}]}
+            assert client.call("POST", "/v1/rollouts", json.dumps(body).encode()).status == 200
+            client.submit("uneven", shards=1, max_rollouts_per_shard=4, **PLAN)
+            report_rollouts(client, "uneven", [0], lost=["preempted"])
+            client.submit("unbegun", shards=1, rollouts_per_shard=4, **PLAN)
             report_rollouts(client, "redone", range(2, 6), "liar")
             client.job("redone").redo(workers=["liar"])
 
@@ -56,8 +64,22 @@ def test_a_whole_report_of_a_shard_that_had_some_rollouts_is_a_rerun(client):
 
 def test_one_rollouts_list_of_losses_does_not_speak_for_the_others(client):
     report_rollouts(client, "then-lost-resumed", [4], lost=["preempted"])
-    report_rollouts(client, "then-lost-resumed", [2, 3, 5, 6, 7])
-    assert client.job("then-lost-resumed").result(timeout=60).unknown_draws == 6
+    report_rollouts(client, "then-lost-resumed", [3, 5, 6, 7], uri="https://logs.example/rest")
+    assert client.job("then-lost-resumed").result(timeout=60).unknown_draws == 5
+
+
+def test_nor_does_it_with_no_plan_or_with_no_rollout_in_the_backup(client):
+    report_rollouts(client, "unbegun-resumed", [0], lost=["preempted"])
+    for job in "uneven-resumed", "unbegun-resumed":
+        report_rollouts(client, job, [1, 2, 3])
+        assert client.job(job).result(timeout=60).unknown_draws == 4
+
+
+def test_a_pending_list_of_losses_gains_the_draw_that_may_have_run_after_the_backup(client):
+    assert [one.cause for one in client.job("pending-resumed").rollouts().lost[0, 2]] == [
+        "error",
+        "unaccounted",
+    ]
 
 
 def test_void_rollouts_stay_void_even_if_sent_again_after_the_restore(client):

@@ -12,6 +12,7 @@ from pathlib import Path
 import pytest
 
 import clippool
+from clippool.analysis.audit import verify
 from clippool.node.local import LocalCluster
 from clippool.simulate.checker.programs import reporters
 from tests.migration.releases import creator, prefix_of, python_of
@@ -137,6 +138,13 @@ def test_only_a_job_from_after_the_last_nodes_upgrade_takes_single_rollouts(old_
     cluster.wait_healthy()
     with clippool.Client(cluster.urls[0], cluster.token) as client:
         early = client.submit("early", **spec)
+        with (
+            clippool.Client(cluster.urls[2], cluster.token) as of_old_node,
+            pytest.raises(clippool.Undelivered, match=r"upgraded to 0\.10 before it takes single rollouts"),
+        ):
+            (reporter := of_old_node.reporter("w", spool=False)).report_rollout("early", 0, 0, 1)
+            assert of_old_node.job("early").status().status == "running"
+            reporter.close(timeout=1)
         for name in "n2", "n3":
             with pytest.raises(clippool.Undelivered, match="before every node was upgraded"):
                 send(early)
@@ -167,9 +175,14 @@ def test_a_job_from_before_keeps_its_meaning_and_a_lost_draw_waits_for_the_last_
         reporter.report_scores("job", 3, [1, 0], attempt=1)
         reporter.flush(timeout=60)
         result = client.job("job").result(timeout=60)
-        assert (result.rollout_coverage, result.redrawn) == (1, {"error": 1})
+        assert (result.rollout_coverage, result.redrawn) == (1, {"error": 1, "retried": 7})
+        assert (
+            result.untracked_draws
+            and verify(client.job("job").status(), list(client.job("job").reports())).matches
+        )
         assert api("PUT", "/v1/jobs/job", spec).status == 200
-        assert client.submit("heir", from_job="job", **spec).result(timeout=60).rollout_coverage == 1
+        heir = client.submit("heir", from_job="job", **spec).result(timeout=60)
+        assert (heir.rollout_coverage, heir.redrawn, heir.untracked_draws) == (1, result.redrawn, True)
 
 
 def test_the_old_release_gets_no_vote_once_every_node_is_upgraded(old_cluster):

@@ -224,15 +224,16 @@ async def test_a_whole_report_from_before_a_workers_redo_cannot_replace_the_reru
 
 
 @scenario
-async def test_a_rollout_that_lost_nothing_does_not_speak_for_the_others_of_a_failed_shard(world):
+async def test_no_rollout_speaks_for_the_others_of_a_failed_shard(world):
     team = await Team(world).submit()
     for shard in range(3):
         await team.call("record_failure", Failure(shard=shard, error="crashed", worker="w", attempt=0))
     await team.send([(0, 0), *pairs([1])], lost=())
     await team.send([(2, 3)], attempt=1)
     await team.send(pairs([0], [1, 2, 3]) + pairs([2], range(3)) + pairs(range(3, 10)))
-    assert (await team.result()).flags["redrawn"] == [0, 2]
-    assert [at for at, one in (await team.rollouts()).items() if one.lost] == [*pairs([0]), (2, 3)]
+    result = await team.result()
+    assert (result.flags["redrawn"], result.redrawn) == ([0, 2], {"retried": 7})
+    assert [at for at, one in (await team.rollouts()).items() if one.lost] == [*pairs([0])[1:], *pairs([2])]
 
 
 @scenario

@@ -39,6 +39,7 @@ _HISTORY = {
     "earlier_results",
     "partial",
     "interrupted",
+    "untracked_draws",
 }
 # A job that is not final publishes no figure but these.
 _COUNTS = ("coverage", "counted", "missing")

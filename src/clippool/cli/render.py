@@ -250,6 +250,11 @@ def print_result(
         shown = partial(figure, stderr=part.stderr)
         for sentence in explain_doubts(subject, part, shown, of_job=of_job, has_task=has_task):
             print(f"\n{printable(sentence)}")
+    if result.untracked_draws:
+        print(
+            "\nThe job began before the upgrade to 0.10 had ended, so it may have lost draws that it does "
+            "not list. Run it again if its rollouts take longer for some outcomes."
+        )
 
 
 def _progress_fields(job: Job, progress: Progress) -> Fields:

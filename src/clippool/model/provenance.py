@@ -73,6 +73,7 @@ class Provenance(msgspec.Struct, frozen=True, omit_defaults=True, gc=False, cach
     # draw's. A shard is charged to that of its lowest rollout, since it was the one chosen at random.
     dealt_to: tuple[str, str] | None = None
     uris: tuple[str, ...] = ()  # of a whole report: the `uri` of each rollout of `scores`
+    untold: tuple[int, ...] = ()  # of folded single rollouts: those that `lost` does not speak for
 
 
 # What a stored report's `worker` key stands for. A plain name is a worker's, and "" is an anonymous one.
@@ -132,8 +133,10 @@ def stamped(source: Source, token: str) -> Source:
     """
     if isinstance(source, str):
         return _with_token(source, token) if token else source
-    is_true = source.token == token and not (source.teams or source.ran_by or source.dealt_to)
-    return source if is_true else replace(source, token=token, teams=(), ran_by=b"", dealt_to=None)
+    is_true = source.token == token and not (
+        source.teams or source.ran_by or source.dealt_to or source.untold
+    )
+    return source if is_true else replace(source, token=token, teams=(), ran_by=b"", dealt_to=None, untold=())
 
 
 @lru_cache(maxsize=16_384)

@@ -144,3 +144,6 @@ class Result(msgspec.Struct, frozen=True, kw_only=True):
     failed_shards: int = 0  # the missing shards at which some attempt failed, be they in `failures` or not
     # Only in a job that was open in a backup, and that its restore cancelled.
     interrupted: bool | msgspec.UnsetType = msgspec.UNSET
+    # Only in a job that was accepted before the upgrade to 0.10 had ended, or that carries such a job on.
+    # It may have lost draws that it does not list, and that its interval does not allow for.
+    untracked_draws: bool | msgspec.UnsetType = msgspec.UNSET

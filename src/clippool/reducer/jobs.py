@@ -263,18 +263,23 @@ class Jobs:
             spec = replace(spec, seed=self._random.getrandbits(53))
         check_goal(spec)
         check_rollout_rules(spec)
-        failed, checkpoints = FailedShards(), Checkpoints()
+        failed, checkpoints, is_untracked = FailedShards(), Checkpoints(), False
         if spec.from_job:
             old = await self.decoded(closed := await self._closed(spec.from_job, "from_job"))
             spec = replace(spec, earlier_results=earlier_results(spec, old))
-            failed.merge(closed.failed)
+            failed.merge(closed.failed if taken.failed is None else taken.failed)
             if spec.task:
                 checkpoints = closed.checkpoints
             elif closed.checkpoints and old.result:  # no scheduler will say which draws those shards lost
                 failed.add(closed.checkpoints.keys() - set(old.result.counted))
             doubted = taken.workers & doubted.union(old.result.doubted_workers if old.result else ())
             if old.result and closed.format < PROVENANCE_FORMAT:
-                failed.add(one.shard for one in old.result.failures)
+                # It kept no checkpoints, so its scheduler may have begun any shard that it lacks.
+                failed.add(
+                    old.result.missing if old.spec.task else (one.shard for one in old.result.failures)
+                )
+            was_untracked = closed.format < PROVENANCE_FORMAT or (old.result and old.result.untracked_draws)
+            is_untracked = bool(was_untracked and taken.shards)
         if not self._maps.current.all_know(spec):
             raise Unavailable(f"{spec.new_features[-1]} needs every node to be upgraded", 10)
         if spec.stop and spec.stop.baseline:
@@ -285,9 +290,13 @@ class Jobs:
         entry = Entry(
             job_id, stored, now_ms, nonce, owner, taken.digest, task_code, count, losses=taken.losses
         )
-        if (failed.packed or doubted or checkpoints) and stored.format >= PROVENANCE_FORMAT:
+        if spec.from_job and stored.format >= PROVENANCE_FORMAT:
             entry = replace(
-                entry, failed=failed.packed, doubted=tuple(sorted(doubted)), checkpoints=checkpoints
+                entry,
+                failed=failed.packed,
+                doubted=tuple(sorted(doubted)),
+                checkpoints=checkpoints,
+                untracked_draws=is_untracked,
             )
         if taken.shards != count:
             entry = replace(entry, arrived=taken.shards)

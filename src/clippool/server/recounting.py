@@ -20,7 +20,6 @@ from clippool.model.takeover import are_taken_over
 from clippool.model.tokens import Caller
 from clippool.protocol.ingest.validation import NO_SUCH_JOB
 from clippool.protocol.reports.values import Closed, Entry
-from clippool.reducer.ingest import NEEDS_UPGRADE
 from clippool.reducer.process import Reducer
 from clippool.server import screening
 from clippool.wire.stream import Records, Saved
@@ -51,8 +50,6 @@ async def save_recounted(reducer: Reducer, records: Records, caller: Caller, ass
                 await asyncio.sleep(0)
             try:
                 sources[index] = _for_job(sources[index], records.metrics, spec)
-                if isinstance(sources[index], Provenance) and not reducer.ingest.takes_provenance:
-                    refused[index] = "unavailable", NEEDS_UPGRADE
             except Invalid as error:
                 refused[index] = "invalid", str(error)
         if records.are_moved and spec.from_job:

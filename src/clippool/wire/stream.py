@@ -12,7 +12,11 @@ from clippool.model.report import Refusal
 
 FORMAT_HEADER = "Clippool-Format", "2"  # the latest spec format that the client can read
 REQUEST_LINE = b"GET /v1/stream HTTP/1.1\r\n"
-SWITCHED = b"HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: clippool.1\r\n\r\n"
+VERSION_HEADER = b"clippool-stream"  # in a node's answer. Nodes before 0.10 send none, and have version 1
+SWITCHED = (
+    b"HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: clippool.1\r\n%b: 2\r\n\r\n"
+    % VERSION_HEADER
+)
 
 
 def upgrade_request(host: str, token: str) -> bytes:
@@ -46,6 +50,11 @@ class Records(msgspec.Struct, array_like=True, tag=6, gc=False):
     def needs_specs(self) -> bool:
         """Whether a node must look up the rows' jobs before it can save them."""
         return bool(self.unscored_of) or self.are_moved or not isinstance(self.worker, str)
+
+    @property
+    def is_new(self) -> bool:
+        """Whether a node before 0.10 cannot read it."""
+        return isinstance(self, Rollouts) or not isinstance(self.worker, str)
 
 
 class Rollouts(Records, tag=7):

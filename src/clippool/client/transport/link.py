@@ -13,11 +13,22 @@ import msgspec
 from clippool.client.errors import error_of
 from clippool.client.transport.address import Address
 from clippool.client.transport.dial import Headers, Http, dial, hang_up, unsent_bytes
-from clippool.client.transport.plain import GATEWAY_STATUSES, PlainHttp
+from clippool.client.transport.plain import GATEWAY_STATUSES, PlainHttp, problem
 from clippool.model import limits
 from clippool.model.errors import ClippoolError, Unauthorized, Unavailable
 from clippool.wire.frames import LENGTH, Framed, with_length
-from clippool.wire.stream import FORMAT_HEADER, Answer, Call, Ping, Records, Saved, decode_answer, encode
+from clippool.wire.stream import (
+    FORMAT_HEADER,
+    VERSION_HEADER,
+    Answer,
+    Call,
+    Ping,
+    Records,
+    Rollouts,
+    Saved,
+    decode_answer,
+    encode,
+)
 
 PING_ID = 0
 MIN_PROGRESS_BYTES = 1000  # a paused node's machine still acknowledges pings
@@ -42,9 +53,10 @@ class _Stream(Framed):
     max_hold_s = limits.MAX_WAIT_S
     min_ping_gap_s = 0
 
-    def __init__(self, link: "Link", transport: asyncio.Transport) -> None:
+    def __init__(self, link: "Link", transport: asyncio.Transport, is_old: bool = False) -> None:
+        """A node that `is_old` runs a release before 0.10, and hangs up at a message that it cannot read."""
         super().__init__()
-        self._link = link
+        self._link, self._is_old = link, is_old
         self.sent_bytes = 0
         self._held: list[bytes] | None = None  # frames that follow a write in this turn of the loop
         self.connection_made(transport)
@@ -52,6 +64,9 @@ class _Stream(Framed):
 
     def send(self, message: Records | Call | Ping) -> None:
         """A TLS transport notices a dead peer only in a later turn, and logs each write until then."""
+        if self._is_old and isinstance(message, Records) and message.is_new:
+            self._turn_away(message)
+            return
         frame = encode(message)
         self.sent_bytes += LENGTH.size + len(frame)
         if self._held is not None:
@@ -61,6 +76,13 @@ class _Stream(Framed):
         if self._link.address.tls:
             self._held = []
             asyncio.get_running_loop().call_soon(self._send_held)
+
+    def _turn_away(self, message: Records) -> None:
+        """Answer in the node's place, so that the reports wait for its upgrade or go to another node."""
+        what = "single rollouts" if isinstance(message, Rollouts) else "reports with lost, seconds or others"
+        detail = f"{self._link.address.url} must be upgraded to 0.10 before it takes {what}"
+        answer = problem(message.id, Unavailable(detail))
+        asyncio.get_running_loop().call_soon(self._link.answered, answer)
 
     def _send_held(self) -> None:
         held, self._held = self._held, None
@@ -207,7 +229,7 @@ class Link:
         except h11.ProtocolError:
             raise Unavailable(f"{url} is not a clippool node") from None
         if status == 101:
-            return _Stream(self, http.transport)
+            return _Stream(self, http.transport, VERSION_HEADER not in fields)
         error = error_of(Answer(0, status, body))
         self.reached = isinstance(error, Unauthorized | Unavailable)
         if isinstance(error, Unauthorized):

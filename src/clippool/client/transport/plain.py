@@ -80,12 +80,12 @@ class PlainHttp:
                 async with self._short_turn:
                     answer = await (self._call(message) if isinstance(message, Call) else self._save(message))
         except h11.LocalProtocolError as error:
-            answer = _problem(message.id, Invalid(f"this call cannot be written as HTTP: {error}"))
+            answer = problem(message.id, Invalid(f"this call cannot be written as HTTP: {error}"))
         except (OSError, h11.ProtocolError, msgspec.DecodeError) as error:
             reason = str(error) or "no answer in time"
-            answer = _problem(message.id, Unavailable(f"{self._address.url} failed a request: {reason}"))
+            answer = problem(message.id, Unavailable(f"{self._address.url} failed a request: {reason}"))
         except Unavailable as error:
-            answer = _problem(message.id, error)
+            answer = problem(message.id, error)
         self._answered(answer)
 
     async def _save(self, records: Records) -> Saved | Answer:
@@ -171,5 +171,5 @@ def _put_off(timeout: asyncio.Timeout, seconds: float) -> None:
         timeout.reschedule(asyncio.get_running_loop().time() + seconds)
 
 
-def _problem(request_id: int, error: Invalid | Unavailable) -> Answer:
+def problem(request_id: int, error: Invalid | Unavailable) -> Answer:
     return Answer(request_id, error.status, msgspec.json.encode({"code": error.code, "detail": str(error)}))

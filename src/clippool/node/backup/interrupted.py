@@ -16,7 +16,8 @@ from clippool.model import limits
 from clippool.model.codec import to_json
 from clippool.model.note import Note
 from clippool.model.provenance import LostDraw, Provenance, source_key
-from clippool.model.rollouts import Packer, ReportedRollout
+from clippool.model.rollouts import AVERAGED, Layout, Packer, ReportedRollout
+from clippool.model.spec import Spec
 from clippool.node.backup import packs
 from clippool.node.backup.packs import Piece, Standing
 from clippool.node.backup.series import OPEN, Series
@@ -25,8 +26,16 @@ from clippool.protocol.job.job import JobReplica
 from clippool.protocol.job.outcome import Sealed, conclude
 from clippool.protocol.messages import Copy
 from clippool.protocol.reports.names import Names
-from clippool.protocol.reports.reruns import FailedShards
-from clippool.protocol.reports.singles import Flags, Ints, are_partial, by_rollout
+from clippool.protocol.reports.reruns import FailedShards, have_failed, with_sources
+from clippool.protocol.reports.singles import (
+    Flags,
+    Ints,
+    Ranges,
+    are_partial,
+    by_rollout,
+    losses_of,
+    shards_of_cells,
+)
 from clippool.protocol.reports.values import Closed, Entry, Reports
 from clippool.storage.encoding import CheckedJob, PackedJob, pack_closed, pack_reports, unpack_reports
 
@@ -70,13 +79,18 @@ def close_all(jobs: dict[int, list[Piece]], at_ms: int) -> Iterator[CheckedJob]:
 
 def _close(job: JobReplica, entry: Entry, names: Names, at_ms: int) -> CheckedJob:
     are_unknown = ~job.table.are_complete()
-    if job.spec.planned_rollouts and job.table.has_singles:
-        if job.spec.task:  # our scheduler adds a shard's failure to its rollouts' losses, so it gets only one
-            _lose_rollouts(job, names, partial := are_partial(job.table.layout, job.table.seen()))
-            are_unknown &= ~partial
-        else:  # a whole report reads only the failure, and a rollout that lists any loss hides it
-            _lose_rollouts(job, names, are_unknown)
+    layout, seen = job.table.layout, job.table.seen()
+    if job.spec.task and job.spec.planned_rollouts and job.table.has_singles:
+        # Our scheduler adds a shard's failure to its rollouts' losses, so it gets only one of them.
+        _lose_rollouts(job, names, (partial := are_partial(layout, seen))[:, None])
+        are_unknown &= ~partial
+    elif not job.spec.task and len(seen) > layout.losses_from:  # a pending list is believed over a failure
+        _lose_rollouts(job, names, by_rollout(layout, seen)[1] & are_unknown[:, None])
     reports, digest = job.table.snapshot(names)
+    if job.table.has_singles and not job.spec.task:
+        had_failed = have_failed(job.notes.failed.packed, job.spec.shards)
+        reports = _as_first_draws(job.spec, reports, are_unknown & ~had_failed)
+        digest = reports.digest()
     closed = conclude(Sealed(entry, reports, digest, job.redos, job.note(), "cancelled", False), at_ms)
     assert isinstance(closed, Closed)
     failed, shown = FailedShards(), closed.job
@@ -90,10 +104,22 @@ def _close(job: JobReplica, entry: Entry, names: Names, at_ms: int) -> CheckedJo
     return CheckedJob(closed, PackedJob(pack_closed(closed), counted, None))
 
 
-def _lose_rollouts(job: JobReplica, names: Names, shards: Flags) -> None:
-    """Add a lost draw to each rollout that these shards lack."""
+def _as_first_draws(spec: Spec, reports: Reports, shards: Flags) -> Reports:
+    """Have these shards' saved rollouts say that they lost nothing, so a failure marks only the rest."""
+    layout, rows = Layout.of(spec), reports.array.copy()
+    ranges, are_first = Ranges.of(layout, rows), np.zeros(len(rows), bool)
+    keys, places = np.unique(ranges.scores["worker"], return_inverse=True)
+    are_untold = losses_of(spec, ranges, reports.names, keys.tolist(), places).are_untold
+    are_first[len(ranges.whole) :][: len(are_untold)] = are_untold
+    are_first &= shards[shards_of_cells(layout, rows["shard"])]
+    rows["values"][are_first & (rows["values"][:, 0, 2] != AVERAGED), 0, 1] = 0  # the old source's likeness
+    return with_sources(replace(reports, rows=rows.tobytes()), are_first, lambda one: replace(one, lost=()))
+
+
+def _lose_rollouts(job: JobReplica, names: Names, which: Flags) -> None:
+    """Add a lost draw to each of these rollouts, by shard and index, that has no score."""
     table, layout = job.table, job.table.layout
-    cells = layout.losses_from + np.flatnonzero(~by_rollout(layout, table.seen())[0] & shards[:, None])
+    cells = layout.losses_from + np.flatnonzero(~by_rollout(layout, table.seen())[0] & which)
     pending = table.copy(names, part=slice(layout.losses_from, None))
     sources = np.zeros(layout.cells, np.uint64)
     sources[pending.array["shard"]] = pending.array["worker"]

@@ -12,28 +12,29 @@ from clippool.model.rollouts import Layout
 from clippool.model.rows import Rows
 from clippool.model.spec import Spec
 from clippool.protocol.reports.fold import folded, with_own_keys
-from clippool.protocol.reports.reruns import have_failed
+from clippool.protocol.reports.reruns import have_failed, pack_failed
 from clippool.protocol.reports.singles import Ranges, are_complete, losses_of, seen_of, shards_of_cells
 from clippool.protocol.reports.unfold import sizes_of_reports, unfolded
 from clippool.protocol.reports.values import CONFLICTING, Reports
 
 
-def with_reruns_marked(old: Spec, taken: Reports, failed: bytes) -> Reports:
+def with_reruns_marked(old: Spec, taken: Reports, failed: bytes) -> tuple[Reports, bytes]:
     """The same rows, with an attempt of 1 where only a failure shows that a complete shard was run again.
 
-    Otherwise a loss of an added rollout would pass for that failure.
+    Also returns the other failed shards. So the rollouts that are added to a complete one are no reruns.
     """
     layout, rows = Layout.of(old), taken.array.copy()
-    are_reruns = have_failed(failed, old.shards) & are_complete(layout, seen_of(layout, rows["shard"]))
+    are_failed = have_failed(failed, old.shards)
+    are_reruns = are_failed & are_complete(layout, seen_of(layout, rows["shard"]))
     ranges = Ranges.of(layout, rows) if layout.per_shard else Ranges(rows, rows[:0], rows[:0])
     is_rerun = are_reruns[shards_of_cells(layout, rows["shard"])] & (rows["attempt"] % CONFLICTING == 0)
     if len(scores := ranges.scores):
         keys, places = np.unique(scores["worker"], return_inverse=True)
         losses = losses_of(old, ranges, taken.names, keys.tolist(), places)
-        is_rerun[len(ranges.whole) :][: len(scores)] &= losses.are_unexplained(layout, scores)
+        is_rerun[len(ranges.whole) :][: len(scores)] &= losses.are_untold
     sources = map(taken.names.__getitem__, rows["worker"][is_rerun].tolist())
     rows["attempt"][is_rerun] += np.array([isinstance(one, str) or one.lost is None for one in sources], bool)
-    return Reports(rows.tobytes(), taken.names, taken.metrics)
+    return Reports(rows.tobytes(), taken.names, taken.metrics), pack_failed(are_failed & ~are_reruns)
 
 
 def in_new_cells(spec: Spec, old: Spec, taken: Reports, *, adds_rollouts: bool) -> Reports:

@@ -35,6 +35,7 @@ class TakenOver(NamedTuple):
     shards: float = 0  # with a single rollout as its share of one
     workers: frozenset[str] = frozenset()
     losses: Losses = Losses()
+    failed: Failed = None  # in place of the old job's failed shards, if these reports show some of those
 
 
 def losses_left_out(spec: Spec, old: Spec, counted: Reports) -> Losses:
@@ -95,13 +96,14 @@ def taken_over(
     if not len(places) or not (has_singles or adds_rollouts):
         return _gathered(slices, known, metrics, len(places), len(places) > step)
     chosen = Reports(b"".join([rows.tobytes() for rows in slices]), dict(known), metrics)
+    unmarked = None
     if adds_rollouts and failed and not spec.task:
-        chosen = with_reruns_marked(old, chosen, failed)
+        chosen, unmarked = with_reruns_marked(old, chosen, failed)
     moved, layout = in_new_cells(spec, old, chosen, adds_rollouts=adds_rollouts), Layout.of(spec)
     rows, step = moved.array, moved.rows_in(values.SLICE_BYTES)
     arrived = arrived_in(layout, seen_of(layout, rows["shard"])) if layout.per_shard else len(rows)
     moved_slices = (rows[start : start + step] for start in range(0, len(rows), step))
-    return _gathered(moved_slices, moved.names, metrics, arrived, len(rows) > step)
+    return _gathered(moved_slices, moved.names, metrics, arrived, len(rows) > step)._replace(failed=unmarked)
 
 
 def _without_spent(

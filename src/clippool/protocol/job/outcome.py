@@ -11,6 +11,7 @@ from clippool.model.codec import to_json
 from clippool.model.coverage import are_short, metric_coverages, rollouts_run, total_unscored
 from clippool.model.job import Cause, Job, JobSummary, Result, Status
 from clippool.model.note import Note
+from clippool.model.provenance import PROVENANCE_FORMAT
 from clippool.model.result import MetricResult, Redone
 from clippool.model.rollouts import ROLLOUTS_FORMAT
 from clippool.model.shardset import ShardSet
@@ -164,6 +165,7 @@ def conclude(sealed: Sealed, closed_ms: int) -> Closed | GoalUnmet:
         convicted_workers=sorted({*note.convicted_workers, *redone_for_verdicts(sealed.redos)}),
         unvouched_workers=note.unvouched_workers,
         rollouts_run=_rollouts_run(sealed),
+        untracked_draws=entry.stored.format < PROVENANCE_FORMAT or entry.untracked_draws or msgspec.UNSET,
     )
     job = replace(running(entry), status=status, result=result)
     workers = worker_keys(reports) if entry.spec.task else b""

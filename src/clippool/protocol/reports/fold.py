@@ -8,6 +8,7 @@ A shard with no score at all gets none. The figures are exactly those that `repo
 import math
 from collections import defaultdict
 from collections.abc import Iterator
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -209,8 +210,8 @@ class _Fold:
         (runners, ran, firsts), seconds = self._runners(), self._ranges.scores["unscored"].view("<f4")
         are_shared, are_timed = self._any(ran != firsts[self._at[0]]), self._any(seconds == seconds)
         are_told, lost = self._lost()
-        is_own = are_shared | are_timed
-        is_own[list(lost)] = True
+        untold, is_own = self._untold(are_told), are_shared | are_timed
+        is_own[[*lost, *untold]] = True
 
         kinds, places = np.unique(2 * firsts + are_told, return_inverse=True)
         plain = [_plain_source(runners[kind // 2], bool(kind % 2)) for kind in kinds.tolist()]
@@ -230,8 +231,9 @@ class _Fold:
                 keys[at].tolist(), at.tolist(), are_told[at].tolist(), *columns, strict=True
             ):
                 draws = tuple(lost.get(place, ())) if is_told else None
+                worker, teams, token, others = crew
                 names[key] = Provenance(
-                    crew.worker, crew.others, crew.token, draws, times, scores, crew.teams, ran_by
+                    worker, others, token, draws, times, scores, teams, ran_by, untold=untold.get(place, ())
                 )
         return keys
 
@@ -264,8 +266,7 @@ class _Fold:
         by_number, are_told, are_implied = self._losses
         lists = self._any(are_told | are_implied)
         if not self._spec.task and lists.any():
-            are_unexplained = self._losses.are_unexplained(self._layout, self._ranges.scores)
-            lists &= self._any(~are_implied & ~are_unexplained)
+            lists &= self._any(~are_implied)
         lost = defaultdict[int, list[LostDraw]](list)
         shards = np.fromiter(by_number, np.int64) // self._layout.per_shard
         places = self._shards.searchsorted(shards).clip(max=len(self._shards) - 1)
@@ -276,6 +277,15 @@ class _Fold:
             if is_listed:
                 lost[place] += draws
         return lists, lost
+
+    def _untold(self, lists: Flags) -> dict[int, tuple[int, ...]]:
+        """By the place of each shard that lists its lost draws: its `Provenance.untold`."""
+        places, rollouts = self._at
+        if self._spec.task or not (are_untold := self._losses.are_untold & lists[places]).any():
+            return {}
+        places, starts = np.unique(places[are_untold], return_index=True)
+        untold, spans = tuple(rollouts[are_untold].tolist()), pairwise([*starts.tolist(), None])
+        return {place: untold[start:end] for place, (start, end) in zip(places.tolist(), spans, strict=True)}
 
     def _listed(self, matrix: NDArray[np.generic], at: Ints, are_wanted: Flags) -> Iterator[bytes]:
         """Those shards' rows as bytes. The scores of an averaged shard are unknown, so it lists nothing."""

@@ -109,7 +109,7 @@ def listing_of(
         shards = listing.numbers // layout.per_shard
         are_reruns = have_failed(failed, spec.shards)[shards]
         if not spec.task:
-            are_reruns &= told.are_unexplained(layout, rows)
+            are_reruns &= told.are_untold
         for number in listing.numbers[are_reruns].tolist():
             lost.setdefault(number, (LostDraw(number % layout.per_shard, "retried"),))
     return listing

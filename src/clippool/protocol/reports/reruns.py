@@ -5,7 +5,8 @@ fair draw of the same rollouts, and the interval must allow for the first attemp
 """
 
 import zlib
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
+from functools import partial
 
 import numpy as np
 from msgspec.structs import replace
@@ -16,7 +17,7 @@ from clippool.model.provenance import PROVENANCE_FORMAT, RETRIED, LostDraw, Prov
 from clippool.model.spec import Spec
 from clippool.protocol.reports.values import CONFLICTING, Entry, Losses, Reports
 
-# A job's packed `FailedShards`. None for a job from before format 8, in which no report is taken for a rerun.
+# A job's packed `FailedShards`. None for a job that an earlier release closed, where no report is a rerun.
 Failed = bytes | None
 
 MAX_KEPT_LOSSES = 100_000  # they go in one decision, which replicas send whole
@@ -55,6 +56,10 @@ def _compressed(bits: bytes | bytearray) -> bytes:
     return zlib.compress(used, 1) if (used := bits.rstrip(b"\0")) else b""
 
 
+def pack_failed(by_shard: NDArray[np.bool_]) -> bytes:
+    return _compressed(np.packbits(by_shard).tobytes())
+
+
 def have_failed(packed: bytes, shards: int) -> NDArray[np.bool_]:
     """By shard: whether it is among these packed `FailedShards`."""
     bits = np.frombuffer(zlib.decompress(packed) if packed else b"\0", np.uint8)
@@ -65,9 +70,8 @@ def failed_before(entry: Entry, note: Note) -> Failed:
     """The shards of an open job whose reports come after a failure that they may not mention.
 
     Our scheduler lists the draws that it loses, and knows nothing only of the failures in a `from_job`.
+    A job from before format 8 keeps no such set, so only its reports' attempts show their reruns.
     """
-    if entry.stored.format < PROVENANCE_FORMAT:
-        return None
     return entry.failed if entry.spec.task else note.failed
 
 
@@ -80,7 +84,7 @@ def failed_at_close(entry: Entry, note: Note, counted: Reports) -> Failed:
         return failed_before(entry, note)
     are_left = have_failed(note.failed, entry.spec.shards)
     are_left[counted.array["shard"]] = are_left[list(note.checkpoints)] = False
-    return _compressed(np.packbits(are_left | have_failed(entry.failed, entry.spec.shards)).tobytes())
+    return pack_failed(are_left | have_failed(entry.failed, entry.spec.shards))
 
 
 def lost_with(source: Source) -> tuple[LostDraw, ...]:
@@ -113,31 +117,48 @@ def with_reruns(spec: Spec, reports: Reports, failed: Failed) -> Reports:
 
     A team that gives a report's `lost` is believed. In a `seeded` job a rerun loses nothing, unless the
     shard's reports differ. In a job with a task they differ only if two schedulers ran the shard, and then
-    nothing says which report has the first draws.
+    nothing says which report has the first draws. Our scheduler gives no `lost` only before format 8.
     """
     rows = reports.array
-    if failed is None or not (failed or rows["attempt"].max(initial=0) >= (CONFLICTING if spec.task else 1)):
+    if failed is None or not (failed or rows["attempt"].any()):
         return reports
-    is_rerun = have_failed(failed, spec.shards).take(rows["shard"])
+    is_rerun, is_later = (
+        have_failed(failed, spec.shards).take(rows["shard"]),
+        rows["attempt"] % CONFLICTING > 0,
+    )
     if spec.task:
         is_rerun |= rows["attempt"] >= CONFLICTING
-    else:
-        is_rerun |= rows["attempt"] % CONFLICTING > 0
+        is_later[is_later] = [is_untold(reports.names[key]) for key in rows["worker"][is_later].tolist()]
+    is_rerun |= is_later
     if spec.seeded:
         is_rerun &= rows["attempt"] >= CONFLICTING
-    if not is_rerun.any():
+    return with_sources(reports, is_rerun, partial(_as_rerun, is_scheduled=bool(spec.task)))
+
+
+def is_untold(source: Source) -> bool:
+    """Whether it says nothing of lost draws."""
+    return isinstance(source, str) or source.lost is None
+
+
+def with_sources(
+    reports: Reports, which: NDArray[np.bool_], change: Callable[[Provenance], Source]
+) -> Reports:
+    """The reports, with the sources of these rows changed."""
+    if not which.any():
         return reports
-    keys, places = np.unique(rows["worker"][is_rerun], return_inverse=True)
-    sources = [_as_rerun(reports.names[key], is_scheduled=bool(spec.task)) for key in keys.tolist()]
+    rows = reports.array
+    keys, places = np.unique(rows["worker"][which], return_inverse=True)
+    old = map(reports.names.__getitem__, keys.tolist())
+    sources = [change(Provenance(one) if isinstance(one, str) else one) for one in old]
     new_keys, packed = list(map(source_key, sources)), bytearray(reports.rows)
-    np.frombuffer(packed, rows.dtype)["worker"][is_rerun] = np.array(new_keys, np.uint64).take(places)
+    np.frombuffer(packed, rows.dtype)["worker"][which] = np.array(new_keys, np.uint64).take(places)
     return replace(
         reports, rows=bytes(packed), names=reports.names | dict(zip(new_keys, sources, strict=True))
     )
 
 
-def _as_rerun(source: Source, *, is_scheduled: bool) -> Provenance:
-    provenance = Provenance(source) if isinstance(source, str) else source
+def _as_rerun(provenance: Provenance, *, is_scheduled: bool) -> Provenance:
     if provenance.lost is not None and not is_scheduled:
-        return provenance
+        unseen = (LostDraw(rollout, "retried") for rollout in provenance.untold)
+        return replace(provenance, lost=(*unseen, *provenance.lost), untold=())
     return replace(provenance, lost=(RETRIED, *(provenance.lost or ())))

@@ -152,15 +152,13 @@ class Losses(NamedTuple):
     are_told: Flags  # for each row of scores: whether its lost draws were reported, even if as none
     are_implied: Flags  # or else its attempt shows that it is a rerun
 
-    def are_unexplained(self, layout: Layout, rows: Rows) -> Flags:
-        """For each row of scores: whether a failure of its shard would have lost draws that none lists.
+    @property
+    def are_untold(self) -> Flags:
+        """For each row of scores: whether it is a rerun if its shard has had a failure.
 
-        A rollout that says that it lost nothing speaks only for itself.
+        A rollout's list of lost draws speaks only for that rollout.
         """
-        shards, is_open = shards_of_cells(layout, rows["shard"]), np.zeros(layout.shards, bool)
-        is_open[shards[~self.are_told]] = True
-        is_open[np.fromiter(self.by_number, np.int64) // layout.per_shard] = False
-        return is_open[shards]
+        return ~(self.are_told | self.are_implied)
 
 
 def losses_of(spec: Spec, ranges: Ranges, names: dict[int, Source], keys: list[int], places: Ints) -> Losses:

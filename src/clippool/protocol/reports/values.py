@@ -10,11 +10,12 @@ from itertools import islice
 
 import msgspec
 import numpy as np
+from msgspec.structs import force_setattr
 
 from clippool.model.codec import decode_extra
 from clippool.model.job import Job, JobSummary
 from clippool.model.note import Checkpoints
-from clippool.model.provenance import LostDraw, Source, extra_bytes
+from clippool.model.provenance import PROVENANCE_FORMAT, LostDraw, Source, extra_bytes
 from clippool.model.rows import Rows, report_dtype
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import FORMAT, PLAN_FORMAT, Spec, StoredSpec
@@ -95,6 +96,7 @@ class Entry(msgspec.Struct, frozen=True, tag=1):
     checkpoints: Checkpoints = {}  # that its `from_job` left
     arrived: float = 0  # `taken_over` unrounded, if single rollouts make it a fraction
     losses: Losses = {}  # listed in the reports of its `without_workers`
+    untracked_draws: bool = False  # its `from_job` may have lost draws that it does not list
 
     @property
     def spec(self) -> Spec:
@@ -128,6 +130,14 @@ class _WithSpec(msgspec.Struct):
     spec: Spec
 
 
+class _Tracking(msgspec.Struct):
+    untracked_draws: bool = False
+
+
+class _WithTracking(msgspec.Struct):
+    result: _Tracking | None = None
+
+
 class Closed(msgspec.Struct, frozen=True, tag=3, dict=True):
     """A closed job. `body` is served as it is, so later releases never change it."""
 
@@ -149,6 +159,12 @@ class Closed(msgspec.Struct, frozen=True, tag=3, dict=True):
     is_restored: bool = False  # it came from a backup, so it may have had other late reports
     failed: bytes | None = None  # see `reruns.failed_at_close`
     checkpoints: Checkpoints = {}  # see `checkpoints.left_at_close`
+
+    def __post_init__(self) -> None:
+        """A node of 0.9 drops `failed` from a result that a later release made, but the body shows it."""
+        if self.failed is None and self.format < PROVENANCE_FORMAT and b"untracked_draws" in self.body:
+            result = msgspec.json.decode(self.body, type=_WithTracking).result
+            force_setattr(self, "failed", b"" if result and result.untracked_draws else None)
 
     @property
     def job(self) -> Job:

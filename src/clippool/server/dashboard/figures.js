@@ -94,16 +94,21 @@ export function tiles(job, peek) {
   ];
 }
 
+const ASSUMPTIONS = {
+  unbounded: "Missing and unknown scores are taken to lie among those seen. With no value range, they have no bound.",
+  untracked_draws: "The job began before the upgrade to 0.10 had ended, so it may have lost draws that it does not list.",
+};
+
 // Only doubts that add more than a standard error to the interval are worth a reader's time.
-export function doubtCard({ doubts = [], stderr, other_reading, estimate, flags, by_group = {}, unbounded }) {
+export function doubtCard({ doubts = [], stderr, other_reading, estimate, flags, by_group = {}, ...result }) {
   const sentences = Object.keys(by_group).length ? { ...DOUBTS, ...DOUBTS_WITH_GROUPS } : DOUBTS;
   const large = doubts.filter(
     ({ below, above }, at) => Math.max(below, above) > stderr || (!at && other_reading !== null),
   );
-  const unlimited =
-    unbounded &&
-    html("p", {}, "Missing and unknown scores are taken to lie among those seen. With no value range, they have no bound.");
-  if (!large.length) return unlimited ? notice("What the interval assumes", unlimited) : null;
+  const assumed = Object.keys(ASSUMPTIONS)
+    .filter((field) => result[field])
+    .map((field) => html("p", {}, ASSUMPTIONS[field]));
+  if (!large.length) return assumed.length ? notice("What the interval assumes", assumed) : null;
   const readings =
     other_reading !== null &&
     `The likelier reading is ${figure(estimate, stderr)}, and the other is ${figure(other_reading, stderr)}: ` +
@@ -112,7 +117,7 @@ export function doubtCard({ doubts = [], stderr, other_reading, estimate, flags,
     "Why the interval is wide",
     readings && html("p", {}, readings),
     large.map(({ cause }) => html("p", {}, sentences[cause] ?? cause)),
-    unlimited,
+    assumed,
   );
 }
 
