@@ -2,12 +2,11 @@
 
 python -m experiments.exact_heirs ROLLOUTS [TRIALS]
 
-Neither was adopted, since the proof of `clip_bound` does not hold for claims that depend on other reports.
+The estimator has its own form of both (entry 2511), which is turned off here.
 """
 
 import sys
 from itertools import product
-from types import SimpleNamespace
 from unittest.mock import patch
 
 import numpy as np
@@ -18,21 +17,8 @@ from clippool.pooling import ages
 TASKS, ACROSS_TASKS = ages._Tasks, ages.across_tasks
 
 
-def without_last_stand_ins(stand_ins, left_out, is_even):
-    """A rollout that was preempted as its task's only survivor is censored, however long its stand-in ran."""
-    timed, draws = stand_ins.timed, stand_ins.rollouts.draws
-    by_slot = np.zeros((2, draws.slots.sum()), np.float32)
-    by_slot[:, draws.lost.slot] = draws.lost.first_age_s, draws.lost.age_s
-    (first, oldest), alone_from = by_slot[:, timed.slot], np.roll(timed.seconds, 1)
-    age = np.where(first > alone_from, first, oldest)
-    is_hit = timed.was_preempted & (np.diff(timed.report, append=-1) != 0) & (age > alone_from)
-    timed = timed._replace(
-        seconds=np.where(is_hit, age, timed.seconds),
-        is_censored=timed.is_censored | is_hit,
-        passes_on=timed.passes_on | is_hit,
-    )
-    changed = SimpleNamespace(timed=timed, rollouts=stand_ins.rollouts, is_kind=stand_ins.is_kind)
-    return TASKS(changed, left_out, is_even)
+def without_last_stand_ins(stand_ins, left_out, _):
+    return TASKS(stand_ins, left_out, ages.KINDS)
 
 
 def with_growing_claims(job):
@@ -52,7 +38,7 @@ def main(rollouts, trials=40):
         for across, tasks in product(
             (ACROSS_TASKS, with_growing_claims(job)), (TASKS, without_last_stand_ins)
         ):
-            with patch.multiple(ages, _Tasks=tasks, across_tasks=across):
+            with patch.multiple(ages, CROWD=np.inf, MANY_REPORTS=np.inf, _Tasks=tasks, across_tasks=across):
                 rows.append((job.pool().estimate - sound.estimate) / sound.stderr)
     names = "As it is", "No last stand-ins", "Growing claims", "Both"
     for name, own in zip(names, np.reshape(rows, (trials, -1)).T, strict=True):

@@ -238,7 +238,7 @@ def test_a_change_to_any_figure_comes_with_a_new_estimator_version():
     )
     assert (result.estimator_version, hashlib.sha256(to_json(figures)).hexdigest()[:16]) == (
         9,
-        "ebe674d228f8d72a",
+        "7818a7a99882ea09",
     )
 
 

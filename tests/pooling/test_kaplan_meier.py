@@ -9,7 +9,7 @@ from clippool.pooling.kaplan_meier import BLOCK_CLAIM, Longest, across_tasks, wi
 pytestmark = pytest.mark.filterwarnings("error", "ignore::ResourceWarning")
 
 
-def samples(count):
+def samples(count, crowd=np.inf):
     for rng in map(np.random.default_rng, range(count)):
         size = rng.integers(2, 60)
         stratum, seconds = rng.integers(2, size=size), 1.0 * rng.integers(1, rng.choice([5, 999]), size)
@@ -23,6 +23,7 @@ def samples(count):
             rng.choice([0, 0.1, 1, 1, 1], size),
             rng.uniform(-1, 1, size),
             rng.random(size) < rng.uniform(0, 0.9),
+            crowd,
         )
         yield rng, sample
 
@@ -89,8 +90,32 @@ def test_a_rollouts_influence_is_the_derivative_by_its_kept_share():
     assert checked > 50
 
 
-def test_other_weights_move_the_sum_by_no_more_than_their_price():
-    for rng, sample in samples(1000):
+def test_a_claim_shrinks_by_the_growth_before_its_rollout_was_alone():
+    for _, sample in samples(100, crowd=2):
+        claims, missed = sample.claim * sample.kept, np.zeros(len(sample.claim))
+        for stratum, age in set(zip(sample.stratum, sample.seconds, strict=True)):
+            own = sample.stratum == stratum
+            is_heir = own & (sample.alone_from < age) & (sample.seconds - 0.5 * sample.is_censored >= age)
+            x = claims @ (own & sample.is_censored & (sample.seconds == age)) / max(claims @ is_heir, 2)
+            missed += 2 * x / (2 + x) * (own & (sample.alone_from >= age))
+        inherited, _ = passed_one_by_one(sample._replace(claim=sample.claim / (1 + missed + missed**2 / 2)))
+        assert passed(sample)[0].inherited * sample.kept == pytest.approx(inherited, abs=1e-9)
+
+
+@pytest.mark.parametrize("crowd", [1, 8])
+def test_the_price_allows_for_a_rollout_that_shrinks_other_rollouts_claims(crowd):
+    """The first is censored early. That shrinks the claims of the heirs that score 1, and not the others'."""
+    kinds = [(0, 1, 0, 1), (0, 9, -1, 0), (2, 9, 1, 0), (2, 5, 0, 1)]
+    alone_from, seconds, value, censored = np.repeat(kinds, [1, 4, 4, 200], axis=0).T * 1.0
+    ones, block = np.ones(209), np.repeat([0, 1], [1, 208])
+    whole = Longest(0 * block, block, alone_from, seconds, ones, ones, ones, value, censored > 0, crowd)
+    (found, total), (without, other) = passed(whole), passed(whole._replace(kept=1.0 * block))
+    assert 5 < other - total <= 1 + 2 * min(found.diverted[0], without.by_new[0])
+
+
+@pytest.mark.parametrize("crowd", [np.inf, 1])
+def test_other_weights_move_the_sum_by_no_more_than_their_price(crowd):
+    for rng, sample in samples(1000, crowd):
         kept = np.where(rng.random(len(sample.kept)) < 0.1, rng.choice([0, 0.5, 1]), sample.kept)
         (found, total), (_, other) = passed(sample), passed(sample._replace(kept=kept))
         price = sample.is_censored * sample.weight + 2 * found.diverted

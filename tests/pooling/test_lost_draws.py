@@ -8,7 +8,7 @@ import pytest
 from msgspec import structs
 
 from benchmarks import unknown_draws
-from benchmarks.lost_draws import Job, World, measure
+from benchmarks.lost_draws import Faults, Job, World, measure
 from clippool import pool
 from clippool.analysis.audit import pool_reports, scores_and_names, verify
 from clippool.analysis.compare import compare_jobs
@@ -18,15 +18,16 @@ from clippool.model.provenance import EVERY_ROLLOUT, RETRIED, LostDraw, Provenan
 from clippool.model.report import CountedReport
 from clippool.model.spec import Spec
 from clippool.model.stop import Goal
-from clippool.pooling import bound
+from clippool.pooling import ages, bound, t_975
 from clippool.stopping import Rule, with_baseline
 from tests.pooling.worlds import holds
 
 pytestmark = pytest.mark.filterwarnings("error", "ignore::ResourceWarning")
 SCORES = np.random.default_rng(0).uniform(0.2, 0.8, (200, 5))
+MEANS = SCORES.mean(axis=1)
 
 
-def pooled(lost, scores=SCORES, listed=True, seconds=(), **settings):
+def pooled(lost, scores=SCORES, listed=True, seconds=(), precision=200, **settings):
     """`lost` has the lost draws of some shards."""
     n = (~np.isnan(scores)).sum(axis=1)
     provenance = [
@@ -36,27 +37,40 @@ def pooled(lost, scores=SCORES, listed=True, seconds=(), **settings):
         for at, own in enumerate(scores)
     ]
     settings = {"value_range": (0, 1), "unscored": scores.shape[1] - n, "provenance": provenance} | settings
-    return pool(np.nanmean(scores, axis=1), 200, n, **settings)
+    return pool(np.nanmean(scores, axis=1), precision, n, **settings)
 
 
-def added(result, plain, field="interval"):
-    """The room for unknown draws. Each end moves by that, and by some more for their scatter."""
-    (doubt,) = (one for one in result.doubts if one.cause == "redrawn")
-    room = np.array([-doubt.below, doubt.above])
-    moved = np.subtract(getattr(result, field), getattr(plain, field)) / room
-    assert moved.min() > 1 - 1e-9 and moved.max() < 2
-    return pytest.approx(room, abs=1e-12)
+def ends_of(moves, means=MEANS, precision=200, value_range=(0, 1)):
+    """The interval of a job whose first means may be off by these `moves`: down, and up.
+
+    Each end is the estimate of the job that reported so, with the larger of its margin and the true job's.
+    """
+    ends = []
+    for side, (way, own) in enumerate(zip((-1, 1), moves, strict=True)):
+        plain, moved = (
+            pool(x, precision, 5, value_range=value_range, own_scores=True)
+            for x in (means, means + np.pad(own, (0, 200 - len(own))))
+        )
+        margin = max(abs(one.interval[side] - one.estimate) for one in (plain, moved))
+        ends.append(moved.estimate + way * margin)
+    return pytest.approx(ends, rel=1e-12)
 
 
 @pytest.mark.parametrize("cause", ["crashed", "error", "timeout", "unaccounted", "retried"])
 def test_the_interval_holds_every_score_that_an_unknown_draw_may_have_had(cause):
-    result, plain = pooled({at: [LostDraw(2, cause, 1)] for at in range(10)}, seconds=[2] * 5), pooled({})
+    lost = {at: [LostDraw(2, cause, 1)] for at in range(10)}
+    result, plain = pooled(lost, seconds=[2] * 5), pooled({})
     assert (result.estimate, result.coverage, result.rollout_coverage) == (plain.estimate, 1, 1)
     assert (result.redrawn, result.unknown_draws, result.unbounded) == ({cause: 10}, 10, False)
     assert result.flags["redrawn"] == set(range(10)) and "redrawn" not in plain.flags
-    expected = -SCORES[:10, 2].sum() / 1000, (10 - SCORES[:10, 2].sum()) / 1000
-    assert expected == added(result, plain) and expected == added(result, plain, "interval_these_tasks")
-    assert [doubt.cause for doubt in result.doubts] == ["redrawn"]
+    moves = np.array([-SCORES[:10, 2], 1 - SCORES[:10, 2]]) / 5
+    assert result.interval == ends_of(moves)
+    (doubt,), rooms = result.doubts, moves.sum(axis=1) / 200
+    assert doubt.cause == "redrawn" and (-doubt.below, doubt.above) == pytest.approx(rooms, abs=1e-12)
+    result, plain = pooled(lost, seconds=[2] * 5, precision=2000), pooled({}, precision=2000)
+    noise = (2 * ([[0], [1]] - MEANS[:10]) * moves - 6 * moves**2).sum(axis=1) / 4 / 200**2
+    margins = np.hypot(np.ptp(plain.interval_these_tasks) / 2, t_975(200) * np.sqrt(noise))
+    assert result.interval_these_tasks == pytest.approx(plain.estimate + rooms + [-1, 1] * margins, abs=1e-12)
 
 
 def test_a_rollout_is_counted_once_by_its_first_draws_cause():
@@ -72,9 +86,8 @@ def test_a_rollout_is_counted_once_by_its_first_draws_cause():
 
 
 def test_without_its_score_a_stand_in_is_taken_at_its_worst_for_each_end():
-    assert added(pooled({0: [LostDraw(2, "error")]}, listed=False), pooled({})) == (-0.001, 0.001)
-    mean = SCORES[0].mean()
-    assert added(pooled({0: [RETRIED]}, listed=False), pooled({})) == (-mean / 200, (1 - mean) / 200)
+    assert pooled({0: [LostDraw(2, "error")]}, listed=False).interval == ends_of([[-0.2], [0.2]])
+    assert pooled({0: [RETRIED]}, listed=False).interval == ends_of([-MEANS[:1], 1 - MEANS[:1]])
 
 
 def test_scores_that_do_not_add_up_to_their_report_are_not_believed():
@@ -105,12 +118,14 @@ def test_only_the_group_that_lost_draws_is_wider():
         unknown_draws.Crashes("every failure crashes", 1, 0.4),
         unknown_draws.Crashes("every failure crashes", 4, 0.4, "gathered"),
         unknown_draws.Crashes("cost", 4, 0.4, "gathered"),
+        unknown_draws.Crashes("every failure crashes", 1, 0.1, has_stand_ins=False),
+        unknown_draws.Crashes("cost", 4, 0.1, "gathered", has_stand_ins=False),
     ],
     ids=str,
 )
-def test_intervals_cover_when_every_unknown_draw_had_the_worst_score(world):
+def test_intervals_cover_when_every_unknown_or_missing_score_was_the_worst(world):
     covers, widths = unknown_draws.measure(world, trials=100, seed=0)
-    assert covers.min() >= 0.93 and widths.max() < 1.25 * world.share
+    assert covers.min() >= 0.93 and widths.max() < world.share + 0.1
 
 
 def test_each_metric_takes_its_own_column_and_says_if_no_range_bounds_it():
@@ -124,11 +139,12 @@ def test_each_metric_takes_its_own_column_and_says_if_no_range_bounds_it():
         for at in range(200)
     ]
     means = {name: own.mean(axis=1) for name, own in scores.items()}
-    result, plain = (pool(means, None, 5, value_range=(0, 1), provenance=own) for own in (provenance, None))
+    result = pool(means, None, 5, value_range=(0, 1), provenance=provenance)
     for name, ends in ("pass", (0, 1)), ("cost", (scores["cost"].min(), scores["cost"].max())):
         own = result.metrics[name]
         assert (own.missing_range, own.unbounded) == (ends, name == "cost")
-        assert (3 * np.array(ends) - scores[name][:3, 2].sum()) / 1000 == added(own, plain.metrics[name])
+        moves = [(end - scores[name][:3, 2]) / 5 for end in ends]
+        assert own.interval == ends_of(moves, means[name], None, None if own.unbounded else ends)
 
 
 @pytest.mark.parametrize(
@@ -203,6 +219,29 @@ def test_a_wave_that_hits_tasks_unevenly_leaves_little_bias(world):
 @pytest.mark.slow
 def test_even_preemption_leaves_no_bias_that_grows_with_a_job_of_single_draws():
     assert abs(measure(World(shards=60_000, rollouts=1, tail=1.0), trials=4, seed=0)[1]) < 0.5
+
+
+@pytest.mark.slow
+def test_steady_preemption_leaves_little_bias_in_many_shards_of_two_rollouts():
+    assert abs(measure(World(shards=50_000, rollouts=2, tail=1.0), trials=12, seed=0)[1]) < 0.25
+
+
+@pytest.mark.parametrize(("shards", "rollouts"), [(1000, 1), (ages.MANY_REPORTS, 2)])
+def test_long_stand_ins_count_where_a_wave_left_no_first_draw_of_their_age(shards, rollouts, monkeypatch):
+    monkeypatch.setattr(Faults, "wave", lambda _, turn, seconds: 0 * seconds + (np.inf if turn else 1))
+    world = World("unrelated", "wave", shards, rollouts, "alike")
+    assert Job.run(world, np.random.default_rng(0)).pool().unknown_draws < 0.01 * shards
+
+
+def test_the_bound_holds_for_the_report_that_makes_a_job_large(monkeypatch):
+    job = Job.run(World("cost", shards=3000, rollouts=2, lost=0.3), np.random.default_rng(0))
+    results = []
+    for many in 3000, 3001, 3002:
+        monkeypatch.setattr(ages, "MANY_REPORTS", many)
+        results.append(job.pool())
+    large, nearly, small = results
+    assert nearly.estimate == small.estimate
+    assert 0 < abs(large.estimate - nearly.estimate) <= nearly.clip_bound - small.clip_bound
 
 
 def test_a_rollout_with_no_score_passes_on_the_weight_that_it_inherits():

@@ -23,6 +23,7 @@ from clippool.pooling.pairs import MIN_PAIRS, ROUNDING, Paired, Pairs, Strata
 from clippool.pooling.reports import Ints
 from clippool.stopping import Rule, unmet_share, widened, with_baseline
 from clippool.stopping.baseline import is_read_alike
+from clippool.stopping.look import errors_of
 
 Z_975 = 1.96
 NO_FINDING = "no clear difference"
@@ -43,6 +44,7 @@ class Difference(msgspec.Struct, frozen=True, kw_only=True):
     paired: bool = False
     pairs: int = 0
     freedom: float | None = None  # the degrees of freedom of a paired `stderr`
+    scatter: tuple[float, float] = (0.0, 0.0)  # what missing and unknown scores add to each margin by chance
     other_reading: float | None = None  # the difference if undecided shards were judged the other way
     widened: dict[str, float] = {}  # the width that "undecided", "sizes", "missing" and "redrawn" each add
     by_group: dict[str, "Difference"] = {}
@@ -278,7 +280,8 @@ def _with_looks(found: Difference, stops: list[tuple[Job, Stop]], unmet: float) 
         max(stop.z for _, stop in stops),
         (min(-width, found.interval[0]), max(width, found.interval[1])),
     )
-    return replace(found, interval=widened(found.difference, found.stderr, found.interval, ends, z, unmet))
+    errors = errors_of(found.stderr, found.scatter)
+    return replace(found, interval=widened(found.difference, errors, found.interval, ends, z, unmet))
 
 
 def _how_it_stopped(job: Job) -> str | None:

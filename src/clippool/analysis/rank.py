@@ -208,13 +208,15 @@ class _Tests:
         own[:, [one is not None for one in parts]] = Evidence.of([one for one in parts if one])
         full, quick = Evidence(*own), Evidence(*self._known[:, pair])
         missed = np.maximum(full.below - quick.below, full.above - quick.above)
-        missed += np.abs(full.difference - quick.difference) + STRICTEST * np.abs(full.stderr - quick.stderr)
+        error = np.maximum(full.error_below - quick.error_below, full.error_above - quick.error_above)
+        error = np.maximum(error, 0) + np.abs(full.stderr - quick.stderr)
+        missed += np.abs(full.difference - quick.difference) + STRICTEST * error
         self._unseen[[a, b]] += np.fmax(missed - self._unseen[a] - self._unseen[b], 0)
         self._known[:, pair], self._is_compared[pair] = own, True
 
     def _shown(self, room: Any, level: float) -> Any:
         known, is_tested = self._known.copy(), ~np.isnan(self._known[0])
-        known[-2:] += room
+        known[3:5] += room  # below and above
         weights = np.broadcast_to(overall_last(len(self._groups)), is_tested.shape)
         shown = np.zeros_like(is_tested)
         shown[is_tested] = holm(Evidence(*known[:, is_tested]).p_values(), weights[is_tested]) < level

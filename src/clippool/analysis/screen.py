@@ -70,7 +70,6 @@ class _Table:
         self._weight = self._size * [one.trusted for one in sides]
         self._low = np.array([np.where(one.trusted, one.low, one.extremes[0]) for one in sides])
         self._high = np.array([np.where(one.trusted, one.high, one.extremes[1]) for one in sides])
-        self._has_unknown = np.array([one.redrawn.any() for one in sides])
         # By way, job and other job: how far that job's readings move the ends of the other less it.
         self._by_readings = np.stack([self._moves(at, one.others) for at, one in enumerate(sides)], axis=1)
 
@@ -119,8 +118,5 @@ class _Table:
         least = self._read(weights, self._low[later] - self._high[job])
         most = self._read(weights, self._high[later] - self._low[job])
         rooms = np.maximum([found[0] - least[0], most[0] - found[0]], 0)
-        scatter = t_975(found[2]) * np.maximum([least[1] - found[1], most[1] - found[1]], 0)
-        rooms += scatter * (self._has_unknown[job] | self._has_unknown[later])[:, None]
-        return np.concatenate(
-            [found, rooms + self._by_readings[:, job, later] + self._by_readings[::-1, later, job]]
-        )
+        rooms += self._by_readings[:, job, later] + self._by_readings[::-1, later, job]
+        return np.concatenate([found, rooms, np.maximum([least[1] - found[1], most[1] - found[1]], 0)])

@@ -26,6 +26,8 @@ class Estimated(Protocol):
     def interval(self) -> tuple[float, float]: ...
     @property
     def freedom(self) -> float | None: ...
+    @property
+    def scatter(self) -> tuple[float, float]: ...
 
 
 class Evidence(NamedTuple):
@@ -40,22 +42,25 @@ class Evidence(NamedTuple):
     freedom: Floats
     below: Floats
     above: Floats
+    error_below: Floats  # what missing and unknown scores add to `stderr` on each side
+    error_above: Floats
 
     @classmethod
     def of(cls, found: Sequence[Estimated]) -> "Evidence":
-        rows = [(one.difference, one.stderr, one.freedom or NORMAL_FREEDOM, *one.interval) for one in found]
-        difference, stderr, freedom, low, high = np.array(rows, float).reshape(-1, 5).T
-        below, above = np.maximum(
-            np.array([difference - low, high - difference]) - t_975(freedom) * stderr, 0
-        )
-        return cls(difference, stderr, freedom, below, above)
+        rows = [
+            (one.difference, one.stderr, one.freedom or NORMAL_FREEDOM, *one.interval, *one.scatter)
+            for one in found
+        ]
+        difference, stderr, freedom, low, high, *scatter = np.array(rows, float).reshape(-1, 7).T
+        margins = t_975(freedom) * stderr + scatter
+        below, above = np.maximum(np.array([difference - low, high - difference]) - margins, 0)
+        return cls(difference, stderr, freedom, below, above, *(scatter / t_975(freedom)))
 
     def p_values(self, value: float = 0.0) -> Floats:
         """Two-sided, for the hypothesis that each true difference is `value`."""
         apart = np.abs(self.difference - value) - np.where(self.difference > value, self.below, self.above)
-        return t_tails(
-            np.maximum(apart, 0) / np.maximum(self.stderr, _TINY + 1e-100 * abs(apart)), self.freedom
-        )
+        stderr = self.stderr + np.where(self.difference > value, self.error_below, self.error_above)
+        return t_tails(np.maximum(apart, 0) / np.maximum(stderr, _TINY + 1e-100 * abs(apart)), self.freedom)
 
 
 def t_tails(t: Floats, freedom: Floats) -> Floats:

@@ -13,14 +13,15 @@ timed whole, b is the job's centre. A group's correction is the weighted mean of
 Reports that are timed whole get two corrections. E uses only first draws, and is exact if preemption is even.
 U keeps the long stand-ins and prefers them as heirs, so it holds where preemption picks tasks. The estimate
 moves from E to U as those stand-ins differ from what E expects of them, by 0.15 to 0.3 standard deviations
-and by more than chance.
+and by more than chance, or as E finds no heirs for them. In a large job, E also ignores the stand-in of a
+rollout that was preempted as its task's only survivor. In a small one, that would mostly add noise.
 
 `docs/lost-draws.md` has the reasons, and the proof that `Sensitivity` follows.
 """
 
 import math
-from collections.abc import Sequence
-from functools import cached_property
+from collections.abc import Collection, Sequence
+from functools import cached_property, reduce
 
 import numpy as np
 
@@ -30,12 +31,15 @@ from clippool.pooling.kaplan_meier import Longest, Passed, across_tasks, within_
 from clippool.pooling.reports import TINY, WITNESSES, Floats, Mask, count, total
 from clippool.pooling.shared_shards import SharedShards
 from clippool.pooling.stand_ins import BY_ROLLOUT, KINDS, WHOLE, StandIns
-from clippool.pooling.survey import HERE, LENIENT, STRICT, fade, largest, ordered
+from clippool.pooling.survey import HERE, LENIENT, SIDES, STRICT, fade, largest, ordered
 from clippool.pooling.trust import Judge
 
 BLOCK_SHARDS = 64  # shards often run in the order of their ids, so a wave hits neighbours
 MAX_CLAIM = 4.0  # the W up to which an heir in another task inherits in proportion to it
+CROWD, LEAST_CROWD = 1 / 64, 8.0  # the claims that show how heirs grow: for each shard, and in any group
 UNEVEN, UNEVEN_ERRORS = 0.15, 2.0  # where U sets in: in standard deviations, and in standard errors
+MANY_REPORTS = 8192  # a job is large from here, where those stand-ins bias it by about 0.06 standard errors
+NO_HEIRS = 0.1  # where U sets in too: the weight that only E leaves unknown, over that of the long stand-ins
 OTHERS_CLAIM = 1 / 256  # in U, of a draw that was never preempted
 HEADROOM = 3.0  # with no range, a whole report's value may be this times as far out as three reports show
 MAX_INHERITED = 15.0  # times an heir's own weight. The interval takes any more as unknown
@@ -44,23 +48,25 @@ MAX_INHERITED = 15.0  # times an heir's own weight. The interval takes any more 
 class _Tasks:
     """The part of the correction that each report gives by itself, without the rollouts that are `left_out`.
 
-    A report that would have under two scores left keeps them all here, but is not `used`. `is_even` chooses
-    between E and U.
+    A report that would have under two scores left keeps them all here, but is not `used`. `even` has the
+    kinds of report that get E, and U has none.
     """
 
-    def __init__(self, stand_ins: StandIns, left_out: Mask, is_even: bool) -> None:
+    def __init__(self, stand_ins: StandIns, left_out: Mask, even: Collection[int]) -> None:
         timed, by_report, is_whole = stand_ins.timed, stand_ins.rollouts.sum, stand_ins.is_kind[WHOLE]
         self.is_used = by_report(timed.report[timed.has_score & ~left_out], None) >= 2 - is_whole
         if count(left_out):
             timed = timed.only(~(left_out & self.is_used[timed.report]))
         is_hit = timed.was_preempted & (timed.slot < 0)
         first_s = stand_ins.rollouts.draws.first_lost_at_s[stand_ins.rollouts.reports.rows].astype(np.float32)
-        if is_even and count(is_hit):
+        if WHOLE in even and count(is_hit):
             timed = timed._replace(
                 seconds=np.where(is_hit, first_s[timed.report], timed.seconds),
                 is_censored=timed.is_censored | is_hit,
                 passes_on=timed.passes_on | is_hit,
             )
+        if BY_ROLLOUT in even:
+            timed = stand_ins.without_last(timed)
         self.timed, report = timed, timed.report
         self.n = np.maximum(by_report(report, timed.has_score), 1.0)
         self.mean = by_report(report, timed.residual) / self.n  # less the report's own
@@ -73,7 +79,7 @@ class _Tasks:
         self.report = own = report[last]
         self.alone_from = timed.seconds[last - 1] * (np.diff(last, prepend=-1) > 1)
         self.favour: Floats = 1.0
-        if not is_even:  # a stand-in is an heir only from the age at which it was known to be one
+        if not even:  # a stand-in is an heir only from the age at which it was known to be one
             self.favour = np.where(is_hit[last], 1.0, OTHERS_CLAIM)
             self.alone_from = np.where(
                 is_hit[last], np.nextafter(first_s[own], np.float32(0)), self.alone_from
@@ -99,11 +105,14 @@ class Ages:
         return clocks_of(self.stand_ins) if self._tests_workers else Clocks(nobody, nobody, at[:0])
 
     def _tasks(self, left_out: Mask) -> list[_Tasks]:
-        """For E, and for U if that differs."""
+        """For E, for any other E that a neighbour may have, and for U if that differs."""
         if self._shared:
             left_out = left_out | np.append(self._shared.is_cut, False)[self.stand_ins.timed.slot]
-        has_both = count(self.stand_ins.timed.was_preempted & (self.stand_ins.timed.slot < 0)) > 0
-        return [_Tasks(self.stand_ins, left_out, is_even) for is_even in (True, False)[: 1 + has_both]]
+        timed, reports = self.stand_ins.timed, self._reports.count
+        has_both = count(timed.was_preempted & (timed.slot < 0)) > 0
+        is_large = [reports + side >= MANY_REPORTS and count(timed.slot >= 0) > 0 for side in SIDES]
+        ways = [KINDS[: 1 + own] for own in dict.fromkeys(is_large)] + [()] * (has_both or any(is_large))
+        return [_Tasks(self.stand_ins, left_out, even) for even in ways]
 
     @cached_property
     def _own_tasks(self) -> list[_Tasks] | None:
@@ -215,14 +224,20 @@ class _Blend:
     ) -> None:
         self._found = [_Found(stand_ins, own, judge, kept, limits) for own in tasks]
         groups, weights, self._even = judge.reports.groups, judge.survey.size * kept, 1.0
-        self._apart = (self._found[-1].of_group - self._found[0].of_group) * groups.sum(weights)
+        self._apart = np.ptp([one.of_group for one in self._found], axis=0) * groups.sum(weights)
+        self._unknown = [one.unknown() for one in self._found]
         if len(tasks) > 1:
-            long = weights * tasks[0].is_used * (tasks[0].censored - tasks[1].censored)
-            surprise, long = self._found[0].change, long / (total(long) + TINY)
+            even, uneven = self._found[0], self._found[-1]
+            long = weights * tasks[0].is_used * (tasks[0].censored - tasks[-1].censored) / tasks[0].n
+            no_heirs = total(weights * (self._unknown[0].listed - self._unknown[-1].listed))
+            no_heirs, long = no_heirs / (total(long) + TINY), long / (total(long) + TINY)
+            surprise = (even.change - uneven.change) * tasks[0].n
             effect = total(long * surprise)
             deviation = math.sqrt(total(long * np.square(surprise - effect)))
             limit = deviation * max(UNEVEN, UNEVEN_ERRORS * math.sqrt(total(long * long)))
-            self._even = float(fade(abs(effect), limit + TINY, 2.0)) if count(long) >= WITNESSES else 1.0
+            if count(long) >= WITNESSES:
+                by_chance = max(NO_HEIRS, UNEVEN_ERRORS * math.sqrt(total(long * long)))
+                self._even = float(fade(abs(effect), limit + TINY, 2.0) * fade(no_heirs, by_chance, 2.0))
         self.of_group = self._mean([one.of_group for one in self._found])
         self.influence = self._mean([one.influence for one in self._found])
 
@@ -233,14 +248,13 @@ class _Blend:
         return self._mean([one.noise() for one in self._found])
 
     def added_to(self, unknown: Unknown) -> Unknown:
-        return Unknown._make(
-            map(self._mean, zip(*(one.added_to(unknown) for one in self._found), strict=True))
-        )
+        listed, assumed, _ = map(self._mean, zip(*self._unknown, strict=True))
+        return unknown._replace(listed=unknown.listed + listed, assumed=unknown.assumed + assumed)
 
     def sensitivity(self, narrowest: Floats, widest: Floats) -> Sensitivity:
         each = [one.sensitivity(narrowest, widest) for one in self._found]
-        worst = Sensitivity._make(map(np.maximum, each[0], each[-1]))
-        return worst._replace(of_values=worst.of_values + abs(self._apart))
+        worst = Sensitivity._make(reduce(np.maximum, own) for own in zip(*each, strict=True))
+        return worst._replace(of_values=worst.of_values + self._apart)
 
 
 class _Found:
@@ -270,6 +284,8 @@ class _Found:
         )
         claim = np.where(is_whole, tasks.favour * survey.size[own] / survey.cap, tasks.gain[last] / MAX_CLAIM)
         self._unit = (survey.size / tasks.n)[own]  # the weight of one rollout
+        crowd = np.full((len(groups.present), len(KINDS)), np.inf)  # a whole report is alone from the start
+        crowd[:, BY_ROLLOUT] = np.maximum(CROWD * groups.counts, LEAST_CROWD)
         self._sample = sample = Longest(
             stratum,
             2 * is_new_block.cumsum() + kind[own],
@@ -280,6 +296,7 @@ class _Found:
             (kept * tasks.is_used)[own],
             np.clip(self._value, -limit[own], limit[own]),
             is_censored,
+            crowd.ravel(),
         )
         self._passed: Passed = across_tasks(sample, limit[own], 2 * len(groups.present))
         shift = np.clip(self._shift, -limit * self._moved, limit * self._moved)
@@ -293,8 +310,8 @@ class _Found:
         """For each unit of its report's size."""
         return self._sum(self._tasks.report, by_longest) / self._survey.size
 
-    def added_to(self, unknown: Unknown) -> Unknown:
-        """Adds the weight that has no heir, that met a failed rollout, or that one heir has too much of."""
+    def unknown(self) -> Unknown:
+        """The weight that has no heir, that met a failed rollout, or that one heir has too much of."""
         tasks, sample, passed, timed = self._tasks, self._sample, self._passed, self._tasks.timed
         mean = self._survey.reports.x + tasks.mean
         within = self._sum(timed.report, (tasks.gain - 1) * timed.has_failed) / tasks.n
@@ -309,9 +326,7 @@ class _Found:
         assumed = within * filled_with + self._of_report(
             excess * (base + passed.value) + passed.left_over * (base + passed.guess)
         )
-        return unknown._replace(
-            listed=unknown.listed + listed * tasks.is_used, assumed=unknown.assumed + assumed * tasks.is_used
-        )
+        return Unknown(listed * tasks.is_used, assumed * tasks.is_used)
 
     def noise(self) -> Floats:
         """The variance of each report's weighted mean, less that of its plain mean."""

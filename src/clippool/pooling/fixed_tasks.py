@@ -66,12 +66,14 @@ def for_these_tasks(interval: Interval) -> Interval:
     narrowed.high = primary.mean + side(interval.high - primary.mean, primary.above)
 
     def scatter(extreme: Extreme) -> float:
-        """How much the margin grows with the unknown draws at that end."""
+        """How much the margin grows with the unknown draws and unscored rollouts at that end."""
         between = np.square(extreme.reading.terms) - np.square(primary.terms)
         added = total(share * share * np.where(is_silent, between, np.square(primary.parts) * extreme.noise))
         return math.sqrt(own + t_975(reports.count) * t_975(reports.count) * max(added, 0.0)) - math.sqrt(own)
 
-    if not is_narrower:  # all of the scatter may be the rollouts'
+    if is_narrower:
+        narrowed.margins, narrowed.has_fixed_tasks = (math.sqrt(own), math.sqrt(own)), True
+    else:  # all of the scatter may be the rollouts'
         narrowed.allow_for_skew()
     if is_narrower and interval.extremes:
         narrowed.allow_for_lost((scatter(interval.extremes[0]), scatter(interval.extremes[1])))

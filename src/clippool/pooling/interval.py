@@ -3,7 +3,8 @@
     low = min(mean_r - below_r),    high = max(mean_r + above_r)    over the readings r
 
 If a share g of the scores could lie anywhere in the range, each end then moves g of the way to that range's
-end. Nothing here moves the estimate. As in a `Reading`, the ends are for every group, and then for the job.
+end. Which scores those are is itself chance, so that end also gets the larger margin that the job would then
+have. Nothing here moves the estimate. As in a `Reading`, the ends are for every group, and then for the job.
 """
 
 from functools import cached_property
@@ -16,7 +17,7 @@ from clippool.pooling.bound import Limits
 from clippool.pooling.correction import Unknown
 from clippool.pooling.estimator import Fit
 from clippool.pooling.mean import mean_size
-from clippool.pooling.reports import TINY, WITNESSES, Floats, Ints, Mask, Range, count, most
+from clippool.pooling.reports import TINY, WITNESSES, Z_975, Floats, Ints, Mask, Range, count, most
 from clippool.pooling.sampling_error import Reading, SamplingError
 from clippool.pooling.skew import skewed_ends
 from clippool.pooling.trust import Judge
@@ -33,7 +34,7 @@ class Sized(NamedTuple):
 
 
 class Extreme(NamedTuple):
-    """The figures with every unknown draw at one end of the range."""
+    """The figures with every unknown draw and unscored rollout at one end of the range."""
 
     reading: Reading
     noise: Floats  # what that adds to the variance of each report's mean, were the same task run again
@@ -70,6 +71,10 @@ class Interval:
         self.clock_shift: Floats = 0.0 * self.groups.counts  # by group, if all lengths and losses are true
         # By group: how far down and up the readings of single rollouts move the scores.
         self.disputed: tuple[Floats, Floats] = self.clock_shift, self.clock_shift
+        # Below and above: the reported scores' margins, and what missing and unknown scores add to those.
+        self.margins: tuple[Floats, Floats] = primary.below, primary.above
+        self.scatter: tuple[Floats, Floats] = 0.0 * primary.mean, 0.0 * primary.mean
+        self.has_fixed_tasks = False  # so that rollouts are the sample, and not shards
 
     def _hull(self, low: Floats, high: Floats) -> tuple[Floats, Floats]:
         return self.groups.ops.minimum(self.low, low), self.groups.ops.maximum(self.high, high)
@@ -199,16 +204,20 @@ class Interval:
 
     @cached_property
     def extremes(self) -> list[Extreme]:
-        """The job if each unknown draw had had the least score, and the most. Empty if there are none."""
-        if not (unknown := self.unknown):
+        """The job if each score that its reports leave open were the least, and the most. Empty if none."""
+        fit, reports, unknown = self.fit, self.fit.judge.reports, self.unknown or Unknown()
+        if not self.unknown and not most(reports.unscored):
             return []
-        fit, reports, ends = self.fit, self.fit.judge.reports, self.possible[0]
-        scored, found = reports.n / (reports.n + reports.unscored), []
+        ends, ran, found = self.possible[0], reports.n + reports.unscored, []
+        scored = reports.n / ran
         for way, end, room in zip((-1, 1), ends, unknown.rooms(reports.x, ends), strict=True):
             # The change in a report's variance is largest if the scores that move were all alike.
             spread = room * (2 * way * (end - reports.x) - room - room / (unknown.share + TINY))
-            reading = self.read(fit.kept, fit.full, shift=way * room * scored)
-            found.append(Extreme(reading, spread * scored * scored / np.maximum(reports.n - 1, 1)))
+            noise = spread * scored * scored / np.maximum(reports.n - 1, 1)
+            apart = end - reports.x - fit.influence
+            noise += scored * (1 - scored) * np.square(apart - way * room) / np.maximum(ran - 1, 1)
+            shift = way * room * scored + (1 - scored) * apart
+            found.append(Extreme(self.read(fit.kept, fit.full, shift=shift), noise))
         return found
 
     def scatter_of_lost(self) -> tuple[Floats, Floats]:
@@ -232,6 +241,8 @@ class Interval:
 
         That moves the mean. Which draws get lost is itself chance, so it also adds `scatter` to the margins.
         """
+        self.scatter = self.scatter[0] + scatter[0], self.scatter[1] + scatter[1]
+        self.low, self.high = self.low - scatter[0], self.high + scatter[1]
         if not (rooms := self.rooms_for_lost()):
             return
         reports, groups, primary = self.fit.judge.reports, self.groups, self.primary
@@ -241,7 +252,7 @@ class Interval:
             for room in rooms
         )
         self.doubts["redrawn"] = Doubt("redrawn", groups.of_job(below), groups.of_job(above))
-        self.low, self.high = self.low - below - scatter[0], self.high + above + scatter[1]
+        self.low, self.high = self.low - below, self.high + above
 
     def allow_for_missing(self, absent_shards: int, absent_groups: int) -> bool:
         """Shards and rollouts with no score may be the failing ones, so they may lie anywhere in the range.
@@ -259,13 +270,16 @@ class Interval:
         if other := self.unclipped:  # if those sizes are true, a missing shard may be as large
             mean, below, above = other.reading.mean, other.reading.below, other.reading.above
             ways.append((other, ops.maximum(mean - below, low), ops.minimum(mean + above, high)))
+        lowest, highest = low, high
         for way, *ends in ways:
-            least, highest = self._filled_in(way, ends, absent_shards, absent_groups)
-            low, high = ops.minimum(low, least), ops.maximum(high, highest)
+            (down, below), (up, above) = self._filled_in(way, ends, absent_shards, absent_groups)
+            low, high = ops.minimum(low, down), ops.maximum(high, up)
+            lowest, highest = ops.minimum(lowest, down - below), ops.maximum(highest, up + above)
         self.doubts["missing"] = Doubt(
             "missing", groups.of_job(self.low - low), groups.of_job(high - self.high)
         )
-        self.low, self.high = low, high
+        self.scatter = self.scatter[0] + low - lowest, self.scatter[1] + highest - high
+        self.low, self.high = lowest, highest
         return True
 
     def _past_size(self, size: Floats, absent_shards: int) -> tuple[Floats, float]:
@@ -289,8 +303,12 @@ class Interval:
 
     def _filled_in(
         self, way: Sized, ends: list[Floats], absent_shards: int, absent_groups: int
-    ) -> list[Floats]:
-        """Where these ends go if every missing shard is as large, and as far out, as it can be."""
+    ) -> list[tuple[Floats, Floats]]:
+        """Where each end goes if every missing shard is as large, and as far out, as it can be.
+
+        And how much its margin grows: a share g of k shards at the distance D adds the variance
+        g (1 - g) D ** 2 / k.
+        """
         survey, reports, groups, reading = (
             self.fit.judge.survey,
             self.fit.judge.reports,
@@ -317,9 +335,18 @@ class Interval:
         if survey.settings.equal_groups and absent_groups:
             absent = absent_groups / (absent_groups + len(groups.present))
 
-        def toward(end: float, own: Floats) -> Floats:
-            centres = means + gone * (end - means) + (1 - gone) * (unscored * end - scores)
-            reached = groups.with_job(centres, groups.total(shares * centres)) + (own - reading.mean) * left
-            return reached + groups.with_job(0 * gone, absent) * (end - reached)
+        sample = rollouts if self.has_fixed_tasks else rollouts / size
+        absent, sqrt = groups.with_job(0 * gone, absent), groups.ops.sqrt
 
-        return list(map(toward, self.possible[0], ends))
+        def toward(end: float, own: Floats, margin: Floats, scatter: Floats) -> tuple[Floats, Floats]:
+            centres = means + gone * (end - means) + (1 - gone) * (unscored * end - scores)
+            centre = groups.with_job(centres, groups.total(shares * centres))
+            reached, apart = centre + (own - reading.mean) * left, end - means - (unscored * end - scores)
+            added = abs(gone) * (1 - gone) * apart * apart / sample
+            added = groups.with_job(added, groups.total(shares * shares * added))
+            added = added + absent * (end - centre) * (end - centre) / groups.total(sample)
+            margin = (margin + scatter) * left
+            growth = sqrt(margin * margin + Z_975 * Z_975 * added) - sqrt(margin * margin)
+            return reached + absent * (end - reached), (1 - absent) * growth
+
+        return list(map(toward, self.possible[0], ends, self.margins, self.scatter))

@@ -13,6 +13,9 @@ censored at the age c, they are the rollouts that were their own task's only sur
 
 Here h_j is the claim of heir j, and b_kj is 1 if both are in one block of shard ids. B and N are the sums of
 h over the heirs in that block and in the whole stratum, and `rest` is the share that the block does not take.
+
+That is unbiased if heirs inherit in proportion to the weight that they hold by then, and one that has been
+alone for longer has inherited more. So each claim is divided by the growth that its heir missed (`_Growth`).
 """
 
 from typing import NamedTuple
@@ -64,10 +67,11 @@ class Longest(NamedTuple):
     alone_from: Floats  # the length of the task's next longest rollout, or 0
     seconds: Floats
     weight: Floats  # that it passes on, if it is censored
-    claim: Floats  # h, from 0 to 1
+    claim: Floats  # from 0 to 1: h, before the growth
     kept: Floats  # the share of those two that counts
     value: Floats
     is_censored: Mask
+    crowd: Floats = np.inf  # M of `_Growth`, by stratum. If infinite, claims stay as they are
 
 
 class Passed(NamedTuple):
@@ -98,7 +102,8 @@ class _Level:
         ascending, self.part, self.size = keys[censored][order], part[censored], len(order) + part.max() + 2
         self.place = order.argsort() + self.part
         self.start = ascending.searchsorted(length_keys(part, sample.alone_from), "right") + part
-        self.end = np.maximum(ascending.searchsorted(keys + ~sample.is_censored) + part, self.start)
+        end = ascending.searchsorted(keys + ~sample.is_censored) + part
+        self.end, self.first_tied = np.maximum(end, self.start), end[censored]
 
     def steps(self, values: Floats) -> Floats:
         return np.bincount(self.start, values, self.size) - np.bincount(self.end, values, self.size)
@@ -117,6 +122,35 @@ class _Level:
         return [own.tolist() for own in (self.place, self.start[censored], self.end[censored])]
 
 
+class _Growth:
+    """How much the heirs' weights had grown before each rollout became one of them.
+
+    At an age where the claims e are censored and their heirs' add up to N, weights grow by 1 + x, with
+    x = e / max(N, M). The floor M limits what one report can do to the others' claims. Rational functions
+    stand for the logarithm and the exponential, which processors round differently. Their slopes are
+    smaller, so the logarithm of a claim moves by no more than the x before it do.
+    """
+
+    def __init__(self, sample: Longest, at: Ints, far: _Level, strata: int) -> None:
+        self._sample, self._at, self._far, self._crowd = sample, at, far, sample.crowd * np.ones(strata)
+        among = np.maximum(far.of_heirs(sample.claim * sample.kept), self._crowd[far.part])
+        self._steps = sample.claim[at] / among
+        self._edges = np.append(0, (np.bincount(far.part, minlength=strata) + 1).cumsum())
+        x = np.bincount(far.first_tied + 1, self._steps * sample.kept[at], far.size)
+        sums = (2 * x / (2 + x)).cumsum()
+        missed = sums[far.start] - sums[self._edges[sample.stratum]]
+        self.claim = sample.claim / (1 + missed * (1 + missed / 2))
+
+    def diverted(self, held: Floats) -> tuple[Floats, Floats]:
+        """How much of `held` each rollout can divert through others' claims. And a new one, by stratum."""
+        far, crowd = self._far, self._crowd
+        sums = np.bincount(far.place + 1, held, far.size).cumsum()
+        as_censored = self._steps * (sums[self._edges[far.part + 1]] - sums[far.place + 1])
+        found = self._sample.claim * far.as_heir(as_censored / crowd[far.part])
+        found[self._at] += as_censored
+        return found, np.bincount(far.part, held + as_censored, len(crowd)) / crowd
+
+
 def across_tasks(sample: Longest, limit: Floats, strata: int) -> Passed:
     """Passes on the weight of the censored rollouts. No guess is larger than its rollout's `limit`.
 
@@ -128,8 +162,10 @@ def across_tasks(sample: Longest, limit: Floats, strata: int) -> Passed:
     ([1.0, 5.0, 4.0, 6.0], [0.0, 0.0, 0.5, 0.5])
     """
     at = sample.is_censored.nonzero()[0]
-    at, claim = at[sample.seconds[at].argsort(kind="stable")], sample.claim * sample.kept
+    at = at[sample.seconds[at].argsort(kind="stable")]
     levels = near, far = _Level(sample.block, sample, at), _Level(sample.stratum, sample, at)
+    growth = _Growth(sample, at, far, strata)
+    sample, claim = sample._replace(claim=growth.claim), growth.claim * sample.kept
     claims = [np.maximum(level.of_heirs(claim), 0.0) for level in levels]
     rest = 1 - np.minimum(claims[0] / BLOCK_CLAIM, 1.0)
     rates = 1 / np.maximum(claims[0], BLOCK_CLAIM), rest / np.maximum(claims[1], LEAST_CLAIM)
@@ -158,15 +194,16 @@ def across_tasks(sample: Longest, limit: Floats, strata: int) -> Passed:
     in_block, in_stratum = (held * rate * ~is_frail for rate in rates)
     by_block += np.bincount(near.part, in_block)[near.part]
     np.maximum.at(by_new, far.part, by_block)
+    by_growth, by_new_growth = growth.diverted(held * ~is_frail)
     return Passed(
         value,
         inherited,
         left_over,
         guess,
         influence,
-        sample.claim * (near.as_heir(in_block) + far.as_heir(in_stratum)),
+        sample.claim * (near.as_heir(in_block) + far.as_heir(in_stratum)) + by_growth,
         np.bincount(far.part, held * is_frail, strata),
-        by_new + np.bincount(far.part, in_stratum, strata),
+        by_new + np.bincount(far.part, in_stratum, strata) + by_new_growth,
     )
 
 

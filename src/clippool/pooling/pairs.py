@@ -58,6 +58,7 @@ class Paired(NamedTuple):
     widened: dict[str, float]
     pairs: int
     freedom: float  # of `stderr`
+    scatter: tuple[float, float]  # the sampling error that missing and unknown scores add to each margin
 
 
 class _Reading(NamedTuple):
@@ -167,7 +168,8 @@ class Pairs:
         redrawn = np.minimum(width_of(*(side.redrawn for side in self.sides)), spans[-1])
         disputed = np.minimum(width_of(*(side.disputed for side in self.sides)), spans[-1] - redrawn)
         spans = np.array([spans[0] + disputed, spans[1], spans[2] - redrawn - disputed, redrawn])
-        whole = whole + self._scatter_of_lost(np.abs(by_chance - mean))
+        scatter = self._scatter(np.abs(by_chance - mean))
+        whole = whole + scatter * [[-1], [1]]
 
         def paired(at: int) -> Paired:
             widths = zip(("undecided", "sizes", "missing", "redrawn"), spans[:, at].tolist(), strict=True)
@@ -179,22 +181,44 @@ class Pairs:
                 {cause: width for cause, width in widths if width > ROUNDING * margin[at]},
                 int(likelier.pairs[at]),
                 float(likelier.freedom[at]),
+                (float(scatter[0, at]), float(scatter[1, at])),
             )
 
         return [paired(at) if pairs >= MIN_PAIRS else None for at, pairs in enumerate(likelier.pairs)]
 
-    def _scatter_of_lost(self, margins: Floats) -> Floats:
-        """Down and up: how far the margin with every unknown draw at that extreme exceeds `margins`."""
+    def _scatter(self, margins: Floats) -> Floats:
+        """Below and above: how far the margin with every open score at that extreme exceeds `margins`."""
         (a, b), (i, j), kept = self.sides, self.at, np.flatnonzero(self.trusted)
-        if not (a.redrawn[i].any() or b.redrawn[j].any()):
-            return 0.0
-        found = []
-        for side, extreme in enumerate((b.low[j] - a.high[i], b.high[j] - a.low[i])):
+        found, extremes = margins.copy(), (b.low[j] - a.high[i], b.high[j] - a.low[i])
+        for side, extreme in enumerate(extremes if (extremes[0] < extremes[1]).any() else ()):
             margin = self._read(self.trusted, self.weights, differences=extreme).margin
             if not self._is_look and extreme[kept].any():
                 margin = np.maximum(margin, np.abs(self._room_for_skew(kept, extreme[kept])[side]))
-            found.append(np.maximum(margin - margins[side], 0.0))
-        return np.array([-found[0], found[1]])
+            found[side] = np.maximum(margin, margins[side])
+        if len(self._gaps.group):
+            found = np.maximum(found, self._margins_with_gaps(found, extremes))
+        return found - margins
+
+    def _margins_with_gaps(self, margins: Floats, extremes: tuple[Floats, Floats]) -> Floats:
+        """The margins of the pairs' `extremes`, once the gaps are tasks of the sample at that extreme too."""
+        reading, gaps, strata = self._likelier, self._gaps, self._strata
+        a, b = ((side.trusted, side.size) for side in self.sides)
+        tops, heaviest = self._limits(reading, (a, b), gaps)
+        of_pairs, squares, found = self._count * reading.usual, self._sum(reading.parts * reading.parts), []
+        for way, margin, extreme, top in zip((-1, 1), margins, extremes, tops, strict=True):
+            apart = top - way * self._sum(reading.parts * extreme)[gaps.group]
+            own = heaviest * gaps.worst(heaviest * apart, gaps.group)
+            weight = of_pairs + np.bincount(gaps.group, own, len(of_pairs)) + TINY
+            own = own / weight[gaps.group]
+            moved = np.bincount(gaps.group, own * apart, len(weight))
+            left, terms = of_pairs / weight, own * (apart - moved[gaps.group])
+            added = np.bincount(gaps.group, terms * terms, len(weight)) + squares * np.square(left * moved)
+            shares = 1.0 if strata.are_equal else weight * strata.planned / np.maximum(self._sampled, TINY)
+            shares = shares * (self._sampled > 0) / total(shares * (self._sampled > 0))
+            margin = margin * np.append(left, total(shares * left))
+            added = np.append(added, total(shares * shares * added))
+            found.append(np.sqrt(margin * margin + Z_975 * Z_975 * added))
+        return found
 
     def _readings(self) -> Iterator[tuple[_Reading, tuple[Belief, Belief]]]:
         """Either job may have judged its undecided shards wrongly, and so may both. The likelier is first."""
@@ -436,6 +460,24 @@ class Pairs:
             np.append(means, mean), np.sqrt(variance), margin, counts, usual, shares, parts, terms, freedom
         )
 
+    def _limits(
+        self, reading: _Reading, beliefs: tuple[Belief, Belief], gaps: Gaps
+    ) -> tuple[tuple[Floats, Floats], Floats]:
+        """How far each gap's difference can lie below 0 and above it, and the most that it can weigh."""
+        (a_low, a_high, a_size), (b_low, b_high, b_size) = (
+            limits_of(side, at, *belief)
+            for side, at, belief in zip(self.sides, gaps.at, beliefs, strict=True)
+        )
+        heaviest = np.ones(len(a_size))
+        if len(a_size) and not self._by_shard:  # with nothing to limit it, a gap may be as large as any pair
+            weights = self._weights(beliefs[0][1], beliefs[1][1])
+            largest = self._max(weights * (reading.parts > 0))
+            largest = np.where(largest > 0, largest, max(largest.max(), 1))
+            is_limited = np.isfinite(heaviest := np.minimum(a_size, b_size))
+            np.maximum.at(largest, gaps.group[is_limited], heaviest[is_limited])  # or as any other gap
+            heaviest = np.where(is_limited, heaviest, largest[gaps.group])
+        return (a_high - b_low, b_high - a_low), heaviest
+
     def _room(self, reading: _Reading, beliefs: tuple[Belief, Belief], ends: Floats) -> Floats:
         """How far down and up each figure can go, whatever is missing would have scored."""
         (a, b), (i, j), strata = self.sides, self.at, self._strata
@@ -443,23 +485,13 @@ class Pairs:
         is_lost, gaps = reading.pairs[self.group] == 0, self._gaps
         if is_lost.any():
             gaps = gaps.adding((i[is_lost], j[is_lost]), self.group[is_lost])
-        (a_low, a_high, a_size), (b_low, b_high, b_size) = (
-            limits_of(side, at, *belief)
-            for side, at, belief in zip(self.sides, gaps.at, beliefs, strict=True)
-        )
-        lightest = heaviest = np.ones(len(a_size))
-        if not self._by_shard:  # with nothing to limit it, a gap may be as large as any pair
-            weights = self._weights(beliefs[0][1], beliefs[1][1])
-            largest = self._max(weights * (reading.parts > 0))
-            largest = np.where(largest > 0, largest, max(largest.max(), 1))
-            is_limited = np.isfinite(heaviest := np.minimum(a_size, b_size))
-            np.maximum.at(largest, gaps.group[is_limited], heaviest[is_limited])  # or as any other gap
-            heaviest = np.where(is_limited, heaviest, largest[gaps.group])
+        tops, heaviest = self._limits(reading, beliefs, gaps)
+        lightest = np.ones(len(heaviest))
         weight, scale = self._count * reading.usual, strata.planned / np.maximum(self._sampled, TINY)
         is_in, room = self._sampled > 0, []
         for way, of_pairs, top in (
-            (-1, a.high[i] - b.low[j], a_high - b_low),
-            (1, b.high[j] - a.low[i], b_high - a_low),
+            (-1, a.high[i] - b.low[j], tops[0]),
+            (1, b.high[j] - a.low[i], tops[1]),
         ):
             means = self._sum(reading.parts * of_pairs)
             found = highest(means, weight, gaps, gaps.group, top, (lightest, heaviest))

@@ -89,6 +89,21 @@ class StandIns:
             (length_keys(found.report, found.seconds) + ~found.passes_on).argsort(kind="stable")
         )
 
+    def without_last(self, timed: Timed) -> Timed:
+        """Censors each rollout that was preempted as its task's only survivor, whatever its stand-in did."""
+        draws = self.rollouts.draws
+        by_slot = np.zeros((2, draws.slots.sum() + 1), np.float32)  # the slot -1 lost nothing
+        by_slot[:, draws.lost.slot] = draws.lost.first_age_s, draws.lost.age_s
+        first, oldest = by_slot[:, timed.slot]
+        alone_from = np.roll(timed.seconds, 1) * (np.diff(timed.report, prepend=-1) == 0)
+        age = np.where(first > alone_from, first, oldest)
+        is_hit = timed.was_preempted & (np.diff(timed.report, append=-1) != 0) & (age > alone_from)
+        return timed._replace(
+            seconds=np.where(is_hit, age, timed.seconds),
+            is_censored=timed.is_censored | is_hit,
+            passes_on=timed.passes_on | is_hit,
+        )
+
     def unknown(self, is_cut: Mask | None) -> Unknown:
         """The stand-ins that no correction replaces. Slots that are cut have no say."""
         if not count(self.is_redrawn):

@@ -15,6 +15,7 @@ from clippool.model.stop import Outcome
 from clippool.pooling import arguments_of
 from clippool.pooling.draws import Provenances
 from clippool.pooling.gaps import Gaps
+from clippool.pooling.interval import Interval
 from clippool.pooling.pairs import Paired, Pairs, Strata
 from clippool.pooling.reports import TINY
 from clippool.pooling.sides import Side, pool_sides
@@ -120,7 +121,8 @@ class Look:
         self.sampled = np.bincount(self._group, minlength=len(planned)) / planned  # of each group's shards
         self._is_early = len(shards) < spec.shards
         arguments.update(total_shards=len(shards), group=self._group, is_look=self._is_early, doubted=doubted)
-        self.pooled, self._side_of = pool_sides(*self.scores, name_of, arguments)
+        self._intervals: dict[int, Interval] = {}
+        self.pooled, self._side_of = pool_sides(*self.scores, name_of, arguments, self._intervals)
 
     @property
     def is_met(self) -> bool:
@@ -159,7 +161,9 @@ class Look:
             size, largest = np.ones(len(at)), 1.0
         x = side.estimate[at] + side.correction[at]
         sample = _Sample(self._group[at], self._shares, x, size, side.trusted[at], side.worker[at])
-        return self._widened(pooled.estimate, pooled.stderr or 0.0, held, self._range, sample, largest)
+        below, above = map(self._intervals[0].groups.of_job, self._intervals[0].scatter)
+        errors = errors_of(pooled.stderr or 0.0, (below, above))
+        return self._widened(pooled.estimate, errors, held, self._range, sample, largest)
 
     @cached_property
     def difference(self) -> Paired | None:
@@ -176,7 +180,9 @@ class Look:
         sample = _Sample(pairs.group, pairs.shares, pairs.differences, pairs.weights, pairs.trusted, worker)
         largest = 1.0 if by_shard else min(after.limit, float(whole.unclipped.max()))
         mean, stderr, ends = found.difference, found.stderr, (-width, width)
-        low, high = self._widened(mean, stderr, found.interval, ends, sample, largest)
+        low, high = self._widened(
+            mean, errors_of(stderr, found.scatter), found.interval, ends, sample, largest
+        )
         # The whole baseline has had its test of workers, so they are in doubt only if that found them so.
         fleets = [worker] + [whole.worker[self.shards[pairs.at[0]]]] * bool(whole.differing.any())
         # A look cannot tell a large fleet from workers that never repeat, but a whole baseline can.
@@ -201,13 +207,13 @@ class Look:
         return shares / float(shares.sum())
 
     def _widened(
-        self, mean: float, stderr: float, interval: Ends, ends: Ends, sample: _Sample, largest: float
+        self, mean: float, errors: Ends, interval: Ends, ends: Ends, sample: _Sample, largest: float
     ) -> Ends:
         """No shard weighs more than `largest`."""
         unmet = 0.0
         if len(self.shards) < self._spec.shards:
             unmet = unmet_share(sample.group, sample.shares, sample.size, largest)
-        return widened(mean, stderr, interval, ends, self._z, unmet, self._if_some_lie(sample))
+        return widened(mean, errors, interval, ends, self._z, unmet, self._if_some_lie(sample))
 
     def _if_some_lie(self, sample: _Sample) -> Ends:
         """How far up, and how far down, the workers that pull hardest that way have moved the mean.
@@ -248,8 +254,13 @@ def unmet_share(group: Ints, shares: Floats, size: Floats, largest: float) -> fl
     return min(math.fsum(np.sort(weights)[-UNMET_SHARDS:]), 1.0)
 
 
+def errors_of(stderr: float, scatter: Ends) -> Ends:
+    """The standard error at each end of an interval, to whose margins open scores have added `scatter`."""
+    return stderr + scatter[0] / Z_95, stderr + scatter[1] / Z_95
+
+
 def widened(
-    mean: float, stderr: float, interval: Ends, ends: Ends, z: float, unmet: float, lies: Ends = (0.0, 0.0)
+    mean: float, errors: Ends, interval: Ends, ends: Ends, z: float, unmet: float, lies: Ends = (0.0, 0.0)
 ) -> Ends:
     """Widen an interval from 1.96 standard errors to `z`, and for a bias from unmet tasks or from lies.
 
@@ -257,6 +268,6 @@ def widened(
     """
     below, above = (
         math.hypot(z * stderr, max(room * unmet, Z_95 * bias)) - Z_95 * stderr
-        for room, bias in zip((mean - ends[0], ends[1] - mean), lies, strict=True)
+        for stderr, room, bias in zip(errors, (mean - ends[0], ends[1] - mean), lies, strict=True)
     )
     return max(interval[0] - below, min(ends[0], mean)), min(interval[1] + above, max(ends[1], mean))
