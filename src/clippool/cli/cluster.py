@@ -18,6 +18,10 @@ if TYPE_CHECKING:
     from clippool.node.backup.series import Series
 
 TIMEOUT_S = 3600.0
+ABOUT_UPGRADE = {
+    "rolling": "An upgrade is under way. Nodes can go back until the last one is upgraded.",
+    "held": "The upgrade is held. Nodes can go back until `clippool cluster upgrade finish`.",
+}
 
 T = TypeVar("T")
 Folder = Annotated[Path, typer.Argument(metavar="DIR", help="The cluster's folder.")]
@@ -62,6 +66,8 @@ def status(as_json: AsJson = False) -> None:
         print(_about_partitions(view.partitions))
     if view.backup:
         print(_about_backup(view.backup))
+    if view.upgrade:
+        print(ABOUT_UPGRADE[view.upgrade])
     print(f"{count(view.open_jobs, 'open job')}.")
 
 

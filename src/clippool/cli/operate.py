@@ -9,8 +9,9 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from clippool.cli.cluster import Folder, verbs
+from clippool.cli.cluster import Folder, _split, verbs
 from clippool.cli.options import AsJson
+from clippool.cli.upkeep import Names, tls_verbs, upgrade_verbs
 from clippool.model.errors import ClippoolError, Conflict, Invalid
 
 if TYPE_CHECKING:
@@ -26,6 +27,8 @@ Reducers = Annotated[
 def register(app: typer.Typer) -> None:
     for verb in (init, node, up, etcd):
         app.command()(verb)
+    verbs.add_typer(tls_verbs, name="tls")
+    verbs.add_typer(upgrade_verbs, name="upgrade")
     app.add_typer(verbs, name="cluster")
 
 
@@ -37,6 +40,10 @@ def init(
     zones: Annotated[str | None, typer.Option(help="Each node's zone, such as a,a,b,b,c,c.")] = None,
     reducers: Reducers = None,
     ledger_members: Annotated[int, typer.Option(help="And replicas: 3 outlast one lost node, 5 two.")] = 3,
+    names: Names = None,
+    backup_to: Annotated[
+        str | None, typer.Option(help="Back up continuously, to s3://... or a folder.")
+    ] = None,
     as_json: AsJson = False,
 ) -> None:
     """Write a new cluster's config, tokens and certificates."""
@@ -52,6 +59,8 @@ def init(
         reducers=reducers,
         ledger_members=ledger_members,
         zones=listed,
+        names=_split(names or ""),
+        backup_to=backup_to,
     )
     if as_json:
         print(json.dumps(_summary(made)))

@@ -2,7 +2,6 @@
 
 import asyncio
 import os
-from pathlib import Path
 from typing import Any, NamedTuple
 from urllib.parse import urlsplit
 
@@ -11,6 +10,7 @@ from aetcd import rpc
 
 from clippool.model.cluster import Node, Tls
 from clippool.model.errors import Unavailable
+from clippool.wire.tls import Certificates
 
 CALL_TIMEOUT_S = 2.0
 STATUS_TIMEOUT_S = 0.5
@@ -43,10 +43,20 @@ class Member:
     def __init__(self, node: Node, tls: Tls) -> None:
         self.name = node.name
         self.address = node.address(node.ledger_client_port)
-        credentials = grpc.ssl_channel_credentials(
-            *(Path(pem).read_bytes() for pem in (tls.ca, tls.key, tls.cert))
-        )
+        self._certificates = Certificates(tls)
+        self._open_channel()
+
+    def _open_channel(self) -> None:
+        self._pems = pems = self._certificates.latest()
+        credentials = grpc.ssl_channel_credentials(pems.ca, pems.key, pems.cert)
         self._channel = grpc.aio.secure_channel(self.address, credentials, list(_OPTIONS.items()))
+
+    async def _renew_channel(self) -> None:
+        """A channel reconnects with its first certificates, so one that fails after a renewal is replaced."""
+        if self._certificates.latest() is not self._pems:
+            old = self._channel
+            self._open_channel()
+            await old.close()
 
     async def call(self, request: Any, timeout_s: float = CALL_TIMEOUT_S) -> Any:
         """Sends the request once, with no retry."""
@@ -59,6 +69,7 @@ class Member:
             # etcd's own errors are sentences. gRPC's are about its sockets and resolvers.
             if (details := error.details() or "").startswith("etcdserver:") or error.code() not in _NO_ANSWER:
                 raise Unavailable(f"the ledger on {self.name}: {details}") from None
+            await self._renew_channel()
             raise Unavailable(f"the ledger on {self.name} does not answer") from error
         except (grpc.aio.UsageError, asyncio.CancelledError):
             if (task := asyncio.current_task()) and task.cancelling():

@@ -45,11 +45,11 @@ class Node(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def listen_host(self) -> str:
-        """A name may resolve differently on its own machine, so a named node listens on every address."""
+        """Empty for every IPv4 and IPv6 address, since a name may resolve differently on its own machine."""
         try:
             return str(ipaddress.ip_address(self.host))
         except ValueError:
-            return "127.0.0.1" if self.host == "localhost" else "0.0.0.0"
+            return "127.0.0.1" if self.host == "localhost" else ""
 
     def address(self, port: int) -> str:
         return host_and_port(self.host, port)
@@ -149,3 +149,5 @@ class ClusterView(msgspec.Struct, frozen=True, kw_only=True):
     ledger_bytes: int
     partitions: PartitionCounts | None = None  # None from a node of release 0.9
     backup: BackupView | None = None  # None if the node's config asks for none
+    # While nodes can still go back: "held" until an operator finishes it, or "rolling" until the last node.
+    upgrade: Literal["rolling", "held"] | None = None

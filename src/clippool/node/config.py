@@ -1,7 +1,6 @@
 """A cluster's folder: `cluster.json`, `secrets.json`, `tls/`, and each node's state under `data/`."""
 
 import ipaddress
-import os
 import re
 import secrets
 from collections.abc import Sequence
@@ -24,6 +23,7 @@ from clippool.model.cluster import (
 from clippool.model.errors import Conflict, Invalid, NotFound
 from clippool.model.files import make_folder, write_whole
 from clippool.protocol.placement.zones import spread, why_no_room
+from clippool.server import cgroups
 
 DEFAULT_PORT = 7400
 MIN_NODES = 3
@@ -106,6 +106,12 @@ class Config:
             f"{folder} has no key for {name or 'any node'}: copy it from where the config was written"
         )
 
+    def tuning_for(self, node: Node) -> Tuning:
+        """The settings, within the memory that this process's cgroup gives that node."""
+        tuning = self.settings.tuning
+        shards = cgroups.open_shards_that_fit(tuning.max_open_shards_per_reducer, node.reducers)
+        return replace(tuning, max_open_shards_per_reducer=shards)
+
     def certified_names(self) -> set[str]:
         """The names of every node that the cluster has ever had."""
         return {path.stem.removeprefix("node-") for path in self.ca.parent.glob("node-*.pem")}
@@ -147,11 +153,13 @@ def create(
     ledger_members: int = 3,
     tuning: Tuning | None = None,
     zones: Sequence[str] | None = None,
+    names: Sequence[str] = (),
+    backup_to: str | None = None,
 ) -> Config:
     """One node for each entry of `hosts`, and of `zones` if given.
 
     Nodes that share a host take consecutive blocks of ports. The ledger's members are the earliest nodes that
-    keep the rule on zones.
+    keep the rule on zones. Every certificate also has `names`.
     """
     from clippool.node import certificates
 
@@ -166,6 +174,10 @@ def create(
         raise Invalid(f"give one zone for each of the {len(hosts)} nodes, not {len(zones)}")
     for zone in zones or ():
         check_zone(zone)
+    for name in names:
+        check_host(name)
+    if backup_to is not None and not backup_to.startswith(("s3://", "/")):
+        raise Invalid(f"a backup goes to s3://BUCKET/PREFIX or to an absolute path, not {backup_to!r}")
     tls = not all(map(is_loopback, hosts))
     if reducers is None:
         reducers = default_reducers(max(map(hosts.count, hosts)))
@@ -181,13 +193,15 @@ def create(
     members = spread(nodes, ledger_members)
     nodes = [replace(node, ledger=node in members) for node in nodes]
     settings = Settings(id=secrets.token_hex(8), tls=tls, nodes=nodes, tuning=tuning or Tuning())
+    if backup_to:
+        settings = replace(settings, backup=BackupSettings(backup_to))
     tokens = {role: f"{role}-{secrets.token_urlsafe(24)}" for role in UNNAMED_ROLES}
     config = Config(folder, settings, Secrets(secret=secrets.token_urlsafe(32), tokens=tokens))
     try:
         make_folder(folder / "tls")
         certificates.create_authority(folder / "tls", settings.id)
         for node in nodes:
-            certificates.Authority(folder / "tls").issue(node)
+            certificates.Authority(folder / "tls").issue(node, names)
         write_whole(folder / "secrets.json", _pretty(config.secrets))
         return config.save(settings)
     except OSError as error:
@@ -199,11 +213,15 @@ def check_zone(zone: str) -> None:
         raise Invalid(f"a zone's name is 1 to 63 letters, digits, dots, - and _, not {zone!r}")
 
 
+def check_host(host: str) -> None:
+    if not (_HOST_NAME.fullmatch(host) or _address(host)) or host in ("0.0.0.0", "::"):
+        raise Invalid(f"{host!r} is not a machine's name or IP address (give no scheme or port)")
+
+
 def check_node(node: Node, others: Sequence[Node], tls: bool) -> None:
     if not _NAME.fullmatch(node.name):
         raise Invalid(f"a node's name is 1 to 32 letters, digits, - and _, not {node.name!r}")
-    if not (_HOST_NAME.fullmatch(node.host) or _address(node.host)) or node.host in ("0.0.0.0", "::"):
-        raise Invalid(f"{node.host!r} is not a machine's name or IP address (give no scheme or port)")
+    check_host(node.host)
     if node.zone:
         check_zone(node.zone)
     if any(bool(other.zone) != bool(node.zone) for other in others):
@@ -226,7 +244,7 @@ def check_node(node: Node, others: Sequence[Node], tls: bool) -> None:
 
 def default_reducers(nodes_on_machine: int) -> int:
     """One reducer for each core, since etcd needs almost no CPU."""
-    return max(1, min(MAX_DEFAULT_REDUCERS, len(os.sched_getaffinity(0)) // nodes_on_machine))
+    return max(1, min(MAX_DEFAULT_REDUCERS, int(cgroups.usable_cores()) // nodes_on_machine))
 
 
 def is_loopback(host: str) -> bool:

@@ -19,7 +19,7 @@ from clippool.server import supervised
 from clippool.wire import hosts
 from clippool.wire.frames import LENGTH, with_length
 from clippool.wire.peer_names import PeerNames
-from clippool.wire.sockets import tls_context
+from clippool.wire.tls import tls_context
 
 log = logging.getLogger(__name__)
 
@@ -47,7 +47,11 @@ class AskKeeper(msgspec.Struct, tag="keeper"):
     """Answered with the `Standing` of the node's part in the continuous backup."""
 
 
-Request = Ask | ForceStart | AskKeeper | supervised.Request
+class AskNodes(msgspec.Struct, tag="nodes"):
+    """Answered with the cluster's nodes, as this one knows them."""
+
+
+Request = Ask | ForceStart | AskKeeper | AskNodes | supervised.Request
 
 
 async def serve(

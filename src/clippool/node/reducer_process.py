@@ -95,6 +95,6 @@ class ReducerProcess:
             secret=config.secrets.secret,
             ledger_tls=config.tls(name),
             tls=config.tls(name) if config.settings.tls else None,
-            tuning=config.settings.tuning,
+            tuning=config.tuning_for(self._node),
             supervision_id=supervision_id,
         )

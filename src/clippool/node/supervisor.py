@@ -12,6 +12,7 @@ from functools import partial
 
 import msgspec
 
+from clippool import __version__
 from clippool.ledger import admin
 from clippool.ledger.membership import read_membership
 from clippool.model.cluster import BackupView, Node
@@ -23,8 +24,10 @@ from clippool.node.etcd import etcd_program
 from clippool.node.etcd.ledger_process import LedgerProcess
 from clippool.node.folder import DataFolder
 from clippool.node.reducer_process import ReducerProcess
-from clippool.server import supervised
+from clippool.node.sizes import check_reducers
+from clippool.server import cgroups, supervised
 from clippool.wire.peer_names import PeerNames
+from clippool.wire.tls import READ_EVERY_S, Certificates
 
 log = logging.getLogger(__name__)
 
@@ -44,10 +47,11 @@ def run(config: Config, name: str) -> None:
 
 def check_ports(node: Node) -> None:
     """Check that the ports are free. Reducers use SO_REUSEPORT, so they would not notice a clash."""
-    family = socket.AF_INET6 if ":" in node.listen_host else socket.AF_INET
+    both = not node.listen_host and socket.has_dualstack_ipv6()
+    family = socket.AF_INET6 if both or ":" in node.listen_host else socket.AF_INET
     for port in range(node.port, node.reducer_port(node.reducers)):
         try:
-            socket.create_server((node.listen_host, port), family=family).close()
+            socket.create_server((node.listen_host, port), family=family, dualstack_ipv6=both).close()
         except OSError as error:
             cause = os.strerror(error.errno or 0)
             raise Conflict(f"{node.name} cannot listen on {node.address(port)}: {cause}") from None
@@ -57,7 +61,13 @@ async def _supervise(config: Config, node: Node, folder: DataFolder, etcds: list
     stop = asyncio.Event()
     for number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(number, stop.set)
-    log.info("starting", extra={"url": config.url(node), "reducers": node.reducers})
+    await check_reducers(config, node, folder)
+    facts = {"url": config.url(node), "release": __version__, "reducers": node.reducers}
+    most_shards = config.tuning_for(node).max_open_shards_per_reducer
+    log.info(
+        "starting",
+        extra=facts | {"cores": cgroups.usable_cores(), "max_open_shards_per_reducer": most_shards},
+    )
     folder.set_waiting("this node is starting")
     member = LedgerProcess(config, node, folder, etcds)
     reducers = [ReducerProcess(config, node, folder, index) for index in range(node.reducers)]
@@ -66,7 +76,7 @@ async def _supervise(config: Config, node: Node, folder: DataFolder, etcds: list
     keepers = [Keeper(config, backup, node, folder, partial(_show_backup, reducers))] if backup else []
 
     names = PeerNames(tls := config.tls(node.name), folder.possible_nodes)
-    server = await link.serve(node, tls, names, partial(_answer, reducers, member, keepers))
+    server = await link.serve(node, tls, names, partial(_answer, folder, reducers, member, keepers))
 
     async def until_succeeded() -> None:
         successor = await _follow(config, node, folder, member)
@@ -82,11 +92,25 @@ async def _supervise(config: Config, node: Node, folder: DataFolder, etcds: list
 
     async with asyncio.TaskGroup() as group:
         jobs = [*(reducer.run() for reducer in reducers), member.run(), until_succeeded()]
-        jobs += [keeper.run() for keeper in keepers]
+        jobs += [_log_renewals(Certificates(tls)), *(keeper.run() for keeper in keepers)]
         tasks = [group.create_task(job) for job in jobs]
         await stop.wait()
         end()
     log.info("stopped")
+
+
+async def _log_renewals(certificates: Certificates) -> None:
+    """Every port follows the files by itself. This tells the operator, once for the node."""
+    while True:
+        before, problem = certificates.latest(), certificates.problem
+        await asyncio.sleep(READ_EVERY_S)
+        if certificates.latest() is not before:
+            log.info("loaded new certificates")
+        elif certificates.problem not in (None, problem):
+            log.error(
+                "keeping the old certificates, since the new ones do not work",
+                extra={"reason": certificates.problem},
+            )
 
 
 async def _show_backup(reducers: list[ReducerProcess], view: BackupView) -> None:
@@ -97,8 +121,14 @@ async def _show_backup(reducers: list[ReducerProcess], view: BackupView) -> None
 
 
 async def _answer(
-    reducers: list[ReducerProcess], member: LedgerProcess, keepers: list[Keeper], request: link.Request
+    folder: DataFolder,
+    reducers: list[ReducerProcess],
+    member: LedgerProcess,
+    keepers: list[Keeper],
+    request: link.Request,
 ) -> object:
+    if isinstance(request, link.AskNodes):
+        return folder.known.nodes
     if isinstance(request, link.AskKeeper):
         return keepers[0].standing() if keepers else "its config asks for no backup"
     if isinstance(request, supervised.Request):

@@ -164,6 +164,7 @@ class Status:
             ledger_bytes=0,
             partitions=self.partition_counts(),
             backup=self.backup(),
+            upgrade=self._maps.current.upgrade,
         )
 
     def partition_counts(self) -> PartitionCounts:

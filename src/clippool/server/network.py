@@ -16,7 +16,8 @@ from clippool.server.descriptors import PEER_SHARE, is_past
 from clippool.wire import hosts
 from clippool.wire.frames import LENGTH, Framed
 from clippool.wire.peer_names import PeerNames
-from clippool.wire.sockets import end_if_unacknowledged, is_network_error, probe_when_idle, tls_context
+from clippool.wire.sockets import end_if_unacknowledged, is_network_error, probe_when_idle
+from clippool.wire.tls import tls_context
 
 MAX_FRAME_BYTES = 512 * 2**20
 MAX_HELLO_BYTES = 512

@@ -8,6 +8,7 @@ from functools import lru_cache
 from clippool.model.cluster import Node
 from clippool.protocol.messages import Heartbeat
 from clippool.protocol.placement.layout import reducers_of
+from clippool.server import cgroups
 
 PROBE_STEPS, USUAL_STEP_S = 5000, 30e-9
 
@@ -44,13 +45,14 @@ class SystemProcessor:
         allowed = os.sched_getaffinity(0)
         self.cpus = bytes(cpu in allowed for cpu in range(max(allowed) + 1))
         self._on_this_machine = list(reducers_of([other for other in nodes if other.host == node.host]))
+        self._quota = cgroups.cpu_limit() / node.reducers
         self.share_with({})
         self.quickness = _quickness()
         self._schedstat, self._io = _open("schedstat"), _open("io")
 
     def share_with(self, heartbeats: Mapping[str, Heartbeat]) -> None:
         told = (heartbeats[name].cpus if name in heartbeats else b"" for name in self._on_this_machine)
-        self.cores = _part_of(self.cpus, tuple(cpus or self.cpus for cpus in told))
+        self.cores = min(_part_of(self.cpus, tuple(cpus or self.cpus for cpus in told)), self._quota)
 
     def waited_s(self) -> float:
         return int(_words(self._schedstat)[1]) / 1e9 if self._schedstat else 0

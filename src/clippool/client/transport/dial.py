@@ -22,6 +22,8 @@ from clippool.wire.sockets import reset_at_close
 
 Headers = list[tuple[str, str]]
 
+_WRONG_NAME = 62, 64  # OpenSSL's codes for a certificate that lacks the host's name, or its address
+
 
 class Http(asyncio.Protocol):
     """An HTTP/1.1 connection, with one exchange at a time."""
@@ -131,6 +133,10 @@ async def dial(address: Address) -> Http:
         return await _connect(address.host, address.port, address.tls)
     except ssl.SSLCertVerificationError as error:
         hint = "set CLIPPOOL_CA to the cluster's CA certificate"
+        if error.verify_code in _WRONG_NAME:
+            hint = (
+                "use a name that it has, or have the operator add this one with `clippool cluster tls renew`"
+            )
         reason = f"has a certificate that is not trusted ({error.verify_message}): {hint}"
     except (OSError, UnicodeError, h11.ProtocolError) as error:
         if isinstance(error, ConnectionRefusedError) and not address.proxy:

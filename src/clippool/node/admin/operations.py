@@ -66,12 +66,13 @@ class Operator:
         folder = self.config.ca.parent
         await asyncio.gather(*(self._check_token(*one) for one in self.config.secrets.tokens.items()))
         async with self._folder_to_itself():
+            names = certificates.shared_names(folder, self.config.nodes)
             if found := await self.added_as(newcomer):
                 self._say(f"An earlier command has added {found.name} on {found.host}, so this adds no other")
                 if found.draining:
                     self._say(f"{found.name} is drained: it takes jobs after `clippool cluster drain --undo`")
                 if not certificates.is_issued(folder, found):
-                    certificates.Authority(folder).issue(found)
+                    certificates.Authority(folder).issue(found, names)
                 self._save(await self.nodes())
                 return found
             if newcomer.host is None and self.config.settings.tls:
@@ -87,9 +88,12 @@ class Operator:
                     )
                 return nodes if new in nodes else [*nodes, new]
 
-            authority = certificates.Authority(folder)
+            # A company's authority keeps its key, and has issued the certificate beforehand.
+            is_ready = certificates.is_issued(folder, new) and not (folder / "ca.key").exists()
+            authority = None if is_ready else certificates.Authority(folder)
             nodes = await self._store_nodes(with_new, {added_key(new.name): newcomer.replaces.encode()})
-            authority.issue(new)  # only now is the name this node's
+            if authority:
+                authority.issue(new, names)  # only now is the name this node's
             self._save(nodes)
             return new
 

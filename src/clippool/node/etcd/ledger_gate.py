@@ -18,7 +18,8 @@ from pathlib import Path
 from clippool.model.cluster import Node, Tls
 from clippool.node.link import HANDSHAKE_TIMEOUT_S
 from clippool.wire.peer_names import PeerNames
-from clippool.wire.sockets import probe_when_idle, tls_context
+from clippool.wire.sockets import probe_when_idle
+from clippool.wire.tls import tls_context
 
 CLIENT_SOCKET, PEER_SOCKET = "client:0", "peer:0"  # in etcd's working folder. It insists on a port
 POLL_S = 0.01
@@ -70,8 +71,7 @@ class LedgerGate:
     async def _listen(self, port: int, name: str, protocol: str) -> None:
         while True:
             try:
-                context = tls_context(self._tls, ssl.PROTOCOL_TLS_SERVER)
-                context.set_alpn_protocols([protocol])
+                context = tls_context(self._tls, ssl.PROTOCOL_TLS_SERVER, alpn=protocol)
                 server = await asyncio.start_server(
                     partial(self._pass_on, name),
                     self._node.listen_host,

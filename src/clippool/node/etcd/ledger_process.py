@@ -32,6 +32,7 @@ from clippool.node.folder import DataFolder
 from clippool.node.guard import Announcement, MemberReport, Start, Wait
 from clippool.node.link import Ask, Link
 from clippool.wire.peer_names import PeerNames
+from clippool.wire.tls import READ_EVERY_S, Certificates
 
 log = logging.getLogger(__name__)
 
@@ -49,6 +50,7 @@ GIVE_WAY_FOR_S, MIN_PATIENCE_S = 2, 5.0
 FIRST_LOG_S = 8.0
 WITNESS_FORMAT = 8  # an earlier release would start a member without announcing it
 AWAIT_FORMAT_S = 5
+RESTARTS_APART_S = 3  # of members that all get a new authority at once
 MIN_FREE_BYTES = 160 * 2**20  # etcd sets aside two log segments of 64 MB
 
 
@@ -64,6 +66,7 @@ class LedgerProcess:
         self._etcd = programs[0]
         self._tls = config.tls(node.name)
         self._link, self._names = Link(self._tls), PeerNames(self._tls, folder.possible_nodes)
+        self._certificates = Certificates(self._tls)
         self.witness = MemberWitness(node.name, folder.path, folder.ledger)
         self._claimed = self._is_waiting = self._leads = False
         self._serving: Member | None = None
@@ -328,13 +331,14 @@ class LedgerProcess:
         command = etcd_program.command(self._etcd, self._config, self._node, self._folder.ledger, *launch)
         member, started_at = Member(self._node, self._tls), time.monotonic()
         env, lock_fd = etcd_program.environment(), self._folder.lock_fd
+        follow_authorities = partial(self._follow_authorities, self._certificates.latest().ca)
         gate = LedgerGate(self._node, self._tls, self._names, self._folder.path, self.witness.follow)
         async with (
             self._witnessed_to_its_end(),
             running(command, env, lock_fd, STOP_TIMEOUT_S, asyncio.subprocess.PIPE, cwd=gate.folder) as child,
         ):
             self._child = child
-            stoppers = self._scrub, self._give_way, self._end_stuck_start
+            stoppers = self._scrub, self._give_way, self._end_stuck_start, follow_authorities
             work: tuple[Callable[[], Awaitable[None]], ...] = (
                 partial(self._watch, member),
                 self._prepare_for_restarts,
@@ -456,6 +460,18 @@ class LedgerProcess:
         self._turns += 1
         log.warning("the ledger member waits for a peer that does not answer, so it will start again")
         with contextlib.suppress(ProcessLookupError):
+            child.kill()
+
+    async def _follow_authorities(self, trusted: bytes, child: asyncio.subprocess.Process) -> None:
+        """etcd reads its certificate for each connection, but the trusted authorities only when it starts."""
+        while self._certificates.latest().ca == trusted:
+            await asyncio.sleep(READ_EVERY_S)
+        earlier = sum(voter.name < self._node.name for voter in self._folder.known.roster.voters)
+        await asyncio.sleep(RESTARTS_APART_S * earlier)
+        log.info("restarting the ledger member, since the trusted authorities have changed")
+        with contextlib.suppress(ProcessLookupError):
+            child.terminate()
+            await asyncio.sleep(STOP_TIMEOUT_S)
             child.kill()
 
     async def _maintain(self, member: Member, status: Any) -> None:

@@ -7,7 +7,7 @@ tenure.
 
 from collections.abc import Container, Iterable, Mapping, Sequence
 from functools import cached_property
-from typing import Any
+from typing import Any, Literal
 
 import msgspec
 from msgspec.structs import replace
@@ -17,6 +17,9 @@ from clippool.model.spec import FORMAT, Spec
 PARTITIONS = 1024
 PARTITION_SHIFT = 54  # leaves the top 10 bits of a job's key
 OLDEST_PEER_FORMAT = 7  # of release 0.9. Nodes of an earlier release must stop before this one runs
+# An operator's hold on an upgrade is a run of the old format under this name, which no reducer can have.
+# A field of its own would be dropped whenever a node of the old release changed the map.
+HOLD = "hold"
 ADDED = "", 0  # in place of a holder, before a slot's first
 
 
@@ -164,12 +167,33 @@ class PartitionMap(msgspec.Struct, frozen=True, dict=True):
         ended = {name: replace(run, id=-abs(run.id)) for name, run in new.runs.items() if run.format < known}
         return replace(new, known_format=known, runs=new.runs | ended)
 
+    @cached_property
+    def outdated(self) -> list[str]:
+        """The reducers that keep an upgrade open, since they last ran an earlier release."""
+        old = (name for name, run in self.runs.items() if self.known_format <= run.format < FORMAT)
+        return [name for name in old if name != HOLD and name not in self.given_up]
+
+    @property
+    def is_held(self) -> bool:
+        return HOLD in self.runs
+
+    @property
+    def upgrade(self) -> Literal["rolling", "held"] | None:
+        return "held" if self.is_held else "rolling" if self.outdated else None
+
+    def hold(self) -> "PartitionMap":
+        return self._next(runs=self.runs | {HOLD: Run(format=self.known_format)})
+
+    def end_hold(self) -> "PartitionMap":
+        return self._next(runs={name: run for name, run in self.runs.items() if name != HOLD})
+
     def excuse_all_but(self, members: Iterable[str]) -> "PartitionMap | None":
         """The map in which reducers that have left the cluster hold no upgrade open. None if none does."""
         if self.known_format >= FORMAT:
             return None
         slots = [slot for placement in self.placements for slot in placement.slots]
         staying = {
+            HOLD,
             *members,
             *self.planned_for,
             *(name for slot in slots for name in (slot.reducer, slot.leaver)),

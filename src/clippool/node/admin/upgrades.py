@@ -1,0 +1,30 @@
+"""Holding an upgrade open, so that every node can run the new release and still go back."""
+
+from clippool.ledger.partitions import change_map
+from clippool.ledger.store import Store
+from clippool.model.errors import Conflict
+from clippool.model.spec import FORMAT
+from clippool.protocol.placement.partitions import OLDEST_PEER_FORMAT, PartitionMap, node_of
+
+
+async def hold(ledger: Store) -> None:
+    def held(latest: PartitionMap) -> PartitionMap | None:
+        if latest.known_format >= FORMAT:
+            raise Conflict(
+                "the cluster already uses this release's format, so there is no upgrade to hold. "
+                "To hold the next one, run this command from the next release"
+            )
+        if latest.known_format < OLDEST_PEER_FORMAT:
+            raise Conflict("only an upgrade from 0.9 can be held: upgrade the cluster to 0.9 first")
+        return None if latest.is_held else latest.hold()
+
+    await change_map(ledger, held)
+
+
+async def finish(ledger: Store) -> None:
+    def finished(latest: PartitionMap) -> PartitionMap | None:
+        if names := sorted(set(map(node_of, latest.outdated))):
+            raise Conflict(f"upgrade or remove these nodes first: {', '.join(names)}")
+        return latest.end_hold() if latest.is_held else None
+
+    await change_map(ledger, finished)

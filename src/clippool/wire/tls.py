@@ -1,0 +1,101 @@
+"""A node's certificate, key and trusted authorities, which may be replaced on disk while it runs.
+
+Each new connection uses the latest set of files that works. Open connections keep theirs.
+"""
+
+import ssl
+import time
+from contextlib import suppress
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from clippool.model.cluster import Tls
+
+READ_EVERY_S = 1.0  # at most, and only when a connection needs them
+HANDSHAKE_TURNS = 4
+
+
+class Pems(NamedTuple):
+    ca: bytes
+    cert: bytes
+    key: bytes
+
+
+def _read(tls: Tls) -> Pems:
+    return Pems(*(Path(path).read_bytes() for path in (tls.ca, tls.cert, tls.key)))
+
+
+def _load(tls: Tls, side: int, mutual: bool = True) -> ssl.SSLContext:
+    context = ssl.SSLContext(side)
+    if mutual:
+        context.verify_mode = ssl.CERT_REQUIRED
+    context.load_verify_locations(tls.ca)
+    context.load_cert_chain(tls.cert, tls.key, password="")  # or OpenSSL would ask the terminal for one
+    return context
+
+
+def _check(tls: Tls) -> None:
+    """Raises `OSError` unless two nodes with these files would accept each other."""
+    to_server, to_client = ssl.MemoryBIO(), ssl.MemoryBIO()
+    dialling = _load(tls, ssl.PROTOCOL_TLS_CLIENT)
+    dialling.check_hostname = False
+    client = dialling.wrap_bio(to_client, to_server)
+    server = _load(tls, ssl.PROTOCOL_TLS_SERVER).wrap_bio(to_server, to_client, server_side=True)
+    for end in (client, server) * HANDSHAKE_TURNS:
+        with suppress(ssl.SSLWantReadError):
+            end.do_handshake()
+
+
+class Certificates:
+    """Follows the files by their contents, since a swap of links need not change a file's time."""
+
+    def __init__(self, tls: Tls) -> None:
+        self._tls, self._read_at = tls, time.monotonic()
+        self._in_use = _read(tls)
+        self.problem: str | None = None  # why the files on disk are not in use
+
+    def latest(self) -> Pems:
+        """Files that do not work, such as a new certificate whose key has yet to arrive, are passed over."""
+        if time.monotonic() > self._read_at + READ_EVERY_S:
+            self._read_at, self.problem = time.monotonic(), None
+            try:
+                if (found := _read(self._tls)) != self._in_use:
+                    _check(self._tls)
+                    if found == _read(self._tls):
+                        self._in_use = found
+            except OSError as error:
+                self.problem = str(error)
+        return self._in_use
+
+
+class _RenewingContext(ssl.SSLContext):
+    """Event loops begin each connection with `wrap_bio`, which this hands to a context of the latest files.
+
+    One context could load a new certificate, but could never stop trusting an authority.
+    """
+
+    def follow(self, tls: Tls, mutual: bool, alpn: list[str]) -> None:
+        self._tls, self._mutual, self._alpn, self._certificates = tls, mutual, alpn, Certificates(tls)
+        self._renew(self._certificates.latest())
+
+    def _renew(self, pems: Pems) -> None:
+        context = _load(self._tls, self.protocol, self._mutual)
+        if self._alpn:
+            context.set_alpn_protocols(self._alpn)
+        self._current, self._pems = context, pems
+
+    def wrap_bio(self, *arguments: Any, **options: Any) -> ssl.SSLObject:
+        if (pems := self._certificates.latest()) is not self._pems:
+            with suppress(OSError):  # they have changed again since they were checked
+                self._renew(pems)
+        return self._current.wrap_bio(*arguments, **options)
+
+
+def tls_context(tls: Tls, side: int, *, mutual: bool = True, alpn: str | None = None) -> ssl.SSLContext:
+    """A context for an event loop, which trusts only the cluster's authorities.
+
+    A server that is not `mutual` asks for no certificate.
+    """
+    context = _RenewingContext(side)
+    context.follow(tls, mutual, [alpn] if alpn else [])
+    return context
