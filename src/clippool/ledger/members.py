@@ -43,7 +43,7 @@ class Member:
     def __init__(self, node: Node, tls: Tls) -> None:
         self.name = node.name
         self.address = node.address(node.ledger_client_port)
-        self._certificates = Certificates(tls)
+        self._certificates = Certificates.of(tls)
         self._open_channel()
 
     def _open_channel(self) -> None:

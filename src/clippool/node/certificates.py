@@ -43,7 +43,8 @@ class Authority:
         )
         if not (folder / "ca.key").exists():
             raise Invalid(
-                f"{folder / 'ca.key'} is missing: run this where the cluster's config was first written. {advice}"
+                f"{folder / 'ca.key'} is missing: run this where the cluster's config was first written. "
+                + advice
             )
         signer = serialization.load_pem_private_key((folder / "ca.key").read_bytes(), None)
         if not isinstance(signer, ec.EllipticCurvePrivateKey):

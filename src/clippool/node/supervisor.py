@@ -92,7 +92,7 @@ async def _supervise(config: Config, node: Node, folder: DataFolder, etcds: list
 
     async with asyncio.TaskGroup() as group:
         jobs = [*(reducer.run() for reducer in reducers), member.run(), until_succeeded()]
-        jobs += [_log_renewals(Certificates(tls)), *(keeper.run() for keeper in keepers)]
+        jobs += [_log_renewals(Certificates.of(tls)), *(keeper.run() for keeper in keepers)]
         tasks = [group.create_task(job) for job in jobs]
         await stop.wait()
         end()
@@ -101,16 +101,17 @@ async def _supervise(config: Config, node: Node, folder: DataFolder, etcds: list
 
 async def _log_renewals(certificates: Certificates) -> None:
     """Every port follows the files by itself. This tells the operator, once for the node."""
+    before, problem = certificates.latest(), None
     while True:
-        before, problem = certificates.latest(), certificates.problem
         await asyncio.sleep(READ_EVERY_S)
-        if certificates.latest() is not before:
+        if (latest := certificates.latest()) is not before:
             log.info("loaded new certificates")
         elif certificates.problem not in (None, problem):
             log.error(
                 "keeping the old certificates, since the new ones do not work",
                 extra={"reason": certificates.problem},
             )
+        before, problem = latest, certificates.problem
 
 
 async def _show_backup(reducers: list[ReducerProcess], view: BackupView) -> None:

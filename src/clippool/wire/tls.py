@@ -3,9 +3,11 @@
 Each new connection uses the latest set of files that works. Open connections keep theirs.
 """
 
+import math
 import ssl
 import time
 from contextlib import suppress
+from functools import cache
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -50,9 +52,16 @@ class Certificates:
     """Follows the files by their contents, since a swap of links need not change a file's time."""
 
     def __init__(self, tls: Tls) -> None:
-        self._tls, self._read_at = tls, time.monotonic()
+        self._tls, self._read_at = tls, -math.inf
         self._in_use = _read(tls)
         self.problem: str | None = None  # why the files on disk are not in use
+
+    @staticmethod
+    def of(tls: Tls) -> "Certificates":
+        """This process's one follower of those files, so that a newcomer too gets the last that worked."""
+        shared = _followers(tls)
+        shared._read_at = -math.inf
+        return shared
 
     def latest(self) -> Pems:
         """Files that do not work, such as a new certificate whose key has yet to arrive, are passed over."""
@@ -68,6 +77,9 @@ class Certificates:
         return self._in_use
 
 
+_followers = cache(Certificates)
+
+
 class _RenewingContext(ssl.SSLContext):
     """Event loops begin each connection with `wrap_bio`, which this hands to a context of the latest files.
 
@@ -75,7 +87,7 @@ class _RenewingContext(ssl.SSLContext):
     """
 
     def follow(self, tls: Tls, mutual: bool, alpn: list[str]) -> None:
-        self._tls, self._mutual, self._alpn, self._certificates = tls, mutual, alpn, Certificates(tls)
+        self._tls, self._mutual, self._alpn, self._certificates = tls, mutual, alpn, Certificates.of(tls)
         self._renew(self._certificates.latest())
 
     def _renew(self, pems: Pems) -> None:

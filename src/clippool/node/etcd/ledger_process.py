@@ -66,7 +66,7 @@ class LedgerProcess:
         self._etcd = programs[0]
         self._tls = config.tls(node.name)
         self._link, self._names = Link(self._tls), PeerNames(self._tls, folder.possible_nodes)
-        self._certificates = Certificates(self._tls)
+        self._certificates = Certificates.of(self._tls)
         self.witness = MemberWitness(node.name, folder.path, folder.ledger)
         self._claimed = self._is_waiting = self._leads = False
         self._serving: Member | None = None
