@@ -1,4 +1,4 @@
-"""An operator holds an upgrade from the real release 0.9 open, takes every node back, and then finishes it."""
+"""An operator holds an upgrade from the real release 0.9, takes every node back, and then finishes it."""
 
 import os
 
