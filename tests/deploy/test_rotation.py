@@ -105,7 +105,7 @@ def test_a_companys_files_are_used_only_once_they_work_and_it_can_certify_a_new_
         eventually(lambda: serves(lab, new))
 
         add = "cluster", "add", lab.dir, "--host", "127.0.0.4", "--name", "n4"
-        assert "company's authority" in cli(*add, code=2).stderr
+        assert "company's authority" in cli(*add, code=1).stderr
         issue(tls, "node-n4", "127.0.0.4")
         (tls / "ca.key").unlink()
         cli(*add)
@@ -121,7 +121,7 @@ def test_a_load_balancers_name_outlasts_a_renewal(tmp_path):
 
     cli("init", tmp_path, "--hosts", "a.example,b.example,c.example", "--names", "evals.example,fd00::1")
     cli("cluster", "tls", "renew", tmp_path)
-    cli("cluster", "tls", "renew", tmp_path, "--names", "https://evals.example", code=2)
+    cli("cluster", "tls", "renew", tmp_path, "--names", "https://evals.example", code=1)
     assert names() == ["evals.example", "fd00::1"]
     cli("cluster", "tls", "renew", tmp_path, "--names", "other.example")
     assert names() == ["other.example"]

@@ -64,7 +64,8 @@ from clippool.storage.archive import DiskArchive
 from clippool.storage.log import FileLog
 from clippool.storage.log_end import LogEnd, LogWitness
 from clippool.storage.off_disk import OffDiskNote
-from clippool.wire.sockets import is_network_error, probe_when_idle, tls_context
+from clippool.wire.sockets import is_network_error, probe_when_idle
+from clippool.wire.tls import tls_context
 
 TRUST_LEDGER_S = 0.9
 LISTEN_BACKLOG = 4096

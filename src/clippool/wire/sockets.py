@@ -8,8 +8,6 @@ import struct
 from asyncio.trsock import TransportSocket
 from contextlib import suppress
 
-from clippool.model.cluster import Tls
-
 UNACKNOWLEDGED_TIMEOUT_MS = 3_000
 # A client's machine is probed after this much silence and then this often, and is given up after this long.
 IDLE_S, PROBE_EVERY_S, VANISHED_S = 30, 10, 60
@@ -19,16 +17,6 @@ _OF_NETWORKS = {errno.ENOTCONN, errno.ETIMEDOUT, errno.EHOSTUNREACH, errno.ENETU
 def is_network_error(error: BaseException | None) -> bool:
     """Another `OSError`, as from a disk or a mapping, may have left a change half made."""
     return isinstance(error, ConnectionError | ssl.SSLError) or getattr(error, "errno", None) in _OF_NETWORKS
-
-
-def tls_context(tls: Tls, side: int, *, mutual: bool = True) -> ssl.SSLContext:
-    """Trusts only the cluster's own authority. A server that is not `mutual` asks for no certificate."""
-    context = ssl.SSLContext(side)
-    if mutual:
-        context.verify_mode = ssl.CERT_REQUIRED
-    context.load_verify_locations(tls.ca)
-    context.load_cert_chain(tls.cert, tls.key)
-    return context
 
 
 def reset_at_close(transport: asyncio.BaseTransport, is_reset: bool = True) -> None:
