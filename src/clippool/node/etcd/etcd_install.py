@@ -27,7 +27,10 @@ def cache() -> Path:
 
 
 def installed() -> list[Path]:
-    return [finished.parent / "bin" / "etcd" for finished in cache().glob("etcd*/finished")]
+    try:
+        return [finished.parent / "bin" / "etcd" for finished in cache().glob("etcd*/finished")]
+    except RuntimeError:  # a container's user may have no home
+        return []
 
 
 def from_apt() -> Path:
