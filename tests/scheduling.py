@@ -6,7 +6,7 @@ import zlib
 import pytest
 
 # These folders and files have the longest tests, which start early so that none is left for the end.
-LONGEST = {"faults", "migration", "seeded", "test_model.py", "test_packaging.py"}
+LONGEST = {"deploy", "faults", "migration", "seeded", "test_model.py", "test_packaging.py"}
 LEFT_OUT_OF_QUICK = {
     "integration": "it opens a socket or starts a process",
     "slow": "its cases together take over half a second",
