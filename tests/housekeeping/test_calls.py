@@ -108,3 +108,56 @@ def test_changes_and_refusals_leave_audit_lines_without_secrets(lab, name):
     assert all(one["address"].startswith("127.") for one in lines if one.get("job") == name)
     for text in (lab.log_path(node).read_text() for node in lab.names):
         assert not any(hidden in text for hidden in (secret, lab.token, *lab.teams.values()))
+
+
+def test_new_labels_are_listed_searched_and_ranked_and_the_result_keeps_its_bytes(lab, name):
+    red, other, path = lab.teams["red"], f"{name}-b", f"/v1/jobs/{name}"
+    with lab.client(red) as client:
+        job, second = (
+            client.submit(one, shards=9, labels={"sweep": "typo", "old": name}, **PLAN)
+            for one in (name, other)
+        )
+        assert job.label({"sweep": name}) == {"sweep": name, "old": name}
+        assert [one.id for one in client.jobs(labels={"sweep": name}).jobs] == [name]
+        for one in job, second:
+            report(client, one.id, range(9))
+            one.result(timeout=60)
+        stored = lab.call(red, "GET", path).body
+        assert lab.command(red, "label", other, f"sweep={name}", "--remove", "old")[1] == f"sweep={name}\n"
+        assert in_async_client(lab, red, lambda own: own.job(name).label({"old": None})) == {"sweep": name}
+        for _ in lab.urls:
+            assert [
+                one["labels"] for one in lab.call(red, "GET", f"/v1/jobs?label=sweep={name}").json["jobs"]
+            ] == [{"sweep": name}] * 2
+        assert not client.jobs(labels={"old": name}).jobs
+        assert list(client.rank(labels={"sweep": name}, within="sweep").by_label) == [name]
+        assert list(
+            lab.call(red, "POST", "/v1/rank", {"jobs": [name, other], "within": "sweep"}).json["by_label"]
+        ) == [name]
+        assert_problem(lab.call(red, "POST", f"{path}/labels", {"labels": {"a": 1}}), 422, "invalid")
+        assert_problem(lab.call(red, "POST", f"{path}/labels", {"labels": {"a": "b" * 5000}}), 422, "invalid")
+        assert lab.call(lab.teams["blue"], "GET", f"{path}/labels").status == 403
+        job.share("blue")
+        assert lab.call(lab.teams["blue"], "GET", f"{path}/labels").json == {"labels": {"sweep": name}}
+        assert lab.call(lab.teams["blue"], "POST", f"{path}/labels", {"labels": {}}).status == 403
+        assert lab.call(red, "GET", path).body == stored
+
+
+def test_only_its_owner_or_an_admin_deletes_a_job(lab, name):
+    red, ids = lab.teams["red"], [f"{name}-{number}" for number in range(3)]
+    with lab.client(red) as client:
+        for one in ids:
+            client.submit(one, shards=3, shared_with=["blue"], **PLAN).cancel()
+        assert_problem(lab.call(lab.teams["blue"], "DELETE", f"/v1/jobs/{ids[0]}"), 403, "forbidden")
+        assert_problem(lab.call(red, "DELETE", f"/v1/jobs/{name}"), 404, "not_found")
+        assert lab.command(red, "delete", ids[0])[0] == 1
+        assert len(client.jobs(search=name).jobs) == 3
+        assert lab.command(red, "delete", ids[0], "--yes")[:2] == (0, f"{ids[0]} is deleted.\n")
+        assert in_async_client(lab, red, lambda own: own.job(ids[1]).delete()).id == ids[1]
+        assert lab.call(lab.token, "DELETE", f"/v1/jobs/{ids[2]}").json["copies"] == []
+        assert not client.jobs(search=name).jobs
+        for one in ids:
+            with pytest.raises(clippool.Deleted):
+                client.job(one).result()
+    late = {"job": ids[0], "shard": 1, "estimate": 0.5, "precision": 10, "n": 20}
+    assert lab.call(red, "POST", "/v1/reports", {"worker": "w", "reports": [late]}).json["saved"] == 0

@@ -156,6 +156,7 @@ class Log:
         self.oldest_segment = min(disk.segments, default=1)
         self.backlog_bytes = 0
         self.problem, self.knows_its_end = None, True
+        self._is_ending = False
         note = process.machine.witnesses.setdefault(process.name, OffDiskNote())
         self._witness = LogWitness(note, process.machine.supervision_id)
         self.witnessed_id = self._witness.witnessed_id(*disk.end)
@@ -194,8 +195,11 @@ class Log:
         if self.problem:
             self._process.loop.call_later(0.5, self._write, block)
             return
-        if self.segment in self._disk.segments and self._world.random.random() < self._world.segment_turnover:
+        if self.segment in self._disk.segments and (
+            self._world.random.random() < self._world.segment_turnover or self._is_ending
+        ):
             self.segment += 1
+        self._is_ending = False
         self._disk.segments.setdefault(self.segment, []).append(block)
         self._process.loop.call_later(self._process.write_s(), self._committed, block)
 
@@ -206,6 +210,9 @@ class Log:
         self._commit()
         for callback in callbacks:
             callback()
+
+    def start_afresh(self):
+        self._is_ending = True
 
     def drop_before(self, segment):
         if self._process.loop.alive:

@@ -5,6 +5,7 @@ from functools import cache, cached_property
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from clippool.analysis.audit import scores_and_names
@@ -56,6 +57,10 @@ class Evaluation:
         self.singles: Singles | None = None
         self.has_clusters = False  # whether some shard is known to hold several tasks
         self.notes: list[str] = []  # of one that was read from files: what was left out, and why
+
+    def relabel(self, labels: dict[str, str]) -> None:
+        """Use the labels that the job has now, in place of those that it was submitted with."""
+        self.job = replace(self.job, spec=replace(self.job.spec, labels=labels or None))
 
     @classmethod
     def of(cls, job: Job, reports: Sequence[CountedReport] | None) -> "Evaluation":

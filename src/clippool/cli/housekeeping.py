@@ -6,18 +6,60 @@ import typer
 
 import clippool
 from clippool.cli.options import AsJson, JobId
-from clippool.cli.render import print_json, print_table, say
+from clippool.cli.parsing import labels_in
+from clippool.cli.render import count, print_json, print_table, say
 
 Team = Annotated[str, typer.Argument(metavar="TEAM", help="The name of its token.")]
 
 
 def register(app: typer.Typer) -> None:
-    app.command()(extend)
+    for verb in (label, extend, delete):
+        app.command()(verb)
     verbs = typer.Typer(rich_markup_mode=None)
     verbs.callback(invoke_without_command=True)(quotas)
     verbs.command("set")(set_quota)
     verbs.command("remove")(remove_quota)
     app.add_typer(verbs, name="quotas")
+
+
+def label(
+    job_id: JobId,
+    labels: Annotated[list[str] | None, typer.Argument(metavar="KEY=VALUE...")] = None,
+    remove: Annotated[list[str] | None, typer.Option(metavar="KEY", help="Repeat it for more.")] = None,
+    as_json: AsJson = False,
+) -> None:
+    """Change the labels of a job, open or closed. With no change, show them."""
+    changes: dict[str, str | None] = {**dict.fromkeys(remove or ()), **labels_in(labels or [])}
+    with clippool.Client() as client:
+        now = client.job(job_id).label(changes) if changes else client.job(job_id).labels()
+    if as_json:
+        print_json({"labels": now})
+    else:
+        print("\n".join(f"{key}={value}" for key, value in now.items()) or f"{job_id} has no labels.")
+
+
+def delete(
+    job_id: JobId,
+    yes: Annotated[bool, typer.Option("--yes", help="Do not ask first.")] = False,
+    as_json: AsJson = False,
+) -> None:
+    """Delete a closed job for good, with its params, result and reports."""
+    if not yes:
+        typer.confirm(f"Delete {job_id}? Nothing can undo that", abort=True, err=True)
+    with clippool.Client() as client:
+        done = client.job(job_id).delete()
+    if as_json:
+        print_json(done)
+        return
+    print(f"{job_id} is deleted.")
+    if done.copies:
+        say(f"These jobs copied it with from_job, and may have its params: {', '.join(done.copies)}")
+    if done.other_copies:
+        say(
+            f"{count(done.other_copies, 'job')} of other teams copied it. An admin can see which."
+        )
+    if done.partial:
+        say("More jobs may have copied it. Repeat this command to look again.")
 
 
 def extend(

@@ -213,13 +213,13 @@ class ScheduledJobs:
         return await self._peers.call_extension(reducer, "scheduling", body, timeout_s)
 
     async def look_up(self, job: str) -> OpenJob:
-        found, answer = await self._jobs.find(job), await self._jobs.look(key_of(job), "count")
+        found, answer = await self._jobs.find_even_deleted(job), await self._jobs.look(key_of(job), "count")
         if isinstance(found, Closed) or isinstance(answer, Closed):
             raise Conflict(f"job {job} is closed")
         return _open_job(found, len(redone(answer[0].redos)))
 
     async def spec_and_owner(self, job: str) -> tuple[Spec, str | None]:
-        return (found := await self._jobs.find(job)).spec, owner_of(found)
+        return (found := await self._jobs.find_even_deleted(job)).spec, owner_of(found)
 
     async def so_far(self, job: str) -> SoFar:
         """The shards whose reports are sure to count, so that their workers can be let go.
@@ -227,7 +227,7 @@ class ScheduledJobs:
         One on a single disk may yet be lost. One that a replica copied from another after it had sealed may
         be left out of the result.
         """
-        key, entry = key_of(job), await self._jobs.find(job)
+        key, entry = key_of(job), await self._jobs.find_even_deleted(job)
         if isinstance(entry, Closed):
             raise Conflict(f"job {job} is closed")
         for tries_left in reversed(range(MAX_READS)):
@@ -246,7 +246,7 @@ class ScheduledJobs:
         return await self._reducer.ports.offload(work) if is_large else work()
 
     async def save(self, job: str, sources: Sequence[Source], rows: bytes) -> list[Refusal]:
-        metrics = (spec := (await self._jobs.find(job)).spec).metric_names
+        metrics = (spec := (await self._jobs.find_even_deleted(job)).spec).metric_names
         size, refused, left = packed(len(metrics) or 1).size, list[Refusal](), len(sources)
         settled = asyncio.Event()
 
@@ -275,7 +275,7 @@ class ScheduledJobs:
         return (await self._reducer.rollouts.save(rollouts, assigned=True)).refused
 
     async def note(self, job: str, note: Note) -> None:
-        found = await self._jobs.find(job)
+        found = await self._jobs.find_even_deleted(job)
         if isinstance(found, Entry) and found.stored.format < 3:  # older nodes would drop the counts
             note = replace(note, rollouts_run={})
         if await self._jobs.note(key_of(job), note, note.generation):

@@ -1,13 +1,16 @@
-"""The bodies of the calls that change a job after its submit. None of them rewrites its spec or result."""
+"""Changes to a job after its submit, and the bodies of their calls. None rewrites its spec or result."""
 
+from collections.abc import Sequence
 from typing import Annotated
 
 import msgspec
 from msgspec import Meta
+from msgspec.structs import replace
 
 from clippool.model import limits
 
 AMENDMENTS_FORMAT = 8  # an earlier release would ignore them
+MAX_LABELS_BYTES = 4096  # of a job whose labels have changed, since every reducer keeps those in memory
 
 
 class Deadline(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -33,3 +36,36 @@ class Deletion(msgspec.Struct, frozen=True):
     copies: list[str]  # those that the caller may read
     other_copies: int  # how many more there are
     partial: bool  # some copies may be left out
+
+
+JobPlace = tuple[int, int]  # when it was accepted, and its key. A lost job's id may be used again
+
+
+class Amendment(msgspec.Struct, frozen=True, omit_defaults=True):
+    """What the ledger keeps of the changes to one job. Where a field is None, the job's spec holds."""
+
+    teams: list[str] | None = None  # that it is shared with
+    former: list[str] = []  # those that it was shared with before
+    teams_ms: int = 0
+    labels: dict[str, str] | None = None
+    labels_ms: int = 0
+    is_deleted: bool = False
+    number: int = 0  # of its latest change, among those of all jobs
+
+    def shared_with(self, teams: set[str], in_spec: Sequence[str], now_ms: int) -> "Amendment":
+        former = {*(in_spec if self.teams is None else self.teams), *self.former} - teams
+        return replace(
+            self, teams=sorted(teams), former=sorted(former), teams_ms=max(now_ms, self.teams_ms + 1)
+        )
+
+    def labelled(self, labels: dict[str, str], now_ms: int) -> "Amendment":
+        return self.merged(Amendment(labels=labels, labels_ms=max(now_ms, self.labels_ms + 1)))
+
+    def merged(self, other: "Amendment") -> "Amendment":
+        """With the later of each change. Nothing undoes a deletion."""
+        shared = max(self, other, key=lambda one: one.teams_ms)
+        labelled = max(self, other, key=lambda one: one.labels_ms)
+        ever = {team for one in (self, other) for team in (*one.former, *(one.teams or ()))}
+        is_deleted = self.is_deleted or other.is_deleted
+        labels, former = None if is_deleted else labelled.labels, sorted(ever.difference(shared.teams or ()))
+        return Amendment(shared.teams, former, shared.teams_ms, labels, labelled.labels_ms, is_deleted)

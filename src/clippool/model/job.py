@@ -66,6 +66,7 @@ class JobSummary(msgspec.Struct, frozen=True, kw_only=True):
     rollout_coverage: float | None = None  # the least of any metric, once the job has closed
     stopped_at: int | None = None  # shards, for a job that met its goal early
     shared_with: list[str] | msgspec.UnsetType = msgspec.UNSET  # as in its spec, whatever was changed later
+    from_job: str | msgspec.UnsetType = msgspec.UNSET  # unless it closed before release 0.10
 
 
 class JobPage(msgspec.Struct, frozen=True):

@@ -175,7 +175,7 @@ class Answers:
         return Reports(reports.rows[start : start + values.SLICE_BYTES], names, reports.metrics)
 
     async def _on_find(self, _sender: str, find: Find) -> Found | None:
-        search, epochs = find.search, self._replica.epochs
+        search, epochs, amended = find.search, self._replica.epochs, self._state.amendments
         if find.version > self._replica.map.version:
             return None
         partitions = [partition for partition, epoch in enumerate(epochs) if epoch <= find.version]
@@ -189,20 +189,22 @@ class Answers:
             # check.
             accepted = job.register.accepted.value if job.register.accepted else None
             if epochs[partition_of(key)] <= find.version:
-                if isinstance(accepted, Closed) and matches_closed(search, key, accepted):
+                if isinstance(accepted, Closed) and matches_closed(search, key, accepted, amended):
                     if job.entry:
                         entries[key] = job.entry
                     else:  # from a backup
                         summary = replace(accepted.summary, status="running")
                         listed.append(Listed(accepted.accepted_ms, key, to_json(summary)))
-                elif isinstance(entry := job.entry or accepted, Entry) and matches_open(search, key, entry):
+                elif isinstance(entry := job.entry or accepted, Entry) and matches_open(
+                    search, key, entry, amended
+                ):
                     entries[key] = entry
         for key in heapq.nlargest(search.limit, entries, key=lambda key: (entries[key].accepted_ms, key)):
             listed.append(Listed(entries[key].accepted_ms, key, to_json(summary_of(running(entries[key])))))
         listed += [
             Listed(one.closed.accepted_ms, key, one.closed.summary_json)
             for key, one in self._state.unarchived.items()
-            if matches_closed(search, key, one.closed)
+            if matches_closed(search, key, one.closed, amended)
         ]
         try:
             stored, unreadable = await self._archive.search(search)

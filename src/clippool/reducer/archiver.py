@@ -38,6 +38,7 @@ class Archiver:
         self._rewritten_bytes: dict[int, int] = {}  # by key: what a job's last rewrite took
         self._problem: str | None = None
         self.first_sound_segment = 0  # those before it are damaged, and must go soon
+        self._first_clean_segment = 0  # those before it may hold a deleted job
         # Gets the jobs that were archived without their reports.
         self.on_bare: Callable[[Iterable[int]], None] = lambda keys: None
 
@@ -145,6 +146,12 @@ class Archiver:
         replica.out.records.append(Checkpoint(self._history))
         await self._driver.durable()
 
+    async def renew_log(self) -> None:
+        """Have `reclaim` drop all that the log holds now, once it has written the open jobs again."""
+        self._log.start_afresh()
+        await self.checkpoint()
+        self._first_clean_segment = self._log.segment
+
     async def log_ages(self) -> None:
         async for keys in sweep(self._state.jobs):
             now, jobs = self._now(), filter(None, map(self._state.jobs.get, keys))
@@ -186,7 +193,7 @@ class Archiver:
         if log.problem:
             return
         kept = SPARE_SEGMENTS + 3 * self._needed_bytes() // SEGMENT_BYTES
-        keep_from = max(log.segment - kept, self.first_sound_segment)
+        keep_from = max(log.segment - kept, self.first_sound_segment, self._first_clean_segment)
         size = 0
         for job in [job for job in state.jobs.values() if job.segment < keep_from]:
             self._rewritten_bytes[job.key] = 0

@@ -13,8 +13,18 @@ from typing import cast
 from msgspec.structs import replace
 
 from clippool.model import limits
+from clippool.model.amendments import JobPlace
 from clippool.model.cluster import Tuning
-from clippool.model.errors import Conflict, Expired, Invalid, NotFound, Overloaded, OverQuota, Unavailable
+from clippool.model.errors import (
+    Conflict,
+    Deleted,
+    Expired,
+    Invalid,
+    NotFound,
+    Overloaded,
+    OverQuota,
+    Unavailable,
+)
 from clippool.model.job import Failure, Job
 from clippool.model.note import Checkpoints, Note, RedoRequest, keep_end
 from clippool.model.presence import PRESENT, Presence
@@ -104,6 +114,14 @@ def owner_of(job: Entry | Closed) -> str | None:
     return job.summary.owner if isinstance(job, Closed) else job.owner
 
 
+def place_of(job: Entry | Closed) -> JobPlace:
+    return job.accepted_ms, key_of(id_of(job))
+
+
+def _deleted(job_id: str) -> Deleted:
+    return Deleted(f"job {job_id} was deleted, and its id cannot be used again")
+
+
 def format_of(job: Entry | Closed) -> int:
     """Of the release that accepted it."""
     return job.format if isinstance(job, Closed) else job.stored.format
@@ -129,6 +147,7 @@ class Jobs:
         self._entries: OrderedDict[int, tuple[int, Entry]] = OrderedDict()  # of other partitions, by epoch
         self._entry_bytes = 0
         self._redo_polls = SharedReads[Closed | list[JobState]]()
+        self.amendments = state.amendments
         self._decodings: dict[bytes, asyncio.Task[Job]] = {}
         self._decoding_turn = asyncio.Lock()
         self._late, self._refusals = late, Refusals(ports.clock)
@@ -139,9 +158,23 @@ class Jobs:
 
     async def find(self, job_id: str) -> Entry | Closed:
         """The job's result, or else its `Entry`. An `Entry` does not prove that the job is still open."""
+        try:
+            found = await self.find_even_deleted(job_id)
+        except NotFound:  # a backup may have the deletion and not the tombstone
+            if key_of(job_id) in self.amendments.deleted:
+                raise _deleted(job_id) from None
+            raise
+        self.check_not_deleted(found)
+        return found
+
+    async def find_even_deleted(self, job_id: str) -> Entry | Closed:
         if not (found := await self.with_key(key_of(check_job_id(job_id)))) or id_of(found) != job_id:
             raise NotFound(f"no job has the id {job_id}")
         return found
+
+    def check_not_deleted(self, job: Entry | Closed) -> None:
+        if self.amendments.is_deleted(key_of(job_id := id_of(job)), job):
+            raise _deleted(job_id)
 
     async def with_key(self, key: int) -> Entry | Closed | None:
         return self.known(key) or await self._look_up(key)
@@ -151,8 +184,10 @@ class Jobs:
         if job := self._state.jobs.get(key):
             return job.entry
         with suppress(Unreadable):
-            if self._peers.name in self._quorum.placement(key).reducers and (
-                closed := self._state.closed(key)
+            if (
+                self._peers.name in self._quorum.placement(key).reducers
+                and self.amendments.are_read
+                and (closed := self._state.closed(key))
             ):
                 return closed
         # An entry never changes, unless its job is lost with its disks, and their return starts an epoch.
@@ -229,6 +264,8 @@ class Jobs:
         If it `is_first`, its client has no unanswered try before it, so a refusal need rule out no other.
         """
         key, nonce = key_of(check_job_id(job_id)), nonce or self._random.getrandbits(63)
+        if key in self.amendments.deleted:
+            await self.find(job_id)
         if not (found := self.known(key)):
             if (job := self._state.jobs.get(key)) and job.carried_bytes > SLICE_BYTES:
                 raise Unavailable(
@@ -243,6 +280,7 @@ class Jobs:
                 if not (found := await self._look_up(key)):
                     raise
             self._remember(key, found)
+        self.check_not_deleted(found)
         if found.nonce != nonce:
             if id_of(found) != job_id:
                 raise Conflict(
@@ -307,6 +345,7 @@ class Jobs:
         if not isinstance(found, Closed):
             why = "is still running; wait for it or cancel it" if found[0].step else "does not exist"
             raise Invalid(f"{field}: job {job_id} {why}")
+        self.check_not_deleted(found)
         return found
 
     async def _with_baseline(self, spec: Spec, job_id: str) -> Spec:
@@ -326,7 +365,9 @@ class Jobs:
         if not isinstance(old, Closed):
             why = "is still running; cancel it first" if old[0].step else "does not exist"
             raise Invalid(f"from_job: job {old_id} {why}")
+        self.check_not_deleted(old)
         counted, late = await self.stored(old), await self.late(old)
+        self.check_not_deleted(old)  # or its late reports may have been erased meanwhile
         known_format = self._maps.current.known_format
 
         def take() -> tuple[Spec, TakenOver, dict[str, list[str]]]:
@@ -530,7 +571,7 @@ class Jobs:
         request: str = "",
         presence: Presence = PRESENT,
     ) -> Redone:
-        key, spec = key_of(job_id), (await self.find(job_id)).spec
+        key, spec = key_of(job_id), (await self.find_even_deleted(job_id)).spec
         if not shards and not workers:
             raise Invalid("redo needs shards or workers")
         ranges, packed = fields_of(shard_set(shards, spec.shards, "shards"))

@@ -8,7 +8,7 @@ import msgspec
 from msgspec.structs import replace
 
 from clippool.model.codec import to_json
-from clippool.model.errors import NotFound, Unavailable
+from clippool.model.errors import Deleted, NotFound, Unavailable
 from clippool.model.job import JobPage, JobSummary
 from clippool.protocol.job.outcome import running, summary_of
 from clippool.protocol.job.search import is_readable, searchable
@@ -73,7 +73,14 @@ class JobLister:
             summaries.append(_summary(listed))
             await pauses.after(len(listed.summary_json))
         current = await asyncio.gather(*map(self._current, readable, summaries))
-        jobs = [job for job, _ in current if job and search.status in (None, job.status)]
+        amended = self._jobs.amendments
+        jobs = [
+            replace(job, labels=amended.labels_of((one.accepted_ms, one.key), job.labels))
+            for one, (job, _) in zip(readable, current, strict=True)
+            if job
+            and search.status in (None, job.status)
+            and one.accepted_ms not in amended.deleted.get(one.key, ())
+        ]
         cursor = f"{shown[-1].accepted_ms:012x}{shown[-1].key:016x}" if len(newest) > len(shown) else None
         return JobPage(jobs, cursor, partial=not is_whole() or not all(is_sure for _, is_sure in current))
 
@@ -84,7 +91,7 @@ class JobLister:
         try:
             answer = await self._jobs.look(listed.key, "count")
             decided = answer if isinstance(answer, Closed) else await self._jobs.find(summary.id)
-        except NotFound:
+        except (NotFound, Deleted):
             return None, True
         except Unavailable:
             return None, False

@@ -90,6 +90,9 @@ class Log(Protocol):
     def when_durable(self, callback: Callable[[], None]) -> None:
         """Call back once all that was appended so far is on disk."""
 
+    def start_afresh(self) -> None:
+        """Put the next record in a new segment. Once earlier ones are dropped, nothing stays of them."""
+
     def drop_before(self, segment: int) -> None: ...
 
     def free_bytes(self) -> int: ...

@@ -28,6 +28,7 @@ from clippool.protocol.reports.values import Entry, Reports
 from clippool.protocol.sync.replay import replay
 from clippool.protocol.timing import RETRY_S, SLOW_TICK_S, TICK_S
 from clippool.reducer.absences import Absences
+from clippool.reducer.amending import Amender
 from clippool.reducer.answers import Answers
 from clippool.reducer.archiver import Archiver
 from clippool.reducer.catchup import CatchUp
@@ -99,6 +100,7 @@ class Reducer:
         self.jobs = Jobs(state, self.quorum, late, maps, peers, ports, tuning)
         self.rollouts = Rollouts(self.jobs, self.ingest, self.quorum, ports)
         self.listing = JobLister(self.jobs, maps, peers)
+        self.amender = Amender(state, archiver, maps, peers, ports, tasks)
         self.quotas = QuotaKeeper(self.replica, peers, ports, tasks)
         self._answers = Answers(driver, self.admission, late, peers, ports)
         driver.on_uncounted = LateLimit(state, archiver, ports, tasks).answer
@@ -174,6 +176,7 @@ class Reducer:
         await self._outlast_old_releases()
         if self._prepare:
             await self._prepare(self)
+        await self.amender.read_first()
         for step in self.before_voting:
             await step()
         await self._rejoin.claim()
@@ -185,6 +188,7 @@ class Reducer:
         tasks.every(SLOW_TICK_S / 4, archiver.archive_if_due)
         tasks.every(SLOW_TICK_S, archiver.reclaim)
         self._catch_up.start()
+        self.amender.start()
         tasks.every(SLOW_TICK_S / 2, self._mover.replan)
         tasks.every(SLOW_TICK_S / 2, self._mover.move)
         tasks.every(SLOW_TICK_S / 2, self._absences.review)

@@ -3,12 +3,14 @@
 Only a read of another team's job asks the ledger, so a team's own work goes on without that.
 """
 
+import time
 from contextlib import suppress
 from functools import partial
 
 from msgspec.structs import replace
 
-from clippool.ledger.shares import JobPlace, Share, change_share, read_changed, read_share
+from clippool.ledger.amendments import amend, read_amendment, read_shared
+from clippool.model.amendments import Amendment, JobPlace
 from clippool.model.codec import from_json, to_json
 from clippool.model.errors import Forbidden, Invalid, Unavailable
 from clippool.model.fleet import WorkerList
@@ -18,31 +20,29 @@ from clippool.model.sharing import EVERY_TEAM, MAX_SHARED_WITH, Shared, may_read
 from clippool.model.spec import Spec, key_of
 from clippool.model.tokens import Caller, may_report
 from clippool.protocol.reports.values import Closed, Entry, Reader, Search
-from clippool.reducer.jobs import id_of, owner_of
+from clippool.reducer.jobs import id_of, owner_of, place_of
 from clippool.reducer.process import Reducer
 from clippool.reducer.sharing import SharedReads
 from clippool.server.routing import Request, Response, Route
 
 
-def _place(job: Entry | Closed) -> JobPlace:
-    return job.accepted_ms, key_of(id_of(job))
-
-
 class Access:
     def __init__(self, reducer: Reducer) -> None:
         self._jobs, self._listing, self._store = reducer.jobs, reducer.listing, reducer.ports.store
-        self._shares, self._changes = SharedReads[Share | None](), SharedReads[dict[JobPlace, bool]]()
+        self._shares, self._changes = SharedReads[Amendment](), SharedReads[dict[JobPlace, bool]]()
 
     async def _shared_with(self, job: Entry | Closed) -> list[str]:
         if not owner_of(job):
             return [EVERY_TEAM]
         try:
-            share = await self._shares.get(place := _place(job), partial(read_share, self._store, place))
+            share = await self._shares.get(
+                place := place_of(job), partial(read_amendment, self._store, place)
+            )
         except Unavailable as error:
             raise Unavailable(
                 f"only the ledger can say whom job {id_of(job)} is shared with: {error}"
             ) from None
-        return share.teams if share else sorted(set(job.spec.shared_with or ()))
+        return share.teams if share.teams is not None else sorted(set(job.spec.shared_with or ()))
 
     async def check_reads(self, caller: Caller, job: Entry | Closed, field: str = "") -> None:
         if may_read(caller.reads_as, owner := owner_of(job)):
@@ -67,7 +67,7 @@ class Access:
         if caller.reads_all or search.owner in (teams := caller.reads_as):
             return await self._listing.page(search)
         try:
-            changed = await self._changes.get(teams, partial(read_changed, self._store, [*teams, EVERY_TEAM]))
+            changed = await self._changes.get(teams, partial(read_shared, self._store, [*teams, EVERY_TEAM]))
         except Unavailable:
             return replace(await self._listing.page(replace(search, reader=Reader(teams))), partial=True)
         return await self._listing.page(replace(search, reader=Reader(teams, changed)))
@@ -128,15 +128,15 @@ class Access:
         if not owner:
             raise Invalid(f"job {job_id} has no owner, so every team may read it")
 
-        def change(teams: set[str]) -> set[str]:
+        def change(before: Amendment) -> Amendment:
+            in_spec = job.spec.shared_with or []
+            teams = set(in_spec if before.teams is None else before.teams)
             teams = teams | named if is_shared else teams - named
             if len(teams) > MAX_SHARED_WITH:
                 raise Invalid(f'a job may be shared with {MAX_SHARED_WITH} teams, or with "*" for all')
             if named and not is_shared and EVERY_TEAM in teams:
                 raise Invalid(f'job {job_id} is shared with every team, so unshare "*" too')
-            return teams
+            return before.shared_with(teams, in_spec, time.time_ns() // 10**6)
 
-        share = await change_share(
-            self._store, _place(job), job.spec.shared_with or (), change, request.presence
-        )
-        return Response(to_json(Shared(share.teams)))
+        after = await amend(self._store, place_of(job), change, request.presence)
+        return Response(to_json(Shared(after.teams or [])))

@@ -1,11 +1,25 @@
 """The routes that lengthen a job's deadline, change its labels, and delete it."""
 
-from clippool.model.amendments import AMENDMENTS_FORMAT, Deadline
+from contextlib import suppress
+
+from clippool.model.amendments import (
+    AMENDMENTS_FORMAT,
+    MAX_LABELS_BYTES,
+    Amendment,
+    Deadline,
+    Deletion,
+    LabelChanges,
+    Labels,
+)
 from clippool.model.codec import from_json, to_json
-from clippool.model.errors import Conflict
-from clippool.protocol.reports.values import Closed, Entry
-from clippool.reducer.jobs import owner_of
+from clippool.model.errors import Conflict, Deleted, Invalid, Unavailable
+from clippool.model.job import JobPage
+from clippool.model.limits import MAX_PAGE_JOBS
+from clippool.model.spec import key_of
+from clippool.protocol.reports.values import Closed, Entry, Search
+from clippool.reducer.jobs import owner_of, place_of
 from clippool.reducer.process import Reducer
+from clippool.server.access import Access
 from clippool.server.routing import Request, Response, Route
 
 
@@ -16,7 +30,7 @@ def check_upgraded(reducer: Reducer) -> None:
 
 
 def routes(reducer: Reducer) -> list[Route]:
-    jobs = reducer.jobs
+    jobs, access = reducer.jobs, Access(reducer)
 
     async def owned(request: Request) -> Entry | Closed:
         job = await jobs.find(job_id := request.params["id"])
@@ -29,6 +43,46 @@ def routes(reducer: Reducer) -> list[Route]:
         asked = from_json(request.body, Deadline)
         return Response(to_json(Deadline(await jobs.lengthen(request.params["id"], asked.deadline_s))))
 
+    async def read_labels(request: Request) -> Response:
+        job = await jobs.find(request.params["id"])
+        return Response(to_json(Labels(jobs.amendments.labels_of(place_of(job), job.spec.labels) or {})))
+
+    async def relabel(request: Request) -> Response:
+        job, asked = await owned(request), from_json(request.body, LabelChanges).labels
+
+        def change(before: Amendment) -> Amendment:
+            if before.is_deleted:
+                raise Deleted(f"job {request.params['id']} was deleted")
+            old = (job.spec.labels or {}) if before.labels is None else before.labels
+            labels = {name: value for name, value in (old | asked).items() if value is not None}
+            if (size := len(to_json(labels))) > max(MAX_LABELS_BYTES, len(to_json(old))):
+                raise Invalid(f"labels: a change may bring them to {MAX_LABELS_BYTES:,} bytes, not {size:,}")
+            return before.labelled(labels, reducer.ports.clock.wall_ns() // 10**6)
+
+        after = await reducer.amender.amend(place_of(job), change, request.presence)
+        return Response(to_json(Labels(after.labels or {})))
+
+    async def delete(request: Request) -> Response:
+        job = await jobs.find_even_deleted(job_id := request.params["id"])
+        request.caller.check_owns(job_id, owner_of(job))
+        check_upgraded(reducer)
+        if not isinstance(job, Closed) and not isinstance(await jobs.look(key_of(job_id), "count"), Closed):
+            raise Conflict(f"job {job_id} is still running; cancel it first")
+        await reducer.amender.delete(place_of(job), request.presence)
+        search = Search(MAX_PAGE_JOBS, from_job=job_id)
+        every = readable = JobPage([], None, partial=True)
+        with suppress(Unavailable):
+            every = await reducer.listing.page(search)
+            readable = await access.page(request.caller, search) if every.jobs else every
+        copies, is_partial = (
+            [one.id for one in readable.jobs],
+            bool(every.next) or every.partial or readable.partial,
+        )
+        return Response(to_json(Deletion(job_id, copies, max(len(every.jobs) - len(copies), 0), is_partial)))
+
     return [
+        Route("DELETE", "/v1/jobs/{id}", "submit", delete),
+        Route("GET", "/v1/jobs/{id}/labels", ("read", "submit"), read_labels),
+        Route("POST", "/v1/jobs/{id}/labels", "submit", relabel),
         Route("POST", "/v1/jobs/{id}/deadline", "submit", lengthen),
     ]

@@ -67,8 +67,14 @@ class Stored(NamedTuple):
     closed: Closed
     rows: Reports | None  # None if they have expired, or are not needed
     doubted: list[str]  # the workers that are in doubt today
+    labels: dict[str, str]  # as they are today
 
     def evaluation(self) -> Evaluation:
+        found = self._as_stored()
+        found.relabel(self.labels)
+        return found
+
+    def _as_stored(self) -> Evaluation:
         closed, job = self.closed, self.closed.job
         if self.rows is None:
             return Evaluation(job, None)

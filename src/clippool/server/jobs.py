@@ -109,13 +109,14 @@ def routes(reducer: Reducer, reading: JobReader, access: Access) -> list[Route]:
                 return await _body(await reading.read(job_id))
 
         if isinstance(job, Closed):
+            jobs.check_not_deleted(job)
             return job.body
         return await (statuses.get(job_id, read) if has_waited or _is_large(job.spec) else read())
 
     async def owned(request: Request) -> str:
         """The id of a job that the caller may change."""
         job_id = request.params["id"]
-        if "admin" not in request.caller.roles:
+        if "admin" not in request.caller.roles or key_of(job_id) in jobs.amendments.deleted:
             request.caller.check_owns(job_id, owner_of(await jobs.find(job_id)))
         return job_id
 
@@ -169,7 +170,8 @@ def routes(reducer: Reducer, reading: JobReader, access: Access) -> list[Route]:
         return Response(to_json(Noted(later)), 202)
 
     async def cancel(request: Request) -> Response:
-        return Response((await jobs.cancel(await owned(request), request.presence)).body)
+        job_id = await owned(request)
+        return Response(await status_of(job_id, await jobs.cancel(job_id, request.presence)))
 
     async def redo(request: Request) -> Response:
         asked, job_id = from_json(request.body, Redo), await owned(request)

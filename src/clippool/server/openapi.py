@@ -11,7 +11,7 @@ import msgspec
 import clippool
 from clippool.analysis.rank import Ranking
 from clippool.model import limits
-from clippool.model.amendments import Deadline
+from clippool.model.amendments import Deadline, Deletion, LabelChanges, Labels
 from clippool.model.cluster import ClusterView
 from clippool.model.codec import to_json
 from clippool.model.fleet import WorkerChoice, WorkerList
@@ -58,7 +58,7 @@ class Operation(NamedTuple):
     errors: Mapping[int, str] = {}
 
 
-_NO_JOB = {404: "No job has this id"}
+_NO_JOB = {404: "No job has this id", 410: "The job was deleted"}
 _CLOSED = {409: "The job is closed"}
 _UNLIKE = _NO_JOB | {409: "A job is not final, or the jobs cannot be compared"}
 
@@ -127,6 +127,16 @@ OPERATIONS = {
     ),
     "POST /v1/jobs/{id}/unshare": Operation(
         "unshareJob", "Stop sharing a job with these teams", {200: Shared}, Shared, _NO_JOB
+    ),
+    "DELETE /v1/jobs/{id}": Operation(
+        "deleteJob",
+        "Delete a closed job for good",
+        {200: Deletion},
+        errors={404: _NO_JOB[404], 409: "The job is still running"},
+    ),
+    "GET /v1/jobs/{id}/labels": Operation("getLabels", "Read a job's labels", {200: Labels}, errors=_NO_JOB),
+    "POST /v1/jobs/{id}/labels": Operation(
+        "labelJob", "Set or remove labels of a job, open or closed", {200: Labels}, LabelChanges, _NO_JOB
     ),
     "POST /v1/jobs/{id}/deadline": Operation(
         "extendJob", "Lengthen an open job's deadline", {200: Deadline}, Deadline, _NO_JOB | _CLOSED

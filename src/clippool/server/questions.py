@@ -8,6 +8,7 @@ from functools import partial
 from clippool.model.codec import from_json, to_json
 from clippool.model.errors import BY_CODE, Conflict, Expired, Overloaded, TooLarge
 from clippool.model.tokens import Caller
+from clippool.reducer.jobs import place_of
 from clippool.reducer.process import Reducer
 from clippool.server.access import Access
 from clippool.server.answering import CompareRequest, Question, RankRequest, Refusal, Stored, answer
@@ -47,7 +48,7 @@ class Questions:
         try:
             question: Question = await work_on(request.body, partial(from_json, request.body, kind))
             jobs = await self._find(caller, question.jobs)
-            runs = [(one.closed.closed_ms, one.closed.digest.hex(), one.doubted) for one in jobs]
+            runs = [(one.closed.closed_ms, one.closed.digest.hex(), one.doubted, one.labels) for one in jobs]
             name = hashlib.sha256(to_json([kind.__name__, question, runs])).hexdigest()
             return Response(await self._turns.once(name, partial(self._work_out, question, jobs)))
         finally:
@@ -63,7 +64,10 @@ class Questions:
             values += closed.spec.shards * (len(closed.spec.metric_names) or 1)
             _check_size(values, MAX_VALUES, "shards times metrics")
             _check_size(size_bytes := size_bytes + len(closed.body), MAX_BYTES, "bytes")
-            found.append(Stored(closed, None, (await self._reading.doubted(job_id, caller.team)).workers))
+            labels = self._jobs.amendments.labels_of(place_of(closed), closed.spec.labels) or {}
+            found.append(
+                Stored(closed, None, (await self._reading.doubted(job_id, caller.team)).workers, labels)
+            )
         return found
 
     async def _work_out(self, question: Question, jobs: list[Stored]) -> LargeBody:

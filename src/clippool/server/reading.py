@@ -64,6 +64,7 @@ class JobReader:
         fleet = await self._fleet(job_id, found.spec, None) if found.spec.task else NO_FLEET
         answer = await self._jobs.look(key_of(job_id), "progress")
         if isinstance(answer, Closed):
+            self._jobs.check_not_deleted(answer)
             return answer
         if not answer[0].step:
             raise NotFound(f"no job has the id {job_id}")
@@ -78,6 +79,7 @@ class JobReader:
         closed = found if isinstance(found, Closed) else await self._jobs.look(key_of(job_id), "count")
         if not isinstance(closed, Closed):
             raise Conflict(f"job {job_id} is still running; its counted reports are fixed when it closes")
+        self._jobs.check_not_deleted(closed)
         return closed
 
     async def with_reports(self, job_id: str) -> Closed:

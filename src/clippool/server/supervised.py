@@ -23,6 +23,7 @@ from clippool.model.codec import to_json
 from clippool.model.errors import ClippoolError
 from clippool.model.spec import key_of
 from clippool.model.submission import Submission
+from clippool.protocol.job.amendments import tombstone
 from clippool.protocol.placement.partitions import PARTITIONS
 from clippool.protocol.reports.late import awaiting
 from clippool.protocol.reports.values import Closed, Reports, Unreadable
@@ -104,6 +105,7 @@ class Resume(msgspec.Struct, tag="resume"):
     old_id: str
     new_id: str
     shared_with: list[str] | None  # if that has changed since its submit
+    labels: dict[str, str] | None = None  # likewise
 
 
 class ShowBackup(msgspec.Struct, tag="show_backup"):
@@ -161,6 +163,7 @@ async def _answer(reducer: Reducer, request: Request) -> object:
             return await _resume(reducer, request)
         if isinstance(request, Export):
             return await _paced(reducer, reducer.ports.archive.export_jobs(request.keys, MAX_EXPORTED_BYTES))
+        await reducer.amender.catch_up()  # with the deletions that the restore has just put in the ledger
         if request.debts:
             await reducer.ports.archive.owe_late(request.debts)
         await _note_lost_late(reducer, request.lost_late, request.late_tags)
@@ -210,6 +213,8 @@ async def _resume(reducer: Reducer, request: Resume) -> bool:
     fields = msgspec.to_builtins(found.spec) | {"without_workers": None, "without_shards": None}
     if request.shared_with is not None:
         fields["shared_with"] = request.shared_with or None
+    if request.labels is not None:
+        fields["labels"] = request.labels or None
     asked = Submission.parse(to_json(fields | {"from_job": old.id}))
     await reducer.jobs.submit(request.new_id, asked, old.owner)
     return True
@@ -279,6 +284,9 @@ async def _with_lacks(reducer: Reducer, jobs: list[PackedJob], outcomes: list[Ou
 async def _restore(reducer: Reducer, job: PackedJob, direct: _Direct, lost_late: Container[int]) -> Outcome:
     """Restore one job. Large reports skip the register, and go straight to each replica's archive."""
     archive, closed = reducer.ports.archive, unpack_closed(job.closed)
+    if reducer.state.amendments.is_deleted(key_of(closed.summary.id), closed):
+        standing = await reducer.jobs.restore(tombstone(closed), None)
+        return "stands" if standing.accepted_ms == closed.accepted_ms else "conflicts"
     key, is_large = key_of(closed.summary.id), bool(job.counted and not is_one_slice(job.counted))
     reports = unpack_reports(job.counted) if job.counted and not is_large else None
     was_here = key in archive

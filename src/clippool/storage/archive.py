@@ -26,6 +26,7 @@ import numpy as np
 
 from clippool.model.files import is_for_lack_of_room, why_unwritable
 from clippool.model.rows import Rows
+from clippool.protocol.job.amendments import Amendments, tombstone
 from clippool.protocol.reports import values
 from clippool.protocol.reports.crowding import Crowded
 from clippool.protocol.reports.late import LateGaps, LateOfJob, LateRows
@@ -105,6 +106,7 @@ class Archive:
         self._exporting_late = asyncio.Lock()  # each export holds two copies of a job's late reports
         self._late = LateReports(late, self._results.store, lambda: self.on_corrupt())
         self._may_hide_holes = not late.intact  # in chains of late reports, where the scrub would not look
+        self.amendments, self._late.is_deleted = Amendments(), self._is_deleted
         self._parts = self._results, self._late, self._counted
         self._expired_before_ms = 0
         self._has_surveyed = False
@@ -176,10 +178,59 @@ class Archive:
         await self._write(put)
 
     def _lacks_reports(self, key: int, closed_ms: int) -> bool:
-        return closed_ms >= self._expired_before_ms and self._counted.store.index.get(key) is None
+        is_kept = closed_ms >= self._expired_before_ms and not self._is_deleted(key)
+        return is_kept and self._counted.store.index.get(key) is None
+
+    def _is_deleted(self, key: int) -> bool:
+        """False if another job has had the id since, as after a loss."""
+        if key not in self.amendments.deleted:
+            return False
+        with suppress(Unreadable):
+            return not (closed := self.lookup(key)) or self.amendments.is_deleted(key, closed)
+        return False
+
+    def _screened(self, key: int, closed: Closed, packed: bytes) -> tuple[int, Closed, bytes]:
+        if (kept := self.amendments.screened(key, closed)) is closed:
+            return key, closed, packed
+        self.amendments.unerased.add(key)  # it may have come through the log
+        return key, kept, pack_closed(kept)
+
+    async def erase(self, deleted: Sequence[int]) -> set[int]:
+        """Leave nothing of these jobs but their tombstones. Returns those that must wait for a repair."""
+        keys, unreadable = list[int](), set[int]()
+
+        def bury(some: Sequence[int]) -> None:
+            new = dict[int, Closed]()
+            for key in some:
+                try:
+                    closed = self.lookup(key)
+                except Unreadable:
+                    unreadable.add(key)
+                    continue
+                if not closed or self.amendments.is_deleted(key, closed):
+                    keys.append(key)
+                    new |= {key: tombstone(closed)} if closed and not closed.is_deleted else {}
+            self._results.add([(key, closed, pack_closed(closed)) for key, closed in new.items()])
+
+        for at in range(0, len(deleted), CHECKED_CHAINS):
+            await self._write(partial(bury, deleted[at : at + CHECKED_CHAINS]))
+        wanted = np.array(keys, np.uint64)
+        results, late, counted = [
+            await self._read(partial(one.store.places_of, wanted)) for one in self._parts
+        ]
+
+        def erase() -> None:
+            self._counted.store.erase(counted)
+            self._late.erase(keys, late)
+            self._results.erase(
+                sorted(set(results).difference(self.index("results").get_many(wanted).tolist()))
+            )
+
+        await self._write(erase)
+        return unreadable
 
     def _add_results(self, jobs: list[tuple[int, Closed, bytes]]) -> None:
-        self._results.add(jobs)
+        self._results.add(jobs := [self._screened(*job) for job in jobs])
         if any(c.digest != NO_REPORTS and self._lacks_reports(key, c.closed_ms) for key, c, _ in jobs):
             self._counted.unchecked.add(self._results.store.active)
 
@@ -313,7 +364,7 @@ class Archive:
                 yield None
 
     async def search(self, search: Search) -> Matches:
-        return await self._read(lambda: self._results.search(search))
+        return await self._read(lambda: self._results.search(search, self.amendments))
 
     def note_expired(self, before_ms: int) -> None:
         """Reports of jobs closed before then are not served, and their absence is no damage."""
@@ -581,6 +632,8 @@ class Archive:
         return await self._read(export)
 
     def _packed(self, key: int, result: Record | None, counted: Record | None) -> PackedJob | None:
+        if result and self._is_deleted(key):
+            return PackedJob(pack_closed(tombstone(unpack_closed(result.payload))), None, None)
         if not result or result.closed_ms < self._expired_before_ms:
             return PackedJob(result.payload, None, None) if result else None
         counted, late = counted or self._counted.record(key), next(self._packed_late([key], []))

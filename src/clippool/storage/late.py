@@ -104,6 +104,7 @@ class LateReports:
     def __init__(self, store: SegmentStore, results: SegmentStore, on_corrupt: Callable[[], None]) -> None:
         self.store, self._results, self._on_corrupt = store, results, on_corrupt
         self.expired_before_ms = 0
+        self.is_deleted: Callable[[int], bool] = lambda key: False
         self.owed = Owed(results.folder, on_corrupt)
         self._broken: dict[int, int] = {}  # by key, when the job closed
         self._seen = RecentlySeen()
@@ -485,7 +486,7 @@ class LateReports:
         self._store([one for one in records if one.closed_ms >= before_ms])
 
     def _store(self, records: Sequence[Record]) -> None:
-        table = self.store.append(records)
+        table = self.store.append([one for one in records if not self.is_deleted(one.key)])
         self.digests.set_many(table["key"], table["tag"])
         for key in table["key"][table["tag"] == 0].tolist():  # it has no rows
             self.digests.discard(key, 0)
@@ -498,6 +499,15 @@ class LateReports:
         self.owed.add(debt for head in heads.values() for debt in debts.get(head, ()))
         for key in self.store.remove(number)["key"].tolist():
             self.digests.discard(key, self.digests.get(key) or 0)
+
+    def erase(self, keys: Sequence[int], some: Sequence[int]) -> None:
+        """These jobs' records, which are at those places."""
+        self.store.erase(some)
+        for key in keys:
+            self.digests.discard(key, self.digests.get(key) or 0)
+            self._broken.pop(key, None)
+        if doubted := self._doubted.keys() & keys:
+            self._end_doubts(doubted)
 
     def drop(self, partitions: Sequence[int]) -> None:
         self.store.drop(partitions)

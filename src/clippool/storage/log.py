@@ -208,6 +208,9 @@ class FileLog:
         if self._witness:
             self._witness.withdraw()
 
+    def start_afresh(self) -> None:
+        self._writer.must_start_afresh = True
+
     def drop_before(self, segment: int) -> None:
         """Delete the earlier segments, once a durable block records that they are not needed."""
         dropped = range(self.oldest_segment, segment)

@@ -7,6 +7,7 @@ files are reused, and while the log is idle a new one is filled with zeros a lit
 import errno
 import os
 import random
+import threading
 import time
 from collections import deque
 from contextlib import suppress
@@ -44,6 +45,9 @@ class LogWriter:
         self._at = self._size = self._record_bytes = self._end_from = 0
         self._written: dict[int, int] = {}  # bytes ever written to each reusable file
         self._spares: deque[tuple[Path, int]] = deque()
+        self.must_start_afresh = False  # see `Log.start_afresh`
+        self._reusable_from, self._spares_lock = 0, threading.Lock()
+        self._dropped: list[Path] = []  # spares that the next `discard` deletes
         self._is_direct = True
         self._zeros, self._buffer = aligned(ZEROS_BYTES), aligned(BUFFER_BYTES)
         self._filled = 0  # the active file is written up to here, with blocks or zeros or an earlier segment
@@ -52,6 +56,9 @@ class LogWriter:
         payload = blocks.payload_of(records, format)
         room = blocks.block_bytes(len(payload), format) + blocks.block_bytes(0, format)
         is_long = max(self._at, self._record_bytes) >= self._end_from
+        if self.must_start_afresh:
+            self.must_start_afresh, is_long = False, True
+            self._drop_spares()
         if is_long or self._at + room > self._size or format != self._format:
             self._next_segment(max(SEGMENT_BYTES, room), format)
         for piece in self._framer.block(self._at, oldest, payload):
@@ -61,6 +68,12 @@ class LogWriter:
             self._end.write(self.segment, self._at)
         self._record_bytes += len(records)
         self._filled = max(self._filled, self._at)
+
+    def _drop_spares(self) -> None:
+        with self._spares_lock:
+            self._reusable_from = self.segment + 1
+            self._dropped += [path for path, _ in self._spares]
+            self._spares.clear()
 
     @property
     def lacks_zeros(self) -> bool:
@@ -153,9 +166,13 @@ class LogWriter:
     def discard(self, segments: range) -> None:
         """Safe from any thread. Only this run's files are reused, since their stamps are known to be
         lower."""
+        with self._spares_lock:
+            dropped, self._dropped = self._dropped, []
+        for path in dropped:
+            path.unlink(missing_ok=True)
         for segment in segments:
             path, written = path_of(self._folder, segment), self._written.pop(segment, 0)
-            if written and len(self._spares) < MAX_SPARE_FILES:
-                with suppress(OSError):
+            with self._spares_lock, suppress(OSError):
+                if written and segment >= self._reusable_from and len(self._spares) < MAX_SPARE_FILES:
                     self._spares.append((path.rename(path.with_suffix(".spare")), written))
             path.unlink(missing_ok=True)

@@ -10,6 +10,7 @@ the segment. So no failure here fails the store. Any thread may call.
 
 import logging
 import threading
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -113,6 +114,18 @@ class Parity:
                     block.add(self._read(name, stripe + block.size, size))
                 if block.size and (size > 0 or len(copies) < 2):
                     self._save(name, stripe, block)
+
+    def overwrite(self, name: str, start: int, end: int, write: Callable[[], None]) -> None:
+        """`write` changes these bytes for good. Their blocks could bring them back, so those go first."""
+        self.mend(name, start - start % STRIPE_BYTES, end + STRIPE_BYTES - end % STRIPE_BYTES)
+        with self._lock:
+            self._checked = None
+            for stripe in _stripes(start, end):
+                with suppress(FileNotFoundError):
+                    self._folder.write(
+                        name, stripe // STRIPE_BYTES * 2 * SLOT_BYTES, bytes(2 * SLOT_BYTES), sync=True
+                    )
+            write()
 
     def ends_at(self, name: str, size: int) -> bool:
         """Whether the segment is known to have been durable at just this size."""

@@ -13,6 +13,7 @@ from google_crc32c import value as crc32c
 from numpy.typing import NDArray
 
 from clippool.model.rows import Rows
+from clippool.protocol.job.amendments import Amendments
 from clippool.protocol.job.search import matches_closed
 from clippool.protocol.reports.values import Closed, Listed, Search, Unreadable
 from clippool.storage.encoding import packings, unpack_closed
@@ -143,6 +144,12 @@ class Results:
                 for _, closed, _ in jobs:
                     builder.add(closed)
 
+    def erase(self, some: Sequence[int]) -> None:
+        """With their search terms, which are built again when they are needed."""
+        with self._terms_lock:
+            if self._building[0] in self.store.erase(some):
+                self._building = self._building[0], TermsBuilder()
+
     def _caught_up(self, number: int, builder: TermsBuilder, table: Rows) -> Terms:
         rest = table[builder.jobs :]
         for key, place in zip(rest["key"].tolist(), places(number, rest).tolist(), strict=True):
@@ -172,7 +179,7 @@ class Results:
                 self._save_terms(number, terms)
         return terms
 
-    def search(self, search: Search) -> Matches:
+    def search(self, search: Search, amended: Amendments) -> Matches:
         since = search.since_ms or 0
         before = min(
             search.before or (1 << 63, 0), (1 << 63 if search.until_ms is None else search.until_ms, 0)
@@ -185,7 +192,7 @@ class Results:
                 break
             if spans[number].least_tag <= before[0]:
                 found = sorted(
-                    [*found, *self._search_in(number, search, since, before, unreadable)], key=_order
+                    [*found, *self._search_in(number, search, amended, since, before, unreadable)], key=_order
                 )
                 found = found[-search.limit :]
                 if len(found) == search.limit:
@@ -193,14 +200,21 @@ class Results:
         return Matches(found[::-1], unreadable)
 
     def _search_in(
-        self, number: int, search: Search, since: int, before: tuple[int, int], unreadable: list[int]
+        self,
+        number: int,
+        search: Search,
+        amended: Amendments,
+        since: int,
+        before: tuple[int, int],
+        unreadable: list[int],
     ) -> Iterator[Listed]:
         table = self.store.table(number)
         keys, times = table["key"], table["tag"]
         wanted = (times >= since) & ((times < before[0]) | ((times == before[0]) & (keys < before[1])))
         filtered = search.labels or search.status or search.owner or search.text or search.worker is not None
-        if (filtered or search.reader) and wanted.any():
-            wanted &= (terms := self.terms(number, table)).candidates(search)[: len(table)]
+        if (filtered or search.reader or search.from_job) and wanted.any():
+            relabelled = np.isin(keys, np.array(amended.relabelled_with(search.labels), np.uint64))
+            wanted &= (terms := self.terms(number, table)).candidates(search)[: len(table)] | relabelled
             if reader := search.reader:
                 shared = np.array([key for _, key in reader.changed or ()], np.uint64)
                 wanted &= terms.readable(reader.teams)[: len(table)] | np.isin(keys, shared)
@@ -214,7 +228,7 @@ class Results:
                 continue
             if record:
                 closed = unpack_closed(record.payload)
-                if matches_closed(search, key, closed):
+                if matches_closed(search, key, closed, amended):
                     yield Listed(closed.accepted_ms, key, closed.summary_json)
                     count += 1
                     if count == search.limit:

@@ -14,6 +14,7 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from functools import partial
+from itertools import groupby
 from typing import NamedTuple
 
 import msgspec
@@ -44,6 +45,9 @@ class Manifest(msgspec.Struct):
     dropped: dict[int, int] = {}  # by partition, the place before which its records are void
     late_from_ms: int = 0  # in the store of results: see `LateReports.from_ms`
     counted_from_ms: int = 0  # likewise: counted reports of jobs that closed before then may have expired
+    # The places of deleted jobs' records, whose headers stay, and those whose payloads may not be zeros yet.
+    erased: list[int] | msgspec.UnsetType = msgspec.UNSET
+    erasing: list[int] | msgspec.UnsetType = msgspec.UNSET
 
 
 class Span(NamedTuple):
@@ -93,6 +97,7 @@ class SegmentStore:
         self._manifest.intact &= bool(sizes) or not must_exist
         for partition, place in self._manifest.dropped.items():
             self._void_before[partition] = place
+        self._erased = frozenset(self._manifest.erased or ())
         self.index.load(self._load(sizes))
         with suppress(OSError):  # a full disk can still be read
             self._catch_up()
@@ -170,6 +175,10 @@ class SegmentStore:
 
     def _load(self, sizes: dict[str, int]) -> Iterator[tuple[Keys, Keys]]:
         lengths = dict(self._manifest.lengths)
+        erased, with_erased = (
+            np.array(list(self._erased), np.uint64),
+            {place >> 32 for place in self._erased},
+        )
         self.active, can_grow = max(lengths, default=-1), False
         for number, length in sorted(lengths.items()):
             name, size = file_name(number), sizes.get(file_name(number), 0)
@@ -178,6 +187,8 @@ class SegmentStore:
                 table = self._table_if_mended(number, sizes)
             if table is None:
                 rows, end, whole = self._scan(name, size, length)
+                # An old copy of the segment must not grow, or a new record could land on an erased place.
+                whole &= not any(number << 32 | end <= place < number + 1 << 32 for place in self._erased)
                 table = np.array(rows, TABLE)
                 if len(lost := self._lost_rows(number, table)):  # they stay, and fail when they are read
                     table, whole = np.sort(np.append(table, lost), order="offset"), False
@@ -202,6 +213,8 @@ class SegmentStore:
                     lengths[number] = end
                     self._deferred.append(partial(self._save_table, number))
             self._widen(number, table)
+            if number in with_erased:
+                table = table.compress(~np.isin(places(number, table), erased))
             keys, at = table["key"], places(number, table)
             live = at >= self._void_before[partitions_of(keys)] if self._manifest.dropped else slice(None)
             yield keys[live].copy(), at[live]
@@ -287,7 +300,9 @@ class SegmentStore:
         return table.compress(table["offset"] == place & 0xFFFFFFFF)
 
     def read(self, key: int, place: int) -> Record | None:
-        """None if it fails its checksum, and parity cannot rebuild it."""
+        """None if it is erased, or if it fails its checksum and parity cannot rebuild it."""
+        if place in self._erased:
+            return None
         name, at = file_name(place >> 32), place & 0xFFFFFFFF
         if not (record := segment.read(self.folder, name, at, key)) and self._parity:
             self._parity.mend(name, at, at + segment.FIRST_READ_BYTES)
@@ -434,6 +449,54 @@ class SegmentStore:
             if (places(number, table) < self._void_before[partitions_of(table["key"])]).all():
                 self.remove(number)
 
+    def places_of(self, keys: Keys) -> list[int]:
+        """Of all these keys' records that are not erased, also those that were replaced or dropped."""
+        found = list[int]()
+        for number in self.spans.copy():
+            table = self.table(number)
+            found += places(number, table.compress(np.isin(table["key"], keys))).tolist()
+        return [place for place in found if place not in self._erased]
+
+    def erase(self, some: Sequence[int]) -> set[int]:
+        """Overwrite these records with zeros, and any that a crash left. Returns their segments' numbers."""
+        if not (
+            erasing := [
+                place for place in {*some, *(self._manifest.erasing or ())} if place >> 32 in self.spans
+            ]
+        ):
+            return set()
+        self._catch_up()
+        erased = sorted(place for place in self._erased.union(erasing) if place >> 32 in self.spans)
+        self.folder.write(file_name(self.active), 0, segment.mark(self._end), sync=True)  # or zeros look torn
+        self._save(erased=erased, erasing=erasing)
+        self._erased = frozenset(erased)
+        for number in sorted(numbers := {place >> 32 for place in erasing}):
+            table = self.table(number)
+            rows = table.compress(np.isin(places(number, table), np.array(erasing, np.uint64)))
+            for key, _, _, at, _ in rows.tolist():
+                self.index.discard(key, number << 32 | at)
+            for _, in_stripe in groupby(rows.tolist(), lambda row: row[3] // STRIPE_BYTES):
+                self._zero(
+                    number, [range(at + HEADER_BYTES, at + HEADER_BYTES + size) for *_, at, size in in_stripe]
+                )
+            self.folder.remove(file_name(number, "terms"))
+        self._save(erasing=[])
+        return numbers
+
+    def _zero(self, number: int, payloads: list[range]) -> None:
+        name, start, end = file_name(number), payloads[0].start, payloads[-1].stop
+
+        def write() -> None:
+            for one in payloads:
+                self.folder.write(name, one.start, bytes(len(one)), sync=one is payloads[-1])
+
+        if not self._parity:
+            write()
+            return
+        self._parity.overwrite(name, start, end, write)
+        length = self._manifest.lengths[number] or self._end
+        self._parity.cover(name, start, min(length, -(-end // STRIPE_BYTES) * STRIPE_BYTES))
+
     def find_corrupt(self, number: int, last_bytes: int = 2**32) -> Iterator[list[tuple[int, int]]]:
         """Reads a segment in small steps, and gives the key and place of each bad record in the step.
 
@@ -450,7 +513,9 @@ class SegmentStore:
             bad = [
                 (key, number << 32 | at)
                 for key, _, _, at, _ in table[start:stop].tolist()
-                if not segment.parse(data, key, at - first) and not self.read(key, number << 32 | at)
+                if not segment.parse(data, key, at - first)
+                and number << 32 | at not in self._erased
+                and not self.read(key, number << 32 | at)
             ]
             if self._parity and (stop == len(table) or first // STRIPE_BYTES < end // STRIPE_BYTES):
                 self._parity.cover(file_name(number), first, end)

@@ -16,10 +16,14 @@ WORKER_GROUP_JOBS = 64  # jobs share most of their workers, so those are listed 
 UNKNOWN = 0  # the term of a job that could not be read, and so may match anything
 
 
-def _terms(status: str | None, owner: str | None, labels: dict[str, str] | None) -> list[int]:
+def _terms(
+    status: str | None, owner: str | None, labels: dict[str, str] | None, from_job: str | None
+) -> list[int]:
     texts = [f"label {name}={value}" for name, value in (labels or {}).items()]
     if status:
         texts.append(f"status {status}")
+    if from_job:
+        texts.append(f"from {from_job}")
     if owner:
         texts.append(f"owner {owner}")
     return list(map(zlib.crc32, map(str.encode, texts)))
@@ -53,7 +57,7 @@ class Terms(msgspec.Struct, frozen=True):
 
     def candidates(self, search: Search) -> NDArray[np.bool_]:
         found = np.ones(self.jobs, bool)
-        for term in _terms(search.status, search.owner, search.labels):
+        for term in _terms(search.status, search.owner, search.labels, search.from_job):
             found &= self._having(term)
         if search.worker is not None:
             groups = _column(self.worker_groups)[_column(self.workers) == search.worker & 0xFFFFFFFF]
@@ -81,7 +85,7 @@ class TermsBuilder:
         terms = [UNKNOWN]
         if closed:
             job = searchable(closed.summary_json)
-            terms = _terms(job.status, job.owner, job.labels)
+            terms = _terms(job.status, job.owner, job.labels, job.from_job)
             terms += _reader_terms([job.owner or EVERY_TEAM, *(job.shared_with or ())])
             self._ids += job.id.lower().encode().replace(b"\n", b" ")
             self._group.add(closed.workers)

@@ -46,7 +46,7 @@ from clippool.client.transport.address import Access
 from clippool.client.transport.channel import Channel, Outcome, Request
 from clippool.client.transport.waits import HeldRequest, Waits
 from clippool.model import labels_filter, limits
-from clippool.model.amendments import Deadline
+from clippool.model.amendments import Deadline, Deletion, Labels
 from clippool.model.cluster import ClusterView
 from clippool.model.codec import from_json, to_json
 from clippool.model.errors import ClippoolError, Invalid, TooLarge, Unavailable
@@ -574,6 +574,19 @@ class AsyncJobHandle:
 
     async def _share(self, method: str, verb: str, body: bytes) -> list[str]:
         return from_json(body_of(await self._client.call(method, f"{self._path}/{verb}", body)), Shared).teams
+
+    async def labels(self) -> dict[str, str]:
+        """The job's labels as they are now. Its spec keeps those that it was submitted with."""
+        return from_json(body_of(await self._client.call("GET", f"{self._path}/labels")), Labels).labels
+
+    async def label(self, changes: Mapping[str, str | None]) -> dict[str, str]:
+        """Set these labels, and remove those that are None. Returns all that the job then has."""
+        answer = await self._client.call("POST", f"{self._path}/labels", to_json({"labels": dict(changes)}))
+        return from_json(body_of(answer), Labels).labels
+
+    async def delete(self) -> Deletion:
+        """Delete the closed job for good. Jobs that copied it with `from_job` stay, and are returned."""
+        return from_json(body_of(await self._client.call("DELETE", self._path)), Deletion)
 
     async def extend(self, *, deadline_s: float) -> float:
         """Move the deadline to `deadline_s` after the job's acceptance, unless it is later. Returns it."""

@@ -42,7 +42,14 @@ async def evaluations(
                     found.singles = Singles(*(await handle.rollouts()).own_scores())
         return found
 
-    fetches = [asyncio.create_task(fetch(handle)) for handle in list(map(client.job, ids))]
+    async def fetch_with_labels(handle: Any) -> Evaluation:
+        found = await fetch(handle)
+        with suppress(NotFound):  # the node is of 0.9
+            async with turn:
+                found.relabel(await handle.labels())
+        return found
+
+    fetches = [asyncio.create_task(fetch_with_labels(handle)) for handle in list(map(client.job, ids))]
     try:
         return await asyncio.gather(*fetches)
     finally:

@@ -22,6 +22,7 @@ from clippool.client.reporting.blocks import ClosesOnExit
 from clippool.client.reporting.sender import OnRecords, OnRollouts
 from clippool.client.transport.address import Access
 from clippool.model import limits
+from clippool.model.amendments import Deletion
 from clippool.model.cluster import ClusterView
 from clippool.model.fleet import WorkerList
 from clippool.model.job import Job, JobPage, Status
@@ -235,6 +236,15 @@ class JobHandle:
 
     def unshare(self, *teams: str) -> list[str]:
         return self._client._run(self._handle().unshare(*teams))
+
+    def labels(self) -> dict[str, str]:
+        return self._client._run(self._handle().labels())
+
+    def label(self, changes: Mapping[str, str | None]) -> dict[str, str]:
+        return self._client._run(self._handle().label(changes))
+
+    def delete(self) -> Deletion:
+        return self._client._run(self._handle().delete())
 
     def extend(self, *, deadline_s: float) -> float:
         return self._client._run(self._handle().extend(deadline_s=deadline_s))

@@ -1,4 +1,4 @@
-"""The ledger's part of a backup: named tokens, shared jobs, named limits, and workers' convictions and bans.
+"""The ledger's part of a backup: named tokens, amended jobs, named limits, and workers' convictions and bans.
 
 A revocation and a cleared verdict each leave a record, which a backup holds too. So a restore undoes neither,
 in whatever order backups are restored.
@@ -8,9 +8,9 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from clippool.ledger.amendments import AMENDMENTS, restore_amendments
 from clippool.ledger.credentials import USERS, add_user
 from clippool.ledger.limits import LIMITS, restore_limit
-from clippool.ledger.shares import SHARES, restore_share
 from clippool.ledger.store import PAST_ALL, Store
 from clippool.ledger.tokens import REVOKED, TOKENS_KEY
 from clippool.ledger.verdicts import CLEARED, VERDICTS, change_ruling, unpack
@@ -20,7 +20,7 @@ from clippool.node.admin import tokens
 
 async def read(ledger: Store) -> dict[bytes, bytes]:
     await ledger.read([])  # no scan is older than this
-    prefixes = VERDICTS, CLEARED, USERS, TOKENS_KEY, REVOKED, SHARES, LIMITS
+    prefixes = VERDICTS, CLEARED, USERS, TOKENS_KEY, REVOKED, AMENDMENTS, LIMITS
     return {one.key: one.value for prefix in prefixes for one in await ledger.scan(prefix, prefix + PAST_ALL)}
 
 
@@ -28,10 +28,9 @@ async def restore(ledger: Store, saved: dict[bytes, bytes], is_current: bool = F
     """Returns the names of the tokens that are off."""
     for subject, ruling in unpack(saved.items()).items():
         await change_ruling(ledger, subject, partial(_restored, ruling))
+    await restore_amendments(ledger, saved)
     for key, value in saved.items():
-        if key.startswith(SHARES):
-            await restore_share(ledger, key, value)
-        elif key.startswith(LIMITS):
+        if key.startswith(LIMITS):
             await restore_limit(ledger, key, value)
         elif key.startswith(USERS):
             await add_user(ledger, key[len(USERS) :].decode(), value.decode())

@@ -18,9 +18,10 @@ from clippool.model.spec import key_of
 from clippool.node.backup import backup_file
 from clippool.node.backup.backup_file import InMemory
 from clippool.node.backup.series import CLOSED, MARKS, Series, number_of
+from clippool.protocol.job.amendments import Amendments, tombstone
 from clippool.protocol.reports.late import ranked
 from clippool.storage.archive import Kind
-from clippool.storage.encoding import CheckedJob, pack_reports, unpack_reports
+from clippool.storage.encoding import CheckedJob, PackedJob, pack_closed, pack_reports, unpack_reports
 from clippool.storage.folder import verified, with_checksum
 from clippool.storage.index import mixed
 from clippool.storage.late_tags import unfound
@@ -44,6 +45,19 @@ def marks_of(kind: Kind, records: Rows) -> Rows:
     state = records["tag"] if kind == "late" else np.uint64(key_of(kind))
     marks["mark"] = mixed(mixed(mixed(records["key"]) ^ records["closed_ms"]) ^ state)
     return marks
+
+
+def erasures_in(marks: Rows, amended: Amendments) -> Rows:
+    """The marks that a part gains once it has only tombstones of its deleted jobs."""
+    erasures = marks[np.isin(marks["key"], np.fromiter(amended.deleted, np.uint64, len(amended.deleted)))]
+    erasures["mark"] = mixed(erasures["key"] ^ np.uint64(key_of("erased")))
+    return erasures
+
+
+def _screened(job: CheckedJob, amended: Amendments) -> CheckedJob:
+    if not amended.is_deleted(key_of(job.closed.summary.id), job.closed):
+        return job
+    return CheckedJob(closed := tombstone(job.closed), PackedJob(pack_closed(closed), None, None))
 
 
 def distinct(marks: Iterable[Rows]) -> Rows:
@@ -119,6 +133,8 @@ def read(
 
 
 def _merged(one: CheckedJob, other: CheckedJob) -> CheckedJob:
+    if one.closed.is_deleted or other.closed.is_deleted:
+        return one if one.closed.is_deleted else other
     if one.closed.body != other.closed.body:  # it closed again after `accept-loss`, and the first stands
         return min(one, other, key=lambda job: job.closed.closed_ms)
     lates = [unpack_reports(job.packed.late) for job in (one, other) if job.packed.late]
@@ -144,8 +160,11 @@ def next_to_compact(sizes: Mapping[str, int], expired_before_ms: float) -> list[
     return [name for name in sizes if name.endswith(WITH_REPORTS) and number_of(name) < expired_before_ms][:1]
 
 
-def compact(series: Series, names: list[str], expired_before_ms: float) -> tuple[str | None, list[str]]:
-    """Rewrite the parts as one, without expired reports. Returns its name, or else the damaged parts."""
+def compact(
+    series: Series, names: list[str], expired_before_ms: float, amended: Amendments | None = None
+) -> tuple[str | None, list[str]]:
+    """Rewrite the parts as one, less what is expired or deleted. Returns its name, or the damaged parts."""
+    amended = amended or Amendments()
     parts, digests = [(name, series.get(CLOSED, name)) for name in names], list[Rows]()
     marks = read_marks(series, names)
     if not all(found := list(read(parts, marks, digests))):
@@ -154,7 +173,9 @@ def compact(series: Series, names: list[str], expired_before_ms: float) -> tuple
         job._replace(packed=job.packed._replace(counted=None, late=None))
         if job.closed.closed_ms < expired_before_ms
         else job
-        for job in sorted(filter(None, found), key=lambda job: -job.closed.closed_ms)
+        for job in sorted(
+            (_screened(job, amended) for job in found if job), key=lambda job: -job.closed.closed_ms
+        )
     ]
     with backup_file.writing_in_memory() as writer:
         writer.add([job.packed for job in jobs])
@@ -163,7 +184,10 @@ def compact(series: Series, names: list[str], expired_before_ms: float) -> tuple
             if job.late_tags and (job.packed.late or job.lacks_late):
                 writer.header.late_tags[number] = list(job.late_tags)
         writer.add_digests(np.unique(np.concatenate(digests)))
-        name = add(series, writer.contents(), distinct(marks.values()), writer.has_reports)
+        held = distinct(marks.values())
+        name = add(
+            series, writer.contents(), distinct([held, erasures_in(held, amended)]), writer.has_reports
+        )
     for old in names:
         series.delete(CLOSED, old)
         series.delete(MARKS, old)

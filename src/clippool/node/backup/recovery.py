@@ -7,7 +7,7 @@ from collections.abc import Callable, Collection
 import msgspec
 import numpy as np
 
-from clippool.ledger.shares import read_share
+from clippool.ledger.amendments import read_amendment
 from clippool.model.errors import NotFound, Unavailable
 from clippool.model.rows import Rows
 from clippool.model.spec import key_of
@@ -94,9 +94,9 @@ async def resume(operator: Operator, series: Series, only: Collection[str] = ())
     async def through(home: copying.Home, some: list[Entry]) -> None:
         for old in some:
             try:
-                share = await read_share(operator.ledger, (old.accepted_ms, key_of(old.id)))
-                request = Resume(home[1], old.id, resumed_id(old.id), share.teams if share else None)
-                if await operator.link.call(home[0], request, bool):
+                amended = await read_amendment(operator.ledger, (old.accepted_ms, key_of(old.id)))
+                request = Resume(home[1], old.id, resumed_id(old.id), amended.teams, amended.labels)
+                if not amended.is_deleted and await operator.link.call(home[0], request, bool):
                     resumed.jobs[old.id] = request.new_id
             except Unavailable as error:
                 resumed.refused[old.id] = str(error)

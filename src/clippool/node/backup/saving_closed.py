@@ -17,6 +17,7 @@ from clippool.node.admin.operations import Operator
 from clippool.node.backup import backup_file, copying, parts
 from clippool.node.backup.reach import Reach
 from clippool.node.backup.series import CLOSED, MARKS, Series
+from clippool.protocol.job.amendments import Amendments
 from clippool.protocol.placement.layout import reducers_of
 from clippool.server.changes import ListRecords, Records
 from clippool.storage.index import Keys, partitions_of
@@ -50,6 +51,8 @@ class ClosedSaver:
     def __init__(self, series: Series, operator: Operator, every_s: float) -> None:
         self._series, self._operator, self._every_s = series, operator, every_s
         self.damaged_parts: set[str] = set()
+        self.amended = Amendments()
+        self._clean = 0, set[str]()  # the parts that have none of the first so many deleted jobs
         self._forget()
 
     def _forget(self) -> None:
@@ -159,12 +162,30 @@ class ClosedSaver:
         sizes = self._series.sizes(CLOSED)
         sizes = {name: sizes[name] for name in sorted(sizes.keys() & self._parts - self.damaged_parts)}
         if names := parts.next_to_compact(sizes, expired_before_ms):
-            with suppress(FileNotFoundError):  # another writer has merged one
-                merged, damaged = parts.compact(self._series, names, expired_before_ms)
-                if merged:
-                    self._parts = self._parts.difference(names) | {merged}
-                else:
-                    self._save_again(damaged)
+            self._compact(names, expired_before_ms)
+        if self.amended.deleted:
+            self._erase(expired_before_ms)
+
+    def _compact(self, names: list[str], expired_before_ms: float) -> None:
+        with suppress(FileNotFoundError):  # another writer has merged one
+            merged, damaged = parts.compact(self._series, names, expired_before_ms, self.amended)
+            if merged:
+                self._parts = self._parts.difference(names) | {merged}
+            else:
+                self._save_again(damaged)
+
+    def _erase(self, expired_before_ms: float) -> None:
+        """Rewrite the parts that have deleted jobs, for about one interval."""
+        if self._clean[0] != len(self.amended.deleted):
+            self._clean = len(self.amended.deleted), set()
+        unchecked = parts.read_marks(self._series, self._parts - self._clean[1] - self.damaged_parts)
+        until = time.monotonic() + self._every_s
+        for name, marks in unchecked.items():
+            if np.isin(parts.erasures_in(marks, self.amended)["mark"], marks["mark"]).all():
+                self._clean[1].add(name)
+            elif time.monotonic() < until:
+                self._compact([name], expired_before_ms)
+        self._clean[1].intersection_update(self._parts)
 
     def check(self, name: str) -> None:
         if name not in self.damaged_parts and not parts.is_sound(name, self._series.get(CLOSED, name)):

@@ -5,7 +5,7 @@ once. A job's pieces stay until its result is in the series.
 """
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from contextlib import suppress
 from dataclasses import dataclass, field
 
@@ -142,7 +142,12 @@ class OpenSaver:
     def check(self, name: str) -> None:
         self._read(name)
 
-    def tidy(self, have_results: Callable[[set[int]], set[int]], lost_before_ms: float) -> None:
+    def tidy(
+        self,
+        have_results: Callable[[set[int]], set[int]],
+        lost_before_ms: float,
+        deleted: Container[int] = (),
+    ) -> None:
         """Delete the packs that nothing needs, and rewrite some that are small or mostly needless.
 
         A job that the cluster lost never gets a result, so its pieces stay until `lost_before_ms`.
@@ -159,6 +164,8 @@ class OpenSaver:
                     self._delete([name])
                 elif name in self._damaged or 2 * needed < sum(size for _, size in heads):
                     stale.append(name)
+                elif any(piece.key in deleted and not is_needed(piece) for piece, _ in heads):
+                    stale.insert(0, name)
                 elif sizes[name] < SMALL_PACK_BYTES:
                     small.append(name)
             names = _within_a_step(stale + small * (len(small) >= MERGED_AT_ONCE), sizes)

@@ -12,6 +12,7 @@ from pathlib import Path
 
 import msgspec
 
+from clippool.ledger.amendments import amendments_in
 from clippool.ledger.store import Txn
 from clippool.model import limits
 from clippool.model.errors import ClippoolError, Unavailable
@@ -92,11 +93,15 @@ class Shipper:
             raise Unavailable("the ledger is new, so a new series starts")
         if (old, keys) != self._ledger:
             self._ledger = [self._series.replace(LEDGER, old, keys)], keys
+            for job, amendment in amendments_in(keys).items():
+                self._closed.amended.take(job, amendment)
         return True
 
     def tidy(self) -> None:
         expired_ms = copying.expired_before_ms(self._operator)
-        self._open.tidy(self._closed.have_results, expired_ms - limits.MAX_DEADLINE_S * 1000)
+        self._open.tidy(
+            self._closed.have_results, expired_ms - limits.MAX_DEADLINE_S * 1000, self._closed.amended.deleted
+        )
         self._closed.tidy(expired_ms)
         self._scrubber.step(time.monotonic())
 

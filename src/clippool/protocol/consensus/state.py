@@ -16,6 +16,7 @@ from clippool.model.rollouts import Layout
 from clippool.model.spec import Spec, key_of
 from clippool.model.tokens import team_key
 from clippool.protocol.consensus.blobs import Blobs
+from clippool.protocol.job.amendments import Amendments
 from clippool.protocol.job.closed_facts import FactsCache
 from clippool.protocol.job.job import Disturbance, JobReplica, headline_column
 from clippool.protocol.job.work import LARGE_CELLS, OPENING_WORK, cells_in_use, cells_of, work_of
@@ -112,6 +113,7 @@ class State:
         self.tables: dict[int, Tables] = {}  # by their number of metrics
         self.names, self.disturbance = Names(), Disturbance()
         self.doubts = Doubts()
+        self.amendments = Amendments()
         self.unarchived: dict[int, Unarchived] = {}
         self._set_aside: dict[int, SetAside] = {}
         self.late: list[LateRows] = []  # also not archived yet
@@ -129,6 +131,15 @@ class State:
         self._cached_bytes = 0
 
     def closed(self, key: int) -> Closed | None:
+        closed = self._stored(key)
+        return closed and self.amendments.screened(key, closed)
+
+    def uncache(self, key: int) -> None:
+        if closed := self._cached.pop(key, None):
+            self._cached_bytes -= len(closed.body) + len(closed.workers)
+        self.facts_cache.discard(key)
+
+    def _stored(self, key: int) -> Closed | None:
         if key in self.jobs:
             return None
         if closed := self._cached.get(key):

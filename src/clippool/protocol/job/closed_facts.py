@@ -207,6 +207,11 @@ class FactsCache:
             self._size_bytes -= dropped.size_bytes
         return facts
 
+    def discard(self, key: int) -> None:
+        if facts := self._facts_cache.pop(key, None):
+            self._gates.pop(key, None)
+            self._size_bytes -= facts.size_bytes
+
     def _rules_of(self, body: _Body, format: int) -> tuple[Spec, bytes]:
         if len(self._rules) > MAX_SPECS:
             self._rules.clear()

@@ -228,6 +228,7 @@ def summary_of(job: Job) -> JobSummary:
         interval=result.interval if result else None,
         owner=job.owner,
         shared_with=job.spec.shared_with or msgspec.UNSET,
+        from_job=job.spec.from_job or msgspec.UNSET,
         metric=next(iter(job.spec.metrics or ()), ""),
         rollout_coverage=_least_coverage(result) if result else None,
         stopped_at=result.stop.shards if result and result.stop and result.closed_by == "stopped" else None,

@@ -4,6 +4,7 @@ import msgspec
 import numpy as np
 
 from clippool.model.sharing import may_read
+from clippool.protocol.job.amendments import Amendments
 from clippool.protocol.reports.values import Closed, Entry, Reader, Search
 
 
@@ -15,6 +16,7 @@ class Searchable(msgspec.Struct, frozen=True, gc=False):
     labels: dict[str, str] | None = None
     owner: str | None = None
     shared_with: list[str] | None = None
+    from_job: str | None = None
 
 
 searchable = msgspec.json.Decoder(Searchable).decode
@@ -27,7 +29,9 @@ def is_readable(reader: Reader | None, key: int, accepted_ms: int, job: Searchab
     return reader.changed is not None and reader.changed.get((accepted_ms, key), by_spec)
 
 
-def _matches(search: Search, key: int, accepted_ms: int, job: Searchable, workers: bytes) -> bool:
+def _matches(
+    search: Search, key: int, accepted_ms: int, job: Searchable, workers: bytes, amended: Amendments
+) -> bool:
     return (
         (search.before is None or (accepted_ms, key) < search.before)
         and (search.since_ms is None or accepted_ms >= search.since_ms)
@@ -36,15 +40,20 @@ def _matches(search: Search, key: int, accepted_ms: int, job: Searchable, worker
         and search.status in (None, job.status)
         and search.owner in (None, job.owner)
         and is_readable(search.reader, key, accepted_ms, job)
-        and search.labels.items() <= (job.labels or {}).items()
+        and search.from_job in (None, job.from_job)
+        and search.labels.items() <= (amended.labels_of((accepted_ms, key), job.labels) or {}).items()
         and (search.worker is None or np.uint64(search.worker) in np.frombuffer(workers, np.uint64))
     )
 
 
-def matches_open(search: Search, key: int, entry: Entry) -> bool:
-    job = Searchable(entry.id, "running", entry.spec.labels, entry.owner, entry.spec.shared_with)
-    return _matches(search, key, entry.accepted_ms, job, b"")
+def matches_open(search: Search, key: int, entry: Entry, amended: Amendments) -> bool:
+    job = Searchable(
+        entry.id, "running", entry.spec.labels, entry.owner, entry.spec.shared_with, entry.spec.from_job
+    )
+    return _matches(search, key, entry.accepted_ms, job, b"", amended)
 
 
-def matches_closed(search: Search, key: int, closed: Closed) -> bool:
-    return _matches(search, key, closed.accepted_ms, searchable(closed.summary_json), closed.workers)
+def matches_closed(search: Search, key: int, closed: Closed, amended: Amendments) -> bool:
+    if amended.is_deleted(key, closed):
+        return False
+    return _matches(search, key, closed.accepted_ms, searchable(closed.summary_json), closed.workers, amended)

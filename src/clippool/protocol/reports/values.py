@@ -159,6 +159,7 @@ class Closed(msgspec.Struct, frozen=True, tag=3, dict=True):
     is_restored: bool = False  # it came from a backup, so it may have had other late reports
     failed: bytes | None = None  # see `reruns.failed_at_close`
     checkpoints: Checkpoints = {}  # see `checkpoints.left_at_close`
+    is_deleted: bool = False  # then this is its `amendments.tombstone`
 
     def __post_init__(self) -> None:
         """A node of 0.9 drops `failed` from a result that a later release made, but the body shows it."""
@@ -216,6 +217,7 @@ class Search(msgspec.Struct, frozen=True):
     owner: str | None = None
     worker: int | None = None  # the key of a worker whose reports the job counted
     reader: Reader | None = None
+    from_job: str | None = None
 
 
 class Listed(msgspec.Struct, frozen=True, array_like=True):

@@ -72,9 +72,12 @@ function parseJob(text) {
   return job;
 }
 
-// A closed job never changes, so it is fetched once.
+// A closed job is fetched once. Its labels may change, and asking for them also shows whether it was deleted.
 export async function getJob(id) {
-  const job = closedJobs.get(id) ?? (await get(`jobs/${encodeURIComponent(id)}`, TIMEOUT_MS, parseJob));
+  const path = `jobs/${encodeURIComponent(id)}`;
+  const labelled = get(`${path}/labels`).catch((problem) => (problem.status === 410 ? Promise.reject(problem) : {}));
+  const [job, { labels }] = await Promise.all([closedJobs.get(id) ?? get(path, TIMEOUT_MS, parseJob), labelled]);
+  job.labels = labels ?? job.labels ?? job.spec.labels;
   if (job.result) closedJobs.set(id, job);
   if (closedJobs.size > MAX_CACHED_JOBS) closedJobs.delete(closedJobs.keys().next().value);
   return job;

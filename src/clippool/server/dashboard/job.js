@@ -26,14 +26,14 @@ const CLOSED_BY = {
   stopped: "it met its goal",
 };
 
-function heading({ id, status, spec, accepted_at, owner, result, progress }) {
+function heading({ id, status, spec, labels, accepted_at, owner, result, progress }) {
   const story = result
     ? `Closed ${time(result.closed_at)}: ${CLOSED_BY[result.interrupted ? "interrupted" : result.closed_by]}.`
     : `Deadline ${time(Date.parse(accepted_at) + 1000 * (progress?.deadline_s ?? spec.deadline_s))}.`;
   return html(
     "div",
     { class: "heading", "data-key": "heading" },
-    html("h1", {}, id, badge(status), labelBadges(spec.labels)),
+    html("h1", {}, id, badge(status), labelBadges(labels)),
     quiet(
       `Accepted ${time(accepted_at)}${owner ? ` from ${owner}` : ""}. ${story}`,
       progress?.map_ended && " The map phase has ended.",

@@ -7,7 +7,16 @@ from math import isclose
 from typing import Any
 
 from clippool.simulate.checker import rules
-from clippool.simulate.checker.history import NO_ANSWER, Call, History, JobHistory, Json, runs_of, shards_of
+from clippool.simulate.checker.history import (
+    DOOMED,
+    NO_ANSWER,
+    Call,
+    History,
+    JobHistory,
+    Json,
+    runs_of,
+    shards_of,
+)
 from clippool.simulate.checker.recorder import digest_of
 from clippool.simulate.checker.rules.figures import ABSURD_PRECISION
 
@@ -62,6 +71,17 @@ def _later(call: Call, **fields: Any) -> Call:
 
 def _again(**fields: Any) -> Forge:
     return _also(lambda job: _later(job.closed, **fields))
+
+
+def _after_deletion(*, is_deleted: bool = True, **changes: Any) -> Forge:
+    """A copy of the job is deleted, and then gives this answer."""
+
+    def forged(calls: list[Call], job: JobHistory) -> list[Call]:
+        seen = replace(job.closed, job=job.id + DOOMED)
+        later = replace(seen, t0=seen.t0 + LATER_S, t1=seen.t1 + LATER_S, **changes)
+        return [*calls, seen, *[replace(seen, op="delete", status=200)] * is_deleted, later]
+
+    return forged
 
 
 def _misused(wrong: str, code: str) -> Forge:
@@ -402,6 +422,10 @@ FORGERIES: list[tuple[str, Callable[[JobHistory], Any], Forge]] = [
     ("reports_name_their_job_token", _sandboxed, _counted(token="")),
     ("reports_name_their_job_token", _sandboxed, _counted(worker="another")),
     ("reports_name_their_job_token", _sandboxed, _counted(shard=4)),
+    ("deleted_stays_deleted", _final, _after_deletion()),
+    ("deleted_stays_deleted", _final, _after_deletion(status=404)),
+    ("deleted_stays_deleted", _final, _after_deletion(op="put", status=201)),
+    ("deleted_stays_deleted", _final, _after_deletion(is_deleted=False, status=410)),
     ("listing_is_whole", _final, _walk(lambda _: [])),
     ("listing_is_whole", _final, _walk(lambda row: [row, row])),
     ("listing_is_whole", _final, _walk(lambda row: [row, ["another", "9999"]])),

@@ -22,6 +22,7 @@ Ranges = list[list[int]]
 
 NO_ANSWER = 0
 SINGLY = {"sent": "singly"}  # the labels of a job that gets single rollouts, and no whole reports
+DOOMED = "-doomed"  # ends the id of a job that is to be deleted, which only `rules.deleting` judges
 BATCHES = {
     "report": "reports",
     "singles": "rollouts",
@@ -183,7 +184,11 @@ class JobHistory:
 
 class History:
     def __init__(self, calls: list[Call]) -> None:
-        self.calls = calls
+        self.doomed: dict[str, JobHistory] = {}
+        for call in calls:
+            if call.job and call.job.endswith(DOOMED):
+                self.doomed.setdefault(call.job, JobHistory(call.job)).calls.append(call)
+        self.calls = calls = [call for call in calls if call.job not in self.doomed]
         self.jobs: dict[str, JobHistory] = {}
         for call in calls:
             if call.wrong:
@@ -199,7 +204,8 @@ class History:
                         self._job(report["job"]).singles.append(Sent(report, report["worker"], call, fate))
             elif call.op == "list" and call.status == 200:
                 for row in call.json["jobs"]:
-                    self._job(row["id"]).listings.append((call, row))
+                    if not row["id"].endswith(DOOMED):
+                        self._job(row["id"]).listings.append((call, row))
             elif call.job:
                 self._job(call.job).calls.append(call)
 

@@ -18,6 +18,7 @@ from clippool.client.transport.address import Access
 from clippool.model.errors import Invalid
 from clippool.simulate.checker import (
     crowd,
+    deleting,
     draws,
     mending,
     reruns,
@@ -71,6 +72,7 @@ MIX: dict[Scenario, tuple[float, str]] = {
     draws.silently_short: (2, "max_rollouts_per_shard"),
     draws.with_lost_draws: (3, "max_rollouts_per_shard"),
     sandboxes.sandboxed: (2, "ttl_s"),
+    deleting.deleted: (1, "deleteJob"),
     stops.stopped_then_carried_on: (2, "half_width"),
     stops.stopped_at_a_width: (2, "half_width"),
     stops.stopped_on_a_verdict: (2, "half_width"),
@@ -148,6 +150,8 @@ async def _run(parent: Connection, plan: Plan, index: int) -> None:
             task.cancel()
         await asyncio.wait(tasks, timeout=10)
         await asyncio.gather(*spooling)  # its time depends on the disk, and its thread cannot be cancelled
+        for job in team.deleted:
+            await rec.once(rec.pick(), "get", job)
         await sweep(rec, team.tried)
     rec.close()
 

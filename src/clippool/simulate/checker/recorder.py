@@ -27,6 +27,7 @@ ROUTES = {
     "get": ("GET", "/v1/jobs/{}", "read"),
     "close": ("POST", "/v1/jobs/{}/close", "submit"),
     "cancel": ("POST", "/v1/jobs/{}/cancel", "submit"),
+    "delete": ("DELETE", "/v1/jobs/{}", "submit"),
     "redo": ("POST", "/v1/jobs/{}/redo", "submit"),
     "token": ("POST", "/v1/jobs/{}/tokens", "submit"),
     "fail": ("POST", "/v1/jobs/{}/failures", "report"),

@@ -24,6 +24,7 @@ class Team:
         self.rec, self.prefix = recorder, prefix
         self.sdk = recorder.sdk(role="report")
         self.tried: list[str] = []
+        self.deleted: list[str] = []
         self.hot = collections.deque[str](maxlen=12)
         self.last_crowd: dict[str, Json] = {}
         self.tasks: set[asyncio.Task[None]] = set()

@@ -1,0 +1,76 @@
+"""What one reducer knows of jobs' new labels and deletions. `proofs/deletion.pml` models the latter."""
+
+from collections import defaultdict
+
+from msgspec.structs import replace
+
+from clippool.model.amendments import Amendment, JobPlace
+from clippool.model.codec import to_json
+from clippool.model.job import Job, JobSummary, Result
+from clippool.model.shardset import ShardSet
+from clippool.model.spec import Spec
+from clippool.protocol.reports.values import NO_REPORTS, Closed, Entry
+
+
+def tombstone(closed: Closed) -> Closed:
+    """What stays of a deleted job. To the protocol it is a result like any other, so the id stays taken."""
+    was = closed.summary
+    result = Result(coverage=0, counted=ShardSet(), missing=ShardSet().complement(was.shards))
+    spec, at = Spec(shards=was.shards, deadline_s=1), was.accepted_at
+    job = Job(id=was.id, status="cancelled", spec=spec, accepted_at=at, result=result, owner=was.owner)
+    summary = JobSummary(
+        id=was.id,
+        status=job.status,
+        shards=was.shards,
+        accepted_at=at,
+        coverage=0,
+        estimate=None,
+        labels=None,
+    )
+    parts = to_json(job), to_json(replace(summary, owner=was.owner)), NO_REPORTS
+    return Closed(*parts, closed.accepted_ms, closed.closed_ms, closed.nonce, is_deleted=True)
+
+
+class Amendments:
+    """The event loop changes it, and any thread may read it."""
+
+    def __init__(self) -> None:
+        self.are_read = False  # from the ledger. Until then, any result on this disk may be a deleted one
+        self.deleted: dict[int, tuple[int, ...]] = {}  # by key, when each such job was accepted
+        self.unerased: set[int] = set()  # those that this reducer's disk may still have
+        self._labelled: dict[JobPlace, Amendment] = {}
+        self._by_label: dict[tuple[str, str], set[JobPlace]] = defaultdict(set)
+
+    def take(self, job: JobPlace, amendment: Amendment) -> None:
+        """In any order, and any number of times."""
+        accepted_ms, key = job
+        if accepted_ms in (deleted := self.deleted.get(key, ())):
+            return
+        after = (before := self._labelled.get(job, Amendment())).merged(amendment)
+        old, new = (before.labels or {}).items(), (after.labels or {}).items()
+        for label in new - old:
+            self._by_label[label].add(job)
+        for label in old - new:
+            self._by_label[label].discard(job)
+            if not self._by_label[label]:
+                del self._by_label[label]
+        if after.is_deleted:
+            self.deleted[key] = *deleted, accepted_ms
+            self.unerased.add(key)
+            self._labelled.pop(job, None)
+        elif after.labels is not None:
+            self._labelled[job] = after
+
+    def is_deleted(self, key: int, job: Entry | Closed) -> bool:
+        return job.accepted_ms in self.deleted.get(key, ()) or (isinstance(job, Closed) and job.is_deleted)
+
+    def screened(self, key: int, closed: Closed) -> Closed:
+        return tombstone(closed) if key in self.deleted and self.is_deleted(key, closed) else closed
+
+    def labels_of(self, job: JobPlace, in_spec: dict[str, str] | None) -> dict[str, str] | None:
+        return amended.labels if (amended := self._labelled.get(job)) else in_spec
+
+    def relabelled_with(self, labels: dict[str, str]) -> list[int]:
+        """The keys of at least the jobs whose changed labels include these."""
+        having = (self._by_label.get(label, set()) for label in labels.items())
+        return [key for _, key in min(having, key=len, default=set()).copy()]

@@ -1,0 +1,103 @@
+"""Follows the ledger's amendments, and erases deleted jobs from this reducer's disk."""
+
+import asyncio
+from collections.abc import Callable
+from contextlib import suppress
+
+from msgspec.msgpack import decode, encode
+
+from clippool.ledger.amendments import amend, read_after
+from clippool.model.amendments import AMENDMENTS_FORMAT, Amendment, JobPlace
+from clippool.model.errors import Unavailable
+from clippool.model.presence import PRESENT, Presence
+from clippool.protocol.consensus.state import State
+from clippool.protocol.timing import RETRY_S, SLOW_TICK_S
+from clippool.reducer.archiver import Archiver
+from clippool.reducer.maps import Maps
+from clippool.reducer.peers import Peers
+from clippool.reducer.ports import Ports
+from clippool.reducer.tasks import Tasks
+
+FOLLOW_EVERY_S = 2 * SLOW_TICK_S
+RENEW_LOG_EVERY_S = 20.0  # at most, since every open job is then written again
+
+
+class Amender:
+    def __init__(
+        self, state: State, archiver: Archiver, maps: Maps, peers: Peers, ports: Ports, tasks: Tasks
+    ) -> None:
+        self._state, self._archiver, self._maps, self._peers = state, archiver, maps, peers
+        self._store, self._archive, self._tasks = ports.store, ports.archive, tasks
+        self._known = ports.archive.amendments = state.amendments
+        self._number, self._is_log_stale = 0, False
+        peers.handle_extension("amended", self._on_told)
+
+    async def read_first(self) -> None:
+        while not self._known.are_read:
+            try:
+                await self.catch_up()
+                self._known.are_read = True
+            except Unavailable:
+                await asyncio.sleep(10 * RETRY_S)
+
+    def start(self) -> None:
+        self._tasks.every(FOLLOW_EVERY_S, self._follow)
+        self._tasks.every(FOLLOW_EVERY_S, self._erase)
+
+    async def catch_up(self) -> None:
+        await self._store.read([])  # no scan is older than this
+        await self._follow()
+
+    async def _follow(self) -> None:
+        if self._maps.current.known_format >= AMENDMENTS_FORMAT or not self._maps.current.version:
+            self._number, news = await read_after(self._store, self._number)
+            for job, amendment in news.items():
+                self._take(job, amendment)
+
+    def _take(self, job: JobPlace, amendment: Amendment) -> None:
+        self._known.take(job, amendment)
+        if amendment.is_deleted:
+            self._state.uncache(job[1])
+
+    async def amend(
+        self, job: JobPlace, change: Callable[[Amendment], Amendment], presence: Presence = PRESENT
+    ) -> Amendment:
+        """Returns once every reducer that answers knows. The others read it from the ledger."""
+        self._take(job, amendment := await amend(self._store, job, change, presence))
+
+        async def tell(name: str) -> None:
+            with suppress(Unavailable):
+                await self._peers.call_extension(name, "amended", encode((job, amendment)))
+
+        await asyncio.gather(*(tell(name) for name in self._peers.everyone if not self._peers.is_lost(name)))
+        return amendment
+
+    async def delete(self, job: JobPlace, presence: Presence = PRESENT) -> None:
+        await self.amend(job, Amendment(is_deleted=True).merged, presence)
+
+    async def _on_told(self, body: bytes) -> bytes:
+        self._take(*decode(body, type=tuple[JobPlace, Amendment]))
+        return b""
+
+    async def _erase(self) -> None:
+        """A job that is still open here waits until its siblings have sent its tombstone."""
+        unerased, state = self._known.unerased, self._state
+        if not (
+            keys := {key for key in unerased.copy() if key not in state.jobs and key not in state.unarchived}
+        ):
+            return
+        unerased -= keys
+        try:
+            left = await self._archive.erase(sorted(keys))
+        except OSError:
+            left = keys
+        unerased |= left
+        if left != keys:
+            self._is_log_stale = True
+            self._tasks.once("renewing the log", self._renew_log)
+
+    async def _renew_log(self) -> None:
+        while self._is_log_stale:
+            self._is_log_stale = False
+            await self._archiver.renew_log()
+            await asyncio.sleep(RENEW_LOG_EVERY_S)
