@@ -355,12 +355,15 @@ def _run(folder: Path, steps: Callable[["Operator"], Awaitable[T]], timeout_s: f
 
     from clippool.node import config
     from clippool.node.admin import operations
+    from clippool.node.admin.audit import audited
 
     async def run() -> T:
-        async with operations.operate(config.load(folder), say, timeout_s) as operator:
+        async with operations.operate(loaded, say, timeout_s) as operator:
             return await steps(operator)
 
-    return asyncio.run(run())
+    loaded = config.load(folder)
+    with audited(folder):
+        return asyncio.run(run())
 
 
 def _row(view: "ClusterView", node: "Node") -> list[object]:

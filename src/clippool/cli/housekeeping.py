@@ -55,9 +55,7 @@ def delete(
     if done.copies:
         say(f"These jobs copied it with from_job, and may have its params: {', '.join(done.copies)}")
     if done.other_copies:
-        say(
-            f"{count(done.other_copies, 'job')} of other teams copied it. An admin can see which."
-        )
+        say(f"{count(done.other_copies, 'job')} of other teams copied it. An admin can see which.")
     if done.partial:
         say("More jobs may have copied it. Repeat this command to look again.")
 
