@@ -226,9 +226,10 @@ def test_steady_preemption_leaves_little_bias_in_many_shards_of_two_rollouts():
     assert abs(measure(World(shards=50_000, rollouts=2, tail=1.0), trials=12, seed=0)[1]) < 0.25
 
 
-@pytest.mark.parametrize(("shards", "rollouts"), [(1000, 1), (ages.MANY_REPORTS, 2)])
+@pytest.mark.parametrize(("shards", "rollouts"), [(1000, 1), (4000, 2)])
 def test_long_stand_ins_count_where_a_wave_left_no_first_draw_of_their_age(shards, rollouts, monkeypatch):
     monkeypatch.setattr(Faults, "wave", lambda _, turn, seconds: 0 * seconds + (np.inf if turn else 1))
+    monkeypatch.setattr(ages, "MANY_REPORTS", 4000)
     world = World("unrelated", "wave", shards, rollouts, "alike")
     assert Job.run(world, np.random.default_rng(0)).pool().unknown_draws < 0.01 * shards
 
