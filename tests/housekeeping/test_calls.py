@@ -11,6 +11,7 @@ from clippool.model.quotas import Quota
 from tests.backup.site import PLAN, report
 from tests.node.harness import eventually
 from tests.plain_http import assert_problem
+from tests.worker.crew import Crew
 
 pytestmark = pytest.mark.integration
 
@@ -47,6 +48,38 @@ def test_a_job_outlives_its_first_deadline_and_keeps_its_spec(lab, name):
         assert (closed.status, closed.spec.deadline_s) == ("final", 8)
         with pytest.raises(clippool.Conflict, match="is closed"):
             job.extend(deadline_s=4000)
+
+
+def test_the_scheduler_gives_up_no_rollout_at_the_first_deadline(lab, name, tmp_path):
+    crew, gate = Crew(lab, tmp_path), tmp_path / "gate"
+    spec = {
+        "shards": 1,
+        "rollouts_per_shard": 2,
+        "task": crew.task,
+        "value_range": (0, 1),
+        "min_coverage": 0.5,
+    }
+    (tmp_path / f"{crew.module}.py").write_text(
+        "import os, time\n"
+        "def run(shard):\n"
+        "    yield 0.5\n"
+        "    while not os.path.exists(shard.params['gate']):\n"
+        "        time.sleep(0.01)\n"
+        "    yield 0.5\n"
+    )
+    crew.hire(name)
+    try:
+        with lab.client() as client:
+            client.submit(f"{name}-first", deadline_s=600, params={"gate": "/"}, **spec).result(timeout=90)
+            job = client.submit(name, deadline_s=6, params={"gate": str(gate)}, rollout_timeout_s=600, **spec)
+            job.extend(deadline_s=3600)
+            client.submit(f"{name}-clock", shards=1, deadline_s=6).wait(timeout=60)
+            gate.touch()
+            assert job.result(timeout=60).rollout_coverage == 1
+    finally:
+        crew.workers[name].kill()
+        crew.workers[name].wait()
+        crew.client.close()
 
 
 def test_a_quota_holds_against_a_burst_through_every_node(lab, name):
@@ -106,7 +139,11 @@ def test_changes_and_refusals_leave_audit_lines_without_secrets(lab, name):
     assert any((one.get("call"), one.get("status")) == ("stream", 401) for one in lines)
     assert any((one["message"], one.get("team")) == ("token added", "red") for one in lines)
     assert all(one["address"].startswith("127.") for one in lines if one.get("job") == name)
-    for text in (lab.log_path(node).read_text() for node in lab.names):
+    commands = (lab.dir / "audit.log").read_text()
+    assert ["cluster", "token", "add", str(lab.dir), "red"] in [
+        json.loads(one)["command"] for one in commands.splitlines()
+    ]
+    for text in commands, *(lab.log_path(node).read_text() for node in lab.names):
         assert not any(hidden in text for hidden in (secret, lab.token, *lab.teams.values()))
 
 
