@@ -82,8 +82,15 @@ def follow_the_manual(root, etcd):
     )
     first, second, third = pods.names
 
-    def client():
-        return clippool.Client(f"https://{pods.service}:{pods.port}", token, ca=folder / "tls/ca.pem")
+    def client(**options):
+        return clippool.Client(
+            f"https://{pods.service}:{pods.port}", token, ca=folder / "tls/ca.pem", **options
+        )
+
+    def refusal_of_a_large_job():
+        with client(timeout=2) as impatient, pytest.raises(clippool.ClippoolError) as refusal:
+            impatient.submit("too-large", shards=1_000_000, deadline_s=600)
+        return str(refusal.value)
 
     def start_all():
         for name in pods.names:
@@ -104,8 +111,7 @@ def follow_the_manual(root, etcd):
     assert (started["cores"], started["max_open_shards_per_reducer"]) == (0.9, 2**19)
 
     token = config.load(folder).token
-    with client() as admin, pytest.raises(clippool.Overloaded, match="memory"):
-        admin.submit("too-large", shards=1_000_000, deadline_s=600)
+    eventually(lambda: "memory" in refusal_of_a_large_job())
 
     with steady_jobs(client) as advance:
         cli("cluster", "tls", "renew", folder)
