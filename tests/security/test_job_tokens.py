@@ -95,7 +95,7 @@ def test_it_can_make_no_other_call(lab, job):
     token, allowed = job.token(shards=[0], worker="box", ttl_s=600), []
     for path, methods in lab.call("", "GET", "/openapi.json").json["paths"].items():
         for method, operation in methods.items():
-            target = path.format(id=job.id, shard=0, name="")
+            target = path.format(id=job.id, shard=0, name="", team="red")
             if operation["security"] and lab.call(token, method.upper(), target).status != 403:
                 allowed.append(path)
     assert sorted(allowed) == ["/v1/jobs/{id}/failures", "/v1/records", "/v1/reports", "/v1/rollouts"]
