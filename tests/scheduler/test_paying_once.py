@@ -32,6 +32,13 @@ def resume(fleet, old, **changes):
     return job
 
 
+def change_function(fleet, function):
+    fleet.function, fleet._open_jobs = function, fleet._open_jobs + 1
+    for worker in range(len(fleet.workers)):
+        fleet.kill(worker)
+    fleet.run(until=fleet.now + 10)
+
+
 def test_a_preempted_workers_draws_outlast_a_move_of_the_scheduler():
     fleet = AgentFleet([2] * 3, "rollout", lambda *_: (1.0, 10))
     job = fleet.submit(shards=6, rollouts_per_shard=4)
@@ -180,18 +187,54 @@ def test_a_copy_of_a_redone_workers_shard_keeps_its_slow_first_draw(moves):
     assert fleet.run().rollouts == 4 and unpack_scores(job.reports[0].source.scores) == [1, 0]
 
 
-@pytest.mark.parametrize("function", ["rollout", "generator"])
+@pytest.mark.parametrize("function", ["rollout", "generator", "list"])
 @pytest.mark.parametrize("is_seeded", [True, False])
 def test_seeded_is_checked_only_on_the_rollouts_that_a_job_adds(function, is_seeded):
     def draw(_, given, rollout):
         return Random(f"{given.seed} {given.shard} {rollout} {is_seeded or given.attempt}").random(), 1
 
-    fleet = AgentFleet([2] * 3, function, draw)
+    fleet = AgentFleet([2] * 3, "rollout", draw)
     old = fleet.submit(shards=30, rollouts_per_shard=20, seeded=True)
-    fleet.run()._open_jobs += 1
+    change_function(fleet.run(), function)
     job = resume(fleet, old, rollouts_per_shard=24, seeded=True, top_ups=1)
     seeding = fleet.run(until=fleet.now + 1).scheduler.jobs[job.id].seeding
     assert fleet.run() and seeding.holds == seeding.allows_races == is_seeded
+
+
+def add_rollouts_with_a_list(draw, shards=60, **spec):
+    """To four saved scores of 1 in each shard."""
+    fleet = AgentFleet([2] * 3, "rollout", lambda *_: (1.0, 1))
+    old = fleet.submit(shards=shards, rollouts_per_shard=4)
+    change_function(fleet.run(), "list")
+    fleet.draw = draw
+    return fleet, resume(fleet, old, rollouts_per_shard=8, top_ups=1, **spec)
+
+
+def test_a_list_adds_a_fair_sample_of_its_scores_to_the_saved_ones():
+    """It has its passes first, as if it were in the order of finishing."""
+    fleet, job = add_rollouts_with_a_list(lambda _, given, at: (0.5 * (at < 4), 1))
+    assert fleet.run() and job.closed_at and not losses_of(job)
+    scores = [unpack_scores(report.source.scores) for report in job.reports.values()]
+    assert all(own[:4] == [1] * 4 for own in scores)
+    assert sum(sum(own[4:]) for own in scores) / 240 == pytest.approx(0.25, abs=0.04)
+
+
+def test_the_first_copy_of_a_list_gives_all_of_the_added_rollouts_though_it_is_the_slower():
+    fleet, job = add_rollouts_with_a_list(
+        lambda _, given, at: (0.5, 1) if given.attempt else (0.0, 2), 1, redundancy="replicate:2"
+    )
+    assert fleet.run() and unpack_scores(job.reports[0].source.scores) == [1] * 4 + [0] * 4
+
+
+@pytest.mark.parametrize("after_s", [0.1, 3])
+def test_a_list_that_dies_loses_just_the_rollouts_that_it_was_to_add(after_s):
+    def draw(worker, given, at):
+        if not (given.attempt or at):
+            fleet.at(fleet.now + after_s, lambda: fleet.kill(worker))
+        return 0.0, 1
+
+    fleet, job = add_rollouts_with_a_list(draw, 1)
+    assert fleet.run() and [loss.rollout for loss in job.reports[0].source.lost] == [4, 5, 6, 7]
 
 
 def take_small_slices(fleet, monkeypatch):

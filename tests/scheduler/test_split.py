@@ -127,6 +127,27 @@ def test_letters_that_wait_in_queues_add_nothing_to_the_ages_of_draws():
         assert max(each.age_s for job in jobs for each in job.shards.live) < 0.4
 
 
+def test_draws_that_waited_while_their_attempt_was_lazy_are_not_taken_to_run_on():
+    fleet = SpreadFleet([16] * 6, drawing(0.25))
+    fleet.round_trip_s = 0.3
+    submit(fleet, 8, 100, rollouts_per_shard=20)
+    for step in range(20, 300):
+        jobs = fleet.run(until=step / 10).scheduler.jobs.values()
+        assert max((each.age_s for job in jobs for each in job.shards.live), default=0) < 0.4
+
+
+@pytest.mark.parametrize("at", [0.2, 0.5, 2.6, 5.2])
+def test_a_machine_that_stands_still_for_a_moment_is_not_slow(at):
+    def draw(worker, *_):
+        score, seconds = usual(worker)
+        is_held_up = worker == 0 and at < fleet.now + seconds < at + 0.9
+        return score, at + 0.9 - fleet.now if is_held_up else seconds
+
+    usual, fleet = drawing(0.25), SpreadFleet([16] * 8, draw)
+    jobs = submit(fleet, 3, 128, rollouts_per_shard=10)
+    assert fleet.run() and not any(map(losses_of, jobs))
+
+
 def test_the_quiet_attempts_of_a_cancelled_job_stop():
     fleet = SpreadFleet([8] * 4, drawing(1000))
     (job,) = submit(fleet, 1, 100)

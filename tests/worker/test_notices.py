@@ -3,12 +3,13 @@
 import asyncio
 import os
 import signal
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from unittest.mock import patch
 
 import pytest
 
 from clippool.worker.notice import Notices
+from clippool.worker.witness import Witness
 
 
 @contextmanager
@@ -48,3 +49,11 @@ def test_a_sigterm_is_noticed_though_the_task_handles_it_on_its_event_loop():
 
     with watching() as notices:
         asyncio.run(rollout())
+
+
+@pytest.mark.integration
+def test_a_witness_tells_of_each_sigterm_once_and_is_replaced_if_it_is_killed():
+    with closing(Witness()) as witness:
+        for number in signal.SIGTERM, signal.SIGKILL, signal.SIGTERM:
+            os.kill(witness._pid, number)
+            assert witness.take() == (number == signal.SIGTERM) and not witness.take()

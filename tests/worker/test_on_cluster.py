@@ -30,10 +30,11 @@ def test_every_policy_survives_a_killed_worker_and_leaves_no_orphan(crew, policy
     crew.hire("a", "b", "c")
     job = crew.submit(30, {"rollout_s": 0.04}, redundancy=policy)
     wait_for(lambda: any(who == "a" for *_, who in crew.attempts()))
-    (child,) = psutil.Process(crew.workers["a"].pid).children()
+    children = psutil.Process(crew.workers["a"].pid).children()
     crew.workers["a"].kill()
     crew.exact_reports(job)
-    assert not child.is_running() or child.status() == psutil.STATUS_ZOMBIE
+    assert len(children) == 2  # the task's process and the witness
+    assert all(not child.is_running() or child.status() == psutil.STATUS_ZOMBIE for child in children)
 
 
 def test_hedging_does_not_wait_for_a_slow_or_paused_worker(crew):

@@ -41,3 +41,14 @@ def test_a_job_that_resumes_a_killed_run_and_adds_rollouts_runs_no_saved_one_aga
         rollouts = list(job.rollouts())
         assert [one.scores for one in rollouts] == scores_of(crew, "aaabbbb")
         assert all(one.uri == f"log/{one.rollout}" and one.seconds is not None for one in rollouts)
+
+
+def test_a_function_that_returns_a_list_adds_to_the_saved_rollouts(cluster, tmp_path):
+    with closing(Crew(cluster, tmp_path)) as crew:
+        source = "def run(shard): return [len(shard.rollout_seeds) == 5 for _ in shard.rollout_seeds]"
+        (tmp_path / f"{crew.module}.py").write_text(source)
+        crew.hire("lister")
+        old = crew.submit(3, value_range=(0, 1))
+        assert old.result(TIMEOUT_S).estimate == 1
+        result = crew.client.submit(f"{old.id}-more", from_job=old.id, rollouts_per_shard=8).result(TIMEOUT_S)
+        assert (result.estimate, result.rollouts) == (5 / 8, 24) and not result.redrawn

@@ -123,3 +123,27 @@ def test_a_sigterm_to_the_tasks_process_too_is_a_preemption(crew, tmp_path, opti
     crew.hire("b")
     assert job.result(TIMEOUT_S).redrawn == {"preempted": 1} and job.reports()[0].scores == [1] * 5
     assert ends_sandbox or (tmp_path / "tidied").exists()
+
+
+NATIVE = """
+import ctypes, signal, subprocess
+import clippool
+
+@clippool.rollout
+def run(rollout):
+    libc = ctypes.CDLL(None)
+    libc.signal(signal.SIGTERM, libc.getpid)
+    return bool(rollout.attempt) or subprocess.run(": > began; exec sleep 600", shell=True).returncode == 0
+"""
+
+
+def test_a_sigterm_to_every_process_is_a_preemption_though_native_code_handles_it(crew, tmp_path):
+    (tmp_path / f"{crew.module}.py").write_text(NATIVE)
+    crew.hire("a")
+    job = crew.submit(1, value_range=(0, 1))
+    wait_for((tmp_path / "began").exists)
+    worker = psutil.Process(crew.workers["a"].pid)
+    for process in [worker, *worker.children(recursive=True)]:
+        process.terminate()
+    crew.hire("b")
+    assert job.result(TIMEOUT_S).redrawn == {"preempted": 1} and job.reports()[0].scores == [1] * 5

@@ -87,6 +87,7 @@ class Assignment(Struct, omit_defaults=True, gc=False):
     # Above 0, its news may wait for the worker's next message, but that of a further rollout's start
     # only this long.
     lazy_s: float = 0
+    needs_draws: bool = False  # the shard has scores already, so one record of it all would replace them
 
 
 class Draw(Struct, frozen=True, omit_defaults=True, gc=False):
@@ -148,6 +149,7 @@ class News(Struct, omit_defaults=True, gc=False):
     first: Count = 0  # as assigned
     end: Count | None = None  # the worker's word that no draw that counts will start from here on
     cause: Literal["error", "crashed", "timeout", "preempted"] | None = None  # of a failure or a release
+    is_batch: bool = False  # its `draws` all started together
 
 
 class Fragment(Struct, frozen=True, gc=False):

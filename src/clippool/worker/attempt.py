@@ -69,7 +69,7 @@ class Attempt:
         if progress.draw:
             self.draws.append(progress.draw)
         if progress.outcome and progress.outcome.is_one_draw:
-            self.draws.clear()
+            self.draws = list(progress.outcome.batch)
 
     @property
     def drawn(self) -> int:
@@ -102,7 +102,7 @@ class Attempt:
         if self.state != "ended":
             return news
         if not outcome.error:
-            news.state = "finished"
+            news.state, news.is_batch = "finished", bool(outcome.batch)
             if news.started is not None:
                 news.started = news.steps
             if outcome.is_one_draw or not have:  # a scheduler of 0.9 takes no draws

@@ -66,6 +66,7 @@ class Outcome(Struct, frozen=True, omit_defaults=True, gc=False):
     error: str = ""
     cause: Cause | None = None
     retry_s: float | None = None
+    batch: tuple[Draw, ...] = ()  # in place of a record that is one draw, if the assignment `needs_draws`
 
 
 class Progress(Struct, tag=True, omit_defaults=True, gc=False):

@@ -3,6 +3,8 @@
 One object both starts the next rollout and gives up the tail, so the two cannot race.
 """
 
+from random import Random
+
 from clippool.model.errors import Invalid
 from clippool.wire.work import Draw
 from clippool.worker.commands import Form, Outcome, Progress, Start, end_of
@@ -22,9 +24,9 @@ class Cursor:
         self.position = self._given.first if form == "rollout" else 0  # of the next score
         self._end = end_of(self._given)
         self._is_lazy = self._tells_draws = form == "rollout"
-        self._is_in_step = True
+        self._is_in_step, self._has_too_many = True, False
         self._seeds_read = 0
-        self._since = now
+        self._began_at = self._since = now
         self._scores: list[Scores] = []
         # The last draw waits for the function's end. Else the shard would be saved, and the attempt stopped,
         # while the code after the last `yield` runs.
@@ -33,6 +35,8 @@ class Cursor:
     @property
     def is_done(self) -> bool:
         """Whether to ask the function for no more. One that has the shard's last rollout ends by itself."""
+        if self._has_too_many:
+            return True
         return self.position >= self._end and (self._form == "rollout" or self._end < self._given.rollouts)
 
     @property
@@ -60,6 +64,9 @@ class Cursor:
         """Take the next rollout's scores. Unless `is_done`, that starts the one after it."""
         if self.position >= MAX_ROLLOUTS:
             raise Invalid(f"a shard may have at most {MAX_ROLLOUTS:,} scores")
+        if self._given.needs_draws and self._tells_draws and self.position == self._given.rollouts:
+            self._has_too_many = True
+            return None
         draw = Draw(self.position, round(now - self._since, 6), scores, uri)
         self._scores.append(scores)
         self.position, self._since = self.position + 1, now
@@ -86,5 +93,18 @@ class Cursor:
         record = record_of(self._scores, self._given.metrics) if is_whole or not self._tells_draws else None
         if not (record or self._tells_draws):
             raise Invalid(f"none of the shard's {len(self._scores)} rollouts gave a score")
+        if self._given.needs_draws and not self._tells_draws:
+            return self._as_batch()
         last, self._last = self._last, None
         return self.progress(last, Outcome(record, is_one_draw=not self._tells_draws))
+
+    def _as_batch(self) -> Progress:
+        """Deal the scores to the rollouts at random, since only those of the unsaved rollouts will count.
+
+        Their own order would not do. In the order of finishing, the last are the slow outcomes.
+        """
+        given, scores = self._given, self._scores
+        Random(f"{given.seed} {given.shard}").shuffle(scores)
+        seconds = round((self._since - self._began_at) / len(scores), 6)
+        batch = tuple(Draw(at, seconds, each) for at, each in enumerate(scores[: self._end]))
+        return Progress(self._id, len(batch), None, self._end, None, Outcome(is_one_draw=True, batch=batch))

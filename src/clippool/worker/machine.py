@@ -313,6 +313,8 @@ class WorkerMachine:
             attempt.beat_s = order.beat_s
             if not (was_last or self._is_leaving) and attempt.lazy_s != order.lazy_s:
                 attempt.lazy_s = order.lazy_s
+                if attempt.have < attempt.drawn:  # or the scheduler would take its last draw to be running
+                    uplink.tell_by(attempt, attempt.told_at + (attempt.lazy_s or DRAW_GAP_S))
                 uplink.beat_by(attempt.due_at)
             if had != attempt.have < attempt.drawn and (attempt.have < had or attempt.due_at == math.inf):
                 uplink.tell_now(

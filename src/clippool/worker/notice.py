@@ -5,7 +5,8 @@ no later score may count. A Python handler can run after another thread has alre
 also read from the interpreter's wakeup socket, which is written at once.
 
 A process has one handler and one wakeup socket, and asyncio's `add_signal_handler` takes both. So in this
-process `signal.signal` puts a team's handler of SIGTERM behind ours, and not in its place.
+process `signal.signal` puts a team's handler of SIGTERM behind ours, and not in its place. Native code can
+still take the handler, which `witness` covers.
 """
 
 import contextlib

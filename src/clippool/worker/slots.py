@@ -19,9 +19,11 @@ from clippool.worker import slot_main
 from clippool.worker.commands import Command, Event, Freed, Loaded, Outcome, Progress, Signalled, Start, Stop
 from clippool.worker.cursor import Cursor
 from clippool.worker.running import SPENT, STOPPED
+from clippool.worker.witness import Witness
 
 FIRST_RELOAD_S, MAX_RELOAD_S = 1.0, 30.0
 EXIT_S = 2.0  # for a process that has closed its socket to exit with a code of its own
+MAX_LINE_BYTES = 2**30  # an outcome may have all of a shard's draws
 
 log = logging.getLogger(__name__)
 
@@ -50,7 +52,7 @@ class _Child:
     async def load(self, tasks: Sequence[str], concurrency: int) -> Loaded:
         ours, theirs = socket.socketpair()
         with theirs:
-            self._reader, self._writer = await asyncio.open_unix_connection(sock=ours)
+            self._reader, self._writer = await asyncio.open_unix_connection(sock=ours, limit=MAX_LINE_BYTES)
             arguments = str(theirs.fileno()), str(concurrency), *tasks
             self._process = await asyncio.create_subprocess_exec(
                 *(sys.executable, "-P", "-u", "-m", slot_main.__name__, *arguments),
@@ -231,16 +233,19 @@ class ProcessRunner:
         self._child_of: dict[int, _Child] = {}
 
     async def run(self, hear: Callable[[Event], None]) -> None:
-        self._hear = hear
+        self._hear, self._witness = hear, Witness()
         try:
             async with asyncio.TaskGroup() as group:
                 for seat in self._seats:
                     group.create_task(seat.run())
         except ExceptionGroup as errors:
             raise errors.exceptions[0] from None
+        finally:
+            self._witness.close()
 
     def obey(self, command: Command) -> None:
         if isinstance(command, Start):
+            self._ask_witness()  # an earlier signal says nothing of this attempt
             seat = max(self._seats, key=lambda each: each.free)
             seat.free -= 1
             self._child_of[command.id] = seat.children[-1]
@@ -254,6 +259,12 @@ class ProcessRunner:
                 child.kill()
 
     def _pass_on(self, event: Event) -> None:
-        if isinstance(event, Progress) and event.outcome:
-            del self._child_of[event.id]
+        if isinstance(event, Progress) and (event.draw or event.outcome):
+            self._ask_witness()
+            if event.outcome:
+                del self._child_of[event.id]
         self._hear(event)
+
+    def _ask_witness(self) -> None:
+        if self._witness.take():
+            self._hear(Signalled(list(self._child_of)))

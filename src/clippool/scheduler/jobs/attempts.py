@@ -163,7 +163,7 @@ class Attempt:
             self.end = max(min(self.end, news.end), self.steps)
         started = news.steps if news.state == "finished" and not news.record else news.started
         if self.draws or news.draws:
-            self.is_batch = False
+            self.is_batch = news.is_batch
         elif started is None or started > self.first + 1:
             self.is_batch = True
         else:  # a function that has read only its first seed may be of either kind

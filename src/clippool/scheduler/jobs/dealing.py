@@ -23,6 +23,7 @@ class Dealt(NamedTuple):
     attempt: int
     first: int = 0
     end: int = OPEN_END
+    needs_draws: bool = False
 
 
 class Dealer:
@@ -111,7 +112,8 @@ class Dealer:
 
     def _would_replace_scores(self, worker: Profile) -> bool:
         """A worker of release 0.9 gives one record for a shard, though others could add to its scores."""
-        return worker.info.form == "record" and not self._job.starts_in_batches
+        job = self._job
+        return worker.info.form == "record" and (job.spec.top_ups > 0 or not job.starts_in_batches)
 
     def _offer(
         self, shard: OpenShard, worker: Profile, member: Member, fleet: Census, now: float, is_choosy: bool
@@ -175,7 +177,8 @@ class Dealer:
             member.suspect_shards.add(shard.index)
         job.shares.note_change(member, now)
         job.shards.start(shard, attempt)
-        return Dealt(shard.index, attempt.number, first, end)
+        needs_draws = bool(shard.counted) and worker.info.form == "shard"
+        return Dealt(shard.index, attempt.number, first, end, needs_draws)
 
     def _list_if_unvouched(self, worker: Profile, member: Member, fleet: Census, now: float) -> None:
         shares = self._job.shares
@@ -224,4 +227,5 @@ class Dealer:
         )
         job.outbox.rollouts += 1 if purpose == "failing" else rollouts
         self._trial_budget -= rollouts * (purpose == "slow")
-        return Dealt(shard, trial.number, first, end if end < job.shards.rollouts else OPEN_END)
+        needs_draws = any(len(each) == (len(job.metrics) or 1) for each in (expected or {}).values())
+        return Dealt(shard, trial.number, first, end if end < job.shards.rollouts else OPEN_END, needs_draws)

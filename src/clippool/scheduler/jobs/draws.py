@@ -138,6 +138,8 @@ class OpenShard:
         attempt.started += len(late)
 
     def running_as_lost(self, attempt: Attempt, cause: LossCause, age_s: float) -> list[LostDraw]:
+        if attempt.may_be_batch and self.counted:  # a batch's age says nothing of one rollout's
+            return [LostDraw(each, cause) for each in range(attempt.steps, min(attempt.end, self.size))]
         rollouts: Sequence[int] = range(attempt.steps, attempt.started)
         if len(rollouts) == self.size > 1:
             rollouts = [EVERY_ROLLOUT]

@@ -144,7 +144,7 @@ def _hear_progress(job: JobState, shard: OpenShard, attempt: Attempt, news: News
             if (rival := shard.earliest.get(draw.rollout)) and job.seeding.can_repeat(rival):
                 job.compare_copies(shard.index, rival.draw.scores, draw.scores)
         job.note_speed(shard.index, worker, [draw.seconds for draw in new], 1, now)
-        job.has_heard_draws = True
+        job.has_heard_draws |= not attempt.is_batch
         shard.take(attempt, had)
     if attempt.asked_end is not None and (attempt.end < end or not shard.unstarted(attempt)):
         attempt.asked_end = None
@@ -184,7 +184,7 @@ def _finish(job: JobState, shard: OpenShard, attempt: Attempt, news: News, now: 
                 shard.index, shard.whole.record.values(job.metrics), record.values(job.metrics)
             )
     if attempt.worker.info.form == "shard":
-        job.starts_in_batches = bool(attempt.record)
+        job.starts_in_batches = bool(attempt.record) or news.is_batch
     job.longest_attempt_s = max(job.longest_attempt_s, attempt.elapsed_s)
     if _has_valid_score(job, news, attempt.draws):
         job.retries.note_success(job.members[worker], now)

@@ -122,6 +122,7 @@ class TaskJob(JobState):
             from_job=spec.from_job,
             timeout_s=hangs.declared_limit_s(spec, self.group_names[self.shards.group_of[dealt.shard]]),
             cleanup_s=spec.cleanup_s,
+            needs_draws=dealt.needs_draws,
         )
 
     def tick(self, fleet: Census, has_backlog: bool, now: float) -> None:

@@ -24,7 +24,8 @@ RATE = 0.25
 MAX_HAZARD = 5.0  # of one draw, so that it takes several to show a worker slow
 MAX_SHARD_EVIDENCE = 0.35 * SLOW_EVIDENCE  # and several shards, since a few tasks may be far longer
 MIN_DRAW_S = 0.002  # below this, timings are noise
-MIN_SLOW_S = 0.25  # a busy machine can hold up all of its draws for this long
+MIN_SLOW_S = 0.25  # no shorter draw is slow
+PAUSE_S = 1.0  # a busy machine can hold up all of its draws for this long, which shows nothing of its speed
 MIN_KEPT, KEPT_WAVES = 1024, 4
 MAX_KEPT = 65_536
 REVIEWS_PER_DRAW = 3  # at most, unless a slow worker would leave slots idle
@@ -161,10 +162,11 @@ class Lengths:
         dispersion = _dispersion(timings[:, 2], is_finished, hazards.at(seconds, group))
 
         pairs, pair = np.unique(timings[:, 2].astype(np.int64) * len(numbers) + worker, return_inverse=True)
-        is_telling = np.bincount(pair, seconds)[pair] > MIN_SLOW_S  # a worker's time on the draw's shard
+        on_shard_s = np.bincount(pair, seconds)[pair]  # a worker's time on the draw's shard
+        unpaused = np.maximum(seconds * (1 - PAUSE_S / on_shard_s), MIN_DRAW_S)
 
         def evidence(margin: float, dispersion: float) -> Floats:
-            expected = hazards.at(seconds / margin, group) * is_telling
+            expected = hazards.at(unpaused / margin, group)
             by_shard = np.bincount(pair, (1 - RATE) * expected + math.log(RATE) * is_finished) / dispersion
             logs = np.bincount(pairs % len(numbers), np.minimum(by_shard, MAX_SHARD_EVIDENCE)).astype(float)
             are_few = 2 * (logs > 1).sum() < len(logs)  # or else the rest are too fast

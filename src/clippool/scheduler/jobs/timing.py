@@ -8,7 +8,7 @@ import math
 from collections import Counter
 from collections.abc import Callable, Sequence
 from functools import partial
-from itertools import chain, takewhile
+from itertools import chain, islice, takewhile
 
 from clippool.model.provenance import EVERY_ROLLOUT, LossCause, LostDraw
 from clippool.scheduler.jobs import hangs, hearing, retries
@@ -146,11 +146,7 @@ class Timer:
                     break
 
     def lose(self, fate: Fate, now: float) -> None:
-        """Give up a worker's silent attempts.
-
-        A draw may have killed a worker that died alone, so one of its draws keeps the full allowance. That is
-        as wide for any of them, so it goes to the youngest, whose age would have said least.
-        """
+        """Give up a worker's silent attempts."""
         job, live = self._job, self._job.shards.live
         attempts = [each for each in self._silent.pop(fate.worker, ()) if each in live]
         if fate.kind == "alive":
@@ -160,8 +156,7 @@ class Timer:
                 self._lose_unheard(attempt, attempt.listed, fate)
                 job.shards.move(live[attempt], attempt, "fall_silent")
         attempts = [each for each in attempts if not each.listed]
-        counting = [each for each in attempts if next(live[each].awaited(each), math.inf) < each.started]
-        blamed = min(counting, key=lambda each: each.age_s, default=None) if fate.kind == "died" else None
+        blamed = self._blamed(attempts) if fate.kind == "died" else None
         for shard in {live[each]: None for each in attempts if fate.kind == "died"}:
             job.retries.note_death(shard, fate.worker)
         if blamed:
@@ -180,6 +175,18 @@ class Timer:
             member.first_dealt_at = None  # it will vouch for nobody
         if any(each.worker.info.form == "record" for each in attempts):
             job.outbox.must_read = True  # it may have reported with its ticket, past the scheduler
+
+    def _blamed(self, attempts: Sequence[Attempt]) -> Attempt | None:
+        """A draw may have killed a worker that died alone, so one of its draws keeps the full allowance.
+
+        That is as wide for any of them, so it goes to the youngest, whose age would have said least. If all
+        were replays, one is taken to have reached a rollout that counts before its worker could say so.
+        """
+        live = self._job.shards.live
+        reach = {each: at + 1 for each in attempts for at in islice(live[each].awaited(each), 1)}
+        if blamed := min(reach, key=lambda each: (max(reach[each] - each.started, 0), each.age_s), default=None):
+            blamed.started = max(blamed.started, reach[blamed])
+        return blamed
 
     def _lose_unheard(self, attempt: Attempt, listed: Listed, fate: Fate) -> None:
         """An earlier scheduler's attempt, of which this one never heard.
