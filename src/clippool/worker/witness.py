@@ -1,8 +1,8 @@
-"""Shows a worker that a SIGTERM went to every one of its processes, whatever the team's code did with its own.
+"""Shows a worker that a SIGTERM went to all of its processes, whatever the team's code did with its own.
 
-A native library can take over the handler in the task's process, and `notice` then sees nothing. So the worker
-keeps one more child, the *witness*, which blocks SIGTERM and runs no team's code. A signal is pending there from
-the moment that it is sent, so the witness cannot answer too early.
+A native library can take over the handler in the task's process, and `notice` then sees nothing. So the
+worker keeps one more child, the *witness*, which blocks SIGTERM and runs no team's code. A signal is pending
+there from the moment that it is sent, so the witness cannot answer too early.
 """
 
 import os

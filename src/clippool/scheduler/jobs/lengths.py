@@ -17,7 +17,8 @@ from numpy.typing import NDArray
 from clippool.scheduler.messages import SLOW_EVIDENCE, Pace
 
 Floats = NDArray[np.float64]
-Timing = tuple[float, int, int, int, bool]  # seconds, group, shard, the worker's number, whether it finished
+# Seconds, group, shard, the worker's number, whether it finished, and how long its worker had been at it.
+Timing = tuple[float, int, int, int, bool, float]
 
 SLOW, LAGGING = 3.0, 1.25  # margins
 RATE = 0.25
@@ -71,7 +72,7 @@ class Lengths:
         self.usual: dict[int, Usual] = {}  # by group
         self.mean_s = 0.0  # over all groups
         self.lagging: dict[str, float] = {}  # the slowness of each worker that may soon be shown slow
-        self._ended = np.zeros((0, 5))
+        self._ended = np.zeros((0, 6))
         self._new: list[Timing] = []
         self._packed: list[Floats] = []  # more new ones
         self._kept, self._fed_at, self._reviewed_at = MIN_KEPT, -math.inf, 0.0
@@ -82,23 +83,25 @@ class Lengths:
         return len(self._ended) + len(self._new) + COMPARED * len(self._packed)
 
     def _timing(
-        self, seconds: float, group: int, shard: int, worker: str, is_finished: bool = False
+        self, seconds: float, group: int, shard: int, worker: str, elapsed_s: float, is_finished: bool = False
     ) -> Timing:
         if (number := self._numbers.get(worker)) is None:
             number = self._numbers[worker] = len(self._workers)
             self._workers.append(worker)
-        return seconds, group, shard, number, is_finished
+        return seconds, group, shard, number, is_finished, elapsed_s
 
-    def add(self, seconds: float, group: int, shard: int, worker: str, is_finished: bool = True) -> None:
+    def add(
+        self, seconds: float, group: int, shard: int, worker: str, elapsed_s: float, is_finished: bool = True
+    ) -> None:
         """A draw has finished, or has been stopped at this age."""
         if len(self._new) >= COMPARED:
             self._packed.append(np.array(self._new))
             self._new = []
-        self._new.append(self._timing(seconds, group, shard, worker, is_finished))
+        self._new.append(self._timing(seconds, group, shard, worker, elapsed_s, is_finished))
 
-    def running(self, draws: Iterable[tuple[float, int, int, str]]) -> Floats:
-        """Pack running draws for `review`, from the age, group, shard and worker of each."""
-        return np.array([self._timing(*each) for each in draws]).reshape(-1, 5)
+    def running(self, draws: Iterable[tuple[float, int, int, str, float]]) -> Floats:
+        """Pack running draws for `review`, from the same facts as `add` takes."""
+        return np.array([self._timing(*each) for each in draws]).reshape(-1, 6)
 
     def forget(self, worker: str) -> None:
         """Its draws so far are no longer held against it."""
@@ -162,8 +165,7 @@ class Lengths:
         dispersion = _dispersion(timings[:, 2], is_finished, hazards.at(seconds, group))
 
         pairs, pair = np.unique(timings[:, 2].astype(np.int64) * len(numbers) + worker, return_inverse=True)
-        on_shard_s = np.bincount(pair, seconds)[pair]  # a worker's time on the draw's shard
-        unpaused = np.maximum(seconds * (1 - PAUSE_S / on_shard_s), MIN_DRAW_S)
+        unpaused = np.maximum(seconds * (1 - PAUSE_S / np.maximum(timings[:, 5], PAUSE_S)), MIN_DRAW_S)
 
         def evidence(margin: float, dispersion: float) -> Floats:
             expected = hazards.at(unpaused / margin, group)

@@ -130,8 +130,9 @@ class JobState:
         member.note_draws(width * len(seconds), sum(seconds), self.shards.rollouts)
         self.shares.note_change(member, now)
         if member.has_varied or not self.shares.is_instant(member):
+            elapsed_s = max(now - (member.first_dealt_at or now), sum(seconds))
             for each in seconds:
-                self.lengths.add(each / width, self.shards.group_of[shard], shard, worker)
+                self.lengths.add(each / width, self.shards.group_of[shard], shard, worker, elapsed_s)
 
     def note_failure(self, attempt: Attempt, error: str) -> None:
         failure = Failure(attempt.shard, error, attempt.worker.info.name, attempt.number)

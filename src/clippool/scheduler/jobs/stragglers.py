@@ -102,7 +102,9 @@ class Stragglers:
         for attempt, shard in running if self._policy != "none" and fleet.sound else ():
             if (slowness := self._shown.get(attempt.worker.id) or self._slowness(shard, attempt)) > 1:
                 age_s = attempt.age_s / self._width(attempt)
-                self._lengths.add(age_s, shard.group, shard.index, attempt.worker.id, is_finished=False)
+                self._lengths.add(
+                    age_s, shard.group, shard.index, attempt.worker.id, attempt.elapsed_s, is_finished=False
+                )
                 # With no finished draw, only the least slowness that explained its draws' ages is known. They
                 # have aged since, and must not pass for slow outcomes.
                 is_least = not self._members[attempt.worker.id].draws

@@ -184,7 +184,9 @@ class Timer:
         """
         live = self._job.shards.live
         reach = {each: at + 1 for each in attempts for at in islice(live[each].awaited(each), 1)}
-        if blamed := min(reach, key=lambda each: (max(reach[each] - each.started, 0), each.age_s), default=None):
+        if blamed := min(
+            reach, key=lambda each: (max(reach[each] - each.started, 0), each.age_s), default=None
+        ):
             blamed.started = max(blamed.started, reach[blamed])
         return blamed
 
@@ -213,7 +215,7 @@ class Timer:
         yield from self._each_live(
             lambda some: running.append(
                 job.lengths.running(
-                    (each.age_s / job.width(each), shard.group, shard.index, each.worker.id)
+                    (each.age_s / job.width(each), shard.group, shard.index, each.worker.id, each.elapsed_s)
                     for each, shard in some
                     if each.age_s
                 )
