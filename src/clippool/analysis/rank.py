@@ -17,8 +17,6 @@ from clippool.model.errors import Conflict, Invalid
 
 MAX_JOBS = 500
 FEW_JOBS = 15  # of so many, every pair is compared in full
-STRICTEST = 5.0  # about the most standard errors that a corrected test asks for
-SLACK = 0.05  # of a standard error: a pair that wins by less on the quick look is compared in full
 
 
 class Standing(msgspec.Struct, frozen=True, kw_only=True):
@@ -168,26 +166,30 @@ class _Tests:
         if paired and len(jobs) > FEW_JOBS:
             self._known = np.array(screen(jobs, metric, groups))[:, a, b]
         self._is_compared = np.zeros(len(a), bool)
-        self._unseen = np.zeros((len(jobs), len(groups) + 1))  # the most room that the look missed for a job
+        self._is_screened = ~np.isnan(self._known[0])  # so both jobs ran the same tasks
 
     def higher(self, level: float) -> Any:
-        """By figure, job and other job: 1 if the job is shown to be higher, and else 0."""
-        (a, b), count = self._at, len(self._jobs)
-        wanted = np.isnan(self._known[0, :, -1]) | (b - a == count // 2)  # each job is in one, at least
+        """By figure, job and other job: 1 if the job is shown to be higher, and else 0.
+
+        Only full comparisons show a win. The quick look just says which are worth making: not those that
+        would show nothing, nor A with C if A beats B and B beats C.
+        """
+        wanted = ~self._is_screened[:, -1]
         while True:
             for pair in np.flatnonzero(wanted).tolist():
                 self._compare(pair)
-            room = self._unseen[a] + self._unseen[b] + SLACK * self._known[1]
-            possibly, surely = (self._shown(own * ~self._is_compared[:, None], level) for own in (0, room))
-            is_best = (self._higher(possibly).sum(axis=2) == count - 1).T  # no quick look names a winner
-            surely &= self._is_compared[:, None] | ~(is_best[a] | is_best[b])
-            # If A beats B and B beats C, then A and C need no full comparison.
-            is_open = possibly & ~surely & ~self._is_compared[:, None]
-            if not (wanted := (is_open & ~self._by_two_steps(possibly)).any(axis=1)).any():
-                break
-        while (more := is_open & ~surely & self._by_two_steps(surely)).any():
-            surely |= more
-        return self._higher(surely)
+            is_tested, p = ~np.isnan(self._known[0]), np.full(self._known[0].shape, np.nan)
+            p[is_tested] = Evidence(*self._known[:, is_tested]).p_values()
+            is_open = is_tested & ~self._is_compared[:, None]
+            follows = np.zeros_like(is_open)
+            while True:
+                shown = self._rejected(np.where(is_open, ~follows, p), level)
+                if not (more := is_open & ~follows & self._by_two_steps(shown)).any():
+                    break
+                follows |= more
+            likely = self._rejected(p, level) & is_open & ~shown
+            if not (wanted := (likely & ~self._by_two_steps(shown | likely)).any(axis=1)).any():
+                return self._higher(shown)
 
     def _higher(self, shown: Any) -> Any:
         (a, b), count = self._at, len(self._jobs)
@@ -196,7 +198,7 @@ class _Tests:
         return found
 
     def _by_two_steps(self, shown: Any) -> Any:
-        (a, b), higher = self._at, self._higher(shown)
+        (a, b), higher = self._at, self._higher(shown & self._is_screened)
         chains = higher @ higher > 0
         return np.where(self._known[0] > 0, chains[:, b, a].T, chains[:, a, b].T)
 
@@ -206,18 +208,11 @@ class _Tests:
         parts = [*map(whole.by_group.get, self._groups), whole]
         own = np.full(self._known[:, pair].shape, np.nan)
         own[:, [one is not None for one in parts]] = Evidence.of([one for one in parts if one])
-        full, quick = Evidence(*own), Evidence(*self._known[:, pair])
-        missed = np.maximum(full.below - quick.below, full.above - quick.above)
-        error = np.maximum(full.error_below - quick.error_below, full.error_above - quick.error_above)
-        error = np.maximum(error, 0) + np.abs(full.stderr - quick.stderr)
-        missed += np.abs(full.difference - quick.difference) + STRICTEST * error
-        self._unseen[[a, b]] += np.fmax(missed - self._unseen[a] - self._unseen[b], 0)
         self._known[:, pair], self._is_compared[pair] = own, True
 
-    def _shown(self, room: Any, level: float) -> Any:
-        known, is_tested = self._known.copy(), ~np.isnan(self._known[0])
-        known[3:5] += room  # below and above
+    def _rejected(self, p: Any, level: float) -> Any:
+        is_tested = ~np.isnan(p)
         weights = np.broadcast_to(overall_last(len(self._groups)), is_tested.shape)
         shown = np.zeros_like(is_tested)
-        shown[is_tested] = holm(Evidence(*known[:, is_tested]).p_values(), weights[is_tested]) < level
+        shown[is_tested] = holm(p[is_tested], weights[is_tested]) < level
         return shown
