@@ -25,11 +25,33 @@ def trace(path):
                 f"pace {admission.pace.rate / 1e3:.0f} busy {capacity.busy:.2f} lag {self._meter.lag_s:.3f}",
                 f"closes {self.driver.delay_s:.2f} surge {admission.is_surge:d} in {admission.jobs_admitted}",
                 f"votes {not self.replica.abstains:d} copying {self._catch_up.is_copying:d}",
-                f"window {self.ingest._window_bytes}",
+                f"window {self.ingest._window_bytes} ingest {self.ingest.delay_s:.2f}",
+                f"pooler {self.driver.pooler.delay_s:.2f} map {self.maps.current.version}",
+                f"lost {capacity._lost / 1e3:.0f} jobs {len(self.state.jobs)} archived {self.ports.archive.added}",
                 file=file,
             )
 
     real, last, Reducer._pace = Reducer._pace, [0], pace
+
+
+def trace_jobs(path):
+    """A line for each job: when it was submitted and accepted, when its map phase ended, and how it fared."""
+    from clippool.simulate import capacity, run
+
+    def watch(*args):
+        started.append(time.time() + run.START_DELAY_S)
+        return real_watch(*args)
+
+    def judge(done, *args, **options):
+        with open(path, "w") as file:
+            print(started[0], file=file)
+            for one in done.outcomes:
+                times = done.load.submit_s(one.job), one.accepted_s, one.map_end_s, one.latency_s
+                print(one.job, one.status, *times, file=file)
+        return real(done, *args, **options)
+
+    real, capacity.judge_surge = capacity.judge_surge, judge
+    started, real_watch, run._Watch = [], run._Watch, watch
 
 
 for setting in filter(None, os.environ.get("OVERLOAD_SET", "").split(",")):
@@ -47,3 +69,5 @@ for setting in filter(None, os.environ.get("OVERLOAD_SET", "").split(",")):
 if "clippool.server" in sys.orig_argv and "OVERLOAD_TRACE" in os.environ:
     importlib.import_module("clippool.server._arenas")
     trace(os.environ["OVERLOAD_TRACE"])
+if "surge" in sys.orig_argv and "OVERLOAD_TRACE" in os.environ:
+    trace_jobs(os.environ["OVERLOAD_TRACE"] + ".jobs")
