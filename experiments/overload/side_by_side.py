@@ -10,10 +10,12 @@ import random
 import subprocess
 import sys
 import tempfile
-from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from timeline import lines_of
+
+CALM_S = os.environ.get("CALM_S", 30)
 SURGE = (
     "finished {finished_share_of_capacity}, p99 {accepted_latency[p99_s]}, max {accepted_latency[max_s]}, "
     "unanswered {unanswered_submits}, refused until {refused_after_s}, normal after {normal_after_s},"
@@ -27,25 +29,10 @@ def command_of(kind, options, cpus, all_cpus):
         rate = int(options[0])
         return f"{simulate} tenfold --rate {rate} --jobs {10 * rate} --duration {options[1]} {shared}"
     if kind == "surge":
-        return f"{simulate} surge --capacity {options[0]} --surge-s {options[1]} --times 5 --kill {shared}"
+        return f"{simulate} surge --capacity {options[0]} --surge-s {options[1]} --calm-s {CALM_S} --times 5 --kill {shared}"
     if kind == "crowd":
         return f"{sys.executable} -m benchmarks.crowd 10.9.9.9 --cluster-cpus {cpus} --seed {seed}"
     return f"taskset -c {all_cpus} {sys.executable} -m benchmarks.slow_node --seed {seed}"
-
-
-def timeline(path):
-    """For each 8 s and reducer: its speed, pace and work done in tens of thousands, and its worst delay."""
-    rows = [line.split() for line in path.read_text().splitlines()]
-    spans = defaultdict(lambda: defaultdict(list))
-    for row in rows:
-        spans[(int(row[0]) - int(rows[0][0])) // 8][row[1]].append(row)
-    for span in list(spans)[4:17]:
-        yield " | ".join(
-            "/".join(str(round(int(some[-1][at]) / 10)) for at in (3, 7, 5))
-            + f" {max(float(row[11]) for row in some):.2f}+{max(float(row[13]) for row in some):.1f}"
-            + ("x" if some[-1][19] == "0" else "c" * int(some[-1][21]))
-            for _, some in sorted(spans[span].items())
-        ).replace("0.", ".")
 
 
 def trial(place, name):
@@ -60,7 +47,7 @@ def trial(place, name):
         done = subprocess.run(
             ["unshare", "-n", "sh", "-c", script], env=os.environ | env, capture_output=True, text=True
         )
-        lines = list(timeline(Path(trace.name))) if kind == "surge" and not place else []
+        lines = list(lines_of(trace.name, 6, brief=True))[-14:-1] if kind == "surge" and not place else []
     if not done.stdout.startswith("{"):
         return f"{name}: {done.stdout[-330:]} {done.stderr[-250:]}"
     run = json.loads(done.stdout, parse_float=lambda text: round(float(text), 2))

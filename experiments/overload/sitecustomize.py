@@ -1,7 +1,8 @@
 """Turns parts of the overload design off, and traces the reducers. See journal/2190.
 
 Put this folder on PYTHONPATH. OVERLOAD_SET changes constants, as in `protocol.admission.pacing.LED_PART=0`,
-with commas between. In that list, `unmarked` makes the SDK mark no try. With OVERLOAD_TRACE, each reducer
+with commas between. In that list, `unmarked` makes the SDK mark no try, and a name in `PARTS` turns that off.
+With OVERLOAD_TRACE, each reducer
 appends a line to that file each second.
 """
 
@@ -54,11 +55,35 @@ def trace_jobs(path):
     started, real_watch, run._Watch = [], run._Watch, watch
 
 
+async def _nothing(*_):
+    pass
+
+
+# Each part of journal/2630, as the attributes to replace in order to turn it off.
+PARTS = {
+    "top_up": [("reducer.rejoin", "Rejoin", "_top_up", _nothing)],
+    "avoid": [("reducer.rejoin", "Rejoin", "is_joining_busy_peers", False)],
+    "idle": [("reducer", "process", "idle", lambda usage: usage)],
+    "grants": [
+        ("storage.grants", "Grant", "of", lambda _, most: most),
+        ("storage", "archive", "_timed", lambda work, _: work()),
+    ],
+    "once": [
+        ("storage.repair", "Repair", "_is_behind", False),
+        ("reducer.catchup", "CatchUp", "_is_sound", lambda *_: False),
+    ],
+}
+
 for setting in filter(None, os.environ.get("OVERLOAD_SET", "").split(",")):
     if setting == "unmarked":
         importlib.import_module("clippool.client.transport.tries").OpenTries.begin = lambda _, call: call
     elif "clippool.server" in sys.orig_argv:
         importlib.import_module("clippool.server._arenas")
+        if setting in PARTS:
+            importlib.import_module("clippool.reducer.process")
+            for module, holder, attribute, stand_in in PARTS[setting]:
+                setattr(getattr(importlib.import_module(f"clippool.{module}"), holder), attribute, stand_in)
+            continue
         name, _, value = setting.partition("=")
         module, _, constant = name.rpartition(".")
         setattr(

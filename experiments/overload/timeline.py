@@ -31,7 +31,9 @@ def lines_of(path, span_s, brief=False):
             last, (lag_s, close_s) = some[-1], (max(one[name] for one in some) for name in ("lag", "closes"))
             rates = "/".join(f"{last[name] / 10:.0f}" for name in ("speed", "pace", "done"))
             more = "" if brief else f" busy {last['busy']:.2f} map {last['map']:.0f}"
-            parts.append(f"{rates} {lag_s:.2f}+{close_s:.1f}{'c' * int(last['copying']) if last['votes'] else 'x'}{more}")
+            parts.append(
+                f"{rates} {lag_s:.2f}+{close_s:.1f}{'c' * int(last['copying']) if last['votes'] else 'x'}{more}"
+            )
         yield "|".join(parts).replace(" 0.", " .").replace("+0.", "+.")
 
 

@@ -75,6 +75,7 @@ class CatchUp:
         )
         self.repair.vote_on, self.repair.on_proven_vote = self._vote_on, self._on_proven_vote
         self._slow_repair = Repair(ports.archive, self._ask, rest=self.pacer.rest_long)
+        self.repair.is_busy = self._slow_repair.is_busy = self.pacer.is_busy
         self._followed: dict[str, Followed] = {}
         self._shared: dict[str, Shared] = {}
         self._shared_for: object = None
@@ -205,13 +206,23 @@ class CatchUp:
             ):
                 await self._take_news(name, followed, shared, with_unarchived=is_in_doubt)
             if is_in_doubt:
-                await self._archiver.archive_unless_stuck()
-                await self.repair.copy_late(name, [partition for partition, _ in shared])
+                await self._copy_late(name, shared)
             await self._copy_bare()
             if doubts == self._doubts:
                 followed.checked_at, followed.has_missed, followed.not_before = checked_at, False, -math.inf
                 followed.vouched_at = checked_at if can_vote else followed.vouched_at
                 return
+
+    async def _copy_late(self, name: str, shared: Shared) -> None:
+        """From one sound donor at a time, since the first brings most of what the next would."""
+        while any(self._is_sound(one) and self.pacer.is_busy(one) for one in self.repair.late_donors):
+            await asyncio.sleep(SLOW_TICK_S / 4)
+        await self._archiver.archive_unless_stuck()
+        await self.repair.copy_late(name, [partition for partition, _ in shared])
+
+    def _is_sound(self, name: str) -> bool:
+        peers = self._peers
+        return peers.is_live(name) and not peers.is_slow(name) and not peers.heartbeats[name].short_of
 
     async def _take_news(
         self, name: str, followed: Followed, shared: Shared, *, with_unarchived: bool
@@ -301,7 +312,8 @@ class CatchUp:
         if not self._replica.abstains:
             if not self._has_renewed_tags:
                 self._tasks.once("renewing tags", self._renew_tags)
-            await self._slow_repair.copy_lasting_late(self._running_holders_of)
+            if not self.repair.late_donors:
+                await self._slow_repair.copy_lasting_late(self._running_holders_of)
 
     async def _renew_tags(self) -> None:
         """It waits while any reducer is in doubt, since an old tag that equals a lost one ends that."""

@@ -27,16 +27,15 @@ class Pacer:
         self._replica, self._peers, self._now = replica, peers, now
         self._free_at: dict[str, float] = {}
 
-    def is_busy(self, reducer: str) -> bool:
-        heartbeat = self._peers.heartbeats.get(reducer)
-        return bool(heartbeat and heartbeat.is_busy)
+    def is_busy(self, donor: str) -> bool:
+        """Whether either end is. No job waits for a reducer that votes nowhere."""
+        ends = [donor] if self._replica.earliest_epoch == NEVER else [donor, self._replica.name]
+        return any(self._peers.heartbeats.get(end, Heartbeat()).is_busy for end in ends)
 
     async def rest(self, donor: str, work_s: float) -> None:
         """Call after a page that took about this much of either end. Copies from one donor share a pace."""
-        replica = self._replica
-        # No job waits for a reducer that votes nowhere.
-        if self.is_busy(donor) or (replica.earliest_epoch != NEVER and self.is_busy(replica.name)):
-            share = RECOVERY_SHARE if replica.behind else REPAIR_SHARE
+        if self.is_busy(donor):
+            share = RECOVERY_SHARE if self._replica.behind else REPAIR_SHARE
             share /= max(self._peers.heartbeats.get(donor, Heartbeat()).takers, 1)
             await self._rest(donor, work_s, share / (1 + self._peers.delay_s(donor) / HALVING_DELAY_S))
 

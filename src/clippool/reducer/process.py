@@ -11,6 +11,7 @@ from clippool.model.cluster import Node, Tuning
 from clippool.model.errors import Unavailable
 from clippool.model.note import Note
 from clippool.model.spec import FORMAT, key_of
+from clippool.protocol.admission.capacity import idle
 from clippool.protocol.admission.duties import duties
 from clippool.protocol.admission.pacing import Admission
 from clippool.protocol.consensus.replica import Replica
@@ -24,6 +25,7 @@ from clippool.protocol.placement.partitions import (
     partition_of,
 )
 from clippool.protocol.placement.slowness import Slowness
+from clippool.protocol.reports.tables import NEVER
 from clippool.protocol.reports.values import Entry, Reports
 from clippool.protocol.sync.replay import replay
 from clippool.protocol.timing import RETRY_S, SLOW_TICK_S, TICK_S
@@ -296,7 +298,8 @@ class Reducer:
         self.ports.processor.share_with(peers.heartbeats)
         self.admission.capacity.cores = self.ports.processor.cores
         usage = self._meter.usage(self.driver.delay_s + self.ingest.delay_s)
-        self.admission.observe(usage, self.replica.held_partitions / PARTITIONS, led, inherited)
+        held, votes = self.replica.held_partitions / PARTITIONS, self.replica.earliest_epoch != NEVER
+        self.admission.observe(usage if votes else idle(usage), held, led, inherited)
 
     def _worst_delay_s(self) -> float:
         return max(

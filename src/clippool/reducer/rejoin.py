@@ -21,9 +21,10 @@ from clippool.protocol.placement.recovery import (
     missing_donors,
 )
 from clippool.protocol.reports.late import LateGaps
+from clippool.protocol.reports.tables import NEVER
 from clippool.protocol.reports.values import Unreadable
 from clippool.protocol.sync.state_transfer import Receiver, donate
-from clippool.protocol.timing import CALL_TIMEOUT_S, RETRY_S
+from clippool.protocol.timing import CALL_TIMEOUT_S, RETRY_S, TICK_S
 from clippool.reducer.archiver import Archiver
 from clippool.reducer.catchup import CatchUp
 from clippool.reducer.driver import Driver
@@ -34,6 +35,7 @@ from clippool.reducer.tasks import Pauses, Tasks
 
 DONATION_TIMEOUT_S = 5 * CALL_TIMEOUT_S
 PAGE_S = 0.01  # roughly the processor time that a page of open jobs takes a donor
+TOPPED_UP_JOBS = 16  # at each tick
 
 logger = logging.getLogger(__name__)
 
@@ -68,6 +70,8 @@ class Rejoin:
         self._failed_at: dict[str, float] = {}  # the donors whose last copy failed
         self._on_recovered = on_recovered
         self._repair.is_being_rebuilt = self._is_being_rebuilt
+        self._copying = 0  # how many recoveries have found their donors
+        self._repair.is_recovering = lambda: self._copying > 0
         peers.answer(Recover, self._on_recover)
 
     async def claim(self) -> None:
@@ -133,6 +137,15 @@ class Rejoin:
             return self._reasons.get(placement, "the reports of its open jobs")
         return None
 
+    @property
+    def is_joining_busy_peers(self) -> bool:
+        """Whether it votes nowhere yet, beside a busy sibling that has caught up."""
+        peers = self._peers
+        return self._replica.earliest_epoch == NEVER and any(
+            peers.heartbeats[name].is_busy and not peers.heartbeats[name].waiting_for
+            for name in filter(peers.is_started, peers.siblings)
+        )
+
     async def recover_all(self) -> None:
         behind = self._replica.behind
         self._reasons = {
@@ -184,8 +197,12 @@ class Rejoin:
         self._reasons.pop(placement, None)
         # Open jobs go last, since this replica misses their reports from then until it votes.
         standing_in = self._standing_in(placement, partitions, probed)
-        for copy in partial(self._copy_late, standing_in), self._copy_jobs:
-            probed = await self._copy_from_enough(placement, partitions, probed, copy)
+        self._copying += 1
+        try:
+            for copy in partial(self._copy_late, standing_in), self._copy_jobs:
+                probed = await self._copy_from_enough(placement, partitions, probed, copy)
+        finally:
+            self._copying -= 1
         # Probe again: a donor that restarted meanwhile may have sent data from another disk.
         again = await self._probe(probed, partitions)
         for name, first in probed.items():
@@ -201,6 +218,18 @@ class Rejoin:
         if ready:
             await self._inherit_gaps(partitions, [*probed.items(), *again.items()], bool(standing_in))
             await self._finish(placement, ready, epoch, tenure)
+            if busy := list(filter(self._pacer.is_busy, probed)):
+                self._tasks.spawn(self._top_up(min(busy, key=self._peers.delay_s), set(ready)))
+
+    async def _top_up(self, donor: str, partitions: set[int]) -> None:
+        """Fetch the reports that came during a paced copy, or each job would wait for them when it is due."""
+        jobs = [job for job in self._state.jobs.values() if job.entry and job.partition in partitions]
+        keys = [job.key for job in sorted(jobs, key=lambda job: job.opened_at)]
+        for at in range(0, len(keys), TOPPED_UP_JOBS):
+            still_open = filter(self._state.jobs.__contains__, keys[at : at + TOPPED_UP_JOBS])
+            self._driver.gaps.pull_from(donor, still_open, self._ports.clock.now())
+            self._driver.flush_soon()
+            await asyncio.sleep(TICK_S + 2 * self._peers.lag_s(donor))
 
     async def _inherit_gaps(
         self, partitions: list[int], probes: list[tuple[str, Donation]], is_rebuilt: bool
@@ -287,6 +316,10 @@ class Rejoin:
         await self._repair.copy_late(donor, partitions, inherits=donor in standing_in)
 
     async def _copy_jobs(self, donor: str, partitions: list[int]) -> None:
+        """Most closed jobs go ahead, so that the open ones are fresh when this replica starts to vote."""
+        if self._pacer.is_busy(donor):
+            with suppress(Unavailable):
+                await self._repair.copy_jobs(donor, partitions)
         await self._copy_open_jobs(donor, partitions)
         await self._repair.copy_jobs(donor, partitions)
         self._failed_at.pop(donor, None)

@@ -6,6 +6,7 @@ to fetch again. If the archive may have lost track of a job, it calls `on_damage
 
 import asyncio
 import logging
+import time
 from collections.abc import (
     AsyncIterator,
     Awaitable,
@@ -17,7 +18,8 @@ from collections.abc import (
     Sequence,
 )
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import nullcontext, suppress
+from contextlib import contextmanager, nullcontext, suppress
+from contextvars import ContextVar
 from functools import partial
 from pathlib import Path
 from typing import Literal, Protocol, TypeVar, get_args
@@ -62,6 +64,20 @@ logger = logging.getLogger(__name__)
 
 class Runner(Protocol):
     def __call__(self, work: Callable[[], T], /) -> Awaitable[T]: ...
+
+
+_timings = ContextVar[list[float] | None]("timings", default=None)
+
+
+@contextmanager
+def timing() -> Iterator[list[float]]:
+    """Lists the processor time of each piece of work that a `DiskArchive`'s threads do for this task."""
+    token = _timings.set(timings := list[float]())
+    try:
+        yield timings
+    finally:
+        with suppress(ValueError):  # an abandoned task is closed in another context
+            _timings.reset(token)
 
 
 def _unpacked(items: Sequence[Item]) -> list[LateOfJob]:
@@ -695,9 +711,22 @@ class Archive:
             part.store.check_files()
 
 
+def _timed(work: Callable[[], T], timings: list[float]) -> T:
+    began = time.thread_time()
+    done = work()
+    timings.append(time.thread_time() - began)
+    return done
+
+
 def _threads(count: int, name: str) -> tuple[ThreadPoolExecutor, Runner]:
     pool = ThreadPoolExecutor(count, name)
-    return pool, lambda work: asyncio.get_running_loop().run_in_executor(pool, work)
+
+    def run(work: Callable[[], T]) -> Awaitable[T]:
+        if (timings := _timings.get()) is not None:
+            work = partial(_timed, work, timings)
+        return asyncio.get_running_loop().run_in_executor(pool, work)
+
+    return pool, run
 
 
 class DiskArchive(Archive):

@@ -21,9 +21,10 @@ import numpy as np
 from clippool.model.errors import Unavailable
 from clippool.protocol.placement.partitions import PARTITION_SHIFT
 from clippool.protocol.reports.values import Closed
-from clippool.storage.archive import Archive, Item, Kind
+from clippool.storage.archive import Archive, Item, Kind, timing
 from clippool.storage.blobs import Blobs, joined
 from clippool.storage.folder import verified, with_checksum
+from clippool.storage.grants import Grant
 from clippool.storage.index import Index, Keys
 from clippool.storage.late_owed import Debt
 from clippool.storage.results import LostResult, Remains
@@ -39,7 +40,7 @@ MAX_ROUTINE_LATE_KEYS = 16_384  # compared with each holder in a routine repair
 MAX_DIFFERING_TIMES = 3  # then a job's late reports are copied, though more keep coming
 MAX_SORTED_KEYS = 2**20  # held at once, to be fetched in the donor's order
 LAST_KEY = 2**64 - 1
-# Roughly the processor time that a page takes at either end, for pacing.
+# The least processor time that a page takes at either end, for pacing where it was not measured.
 ITEM_S: dict[Kind, float] = {"results": 3e-5, "counted": 3e-5, "late": 1e-4}
 BYTE_S, COMPARED_KEY_S = 4e-9, 5e-8
 
@@ -52,6 +53,7 @@ class ComparePartitions(msgspec.Struct, tag=3):
     kind: Kind
     partitions: list[int]
     digests: list[int]
+    is_routine: bool = False  # then a replica that knows itself to be behind names none
 
 
 class Compare(msgspec.Struct, tag=1):
@@ -75,6 +77,7 @@ class FetchItems(msgspec.Struct, tag=2):
     takes_blobs: bool = msgspec.field(default=False, name="takes_parcels")
     remains: list[Remains] = []  # of the results that the asker cannot read. An earlier release ignores them
     debts_of: list[tuple[int, int]] = []  # jobs, by key and closing time. Likewise
+    granted_bytes: int | None = None  # the page ends with the value that passes this. Likewise
 
 
 class FetchSlice(msgspec.Struct, tag=4):
@@ -101,6 +104,7 @@ class FetchedItems(msgspec.Struct):
     # For those of `broken` whose digest stands for several losses: each of those, in the same form.
     losses: list[tuple[int, int, int]] = []
     gone: list[int] = []  # keys of counted reports that it lacks, as did every other holder when it asked
+    work_s: float = 0  # the processor time that the donor took to read the page
 
 
 class AskNews(msgspec.Struct):
@@ -180,7 +184,11 @@ class Repair:
         self._late_turns: dict[str, _LateTurn] = {}  # by holder
         self._late_copied: dict[str, set[int]] = {}  # by holder, the partitions compared in full
         self._debts_copied: set[str] = set()  # the holders that have given theirs since damage took some
+        self._grants = {kind: Grant() for kind in MAX_FETCHED_KEYS}
+        self.late_donors: list[str] = []  # of each `copy_late` that is under way
         self.blobs = Blobs()
+        self.is_busy: Callable[[str], bool] = lambda donor: False  # or this reducer is
+        self.is_recovering: Callable[[], bool] = lambda: False
         self.is_being_rebuilt: Callable[[int], bool] = lambda partition: False
         self.is_left_behind: Callable[[int], bool] = lambda key: False
         self.vote_on: Callable[[int], Closed | None] = lambda key: None  # for a job that is open here
@@ -200,6 +208,8 @@ class Repair:
             with _unless_disk_fails():
                 return seal(await self._archive.export_slice(request.key, request.start))
         if isinstance(request, ComparePartitions):
+            if request.is_routine and self._is_behind:
+                return seal([])
             if request.kind != "counted":
                 await self._flush()
             own = self._archive.index(request.kind).digests(request.partitions)
@@ -217,8 +227,9 @@ class Repair:
         if any(self._is_on_its_way(key) for key in request.keys if held.get(key) is None):
             await self._flush()
         coming, restored = set(filter(self._is_on_its_way, request.keys)), list[int]()
-        with _unless_disk_fails():
-            items, done = await self._archive.export(request.kind, request.keys, MAX_FETCHED_BYTES, restored)
+        granted = min(request.granted_bytes or MAX_FETCHED_BYTES, MAX_FETCHED_BYTES)
+        with _unless_disk_fails(), timing() as timings:
+            items, done = await self._archive.export(request.kind, request.keys, granted, restored)
         lacking = set(request.keys[:done]) - {item[0] for item in items}
         is_sliced = {"counted": request.takes_slices, "late": request.takes_blobs}.get(request.kind)
         most = MAX_FETCHED_BYTES if is_sliced else math.inf
@@ -237,6 +248,7 @@ class Repair:
             with _unless_disk_fails():
                 lost = await self._archive.times_of(keys)
         reply = FetchedItems(items, done, has_more_later, large, told, blobs, unsure, restored, lost)
+        reply.work_s = sum(timings)
         if request.kind == "counted":
             reply.gone = sorted(filter(self._archive.is_gone, lacking))
         with _unless_disk_fails():
@@ -245,6 +257,11 @@ class Repair:
             if told:
                 reply.losses = await self._archive.late_losses([key for key, _, _ in told])
         return seal(reply)
+
+    @property
+    def _is_behind(self) -> bool:
+        """Then most of its late reports differ from any holder's, and a routine copy would bring nothing."""
+        return bool(self.late_donors) or self.is_recovering()
 
     def _cannot_give(self, key: int, closed_ms: int | None) -> bool:
         """Whether a job that closed elsewhere is open here, with no vote for a result of that time."""
@@ -260,9 +277,11 @@ class Repair:
         listed = differs[starts.searchsorted(keys, "right") - 1]
         return Differing(keys[listed].tobytes(), values[listed].tobytes(), last)
 
-    async def _differing(self, donor: str, kind: Kind, partitions: Sequence[int]) -> list[int]:
+    async def _differing(
+        self, donor: str, kind: Kind, partitions: Sequence[int], *, is_routine: bool = False
+    ) -> list[int]:
         wanted = sorted(set(partitions))
-        survey = seal(ComparePartitions(kind, wanted, self._archive.index(kind).digests(wanted)))
+        survey = seal(ComparePartitions(kind, wanted, self._archive.index(kind).digests(wanted), is_routine))
         differing: list[int] = unseal(await self._ask(donor, survey), list[int])
         return differing
 
@@ -296,9 +315,11 @@ class Repair:
         items: list[Item] = []
         restored: list[int] = []
         at, has_more_later = 0, False
+        grant = self._grants[kind]
         while at < len(keys):
-            page = list(keys[at : at + MAX_FETCHED_KEYS[kind]])
+            page = list(keys[at : at + grant.of(MAX_FETCHED_KEYS[kind])])
             request = FetchItems(kind, page, takes_slices=True, takes_blobs=True)
+            request.granted_bytes = grant.of(MAX_FETCHED_BYTES)
             if kind == "results":
                 with _unless_disk_fails():
                     request.remains = await self._archive.remains_of(page)
@@ -329,7 +350,9 @@ class Repair:
             given = {item[0] for item in items}
             refused += [key for key in page[: reply.done] if key not in given]
             at, has_more_later = at + reply.done, has_more_later or reply.has_more_later
-            await self._rest(donor, len(body) * BYTE_S + reply.done * ITEM_S[kind])
+            work_s = max(len(body) * BYTE_S + reply.done * ITEM_S[kind], reply.work_s)
+            grant.note(work_s, was_full=at < len(keys), is_busy=self.is_busy(donor))
+            await self._rest(donor, max(work_s, 0 if self.is_recovering() else stored))
         await self._absorb(kind, items, restored)
         if has_more_later:
             raise Unavailable(f"{donor} has yet to archive some of the jobs")
@@ -363,10 +386,12 @@ class Repair:
             raise Unavailable(f"the reports of job {key:016x} changed at {donor} while they were copied")
         return whole
 
-    async def _absorb(self, kind: Kind, items: list[Item], restored: list[int]) -> None:
-        if items:
-            with _unless_disk_fails():
+    async def _absorb(self, kind: Kind, items: list[Item], restored: list[int]) -> float:
+        """Returns the processor time that it took."""
+        with _unless_disk_fails(), timing() as timings:
+            if items:
                 await self._archive.absorb(kind, items, restored)
+        return sum(timings)
 
     async def copy_jobs(self, donor: str, partitions: Sequence[int]) -> None:
         """On return, every job that the donor held in these partitions at the start is durably ours too."""
@@ -407,6 +432,13 @@ class Repair:
 
     async def copy_late(self, donor: str, partitions: Sequence[int], *, inherits: bool = False) -> None:
         """With `inherits`, this replica may have had what the donor cannot read, so it has lost that too."""
+        self.late_donors.append(donor)
+        try:
+            await self._copy_late(donor, partitions, inherits)
+        finally:
+            self.late_donors.remove(donor)
+
+    async def _copy_late(self, donor: str, partitions: Sequence[int], inherits: bool) -> None:
         copied = self._late_copied.setdefault(donor, set())
         wanted, index = set(partitions), self._archive.index("late")
         suspects = {*self._archive.doubted_late(), *self._archive.broken_late()}
@@ -484,7 +516,7 @@ class Repair:
         Late rows keep coming, so most differences are brief. The partitions that differ take turns,
         each twice in a row.
         """
-        if not (partitions := await self._differing(donor, "late", partitions)):
+        if not (partitions := await self._differing(donor, "late", partitions, is_routine=True)):
             self._late_turns.pop(donor, None)
             return
         index, last = self._archive.index("late"), self._late_turns.get(donor, _LateTurn(0, {}))

@@ -31,6 +31,11 @@ class Usage(NamedTuple):
     delay_s: float  # what its queues add to a job's time
 
 
+def idle(usage: Usage) -> Usage:
+    """For a reducer that cannot vote. Its time goes to copies, which say nothing of its speed at jobs."""
+    return Usage(usage.elapsed_s, 0, 0, 0, 0)
+
+
 class Capacity:
     def __init__(self, cores: float, quickness: float = 1) -> None:
         self.cores = cores  # this reducer's part of its machine

@@ -72,7 +72,7 @@ class Gaps:
                 job.step == step and not job.is_sealed and self._fingerprint(job) not in (fingerprint, None)
             ):
                 wanted.append(key)
-        self._pull(dict.fromkeys(wanted, (sender,)), now, with_rows=True)
+        self.pull_from(sender, wanted, now)
 
     def _fingerprint(self, job: JobReplica) -> int | None:
         """None until a large table's checksum is ready. Fingerprints are sent again until the job closes."""
@@ -98,6 +98,10 @@ class Gaps:
         own, placement_of = self._replica.name, self._replica.map.placement_of
         sources = {key: [name for name in placement_of(key).reducers if name != own] for key in wanted}
         self._pull(sources, now, with_rows=False)
+
+    def pull_from(self, donor: str, keys: Iterable[int], now: float) -> None:
+        """Ask for all that the donor has of these jobs, and this replica lacks."""
+        self._pull(dict.fromkeys(keys, (donor,)), now, with_rows=True)
 
     def pull_before_promising(self, sender: str, prepare: Prepare, now: float) -> int:
         """How many of the proposer's reports it still lacks, or 0 if the proposer may send them all."""
