@@ -29,7 +29,8 @@ def command_of(kind, options, cpus, all_cpus):
         rate = int(options[0])
         return f"{simulate} tenfold --rate {rate} --jobs {10 * rate} --duration {options[1]} {shared}"
     if kind == "surge":
-        return f"{simulate} surge --capacity {options[0]} --surge-s {options[1]} --calm-s {CALM_S} --times 5 --kill {shared}"
+        shared += f" --calm-s {CALM_S}"
+        return f"{simulate} surge --capacity {options[0]} --surge-s {options[1]} --times 5 --kill {shared}"
     if kind == "crowd":
         return f"{sys.executable} -m benchmarks.crowd 10.9.9.9 --cluster-cpus {cpus} --seed {seed}"
     return f"taskset -c {all_cpus} {sys.executable} -m benchmarks.slow_node --seed {seed}"

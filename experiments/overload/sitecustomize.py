@@ -28,7 +28,7 @@ def trace(path):
                 f"votes {not self.replica.abstains:d} copying {self._catch_up.is_copying:d}",
                 f"window {self.ingest._window_bytes} ingest {self.ingest.delay_s:.2f}",
                 f"pooler {self.driver.pooler.delay_s:.2f} map {self.maps.current.version}",
-                f"lost {capacity._lost / 1e3:.0f} jobs {len(self.state.jobs)} archived {self.ports.archive.added}",
+                f"lost {capacity._lost / 1e3:.0f} jobs {len(self.state.jobs)}",
                 file=file,
             )
 
@@ -62,7 +62,6 @@ async def _nothing(*_):
 # Each part of journal/2630, as the attributes to replace in order to turn it off.
 PARTS = {
     "top_up": [("reducer.rejoin", "Rejoin", "_top_up", _nothing)],
-    "avoid": [("reducer.rejoin", "Rejoin", "is_joining_busy_peers", False)],
     "idle": [("reducer", "process", "idle", lambda usage: usage)],
     "grants": [
         ("storage.grants", "Grant", "of", lambda _, most: most),

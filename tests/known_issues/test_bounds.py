@@ -12,11 +12,10 @@ from clippool.protocol.job.job import JobReplica
 from clippool.protocol.placement.partitions import partition_of
 from clippool.protocol.reports import values
 from clippool.protocol.reports.late import LateRows
-from clippool.reducer import tasks
 from clippool.storage.encoding import unpack_reports
 from clippool.storage.repair import Repair
-from tests.reducer.staging import restart, run, submit, until
-from tests.reducer.test_blobs import most_calls_at_one_instant, spy_on
+from tests.reducer.staging import run, submit
+from tests.reducer.test_blobs import spy_on
 from tests.reducer.test_large_jobs import ROW_BYTES, SHARDS, report
 from tests.reducer.test_late_reads import KEY, late_reports
 from tests.seeded import fakes
@@ -48,21 +47,6 @@ def test_a_result_with_very_many_ranges_travels_a_slice_at_a_time(monkeypatch):
         assert max(map(len, frames)) < 2 * values.SLICE_BYTES
 
     monkeypatch.setattr(values, "SLICE_BYTES", 50 * ROW_BYTES)
-    run(scenario)
-
-
-@pytest.mark.slow
-@known("a restarted replica resumes the open jobs of its partitions in one step")
-def test_a_restarted_replica_resumes_its_jobs_with_other_work_in_between(monkeypatch):
-    async def scenario(world):
-        for number in range(100):
-            await submit(world, f"job{number}")
-        most = most_calls_at_one_instant(monkeypatch, JobReplica, "resume")
-        restart(world, "n0")
-        await until(lambda: not world.waiting())
-        assert most() <= 10
-
-    monkeypatch.setattr(tasks, "SWEPT_JOBS", 10)
     run(scenario)
 
 

@@ -12,6 +12,7 @@ from clippool.reducer.peers import Peers
 BUSY_SHARE = 0.75  # of a reducer's time. Below it, copies go at full speed
 # How much of a busy reducer's time the copies for all its siblings may take.
 RECOVERY_SHARE = 0.15  # until the sibling votes again, one more failure would stop jobs
+MIN_RECOVERY_SHARE = 0.1  # however long the donor's queue is
 REPAIR_SHARE = 0.05
 IDLE_WORK_SHARE = 0.02  # for what nobody waits for, even of an idle reducer
 HALVING_DELAY_S = 0.05  # a donor's queue of this length halves those two shares
@@ -36,8 +37,11 @@ class Pacer:
         """Call after a page that took about this much of either end. Copies from one donor share a pace."""
         if self.is_busy(donor):
             share = RECOVERY_SHARE if self._replica.behind else REPAIR_SHARE
-            share /= max(self._peers.heartbeats.get(donor, Heartbeat()).takers, 1)
-            await self._rest(donor, work_s, share / (1 + self._peers.delay_s(donor) / HALVING_DELAY_S))
+            share /= 1 + self._peers.delay_s(donor) / HALVING_DELAY_S
+            share = max(share, MIN_RECOVERY_SHARE if self._replica.behind else 0)
+            await self._rest(
+                donor, work_s, share / max(self._peers.heartbeats.get(donor, Heartbeat()).takers, 1)
+            )
 
     async def rest_long(self, donor: str, work_s: float) -> None:
         await self._rest(donor, work_s, IDLE_WORK_SHARE)

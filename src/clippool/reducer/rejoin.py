@@ -21,7 +21,6 @@ from clippool.protocol.placement.recovery import (
     missing_donors,
 )
 from clippool.protocol.reports.late import LateGaps
-from clippool.protocol.reports.tables import NEVER
 from clippool.protocol.reports.values import Unreadable
 from clippool.protocol.sync.state_transfer import Receiver, donate
 from clippool.protocol.timing import CALL_TIMEOUT_S, RETRY_S, TICK_S
@@ -31,7 +30,7 @@ from clippool.reducer.driver import Driver
 from clippool.reducer.maps import Maps
 from clippool.reducer.peers import Peers
 from clippool.reducer.ports import Ports
-from clippool.reducer.tasks import Pauses, Tasks
+from clippool.reducer.tasks import PAUSE_S, Pauses, Tasks, sweep
 
 DONATION_TIMEOUT_S = 5 * CALL_TIMEOUT_S
 PAGE_S = 0.01  # roughly the processor time that a page of open jobs takes a donor
@@ -136,15 +135,6 @@ class Rejoin:
         for placement, _ in self._replica.behind:
             return self._reasons.get(placement, "the reports of its open jobs")
         return None
-
-    @property
-    def is_joining_busy_peers(self) -> bool:
-        """Whether it votes nowhere yet, beside a busy sibling that has caught up."""
-        peers = self._peers
-        return self._replica.earliest_epoch == NEVER and any(
-            peers.heartbeats[name].is_busy and not peers.heartbeats[name].waiting_for
-            for name in filter(peers.is_started, peers.siblings)
-        )
 
     async def recover_all(self) -> None:
         behind = self._replica.behind
@@ -360,12 +350,29 @@ class Rejoin:
             self._history.marks |= dict.fromkeys(partitions, replica.map.version)
         await self._archiver.checkpoint()
         if stands():
-            for job in self._state.jobs.values():
-                if job.partition in wanted and job.entry:
-                    job.resume(self._ports.clock.now())
+            await self._resume_jobs(wanted)
+        if stands():
             replica.recover(partitions, tenure)
             self._driver.flush_soon()
             self._on_recovered()
+
+    async def _resume_jobs(self, partitions: set[int]) -> None:
+        """A few at a time. Those that came first then get no reports for a while, which is not their end."""
+        jobs, now = self._state.jobs, self._ports.clock.now
+        resumed, steps = set[int](), 0
+        while rest := [
+            key
+            for key, job in jobs.items()
+            if job.partition in partitions and job.entry and key not in resumed
+        ]:
+            resumed.update(rest)
+            async for keys in sweep(rest, PAUSE_S):
+                steps += 1
+                for job in map(jobs.get, keys):
+                    if job and job.entry:
+                        job.resume(now())
+        if steps > 1:
+            self._state.disturbance.at = now()
 
     def _reason(self, placement: Placement, verdict: Readiness, probed: Mapping[str, Donation]) -> str:
         if verdict == Readiness.ASK_OPERATOR:

@@ -82,8 +82,6 @@ class Status:
 
     def why_avoided(self) -> str | None:
         """Why a client that has another node should move there. This one still serves those that stay."""
-        if self._rejoin.is_joining_busy_peers:
-            return "its own start"
         return STOPPING if self.is_stopping else SLOW if self._peers.is_slow(self._peers.name) else None
 
     def why_unready(self) -> str | None:

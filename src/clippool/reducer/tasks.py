@@ -53,12 +53,12 @@ class Tasks:
             task.cancel()
 
 
-async def sweep(keys: Iterable[int]) -> AsyncIterator[list[int]]:
+async def sweep(keys: Iterable[int], rest_s: float = SWEEP_REST_S) -> AsyncIterator[list[int]]:
     """Jobs' keys, a few at a time. However many are open, work on each takes a small share of the loop."""
     listed = list(keys)
     for start in range(0, len(listed), SWEPT_JOBS):
         if start:
-            await asyncio.sleep(SWEEP_REST_S)
+            await asyncio.sleep(rest_s)
         yield listed[start : start + SWEPT_JOBS]
 
 

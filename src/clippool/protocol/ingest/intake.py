@@ -17,6 +17,7 @@ from clippool.model.rows import Rows, report_dtype
 from clippool.protocol._place import without
 from clippool.protocol.consensus.replica import Replica
 from clippool.protocol.consensus.state import State, kind_of
+from clippool.protocol.ingest import memory
 from clippool.protocol.ingest.validation import (
     ABSTAIN,
     FEW_ROWS,
@@ -56,11 +57,18 @@ def merge_frame(state: State, frame: Append, now: float, *, replaying: bool) -> 
 
 
 def take_frames(replica: Replica, frames: Sequence[Append], now: float) -> list[Ack | Nothing]:
-    acks = [_take_frame(replica, frame, now) for frame in frames]
+    acks = [_take_within_memory(replica, frame, now) for frame in frames]
     for tables in replica.state.tables.values():
         for key in tables.woken():
             replica.out.changed[key] = replica.state.jobs[key]
     return acks
+
+
+def _take_within_memory(replica: Replica, frame: Append, now: float) -> Ack | Nothing:
+    if memory.is_tight(replica.state) and starts_with_rollout(frame.rows):
+        with memory.within_limit(replica, frame):
+            return _take_frame(replica, frame, now)
+    return _take_frame(replica, frame, now)
 
 
 def _take_frame(replica: Replica, frame: Append, now: float) -> Ack | Nothing:

@@ -124,7 +124,7 @@ class Judge:
                 return _RETRY
             self._replica.out.wanted.add(job.key)
             return RowVotes(Vote.AHEAD, f"generation must be 0 or one that redo returned, not {generation}")
-        if shard >= job.table.cells:
+        if shard >= job.table.cells or job.lacks_memory:
             return _NO_MEMORY
         if generation < (floor := job.table.floor(shard)):
             return _void(named.id, floor)

@@ -65,6 +65,7 @@ class JobReplica:
         self.first_vote_in = 0  # the map version of this replica's first vote on the job, if that is known
         self.notes, self.noted_at = Notes(), -math.inf
         self.is_backed_up = False  # with outranked reports that it cannot drop yet
+        self.lacks_memory = False  # for the frame of rollouts that is being taken
         self.charged_cells = self.weighed_count = 0  # its memory for admission, and its rows by then
         self.segment: float = math.inf  # the oldest log segment that it needs
 
@@ -74,7 +75,7 @@ class JobReplica:
 
     @property
     def takes_reports(self) -> bool:
-        return self.register.is_empty and not self.is_backed_up
+        return self.register.is_empty and not self.is_backed_up and not self.lacks_memory
 
     def may_thin(self, step: int) -> bool:
         """By what a quorum held at that step. Once it is sealed, a redo may rest on a report that it has."""

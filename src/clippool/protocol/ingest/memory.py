@@ -1,0 +1,61 @@
+"""Bounds the memory that single rollouts take with their `uri`s and lost draws, which no spec can foretell.
+
+Past `State.most_cells`, a job's first rollouts wait. From there to the hard limit, ever fewer jobs take such
+rollouts, and the oldest go on longest. So the last of the memory goes to a few jobs, which can then close and
+free theirs. If all grew alike, all would stop half way. See journal/2631.
+"""
+
+import math
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+import numpy as np
+
+from clippool.model.provenance import extra_bytes, source_key
+from clippool.model.rows import report_dtype
+from clippool.protocol.consensus.replica import Replica
+from clippool.protocol.consensus.state import State
+from clippool.protocol.job.job import JobReplica
+from clippool.protocol.messages import Append
+
+HARD_LIMIT = 4 / 3  # times `most_cells`
+WATCHED_FROM = 1 / 4  # of `most_cells`. Below it, weighing jobs a few times a second is enough
+
+
+def is_tight(state: State) -> bool:
+    return state.open_cells > WATCHED_FROM * state.most_cells
+
+
+def _enlarged_by(state: State, frame: Append) -> list[JobReplica]:
+    bulky = np.array([source_key(one) for one in frame.names if extra_bytes(one)], np.uint64)
+    keys = np.frombuffer(frame.rows, report_dtype(len(frame.metrics) or 1))["job"]
+    keys = np.unique(keys[np.isin(np.frombuffer(frame.workers, np.uint64), bulky)])
+    return [job for job in map(state.jobs.get, keys.tolist()) if job and job.entry]
+
+
+def _must_wait(state: State, jobs: list[JobReplica]) -> list[JobReplica]:
+    if not jobs or state.open_cells <= state.most_cells:
+        return []
+    free_share = max(HARD_LIMIT - state.open_cells / state.most_cells, 0) / (HARD_LIMIT - 1)
+    begun = sorted(
+        (job.entry.accepted_ms, key) for key, job in state.jobs.items() if job.entry and job.table.has_singles
+    )
+    growing = {key for _, key in begun[: math.ceil(free_share * len(begun))]}
+    return [job for job in jobs if job.key not in growing]
+
+
+def _shut(replica: Replica, jobs: list[JobReplica], lacks_memory: bool) -> None:
+    for job in jobs:
+        job.lacks_memory = lacks_memory
+        replica.touch(job)
+
+
+@contextmanager
+def within_limit(replica: Replica, frame: Append) -> Iterator[None]:
+    """Take a frame of single rollouts inside this. The jobs that may not grow turn its rows away."""
+    waiting = _must_wait(replica.state, jobs := _enlarged_by(replica.state, frame))
+    _shut(replica, waiting, True)
+    yield
+    _shut(replica, waiting, False)
+    for job in jobs:
+        replica.state.reweigh(job)

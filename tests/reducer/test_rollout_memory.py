@@ -1,0 +1,42 @@
+"""Single rollouts stay within a hard limit on memory, and the oldest jobs get the last of it."""
+
+import asyncio
+
+from tests.reducer.test_generations import scenario
+from tests.reducer.test_single_rollouts import Team, pairs
+
+
+def limit(world, most_cells):
+    for state in (states := [one.reducer.state for one in world.processes.values()]):
+        state.most_cells = most_cells
+    return states
+
+
+async def send_bulky(team, place):
+    return await team.send([place], uri=f"{place}" * 300)
+
+
+@scenario
+async def test_open_jobs_rollouts_stay_within_the_memory_for_them(world):
+    team = await Team(world).submit(close="hold")
+    states = limit(world, 100)
+    answers = [await send_bulky(team, place) for place in pairs()]
+    await asyncio.sleep(3)
+    assert all(state.open_cells <= 2 * state.most_cells for state in states)
+    assert (answers[0], answers[-1]) == ([], ["unavailable"])
+    assert await team.send(pairs()[-1:]) == []  # with no uri, it takes only the cell that it has
+
+
+@scenario
+async def test_the_older_job_closes_on_the_last_of_the_memory_and_the_younger_then_goes_on(world):
+    older = await Team(world, "older").submit()
+    await asyncio.sleep(1)
+    younger = await Team(world, "younger").submit()
+    for place in pairs()[1:]:
+        assert [await send_bulky(team, place) for team in (older, younger)] == [[], []]
+    await asyncio.sleep(3)
+    limit(world, 0.8 * world.processes["n0/0"].reducer.state.open_cells)
+    assert await send_bulky(younger, (0, 0)) == ["unavailable"]
+    for team in older, younger:
+        assert await send_bulky(team, (0, 0)) == []
+        await team.result()
