@@ -35,6 +35,7 @@ def test_reports_that_came_during_a_paced_copy_are_fetched_before_their_job_is_d
 
     async def scenario(world):
         await submit(world, "job", shards=10)
+        monkeypatch.setattr(Rejoin, "_finish", finish)
         restart(world, "n0")
         await until(lambda: copied)
         await asyncio.sleep(1)
@@ -46,6 +47,5 @@ def test_reports_that_came_during_a_paced_copy_are_fetched_before_their_job_is_d
         assert reducer.state.jobs[key_of("job")].table.count == 1
 
     copied, reported, real = [], [], Rejoin._finish
-    monkeypatch.setattr(Rejoin, "_finish", finish)
     monkeypatch.setattr(Pacer, "is_busy", lambda *_: True)
     run(scenario)
