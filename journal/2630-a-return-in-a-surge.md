@@ -29,8 +29,10 @@ Small trials with one seed and a surge of 60 s, one run each. The machine's spee
 |---|---|---|---|---|
 | All parts | 103% | 0.73 | 1.04 | 2.4 |
 | All, and sending clients away (below) | 90% | 0.62 | 0.99 | 2.1 |
+| All but `top_up` | 74% | 0.95 | 1.29 | 2.9 |
 | None | 78% | 1.30 | 1.68 | 6.9 |
 
+The share that finished follows that speed, so it shows no gain. The other three parts were not measured one by one.
 In a profile of a longer trial with all parts, a donor's archive threads were back at 7% once the node voted.
 
 ## The goal
