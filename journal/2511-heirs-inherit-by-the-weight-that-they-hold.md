@@ -32,3 +32,18 @@ Of 28 smaller kinds with 100 jobs each, 26 were within 0.18. Two kinds of single
 | Two rollouts, and a wave on the hardest tasks | -0.40, 0.37 | -0.41, 0.37 |
 
 The first is 1.05 on 33,000 shards. We suppose that the age at which a rollout is hit there depends on its siblings' lengths, so that other tasks' survivors are no fair heirs.
+
+**The interval now allows for that.** Preempted rollouts and their heirs should come from like tasks. Under those waves their tasks' other scores or lengths lay 5 to 15 standard errors apart, and under steady preemption at most 1.2.
+The first try gave a value as many deviations as its task differed by. That was up to twice the bias, and made a harmless wave 2.5 times as wide, since two rollouts that are censored at one age looked like a long task.
+With 0.6 of it, and without those ties, on 100 fresh jobs each, or 40 of the largest:
+
+| Jobs | Bias | Covers | For these tasks | Width over a fault-free run's |
+|---|---|---|---|---|
+| 10,000 x 4, twice the whole fleet: passes, and costs | 0.66, -0.29 | 99%, 95% | 100%, 97% | 1.49, 1.20 |
+| 33,000 x 4, the same | 1.26 | 100% | 100% | 1.85 |
+| 10,000 x 2, the hardest tasks: passes, and costs | -0.48, 0.33 | 99%, 99% | 97%, 96% | 1.31, 1.18 |
+| 50,000 x 2, the same | -0.95 | 100% | 100% | 2.27 |
+| An even wave, on 10,000 x 2 and 50,000 x 2 | -0.05, -0.06 | 96%, 92.5% | 96%, 92.5% | 1.01, 1.02 |
+| 10,000 x 2, steady, heavy-tailed costs | -0.61 | 93% | 93% | 1.50 |
+
+The last row's cause was not sought. We suppose that it is the guess for draws that are older than any that finished.

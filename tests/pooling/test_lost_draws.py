@@ -245,6 +245,18 @@ def test_the_bound_holds_for_the_report_that_makes_a_job_large(monkeypatch):
     assert 0 < abs(large.estimate - nearly.estimate) <= nearly.clip_bound - small.clip_bound
 
 
+@pytest.mark.slow
+@pytest.mark.parametrize(("fault", "rollouts"), [("waves", 4), ("hardest", 2), ("steady", 2)])
+def test_the_interval_has_room_for_the_bias_of_heirs_that_are_of_other_tasks(fault, rollouts):
+    rows = []
+    for rng in map(np.random.default_rng, range(8)):
+        result = (job := Job.run(World(fault=fault, shards=10_000, rollouts=rollouts), rng)).pool()
+        room = sum(min(one.below, one.above) for one in result.doubts if one.cause == "redrawn")
+        rows.append(np.array([result.estimate - job.fault_free().estimate, room]) / result.stderr)
+    bias, room = np.abs(np.mean(rows, axis=0))
+    assert room < 0.1 if fault == "steady" else bias - 0.25 < room < 1.25
+
+
 def test_a_rollout_with_no_score_passes_on_the_weight_that_it_inherits():
     scores = np.tile([1, 1, 0, np.nan], (30, 1))
     lost = dict.fromkeys(range(30), (LostDraw(0, "preempted", 3), LostDraw(3, "overdue", 4)))

@@ -41,6 +41,8 @@ UNEVEN, UNEVEN_ERRORS = 0.15, 2.0  # where U sets in: in standard deviations, an
 MANY_REPORTS = 32_768  # a job is large from here, where those stand-ins bias it by about 0.1 standard errors
 UNEVEN_BY_ROLLOUT = 0.04  # in place of `UNEVEN`, since their own tasks account for most of such rollouts
 NO_HEIRS = 0.1  # where U sets in too: the weight that only E leaves unknown, over that of the long stand-ins
+UNLIKE_ERRORS = 2.5  # from so many standard errors, to twice that, heirs are taken to be of other tasks
+LIKENESS = 0.6  # the deviations that their values then differ by, for each that their tasks do
 OTHERS_CLAIM = 1 / 256  # in U, of a draw that was never preempted
 HEADROOM = 3.0  # with no range, a whole report's value may be this times as far out as three reports show
 MAX_INHERITED = 15.0  # times an heir's own weight. The interval takes any more as unknown
@@ -152,6 +154,7 @@ class Ages:
             self._sensitivity(found.sensitivity(self._limits(judge, STRICT), widest), judge, clocks),
             found.noise(),
             found.added_to(self._unknown),
+            found.doubt(),
         )
 
     def if_clocks_are_true(self, judge: Judge, kept: Floats) -> Floats:
@@ -249,6 +252,9 @@ class _Blend:
     def noise(self) -> Floats:
         return self._mean([one.noise() for one in self._found])
 
+    def doubt(self) -> Floats:
+        return self._mean([one.doubt() for one in self._found])
+
     def added_to(self, unknown: Unknown) -> Unknown:
         listed, assumed, _ = map(self._mean, zip(*self._unknown, strict=True))
         return unknown._replace(listed=unknown.listed + listed, assumed=unknown.assumed + assumed)
@@ -306,7 +312,8 @@ class _Found:
         self.change = shift + self._filled  # a
         self.influence = (shift + self._of_report(self._passed.influence)) * tasks.is_used
         weights = survey.size * kept
-        self.of_group = groups.sum(weights * self.change * tasks.is_used) / (groups.sum(weights) + TINY)
+        self._weight = groups.sum(weights) + TINY
+        self.of_group = groups.sum(weights * self.change * tasks.is_used) / self._weight
 
     def _of_report(self, by_longest: Floats) -> Floats:
         """For each unit of its report's size."""
@@ -329,6 +336,42 @@ class _Found:
             excess * (base + passed.value) + passed.left_over * (base + passed.guess)
         )
         return Unknown(listed * tasks.is_used, assumed * tasks.is_used)
+
+    def doubt(self) -> Floats:
+        """By group: the bias if the censored rollouts' values differ from their heirs' as their tasks do.
+
+        Even preemption leaves both alike in their tasks' other scores and lengths. Waves may not.
+        """
+        tasks, sample, passed, survey = self._tasks, self._sample, self._passed, self._survey
+        given = np.where(sample.is_censored, sample.weight - passed.left_over, -passed.inherited)
+        given = given * sample.kept * (self._kind[tasks.report] == BY_ROLLOUT)
+        weight, groups, effect = np.abs(given), survey.reports.groups, 0.0
+
+        def scaled(values: Floats) -> tuple[Floats, float]:
+            means = np.bincount(sample.stratum, weight * values) / (
+                np.bincount(sample.stratum, weight) + TINY
+            )
+            apart, whole = values - means[sample.stratum], total(weight) + TINY
+            deviation = math.sqrt(total(weight * apart * apart) / whole)
+            return apart * (weight > 0) / (
+                deviation + 1e-9 * total(weight * np.abs(values)) / whole + TINY
+            ), deviation
+
+        others = (survey.offset + tasks.mean)[tasks.report] + tasks.base
+        # A wave that censors two rollouts of a task at one age leaves the last alone for no time at all.
+        untied = given * ~(sample.is_censored & (sample.alone_from == sample.seconds))
+        own, heirs = (np.bincount(sample.stratum, np.maximum(way * untied, 0.0)) for way in (1, -1))
+        untied = untied * np.where(
+            sample.is_censored, 1.0, np.minimum(own / (heirs + TINY), 1)[sample.stratum]
+        )
+        lengths = ordered(sample.alone_from).searchsorted(sample.alone_from)
+        for terms in given * scaled(others)[0], untied * scaled(lengths)[0]:
+            apart, by_chance = abs(total(terms)), UNLIKE_ERRORS * math.sqrt(total(terms * terms)) + TINY
+            effect = max(effect, 2 * apart / (total(weight) + TINY) * (1 - fade(apart, by_chance, 2.0)))
+        if not effect:
+            return 0.0
+        crossing = groups.sum(self._sum(tasks.report, weight)) / 2
+        return LIKENESS * float(effect) * scaled(sample.value)[1] * crossing / self._weight
 
     def noise(self) -> Floats:
         """The variance of each report's weighted mean, less that of its plain mean."""

@@ -52,6 +52,7 @@ class Correction(NamedTuple):
     sensitivity: Sensitivity
     noise: Floats = 0.0  # what it adds to the variance of each report's mean, were the same task run again
     unknown: Unknown = Unknown()
+    doubt: Floats = 0.0  # by group: how far off C may be, either way, since its heirs are of other tasks
 
     def plus(self, other: "Correction") -> "Correction":
         return Correction(
@@ -60,6 +61,7 @@ class Correction(NamedTuple):
             Sensitivity._make(map(add, self.sensitivity, other.sensitivity)),
             self.noise + other.noise,
             Unknown._make(map(add, self.unknown, other.unknown)),
+            self.doubt + other.doubt,
         )
 
 

@@ -196,11 +196,13 @@ class Interval:
 
     def rooms_for_lost(self, ends: Range | None = None) -> tuple[Floats, Floats] | None:
         """How far lost draws may have raised each report's score, and lowered it. None if not at all."""
-        if not self.unknown and not count(self.clock_shift):
+        doubt = self.fit.correction.doubt if self.fit.correction else 0.0
+        if not self.unknown and not most(abs(self.clock_shift) + doubt):
             return None
         x, shift = self.fit.judge.reports.x, self.groups.each(self.clock_shift)
         below, above = self.unknown.rooms(x, ends or self.possible[0]) if self.unknown else (0.0, 0.0)
-        return below + np.maximum(-shift, 0.0), above + np.maximum(shift, 0.0)
+        doubt = self.groups.each(doubt + 0.0 * self.clock_shift)
+        return below + np.maximum(-shift, 0.0) + doubt, above + np.maximum(shift, 0.0) + doubt
 
     @cached_property
     def extremes(self) -> list[Extreme]:
