@@ -66,7 +66,6 @@ class LedgerProcess:
         self._etcd = programs[0]
         self._tls = config.tls(node.name)
         self._link, self._names = Link(self._tls), PeerNames(self._tls, folder.possible_nodes)
-        self._certificates = Certificates.of(self._tls)
         self.witness = MemberWitness(node.name, folder.path, folder.ledger)
         self._claimed = self._is_waiting = self._leads = False
         self._serving: Member | None = None
@@ -331,7 +330,7 @@ class LedgerProcess:
         command = etcd_program.command(self._etcd, self._config, self._node, self._folder.ledger, *launch)
         member, started_at = Member(self._node, self._tls), time.monotonic()
         env, lock_fd = etcd_program.environment(), self._folder.lock_fd
-        follow_authorities = partial(self._follow_authorities, self._certificates.latest().ca)
+        follow_authorities = partial(self._follow_authorities, Certificates.of(self._tls).latest().ca)
         gate = LedgerGate(self._node, self._tls, self._names, self._folder.path, self.witness.follow)
         async with (
             self._witnessed_to_its_end(),
@@ -464,7 +463,7 @@ class LedgerProcess:
 
     async def _follow_authorities(self, trusted: bytes, child: asyncio.subprocess.Process) -> None:
         """etcd reads its certificate for each connection, but the trusted authorities only when it starts."""
-        while self._certificates.latest().ca == trusted:
+        while Certificates.of(self._tls).latest().ca == trusted:
             await asyncio.sleep(READ_EVERY_S)
         earlier = sum(voter.name < self._node.name for voter in self._folder.known.roster.voters)
         await asyncio.sleep(RESTARTS_APART_S * earlier)
