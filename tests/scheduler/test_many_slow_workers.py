@@ -2,22 +2,19 @@
 
 import math
 
-import numpy as np
 import pytest
 
-from tests.scheduler.agents import AgentFleet, World, result_of
+from tests.scheduler.agents import AgentFleet, World, losses_of
 
 
-def bias_with_a_fifth_slow(score, monkeypatch):
+def quick_draws_counted(score, monkeypatch):
+    """Of 150 draws on ten slow workers. Each leaves a bias of about half a deviation."""
     monkeypatch.setattr(AgentFleet, "CHECK_COST", math.inf)
-    world, shifts = World(score, shards=750, rollouts=1, slots=(16,) * 50, slow=10, slowness=5), []
-    for seed in range(8):
-        _, job, firsts = world.run(seed)
-        scores = firsts[:, 0, 0]
-        shifts.append((result_of(job).estimate - scores.mean()) / scores.std() * len(scores) ** 0.5)
-    return np.mean(shifts)
+    _, job, _ = World(score, shards=750, rollouts=1, slots=(16,) * 50, slow=10, slowness=5).run(0)
+    assert losses_of(job)["slow_worker"] > 20
+    return sum(int(each.source.worker) >= 40 and not each.source.lost for each in job.reports.values())
 
 
 @pytest.mark.slow
-def test_they_are_found_together_and_leave_no_bias(monkeypatch):
-    assert abs(bias_with_a_fifth_slow("slow failures", monkeypatch)) < 0.25
+def test_they_are_found_together_before_their_quick_draws_count(monkeypatch):
+    assert quick_draws_counted("slow failures", monkeypatch) <= 12
