@@ -52,7 +52,6 @@ def test_evidence_adds_up_over_jobs_whose_few_shards_are_shared_out():
 @pytest.mark.slow
 def test_false_alarms_convict_nobody_and_keep_to_their_budget(monkeypatch):
     monkeypatch.setattr(suspicions, "LEVEL", 0)
-    monkeypatch.setattr(suspicions, "DRAWS_PER_LEVEL", 50)
     jobs = ((30, 10),) * 12
     run = Faulty("all or nothing", jobs=jobs, slots=(8,) * 9, speeds=(1, 0.5, 2), broken=0, draw_s=2).run()
     assert run.convicted == [] and 0 < run.replays < 1500
@@ -66,7 +65,7 @@ def screened(rates, rollouts):
             screening.add(str(shard % 8), shard, 0, Draw(rollout, 1, (float(random.random() < rate),)))
     total = np.zeros(len(SHIFTS))
     while screening.is_due(0, True, 1):
-        for found in screening.weigh(bytes(len(rates)), (), 1):
+        for found in screening.weigh(bytes(len(rates)), (), (), 1):
             logs = np.frombuffer(found.logs, np.float32).reshape(-1, len(SHIFTS))
             total = np.maximum(total + logs[np.equal(found.workers, "0")].sum(0), 0)
     return total.max()

@@ -7,14 +7,21 @@ import pytest
 from tests.scheduler.agents import AgentFleet, World, losses_of
 
 
-def quick_draws_counted(score, monkeypatch):
-    """Of 150 draws on ten slow workers. Each leaves a bias of about half a deviation."""
+def counted_and_lost(score, monkeypatch):
+    """Of 150 draws on ten slow workers. Any mix of many of each favours the quick outcomes."""
     monkeypatch.setattr(AgentFleet, "CHECK_COST", math.inf)
     _, job, _ = World(score, shards=750, rollouts=1, slots=(16,) * 50, slow=10, slowness=5).run(0)
-    assert losses_of(job)["slow_worker"] > 20
-    return sum(int(each.source.worker) >= 40 and not each.source.lost for each in job.reports.values())
+    counted = sum(int(each.source.worker) >= 40 and not each.source.lost for each in job.reports.values())
+    return counted, losses_of(job).total() + 750 - len(job.reports)
 
 
 @pytest.mark.slow
 def test_they_are_found_together_before_their_quick_draws_count(monkeypatch):
-    assert quick_draws_counted("slow failures", monkeypatch) <= 12
+    counted, lost = counted_and_lost("slow failures", monkeypatch)
+    assert counted <= 12 and lost > 130
+
+
+@pytest.mark.slow
+def test_once_many_of_their_quick_draws_have_counted_the_rest_are_waited_for(monkeypatch):
+    counted, lost = counted_and_lost("slow passes", monkeypatch)
+    assert counted > 130 and lost <= 12

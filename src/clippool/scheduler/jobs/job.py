@@ -154,7 +154,7 @@ class TaskJob(JobState):
         self._was_settled = shards.is_settled
         self._send_blocks(now)
         if self.screening.is_due(len(shards.live), shards.is_settled, now):
-            self.mail += self.screening.weigh(shards.group_of, shards.done, now)
+            self.mail += self.screening.weigh(shards.group_of, shards.done, shards.live, now)
         self.outbox.may_close = bool(spec.stop) or len(shards.done) >= spec.min_shards
         is_settled = self._was_settled and shards.deal_to == spec.shards
         has_ended = is_settled and bool(shards.spent) and spec.close != "hold"

@@ -24,6 +24,7 @@ SLOW, LAGGING = 3.0, 1.25  # margins
 RATE = 0.25
 MAX_HAZARD = 5.0  # of one draw, so that it takes several to show a worker slow
 MAX_SHARD_EVIDENCE = 0.35 * SLOW_EVIDENCE  # and several shards, since a few tasks may be far longer
+FALSE_SHARE, MIN_TOGETHER = 0.02, 3  # of the workers that are found slow together
 MIN_DRAW_S = 0.002  # below this, timings are noise
 MIN_SLOW_S = 0.25  # no shorter draw is slow
 PAUSE_S = 1.0  # a busy machine can hold up all of its draws for this long, which shows nothing of its speed
@@ -191,9 +192,22 @@ class Lengths:
             scaled = (hazards.at(seconds[own] / factor, group[own]) for factor in _SLOWNESSES[:-1])
             too_small = sum(np.bincount(worker[own], each, len(slow)) > finished + 0.5 for each in scaled)
             slowness = np.where(is_slow, _SLOWNESSES[too_small], slowness)
+        lag = np.where(_are_slow_together(lag * (slowness > SLOW)), np.maximum(lag, SLOW_EVIDENCE + 1), lag)
         slow = np.where((lag > SLOW_EVIDENCE) & (slowness > SLOW), lag, slow)
         lags = (lag > SLOW_EVIDENCE) | (is_odd & (slowness > 2 * SLOW))
         return zip(numbers.tolist(), map(Pace, slow.tolist(), slowness.tolist()), lags.tolist(), strict=True)
+
+
+def _are_slow_together(evidence: Floats) -> NDArray[np.bool_]:
+    """The e-BH procedure: the more workers look slow, the less evidence each needs.
+
+    Judged singly, a slow worker whose draws happen to be quick is found late. Its quick outcomes have counted
+    by then, and the ages of the rest cannot quite make up for them. With many such workers that is a bias.
+    """
+    ranked, ranks = np.sort(evidence)[::-1], np.arange(1, len(evidence) + 1)
+    passing = ranked[(ranked >= np.log(len(evidence) / FALSE_SHARE / ranks)) & (ranks >= MIN_TOGETHER)]
+    found: NDArray[np.bool_] = evidence >= passing.min(initial=math.inf)
+    return found
 
 
 def _dispersion(shards: Floats, is_finished: NDArray[np.bool_], hazards: Floats) -> float:

@@ -9,16 +9,18 @@ deviations has the log likelihood ratio (t s - t^2 n / 2) / (1 + (n - 1) r). So 
 draws until the differences between tasks are all that is left. The mean and r come from the other workers.
 
 A worker's quick outcomes come first, so a draw is held back until most that started with it have ended.
+Those that are still running then are taken to score as long draws do, until they end.
 """
 
 import heapq
 import math
-from collections import defaultdict
-from collections.abc import Container, Iterator, Mapping, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
 
+from clippool.scheduler.jobs.attempts import Attempt
 from clippool.scheduler.messages import MIN_WORKERS, SHIFTS, Screened
 from clippool.wire.work import Draw
 
@@ -54,8 +56,32 @@ class _Scores:
         self.new = defaultdict[_Run, list[float]](list)
         self._runs: dict[_Run, tuple[int, float]] = {}  # the number and the sum of the scores
         self._most_runs = MIN_KEPT_RUNS
+        self._long_draws, self._long_total, self._correlation = 0.0, 0.0, 1.0
+        self._assumed: dict[str, float] = {}  # by worker, the standardized scores of its old running draws
         self._rows: dict[str, int] = {}
         self._sums = np.zeros((0, 6))
+
+    def add(self, run: _Run, score: float, length: float) -> None:
+        """`length` is a share of the age until which draws are held back."""
+        self.new[run].append(score)
+        weight = min(length, 1) ** 4
+        self._long_draws += weight
+        self._long_total += weight * score
+
+    def assume(self, old: Mapping[_Run, int]) -> dict[str, float]:
+        """Each run has so many old running draws. Returns the changes in workers' standardized scores."""
+        count, total, squares = self._sums.sum(0)[:3].tolist()
+        variance = squares / count - (total / count) ** 2 if count >= MIN_OTHERS else 0
+        shift = 0.0
+        if variance > 0 and self._long_draws:
+            shift = (self._long_total / self._long_draws - total / count) / math.sqrt(variance)
+        shift = min(max(shift, -MAX_DRAW_Z), MAX_DRAW_Z)
+        had, has = self._assumed, dict[str, float]()
+        for run, draws in old.items():
+            spread = 1 + (self._runs.get(run, (0,))[0] + draws - 1) * self._correlation
+            has[run[0]] = has.get(run[0], 0) + draws * shift / spread
+        self._assumed = has
+        return {worker: change for worker in had | has if (change := has.get(worker, 0) - had.get(worker, 0))}
 
     def forget(self, worker: str) -> None:
         self._sums[self._rows.get(worker, [])] = 0
@@ -66,7 +92,7 @@ class _Scores:
             self._most_runs = max(2 * len(self._runs), MIN_KEPT_RUNS)
 
     def weigh(self) -> tuple[list[str], Floats]:
-        """The workers of the new scores, and what those add to the evidence for each shift."""
+        """The worker of each run that has new scores, and what those add to the evidence for each shift."""
         table = []
         for run, scores in self.new.items():
             had = self._runs.get(run, (0, 0.0))
@@ -90,18 +116,17 @@ class _Scores:
         square = all_sums[2] / all_sums[0]
         variance = square - (all_sums[1] / all_sums[0]) ** 2
         if len(self._rows) < MIN_WORKERS or variance <= 1e-12 * square:
-            return [], np.empty(0)
+            return [], np.empty((0, len(SHIFTS)))
         others, their_total, _, pairs, middles, products = (all_sums - self._sums[rows]).T
         mean, deviation = their_total / np.maximum(others, 1), math.sqrt(variance)
         correlation = (products - 2 * mean * middles + mean**2 * pairs) / np.maximum(pairs, 1) / variance
         few = (n * (n - 1) / 2 / np.maximum(pairs, 1)) ** 2  # near 1 if hardly any other run is so long
         correlation = np.minimum(np.maximum(correlation, 0) + few, 1)
+        self._correlation = float(correlation.max())
         logs = _evidence(n, (total - n * mean) / deviation, correlation)
         logs -= _evidence(had_n, (had_total - had_n * mean) / deviation, correlation)
-        _, firsts, places = np.unique(rows, return_index=True, return_inverse=True)
-        by_worker = np.zeros((len(firsts), len(SHIFTS)))
-        np.add.at(by_worker, places, logs * (others >= MIN_OTHERS)[:, None])
-        return [names[first] for first in firsts.tolist()], by_worker
+        sure = others / all_sums[0]  # the others' mean has an error too
+        return names, logs * (sure * (others >= MIN_OTHERS))[:, None]
 
 
 class Screening:
@@ -134,22 +159,34 @@ class Screening:
             is_settled or now - self._weighed_at > max(BATCHED * self._busy_s / self._draws, MIN_BATCHED_S)
         )
 
-    def weigh(self, group_of: Sequence[int], done: Container[int], now: float) -> Iterator[Screened]:
+    def weigh(
+        self, group_of: Sequence[int], done: Container[int], live: Iterable[Attempt], now: float
+    ) -> Iterator[Screened]:
         self._weighed_at, held = now, self._held
-        until = now - HELD * self._busy_s / self._draws if self._running else math.inf
+        held_s = max(HELD * self._busy_s / self._draws, 1e-3)
+        until = now - held_s if self._running else math.inf
         for _ in range(MAX_WEIGHED):
             if not held or held[0][0] > until:
                 break
             _, _, worker, shard, draw = heapq.heappop(held)
             for metric, column in self._columns.items():
                 if (score := draw.scores[column]) is not None:
-                    self._scores[group_of[shard], metric].new[worker, shard].append(score)
+                    self._scores[group_of[shard], metric].add((worker, shard), score, draw.seconds / held_s)
         else:
             self._weighed_at = -math.inf
+        old = defaultdict[int, Counter[_Run]](Counter)
+        for attempt in live:
+            if attempt.heard_at - attempt.age_s < until:
+                old[group_of[attempt.shard]][attempt.worker.id, attempt.shard] += 1
         for (group, metric), scores in self._scores.items():
             if len(scores.new) >= (MIN_WORKERS if self._running else 1):
                 draws = sum(map(len, scores.new.values())) / len(self._columns)
                 workers, logs = scores.weigh()
                 scores.prune(done)
-                if workers:
-                    yield Screened(group, metric, draws, workers, logs.astype(np.float32).tobytes())
+                changes = scores.assume(old[group])
+                if workers := [*workers, *changes]:
+                    places = {worker: place for place, worker in enumerate(dict.fromkeys(workers))}
+                    sums = np.zeros((len(places), len(SHIFTS)))
+                    logs = np.vstack([logs, np.outer([*changes.values()], _SHIFTS)])
+                    np.add.at(sums, [places[worker] for worker in workers], logs)
+                    yield Screened(group, metric, draws, list(places), sums.astype(np.float32).tobytes())

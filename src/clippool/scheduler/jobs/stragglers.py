@@ -27,6 +27,8 @@ TELLING_DRAWS = 2
 TRUSTED_S = 3.0  # a draw that has been unheard of for longer may have died with its worker
 CHANCE = 0.06  # that a sound worker's draws of a shard are all longer than the others'
 MIN_AT_ONCE, CHANCE_AT_ONCE = 4, 0.001
+FAR_SLOWER = 10  # times. Waiting for such a worker would stall a job
+QUICK_DRAWS, MIN_QUICK_DRAWS = 0.15, 4  # the first is times the square root of the job's rollouts
 
 Running = Sequence[tuple[Attempt, OpenShard]]  # live attempts
 
@@ -82,6 +84,8 @@ class Stragglers:
         self._shards, self._lengths, self._members, self._width = shards, lengths, members, width
         self._policy = spec.policy.kind
         self._budget = max(COPY_BUDGET * spec.shards, MIN_COPIED_SHARDS) * shards.rollouts
+        self._most_quick = max(QUICK_DRAWS * math.sqrt(spec.shards * shards.rollouts), MIN_QUICK_DRAWS)
+        self._stops_from = 1  # the slowness above which a worker's draws are stopped
         self._max_backups = MAX_BACKUPS - (self._policy == "replicate")
         self._copied: set[Attempt] = set()
         self.overdue_at = math.inf  # when `give_up_overdue` may next find more, if nothing else happens
@@ -95,12 +99,30 @@ class Stragglers:
             held = (shard for shard in own if any(each.worker.id == worker for each in shard.live))
             if slowness > SLOW and _is_slow_at_once(islice(held, MAX_SCAN), worker):
                 self._shown[worker] = slowness
+        self._stops_from = FAR_SLOWER if self._quick_draws() > self._most_quick else 1
+
+    def _quick_draws(self) -> int:
+        """How many finished draws of moderately slow workers have a running or stopped draw beside them.
+
+        They count, and are those workers' quick outcomes. The ages of the stopped draws would make up for that
+        only if each worker's slowness were known exactly, and had been from its first draw. In practice each
+        leaves a bias of about half a deviation, so a job that has many waits for such workers.
+        """
+        count = 0
+        for worker, slowness in self._lengths.lagging.items():
+            if SLOW < slowness <= FAR_SLOWER and (member := self._members[worker]).draws:
+                own = self._shards.of_worker[worker]
+                running = sum(each.worker.id == worker for shard in own for each in shard.live)
+                count += min(member.draws, running + member.overtaken)
+        return count
 
     def review(self, running: Running, fleet: Census, is_seeded: bool, now: float) -> None:
         """Look at some of the attempts of a job's last wave."""
         shards = self._shards
         for attempt, shard in running if self._policy != "none" and fleet.sound else ():
-            if (slowness := self._shown.get(attempt.worker.id) or self._slowness(shard, attempt)) > 1:
+            if (
+                slowness := self._shown.get(attempt.worker.id) or self._slowness(shard, attempt)
+            ) > self._stops_from:
                 age_s = attempt.age_s / self._width(attempt)
                 self._lengths.add(
                     age_s, shard.group, shard.index, attempt.worker.id, attempt.elapsed_s, is_finished=False
@@ -227,6 +249,8 @@ class Stragglers:
                 if rollout >= attempt.started or attempt.state == "dealt":
                     return set()
                 limit_s = limit_s_of(shard.group) if shard.group in self._lengths.usual else math.inf
+                if self._stops_from > 1:  # or it would give up the very draws that it is waiting for
+                    limit_s *= min(self._lengths.lagging.get(attempt.worker.id, 1), FAR_SLOWER)
                 age_s = attempt.age_at(min(now, attempt.heard_at + TRUSTED_S))
                 if (left_s := max(limit_s * self._width(attempt), MIN_OVERDUE_S) - age_s) >= 0:
                     self.overdue_at = now + left_s

@@ -30,7 +30,10 @@ Scores = Sequence[float | None]
 
 ODDS = 10_000
 ODDS_WITHOUT_BEST = 100  # the other controls must win this without the best one, which may be the broken one
-CLEARED_AT = 0.1
+CLEARED_AT, LEAST_GAIN = (
+    0.15,
+    0.008,
+)  # it is cleared below these odds, which rise by this share with each pair
 BETS = np.array([0.3, 0.6, 1.4])
 MAX_PAIRS, MAX_OPEN, MAX_UNPAIRED = 1_000, 160, 64
 
@@ -138,4 +141,5 @@ class CrossCheck:
         ):
             return True, int(decided.min(0).argmax())
         is_spent = len(self.pairs) >= MAX_PAIRS and not self.open
-        return is_spent or self.odds < CLEARED_AT, None
+        least = CLEARED_AT * math.exp(LEAST_GAIN * (len(self.pairs) - len(self.open)))
+        return is_spent or self.odds < least, None
