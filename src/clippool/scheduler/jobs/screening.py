@@ -29,7 +29,7 @@ _Run = tuple[str, int]  # a worker and a shard
 
 HELD, BATCHED = 2.5, 0.5  # in mean lengths: until what age a draw is held back, and how often any are weighed
 MIN_BATCHED_S = 0.25
-MIN_OTHERS = 24  # draws to compare with
+MIN_OTHERS = 40  # draws to compare with
 MAX_DRAW_Z, MAX_RUN_Z = 1.5, 4.0  # in deviations. A rare score, or one odd task, must not count for more
 MIN_KEPT_RUNS = 1_024
 MAX_WEIGHED = 2_000  # draws in one go
@@ -57,6 +57,7 @@ class _Scores:
         self._runs: dict[_Run, tuple[int, float]] = {}  # the number and the sum of the scores
         self._most_runs = MIN_KEPT_RUNS
         self._long_draws, self._long_total, self._correlation = 0.0, 0.0, 1.0
+        self._lag = 0.0  # what the old running draws will add to the mean, in deviations
         self._assumed: dict[str, float] = {}  # by worker, the standardized scores of its old running draws
         self._rows: dict[str, int] = {}
         self._sums = np.zeros((0, 6))
@@ -68,7 +69,7 @@ class _Scores:
         self._long_draws += weight
         self._long_total += weight * score
 
-    def assume(self, old: Mapping[_Run, int]) -> dict[str, float]:
+    def _assume(self, old: Mapping[_Run, int]) -> dict[str, float]:
         """Each run has so many old running draws. Returns the changes in workers' standardized scores."""
         count, total, squares = self._sums.sum(0)[:3].tolist()
         variance = squares / count - (total / count) ** 2 if count >= MIN_OTHERS else 0
@@ -76,6 +77,7 @@ class _Scores:
         if variance > 0 and self._long_draws:
             shift = (self._long_total / self._long_draws - total / count) / math.sqrt(variance)
         shift = min(max(shift, -MAX_DRAW_Z), MAX_DRAW_Z)
+        self._lag = shift * (running := sum(old.values())) / max(count + running, 1)
         had, has = self._assumed, dict[str, float]()
         for run, draws in old.items():
             spread = 1 + (self._runs.get(run, (0,))[0] + draws - 1) * self._correlation
@@ -91,8 +93,8 @@ class _Scores:
             self._runs = {run: sums for run, sums in self._runs.items() if run[1] not in done}
             self._most_runs = max(2 * len(self._runs), MIN_KEPT_RUNS)
 
-    def weigh(self) -> tuple[list[str], Floats]:
-        """The worker of each run that has new scores, and what those add to the evidence for each shift."""
+    def weigh(self, old: Mapping[_Run, int]) -> tuple[list[str], Floats]:
+        """Some workers, with repeats, and what each one's news adds to the evidence for each shift."""
         table = []
         for run, scores in self.new.items():
             had = self._runs.get(run, (0, 0.0))
@@ -123,10 +125,12 @@ class _Scores:
         few = (n * (n - 1) / 2 / np.maximum(pairs, 1)) ** 2  # near 1 if hardly any other run is so long
         correlation = np.minimum(np.maximum(correlation, 0) + few, 1)
         self._correlation = float(correlation.max())
+        changes = self._assume(old)
+        mean += deviation * self._lag
         logs = _evidence(n, (total - n * mean) / deviation, correlation)
         logs -= _evidence(had_n, (had_total - had_n * mean) / deviation, correlation)
-        sure = others / all_sums[0]  # the others' mean has an error too
-        return names, logs * (sure * (others >= MIN_OTHERS))[:, None]
+        logs *= (others >= MIN_OTHERS)[:, None]
+        return [*names, *changes], np.vstack([logs, np.outer([*changes.values()], _SHIFTS)])
 
 
 class Screening:
@@ -181,12 +185,10 @@ class Screening:
         for (group, metric), scores in self._scores.items():
             if len(scores.new) >= (MIN_WORKERS if self._running else 1):
                 draws = sum(map(len, scores.new.values())) / len(self._columns)
-                workers, logs = scores.weigh()
+                workers, logs = scores.weigh(old[group])
                 scores.prune(done)
-                changes = scores.assume(old[group])
-                if workers := [*workers, *changes]:
+                if workers:
                     places = {worker: place for place, worker in enumerate(dict.fromkeys(workers))}
                     sums = np.zeros((len(places), len(SHIFTS)))
-                    logs = np.vstack([logs, np.outer([*changes.values()], _SHIFTS)])
                     np.add.at(sums, [places[worker] for worker in workers], logs)
                     yield Screened(group, metric, draws, list(places), sums.astype(np.float32).tobytes())

@@ -104,7 +104,7 @@ class Stragglers:
     def _quick_draws(self) -> int:
         """How many finished draws of moderately slow workers have a running or stopped draw beside them.
 
-        They count, and are those workers' quick outcomes. The ages of the stopped draws would make up for that
+        They count, and are those workers' quick outcomes. The stopped draws' ages would make up for that
         only if each worker's slowness were known exactly, and had been from its first draw. In practice each
         leaves a bias of about half a deviation, so a job that has many waits for such workers.
         """
