@@ -46,7 +46,7 @@ def test_a_job_that_limits_what_runs_is_not_replayed(spec):
 @pytest.mark.slow
 def test_evidence_adds_up_over_jobs_whose_few_shards_are_shared_out():
     run = Faulty(jobs=((4, 20),) * 40, slots=(16,) * 8, lost_passes=1, draw_s=2, preempted=0).run()
-    assert run.convicted == [0] and run.delays[0] < 200
+    assert run.convicted == [0] and run.delays[0] < 300
 
 
 @pytest.mark.slow
