@@ -4,6 +4,7 @@ import asyncio
 from dataclasses import dataclass
 from random import Random
 
+from clippool.dispatch.loader import Loader
 from clippool.dispatch.port import FleetView, OpenJob, SchedulingPort
 from clippool.dispatch.post import TURN_S, PostOffice, TaskPost
 from clippool.dispatch.saving import take_step
@@ -12,7 +13,7 @@ from clippool.model.spec import key_of
 from clippool.model.views import RunningRollout
 from clippool.scheduler.host import Host, ToHost
 from clippool.scheduler.jobs.job import TaskJob
-from clippool.scheduler.jobs.outbox import Step
+from clippool.scheduler.jobs.outbox import Read, Step
 from clippool.scheduler.jobs.saving import lengthen
 from clippool.scheduler.messages import Eligibility
 
@@ -41,6 +42,7 @@ class Hosts:
         self._changed: dict[_Hosted, None] = {}
         self._looking_up: set[str] = set()
         self._steps_at_once = asyncio.Semaphore(MAX_STEPS_AT_ONCE)
+        self._loader = Loader(port)
 
     @property
     def is_idle(self) -> bool:
@@ -161,9 +163,15 @@ class Hosts:
                 self._port.note_forgotten()
 
     async def _take_step(self, hosted: _Hosted, job: TaskJob, step: Step) -> None:
+        def is_here() -> bool:
+            return self._hosts.get(hosted.task) is hosted and hosted.host.jobs.get(job.id) is job
+
         try:
-            async with self._steps_at_once:
-                await take_step(self._port, job, step)
+            if isinstance(step, Read):
+                await self._loader.load(job, is_here)
+            else:
+                async with self._steps_at_once:
+                    await take_step(self._port, job, step)
         except (Conflict, NotFound):
             self.on_closed(job.id)
         if self._hosts.get(hosted.task) is hosted:

@@ -1,4 +1,4 @@
-"""Saves what a scheduled job owes its replicas, and loads what they hold."""
+"""Saves what a scheduled job owes its replicas."""
 
 import asyncio
 
@@ -12,12 +12,11 @@ from clippool.protocol.job.verdicts import OWN_REDO, redo_request
 from clippool.scheduler.jobs import saving
 from clippool.scheduler.jobs.checkpoints import WriteCheckpoints
 from clippool.scheduler.jobs.job import TaskJob
-from clippool.scheduler.jobs.loading import Saved
-from clippool.scheduler.jobs.outbox import EndMap, Read, RedoShards, RedoWorkers, Save, Step
+from clippool.scheduler.jobs.outbox import EndMap, RedoShards, RedoWorkers, Save, Step
 
 
 async def take_step(port: SchedulingPort, job: TaskJob, step: Step) -> None:
-    """Carry out a step, and tell the job how it ended. Raises `Conflict` or `NotFound` if the job is gone."""
+    """Carry out any step but a `Read`, and tell the job. Raises `Conflict` or `NotFound` if it is gone."""
     try:
         await _take_step(port, job, step)
     except Unavailable:
@@ -31,11 +30,6 @@ async def _take_step(port: SchedulingPort, job: TaskJob, step: Step) -> None:
         else:
             refused = await _save(port, job, step)
         saving.saved(job, step, refused, port.now())
-    elif isinstance(step, Read):
-        seen = await port.so_far(job.id)
-        job.keep_out(seen.without)
-        for _ in saving.read(job, Saved(*(getattr(seen, name) for name in Saved._fields)), port.now):
-            await asyncio.sleep(0)
     else:
         if isinstance(step, RedoShards):
             await port.redo(job.id, [], f"{OWN_REDO}not seeded {job.generation}", step.shards)
@@ -46,7 +40,7 @@ async def _take_step(port: SchedulingPort, job: TaskJob, step: Step) -> None:
         elif isinstance(step, EndMap):
             expect = len(job.shards.done)  # so the replicas need not wait for reports in flight
             await port.note(job.id, Note(map_ended=True, expect=expect, generation=job.generation))
-        else:
+        elif isinstance(step, Note):
             await port.note(job.id, step)
         job.outbox.done(step, port.now())
 

@@ -32,10 +32,12 @@ from clippool.protocol.reports.values import Closed, Decision, Entry, Search
 from clippool.protocol.timing import FAILURE_TIMEOUT_S, TICK_S
 from clippool.reducer.jobs import MAX_INLINE_FOLD_BYTES, owner_of
 from clippool.reducer.process import Reducer
+from clippool.scheduler.messages import KEEPS_JOBS_S, LEASE_S
 
 STORE_PREFIX = "scheduling/"
 MAX_ANNOUNCED_JOBS = 200  # in one call, which also ends once its specs fill a slice
 MAX_READS = 4  # while replicas fill each other's gaps; a shard that is still in doubt is run again
+PATIENCE_LAGS = 10  # a silent reducer keeps its jobs for longer, by so many times its event loop's lag
 CONFIRM_EVERY_S = 4 * FAILURE_TIMEOUT_S
 
 
@@ -94,11 +96,7 @@ class ScheduledJobs:
 
     async def _tick(self) -> None:
         peers, partition_map = self._peers, self._reducer.maps.current
-        heard = [
-            n
-            for n in peers.everyone
-            if not peers.is_lost(n) and n in peers.heartbeats and peers.heartbeats[n].run_id
-        ]
+        heard = list(filter(self._is_alive, peers.everyone))
         is_cut_off = not any(
             len({*one.reducers}.intersection(heard)) >= one.quorum for one in partition_map.placements
         )
@@ -115,6 +113,16 @@ class ScheduledJobs:
         for name, audience in self._audiences.items():
             if audience.unheard or self.now() - audience.confirmed_at > CONFIRM_EVERY_S:
                 self._reducer.tasks.once(("announce", name), self._announce, name)
+
+    def _is_alive(self, name: str) -> bool:
+        """Moving jobs adds work, so a reducer that has some is waited for, and longer if it is busy."""
+        peers = self._peers
+        if not (name in peers.heartbeats and peers.heartbeats[name].run_id):
+            return False
+        patience_s = min(KEEPS_JOBS_S + PATIENCE_LAGS * peers.lag_s(name), LEASE_S)
+        return not peers.is_lost(name) or (
+            name in self.places.reducers and peers.may_be_stalled(name, patience_s)
+        )
 
     def _reached_by_most(self, heard: list[str]) -> list[str]:
         """Those that may schedule. Every reducer must pick the same, whichever of them it hears itself.

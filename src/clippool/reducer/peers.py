@@ -88,6 +88,7 @@ class Peers:
         self._versions: dict[str, int] = {}  # of the map, in each reducer's last frame
         self._heard, self._live = {name}, {name}
         self._slow: set[str] = set()
+        self._hung_up: set[str] = set()  # since they were last live
         self._slow_beats = 0
         self._told_everyone: object = None
         self._abstains: dict[str, int] = {}
@@ -258,6 +259,11 @@ class Peers:
         """Whether it has been silent long enough to fail calls, which a short stall is not."""
         return self.silent_for_s(reducer) > SLOW_TICK_S
 
+    def may_be_stalled(self, reducer: str, for_s: float) -> bool:
+        """Whether it was live within this time, and its connection has stayed open."""
+        silent_s = max(self.unheard_s(reducer), self.silent_for_s(reducer))
+        return silent_s < for_s and reducer not in self._hung_up
+
     def may_be_gone(self, reducer: str) -> bool:
         """Whether it has been silent for longer than one that its supervisor keeps restarting."""
         return self.silent_for_s(reducer) > (
@@ -380,11 +386,13 @@ class Peers:
         if is_live != (reducer in self._live):
             (self._live.add if is_live else self._live.remove)(reducer)
             self._live_at[reducer] = self._now()
+            self._hung_up.discard(reducer)
             self._on_change(reducer)
 
     def _on_lost(self, reducer: str) -> None:
         self._heard.discard(reducer)
         self._set_live(reducer, False)
+        self._hung_up.add(reducer)
         self._give_up(lambda asked, _: asked == reducer)
 
     def _give_up(self, is_abandoned: Callable[[str, float], bool]) -> None:

@@ -20,7 +20,16 @@ from clippool.scheduler.jobs.job import TaskJob
 from clippool.scheduler.jobs.outbox import Step
 from clippool.scheduler.jobs.parity import Assemblies
 from clippool.scheduler.letters import CALL_S, Grant, Post, Supply, Told, View
-from clippool.scheduler.messages import FIRST_TRIAL, LEASE_S, LISTEN_S, STALL_S, Census, Eligibility, Profile
+from clippool.scheduler.messages import (
+    FIRST_TRIAL,
+    KEEPS_JOBS_S,
+    LEASE_S,
+    LISTEN_S,
+    STALL_S,
+    Census,
+    Eligibility,
+    Profile,
+)
 from clippool.scheduler.offering import Offering
 from clippool.scheduler.stops import Stops, needs_stops
 from clippool.scheduler.tickets import generation_of, order_for
@@ -96,7 +105,7 @@ class Host:
             self._stops[id], job.opens_at = Stops(job), max(job.opens_at, moved_at + LEASE_S)
         if doubted and job.adviser:
             job.adviser.inherit_doubts(doubted)
-        self._offering.add(job)
+        self._offering.add(job, self._run_id)
         self._unread[id] = job
         if self._censuses.get(job.invited, NOBODY).workers:
             self._changed(job, now)
@@ -210,7 +219,7 @@ class Host:
                 self._bar(now)
             self._urgent |= {id: self.jobs[id] for id in self._offering.judged(letter.number)}
         elif isinstance(letter, letters.Reload):
-            if job := self.jobs.get(letter.job):
+            if (job := self.jobs.get(letter.job)) and self._offering.tenure_of(job.id) == letter.tenure:
                 self._reload(job, now)
         elif isinstance(letter, letters.Alive):
             self._quiet.hear(letter, now)
@@ -337,7 +346,7 @@ class Host:
         for job in [job for job in self.jobs.values() if job.id not in self._unread]:
             for attempt in job.shards.live:
                 attempt.heard_at += late_s
-            if late_s > LISTEN_S:
+            if late_s > KEEPS_JOBS_S:
                 self._reload(job, now)
 
     def tick(self, now: float, has_time: Callable[[], bool] = lambda: True) -> None:

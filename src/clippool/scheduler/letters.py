@@ -98,6 +98,7 @@ class Terms(Struct, array_like=True, frozen=True, gc=False):
     accepted_ms: int
     judged: tuple[str, ...]
     limits: tuple[str, ...] = ()
+    tenure: int = 0  # a new number each time that a host takes the job up
 
 
 class Supply(Struct, array_like=True, frozen=True, gc=False):
@@ -150,6 +151,7 @@ class Reload(_Letter):
     """Another host has had this job since the receiver took it up."""
 
     job: str
+    tenure: int  # as in its `Terms`. The letter is repeated, and must not undo the load that it asked for
 
 
 class Judged(_Letter):

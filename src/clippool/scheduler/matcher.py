@@ -276,7 +276,7 @@ class Matcher:
             self._view_at = now + CHANGED_VIEW_S
             self._send_view(now)
             for job in self.listings.stale.values():
-                self._post.send(job.host, letters.Reload(job.id))
+                self._post.send(job.host, letters.Reload(job.id, job.terms.tenure))
             if self.listings.loans:
                 self._send_demands(now)
 

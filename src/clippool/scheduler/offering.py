@@ -20,6 +20,7 @@ JUDGE_S = CALL_S / 4  # the longest that a job's last report waits for its worke
 @dataclass(slots=True)
 class _Offered:
     job: TaskJob
+    tenure: int
     terms: Terms | None = None  # as last sent
     supply: Supply | None = None
     busy: Counter[str] = field(default_factory=Counter)
@@ -35,7 +36,7 @@ class _Offered:
         return Paces(news)
 
 
-def terms_of(job: TaskJob) -> Terms:
+def terms_of(job: TaskJob, tenure: int) -> Terms:
     spec = job.spec
     return Terms(
         job.invited,
@@ -44,6 +45,7 @@ def terms_of(job: TaskJob) -> Terms:
         job.accepted_ms,
         tuple(job.judged),
         tuple(sorted({*(spec.limits or ())})),
+        tenure,
     )
 
 
@@ -76,9 +78,12 @@ class Offering:
     def _change(self, job: str) -> Offer:
         return self._changes.get(job) or self._changes.setdefault(job, Offer(job, None))
 
-    def add(self, job: TaskJob) -> None:
-        self._jobs[job.id], offer = _Offered(job), self._change(job.id)
+    def add(self, job: TaskJob, tenure: int) -> None:
+        self._jobs[job.id], offer = _Offered(job, tenure), self._change(job.id)
         offer.busy, offer.is_new, self._due[job.id] = {}, True, None
+
+    def tenure_of(self, job: str) -> int:
+        return self._jobs[job].tenure
 
     def remove(self, job: str, *, is_closed: bool) -> None:
         self._change(job).pokes += [(worker, Order.retell(job)) for worker in self._jobs.pop(job).to_retell]
@@ -155,7 +160,7 @@ class Offering:
         """Returns whether the offer has any news."""
         job, has_changed = offered.job, supply != offered.supply
         if not offered.terms or offered.terms.invited != job.invited:
-            offer.terms = offered.terms = terms_of(job)
+            offer.terms = offered.terms = terms_of(job, offered.tenure)
         offer.supply = offered.supply = supply
         offer.hold_s, offer.is_closed = job.hold_until - now, False
         offer.pokes += [(worker, Order.retell(job.id)) for worker in offered.to_retell]
