@@ -53,8 +53,8 @@ def measure(cluster, seconds):
 
 
 def cost(cluster, shard_s=10, workers=1000, slots=16):
+    submit(cluster, 200, 2000)
     with fleet(cluster, [Part(f"w{n}", f"z{n}", slots=slots) for n in range(workers)], shard_s) as spent:
-        submit(cluster, 200, 2000)
         time.sleep(15)
         start, end, cpu_s = measure(cluster, 30)
     shards = sum(start <= at < end for at, *_ in spent.starts)
