@@ -45,3 +45,8 @@ A lost list makes the added rollouts unknown, since its age is not that of one r
   shard's rollouts ran at once, and taking it from each attempt hid a worker whose shards are brief. For a finished draw it is spread over the worker's time in the job.
 
 Two runs had 65 and 14 stops before, and two of 100 and 150 s had none after.
+
+## A new job's draws passed for brief
+
+`clippool simulate lab --scale 0.005 --rollout-s 2 --hold-s 12 --seed 670811455` failed its audit with 26 hidden first draws. A job's first draws to end are its briefest, so their mean was under 0.5 s,
+and its slots told of starts only every 2 s. The mean is now believed once two draws have ended for each slot.

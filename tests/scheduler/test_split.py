@@ -148,6 +148,16 @@ def test_a_machine_that_stands_still_for_a_moment_is_not_slow(at):
     assert fleet.run() and not any(map(losses_of, jobs))
 
 
+def test_starts_are_told_soon_though_the_first_draws_to_end_are_brief():
+    random = Random(0)
+    fleet = SpreadFleet([64] * 8, lambda *_: (1.0, random.expovariate(1 / 2)))
+    submit(fleet, 8, 200, rollouts_per_shard=10)
+    for step in range(50):
+        for worker in fleet.run(until=step / 10).workers:
+            untold = [each for each in worker.machine._on_slots.values() if each.have < each.drawn]
+            assert all(fleet.now - each.stepped_at < 1 for each in untold)
+
+
 def test_the_quiet_attempts_of_a_cancelled_job_stop():
     fleet = SpreadFleet([8] * 4, drawing(1000))
     (job,) = submit(fleet, 1, 100)

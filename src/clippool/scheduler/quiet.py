@@ -27,6 +27,7 @@ from clippool.wire.work import DRAW_GAP_S, MAX_BEAT_S, News, Order, WorkerInfo
 QUIET_S = 60.0  # even a quiet attempt is told of this often
 MIN_ATTEMPTS = 256  # a host with fewer lets them all beat, since that gives their ages sooner
 BRIEF_S, BRIEF_GAP_S = 0.5, 2.0  # a job's draws that are briefer on average are told only so often
+BRIEF_WAVES = 2  # draws for each slot, before their mean is believed. The first to end are the briefest
 SHORT_S = 3.0  # a job with shorter draws may soon close, once all are dealt
 SLICES, MIN_SLICE = 32, 500  # a pass over all quiet attempts takes at most so many ticks
 _NEVER = math.inf, 0.0
@@ -45,7 +46,10 @@ def is_ending(job: TaskJob) -> bool:
 def lazy_s_of(job: TaskJob) -> float:
     if job.policy.kind == "parity" or is_ending(job):
         return 0
-    return BRIEF_GAP_S if 0 < job.lengths.mean_s < BRIEF_S else DRAW_GAP_S
+    if not 0 < job.lengths.mean_s < BRIEF_S:
+        return DRAW_GAP_S
+    ended = sum(usual.draws for usual in job.lengths.usual.values())
+    return BRIEF_GAP_S if ended > BRIEF_WAVES * len(job.shards.live) else DRAW_GAP_S
 
 
 def alive(told: Iterable[tuple[int, float, float]]) -> Alive:
