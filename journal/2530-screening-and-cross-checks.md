@@ -24,9 +24,28 @@ The screening may be as wrong as it likes, since it only spends replays, and tho
 
 ## Figures
 
-MEASURED
+`python -m benchmarks.scheduling_checks power 4 200`. Each cell has the runs that convicted, the median draws for jobs until then, and the mean false scores in closed jobs.
 
-In the lab (`--scale 0.01 --rollout-s 4 --hold-s 50 --broken 0.03 --slow 0.02 --reducers 2 --seed 445785873`), one run each:
+| The worker fails | Ranks alone | With cross-checks |
+|---|---|---|
+| Half of its passes | 4, 816, 46 | 4, 228, 14 |
+| All of them | 4, 584, 18 | 4, 186, 2 |
+| Three tenths | 1, never, 96 | 2, never, 48 |
+| Half, in shards of 20 | 2, never, 274 | 4, 379, 0 |
+| Half, where tasks are all or nothing | 3, 880, 124 | 4, 318, 32 |
+| Half, in 32 shards of 100 | 0, never, 122 | 4, 200, 0 |
+
+**The first version was dear on sound fleets,** which we measured only after adopting it. We had reckoned that holding a draw for 2.5 mean lengths left no drift. With speeds that differ fourfold, it did.
+Old running draws now stand in with the mean score of long ones, a check that gains nothing ends sooner, and a false alarm raises the level eight times as much. These were not measured apart.
+
+| Replays, in a sound fleet's first draws (`sound 4`) | Alike | Spread | All or nothing | A few impossible | Rare passes | 32 shards of 100 |
+|---|---|---|---|---|---|---|
+| First, from seed 100 | 15% | 5.4% | 19% | 12% | 0.4% | 3.9% |
+| Now, from seed 200 | 0.5% | 1.7% | 6.1% | 0.8% | 0 | 6.7% |
+
+Neither convicted a sound worker, in 343,000 and 316,000 draws.
+
+In the lab (`--scale 0.01 --rollout-s 4 --hold-s 50 --broken 0.03 --slow 0.02 --reducers 2 --seed 445785873`), one run each, with the first version:
 
 | | Convicted, of 2 | False scores counted | Their bias | Time | Extra rollouts |
 |---|---|---|---|---|---|

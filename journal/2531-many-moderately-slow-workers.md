@@ -19,12 +19,15 @@ Otherwise its quick outcomes count, with lengths that pass for slow ones.
 |---|---|---|---|---|
 | Estimate slowness by Robbins' rule (`experiments/slow_workers/robbins.diff`) | 0.62, and 0.62 without, on 40 smaller jobs | | | |
 | A budget for stopping draws of workers that have finished some | +0.36 | -0.35 | -0.24 | 1.5 to 2.8 |
-| Stop none once such workers have finished many (`waiting.diff`) | +0.41 | -0.31 | -0.28 | 1.3 to 2.7 |
-| **Test workers jointly, by e-BH** | +0.10 | -0.44 | +0.09 | 0.95 to 1.1 |
+| Stop none once such workers have finished many | +0.41 | -0.31 | -0.28 | 1.3 to 2.7 |
+| Test workers jointly, by e-BH | +0.10 | -0.44 | +0.09 | 0.95 to 1.1 |
+| **The last two, and a draw that is waited for is overdue that much later** | +0.13 | -0.22 | -0.02 | 1.35, 3.4 and 1.5 |
 
 Waiting gains little, probably because the job then gives those draws up as overdue. The joint test finds all the slow workers before they finish a draw, and is the quickest too.
 
-**What stays.** Where 70% of the outcomes are slow, nothing shows such a worker until its quick draws have ended. True ages would bring -0.44 to -0.30, and true lengths as well to -0.10. It is a known issue.
+But where 70% of the outcomes are slow, nothing shows such a worker until its quick draws have ended. True ages would bring -0.44 to -0.30, and true lengths as well to -0.10. So such a job waits, and 22 of the 24 intervals covered.
+Giving those stopped draws the full allowance was not tried: it would drop their correction, and leave the estimate further off.
+
 The joint test needs three slow workers, so 2 of 20 with 300 rollouts still leave +0.16, -0.11 and -0.24 (40 jobs each).
 
 Untried: void a stopped worker's finished draws too. That needs no slowness at all, but those scores are already saved, so it takes a redo that lists what it voids.
