@@ -30,6 +30,7 @@ def test_a_failed_disk_is_never_answered_as_having_nothing_or_as_done(request_, 
     reducer = SimpleNamespace(
         replica=SimpleNamespace(has_claimed=True),
         state=None,
+        amender=SimpleNamespace(catch_up=takes),
         ports=SimpleNamespace(archive=archive),
         archiver=SimpleNamespace(archive=cannot_write),
     )
