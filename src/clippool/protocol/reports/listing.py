@@ -34,6 +34,11 @@ class Listing(NamedTuple):
         return np.where(self.rows["values"][:, :, 2] == UNSCORED, np.nan, self.rows["values"][:, :, 0])
 
     @property
+    def declared_scores(self) -> NDArray[np.float64]:
+        """The same, in the declared order of the metrics."""
+        return self.scores[:, list(map(self.spec.metric_names.index, self.spec.metrics or ())) or [0]]
+
+    @property
     def seconds(self) -> NDArray[np.float32]:
         """NaN if unknown."""
         return self.rows["unscored"].view(np.float32)
@@ -46,7 +51,6 @@ class Listing(NamedTuple):
     def counted(self) -> list[CountedRollout]:
         spec, rows, per_shard = self.spec, self.rows, Layout.of(self.spec).per_shard
         declared = list(spec.metrics or ())
-        scores = self.scores[:, list(map(spec.metric_names.index, declared)) or [0]]
         return [
             CountedRollout(
                 number // per_shard,
@@ -64,7 +68,7 @@ class Listing(NamedTuple):
             )
             for number, own, source, attempt, generation, seconds, is_averaged in zip(
                 self.numbers.tolist(),
-                _with_nones(scores).tolist(),
+                _with_nones(self.declared_scores).tolist(),
                 map(self.names.__getitem__, rows["worker"].tolist()),
                 rows["attempt"].tolist(),
                 rows["generation"].tolist(),
@@ -122,48 +126,53 @@ class SavedRollouts(Mapping[int, list[ReportedRollout]]):
     """
 
     def __init__(self, job_id: str, spec: Spec, reports: Reports) -> None:
-        self._job_id, self._spec, self._reports, self._layout = job_id, spec, reports, Layout.of(spec)
-        self._has = np.zeros(spec.shards, bool)
-        self._has[shards_of_cells(self._layout, reports.array["shard"])] = True
+        layout, listing = Layout.of(spec), listing_of(spec, reports)
+        rows, per_shard = listing.rows, layout.per_shard or 1
+        shards, rollouts = np.divmod(listing.numbers, per_shard)
+        self._job_id, self._names = job_id, listing.names
+        self._lost: dict[int, dict[int, tuple[LostDraw, ...]]] = {}  # by shard and rollout
+        for number, lost in listing.lost.items():
+            self._lost.setdefault(number // per_shard, {})[number % per_shard] = lost
+        held = np.bincount(shards_of_cells(layout, reports.array["shard"])).nonzero()[0]
+        spans = map(slice, shards.searchsorted(held).tolist(), shards.searchsorted(held, "right").tolist())
+        self._spans = dict(zip(held.tolist(), spans, strict=True))
+        columns = rollouts, rows["attempt"] % CONFLICTING, rows["generation"], rows["worker"]
+        self._rows = np.rec.fromarrays([*columns, rounded_seconds(listing.seconds)]).view(np.ndarray)
+        self._scores = listing.declared_scores
 
     def __len__(self) -> int:
-        return int(np.count_nonzero(self._has))
+        return len(self._spans)
 
     def __iter__(self) -> Iterator[int]:
-        return iter(self._has.nonzero()[0].tolist())
+        return iter(self._spans)
 
     def __contains__(self, shard: object) -> bool:
-        return (
-            isinstance(shard, int | np.integer)
-            and 0 <= int(shard) < len(self._has)
-            and bool(self._has[shard])
-        )
+        return shard in self._spans
 
     def __getitem__(self, shard: int) -> list[ReportedRollout]:
-        if shard not in self:
-            raise KeyError(shard)
-        first = shard * self._layout.per_shard
-        listing = listing_of(self._spec, self._reports, None, first, first + self._layout.per_shard)
-        sources = map(listing.names.__getitem__, listing.rows["worker"].tolist())
-        saved = list(map(self._as_reported, listing.counted(), sources))
-        for number in sorted(listing.lost.keys() - set(listing.numbers.tolist())):
-            lost = listing.lost[number]
-            saved.append(ReportedRollout(self._job_id, shard, number - first, lost=lost, is_pending=True))
+        span, lost, saved = self._spans[shard], dict(self._lost.get(shard, ())), []
+        for (rollout, attempt, generation, key, seconds), scores in zip(
+            self._rows[span].tolist(), self._scores[span].tolist(), strict=True
+        ):
+            if isinstance(source := self._names[key], str):
+                source = Provenance(source)
+            saved.append(
+                ReportedRollout(
+                    self._job_id,
+                    shard,
+                    rollout,
+                    tuple([each if each == each else None for each in scores]),
+                    attempt,
+                    generation,
+                    source.worker,
+                    seconds if seconds == seconds else None,
+                    source.uri,
+                    lost.pop(rollout, ()),
+                    team=source.teams[0] if source.teams else None,
+                    token=source.token,
+                    dealt_to=source.dealt_to,
+                )
+            )
+        for rollout in sorted(lost):
+            saved.append(ReportedRollout(self._job_id, shard, rollout, lost=lost[rollout], is_pending=True))
         return saved
-
-    def _as_reported(self, one: CountedRollout, source: Source) -> ReportedRollout:
-        return ReportedRollout(
-            self._job_id,
-            one.shard,
-            one.rollout,
-            tuple(one.scores.values()) if isinstance(one.scores, dict) else (one.scores,),
-            one.attempt,
-            one.generation,
-            one.worker,
-            one.seconds,
-            one.uri,
-            one.lost,
-            team=source.teams[0] if isinstance(source, Provenance) and source.teams else None,
-            token=one.token,
-            dealt_to=None if isinstance(source, str) else source.dealt_to,
-        )
