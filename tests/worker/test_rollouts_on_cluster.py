@@ -117,6 +117,8 @@ def test_a_sigterm_to_the_tasks_process_too_is_a_preemption(crew, tmp_path, opti
     crew.hire("a", options=options)
     job = crew.submit(1, {"tidies_s": 0 if ends_sandbox else 1}, value_range=(0, 1))
     wait_for((tmp_path / "began").exists)
+    if options:  # or the other slot's rollout may rightly be preempted too
+        wait_for(lambda: len(job.rollouts()) == 4)
     worker = psutil.Process(crew.workers["a"].pid)
     for process in [worker, *worker.children(recursive=ends_sandbox)]:
         process.terminate()

@@ -26,6 +26,7 @@ SWEEPS_PER_DRAW, UNHURRIED_SWEEPS_PER_DRAW = 16, 3  # the second while other job
 LAST_ATTEMPTS = 48  # a job with no more left may soon close
 SWEPT = 1_000  # attempts at a tick
 MAX_SWEEP_S = 5.0
+ASK_AGAIN_S = 0.4  # of a silent worker. The matcher forgets a question that is not repeated in a second
 TAKE_OVER_S = 0.3  # from the end of the last draw that a dying scheduler saves to its successor's start
 MIN_LAST_CALL_S, LAST_CALL_S = 1.0, 2 * MAX_SWEEP_S
 
@@ -42,6 +43,7 @@ class Timer:
         self._job, self._unwatched_from = job, now - TAKE_OVER_S
         self._stragglers = Stragglers(job.spec, job.shards, job.lengths, job.members, job.width)
         self._silent: dict[str, list[Attempt]] = {}  # by worker, until its home has said what became of it
+        self._asked_at: dict[str, float] = {}  # of the same workers
         self._sweep_at, self._lease_s = -math.inf, LEASE_S
         self._probed: set[int] = set()  # groups
         self._paces: dict[str, Pace] = {}  # as last told, by worker
@@ -134,6 +136,7 @@ class Timer:
     def _find_silent(self, now: float) -> None:
         """A death takes all of a process's attempts, also those that were heard of later."""
         shards, self._silent, found = self._job.shards, {}, 0
+        self._asked_at = {worker: at for worker, at in self._asked_at.items() if now - at < ASK_AGAIN_S}
         for first in takewhile(lambda each: now - each.heard_at > self._lease_s, shards.live):
             if (worker := first.worker.id) not in self._silent:
                 run_id = first.worker.info.run_id
@@ -141,7 +144,9 @@ class Timer:
                 self._silent[worker] = [
                     each for each in own if each.worker.id == worker and each.worker.info.run_id == run_id
                 ]
-                self._job.mail.append(Silent(worker, run_id, first.heard_at))
+                if worker not in self._asked_at:
+                    self._asked_at[worker] = now
+                    self._job.mail.append(Silent(worker, run_id, first.heard_at))
                 if (found := found + len(self._silent[worker])) >= SLICE:
                     break
 
