@@ -115,7 +115,9 @@ class Schedulers:
             self.matchers.deliver(sender, task, letter, now)
         elif isinstance(letter, letters.Demand):
             self._keepers.deliver(sender, task, letter, now)
-        elif isinstance(letter, letters.Told) or sender == self._port.places.owner_of(task):
+        elif isinstance(letter, letters.Told | letters.LotGrant) or sender == self._port.places.owner_of(
+            task
+        ):
             self.hosts.deliver(sender, task, letter, now)
             if isinstance(letter, letters.View) and (home := self._homes.get(task)):
                 home.receive(letter)

@@ -1,7 +1,7 @@
 """A worker's home is whichever reducer it calls. That passes each part of the call to whoever decides it."""
 
 import math
-from collections import OrderedDict
+from collections import OrderedDict, defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
@@ -10,10 +10,11 @@ from msgspec.structs import replace
 from clippool.scheduler import letters
 from clippool.scheduler.identities import id_of
 from clippool.scheduler.jobs.hearing import RESEND_S
-from clippool.scheduler.letters import CALL_S, Beat, Post, Told, ToldReplays, Want
-from clippool.scheduler.messages import FIRST_REPLAY, LEASE_S
+from clippool.scheduler.letters import CALL_S, Beat, LotGrant, Post, Told, ToldReplays, Want
+from clippool.scheduler.lots import PASS_S, Stock
+from clippool.scheduler.messages import FIRST_REPLAY, LEASE_S, Profile
 from clippool.scheduler.tickets import order_for
-from clippool.wire.work import MAX_BEAT_S, MAX_POLL_S, Order, Take, Tell
+from clippool.wire.work import MAX_BEAT_S, MAX_POLL_S, Order, Take, Tell, WorkerInfo
 
 BEATS_S_PER_WORKER, MAX_BEATS_S = 0.005, 0.5  # how long signs of life wait, to go to the matcher together
 GAPS_KEPT_S = 2 * MAX_BEAT_S
@@ -30,6 +31,9 @@ class _Guest:
     known_for_s: float = 0  # up to `GAPS_KEPT_S`
     quiet_s: float = 0
     pokes: list[Order] = field(default_factory=list)
+    passes_until: float = -math.inf  # it may have lots until then
+    is_too_fast: bool | None = None
+    number: int = 0  # of its latest request for work
 
     def hear(self, round_trip_s: float, now: float) -> None:
         gap_s, self.heard_at = now - self.heard_at, now
@@ -50,7 +54,7 @@ class _Call:
 @dataclass(slots=True)
 class _Part:
     call: _Call
-    letter: Told | Want
+    letter: Told | Want | LotGrant
     reducer: str | None
     ends_at: float
 
@@ -65,6 +69,7 @@ class Home:
         self._parts: dict[int, _Part] = {}
         self._beats_at = self._sweep_at = -math.inf
         self._grace_s = 0.0
+        self._stocks = defaultdict[tuple[str | None, str | None], Stock](Stock)  # by version and team
 
     @property
     def is_idle(self) -> bool:
@@ -82,14 +87,29 @@ class Home:
             call.orders, guest.pokes = [order for order in guest.pokes if order.ticket not in told], []
         if tell.news or tell.fragments:
             self._pass_on(call, tell, now + CALL_S + self._grace_s)
+        self._unreported[id] = guest
         if wants or tell.leaving:
             want = Want(0, guest.beat, tell.number, 0 if tell.leaving else wants, False)
-            self._ask(call, self._post.matcher(), want, now + CALL_S + self._grace_s)
-            self._unreported.pop(id, None)
-        else:
-            self._unreported[id] = guest
+            if not (want.slots and self._grant_lots(call, id, guest, want, now)):
+                self._ask(call, self._post.matcher(), want, now + CALL_S + self._grace_s)
+                del self._unreported[id]
         if not call.awaited:
             answer(call.orders)
+
+    def _grant_lots(self, call: _Call, id: str, guest: _Guest, want: Want, now: float) -> bool:
+        """Returns whether it could. If not, the request may carry an order for more to the matcher."""
+        info, is_repeat, guest.number = guest.beat.worker, want.number <= guest.number, want.number
+        if now > guest.passes_until or is_repeat:
+            return False
+        stock = self._stocks[info.task_version, info.team]
+        want.lots = stock.order(want.slots, now)
+        taken = [] if want.lots else stock.take(want.slots, info)
+        for lot, slots in taken:
+            grant = LotGrant(
+                0, lot.job, Profile(id, info, 1, guest.is_too_fast), slots, lot.fleet, lot.keeps_last
+            )
+            self._ask(call, self._post.host_of(lot.job), grant, now + letters.GRANT_S)
+        return bool(taken)
 
     def take(self, take: Take, answer: Answer, now: float) -> int:
         """`answer` gets one start or none. Returns a number for `withdraw`."""
@@ -136,10 +156,14 @@ class Home:
         if replays:
             self._ask(call, self._post.matcher(), ToldReplays(0, tell.worker, replays, []), ends_at)
 
-    def _ask(self, call: _Call, reducer: str | None, letter: Told | Want, ends_at: float) -> None:
-        letter.call = self._calls = self._calls + 1
+    def _ask(self, call: _Call, reducer: str | None, letter: Told | Want | LotGrant, ends_at: float) -> None:
+        self._calls += 1
+        if isinstance(letter, LotGrant):
+            letter.grant = self._calls
+        else:
+            letter.call = self._calls
         call.awaited += 1
-        self._parts[letter.call] = _Part(call, letter, reducer, ends_at)
+        self._parts[self._calls] = _Part(call, letter, reducer, ends_at)
         self._post.send(reducer, letter)
 
     def receive(self, letter: letters.ToHome | letters.View) -> None:
@@ -149,6 +173,8 @@ class Home:
                 self._settle(part.call)
         elif isinstance(letter, letters.Work):
             if part := self._parts.pop(letter.call, None):
+                if isinstance(part.letter, Want):
+                    self._note_pass(part.letter.beat.worker, letter)
                 for one in letter.assignments:
                     start = replace(one, params=letters.unwrap_params(one.params))
                     part.call.starts.append(Order(one.job, one.shard, one.attempt, one.beat_s, start))
@@ -159,6 +185,13 @@ class Home:
                     guest.pokes.append(order)
         else:
             self._grace_s = min(letter.lease_s - LEASE_S, CALL_S)
+
+    def _note_pass(self, info: WorkerInfo, work: letters.Work) -> None:
+        if guest := self._guests.get(id_of(info.name, info.team)):
+            guest.passes_until = -math.inf if work.lots is None else guest.heard_at + PASS_S
+            guest.is_too_fast = work.is_too_fast
+        if work.lots:
+            self._stocks[info.task_version, info.team].add(work.lots)
 
     def _settle(self, call: _Call) -> None:
         call.awaited -= 1
@@ -179,6 +212,10 @@ class Home:
             letter = part.letter
             if not post.matcher():
                 self._give_up(number)
+                continue
+            if isinstance(letter, LotGrant):
+                if part.reducer != post.host_of(letter.job):
+                    self._give_up(number)
                 continue
             if isinstance(letter, Want | ToldReplays):
                 if part.reducer != post.matcher():

@@ -200,8 +200,12 @@ class Host:
         self._notice_stall(now)
         if isinstance(letter, Told):
             self._post.send(sender, letters.Orders(letter.call, self._told(letter, now)))
+        elif isinstance(letter, letters.LotGrant):
+            letter.worker = letter.worker._replace(slowness=self._view.slow.get(letter.worker.id, 1))
+            self._grant(letter, partial(self._answer_home, sender, letter.grant), now)
         elif isinstance(letter, Grant):
-            self._grant(letter, now)
+            self._offering.take(letter)
+            self._grant(letter, partial(self._offering.answer, letter), now)
         elif isinstance(letter, View):
             self._see(letter, now)
         elif isinstance(letter, letters.Fates):
@@ -234,9 +238,11 @@ class Host:
         for job in [job for job in self._unread.values() if self._censuses.get(job.invited, NOBODY).workers]:
             self._changed(job, now)
 
-    def _grant(self, grant: Grant, now: float) -> None:
+    def _answer_home(self, home: str, call: int, given: list[Assignment], is_saved: bool) -> None:
+        self._post.send(home, letters.Work(call, given if is_saved else []))
+
+    def _grant(self, grant: Grant, answer: Callable[[list[Assignment], bool], None], now: float) -> None:
         job, worker, given = self.jobs.get(grant.job), grant.worker, list[Assignment]()
-        self._offering.take(grant)
         if job:
             self._censuses[job.invited] = fleet = grant.fleet
             for _ in range(min(grant.slots, self._most_starts(job))):
@@ -250,11 +256,11 @@ class Host:
             lazy_s = self._lazy_s(job)
             for one in given:
                 one.params, one.lazy_s = params, lazy_s
-            job.outbox.checkpoints.after_saved(partial(self._offering.answer, grant, given))
+            job.outbox.checkpoints.after_saved(partial(answer, given))
             if not lazy_s:
                 self._urgent[job.id] = job
         else:
-            self._offering.answer(grant, given, False)
+            answer(given, False)
 
     def _lazy_s(self, job: TaskJob) -> float:
         """For the attempts that get an order now."""

@@ -14,6 +14,7 @@ from clippool.scheduler.messages import Census, Eligibility, Fate, Observation, 
 from clippool.wire.work import Assignment, Fragment, News, Order, WorkerInfo
 
 CALL_S = 2.0  # after this, a request or its answer is taken for lost
+GRANT_S = 0.75 * CALL_S
 
 
 class _Letter(Struct, tag=True, array_like=True, gc=False):
@@ -67,6 +68,7 @@ class Want(_Letter):
     number: int
     slots: int
     may_wait: bool
+    lots: int = 0  # the home orders so many slots for its stock
 
 
 class Withdrawn(_Letter):
@@ -75,9 +77,21 @@ class Withdrawn(_Letter):
     call: int
 
 
+class Lot(Struct, array_like=True, gc=False):
+    """Slots for a job, which a home may grant to any worker of its crew."""
+
+    job: str
+    slots: int
+    crew: Eligibility
+    fleet: Census
+    keeps_last: bool
+
+
 class Work(_Letter):
     call: int
     assignments: list[Assignment]
+    lots: list[Lot] | None = None  # None if the worker may have none
+    is_too_fast: bool | None = None  # as in its `Profile`
 
 
 class Pokes(_Letter):
@@ -172,6 +186,10 @@ class Grant(_Letter):
     keeps_last: bool
 
 
+class LotGrant(Grant):
+    """From a home, out of a `Lot`. Answered by `Work`."""
+
+
 class Fates(_Letter):
     job: str
     fates: list[Fate]
@@ -223,7 +241,7 @@ class Allowance(_Letter):
 ToHome = Orders | Work | Pokes
 Letter = (
     Told | ToldReplays | Orders | Beats | Want | Withdrawn | Work | Pokes | Offers | Resync | Judged | Grant
-    | Reload | Fates | View | Alive | Demand | Allowance
+    | LotGrant | Reload | Fates | View | Alive | Demand | Allowance
 )  # fmt: skip
 
 

@@ -146,10 +146,10 @@ class Listings:
     def room_of(self, job: ListedJob) -> int:
         return min([job.room, *(self.loans[name].room for name in job.terms.limits)])
 
-    def note_deal(self, job: ListedJob) -> None:
-        self.deals += 1
+    def note_deal(self, job: ListedJob, attempts: int) -> None:
+        self.deals += attempts
         if flow := self._flows.get(job.owner):
-            flow.attempts += 1
+            flow.attempts += attempts
 
     def backlog(self, id: str, now: float) -> Backlog | None:
         if not (job := self.current.get(id)):

@@ -16,7 +16,7 @@ from clippool.scheduler.identities import id_of, subject_of
 from clippool.scheduler.letters import Beat, Demand, Fates, Offer, Offers, Post, View
 from clippool.scheduler.limits import LOAN_S
 from clippool.scheduler.listings import ORPHAN_S, Listings
-from clippool.scheduler.matching import Matching
+from clippool.scheduler.matching import BACKLOG_JOBS, Matching
 from clippool.scheduler.messages import (
     LEASE_S,
     LISTEN_S,
@@ -36,7 +36,6 @@ from clippool.wire.work import MAX_BEAT_S, Order
 
 REVIEW_S, REVIEW_S_PER_WORKER = 0.5, 2e-4  # a review visits every worker
 CHANGED_VIEW_S, VIEW_S = 0.1, 0.5
-BACKLOG_JOBS = 3
 TAKEOVER_S = 0.6  # about how long before a matcher begins that the last one stopped
 ALIVE_S = MAX_BEAT_S
 POKED_S = 2 * MAX_BEAT_S  # how long a live worker has to tell of its silent attempts, once it is asked to

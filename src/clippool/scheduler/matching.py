@@ -5,7 +5,7 @@ round trip. Refusals have a budget, which bounds the cost of workers that no job
 """
 
 import math
-from collections import OrderedDict, defaultdict
+from collections import OrderedDict, defaultdict, deque
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from itertools import takewhile
@@ -13,8 +13,9 @@ from typing import Literal
 
 from msgspec import Raw
 
-from clippool.scheduler.letters import CALL_S, Grant, Granted, Post, Want, Work
+from clippool.scheduler.letters import GRANT_S, Grant, Granted, Lot, Post, Want, Work
 from clippool.scheduler.listings import Listings
+from clippool.scheduler.lots import LOT_S
 from clippool.scheduler.order import ListedJob
 from clippool.scheduler.workers.crews import Crews
 from clippool.scheduler.workers.fleet import Fleet, Worker
@@ -23,12 +24,16 @@ from clippool.scheduler.workers.replays import Replays
 from clippool.wire.work import MAX_POLL_S, Assignment, WorkerInfo
 
 REST_S = 0.1  # how long a waiting request rests once every job has refused it
-GRANT_S = 0.75 * CALL_S
 HURRY_S = 0.1  # how long a request that may not wait goes on to other jobs. Its worker's news waits meanwhile
 REFUSALS_A_SECOND, MAX_REFUSALS = 2_000, 500
 PICKS = 8  # a job gets this part of a worker's slots in one turn, since a grant costs more than an attempt
 MAX_MATCHES = 200  # of waiting requests in one call of `match`
 MAX_KEPT_PARAMS = 4_096
+BACKLOG_JOBS = 3
+LOT_WORKERS, LOT_SLOTS = (
+    1_000,
+    16,
+)  # a smaller fleet gets no lots, since its matcher has time for every request
 
 _Caller = tuple[str, int]  # a home, and its number for the call
 
@@ -43,6 +48,7 @@ class _Request:
     ends_at: float
     callers: list[_Caller]
     state: Literal["granting", "waiting", "resting", "answered"] = "granting"
+    lots: int = 0  # the slots that its home has ordered
     grants: int = 0  # that are unanswered
     given: list[Assignment] = field(default_factory=list)
 
@@ -77,11 +83,12 @@ class Matching:
         self._resting: OrderedDict[_Request, None] = OrderedDict()
         self._grants: OrderedDict[int, _Grant] = OrderedDict()
         self._params: dict[str, Raw] = {}  # by job, so that the answers that are kept for repeats share them
+        self._lent = deque[tuple[float, ListedJob, int]]()  # the lots that count as granted, and until when
         self._last_grant, self._budget, self._woken_at = first_grant, float(MAX_REFUSALS), -math.inf
 
     @property
     def is_idle(self) -> bool:
-        return not (self._takes or self._grants)
+        return not (self._takes or self._grants or self._lent)
 
     def want(self, home: str, want: Want, worker: Worker, now: float) -> None:
         info, caller = want.beat.worker, (home, want.call)
@@ -95,6 +102,7 @@ class Matching:
             return
         ends_at = now + (MAX_POLL_S if want.may_wait else HURRY_S)
         request = _Request(worker, info, want.number, want.slots, want.may_wait, ends_at, [caller])
+        request.lots = want.lots
         if want.number:
             self._numbered[key] = request
         if want.may_wait:
@@ -122,11 +130,36 @@ class Matching:
         if request.given or (is_open and not is_spent):
             worker.refused_by = None
         if request.given or not (request.may_wait and is_open):
-            self._answer(request)
+            self._answer(request, self._lots(request, now))
         elif now >= self.opens_at and self._queue.has_work_for(info.task_version, info.team):
             request.state, self._resting[request] = "resting", None
         else:
             self._wait(request)
+
+    def _lots(self, request: _Request, now: float) -> list[Lot] | None:
+        """None unless jobs are queuing, and its worker is an ordinary one that got all that it asked for."""
+        worker, listings, lots, left = request.worker, self._listings, list[Lot](), request.lots
+        if (
+            len(self._fleet.live) < LOT_WORKERS
+            or len(self._queue) <= BACKLOG_JOBS
+            or len(request.callers) != 1
+        ):
+            return None
+        is_odd = worker.verdict or worker.is_suspect or worker.is_too_fast or not worker.is_sound
+        if is_odd or len(request.given) < request.slots or not request.info.can_be_quiet:
+            return None
+        while left > 0 and (pick := self._pick(request, now)) and not pick[0].terms.limits:
+            job, keeps_last = pick
+            slots, crew = min(LOT_SLOTS, max(job.room - keeps_last, 1)), self._crews.of(job.terms.invited)
+            lots.append(Lot(job.id, slots, crew, self._fleet.census(crew, now), keeps_last))
+            self._lent.append((now + LOT_S, job, slots))
+            job.granted += slots
+            left -= slots
+            self._queue.note_deal(job)
+            listings.file(job, now)
+            listings.note_deal(job, slots)
+            self._probation.note_deal(slots)
+        return lots
 
     def _wait(self, request: _Request) -> None:
         request.state = "waiting"
@@ -194,8 +227,8 @@ class Matching:
                 self._params.clear()
             given.params = self._params.get(job.id) or self._params.setdefault(job.id, given.params.copy())
             request.given.append(given)
-            self._listings.note_deal(job)
-            self._probation.note_deal()
+        self._listings.note_deal(job, len(granted.assignments))
+        self._probation.note_deal(len(granted.assignments))
         if len(granted.assignments) < grant.slots:
             self._budget -= 1
             request.worker.refused_by = request.worker.refused_by or set()
@@ -206,11 +239,11 @@ class Matching:
         if not request.grants:
             self._serve(request, now)
 
-    def _answer(self, request: _Request) -> None:
+    def _answer(self, request: _Request, lots: list[Lot] | None = None) -> None:
         request.worker.repeats.note(request.info, request.number, request.given)
         for home, call in request.callers:
             self._takes.pop((home, call), None)
-            self._post.send(home, Work(call, request.given))
+            self._post.send(home, Work(call, request.given, lots, request.worker.is_too_fast))
         self._close(request)
 
     def _close(self, request: _Request) -> None:
@@ -247,6 +280,10 @@ class Matching:
             self._budget -= request.state == "resting"
 
     def tick(self, now: float) -> None:
+        while self._lent and now > self._lent[0][0]:
+            _, job, slots = self._lent.popleft()
+            job.granted -= slots
+            self._listings.file(job, now)
         while self._grants and now > self._grants[number := next(iter(self._grants))].ends_at:
             self.granted(Granted(number, []), now)
         for request in list(takewhile(lambda one: now >= one.ends_at, self._takes.values())):

@@ -2,7 +2,7 @@
 
 import math
 import statistics
-from bisect import bisect_left, insort
+from bisect import bisect_left, bisect_right, insort
 from collections import Counter, OrderedDict
 from dataclasses import dataclass, field
 from itertools import islice, takewhile
@@ -150,6 +150,8 @@ class Fleet:
         self._is_stale, self._counted_at = False, -math.inf
         self._deaths: list[float] = []  # when each worker that fell silent was last heard, ascending
         self._lone_deaths: dict[str, float] = {}  # those of them that were in no wave, by worker
+        self._silences: list[float] = []  # as `_deaths`, of the silent workers that are still live
+        self._silences_until = -math.inf
         self._began_at = math.inf
         self._grace_s = 0.0  # added to each time-out, since silence may be a message that waits in a queue
 
@@ -205,6 +207,7 @@ class Fleet:
         del self._deaths[: bisect_left(self._deaths, now - DEATHS_KEPT_S)]
         self._lone_deaths = {id: at for id, at in self._lone_deaths.items() if now - at < DEATHS_KEPT_S}
         self._censuses.clear()
+        self._silences_until = -math.inf
         if len(self.known) - len(self.live) <= MAX_FORMER_WORKERS:
             return []
         former = sorted(self.known.keys() - self.live.keys(), key=lambda name: self.known[name].heard_at)
@@ -265,7 +268,14 @@ class Fleet:
         near = bisect_left(self._deaths, at + WAVE_S) - bisect_left(self._deaths, at - WAVE_S)
         watched_s = min(max(at - WAVE_S - self._began_at, 2 * WAVE_S), DEATHS_KEPT_S)
         expected = len(self._lone_deaths) * 2 * WAVE_S / watched_s
-        near += sum(abs(worker.heard_at - at) <= WAVE_S for worker in self._silent(SILENT_S, now))
+        if (
+            now >= self._silences_until
+        ):  # every job asks of each lost worker, so the list is kept for a moment
+            self._silences = sorted(worker.heard_at for worker in self._silent(SILENT_S, now))
+            self._silences_until = now + CENSUS_S_PER_WORKER * (
+                len(self._silences) - WAVE_SHARE * len(self.live) - 64
+            )
+        near += bisect_right(self._silences, at + WAVE_S) - bisect_left(self._silences, at - WAVE_S)
         return near >= max(WAVE_WORKERS, WAVE_SHARE * len(self.live), 1 + expected + 4 * math.sqrt(expected))
 
     def recount(self, worker: Worker) -> None:

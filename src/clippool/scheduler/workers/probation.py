@@ -74,8 +74,8 @@ class Probation:
         self._awaiting_control: dict[str, _Round] = {}
         self._credit = MAX_CREDIT
 
-    def note_deal(self) -> None:
-        self._credit = min(self._credit + BUDGET, MAX_CREDIT)
+    def note_deal(self, attempts: int = 1) -> None:
+        self._credit = min(self._credit + BUDGET * attempts, MAX_CREDIT)
 
     def begin(self, verdict: Verdict, now: float, wait_s: float = FIRST_WAIT_S) -> None:
         self.end(convict := id_of(verdict.worker, verdict.team))

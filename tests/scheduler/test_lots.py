@@ -1,0 +1,56 @@
+"""In a large fleet, homes fill most slots from lots. Here any fleet counts as large."""
+
+import math
+from collections import Counter
+from random import Random
+
+import pytest
+
+from clippool.scheduler import lots, matching
+from clippool.scheduler.letters import Grant, LotGrant
+from tests.scheduler.spread import SpreadFleet
+
+pytestmark = pytest.mark.slow
+
+
+@pytest.fixture(autouse=True)
+def small_lots(monkeypatch):
+    monkeypatch.setattr(matching, "LOT_WORKERS", 0)
+    monkeypatch.setattr(matching, "LOT_SLOTS", 2)
+    monkeypatch.setattr(lots, "MIN_ORDER", 2)
+    monkeypatch.setattr(SpreadFleet, "REDUCERS", 3)
+    monkeypatch.setattr(SpreadFleet, "CHECK_COST", math.inf)
+
+
+def busy_fleet(loss=0.0):
+    random = Random(0)
+    return SpreadFleet([12] * 12, lambda *_: (random.random(), random.uniform(0.5, 1.5)), loss=loss)
+
+
+def granted(fleet, kind):
+    return sum(letter.slots for _, letter in fleet.sent if type(letter) is kind)
+
+
+@pytest.mark.parametrize(("loss", "killed"), [(0, "0"), (0.005, "1")])
+def test_first_draws_count_through_lost_letters_and_a_lost_reducer(loss, killed):
+    fleet = busy_fleet(loss)
+    for _ in range(12):
+        fleet.submit(shards=200, rollouts_per_shard=1)
+    fleet.at(6, lambda: fleet.kill_reducers(killed))
+    fleet.run().check_first_draws()
+    assert granted(fleet, LotGrant) > granted(fleet, Grant) / 3
+
+
+def test_owners_get_equal_shares_and_a_limit_holds():
+    fleet, shares, most = busy_fleet(), Counter(), 0
+    fleet.limits["api"] = 5
+    limited = fleet.submit(owner="c", shards=500, rollouts_per_shard=1, limits=("api",))
+    for owner in "aaaaab":
+        fleet.submit(owner=owner, shards=2000, rollouts_per_shard=1)
+    for tenth in range(40, 120):
+        running = fleet.run(until=tenth / 10).running()
+        most = max(most, running[limited.id])
+        for job, count in running.items():
+            shares[fleet.jobs[job].owner] += count
+    assert most == 5 and shares["a"] == pytest.approx(shares["b"], rel=0.1)
+    assert granted(fleet, LotGrant) > 300
