@@ -90,7 +90,7 @@ def test_input_past_a_limit_is_refused(api):
 def test_wrong_paths_methods_and_queries_are_problems(api):
     job = api.submit()
     assert_problem(api("GET", "/v1/nothing"), 404, "not_found")
-    assert api("DELETE", f"/v1/jobs/{job}").status == 405
+    assert api("PATCH", f"/v1/jobs/{job}").status == 405
     for method, tail in [
         ("GET", ""),
         ("GET", "?wait=60"),

@@ -44,7 +44,7 @@ class Caller:
 
     def __call__(self, route, expected, body=None, job="api-doc", query=""):
         method, pattern = route.split()
-        url = self.url + pattern.format(id=job, name="app.js", shard=0) + query
+        url = self.url + pattern.format(id=job, name="app.js", shard=0, team="api-doc") + query
         data = body if body is None or isinstance(body, bytes) else json.dumps(body).encode()
         status, headers, answer = self.fetch(url, self.token, method, data)
         assert status == expected, answer
@@ -70,7 +70,7 @@ def test_it_is_valid_openapi_with_exactly_the_routes_that_are_served(document):
 def test_the_documented_roles_are_the_enforced_ones(cluster, fetch, document):
     for route, operation in operations(document).items():
         method, pattern = route.split()
-        url = cluster.urls[0] + pattern.format(id="api-doc-nobody", name="app.js", shard=0)
+        url = cluster.urls[0] + pattern.format(id="api-doc-nobody", name="app.js", shard=0, team="nobody")
         allowed = {need["token"][0] for need in operation["security"]}
         assert (fetch(url, None, method)[0] == 401) == bool(allowed), route
         for role in ("submit", "report", "read"):
@@ -102,6 +102,12 @@ def test_real_answers_of_every_route_fit_it(cluster, fetch, document):
     call("POST /v1/jobs/{id}/unshare", 200, {"teams": ["a"]}, job="api-doc-owned")
     call("GET /v1/jobs/{id}/share", 200, job="api-doc-owned")
     call.token = cluster.token
+    call("POST /v1/teams/{team}/quota", 200, {"open_jobs": 9})
+    call("GET /v1/quotas", 200)
+    call("POST /v1/jobs/{id}/labels", 200, {"labels": {"c": "d"}})
+    call("GET /v1/jobs/{id}/labels", 200)
+    call("POST /v1/jobs/{id}/deadline", 200, {"deadline_s": 900})
+    call("DELETE /v1/jobs/{id}", 409)
     call("GET /v1/jobs/{id}/wanted", 200)
     call("GET /v1/jobs/{id}/doubted", 200)
     call("GET /v1/jobs/{id}/shards/{shard}", 200)
@@ -115,6 +121,7 @@ def test_real_answers_of_every_route_fit_it(cluster, fetch, document):
     call("GET /v1/jobs/{id}", 200, job="api-doc-rival", query="?wait=30")
     for path in "rank", "compare":
         call(f"POST /v1/{path}", 200, {"jobs": ["api-doc", "api-doc-rival"]})
+    call("DELETE /v1/jobs/{id}", 200, job="api-doc-rival")
     call("PUT /v1/jobs/{id}", 201, spec | {"task": worker["task"], "params": {"k": [1]}}, job="api-doc-task")
     planned = {"rollouts_per_shard": 2, "shard_names": list("abcde")}
     call("PUT /v1/jobs/{id}", 201, spec | planned, job="api-doc-singly")

@@ -149,8 +149,12 @@ def _sweep(jobs: list[str]) -> Json:
     return {"nodes": ["a", "b", "c"], "jobs": jobs, "listed": [], "partial": False}
 
 
+def _has_saved(job: JobHistory) -> bool:
+    return any(sent.fate == "saved" for sent in job.sent)
+
+
 def _final(job: JobHistory) -> Any:
-    return job.status == "final" and not job.spec["task"] and job.spec["shards"] >= 10 and job.sent
+    return job.status == "final" and not job.spec["task"] and job.spec["shards"] >= 10 and _has_saved(job)
 
 
 def _partial(job: JobHistory) -> Any:
@@ -320,7 +324,11 @@ FORGERIES: list[tuple[str, Callable[[JobHistory], Any], Forge]] = [
     ("redo_is_recorded", _final, _result(redone=[{"generation": 1, "shards": [[0, 0]], "workers": []}])),
     ("redo_takes_the_right_shards", _redone, _edit("redo", lambda body, _: body.update(shards=[]))),
     ("void_stays_void", _redone, _counted(generation=0)),
-    ("void_stays_void", _redone, _also(lambda job: _answered(job, shard=_void_shard(job), generation=0))),
+    (
+        "void_stays_void",
+        lambda job: _redone(job) and _has_saved(job),
+        _also(lambda job: _answered(job, shard=_void_shard(job), generation=0)),
+    ),
     ("heir_has_the_counted_reports", _heir, _drop(range(20))),
     ("heir_has_the_late_reports", _heir, _drop(range(40, 48))),
     ("heir_has_the_lowest_late_attempt", _heir, _counted(attempt=9)),
