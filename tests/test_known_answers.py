@@ -91,7 +91,8 @@ def test_missing_shards_may_have_scored_anything(pooled, precision):
     low, high = result["interval_with_missing"]
     assert (result["estimate"], result["coverage"], result["missing"]) == (0.8, 0.9, [[90, 99]])
     unseen = 1 - 0.025 ** (1 / 90)  # 90 tasks that agree do not rule out that this share lies at either end
-    expected = 0.9 * 0.8 * (1 - unseen), 0.9 * (0.8 + 0.2 * unseen) + 0.1
+    share = math.hypot(0.9 * unseen, 1.96 * math.sqrt(0.1 * 0.9 / 100))  # the missing tenth is a sample too
+    expected = 0.72 - 0.8 * share, 0.82 + 0.2 * share
     assert (low, high) == pytest.approx(expected, abs=0.015 if precision else 0.001)
     low, high = result["interval_these_tasks"]
     assert 0.69 < low < 0.72 and 0.82 < high < 0.85

@@ -24,15 +24,19 @@ QUICKEST_WITH = {
 NEED_REDOS = {"takes_void_reports_again", "closes_in_any_generation", "redoes_only_a_shards_own_worker"}
 # Where each was last found. The other seeds are still searched if a change has shifted the schedules.
 TRIED_FIRST = {
-    "trusts_a_fence_without_marks": 26,
-    "trusts_any_disk_until_a_reboot": 84,
-    "does_not_keep_the_chosen_set": 14,
-    "accepts_any_ballot": 16,
-    "recovers_no_closed_jobs": 9,
+    "recovers_no_closed_jobs": 240,
+    "trusts_an_old_disk": 9,
     "goes_on_with_two_disks_lost": 7,
-    "counts_votes_across_epochs": 60,
-    "trusts_an_old_disk": 14,
-    "takes_a_short_report_for_whole": 12,
+    "trusts_a_fence_without_marks": 16,
+    "trusts_any_disk_until_a_reboot": 32,
+    "counts_votes_across_epochs": 19,
+    "accepts_any_ballot": 17,
+    "does_not_keep_the_chosen_set": 22,
+    "takes_over_after_a_fixed_time": 9,
+    "ignores_unscored_rollouts": 3,
+    "takes_a_short_report_for_whole": 18,
+    "closes_in_any_generation": 5,
+    "never_gives_up_on_a_dead_worker": 3,
 }
 
 

@@ -15,13 +15,21 @@ SPARE_BLOCKS = 4_000_000  # of Python's allocator: a few hundred MB
 NEVER = 2**31 - 1
 
 
+def count_young() -> int:
+    """The list of objects is made and freed within one native call, so no other thread runs meanwhile.
+
+    A thread that is building a tuple would fail if the list held that tuple too.
+    """
+    return sum(map(len, map(gc.get_objects, [0])))
+
+
 async def collect_in_small_passes() -> None:
     """A full pass stops everything, so it comes only when the heap has more than doubled since the last."""
     gc.set_threshold(YOUNG_OBJECTS, 0, NEVER)
     blocks, weighed_at = sys.getallocatedblocks(), 0
     while True:
         await asyncio.sleep(CHECK_S)
-        if 2 * len(gc.get_objects(0)) > YOUNG_OBJECTS:
+        if 2 * count_young() > YOUNG_OBJECTS:
             gc.collect(1)
         if (passes := gc.get_count()[2]) >= weighed_at + PASSES_PER_WEIGHING:
             weighed_at = passes
