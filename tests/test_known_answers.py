@@ -95,7 +95,12 @@ def test_missing_shards_may_have_scored_anything(pooled, precision):
     expected = 0.72 - 0.8 * share, 0.82 + 0.2 * share
     assert (low, high) == pytest.approx(expected, abs=0.015 if precision else 0.001)
     low, high = result["interval_these_tasks"]
-    assert 0.69 < low < 0.72 and 0.82 < high < 0.85
+    assert low < 0.72 and 0.82 < high < 0.85
+    if precision:
+        stderr = math.hypot(0.9 / math.sqrt(90 * precision), 0.8 * math.sqrt(0.1 * 0.9 / 100))
+        assert low == pytest.approx(0.72 - 1.96 * stderr, abs=0.001)
+    else:
+        assert low > 0.69
 
 
 def test_too_few_shards_give_no_estimate(cluster):
