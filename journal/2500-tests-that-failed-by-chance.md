@@ -9,3 +9,8 @@ so the client with which the parent checks the nodes' health raised the refusals
 and the parent could also have sent reports that were in no record.
 
 Each process of the load now answers for its own reports. Turning that reporter's spool off would also work, but no default spool would then run under faults.
+
+## Inspect changed `asyncio.run` for later tests
+
+A test of a client on two event loops failed once, since its first loop was never closed. An earlier test in that process had made Inspect apply `nest_asyncio2`, which replaces `asyncio.run` for good.
+The client's tests now get the standard one.

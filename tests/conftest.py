@@ -1,3 +1,4 @@
+import asyncio
 import os
 import shutil
 import uuid
@@ -41,3 +42,14 @@ def spools(tmp_path_factory):
 
 def pytest_sessionfinish():
     shutil.rmtree(clippool.program.folder, ignore_errors=True)  # what tests gave up on purpose
+
+
+@pytest.fixture(autouse=True)
+def plain_asyncio_run(request):
+    """Inspect replaces `asyncio.run` in its whole process, with one that never closes its loop."""
+    if request.path.parent.name != "client":
+        yield
+        return
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(asyncio, "run", asyncio.runners.run)
+        yield
