@@ -1,4 +1,4 @@
-# A node, with the etcd that it needs. docs/kubernetes.md says how to build and run it.
+# A node, with the etcd that it needs. docs/guides/kubernetes.md says how to build and run it.
 ARG BASE=python:3.11-slim-trixie
 
 FROM ${BASE} AS build

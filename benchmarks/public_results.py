@@ -2,8 +2,8 @@
 
     python benchmarks/public_results.py FOLDER [--misses]
 
-`docs/public-results.md` says which files the folder may hold, and where they come from. Each model's results
-go through the command as a file of rollouts, of reports, and of reports from named workers.
+`docs/internals/public-results.md` says which files the folder may hold, and where they come from. Each
+model's results go through the command as a file of rollouts, of reports, and of reports from named workers.
 """
 
 import contextlib

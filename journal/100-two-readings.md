@@ -7,7 +7,7 @@ With nobody lying, 0.3.0 gave 0.800 ± 0.004 for a truth of 0.730 when one of te
 the time on several, and it named honest workers in every job of many more. A hard queue and broken workers give
 the same values, so only the ids, or a declaration, can tell them apart.
 
-Figures here are from tuning runs of 40 to 600 jobs a cell. `docs/calibration.md` has the run on fresh seeds.
+Figures here are from tuning runs of 40 to 600 jobs a cell. `docs/internals/calibration.md` has the run on fresh seeds.
 
 ## What each change gained
 

@@ -59,7 +59,7 @@ The interval covers in all of these.
 `compare`, after 5% of the tasks fall on workers of their own, finds the right difference but says "no clear
 difference" in 98% of runs, since those workers may have broken. It gives the remedy. Dealt at random, it always sees the fall.
 
-The interval misses (covers 0%) in three cases, which `docs/estimator.md` lists: the missing shards are the largest;
+The interval misses (covers 0%) in three cases, which `docs/internals/estimator.md` lists: the missing shards are the largest;
 the scores have no range and are not within 0 to 1, as percentages; and a latency is pooled over machines of two speeds under
 `assignment="random"`.
 

@@ -27,7 +27,7 @@ insist on reading the list of nodes, or it could never break that tie.
 
 ## Versions
 
-From etcd's changelog notes, its 3.6 announcement, and its issues 14370, 14685, 19557, 20418, 20793 and 20967. `docs/deploy.md`
+From etcd's changelog notes, its 3.6 announcement, and its issues 14370, 14685, 19557, 20418, 20793 and 20967. `docs/guides/deploy.md`
 has the resulting table.
 
 conda-forge has nothing after 3.4.16. We wrote a build from etcd's Go module, which would give any release on any processor, but

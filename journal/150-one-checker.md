@@ -93,7 +93,7 @@ and bounds it by half of the jobs, not by 30. Two trials add their fourth node a
 
 | Promise | Checked by |
 |---|---|
-| The five promises | The table in `docs/checker.md` |
+| The five promises | The table in `docs/internals/checker.md` |
 | A quorum is of one epoch; a returning replica takes part only once recovered | `saved_is_counted` and `same_bytes`, under the disk faults |
 | "Running", "not found" and `unknown_job` need a quorum; `closed` a decided result | `never_running_again`, `never_lost`, `refusals_are_right`, with readers that stay at a cut-off node |
 | 429 comes only before any accept | `refusal_leaves_no_trace`, `never_lost` |

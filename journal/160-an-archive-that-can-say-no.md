@@ -49,4 +49,4 @@ the seeded simulation runs the real archive on files in memory, and there is no 
 | A scan may stop at the first bad header, since peers have the rest. | Reading the trial in which a page rots on every node. | It searches on for the next header. |
 | The scrub is soon enough. | The checker: a node was healthy with its three newest results rotten, and with its folder deleted. | A start checks the newest, any rot starts a repair, and files are checked twice a second. |
 
-The figures for opening, searching and ten million jobs in `docs/storage.md`, and its smallest backup, were taken while results were still compressed.
+The figures for opening, searching and ten million jobs in `docs/internals/storage.md`, and its smallest backup, were taken while results were still compressed.

@@ -42,7 +42,7 @@ scores are lost too. But workers tell of each score at once, so silence means th
 
 ## Results
 
-`docs/scheduling.md` has the figures in virtual time. On real nodes, the slow suite's result equalled its first draws' mean (0.453), and preemption gave 0.504 in
+`docs/internals/scheduling.md` has the figures in virtual time. On real nodes, the slow suite's result equalled its first draws' mean (0.453), and preemption gave 0.504 in
 0.479 to 0.525. With 30% of failures raising, estimates were 6.5 and 10.2 standard errors off, and their intervals covered at 3.5 times the width.
 
 ## What it costs

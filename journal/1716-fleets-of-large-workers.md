@@ -1,7 +1,7 @@
 # Fleets of large workers
 
 **Problem.** The scheduler had been tuned on workers of 1 to 16 slots. Uneven fleets with workers of up to 128 slots (`tests/scheduler/labs.py`) showed three faults.
-Figures are means of 8 runs in virtual time, on the seeds that showed the faults. `docs/scheduling.md` has others from new seeds.
+Figures are means of 8 runs in virtual time, on the seeds that showed the faults. `docs/internals/scheduling.md` has others from new seeds.
 
 ## A wave made honest workers seem to differ
 

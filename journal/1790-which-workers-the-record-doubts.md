@@ -4,7 +4,7 @@
 off, goals covered 0%. No test within one job can mend that, but the service sees other jobs. A prototype doubted each worker whose mean standardized
 score over 50 other jobs was past 3 errors, and held the interval without those workers too. It covered 97%.
 
-**Choice.** That reading, with another test (`record/outliers.py`). [The manual](../docs/record.md#figures) has its coverage.
+**Choice.** That reading, with another test (`record/outliers.py`). [The manual](../docs/internals/record.md#figures) has its coverage.
 
 ## Each part of the test, by itself
 

@@ -27,7 +27,7 @@ and after found no other case. It also missed an import inside a test's string, 
 
 ## The README and the changelog
 
-The README's long example became `docs/tutorial.md`, and its limits head `docs/limits.md`. That left 770 words. For each release before 0.10, the changelog keeps
+The README's long example became `docs/guides/tutorial.md`, and its limits head `docs/limits.md`. That left 770 words. For each release before 0.10, the changelog keeps
 the steps to take and the results that may be wrong, which left 4,000 words. The lists of fixed bugs are in the history and in this journal.
 
 ## Tests that depended on other tests, or on luck

@@ -9,9 +9,9 @@ not: real power loss, seeds that nobody had run, and real workers that lie while
 |---|---|
 | `docs/promises.md` | Each shard counts once, and a saved report's shard counts unless it is redone. A result and its reports are on a majority of disks first, and read the same for good. Too little coverage is incomplete, and no deadline fires early. No report moves the estimate past `clip_bound`. An accepted job is never lost, closes once a majority can vote, and overload gives a hint. |
 | `docs/design.md` | A failure is one partition's alone. A listing is whole or says `partial`. Reports taken over are decided with the spec. A node says 200 only once it has its closed jobs' reports. |
-| `docs/storage.md` | A flipped bit is never served, and is mended. |
-| `docs/closing.md`, `docs/python.md` | A second pass or a pause does not meet a closed job. The spool keeps what is refused. `None` is a rollout with no score. |
-| `docs/workers.md` | Shared failures cost no attempts. A convicted worker's reports in open jobs are redone, and verdicts outlast restarts. A worker that answers at once stays within its share, or is named. Dealing resumes within 2 s of its node's death. |
+| `docs/internals/storage.md` | A flipped bit is never served, and is mended. |
+| `docs/reference/closing.md`, `docs/reference/python.md` | A second pass or a pause does not meet a closed job. The spool keeps what is refused. `None` is a rollout with no score. |
+| `docs/guides/workers.md` | Shared failures cost no attempts. A convicted worker's reports in open jobs are redone, and verdicts outlast restarts. A worker that answers at once stays within its share, or is named. Dealing resumes within 2 s of its node's death. |
 
 ## The recorder
 
@@ -105,7 +105,7 @@ Each run gave each cluster these faults, in four to six minutes:
 | **`6be63d0`** | 3 | 15,944 | 1,657,388 | one: finding 10 | 863 | none |
 
 On the frozen commit the check exited 1, with one `answers_are_documented` for each cluster. Both were the load's own first submit from a new client, in
-the seconds after all nodes had lost power. `docs/python.md` says that such a client gives up. No other rule fired, and the run was not repeated. The load now repeats that submit within
+the seconds after all nodes had lost power. `docs/reference/python.md` says that such a client gives up. No other rule fired, and the run was not repeated. The load now repeats that submit within
 the same 120 s. A second reader refused the first form, which gave each try a fresh timeout and swallowed a 429.
 
 No node needed an operator. The nodes' logs had no traceback, though those of the destroyed machines were not read on the frozen commit. In the first five-node run, the load's

@@ -1,7 +1,7 @@
 # Simulating a whole lab
 
 **Problem.** The target is 2,000 open jobs, 400,000 running rollouts and 20,000 scores a second, through faults. No workload had that
-shape, and none could say whether a counted score was its rollout's first draw. [The manual](../docs/lab.md) says what was built.
+shape, and none could say whether a counted score was its rollout's first draw. [The manual](../docs/internals/lab.md) says what was built.
 
 ## When jobs arrive
 

@@ -30,7 +30,7 @@ metric would hide a short first metric from a 0.4.0 node. A real fix needs the f
 
 ## Against 0.4.0
 
-The command in `docs/calibration.md`, under both releases: 348 cells. None that covered 93% fell below it. 18 miss the aim of
+The command in `docs/internals/calibration.md`, under both releases: 348 cells. None that covered 93% fell below it. 18 miss the aim of
 1.1 times the width and error:
 
 | Cells | Change |

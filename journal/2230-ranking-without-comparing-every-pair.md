@@ -26,7 +26,7 @@ all compared, and so are the direct wins of a job that is named best. A test sho
 the same bits. Judging each job in a thread while the next was fetched took the fetch from 0.5 to 1.5 s in one noisy run, in which rankings took up to 7.8 s.
 We suppose that the threads fought for the interpreter's lock, and took it out.
 
-**The 2 s are met only without groups, or among equal models.** `docs/ranking.md` has the times. What is left is flat: about 100 comparisons of four
+**The 2 s are met only without groups, or among equal models.** `docs/guides/ranking.md` has the times. What is left is flat: about 100 comparisons of four
 poolings each, 0.5 s to fetch reports as JSON, and 0.4 s to start the command. Packed reports, and a test of workers for many pairs at once, would come next.
 
 **False wins** among 20 equal models were 5.2% and 5.8% (groups) on the first 400 seeds. Plain paired t tests with Bonferroni's correction give 5.5% and 6.0% on

@@ -28,4 +28,4 @@ log may hold an epoch that was never saved, and that the next job runs again.
 
 - Two saved rollouts of 96 ran again on a worker where a tenth of the draws raised. They were trials, which never count.
 - In each of two kills of a worker with 8 slots, 8 draws were listed as lost, and 10 or 9 ran twice. In the run that was traced, the other two were the last to start,
-  and the rollout before each was listed. `docs/scheduling.md` allows that.
+  and the rollout before each was listed. `docs/internals/scheduling.md` allows that.

@@ -64,7 +64,7 @@ Only one end can miss by much here, so 97.5% is nominal.
 | 200 x 20, cost, 40%, gathered | 78.0%, 0.4285 | 97.8%, 0.4578 | 66.0%, 0.4056 | 97.0%, 0.4143 | 57.5%, 0.4072 | 96.2%, 0.4535 |
 
 **The cost in width** is 5%, 6% and 8% in the median kind, and 27%, 30% and 120% in the worst. Preemption leaves few draws unknown. In six hard kinds of `benchmarks.lost_draws`, with 40 jobs each,
-`interval` grew by 0 to 2.3%. The table in `docs/lost-draws.md` was not run again.
+`interval` grew by 0 to 2.3%. The table in `docs/internals/lost-draws.md` was not run again.
 
 ## What stays
 

@@ -4,7 +4,7 @@
 What saturates first with 36 reducers and 5,000 workers, and does the target hold there?
 
 **Method.** Nine machines ran a node of four reducers each, with TLS, in three zones. Each node was held to four cores, and two more were left for the machine's network tunnel and the profiler.
-Four machines of eight cores ran the load, as `docs/lab.md` says. They are virtual AMD EPYC machines, whose speeds can differ by a factor of two.
+Four machines of eight cores ran the load, as `docs/internals/lab.md` says. They are virtual AMD EPYC machines, whose speeds can differ by a factor of two.
 
 ## The first run
 

@@ -22,7 +22,7 @@ Large jobs now use that blend for sole survivors, at the price of a second pass.
 So it starts at 32,768 reports, where the test for U has power, with a threshold of 0.04. On 33,000 such shards it then changes nothing.
 
 **Result.** On 60 fresh jobs of 50,000 shards, the bias is 0.08 ± 0.06 with two rollouts, and 0.06 ± 0.04 with four. With the first thresholds, 100 jobs of each covered 95% and 97%, at 1.17 and 1.12 times a fault-free width.
-Of 28 smaller kinds with 100 jobs each, 26 were within 0.18. Two kinds of single costs had 0.3 ± 0.11, with and without these changes. The table in `docs/lost-draws.md` was not run again.
+Of 28 smaller kinds with 100 jobs each, 26 were within 0.18. Two kinds of single costs had 0.3 ± 0.11, with and without these changes. The table in `docs/internals/lost-draws.md` was not run again.
 
 **What stays,** and is a known issue. Uneven waves on many small shards had not been measured. Each figure has 24 jobs of 10,000 shards.
 

@@ -1,6 +1,6 @@
 # A Helm chart, tested without Kubernetes
 
-No container engine was at hand. `tests/deploy/pods.py` runs the rendered chart's container in namespaces, and `docs/kubernetes.md` lists what that leaves untested.
+No container engine was at hand. `tests/deploy/pods.py` runs the rendered chart's container in namespaces, and `docs/guides/kubernetes.md` lists what that leaves untested.
 
 | Choice | Why, and what lost |
 |---|---|

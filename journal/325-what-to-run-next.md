@@ -47,7 +47,7 @@ A run that ends under `min_coverage` no longer calls `close`: the job would then
 
 `python -m benchmarks.stopping_cluster`: three nodes, and 600 real workers whose shard function sleeps for about 0.8 s. The machine was
 shared and overloaded, so reports were slow to be saved and more work was in flight than on a real fleet. Every rollout that began is counted as paid.
-Each ten jobs had a new fleet, whose six liars had no record. [The manual](../docs/stopping.md#what-it-saves) has the figures.
+Each ten jobs had a new fleet, whose six liars had no record. [The manual](../docs/guides/stopping.md#what-it-saves) has the figures.
 On no change, liars at a quarter of the usual time left 30.5% saved with 1 false verdict, and at the usual time 29.4% with 2.
 On a gain of 0.05, instant liars who report 0 take the saving under the 90% that an honest fleet reaches.
 

@@ -48,7 +48,7 @@ node, twice of all (once with disks at 100 operations a second), and a cut the o
 No node logged a traceback. Three things looked like findings, and are not:
 
 - Nodes on 0.4.0 logged 65 ignored messages. They are `Working`, [as designed](260-slow-closes.md).
-- A new client gives up after a second while every node is down, as `docs/python.md` says.
+- A new client gives up after a second while every node is down, as `docs/reference/python.md` says.
 - On B, `check --forge` exits 1 with 14 forgeries missed. Eleven need a stopped job, which a load that began on 0.4.0 never submits. Three
   change figures, and most likely drew only results of 0.4.0, which it cannot pool again. On A it caught all.
 

@@ -12,7 +12,7 @@ Each release was installed with `pip install` from a fresh clone, in a new envir
 | Task | Outcome |
 |---|---|
 | The README's job, with its code as printed, on `clippool up` | Ran. It names `w3`, closes at 99.5% coverage, and finds rc2 higher by 0.066. |
-| The example in `docs/stopping.md` | Stopped at 100 of 2,000 shards. |
+| The example in `docs/guides/stopping.md` | Stopped at 100 of 2,000 shards. |
 | Three loopback nodes of 0.4.0, upgraded one at a time | An open job took reports from the 0.4.0 SDK after each restart, and closed whole. A closed job kept its bytes. A job with a goal then ran. |
 | `clippool up` of 0.4.0, and then of 0.5.0, in one folder | The open job carried on. |
 
@@ -47,7 +47,7 @@ file is over 430 lines. The changed tests are in [81](81-changed-tests.md).
 
 ## Not mended
 
-- **`pooling` is still terse.** `bound.py`, `trust.py` and `doubts.py` need `docs/estimator.md` open beside them. Their terms, such as neighbour,
+- **`pooling` is still terse.** `bound.py`, `trust.py` and `doubts.py` need `docs/internals/estimator.md` open beside them. Their terms, such as neighbour,
   side, witness and reading, are defined, but in other files. Many docstrings there and in `scheduler` still give only the reason.
 - **"Look" has two meanings:** a planned test of a goal, and a read of a job (`Jobs.look`, `reducer/looking.py`, `cli/looking.py`).
   "Doubt" has two as well: a result's, and a worker's CUSUM. So has "leeway", in admission and in hedging.

@@ -3,7 +3,7 @@
 **Choice: the cluster benchmark takes its cases from the simulation's, so that each pair of figures is of the same tasks and liars.**
 
 Rare passes, groups, slow failures and real models had only been simulated, and the simulation has no backups, convictions or delays.
-[The manual](../docs/stopping.md#what-it-saves) has most of the figures. These are the rest:
+[The manual](../docs/guides/stopping.md#what-it-saves) has most of the figures. These are the rest:
 
 | On the cluster, 100 jobs | Missed | Saved |
 |---|---|---|

@@ -44,4 +44,4 @@ The auditor makes a job's reports again from the seed, so a soak stores only a d
 - Some `skewed` runs printed an RMS error of over 10 standard errors, where others printed 1.1. We pooled the jobs of up
   to 3,000 shards of `skewed --rounds 2` offline, for seeds 0 to 39. Eight seeds gave 12 to 44, and the rest 0.9 to 1.3. Without
   the jobs of one or two shards, all 40 gave 0.9 to 1.2. Each of the eight had such a job that a liar reported on,
-  which [only `value_range` can bound](../docs/estimator.md), and whose `clip_bound` was rightly absent.
+  which [only `value_range` can bound](../docs/internals/estimator.md), and whose `clip_bound` was rightly absent.

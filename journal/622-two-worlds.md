@@ -1,6 +1,6 @@
 # Open: wrong figures that no estimator can mend
 
-These are open. Each has a test in `tests/known_issues/test_numbers.py`. [The manual](../docs/estimator.md#what-no-estimator-can-know) gives
+These are open. Each has a test in `tests/known_issues/test_numbers.py`. [The manual](../docs/internals/estimator.md#what-no-estimator-can-know) gives
 the two worlds that send the same reports, and what holding both would cost. Three are not about pooling:
 
 - **A stopped job's `clip_bound`.** One changed report can make a look miss its goal. The job then runs on into shards that nobody has seen.

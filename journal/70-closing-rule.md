@@ -51,7 +51,7 @@ The constants were tuned on seeds 1 to 3 of these same shapes; seed 7 also guide
 
 ## The choice
 
-Each new shard buys time, up to a patience that follows the job's own pace. [docs/closing.md](../docs/closing.md)
+Each new shard buys time, up to a patience that follows the job's own pace. [docs/reference/closing.md](../docs/reference/closing.md)
 has the rule. It is the only one that meets 2.5 s on both `staggered` and `skewed` while keeping the long maps
 whole. It costs about 1 µs for each batch of a job.
 

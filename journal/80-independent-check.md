@@ -765,7 +765,7 @@ The rules were compared with the promises again, and none needed a change.
 | An old or empty disk catches up before it votes or answers | `healthy_means_copied`, `progress_holds_saved`, `never_running_again`, `same_bytes`. Votes are seen only by their effects |
 | What is confirmed as saved is never lost | `saved_is_counted`, `never_lost`, `all_is_there_in_the_end`, `backup_is_whole` |
 
-The [promises with no rule](#promises-with-no-rule) still have none, and nor has [a worker's share](../docs/workers.md#sharing).
+The [promises with no rule](#promises-with-no-rule) still have none, and nor has [a worker's share](../docs/guides/workers.md#sharing).
 These runs staged no power loss, skewed clock, or full or slow disk.
 
 ### Findings
@@ -833,7 +833,7 @@ held all 27,499 jobs closed before that start.
 Each case ran once, on real local nodes, with workers of one slot whose function returns one number. Four cases first failed to start, on a
 name clash in the checker's script, and were then run.
 
-| Workers, by the time of a shard | Shards | Outcome | As [documented](../docs/workers.md#sharing) |
+| Workers, by the time of a shard | Shards | Outcome | As [documented](../docs/guides/workers.md#sharing) |
 |---|---|---|---|
 | Finding 26: 2 s, 2 s and killed, 40 s | 12 | 24 s, where it took 240 s | Yes |
 | The same, with the third hung | 12 | 24 s | Yes |
@@ -917,7 +917,7 @@ These runs staged no power loss, skewed clock, or full or slow disk, and did not
 
 ### Findings 26 to 29 again, and the documents
 
-**Finding 29 is answered, and 26 and 27 still are. Finding 28 is unchanged, and now documented. ["Sharing"](../docs/workers.md#sharing) is
+**Finding 29 is answered, and 26 and 27 still are. Finding 28 is unchanged, and now documented. ["Sharing"](../docs/guides/workers.md#sharing) is
 still not true as written: see findings 31 to 33.** Each case ran once, on real local nodes, with workers of one slot whose function returns
 one number. One case on `44def21` first failed to start, for want of a compiled module in the checker's copy, and was then run.
 
@@ -940,7 +940,7 @@ one number. One case on `44def21` first failed to start, for want of a compiled 
 | 2 s, hung, and one busy with another job, with a deadline of 400 s | 30 | 160 s, for 60 s of work | No: 33 |
 | 1 s, 1 s and hung, under `none` | 12 | The hung shard was retried at 20 s | Yes |
 
-In virtual time, with a deadline of 400 s and shards of 2 s, ["Failures"](../docs/workers.md#failures) held for one hung worker of three,
+In virtual time, with a deadline of 400 s and shards of 2 s, ["Failures"](../docs/guides/workers.md#failures) held for one hung worker of three,
 two of four, and a job with no finished shard. It omits one exception, which "Sharing" hints at: in a pair, the hung half is stopped at
 20 shard times (41 s), not at a quarter of the deadline. Its first, fifth and last rows, and the first paragraph of "Sharing", were not tested
 on their own.
@@ -1027,7 +1027,7 @@ returns one number. Two cases on `1e88cbd` first failed to start, for want of a 
 The last column is from the section above, except in the last two rows.
 
 In virtual time, finding 31's example gives the instant worker 34 of 100. It still wins all 100 if every other worker fails its first attempt,
-and finding 33's example still takes 960 s. ["Sharing"](../docs/workers.md#sharing) now states both limits, and finding 32.
+and finding 33's example still takes 960 s. ["Sharing"](../docs/guides/workers.md#sharing) now states both limits, and finding 32.
 
 ### Findings
 
@@ -1054,7 +1054,7 @@ Neither breaks one of the five promises: each job said that it was incomplete, a
     The long shard is lost in 8 of its 30 possible places, and in none on those two. Of 40 pairs, 2 to 30 times apart and with one shard
     25 to 200 times as long, 5 lost it under `hedge` and 17 under `none`. On `1e88cbd`, `44def21` and 0.2.0, those counts are 0 and 6.
     [The journal on dispatch](32-dispatch-without-a-master.md) reports such a loss only under `none`. The rule in
-    ["Failures"](../docs/workers.md#failures) covers the stops, but does not say which of a pair is typical.
+    ["Failures"](../docs/guides/workers.md#failures) covers the stops, but does not say which of a pair is typical.
 
 36. **Beside a worker that always fails, a hung worker keeps its shard until the deadline.** On real local nodes:
 

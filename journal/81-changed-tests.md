@@ -82,7 +82,7 @@ Both stand. The reviewer wrote neither.
   The digest had also moved once before under version 1, in `73d54a7`. From the first release on, it may move only
   with the version. `test_the_plain_mean_does_not_depend_on_the_workers` guards the fix itself.
 - **The ceiling on the tipped worker's bound.** This is a limit raised after a failure, but the limit was the faulty
-  part. Nothing promises half a standard error, and one is the [published target](../docs/calibration.md). The bound
+  part. Nothing promises half a standard error, and one is the [published target](../docs/internals/calibration.md). The bound
   here is 0.617 standard errors, and 0.56 to 0.62 over 20 seeds, so a half fails on all of them and was no chance
   miss. The committed test never had the lower ceiling, and before this it had none. With the move held over a floor
   and under the bound, and a failure demanded once the allowance for touched workers is removed, it is stricter than
@@ -418,7 +418,7 @@ test, the seeded rule for explanations and the checker's `unused`, and agrees wi
 | Change | Verdict |
 |---|---|
 | The seeded oracle accepts a saved report as `unused` | **Weaker, and restored.** The checker ties `unused` to the stop, but the oracle did not: a saved report could be both `missing` and `unused`, even with no goal. `skipped` and `unused` must now be exactly the shards past the stop. 60 seeds pass with `--goals`, and 20 without. With counted shards planted in `unused`, 1 of 12 fails; the old oracle was not run on that plant. |
-| `test_obvious.py` starts the rank test at √k/3 reports, from 7 to 14 | The old expectation was outdated. It follows the rule in `docs/estimator.md`, with the same tolerances. |
+| `test_obvious.py` starts the rank test at √k/3 reports, from 7 to 14 | The old expectation was outdated. It follows the rule in `docs/internals/estimator.md`, with the same tolerances. |
 | `test_rules.py` plants its breach in `trust.proof` | As strict: the same breach in the function that replaced `trust.absurd`, and the rule must still fail. |
 
 ## A restore after every node has lost reports

@@ -1,4 +1,4 @@
-# docs/kubernetes.md says how to install this chart.
+# docs/guides/kubernetes.md says how to install this chart.
 
 image:
   repository: "" # required: where you pushed the image that the Dockerfile builds
@@ -20,7 +20,7 @@ tls:
 
 # cluster.json says where continuous backups go. These give the nodes access to that place.
 backup:
-  # For S3: a secret whose keys are AWS_ACCESS_KEY_ID and the other variables in docs/backups.md.
+  # For S3: a secret whose keys are AWS_ACCESS_KEY_ID and the other variables in docs/guides/backups.md.
   credentialsSecret: ""
   # For a folder: a ReadWriteMany claim, which is mounted at /var/lib/clippool-backups.
   claim: ""

@@ -63,7 +63,7 @@ def test_one_scrape_per_node_adds_up_to_what_happened(own_cluster, scrape):
 
 
 def test_the_manual_lists_exactly_the_metrics(own_cluster, scrape):
-    manual = (Path(__file__).parents[2] / "docs" / "monitoring.md").read_text()
+    manual = (Path(__file__).parents[2] / "docs" / "reference" / "monitoring.md").read_text()
     listed = {
         name.removesuffix("_total") for name in re.findall(r"^\| `(clippool_\w+)", manual, re.MULTILINE)
     }

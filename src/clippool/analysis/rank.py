@@ -1,4 +1,4 @@
-"""The range of ranks that each of several jobs may have. `docs/ranking.md` has the method."""
+"""The range of ranks that each of several jobs may have. `docs/guides/ranking.md` has the method."""
 
 from collections import Counter
 from collections.abc import Sequence

@@ -1,4 +1,4 @@
-"""What a closed job found. `docs/estimator.md` says how to read each figure."""
+"""What a closed job found. `docs/internals/estimator.md` says how to read each figure."""
 
 from typing import Literal
 

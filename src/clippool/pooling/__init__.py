@@ -1,6 +1,7 @@
 """The estimator: a robust mean of one report for each shard, with a 95% interval and a bound on any one lie.
 
-Start at `estimator.py`. `docs/estimator.md` has the method and the proof. These words have one meaning here:
+Start at `estimator.py`. `docs/internals/estimator.md` has the method and the proof.
+These words have one meaning here:
 
 - A *reading* is a sensitivity scenario: the estimate and its interval if other reports were believed. The
   *primary* one is the estimate's own, and a *doubt* is the reason for another.

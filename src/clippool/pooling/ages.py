@@ -16,7 +16,7 @@ moves from E to U as those stand-ins differ from what E expects of them, by 0.15
 and by more than chance, or as E finds no heirs for them. In a large job, E also ignores the stand-in of a
 rollout that was preempted as its task's only survivor. In a small one, that would mostly add noise.
 
-`docs/lost-draws.md` has the reasons, and the proof that `Sensitivity` follows.
+`docs/internals/lost-draws.md` has the reasons, and the proof that `Sensitivity` follows.
 """
 
 import math

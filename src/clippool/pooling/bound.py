@@ -5,7 +5,7 @@ each other report can have on a neighbour. With residuals u under weights v, the
 
     sum((v' - v) * u) / sum(v').
 
-The bound takes the worst case of each term. `docs/estimator.md` has the proof.
+The bound takes the worst case of each term. `docs/internals/estimator.md` has the proof.
 """
 
 import math

@@ -2,5 +2,5 @@
 
 One job has too few reports of each worker to show a small fault, and many jobs have enough. `jobs` turns a
 job into sums by worker, with `tally` for whole reports and `shared` for single rollouts. `fleet` adds those
-up over jobs, and `outliers` tests them. `docs/record.md` has the method.
+up over jobs, and `outliers` tests them. `docs/internals/record.md` has the method.
 """

@@ -1,4 +1,4 @@
-"""A running job's time left, and whether it is waiting, stalled or late. See docs/dashboard.md."""
+"""A running job's time left, and whether it is waiting, stalled or late. See docs/reference/dashboard.md."""
 
 from typing import NamedTuple
 

@@ -1,4 +1,4 @@
-"""Stop a job at the first planned look that meets its goal. `docs/stopping.md` has the method. No I/O."""
+"""Stop a job at the first planned look that meets its goal. See `docs/guides/stopping.md`. No I/O."""
 
 from clippool.stopping.baseline import check_baseline
 from clippool.stopping.look import ROW_COLUMNS, Scores, unmet_share, widened

@@ -2,7 +2,8 @@
 
 It has no delays, and uses only sound machines, each for as long as it lives. It cannot see ahead: it starts
 rollouts without knowing their lengths, and loses draws when the fleet does, which it starts again at once.
-It serves jobs in the order of `docs/scheduling.md`, and gives up the overdue draws that a job can spare.
+It serves jobs in the order of `docs/internals/scheduling.md`, and gives up the overdue draws that a job can
+spare.
 
 A job arrives whenever this schedule has too few open, or is about to run out of work. So the arrivals are
 fixed before the run, and do not slow down when the service does.
