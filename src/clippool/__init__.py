@@ -38,7 +38,7 @@ if TYPE_CHECKING:
     from clippool.model.shardset import ShardSet
     from clippool.pooling import pool
 
-__version__ = "0.10.0"
+__version__ = "0.11.0"
 
 __all__ = [
     "EVERY_ROLLOUT",

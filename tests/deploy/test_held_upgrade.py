@@ -4,6 +4,7 @@ import os
 
 import pytest
 
+import clippool
 from tests.deploy.mounts import steady_jobs
 from tests.migration.releases import prefix_of
 from tests.node.harness import cli, eventually, settle
@@ -45,7 +46,7 @@ def test_every_node_can_go_back_until_the_operator_finishes(tmp_path):
         results, half_done = bodies(jobs), client.submit("half-done", shards=2, deadline_s=600)
         with client.reporter("w", spool=False) as reporter:
             reporter.report_scores(half_done.id, 0, [1, 0])
-        assert status().count("0.10.") == 3 and "upgrade is held" in status()
+        assert status().count(clippool.__version__) == 3 and "upgrade is held" in status()
         assert not takes_a_new_field()
 
         roll(old.add)

@@ -25,6 +25,7 @@ COMMITS = {
     "0.7.0": "460ee3d",
     "0.8.0": "556f480",
     "0.9.0": "ac6baf4",
+    "0.10.0": "eccf805",
 }
 ROOT = Path(__file__).parents[2]
 

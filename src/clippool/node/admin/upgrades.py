@@ -15,7 +15,7 @@ async def hold(ledger: Store) -> None:
                 "To hold the next one, run this command from the next release"
             )
         if latest.known_format < OLDEST_PEER_FORMAT:
-            raise Conflict("only an upgrade from 0.9 can be held: upgrade the cluster to 0.9 first")
+            raise Conflict("only an upgrade from 0.9 or later can be held: upgrade the cluster to 0.9 first")
         return None if latest.is_held else latest.hold()
 
     await change_map(ledger, held)
