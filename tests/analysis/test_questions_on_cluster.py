@@ -90,3 +90,47 @@ def test_a_plan_from_two_jobs(client, cluster, sweep):
     few, many = client.plan(*sweep[:2], difference=0.02, rollouts=[8, 1]).designs
     out = run("plan", *sweep[:2], "--difference", 0.02, "--rollouts", 1, env=cluster.env())[1]
     assert few.tasks > 4 * many.tasks and out.splitlines()[2].split()[:2] == ["1", f"{few.tasks:,}"]
+
+
+def test_a_job_that_carries_another_on_takes_its_place_in_a_ranking(client, name, caplog):
+    def finish(suffix, score, **spec):
+        job = client.submit(name + suffix, deadline_s=600, **spec)
+        with client.reporter() as reporter:
+            for shard in job.status().progress.missing:
+                reporter.report_scores(job.id, shard, [score, score + shard / 100])
+        return job.result(60)
+
+    sweep = {"labels": {"sweep": name}, "shards": 20}
+    finish("-low", 0.1, **sweep), finish("-high", 0.5, **sweep)
+    finish("-redo", 0.5, from_job=f"{name}-high", without_shards=[3])
+    finish("-again", 0.5, from_job=f"{name}-redo", without_shards=[4])
+    running = client.submit(f"{name}-slow", deadline_s=600, **sweep)
+    found = client.rank(labels={"sweep": name}).overall
+    running.cancel()
+    assert [(one.job, one.ranks) for one in found] == [(f"{name}-again", "1"), (f"{name}-low", "2")]
+    assert f"{name}-slow (running)" in caplog.text
+    assert len(client.rank([f"{name}-high"], labels={"sweep": name}).overall) == 3
+
+
+@pytest.mark.parametrize("has_goal", [False, True])
+def test_a_gate_does_not_pass_on_the_word_of_a_worker_who_was_banned_later(client, cluster, name, has_goal):
+    """It ran a third of the candidate's tasks, and the whole gain is there."""
+    rng = np.random.default_rng(0)
+    rates, shards = rng.uniform(0.1, 0.8, 90), np.arange(90)
+    goal = {"stop": {"baseline": f"{name}-a", "margin": 0.001}} if has_goal else {}
+    for job_id, gain, spec in (f"{name}-a", 0, {}), (f"{name}-b", 0.03, goal):
+        job = client.submit(job_id, shards=90, deadline_s=600, value_range=(0, 1), weighting="shards", **spec)
+        for worker in range(3):
+            own = shards[worker::3]
+            scores = rng.normal(rates[own] + gain * (worker == 0), 0.03)
+            with client.reporter(f"{job_id}-{worker}") as reporter:
+                reporter.report_many(job_id, own, scores, 1e3, 20)
+        job.result(60)
+    before = client.compare(f"{name}-a", f"{name}-b")
+    with clippool.Client(cluster.urls, cluster.tokens["admin"]) as admin:
+        admin.ban(f"{name}-b-0")
+        after = client.compare(f"{name}-a", f"{name}-b")
+        admin.clear(f"{name}-b-0")
+    assert after.doubted_workers == [f"{name}-b-0"] and after.difference == pytest.approx(before.difference)
+    margin = max(-before.interval[0], 0) + 1e-4
+    assert clippool.gate(before, margin) and not clippool.gate(after, margin), (before, after)

@@ -46,6 +46,14 @@ def ask(cluster, fetch):
     return ask
 
 
+def test_the_ranks_say_that_a_rival_is_still_running(page, cluster, client, sweep, name):
+    job = client.submit(name, shards=100, deadline_s=600, labels={"sweep": sweep})
+    sign_in(page, cluster, f"rank?label=sweep%3D{sweep}")
+    expect(region(page, "Rank jobs")).to_contain_text("Still running, and so not ranked: 1 job.")
+    job.cancel()
+    expect(region(page, "Rank jobs")).not_to_contain_text("Still running")
+
+
 def fits(page):
     cut_off = "all => all.filter(one => one.clientWidth && one.scrollWidth > one.clientWidth + 1).length"
     return not page.locator("html, .card, .scroll, td").evaluate_all(cut_off)

@@ -227,6 +227,8 @@ def _unmet_share(a: Evaluation, b: Evaluation, pairs: Pairs, by_shard: bool) -> 
 
 def _is_verdict_ours(own: Evaluation, baseline: Evaluation) -> bool:
     """A job that was open across an upgrade has today's result, but an earlier reading of its baseline."""
+    if own.later_doubts or baseline.later_doubts - baseline.doubts_from(own):
+        return False
     job, side = own.job, baseline.side(None, baseline.doubts_from(own))
     return final_result(job).estimator_version == ESTIMATOR_VERSION and bool(
         side and is_read_alike(job.spec, side)
@@ -259,7 +261,7 @@ def _after_looks(
         if job.spec.stop and job.spec.stop.baseline == other.id and stop.interval and is_of_first:
             low, high = sorted(way * end for end in stop.interval)
             if found.paired and counted and not _is_verdict_ours(counted[job is b], counted[job is a]):
-                # An earlier estimator lacked some readings, so its interval stands only if it holds ours.
+                # The verdict lacked some of today's readings, so its interval stands only if it holds ours.
                 retaken = _retaken(counted[job is b], counted[job is a], stop)
                 slack, ours = ROUNDING * (high - low), [*found.interval, *(way * end for end in retaken)]
                 if min(ours) < low - slack or high + slack < max(ours):

@@ -54,6 +54,7 @@ class Evaluation:
     def __init__(self, job: Job, counted: Counted | None) -> None:
         self.job, self.result, self.has_reports = job, final_result(job), counted is not None
         self._counted, self._judged = counted, dict[frozenset[str], Judged]()
+        self.later_doubts = frozenset[str]()  # its workers that were not yet in doubt when it closed
         self.singles: Singles | None = None
         self.has_clusters = False  # whether some shard is known to hold several tasks
         self.notes: list[str] = []  # of one that was read from files: what was left out, and why
@@ -61,6 +62,11 @@ class Evaluation:
     def relabel(self, labels: dict[str, str]) -> None:
         """Use the labels that the job has now, in place of those that it was submitted with."""
         self.job = replace(self.job, spec=replace(self.job.spec, labels=labels or None))
+
+    def doubt(self, workers: Sequence[str]) -> None:
+        """Allow for these workers too, which are in doubt today."""
+        if workers:
+            self.later_doubts = frozenset(workers).difference(self.result.doubted_workers) & self._workers
 
     @classmethod
     def of(cls, job: Job, reports: Sequence[CountedReport] | None) -> "Evaluation":
@@ -105,7 +111,7 @@ class Evaluation:
 
     def judged(self, doubted: frozenset[str] = frozenset()) -> Judged:
         """The reports as they are judged if these workers are doubted, as well as the job's own."""
-        if doubted := doubted.union(self.result.doubted_workers):
+        if doubted := doubted.union(self.result.doubted_workers, self.later_doubts):
             doubted &= self._workers
         if doubted not in self._judged:
             self._judged[doubted] = _judge(self.job.spec, self.counted, doubted)

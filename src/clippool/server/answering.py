@@ -3,10 +3,9 @@
 from typing import Annotated, NamedTuple
 
 import msgspec
-from msgspec.structs import replace
 
 from clippool.analysis.compare import Comparison, compare, findings
-from clippool.analysis.evaluation import Evaluation, final_result
+from clippool.analysis.evaluation import Evaluation
 from clippool.analysis.rank import Ranking, rank
 from clippool.model.codec import to_json
 from clippool.model.errors import ClippoolError
@@ -78,12 +77,12 @@ class Stored(NamedTuple):
         closed, job = self.closed, self.closed.job
         if self.rows is None:
             return Evaluation(job, None)
-        result, spec = final_result(job), closed.spec
+        spec = closed.spec
         whole = folded(spec, self.rows, only_complete=closed.summary.stopped_at is not None)
         counted = with_reruns(spec, without_unused(closed, whole), closed.failed)
-        result = replace(result, doubted_workers=sorted({*result.doubted_workers, *self.doubted}))
-        reports = list(counted_reports(spec, counted, 0, len(counted.array)))
-        return Evaluation.of(replace(job, result=result), reports)
+        found = Evaluation.of(job, list(counted_reports(spec, counted, 0, len(counted.array))))
+        found.doubt(self.doubted)
+        return found
 
 
 class Refusal(NamedTuple):

@@ -87,7 +87,7 @@ OPERATIONS = {
         "getWanted", "Say which shards to run next", {200: Wanted}, errors=_NO_JOB
     ),
     "GET /v1/jobs/{id}/doubted": Operation(
-        "getDoubted", "List the workers whose record is in doubt", {200: DoubtedWorkers}, errors=_NO_JOB
+        "getDoubted", "List the doubted and banned workers", {200: DoubtedWorkers}, errors=_NO_JOB
     ),
     "GET /v1/jobs/{id}/shards/{shard}": Operation(
         "explainShard", "Say what became of one shard", {200: Explanation}, errors=_NO_JOB

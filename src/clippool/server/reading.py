@@ -15,6 +15,7 @@ from clippool.model.job import Job, Progress
 from clippool.model.rollouts import Layout
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec, key_of
+from clippool.model.tokens import may_report
 from clippool.model.views import DoubtedWorkers, Explanation, Peek, Wanted
 from clippool.protocol.job import costs
 from clippool.protocol.job.failures import untimed
@@ -56,6 +57,7 @@ class JobReader:
         self._jobs, self._offload, self._fleet = reducer.jobs, reducer.ports.offload, fleet
         self._clock, self._times, self._backlog = reducer.ports.clock, LookTimes(), backlog
         self._doubts, self._maps, self._rollouts = reducer.state.doubts, reducer.maps, reducer.rollouts
+        self._rulings = reducer.replica.rulings
 
     async def read(self, job_id: str, wait_s: float = 0) -> Job | Closed:
         found = (await self._jobs.wait(job_id, wait_s) if wait_s else None) or await self._jobs.find(job_id)
@@ -150,8 +152,11 @@ class JobReader:
         )
 
     async def doubted(self, job_id: str, team: str | None) -> DoubtedWorkers:
+        """Those that the record doubts today, and those that are banned or convicted."""
         owner = owner_of(await self._jobs.find(job_id))
-        return DoubtedWorkers(sorted(self._doubts.in_job(owner) | self._doubts.in_job(owner or team)))
+        barred = (one.worker for one in self._rulings.verdicts if may_report(one.team, owner or team))
+        in_record = self._doubts.in_job(owner) | self._doubts.in_job(owner or team)
+        return DoubtedWorkers(sorted(in_record.union(barred)))
 
     async def explain(self, job_id: str, shard: int) -> Explanation:
         spec = (found := await self._jobs.find(job_id)).spec

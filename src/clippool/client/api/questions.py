@@ -1,22 +1,24 @@
 """Fetches final jobs for `analysis`. Loads numpy."""
 
 import asyncio
+import logging
 from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from http import HTTPStatus
 from typing import Any
 
-from msgspec.structs import replace
-
-from clippool.analysis.evaluation import Evaluation, Singles, final_result
+from clippool.analysis.evaluation import Evaluation, Singles
 from clippool.analysis.rank import MAX_JOBS
 from clippool.client.errors import body_of
 from clippool.model.codec import from_json
 from clippool.model.errors import Expired, Invalid, NotFound, Unavailable
-from clippool.model.job import Job
+from clippool.model.job import JobSummary
 from clippool.model.views import DoubtedWorkers
 
 JOBS_AT_ONCE = 8
+MAX_NAMED = 5
+
+log = logging.getLogger("clippool.client")
 
 Client = Any  # an `AsyncClient`, whose module imports this one
 
@@ -32,10 +34,11 @@ async def evaluations(
             if not with_reports:
                 return alone
             try:
-                job, reports = await asyncio.gather(_with_later_doubts(client, alone.job), handle.reports())
+                doubted, reports = await asyncio.gather(_doubted(client, handle.id), handle.reports())
             except Expired:
                 return alone
-        found = await asyncio.to_thread(Evaluation.of, job, reports)
+        found = await asyncio.to_thread(Evaluation.of, alone.job, reports)
+        found.doubt(doubted)
         if with_rollouts:
             with suppress(Invalid, NotFound):  # the job takes none, or the node is of 0.9
                 async with turn:
@@ -57,24 +60,49 @@ async def evaluations(
             one.cancel()
 
 
-async def _with_later_doubts(client: Client, job: Job) -> Job:
-    answer, result = await client.call("GET", f"/v1/jobs/{job.id}/doubted"), final_result(job)
+async def _doubted(client: Client, job_id: str) -> list[str]:
+    answer = await client.call("GET", f"/v1/jobs/{job_id}/doubted")
     if answer.status == HTTPStatus.NOT_FOUND:  # a node of 0.9 has no record
-        return job
-    doubted = {*result.doubted_workers, *from_json(body_of(answer), DoubtedWorkers).workers}
-    return replace(job, result=replace(result, doubted_workers=sorted(doubted)))
+        return []
+    return from_json(body_of(answer), DoubtedWorkers).workers
 
 
 async def with_labels(client: Client, jobs: Iterable[str], labels: Mapping[str, str] | None) -> list[str]:
-    """These jobs, and the final ones with these labels."""
-    found, cursor = dict.fromkeys([jobs] if isinstance(jobs, str) else jobs), None
-    while labels and len(found) <= MAX_JOBS:
-        page = await client.jobs(MAX_JOBS, cursor, labels=labels, status="final")
-        if page.partial:
-            raise Unavailable("some of the cluster did not answer, so jobs with these labels may be left out")
-        found |= dict.fromkeys(one.id for one in page.jobs)
-        if not (cursor := page.next):
-            break
+    """These jobs, and the final ones with these labels that no other has replaced."""
+    found = dict.fromkeys([jobs] if isinstance(jobs, str) else jobs)
+    if labels:
+        final, running, incomplete = await asyncio.gather(
+            *(_listed(client, labels, status) for status in ("final", "running", "incomplete"))
+        )
+        replaced = _replaced(final, incomplete) if len(final) <= MAX_JOBS else set()
+        found |= dict.fromkeys(one.id for one in final if one.id not in replaced)
+        if others := [one for one in (*running, *incomplete) if one.id not in replaced]:
+            named = ", ".join(f"{one.id} ({one.status})" for one in others[:MAX_NAMED])
+            log.warning(
+                "left out %d job(s) with these labels and no estimate, such as %s", len(others), named
+            )
     if len(found) > MAX_JOBS:
         raise Invalid(f"up to {MAX_JOBS} jobs can be read at once, and these are more")
     return list(found)
+
+
+async def _listed(client: Client, labels: Mapping[str, str], status: str) -> list[JobSummary]:
+    """All of them, or more than `MAX_JOBS`."""
+    found, cursor = list[JobSummary](), None
+    while len(found) <= MAX_JOBS:
+        page = await client.jobs(MAX_JOBS, cursor, labels=labels, status=status)
+        if page.partial:
+            raise Unavailable("some of the cluster did not answer, so jobs with these labels may be left out")
+        found += page.jobs
+        if not (cursor := page.next):
+            break
+    return found
+
+
+def _replaced(final: list[JobSummary], incomplete: list[JobSummary]) -> set[str]:
+    """The jobs that a final one carries on with `from_job`, under the same labels."""
+    by_id, found = {one.id: one for one in (*final, *incomplete)}, set[str]()
+    for one in final:
+        while (source := by_id.get(one.from_job or "")) and source.labels == one.labels:
+            found.add((one := by_id.pop(source.id)).id)
+    return found

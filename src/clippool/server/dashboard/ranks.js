@@ -89,7 +89,7 @@ function ranksCard(view, heading, columns, nameOf) {
 export function ranksPage(query) {
   const [ranked, fleet] = [question("rank"), barredWorkers()];
   const isAsked = ["label", "search", "rows"].some((name) => query.has(name));
-  let page, axes, jobs;
+  let page, running, axes, jobs;
 
   function whyNot() {
     if (!isAsked) return "Search above for the jobs to rank, as by a sweep's label, or choose the rows and columns.";
@@ -98,7 +98,7 @@ export function ranksPage(query) {
   }
 
   async function load(view) {
-    page = await getJobs(query, { limit: JOBS_LISTED, status: "final" });
+    [page, running] = await Promise.all(["final", "running"].map((status) => getJobs(query, { limit: JOBS_LISTED, status })));
     jobs = newest(page.jobs, (axes = axesOf(query, page.jobs)));
     const options = { within: axes.columns || null, lower_is_better: query.has("lower"), ...commonOptions(query) };
     return whyNot() || Promise.all([ranked.ask(view, { jobs: jobs.map(({ id }) => id), ...options }), fleet.refresh(view)]);
@@ -131,6 +131,7 @@ export function ranksPage(query) {
       "Rank jobs",
       page.partial && warning("Part of the cluster did not answer, so some jobs may be left out."),
       page.next && warning(`Only the latest ${JOBS_LISTED} final jobs are looked at.`),
+      isAsked && running.jobs.length && warning(`Still running, and so not ranked: ${count(running.jobs.length, "job")}.`),
       optionsForm("rank", query, "Rank", fields),
       quiet(why || `${count(jobs.length, "final job")}.`),
       !why && others && quiet(`Left out: ${count(others, "job")} without these labels, or with a newer job in the same cell.`),
