@@ -1,4 +1,4 @@
-"""Which releases of etcd may run, and on whose data. No I/O. `docs/guides/deploy.md` has the reasons."""
+"""Which releases of etcd may run, and on whose data. No I/O. `docs/reference/nodes.md` has the reasons."""
 
 Version = tuple[int, ...]
 
