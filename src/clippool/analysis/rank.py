@@ -1,4 +1,4 @@
-"""The range of ranks that each of several jobs may have. `docs/guides/ranking.md` has the method."""
+"""The range of ranks that each of several jobs may have. See `docs/internals/comparing.md`."""
 
 from collections import Counter
 from collections.abc import Sequence

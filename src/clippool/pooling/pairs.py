@@ -1,4 +1,4 @@
-"""The paired difference of one metric between two jobs. `docs/guides/compare.md` has the method.
+"""The paired difference of one metric between two jobs. See `docs/internals/comparing.md`.
 
     difference = sum(w * (b - a)) / sum(w)    over the tasks that both jobs scored and believe
 
