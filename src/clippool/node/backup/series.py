@@ -122,6 +122,6 @@ def find(store: Store) -> Series:
     if not (found := [Series(store, name) for name in sorted(names)]):
         raise NotFound(f"{store.location} holds no backup")
     if found[1:]:
-        lines = (f"\n  {one.location}  (last saved {iso_time(one.last_round().at_ms)})" for one in found)
-        raise Invalid(f"{store.location} holds the backups of several clusters. Name one:{''.join(lines)}")
+        named = (f"{one.location} (last saved {iso_time(one.last_round().at_ms)})" for one in found)
+        raise Invalid(f"{store.location} holds the backups of several clusters. Name one: {', '.join(named)}")
     return found[0]
