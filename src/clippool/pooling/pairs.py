@@ -33,6 +33,7 @@ TIE_ROLLOUTS = 1.5  # no disagreement in 600 rollouts is not +/- 0
 ROUNDING = 1e-6
 SMALL_CHANGE = 0.25  # of a score: the differences show the skew of a larger one themselves
 COSTLIEST, FEW_PAIRS = 50.0, 10  # an unseen task's cost over its group's mean, in a group of so few
+MORE_OPEN = 2.0  # times the most that open scores move any pair: what they may move an unseen task
 IN_PAIRS, IN_OTHER_JOB = 0.5, 0.85  # of a job's shifts: with less, or with more, they are its tasks' own
 LEAST_STEP = 1e-30  # of the largest score, so that no difference is too many steps to square
 
@@ -191,13 +192,30 @@ class Pairs:
         (a, b), (i, j), kept = self.sides, self.at, np.flatnonzero(self.trusted)
         found, extremes = margins.copy(), (b.low[j] - a.high[i], b.high[j] - a.low[i])
         for side, extreme in enumerate(extremes if (extremes[0] < extremes[1]).any() else ()):
-            margin = self._read(self.trusted, self.weights, differences=extreme).margin
+            margin = (reading := self._read(self.trusted, self.weights, differences=extreme)).margin
             if not self._is_look and extreme[kept].any():
                 margin = np.maximum(margin, np.abs(self._room_for_skew(kept, extreme[kept])[side]))
+                margin = np.maximum(margin, self._with_a_more_open_task(reading, extreme, 2 * side - 1))
             found[side] = np.maximum(margin, margins[side])
         if len(self._gaps.group):
             found = np.maximum(found, self._margins_with_gaps(found, extremes))
         return found - margins
+
+    def _with_a_more_open_task(self, reading: _Reading, extreme: Floats, way: int) -> Floats:
+        """The margins if an unseen task has more open scores than any pair. Crashes gather in a few tasks."""
+        a, b = self.sides
+        end = b.extremes[way > 0] - a.extremes[way < 0]
+        widest = self._max(self.trusted * way * (extreme - self.differences))
+        distance = np.minimum(MORE_OPEN * np.append(widest, widest.max()), way * (end - reading.difference))
+        tasks, third = (
+            self._sum(reading.parts * reading.parts),
+            self._sum(reading.terms * np.square(reading.terms)),
+        )
+        square = np.square(reading.shares)
+        tasks = 1 / np.maximum(np.append(tasks, total(square * tasks)), 1e-12)
+        third = way * np.append(third, total(square * reading.shares * third))
+        with np.errstate(over="ignore"):  # as in pooling: a skewness that overflows is clipped
+            return unseen.room(np, tasks, np.square(reading.stderr), third, np.maximum(distance, 0.0))
 
     def _margins_with_gaps(self, margins: Floats, extremes: tuple[Floats, Floats]) -> Floats:
         """The margins of the pairs' `extremes`, once the gaps are tasks of the sample at that extreme too."""
