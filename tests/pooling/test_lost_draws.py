@@ -128,6 +128,13 @@ def test_intervals_cover_when_every_unknown_or_missing_score_was_the_worst(world
     assert covers.min() >= 0.93 and widths.max() < world.share + 0.1
 
 
+@pytest.mark.slow
+def test_a_difference_covers_when_rare_missing_scores_gather_in_a_few_tasks():
+    world = unknown_draws.Crashes("cost", 20, 0.01, "gathered", has_stand_ins=False)
+    covers, widths = unknown_draws.measure(world, trials=150, seed=2)
+    assert covers.min() >= 0.95 and widths.max() < 0.05
+
+
 def test_each_metric_takes_its_own_column_and_says_if_no_range_bounds_it():
     scores = {"pass": SCORES, "cost": 50 * (2 - SCORES)}
     provenance = [
