@@ -67,6 +67,14 @@ def test_one_table_of_several_models_ranks_as_their_own_files_do(scores):
     assert [(one["best"], one["worst"]) for one in together["overall"]] == [(1, 1), (2, 3), (2, 3)]
 
 
+def test_a_gate_on_one_table_does_not_guess_its_baseline(scores, tmp_path):
+    rows = (tmp_path / "c.csv").read_text() + (tmp_path / "a.csv").read_text().split("\n", 1)[1]
+    (tmp_path / "two.csv").write_text(rows)
+    gate = "compare", "two.csv", "--split-by", "model", "--fail-if-worse", 0.02
+    assert [run(*gate, "--baseline", name)[0] for name in "acx"] == [0, 4, 2]
+    assert run(*gate)[0] == 2 and "--baseline" in run(*gate)[2]
+
+
 @pytest.mark.parametrize(
     ("arguments", "code", "why"),
     [

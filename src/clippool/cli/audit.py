@@ -10,7 +10,7 @@ from msgspec.structs import asdict
 import clippool
 from clippool.cli import render
 from clippool.cli.doubts import NOTICEABLE_STDERRS
-from clippool.cli.evaluations import LowerIsBetter, Reader, Two, Unpaired, with_reader
+from clippool.cli.evaluations import Baseline, LowerIsBetter, Reader, Two, Unpaired, with_reader
 from clippool.cli.figures import FigureOption, TagsFile, tags_in
 from clippool.cli.options import EXIT_ERROR, EXIT_OF_GATE, AsJson, JobId
 from clippool.model.codec import to_json
@@ -89,6 +89,7 @@ def compare(
     each_group: Annotated[
         bool, typer.Option("--each-group", help="With --fail-if-worse: that must be shown in every group.")
     ] = False,
+    baseline: Baseline = None,
     lower_is_better: LowerIsBetter = False,
     unpaired: Unpaired = False,
     as_json: AsJson = False,
@@ -104,7 +105,9 @@ def compare(
         raise typer.BadParameter(
             "it tests a metric's mean, and no figure or tag", param_hint="--fail-if-worse"
         )
-    a, b = reader.read_two(names, with_reports=not unpaired, with_rollouts=bool(figure))
+    if margin is not None and len(names) == 1 and not baseline:  # logs come in the order that they began
+        raise typer.BadParameter("give A and B, or --split-by with --baseline", param_hint="--fail-if-worse")
+    a, b = reader.read_two(names, baseline, with_reports=not unpaired, with_rollouts=bool(figure))
     comparison, verdict, figures = (
         clippool.compare(a, b, paired=not unpaired, metrics=reader.metrics),
         None,

@@ -21,6 +21,10 @@ Two = Annotated[
 ]
 LowerIsBetter = Annotated[bool, typer.Option("--lower-is-better", help="As for a cost.")]
 Unpaired = Annotated[bool, typer.Option("--unpaired", help="Do not pair the jobs' tasks.")]
+Baseline = Annotated[
+    str | None,
+    typer.Option(metavar="NAME", help="With --split-by: which of the two is A. [default: the first]"),
+]
 SplitBy = Annotated[
     str | None,
     typer.Option(metavar="COLUMN", help="The files hold several models, which this column tells apart."),
@@ -77,11 +81,13 @@ class Reader:
                 found, paths = found + self._in_files(paths), []
         return found + [one for name, one in jobs.items() if name not in ids]
 
-    def read_two(self, names: Sequence[str], **parts: bool) -> "list[Evaluation]":
+    def read_two(self, names: Sequence[str], baseline: str | None, **parts: bool) -> "list[Evaluation]":
         if len(found := self.read(names, None, **parts)) != 2:
             given = render.some([one.job.id for one in found])
             raise typer.BadParameter(f"it takes two, and has {len(found)}: {given}", param_hint="A B")
-        return found
+        if baseline not in (None, *(ids := [one.job.id for one in found])):
+            raise typer.BadParameter(f"it must be one of {render.some(ids)}", param_hint="--baseline")
+        return found[::-1] if baseline == ids[1] else found
 
     def _in_files(self, paths: list[str]) -> "list[Evaluation]":
         from clippool import formats

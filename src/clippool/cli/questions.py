@@ -9,7 +9,7 @@ from msgspec.structs import astuple
 
 import clippool
 from clippool.cli import render
-from clippool.cli.evaluations import LowerIsBetter, Reader, Two, Unpaired, is_path, with_reader
+from clippool.cli.evaluations import Baseline, LowerIsBetter, Reader, Two, Unpaired, is_path, with_reader
 from clippool.cli.figures import figures
 from clippool.cli.options import AsJson
 from clippool.cli.parsing import labels_in
@@ -75,13 +75,14 @@ def regressed(
     out: Annotated[
         Path | None, typer.Option(metavar="FILE", dir_okay=False, help="Write every paired task as CSV.")
     ] = None,
+    baseline: Baseline = None,
     lower_is_better: LowerIsBetter = False,
     as_json: AsJson = False,
 ) -> None:
     """List the tasks on which B is worse than A, with links to their transcripts."""
     from clippool.analysis.regressed import TaskChange
 
-    a, b = reader.read_two(names, with_rollouts=True)
+    a, b = reader.read_two(names, baseline, with_rollouts=True)
     found = clippool.regressed(a, b, metric=reader.metric, lower_is_better=lower_is_better, rate=rate)
     if out:
         with out.open("w", encoding="utf-8", newline="") as file:
