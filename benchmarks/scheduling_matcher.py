@@ -49,6 +49,9 @@ class Cluster:
     def host_of(self, job):
         return self.hosts[job]
 
+    def lag_s(self):
+        return 0
+
     def send(self, reducer, letter):
         self.sent[reducer].append(letter)
 

@@ -36,6 +36,9 @@ class Reducer:
     def keeper_of(self, _limit):
         return "keeper"
 
+    def lag_s(self):
+        return self._scheduler.lag_s
+
 
 class TaskScheduler:
     """With no `fleet.delay_s`, letters arrive at once, and `tell` and `park` can return their answers."""
@@ -44,7 +47,7 @@ class TaskScheduler:
         self.doubts, self.task, self._fleet = Doubts(), task, fleet
         self.now, self.pinned = fleet.now, {}  # the hosts of some jobs
         self._letters, self._steps, self._matched = deque(), [], []
-        self._is_delivering, self._moved_at = False, -math.inf
+        self._is_delivering, self._moved_at, self.lag_s = False, -math.inf, 0
         self.reducers = {
             name: Reducer(name, self, fleet.random, self.now) for name in map(str, range(fleet.REDUCERS))
         }
@@ -113,7 +116,7 @@ class TaskScheduler:
         elif not (reducer := self.reducers.get(to)):
             pass
         elif isinstance(letter, letters.ToHome):
-            reducer.home.receive(letter)
+            reducer.home.receive(letter, self.now)
         elif isinstance(letter, ToMatcher):
             self.matcher.receive(sender, letter, self.now)
         else:

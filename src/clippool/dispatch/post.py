@@ -61,6 +61,9 @@ class PostOffice:
         self._inbox += [(sender, task, letter, now) for task, letter in received]
         self.wake()
 
+    def lag_s(self) -> float:
+        return self._port.now() - self._inbox[0][3] if self._inbox else 0
+
     def put_back(self, sender: str, task: str, letter: Letter) -> None:
         self._inbox.append((sender, task, letter, self._port.now()))
         self.wake()
@@ -139,3 +142,6 @@ class TaskPost:
 
     def send(self, reducer: str | None, letter: Letter) -> None:
         self._office.send(reducer, self._task, letter)
+
+    def lag_s(self) -> float:
+        return self._office.lag_s()

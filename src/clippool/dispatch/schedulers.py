@@ -110,7 +110,7 @@ class Schedulers:
     def _deliver(self, sender: str, task: str, letter: Letter, now: float) -> None:
         if isinstance(letter, letters.ToHome):
             if home := self._homes.get(task):
-                home.receive(letter)
+                home.receive(letter, now)
         elif isinstance(letter, ToMatcher):
             self.matchers.deliver(sender, task, letter, now)
         elif isinstance(letter, letters.Demand):
@@ -120,7 +120,7 @@ class Schedulers:
         ):
             self.hosts.deliver(sender, task, letter, now)
             if isinstance(letter, letters.View) and (home := self._homes.get(task)):
-                home.receive(letter)
+                home.receive(letter, now)
 
     def _act(self, now: float) -> None:
         while self._changed:

@@ -10,8 +10,8 @@ from msgspec.structs import replace
 from clippool.scheduler import letters
 from clippool.scheduler.identities import id_of
 from clippool.scheduler.jobs.hearing import RESEND_S
-from clippool.scheduler.letters import CALL_S, Beat, LotGrant, Post, Told, ToldReplays, Want
-from clippool.scheduler.lots import PASS_S, Stock
+from clippool.scheduler.letters import CALL_S, Beat, Lot, LotGrant, Post, Told, ToldReplays, Want
+from clippool.scheduler.lots import PASS_S, Stock, use
 from clippool.scheduler.messages import FIRST_REPLAY, LEASE_S, Profile
 from clippool.scheduler.tickets import order_for
 from clippool.wire.work import MAX_BEAT_S, MAX_POLL_S, Order, Take, Tell, WorkerInfo
@@ -90,26 +90,31 @@ class Home:
         self._unreported[id] = guest
         if wants or tell.leaving:
             want = Want(0, guest.beat, tell.number, 0 if tell.leaving else wants, False)
-            if not (want.slots and self._grant_lots(call, id, guest, want, now)):
+            if not (want.slots and self._use_stock(call, guest, want, now)):
                 self._ask(call, self._post.matcher(), want, now + CALL_S + self._grace_s)
                 del self._unreported[id]
         if not call.awaited:
             answer(call.orders)
 
-    def _grant_lots(self, call: _Call, id: str, guest: _Guest, want: Want, now: float) -> bool:
-        """Returns whether it could. If not, the request may carry an order for more to the matcher."""
+    def _use_stock(self, call: _Call, guest: _Guest, want: Want, now: float) -> bool:
+        """Returns whether it could. If not, the request may carry an order for lots to the matcher."""
         info, is_repeat, guest.number = guest.beat.worker, want.number <= guest.number, want.number
-        if now > guest.passes_until or is_repeat:
+        if is_repeat or not info.can_be_quiet:
             return False
         stock = self._stocks[info.task_version, info.team]
-        want.lots = stock.order(want.slots, now)
-        taken = [] if want.lots else stock.take(want.slots, info)
+        short = stock.order(want.slots, now)
+        if short or now > guest.passes_until or not (taken := stock.take(want.slots, info)):
+            want.lots = want.slots + short
+            return False
+        self._grant(call, guest, taken, now)
+        return True
+
+    def _grant(self, call: _Call, guest: _Guest, taken: list[tuple[Lot, int]], now: float) -> None:
+        info = guest.beat.worker
+        profile = Profile(id_of(info.name, info.team), info, 1, guest.is_too_fast)
         for lot, slots in taken:
-            grant = LotGrant(
-                0, lot.job, Profile(id, info, 1, guest.is_too_fast), slots, lot.fleet, lot.keeps_last
-            )
+            grant = LotGrant(0, lot.job, profile, slots, lot.fleet, lot.keeps_last)
             self._ask(call, self._post.host_of(lot.job), grant, now + letters.GRANT_S)
-        return bool(taken)
 
     def take(self, take: Take, answer: Answer, now: float) -> int:
         """`answer` gets one start or none. Returns a number for `withdraw`."""
@@ -166,7 +171,7 @@ class Home:
         self._parts[self._calls] = _Part(call, letter, reducer, ends_at)
         self._post.send(reducer, letter)
 
-    def receive(self, letter: letters.ToHome | letters.View) -> None:
+    def receive(self, letter: letters.ToHome | letters.View, now: float) -> None:
         if isinstance(letter, letters.Orders):
             if part := self._parts.pop(letter.call, None):
                 part.call.orders += letter.orders
@@ -174,7 +179,7 @@ class Home:
         elif isinstance(letter, letters.Work):
             if part := self._parts.pop(letter.call, None):
                 if isinstance(part.letter, Want):
-                    self._note_pass(part.letter.beat.worker, letter)
+                    self._take_lots(part.call, part.letter, letter, now)
                 for one in letter.assignments:
                     start = replace(one, params=letters.unwrap_params(one.params))
                     part.call.starts.append(Order(one.job, one.shard, one.attempt, one.beat_s, start))
@@ -186,11 +191,13 @@ class Home:
         else:
             self._grace_s = min(letter.lease_s - LEASE_S, CALL_S)
 
-    def _note_pass(self, info: WorkerInfo, work: letters.Work) -> None:
+    def _take_lots(self, call: _Call, want: Want, work: letters.Work, now: float) -> None:
+        info = want.beat.worker
         if guest := self._guests.get(id_of(info.name, info.team)):
             guest.passes_until = -math.inf if work.lots is None else guest.heard_at + PASS_S
             guest.is_too_fast = work.is_too_fast
-        if work.lots:
+        if guest and work.lots:
+            self._grant(call, guest, use(work.lots, want.slots - len(work.assignments)), now)
             self._stocks[info.task_version, info.team].add(work.lots)
 
     def _settle(self, call: _Call) -> None:

@@ -150,9 +150,9 @@ class Host:
         self.open(job.id, job.spec, job.accepted_ms, job.owner, job.generation, now, doubted, now)
 
     def census(self, invited: Eligibility, now: float) -> Census:
-        """While the matcher is silent nobody vouches for quiet attempts, so the lease grows."""
+        """The lease grows while the matcher is silent, or this host is late to vouch for quiet attempts."""
         census = self._censuses.get(invited) or self._censuses.get(Eligibility(invited.version), NOBODY)
-        unheard_s = now - self._viewed_at - MAX_BEAT_S
+        unheard_s = max(now - self._viewed_at - MAX_BEAT_S, self._quiet.late_s(now))
         return census._replace(lease_s=census.lease_s + unheard_s) if unheard_s > 0 else census
 
     def awaited_limit(self, job: TaskJob, now: float) -> str | None:
@@ -211,6 +211,7 @@ class Host:
         elif isinstance(letter, letters.Fates):
             if job := self.jobs.get(letter.job):
                 for fate in (each._replace(watched_until=now + each.watched_until) for each in letter.fates):
+                    self._offering.answered(job.id, fate.worker)
                     if fate.kind != "alive":
                         self._quiet.note_death(job, fate)
                     job.lose(fate, now)

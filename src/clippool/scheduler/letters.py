@@ -68,7 +68,7 @@ class Want(_Letter):
     number: int
     slots: int
     may_wait: bool
-    lots: int = 0  # the home orders so many slots for its stock
+    lots: int = 0  # the home would take so many slots in lots: first for this worker, and then for its stock
 
 
 class Withdrawn(_Letter):
@@ -260,6 +260,9 @@ class Post(Protocol):
     def keeper_of(self, limit: str) -> str | None: ...
 
     def send(self, reducer: str | None, letter: Letter) -> None: ...
+
+    def lag_s(self) -> float:
+        """How long the letters to this reducer are waiting for their turn."""
 
 
 def wrap_params(json: Raw) -> Raw:

@@ -1,8 +1,8 @@
 """Lets a home fill free slots without the matcher, which could not answer a large fleet's every request.
 
 While jobs queue for slots, the matcher picks some ahead of time, in its usual order. Each pick is a *lot*: a
-few slots for one job. The home grants them to the next workers that ask, and the job's host answers it
-directly.
+few slots for one job. The matcher answers a request with lots, for that worker and for the home's stock. The home
+grants them, and each job's host answers the home directly.
 
 A worker gets lots only for `PASS_S` after the matcher last found nothing unusual in it. Jobs with a named
 limit are never in a lot, so limits stay exact. A request that is repeated may be dealt twice, and the
@@ -11,6 +11,7 @@ attempts that its worker never hears of are then taken back as any lost assignme
 
 import math
 from collections import deque
+from collections.abc import Iterable
 
 from clippool.scheduler.letters import Lot
 from clippool.wire.work import WorkerInfo
@@ -19,6 +20,18 @@ PASS_S = 8.0
 LOT_S = 0.75  # after this, a lot's unused slots are the matcher's again
 STOCK_S, REFILL_S = 0.4, 0.1  # how much demand a home stocks for, and the least time between its orders
 MIN_ORDER, MAX_ORDER = 8, 1_024  # slots
+
+
+def use(lots: Iterable[Lot], wanted: int) -> list[tuple[Lot, int]]:
+    """Takes up to so many slots out of the first lots. Returns each lot with the slots taken from it."""
+    taken = []
+    for lot in lots:
+        if wanted <= 0:
+            break
+        taken.append((lot, slots := min(wanted, lot.slots)))
+        lot.slots -= slots
+        wanted -= slots
+    return taken
 
 
 class Stock:
@@ -31,7 +44,7 @@ class Stock:
         self._ordered_at = -math.inf
 
     def add(self, lots: list[Lot]) -> None:
-        self._lots += [(self._wanted_at + LOT_S, lot) for lot in lots]
+        self._lots += [(self._wanted_at + LOT_S, lot) for lot in lots if lot.slots]
         self._slots += sum(lot.slots for lot in lots)
 
     def order(self, wanted: int, now: float) -> int:
@@ -47,17 +60,15 @@ class Stock:
 
     def take(self, wanted: int, info: WorkerInfo) -> list[tuple[Lot, int]]:
         """Lots for all of these slots, each with its part of them, or else none."""
-        taken, left = [], wanted
+        usable, slots = [], 0
         for _, lot in self._lots:
-            if not left or not lot.crew.admits(info):
+            if slots >= wanted or not lot.crew.admits(info):
                 break
-            taken.append((lot, slots := min(left, lot.slots)))
-            left -= slots
-        if left:
+            usable.append(lot)
+            slots += lot.slots
+        if slots < wanted:
             return []
-        self._slots -= wanted
-        for lot, slots in taken:
-            lot.slots -= slots
-            if not lot.slots:
-                self._lots.popleft()
+        self._slots, taken = self._slots - wanted, use(usable, wanted)
+        while self._lots and not self._lots[0][1].slots:
+            self._lots.popleft()
         return taken

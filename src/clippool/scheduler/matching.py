@@ -2,6 +2,9 @@
 
 A job may have nothing for a given worker. The request then goes on to the next job, so each refusal costs a
 round trip. Refusals have a budget, which bounds the cost of workers that no job will take.
+
+Each grant comes back as more letters, and is wasted if they wait too long. So a matcher that is behind with
+its letters starts nothing. Workers then ask for more slots at a time, which costs it less for each.
 """
 
 import math
@@ -30,10 +33,9 @@ PICKS = 8  # a job gets this part of a worker's slots in one turn, since a grant
 MAX_MATCHES = 200  # of waiting requests in one call of `match`
 MAX_KEPT_PARAMS = 4_096
 BACKLOG_JOBS = 3
-LOT_WORKERS, LOT_SLOTS = (
-    1_000,
-    16,
-)  # a smaller fleet gets no lots, since its matcher has time for every request
+LOT_WORKERS = 1_000  # a smaller fleet gets no lots, since its matcher has time for every request
+LOT_SLOTS = 16
+BEHIND_S = GRANT_S / 5  # the matcher is behind if its letters wait so long
 
 _Caller = tuple[str, int]  # a home, and its number for the call
 
@@ -48,9 +50,14 @@ class _Request:
     ends_at: float
     callers: list[_Caller]
     state: Literal["granting", "waiting", "resting", "answered"] = "granting"
-    lots: int = 0  # the slots that its home has ordered
+    ordered: int = 0  # the slots that its home wants in lots
+    lots: list[Lot] = field(default_factory=list)
     grants: int = 0  # that are unanswered
     given: list[Assignment] = field(default_factory=list)
+
+    @property
+    def lent(self) -> int:
+        return sum(lot.slots for lot in self.lots)
 
 
 @dataclass(slots=True)
@@ -79,6 +86,7 @@ class Matching:
         self._crews, self._replays, self._probation = crews, replays, probation
         self._numbered: dict[tuple[str, str | None, int], _Request] = {}  # the open ones, for their repeats
         self._takes: OrderedDict[_Caller, _Request] = OrderedDict()  # those that may wait, oldest first
+        self._takes_of = defaultdict[Worker, dict[_Request, None]](dict)
         self._waiting = defaultdict[tuple[str | None, str | None], OrderedDict[_Request, None]](OrderedDict)
         self._resting: OrderedDict[_Request, None] = OrderedDict()
         self._grants: OrderedDict[int, _Grant] = OrderedDict()
@@ -89,6 +97,10 @@ class Matching:
     @property
     def is_idle(self) -> bool:
         return not (self._takes or self._grants or self._lent)
+
+    @property
+    def _is_behind(self) -> bool:
+        return self._post.lag_s() > BEHIND_S
 
     def want(self, home: str, want: Want, worker: Worker, now: float) -> None:
         info, caller = want.beat.worker, (home, want.call)
@@ -102,11 +114,11 @@ class Matching:
             return
         ends_at = now + (MAX_POLL_S if want.may_wait else HURRY_S)
         request = _Request(worker, info, want.number, want.slots, want.may_wait, ends_at, [caller])
-        request.lots = want.lots
+        request.ordered = want.lots
         if want.number:
             self._numbered[key] = request
         if want.may_wait:
-            self._takes[caller] = request
+            self._takes[caller], self._takes_of[worker][request] = request, None
         self._serve(request, now)
 
     def withdraw(self, home: str, call: int) -> None:
@@ -123,31 +135,33 @@ class Matching:
         if is_open and now >= self.opens_at and self._listings.current:
             while len(request.given) < request.slots and (replay := self._replays.deal(worker, info, now)):
                 request.given.append(replay)
-            if not (is_spent := self._budget <= 0 and bool(worker.refused_by)) and not worker.verdict:
+            is_spent = (self._budget <= 0 and bool(worker.refused_by)) or self._is_behind
+            if not (is_spent or worker.verdict):
+                self._lend(request, now)
                 self._grant(request, now)
         if request.grants:
             return
         if request.given or (is_open and not is_spent):
             worker.refused_by = None
         if request.given or not (request.may_wait and is_open):
-            self._answer(request, self._lots(request, now))
+            self._answer(request)
         elif now >= self.opens_at and self._queue.has_work_for(info.task_version, info.team):
             request.state, self._resting[request] = "resting", None
         else:
             self._wait(request)
 
-    def _lots(self, request: _Request, now: float) -> list[Lot] | None:
-        """None unless jobs are queuing, and its worker is an ordinary one that got all that it asked for."""
-        worker, listings, lots, left = request.worker, self._listings, list[Lot](), request.lots
-        if (
-            len(self._fleet.live) < LOT_WORKERS
-            or len(self._queue) <= BACKLOG_JOBS
-            or len(request.callers) != 1
-        ):
-            return None
+    def _may_have_lots(self, request: _Request) -> bool:
+        """Jobs are queuing in a large fleet, and nothing is unusual about this worker."""
+        if len(self._fleet.live) < LOT_WORKERS or len(self._queue) <= BACKLOG_JOBS:
+            return False
+        worker = request.worker
         is_odd = worker.verdict or worker.is_suspect or worker.is_too_fast or not worker.is_sound
-        if is_odd or len(request.given) < request.slots or not request.info.can_be_quiet:
-            return None
+        return request.info.can_be_quiet and not is_odd and worker.id not in self._replays.suspicions.checks
+
+    def _lend(self, request: _Request, now: float) -> None:
+        if not (request.ordered and self._may_have_lots(request)):
+            return
+        listings, lots, left = self._listings, request.lots, request.ordered - request.lent
         while left > 0 and (pick := self._pick(request, now)) and not pick[0].terms.limits:
             job, keeps_last = pick
             slots, crew = min(LOT_SLOTS, max(job.room - keeps_last, 1)), self._crews.of(job.terms.invited)
@@ -159,16 +173,15 @@ class Matching:
             listings.file(job, now)
             listings.note_deal(job, slots)
             self._probation.note_deal(slots)
-        return lots
 
     def _wait(self, request: _Request) -> None:
         request.state = "waiting"
         self._waiting[request.info.task_version, request.info.team][request] = None
 
     def _grant(self, request: _Request, now: float) -> None:
-        listings, left = self._listings, request.slots - len(request.given)
+        listings, left = self._listings, request.slots - len(request.given) - request.lent
         step, picked = max(request.info.slots // PICKS, 1), dict[tuple[ListedJob, bool], int]()
-        while left and (pick := self._pick(request, now)):
+        while left > 0 and (pick := self._pick(request, now)):
             job, keeps_last = pick
             slots = min(step, left, max(listings.room_of(job) - keeps_last, 1))
             picked[pick] = picked.get(pick, 0) + slots
@@ -239,11 +252,13 @@ class Matching:
         if not request.grants:
             self._serve(request, now)
 
-    def _answer(self, request: _Request, lots: list[Lot] | None = None) -> None:
+    def _answer(self, request: _Request) -> None:
+        lots = request.lots if request.lots or self._may_have_lots(request) else None
         request.worker.repeats.note(request.info, request.number, request.given)
         for home, call in request.callers:
             self._takes.pop((home, call), None)
             self._post.send(home, Work(call, request.given, lots, request.worker.is_too_fast))
+            lots = None  # the other homes did not order them
         self._close(request)
 
     def _close(self, request: _Request) -> None:
@@ -251,12 +266,16 @@ class Matching:
             del self._waiting[request.info.task_version, request.info.team][request]
         elif request.state == "resting":
             del self._resting[request]
+        if request.may_wait:
+            del self._takes_of[request.worker][request]
+            if not self._takes_of[request.worker]:
+                del self._takes_of[request.worker]
         request.state = "answered"
         self._numbered.pop((request.worker.id, request.info.run_id, request.number), None)
 
     def release(self, worker: Worker) -> None:
         """Answer the waiting requests of a worker that is leaving."""
-        for request in [one for one in self._takes.values() if one.worker is worker]:
+        for request in list(self._takes_of.get(worker, ())):
             if request.state in ("waiting", "resting"):
                 self._answer(request)
 
@@ -268,7 +287,7 @@ class Matching:
 
     def match(self, now: float) -> None:
         """Serve the waiting requests that some job may have work for, the longest waiting first."""
-        if not self._listings.has_changed or now < self.opens_at:
+        if not self._listings.has_changed or now < self.opens_at or self._is_behind:
             return
         for _ in range(MAX_MATCHES):
             lines = [line for kind, line in self._waiting.items() if line and self._queue.has_work_for(*kind)]

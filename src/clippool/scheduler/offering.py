@@ -4,6 +4,7 @@ import math
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from itertools import islice
 
 from clippool.scheduler.jobs.job import TaskJob
 from clippool.scheduler.letters import CALL_S, Grant, Granted, Offer, Offers, Post, Supply, Terms
@@ -14,6 +15,7 @@ EMPTY_S = 1.0  # a host writes this often even with no change, so that the match
 GATHER_S = 0.25  # a busy host gathers the changes that nothing waits for
 MANY_PACES, PACE_STEP = 100, 2.0  # of more workers, only a pace whose evidence has moved so far is sent
 MAX_ENTRIES = 2_000  # about so many jobs and workers in one letter
+MAX_QUESTIONS = 200  # about silent workers, that the matcher has yet to read
 JUDGE_S = CALL_S / 4  # the longest that a job's last report waits for its workers to be judged
 
 
@@ -61,12 +63,15 @@ class Offering:
         self._unjudged: dict[
             str, tuple[float, float]
         ] = {}  # by job: the number of its last block, and a time
+        self._questions: dict[tuple[str, str], Silent] = {}  # unsent, by job and worker
+        self._asked, self._asked_until = -1, -math.inf  # the letter with the last ones, until it is read
         self._number = self._first_number = first_number
         self._sent_at = -math.inf
 
     def start_again(self) -> None:
         """The matcher is new, or has missed a letter."""
         self._first_number, self._sent_at, self._gathered_at = self._number, -math.inf, -math.inf
+        self._asked_until = -math.inf
         for id, offered in self._jobs.items():
             offered.terms = offered.supply = None
             self._change(id).busy = dict(offered.busy)
@@ -102,7 +107,7 @@ class Offering:
                 if worker != speaker:  # it was stopped, or taken over from another host
                     offered.to_retell[worker] = None
             elif isinstance(message, Silent):
-                offer.silent.append(message._replace(heard_at=message.heard_at - now))
+                self._questions[job.id, message.worker] = message
             elif isinstance(message, Paces) and self.workers > MANY_PACES:
                 if (news := offered.news_in(message)).by_worker:
                     offer.observations.append(news)
@@ -127,13 +132,30 @@ class Offering:
 
     def judged(self, number: int) -> list[str]:
         """Returns the jobs that wait no more."""
+        if number >= self._asked:
+            self._asked_until = -math.inf
         jobs = [job for job, (last, _) in self._unjudged.items() if last <= number]
         for job in jobs:
             del self._unjudged[job]
         return jobs
 
+    def answered(self, job: str, worker: str) -> None:
+        self._questions.pop((job, worker), None)
+
+    def _ask(self, now: float) -> bool:
+        """Returns whether it added any questions. A lost zone raises more than the matcher could queue."""
+        if not self._questions or now < self._asked_until:
+            return False
+        for key in list(islice(self._questions, MAX_QUESTIONS)):
+            silent = self._questions.pop(key)
+            if (job := key[0]) in self._jobs:
+                self._change(job).silent.append(silent._replace(heard_at=silent.heard_at - now))
+                self._due[job] = None
+        self._asked, self._asked_until = self._number, now + CALL_S / 2
+        return True
+
     def flush(self, supply_of: Callable[[TaskJob, float], Supply], has_quiet: bool, now: float) -> None:
-        offers, entries, awaits_verdicts = [], 0, False
+        offers, entries, awaits_verdicts = [], 0, self._ask(now)
         if not self.is_busy or now - self._gathered_at >= GATHER_S:
             self._due, self._gathered_at = dict.fromkeys(self._changes), now
         while self._due and entries < MAX_ENTRIES:
@@ -147,7 +169,7 @@ class Offering:
             entries += 4 + len(offer.busy)
             if (unjudged := self._unjudged.get(offer.job)) and unjudged[0] == math.inf:
                 self._unjudged[offer.job], awaits_verdicts = (self._number, unjudged[1]), True
-        if not (offers or self._granted or now - self._sent_at >= EMPTY_S):
+        if not (offers or awaits_verdicts or self._granted or now - self._sent_at >= EMPTY_S):
             return
         is_first, is_complete = self._number == self._first_number, not self._due
         letter = Offers(self._number, is_first, offers, [], is_complete, awaits_verdicts, has_quiet)

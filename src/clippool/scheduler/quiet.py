@@ -30,6 +30,7 @@ BRIEF_S, BRIEF_GAP_S = 0.5, 2.0  # a job's draws that are briefer on average are
 BRIEF_WAVES = 2  # draws for each slot, before their mean is believed. The first to end are the briefest
 SHORT_S = 3.0  # a job with shorter draws may soon close, once all are dealt
 SLICES, MIN_SLICE = 32, 500  # a pass over all quiet attempts takes at most so many ticks
+VOUCH_S = 2.5 * MAX_BEAT_S  # from the start of one pass to the end of the next, at most, if we keep up
 _NEVER = math.inf, 0.0
 
 
@@ -82,9 +83,15 @@ class QuietAttempts:
         self._latest: dict[int, tuple[float, float]] = {}  # by run, as in `Alive`
         self._listed_at = -math.inf
         self._to_visit: list[str] = []
+        self._pass_at = self._last_pass_at = math.inf  # when the latest two passes began
 
     def __bool__(self) -> bool:
         return bool(self._by_worker)
+
+    def late_s(self, now: float) -> float:
+        """How much longer than usual some attempt has waited to be vouched for."""
+        since = self._last_pass_at if self._to_visit else self._pass_at
+        return now - since - VOUCH_S if self._by_worker else 0
 
     def add(self, speaker: Speaker, job: TaskJob, worker: str, news: News, lazy_s: float, now: float) -> bool:
         """Returns whether the attempt may be quiet. A trial may not, nor one of a `parity` job."""
@@ -92,6 +99,8 @@ class QuietAttempts:
         attempt = shard and shard.attempts.get((news.attempt, generation_of(news.ticket), worker))
         if not attempt or attempt.state != "running" or job.policy.kind == "parity":
             return False
+        if not self._by_worker:
+            self._last_pass_at = self._pass_at = now
         quiet = _Quiet(*speaker, job, attempt, now, attempt.elapsed_s, attempt.age_s, lazy_s)
         self._by_worker.setdefault(attempt.worker.id, {})[news.ticket] = quiet
         return True
@@ -114,7 +123,10 @@ class QuietAttempts:
         if self._by_worker:
             times = zip(array("f", letter.ago_s), array("d", letter.clocks_s), strict=True)
             self._latest = dict(zip(array("Q", letter.keys), times, strict=True))
-            self._listed_at, self._to_visit = now, self._to_visit or list(self._by_worker)
+            self._listed_at = now
+            if not self._to_visit:
+                self._to_visit = list(self._by_worker)
+                self._last_pass_at, self._pass_at = self._pass_at, now
 
     def vouch(self, running: int, jobs: Mapping[str, TaskJob]) -> Iterator[tuple[str, Order]]:
         """Move some attempts on to when their workers were last heard. `running` is the host's number.
