@@ -122,6 +122,8 @@ class TaskScheduler:
         else:
             reducer.host.receive(sender, letter, self.now)
             reducer.host.flush(self.now)
+            if isinstance(letter, letters.View):
+                reducer.home.receive(letter, self.now)
 
     def _settle(self, now):
         self.now = now

@@ -6,7 +6,7 @@ from random import Random
 
 import pytest
 
-from clippool.scheduler import lots, matching
+from clippool.scheduler import home, matching
 from clippool.scheduler.letters import Grant, LotGrant
 from tests.scheduler.spread import SpreadFleet
 
@@ -17,7 +17,7 @@ pytestmark = pytest.mark.slow
 def small_lots(monkeypatch):
     monkeypatch.setattr(matching, "LOT_WORKERS", 0)
     monkeypatch.setattr(matching, "LOT_SLOTS", 2)
-    monkeypatch.setattr(lots, "MIN_ORDER", 2)
+    monkeypatch.setattr(home, "SAMPLE_S", 0.2)
     monkeypatch.setattr(SpreadFleet, "REDUCERS", 3)
     monkeypatch.setattr(SpreadFleet, "CHECK_COST", math.inf)
 

@@ -30,7 +30,7 @@ class SlowMatcher(SpreadFleet):
         self.worst_lag_s = max(self.worst_lag_s, self.scheduler.lag_s)
         if not isinstance(letter, ToMatcher):
             return super().delay_s(sender, to, letter)
-        parts = 0.1 * isinstance(letter, letters.Want)
+        parts = 0.1 * isinstance(letter, letters.Want | letters.LotOrder)
         if isinstance(letter, letters.Offers):
             parts = len(letter.granted) + sum(len(offer.silent) for offer in letter.offers)
         self.read_at = max(self.read_at, self.now) + self.cost_s * parts + 1e-6

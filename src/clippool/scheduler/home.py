@@ -10,17 +10,18 @@ from msgspec.structs import replace
 from clippool.scheduler import letters
 from clippool.scheduler.identities import id_of
 from clippool.scheduler.jobs.hearing import RESEND_S
-from clippool.scheduler.letters import CALL_S, Beat, Lot, LotGrant, Post, Told, ToldReplays, Want
-from clippool.scheduler.lots import PASS_S, Stock, use
+from clippool.scheduler.letters import CALL_S, Beat, LotGrant, LotOrder, Post, Told, ToldReplays, Want
+from clippool.scheduler.lots import LOT_S, SAMPLE_S, WAIT_S, Stock
 from clippool.scheduler.messages import FIRST_REPLAY, LEASE_S, Profile
 from clippool.scheduler.tickets import order_for
-from clippool.wire.work import MAX_BEAT_S, MAX_POLL_S, Order, Take, Tell, WorkerInfo
+from clippool.wire.work import MAX_BEAT_S, MAX_POLL_S, Order, Take, Tell
 
 BEATS_S_PER_WORKER, MAX_BEATS_S = 0.005, 0.5  # how long signs of life wait, to go to the matcher together
 GAPS_KEPT_S = 2 * MAX_BEAT_S
 FORGET_S = 60.0
 
 Answer = Callable[[list[Order] | None], None]  # None if this reducer is cut off
+_Question = Told | Want | LotOrder | LotGrant
 
 
 @dataclass(slots=True)
@@ -31,7 +32,6 @@ class _Guest:
     known_for_s: float = 0  # up to `GAPS_KEPT_S`
     quiet_s: float = 0
     pokes: list[Order] = field(default_factory=list)
-    passes_until: float = -math.inf  # it may have lots until then
     is_too_fast: bool | None = None
     number: int = 0  # of its latest request for work
 
@@ -49,13 +49,14 @@ class _Call:
     awaited: int = 0
     orders: list[Order] = field(default_factory=list)
     starts: list[Order] = field(default_factory=list)
+    want: Want | None = None  # if it may wait for lots again, should a host refuse some
 
 
 @dataclass(slots=True)
 class _Part:
     call: _Call
-    letter: Told | Want | LotGrant
-    reducer: str | None
+    letter: _Question
+    reducer: str | None  # None for a `Want` that waits for lots
     ends_at: float
 
 
@@ -70,6 +71,8 @@ class Home:
         self._beats_at = self._sweep_at = -math.inf
         self._grace_s = 0.0
         self._stocks = defaultdict[tuple[str | None, str | None], Stock](Stock)  # by version and team
+        self._unusual: frozenset[str] | None = None  # as in the `View`
+        self._sample_at = -math.inf
 
     @property
     def is_idle(self) -> bool:
@@ -90,31 +93,25 @@ class Home:
         self._unreported[id] = guest
         if wants or tell.leaving:
             want = Want(0, guest.beat, tell.number, 0 if tell.leaving else wants, False)
-            if not (want.slots and self._use_stock(call, guest, want, now)):
-                self._ask(call, self._post.matcher(), want, now + CALL_S + self._grace_s)
-                del self._unreported[id]
+            self._want(call, id, guest, want, now)
         if not call.awaited:
             answer(call.orders)
 
-    def _use_stock(self, call: _Call, guest: _Guest, want: Want, now: float) -> bool:
-        """Returns whether it could. If not, the request may carry an order for lots to the matcher."""
-        info, is_repeat, guest.number = guest.beat.worker, want.number <= guest.number, want.number
-        if is_repeat or not info.can_be_quiet:
-            return False
-        stock = self._stocks[info.task_version, info.team]
-        short = stock.order(want.slots, now)
-        if short or now > guest.passes_until or not (taken := stock.take(want.slots, info)):
-            want.lots = want.slots + short
-            return False
-        self._grant(call, guest, taken, now)
-        return True
+    def _want(self, call: _Call, id: str, guest: _Guest, want: Want, now: float) -> None:
+        info, is_repeat, guest.number = want.beat.worker, want.number <= guest.number, want.number
+        is_ordinary = self._unusual is not None and id not in self._unusual and info.can_be_quiet
+        if is_ordinary and want.slots and not is_repeat:
+            if now >= self._sample_at:
+                self._sample_at = now + SAMPLE_S
+            elif now >= self._stocks[info.task_version, info.team].opens_at:
+                self._unreported[id], call.want = guest, want
+                self._wait_for_lots(call, want, now)
+                return
+        self._unreported.pop(id, None)
+        self._ask(call, self._post.matcher(), want, now + self._patience_s(want))
 
-    def _grant(self, call: _Call, guest: _Guest, taken: list[tuple[Lot, int]], now: float) -> None:
-        info = guest.beat.worker
-        profile = Profile(id_of(info.name, info.team), info, 1, guest.is_too_fast)
-        for lot, slots in taken:
-            grant = LotGrant(0, lot.job, profile, slots, lot.fleet, lot.keeps_last)
-            self._ask(call, self._post.host_of(lot.job), grant, now + letters.GRANT_S)
+    def _patience_s(self, want: Want) -> float:
+        return MAX_POLL_S + CALL_S / 2 if want.may_wait else CALL_S + self._grace_s
 
     def take(self, take: Take, answer: Answer, now: float) -> int:
         """`answer` gets one start or none. Returns a number for `withdraw`."""
@@ -123,12 +120,13 @@ class Home:
         if (known := self._guests.get(id)) and known.beat.worker.run_id == take.worker.run_id:
             beat.round_trip_s, beat.clock_s = known.beat.round_trip_s, known.beat.clock_s
             beat.since_tell_s = now - known.told_at
-        want = Want(0, self._greet(id, beat, now).beat, take.number, 1, True)
-        self._ask(_Call(answer), self._post.matcher(), want, now + MAX_POLL_S + CALL_S / 2)
+        guest = self._greet(id, beat, now)
+        self._want(_Call(answer), id, guest, want := Want(0, guest.beat, take.number, 1, True), now)
         return want.call
 
     def withdraw(self, number: int) -> None:
         if part := self._parts.pop(number, None):
+            self._forget(number)
             self._post.send(part.reducer, letters.Withdrawn(number))
 
     def _greet(self, id: str, beat: Beat, now: float) -> _Guest:
@@ -161,7 +159,7 @@ class Home:
         if replays:
             self._ask(call, self._post.matcher(), ToldReplays(0, tell.worker, replays, []), ends_at)
 
-    def _ask(self, call: _Call, reducer: str | None, letter: Told | Want | LotGrant, ends_at: float) -> None:
+    def _ask(self, call: _Call, reducer: str | None, letter: _Question, ends_at: float) -> None:
         self._calls += 1
         if isinstance(letter, LotGrant):
             letter.grant = self._calls
@@ -169,7 +167,8 @@ class Home:
             letter.call = self._calls
         call.awaited += 1
         self._parts[self._calls] = _Part(call, letter, reducer, ends_at)
-        self._post.send(reducer, letter)
+        if reducer:
+            self._post.send(reducer, letter)
 
     def receive(self, letter: letters.ToHome | letters.View, now: float) -> None:
         if isinstance(letter, letters.Orders):
@@ -178,8 +177,7 @@ class Home:
                 self._settle(part.call)
         elif isinstance(letter, letters.Work):
             if part := self._parts.pop(letter.call, None):
-                if isinstance(part.letter, Want):
-                    self._take_lots(part.call, part.letter, letter, now)
+                self._note_work(part, letter, now)
                 for one in letter.assignments:
                     start = replace(one, params=letters.unwrap_params(one.params))
                     part.call.starts.append(Order(one.job, one.shard, one.attempt, one.beat_s, start))
@@ -190,15 +188,64 @@ class Home:
                     guest.pokes.append(order)
         else:
             self._grace_s = min(letter.lease_s - LEASE_S, CALL_S)
+            self._note_unusual(letter.unusual, now)
 
-    def _take_lots(self, call: _Call, want: Want, work: letters.Work, now: float) -> None:
-        info = want.beat.worker
-        if guest := self._guests.get(id_of(info.name, info.team)):
-            guest.passes_until = -math.inf if work.lots is None else guest.heard_at + PASS_S
-            guest.is_too_fast = work.is_too_fast
-        if guest and work.lots:
-            self._grant(call, guest, use(work.lots, want.slots - len(work.assignments)), now)
-            self._stocks[info.task_version, info.team].add(work.lots)
+    def _note_work(self, part: _Part, work: letters.Work, now: float) -> None:
+        letter = part.letter
+        if isinstance(letter, LotOrder):
+            stock = self._stocks[kind := (letter.version, letter.team)]
+            stock.add(work.lots or [], now)
+            self._fill(kind, now)
+            if work.lots is None:
+                self._close_stock(stock, now + LOT_S, now)
+        elif isinstance(letter, Want):
+            if guest := self._guests.get(id_of(letter.beat.worker.name, letter.beat.worker.team)):
+                guest.is_too_fast = work.is_too_fast
+        elif isinstance(letter, LotGrant) and (refused := letter.slots - len(work.assignments)):
+            info, call = letter.worker.info, part.call
+            self._stocks[info.task_version, info.team].drop(letter.job)
+            if (want := call.want) and not want.may_wait and self._unusual is not None:
+                call.want = None
+                self._wait_for_lots(call, replace(want, slots=refused), now)
+
+    # Lots
+
+    def _wait_for_lots(self, call: _Call, want: Want, now: float) -> None:
+        self._ask(call, None, want, now + (MAX_POLL_S - RESEND_S if want.may_wait else WAIT_S))
+        self._stocks[kind := (want.beat.worker.task_version, want.beat.worker.team)].wait(want, now)
+        self._fill(kind, now)
+
+    def _fill(self, kind: tuple[str | None, str | None], now: float) -> None:
+        """Grant the lots in stock to the requests that wait, and order more."""
+        stock = self._stocks[kind]
+        for want, lot, slots in stock.serve(now):
+            call, info = self._parts[want.call].call, want.beat.worker
+            guest = self._guests.get(id := id_of(info.name, info.team))
+            profile = Profile(id, info, 1, guest.is_too_fast if guest else None)
+            grant = LotGrant(0, lot.job, profile, slots, lot.fleet, lot.keeps_last)
+            self._ask(call, self._post.host_of(lot.job), grant, now + letters.GRANT_S)
+            if not want.slots:
+                self._settle(self._parts.pop(want.call).call)
+        if self._unusual is not None and (slots := stock.order(now)):
+            self._ask(_Call(lambda _: None), self._post.matcher(), LotOrder(0, *kind, slots), now + CALL_S)
+
+    def _forget(self, number: int) -> None:
+        for stock in self._stocks.values():
+            stock.forget(number)
+
+    def _note_unusual(self, unusual: list[str] | None, now: float) -> None:
+        self._unusual = None if unusual is None else frozenset(unusual)
+        for stock in self._stocks.values() if unusual is None else ():
+            self._close_stock(stock, now, now)
+
+    def _close_stock(self, stock: Stock, until: float, now: float) -> None:
+        """Its waiting requests go to the matcher."""
+        for want in stock.close(until):
+            part = self._parts[want.call]
+            part.reducer, part.ends_at = self._post.matcher(), now + self._patience_s(want)
+            self._post.send(part.reducer, want)
+
+    # Answers and time
 
     def _settle(self, call: _Call) -> None:
         call.awaited -= 1
@@ -210,14 +257,19 @@ class Home:
         part = self._parts.pop(number)
         if isinstance(part.letter, Told):
             part.call.orders += [order_for(news, RESEND_S) for news in part.letter.news]
+        elif isinstance(part.letter, LotOrder):
+            self._stocks[part.letter.version, part.letter.team].add([], -math.inf)
+        elif not part.reducer:
+            self._forget(number)
         self._settle(part.call)
 
     def reroute(self, now: float) -> None:
         """The places have changed. A call that goes on from here arrives sooner than its worker's retry."""
         post = self._post
+        self._note_unusual(None, now)
         for number, part in list(self._parts.items()):
             letter = part.letter
-            if not post.matcher():
+            if not post.matcher() or isinstance(letter, LotOrder):
                 self._give_up(number)
                 continue
             if isinstance(letter, LotGrant):
@@ -238,6 +290,8 @@ class Home:
         self._beats_at = now
 
     def tick(self, now: float) -> None:
+        for kind in self._stocks if self._unusual is not None else ():
+            self._fill(kind, now)
         if now < self._sweep_at:
             return
         self._sweep_at = now + RESEND_S

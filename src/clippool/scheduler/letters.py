@@ -68,7 +68,15 @@ class Want(_Letter):
     number: int
     slots: int
     may_wait: bool
-    lots: int = 0  # the home would take so many slots in lots: first for this worker, and then for its stock
+
+
+class LotOrder(_Letter):
+    """A home asks for so many slots in lots, if the `View` offers any. Answered by `Work`."""
+
+    call: int
+    version: str | None
+    team: str | None
+    slots: int
 
 
 class Withdrawn(_Letter):
@@ -90,7 +98,7 @@ class Lot(Struct, array_like=True, gc=False):
 class Work(_Letter):
     call: int
     assignments: list[Assignment]
-    lots: list[Lot] | None = None  # None if the worker may have none
+    lots: list[Lot] | None = None  # for a `LotOrder`. None if there is no more work for such workers
     is_too_fast: bool | None = None  # as in its `Profile`
 
 
@@ -155,6 +163,7 @@ class Offers(_Letter):
     is_complete: bool  # the matcher now knows all of this host's jobs
     awaits_verdicts: bool  # asks for `Judged`
     has_quiet: bool  # asks for `Alive`
+    lag_s: float = 0  # how long its own letters have lately waited
 
 
 class Resync(_Letter):
@@ -205,6 +214,7 @@ class View(_Letter):
     lease_s: float
     has_backlog: bool = False  # several jobs are waiting for slots
     full_limits: list[str] = []
+    unusual: list[str] | None = None  # the workers that may get no lots. None while there are no lots
 
 
 class Alive(_Letter):
@@ -241,7 +251,7 @@ class Allowance(_Letter):
 ToHome = Orders | Work | Pokes
 Letter = (
     Told | ToldReplays | Orders | Beats | Want | Withdrawn | Work | Pokes | Offers | Resync | Judged | Grant
-    | LotGrant | Reload | Fates | View | Alive | Demand | Allowance
+    | LotOrder | LotGrant | Reload | Fates | View | Alive | Demand | Allowance
 )  # fmt: skip
 
 

@@ -11,6 +11,7 @@ from clippool.scheduler.order import CROWDED, HELD, USUAL, JobQueue, ListedJob
 from clippool.scheduler.workers.fleet import Fleet
 
 CROWDED_SHARE, MIN_CROWDED = 1.25, 2_000  # a crowded host runs so much of an even share, and so many attempts
+CROWDED_LAG_S = 0.05  # a large fleet's host is also crowded if its letters wait so long
 ORPHAN_S = 30.0  # how long the attempts of a job with no host are taken to go on running
 MAX_HOLD_SHARDS = 300  # for each worker of the fleet
 
@@ -19,6 +20,7 @@ MAX_HOLD_SHARDS = 300  # for each worker of the fleet
 class _Host:
     jobs: dict[str, ListedJob] = field(default_factory=dict)
     running: int = 0
+    lag_s: float = 0
     is_crowded: bool = False
 
 
@@ -163,10 +165,15 @@ class Listings:
         pace = self._flows.get(job.owner, Flow()).pace(self.queue.running[job.owner], now)
         return Backlog(job.undealt, job.counted, ahead, *pace)
 
+    def note_lag(self, host: str, lag_s: float) -> None:
+        if known := self._hosts.get(host):
+            known.lag_s = lag_s
+
     def weigh_hosts(self, slots: int, now: float) -> None:
         most = max(CROWDED_SHARE * slots / max(len(self._post.reducers()), 1), MIN_CROWDED)
         for host in self._hosts.values():
-            if host.is_crowded != (host.running > most):
+            is_behind = host.lag_s > CROWDED_LAG_S and slots > MIN_CROWDED
+            if host.is_crowded != (host.running > most or is_behind):
                 host.is_crowded = not host.is_crowded
                 for job in host.jobs.values():
                     self.file(job, now)

@@ -41,7 +41,13 @@ ALIVE_S = MAX_BEAT_S
 POKED_S = 2 * MAX_BEAT_S  # how long a live worker has to tell of its silent attempts, once it is asked to
 
 ToMatcher = (
-    letters.Beats | letters.Want | letters.Withdrawn | letters.ToldReplays | Offers | letters.Allowance
+    letters.Beats
+    | letters.Want
+    | letters.LotOrder
+    | letters.Withdrawn
+    | letters.ToldReplays
+    | Offers
+    | letters.Allowance
 )
 
 
@@ -75,6 +81,7 @@ class Matcher:
             tuple[str, str], tuple[float, float]
         ] = {}  # when a job first and last asked of a worker
         self._view: View | None = None
+        self._unusual: list[str] = []  # workers, as of the last review
         self._has_counted = False  # it knows of every attempt that an earlier matcher let start
         self._began_at = self._ticked_at = self._review_at = self._view_at = self._alive_at = now
         self._missed_at = math.inf  # when a job first asked of a worker that this matcher never heard from
@@ -98,6 +105,8 @@ class Matcher:
         elif isinstance(letter, letters.Beats):
             for beat in letter.beats:
                 self._hear(sender, beat, now)
+        elif isinstance(letter, letters.LotOrder):
+            self._post.send(sender, letters.Work(letter.call, [], self._matching.lend(letter, now)))
         elif isinstance(letter, letters.Withdrawn):
             self._matching.withdraw(sender, letter.call)
         elif isinstance(letter, letters.ToldReplays):
@@ -176,6 +185,7 @@ class Matcher:
             self._post.send(host, letters.Resync(letter.number))
             return
         self._channels[host] = _Channel(letter.number, now, letter.is_complete, letter.has_quiet)
+        self.listings.note_lag(host, letter.lag_s)
         convicted = list[Subject]()
         for offer in letter.offers:
             if offer.terms:
@@ -260,6 +270,8 @@ class Matcher:
         self.replays.suspicions.review(now)
         self.replays.forget_unused()
         self.standings.review(now)
+        checks = self.replays.suspicions.checks
+        self._unusual = sorted(id for id, one in self.fleet.live.items() if one.is_unusual or id in checks)
         for host in [name for name, channel in self._channels.items() if now - channel.heard_at > LEASE_S]:
             del self._channels[host]
             self.listings.forget_host(host, now)
@@ -285,9 +297,9 @@ class Matcher:
         invited = dict.fromkeys([EVERYONE, *map(Eligibility, fleet.versions), *listings.invited])
         censuses = [(each, fleet.census(self._crews.of(each), now)) for each in invited]
         full = [name for name, loan in listings.loans.items() if loan.is_full(now)]
-        view = View(
-            self._run_id, censuses, dict(fleet.slow), fleet.lease_s, len(listings.queue) > BACKLOG_JOBS, full
-        )
+        has_backlog = len(listings.queue) > BACKLOG_JOBS
+        unusual = self._unusual if self._matching.has_lots(now) else None
+        view = View(self._run_id, censuses, dict(fleet.slow), fleet.lease_s, has_backlog, full, unusual)
         if view != self._view or now - self._view_sent_at >= VIEW_S:
             self._view, self._view_sent_at = view, now
             for reducer in self._post.reducers():

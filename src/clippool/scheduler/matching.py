@@ -16,7 +16,7 @@ from typing import Literal
 
 from msgspec import Raw
 
-from clippool.scheduler.letters import GRANT_S, Grant, Granted, Lot, Post, Want, Work
+from clippool.scheduler.letters import GRANT_S, Grant, Granted, Lot, LotOrder, Post, Want, Work
 from clippool.scheduler.listings import Listings
 from clippool.scheduler.lots import LOT_S
 from clippool.scheduler.order import ListedJob
@@ -50,14 +50,8 @@ class _Request:
     ends_at: float
     callers: list[_Caller]
     state: Literal["granting", "waiting", "resting", "answered"] = "granting"
-    ordered: int = 0  # the slots that its home wants in lots
-    lots: list[Lot] = field(default_factory=list)
     grants: int = 0  # that are unanswered
     given: list[Assignment] = field(default_factory=list)
-
-    @property
-    def lent(self) -> int:
-        return sum(lot.slots for lot in self.lots)
 
 
 @dataclass(slots=True)
@@ -102,6 +96,11 @@ class Matching:
     def _is_behind(self) -> bool:
         return self._post.lag_s() > BEHIND_S
 
+    def has_lots(self, now: float) -> bool:
+        return (
+            len(self._fleet.live) >= LOT_WORKERS and len(self._queue) > BACKLOG_JOBS and now >= self.opens_at
+        )
+
     def want(self, home: str, want: Want, worker: Worker, now: float) -> None:
         info, caller = want.beat.worker, (home, want.call)
         if (given := worker.repeats.answer_to(info, want.number)) is not None:
@@ -114,7 +113,6 @@ class Matching:
             return
         ends_at = now + (MAX_POLL_S if want.may_wait else HURRY_S)
         request = _Request(worker, info, want.number, want.slots, want.may_wait, ends_at, [caller])
-        request.ordered = want.lots
         if want.number:
             self._numbered[key] = request
         if want.may_wait:
@@ -137,7 +135,6 @@ class Matching:
                 request.given.append(replay)
             is_spent = (self._budget <= 0 and bool(worker.refused_by)) or self._is_behind
             if not (is_spent or worker.verdict):
-                self._lend(request, now)
                 self._grant(request, now)
         if request.grants:
             return
@@ -150,21 +147,15 @@ class Matching:
         else:
             self._wait(request)
 
-    def _may_have_lots(self, request: _Request) -> bool:
-        """Jobs are queuing in a large fleet, and nothing is unusual about this worker."""
-        if len(self._fleet.live) < LOT_WORKERS or len(self._queue) <= BACKLOG_JOBS:
-            return False
-        worker = request.worker
-        is_odd = worker.verdict or worker.is_suspect or worker.is_too_fast or not worker.is_sound
-        return request.info.can_be_quiet and not is_odd and worker.id not in self._replays.suspicions.checks
-
-    def _lend(self, request: _Request, now: float) -> None:
-        if not (request.ordered and self._may_have_lots(request)):
-            return
-        listings, lots, left = self._listings, request.lots, request.ordered - request.lent
-        while left > 0 and (pick := self._pick(request, now)) and not pick[0].terms.limits:
+    def lend(self, order: LotOrder, now: float) -> list[Lot] | None:
+        """None if no job has any. A matcher that is behind lends none for now."""
+        if self._is_behind:
+            return []
+        listings, lots, left = self._listings, list[Lot](), order.slots
+        while left > 0 and (pick := self._pick_lot(order, now)):
             job, keeps_last = pick
-            slots, crew = min(LOT_SLOTS, max(job.room - keeps_last, 1)), self._crews.of(job.terms.invited)
+            slots = min(LOT_SLOTS, left, max(job.room - keeps_last, 1))
+            crew = self._crews.of(job.terms.invited)
             lots.append(Lot(job.id, slots, crew, self._fleet.census(crew, now), keeps_last))
             self._lent.append((now + LOT_S, job, slots))
             job.granted += slots
@@ -173,15 +164,20 @@ class Matching:
             listings.file(job, now)
             listings.note_deal(job, slots)
             self._probation.note_deal(slots)
+        return lots or None
+
+    def _pick_lot(self, order: LotOrder, now: float) -> tuple[ListedJob, bool] | None:
+        picks = self._candidates(order.version, order.team, now, may_end_holds=False)
+        return next((pick for pick in picks if not pick[0].terms.limits), None)
 
     def _wait(self, request: _Request) -> None:
         request.state = "waiting"
         self._waiting[request.info.task_version, request.info.team][request] = None
 
     def _grant(self, request: _Request, now: float) -> None:
-        listings, left = self._listings, request.slots - len(request.given) - request.lent
+        listings, left = self._listings, request.slots - len(request.given)
         step, picked = max(request.info.slots // PICKS, 1), dict[tuple[ListedJob, bool], int]()
-        while left > 0 and (pick := self._pick(request, now)):
+        while left and (pick := self._pick(request, now)):
             job, keeps_last = pick
             slots = min(step, left, max(listings.room_of(job) - keeps_last, 1))
             picked[pick] = picked.get(pick, 0) + slots
@@ -199,25 +195,28 @@ class Matching:
 
     def _pick(self, request: _Request, now: float) -> tuple[ListedJob, bool] | None:
         """The next job to ask, and whether it is to keep its last shard."""
-        worker = request.worker
-        for job, keeps_last in self._candidates(request, now):
+        worker, info = request.worker, request.info
+        picks = self._candidates(info.task_version, info.team, now, may_end_holds=not worker.is_too_fast)
+        for job, keeps_last in picks:
             if worker.refused_by and (job.id, keeps_last) in worker.refused_by:
                 continue
             if not self._crews.of(job.terms.invited).excludes(worker.name, worker.team):
                 return job, keeps_last
         return None
 
-    def _candidates(self, request: _Request, now: float) -> Iterator[tuple[ListedJob, bool]]:
+    def _candidates(
+        self, version: str | None, team: str | None, now: float, *, may_end_holds: bool
+    ) -> Iterator[tuple[ListedJob, bool]]:
         """No last shard is kept back from a worker that would otherwise be idle."""
         kept = []
-        for job, may_finish in self._queue.candidates(request.info.task_version, request.info.team):
+        for job, may_finish in self._queue.candidates(version, team):
             keeps_last = not may_finish and self._listings.keeps_last(job, now)
             if keeps_last and job.undealt == 1:
                 kept.append(job)
                 if not job.supply.has_reruns:
                     continue
             yield job, keeps_last
-        if not request.worker.is_too_fast:
+        if may_end_holds:
             yield from ((job, False) for job in kept)
 
     def taken(self, numbers: list[int]) -> None:
@@ -253,12 +252,10 @@ class Matching:
             self._serve(request, now)
 
     def _answer(self, request: _Request) -> None:
-        lots = request.lots if request.lots or self._may_have_lots(request) else None
         request.worker.repeats.note(request.info, request.number, request.given)
         for home, call in request.callers:
             self._takes.pop((home, call), None)
-            self._post.send(home, Work(call, request.given, lots, request.worker.is_too_fast))
-            lots = None  # the other homes did not order them
+            self._post.send(home, Work(call, request.given, None, request.worker.is_too_fast))
         self._close(request)
 
     def _close(self, request: _Request) -> None:

@@ -172,7 +172,9 @@ class Offering:
         if not (offers or awaits_verdicts or self._granted or now - self._sent_at >= EMPTY_S):
             return
         is_first, is_complete = self._number == self._first_number, not self._due
-        letter = Offers(self._number, is_first, offers, [], is_complete, awaits_verdicts, has_quiet)
+        letter = Offers(
+            self._number, is_first, offers, [], is_complete, awaits_verdicts, has_quiet, self._post.lag_s()
+        )
         if is_complete:
             letter.granted, self._granted = self._granted, []
         self._number, self._sent_at = self._number + 1, now

@@ -100,6 +100,10 @@ class Worker:
         return self.slowness == 1 and not self.is_failing
 
     @property
+    def is_unusual(self) -> bool:
+        return bool(self.verdict or self.is_suspect or self.is_too_fast) or not self.is_sound
+
+    @property
     def speed(self) -> float | None:
         """Relative to the other workers of its latest jobs."""
         logs = [math.log(pace.slowness) for pace in self.paces.values()]
