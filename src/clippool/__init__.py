@@ -1,4 +1,8 @@
-"""Pool noisy shard reports into one trustworthy estimate.
+"""Run agent evaluations on a cluster, and pool their noisy scores into one robust estimate.
+
+`Client` submits jobs and reads results, `Reporter` sends scores, and `rollout` marks a function for `clippool
+worker`. `pool`, `read_files`, `compare` and `rank` need no server. `docs/concepts.md` defines the terms, and
+`docs/design.md` maps the packages.
 
 Names load on first use, so that importing the client loads no server and no numpy.
 """

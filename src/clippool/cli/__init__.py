@@ -1,4 +1,8 @@
-"""The `clippool` command. Each module registers its verbs, and imports what is slow only inside them."""
+"""The `clippool` command, built on Typer. A *verb* is one of its subcommands.
+
+Each module registers its own verbs: `jobs.py` has `submit` and `result`, `files.py` has `pool`, and
+`operate.py` has `up`. A verb imports what is slow only when it runs, so that every command starts quickly.
+"""
 
 import atexit
 import gc

@@ -1,4 +1,8 @@
-"""The Python SDK. Importing it loads neither the server nor numpy."""
+"""The Python SDK. Importing it loads neither the server nor numpy.
+
+Start at `api/aio.py`, the asyncio client, which the blocking one wraps. A score goes from `reporting`, which
+checks and queues it, to `spool`, which keeps it on disk, and `transport`, which sends it to some node.
+"""
 
 from clippool.client.api.aio import AsyncClient, AsyncJobHandle
 from clippool.client.api.sync import Client, JobHandle

@@ -1,1 +1,1 @@
-"""Erasure codes over exact records, and where their pieces go."""
+"""Reed-Solomon erasure codes for workers' messages, and the placement of their pieces on other workers."""

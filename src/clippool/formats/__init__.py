@@ -1,10 +1,10 @@
-"""Read a team's files as reports.
+"""Reading a team's files, such as CSV or a harness's logs, as one report for each shard.
 
 1. `readers` turn files of any format into one `Table` of cells. The content decides the format.
-2. `infer` decides what the columns mean, and gives a `Plan`. `ambiguity` refuses a doubtful one.
-3. `rollouts` and `execute` run the plan, and guess nothing. They give typed rows, then reports.
+2. `planning` infers a `Plan`, which says what each column means. It is the only step that guesses.
+3. `running` applies the plan, and refuses rows that contradict it.
 
-`fitting` stores a plan in a job's spec, and holds files against that job.
+`running/fitting.py` stores a plan in a job's spec, and checks later files against that job.
 """
 
 from collections.abc import Iterator, Sequence

@@ -35,7 +35,7 @@ class Append(Message, tag=1):
     rows: bytes
     workers: bytes  # the key of each row's source, as uint64
     names: list[Source]  # at least those that the keys stand for
-    is_trickle: bool = False  # other reducers' frames are on their way, so it may wait a moment for them
+    is_trickle: bool = False  # unused, but stored logs have a value in its place
     teams: bytes = b""  # the key of each row's `Caller.team`, or 0, as uint64. Empty if none has one
     sent_ns: int = 0  # of this try. See `fences`
 

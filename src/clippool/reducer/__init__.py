@@ -1,5 +1,8 @@
-"""A reducer: the asyncio shell around the state machines of `protocol`.
+"""A reducer: the server process that stores jobs, as an asyncio driver of the state machines in `protocol`.
 
-Nothing here touches a socket, a disk or a clock. All of that goes through `ports`, so the seeded simulation
-runs this very code. `process.Reducer` puts the parts together.
+Start at `process.py`, which puts the parts together. `jobs.py` submits, closes and reads jobs, `ingest.py`
+saves reports, and `driver.py` feeds the state machines.
+
+Nothing here touches a socket, a disk or a clock directly. All of that goes through `ports.py`, so the seeded
+simulation can run this same code on fakes. `clippool.server` supplies the real ones.
 """

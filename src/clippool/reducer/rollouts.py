@@ -30,7 +30,7 @@ from clippool.protocol.reports.fold import folded, rows_of_shard
 from clippool.protocol.reports.listing import Listing, listing_of
 from clippool.protocol.reports.values import Closed, Entry, Reports
 from clippool.reducer.ingest import Ingest
-from clippool.reducer.jobs import MAX_INLINE_FOLD_BYTES, Jobs, check_shard, format_of, id_of, owner_of
+from clippool.reducer.jobs import MAX_INLINE_FOLD_BYTES, Jobs, format_of, id_of, owner_of
 from clippool.reducer.looking import failed_in, look_at_rollouts, reports_in
 from clippool.reducer.ports import Ports
 from clippool.reducer.quorum import Quorum
@@ -134,12 +134,6 @@ class Rollouts:
         if (end := min(start + limit, planned)) <= start:
             return CountedRollouts([])
         return CountedRollouts(await self._counted(job_id, start, end), end if end < planned else None)
-
-    async def of_shard(self, job_id: str, shard: int) -> list[CountedRollout]:
-        """Empty for a job that takes no single rollouts."""
-        check_shard(spec := (await self._jobs.find(job_id)).spec, shard)
-        per_shard = Layout.of(spec).per_shard
-        return await self._counted(job_id, shard * per_shard, (shard + 1) * per_shard) if per_shard else []
 
     async def _counted(self, job_id: str, first: int, end: int) -> list[CountedRollout]:
         listing = await self.listing(job_id, first, end)

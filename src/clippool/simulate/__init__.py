@@ -1,1 +1,6 @@
-"""Synthetic rollouts, load, injected faults, and the checks that hold the service to its promises."""
+"""`clippool simulate`: load generators, fault injection, and audits of what the cluster answered.
+
+Start at `workload.py`, which describes a load, and `run.py`, which runs one. `chaos` injects faults,
+`checker` tests a record of calls against the promises, and `lab` simulates a whole fleet. See
+`docs/simulate.md`.
+"""

@@ -1,1 +1,1 @@
-"""Sockets, framed connections, and the messages of the SDK stream."""
+"""Wire formats and connections: length-prefixed frames, TLS, and the messages of the SDK and of workers."""

@@ -1,1 +1,1 @@
-"""The reporter, and the queue from which it sends reports."""
+"""Sending reports: `reporter` checks them, `outbox` queues them, and `sender` repeats them until answered."""

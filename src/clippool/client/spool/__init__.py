@@ -1,1 +1,1 @@
-"""Reports on the client's disk, until the service has saved them."""
+"""The spool: a log on the client's disk, which keeps each report until the service has answered for it."""

@@ -1,1 +1,1 @@
-"""One job at one replica: its state, when it is due to close, its redos, and its result."""
+"""One replica's state of one job: when it is due to close, its redos, and how its result is computed."""

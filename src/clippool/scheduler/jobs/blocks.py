@@ -76,10 +76,6 @@ class Blocks:
         if (is_large and len(block.workers) >= min(fleet_workers, WORKERS)) or size >= MAX_SHARDS:
             self._filling.pop(group).is_full = True
 
-    def filling(self, group: int) -> list[BlockEntry]:
-        """The group's next block so far. A small group's only block is not complete until the job's end."""
-        return self._filling[group].entries if group in self._filling else []
-
     def note_all_dealt(self) -> None:
         for block in self._filling.values():
             block.is_full = True

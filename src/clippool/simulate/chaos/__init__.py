@@ -1,1 +1,1 @@
-"""Real processes under load and faults, a history of what clients saw, and its checker."""
+"""Fault injection: kills, pauses, network cuts and disk damage for a local cluster under load."""
