@@ -2,7 +2,7 @@
 
 FAILURE_TIMEOUT_S = 0.12
 
-TICK_S = FAILURE_TIMEOUT_S / 4  # and a heartbeat to each reducer that shares a partition
+TICK_S = FAILURE_TIMEOUT_S / 4  # every other one brings a heartbeat to each reducer that shares a partition
 RETRY_S = FAILURE_TIMEOUT_S / 24
 TAKEOVER_S = 4 * FAILURE_TIMEOUT_S  # before taking over from a replica that is live but does not act
 SLOW_TICK_S = 4 * FAILURE_TIMEOUT_S  # for upkeep, and a heartbeat to every other reducer

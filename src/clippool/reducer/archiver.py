@@ -48,13 +48,12 @@ class Archiver:
 
     def is_backed_up(self) -> bool:
         """One large job's reports are no sign of a slow disk, so the largest is left out."""
-        sizes = (one.reports.size_bytes for one in self._state.unarchived.values() if one.reports)
-        return self._waiting_bytes() - max(sizes, default=0) > MAX_UNARCHIVED_BYTES
+        return self._waiting_bytes(but_largest=True) > MAX_UNARCHIVED_BYTES
 
-    def _waiting_bytes(self) -> int:
-        waiting = self._state.unarchived.values()
-        size = sum(one.reports.size_bytes for one in waiting if one.reports)
-        return size + sum(one.size_bytes for one in self._state.late)
+    def _waiting_bytes(self, *, but_largest: bool = False) -> int:
+        sizes = [one.reports.size_bytes for one in self._state.unarchived.values() if one.reports]
+        late = sum(one.size_bytes for one in self._state.late)
+        return sum(sizes) + late - but_largest * max(sizes, default=0)
 
     def _portions(self) -> Iterator[list[int]]:
         portion, size = [], 0

@@ -30,11 +30,12 @@ from clippool.protocol.messages import (
 )
 from clippool.protocol.placement.layout import reducers_of
 from clippool.protocol.placement.partitions import OLDEST_PEER_FORMAT
-from clippool.protocol.timing import CALL_TIMEOUT_S, FAILURE_TIMEOUT_S, SLOW_TICK_S
+from clippool.protocol.timing import CALL_TIMEOUT_S, FAILURE_TIMEOUT_S, SLOW_TICK_S, TICK_S
 from clippool.reducer.links import Links
 from clippool.reducer.ports import Ports
 from clippool.reducer.tasks import Tasks, resolve, within
 
+HALVED_BEATS_FORMAT = 9  # an earlier release expects its siblings' heartbeats at every tick
 MAX_BEATS_PER_SLOW_TICK = 48  # to reducers that are not siblings, unless the heartbeat has changed
 HEARD_WITHIN_S = 8  # of this process's start, if a peer runs at all
 RETURNS_WITHIN_S = 20  # a peer that has run since then, and has crashed
@@ -80,6 +81,7 @@ class Peers:
         self._on_change = on_change  # gets a reducer that came, went, or votes in other partitions
         self._network, self._now, self._tasks = ports.network, ports.clock.now, tasks
         self._heard_at: dict[str, float] = {}
+        self._beat_at: dict[str, float] = {}  # when its last heartbeat came
         self._live_at: dict[str, float] = {}
         self._arriving: dict[
             str, tuple[int, float]
@@ -288,12 +290,8 @@ class Peers:
         return heartbeat.delay_s if heartbeat else 0
 
     def beat(self, heartbeat: Heartbeat, lag_s: float, *, to_everyone: bool) -> None:
-        """Send heartbeats, and time out silent peers.
-
-        This process was stalled for `lag_s` and could hear nobody, so that time does not count against
-        them.
-        """
-        now, turns = self._now(), math.ceil(len(self.everyone) / MAX_BEATS_PER_SLOW_TICK)
+        """Send heartbeats, and `time_out` silent peers."""
+        now, turns = self._now(), self._turns
         unheard = [name for name in self.everyone if name not in self._live]
         witnesses = [self.heartbeats[name] for name in self.siblings & self._live] if unheard else []
         self.links.review(unheard, witnesses, (3 * turns + 1) * SLOW_TICK_S, now)
@@ -308,28 +306,42 @@ class Peers:
         # A client gains by leaving a reducer that lags alone, so only the lag that a sibling shares counts.
         shared_lag_s = min(heartbeat.lag_s, max(map(self.lag_s, self.siblings & self._live), default=0))
         self.patience_s = min(PATIENCE_LAGS * shared_lag_s, MAX_PATIENCE_S)
-        for reducer in self.everyone if to_everyone else self.siblings:
-            self._note_arriving(reducer, now)
-        for reducer in sorted(self._heard - {self.name} if to_everyone else self._heard & self.siblings):
-            if lag_s > FAILURE_TIMEOUT_S / 2:
-                self._heard_at[reducer] = min(self._heard_at[reducer] + lag_s, now)
-            # A new sibling sends frequent heartbeats only once it too has the map.
-            is_watched = reducer in self.siblings and (
-                now - self._watched_since[reducer] > 2 * SLOW_TICK_S
-                or self._versions.get(reducer) == self.version
-            )
-            timeout_s = (FAILURE_TIMEOUT_S if is_watched else 3 * turns * SLOW_TICK_S) + 2 * self.lag_s(
-                reducer
-            )
-            if now - self._heard_at[reducer] > timeout_s + lag_s:
-                self._heard.remove(reducer)
-                self._set_live(reducer, False)
+        self.time_out(lag_s, everyone=to_everyone)
         frames = [encode((0, self.version, replace(heartbeat, hears_you=hears))) for hears in (False, True)]
         for reducer in self._next_to_tell(heartbeat, turns) if to_everyone else sorted(self.siblings):
             if reducer != self.name:
                 self._network.send(reducer, frames[reducer in self._heard])
         if to_everyone:
             self._give_up(self._is_hopeless)
+
+    @property
+    def _turns(self) -> int:
+        return math.ceil(len(self.everyone) / MAX_BEATS_PER_SLOW_TICK)
+
+    def time_out(self, lag_s: float, *, everyone: bool) -> None:
+        """Take silent siblings, or any silent peers, for dead.
+
+        This process was stalled for `lag_s` and could hear nobody, so that time does not count against them.
+        """
+        now = self._now()
+        for reducer in self.everyone if everyone else self.siblings:
+            self._note_arriving(reducer, now)
+        for reducer in sorted(self._heard - {self.name} if everyone else self._heard & self.siblings):
+            if lag_s > FAILURE_TIMEOUT_S / 2:
+                for times in self._heard_at, self._beat_at:
+                    times[reducer] = min(times[reducer] + lag_s, now)
+            # A new sibling sends frequent heartbeats only once it too has the map.
+            is_watched = reducer in self.siblings and (
+                now - self._watched_since[reducer] > 2 * SLOW_TICK_S
+                or self._versions.get(reducer) == self.version
+            )
+            heartbeat, silent_since = self.heartbeats[reducer], self._heard_at[reducer]
+            if heartbeat.format >= HALVED_BEATS_FORMAT:  # it owed nothing in the tick after a heartbeat
+                silent_since = max(silent_since, self._beat_at[reducer] + TICK_S)
+            timeout_s = FAILURE_TIMEOUT_S if is_watched else 3 * self._turns * SLOW_TICK_S
+            if now - silent_since > timeout_s + 2 * heartbeat.lag_s + lag_s:
+                self._heard.remove(reducer)
+                self._set_live(reducer, False)
 
     def _note_arriving(self, reducer: str, now: float) -> None:
         """A peer whose bytes keep coming is alive, though its heartbeats wait behind them."""
@@ -368,7 +380,7 @@ class Peers:
 
     def _on_heartbeat(self, sender: str, heartbeat: Heartbeat, _reply: Reply) -> None:
         last = self.heartbeats.get(sender) if sender in self._abstains else None
-        self.heartbeats[sender] = heartbeat
+        self.heartbeats[sender], self._beat_at[sender] = heartbeat, self._now()
         self.clock.hear(heartbeat.clock_ms)
         self.on_heartbeat(sender, heartbeat)
         if sender not in self._heard:  # answer at once, so that it learns that the link works

@@ -46,7 +46,7 @@ from clippool.reducer.maps import Maps
 from clippool.reducer.meter import Meter
 from clippool.reducer.mover import Mover
 from clippool.reducer.pacer import BUSY_SHARE, takers_of
-from clippool.reducer.peers import HEARD_WITHIN_S, Peers
+from clippool.reducer.peers import HALVED_BEATS_FORMAT, HEARD_WITHIN_S, Peers
 from clippool.reducer.ports import Ports
 from clippool.reducer.quorum import WATCH_AGAIN_S, Quorum
 from clippool.reducer.quotas import QuotaKeeper
@@ -261,7 +261,11 @@ class Reducer:
         self.replica.set_disk_works(not self.ports.log.problem)
         self.status.spare_low_disk()
         is_slow = self._ticks % TICKS_PER_SLOW_TICK == 0
-        self._beat(lag_s, to_everyone=self._review_slowness(now) or is_slow)
+        to_everyone = self._review_slowness(now) or is_slow
+        if to_everyone or self._ticks % 2 == 0 or self.peers.known_format < HALVED_BEATS_FORMAT:
+            self._beat(lag_s, to_everyone=to_everyone)
+        else:
+            self.peers.time_out(lag_s, everyone=False)
         self.ingest.tick()
         self.lobby.tick(self.maps.current)
         self._thinning.tick()

@@ -58,9 +58,12 @@ class Status:
             self._disk_is_low or self._log.problem or self._archiver.problem or self._archiver.is_backed_up()
         )
         peers, spared = self._peers, set[int]()
-        live = filter(peers.is_live, peers.everyone) if is_troubled else ()
+        if not is_troubled:
+            self._replica.spared = spared
+            return
+        live = filter(peers.is_live, peers.everyone)
         left_out = {peers.name}.union(*(peers.heartbeats[name].unheard or () for name in live))
-        for placement, partitions in self._replica.held() if is_troubled else ():
+        for placement, partitions in self._replica.held():
             others = [name for name in placement.reducers if name not in left_out]
             roomy = [
                 n for n in others if peers.is_able(n, partitions[0]) and not peers.heartbeats[n].short_of

@@ -7,9 +7,11 @@ old object for each new one, so its young objects would pile up uncounted, and o
 import asyncio
 import gc
 import sys
+import time
 
 YOUNG_OBJECTS = 10_000
 CHECK_S = 0.1
+WORK_S = 0.05  # of CPU between two counts, each of which walks the young objects
 PASSES_PER_WEIGHING = 100
 SPARE_BLOCKS = 4_000_000  # of Python's allocator: a few hundred MB
 NEVER = 2**31 - 1
@@ -28,7 +30,9 @@ async def collect_in_small_passes() -> None:
     gc.set_threshold(YOUNG_OBJECTS, 0, NEVER)
     blocks, weighed_at = sys.getallocatedblocks(), 0
     while True:
-        await asyncio.sleep(CHECK_S)
+        count_at = time.process_time() + WORK_S
+        while time.process_time() < count_at:
+            await asyncio.sleep(CHECK_S)
         if 2 * count_young() > YOUNG_OBJECTS:
             gc.collect(1)
         if (passes := gc.get_count()[2]) >= weighed_at + PASSES_PER_WEIGHING:

@@ -63,6 +63,7 @@ class Replica:
     def __init__(self, name: str, state: State) -> None:
         self.name, self.state, self.out = name, state, Effects()
         self.map = PartitionMap(0, [], [], [])
+        self._held: list[tuple[Placement, list[int]]] = []
         self.run_id = 0
         self.epochs = [NEVER] * PARTITIONS  # of the partitions in which it votes
         self.earliest_epoch, self.held_partitions = NEVER, 0
@@ -95,9 +96,7 @@ class Replica:
 
     def held(self) -> list[tuple[Placement, list[int]]]:
         """Its slots, once this very process has claimed them."""
-        return (
-            [pair for pair in self.map.grouped if self.name in pair[0].reducers] if self.has_claimed else []
-        )
+        return self._held if self.has_claimed else []
 
     def tenure(self, placement: Placement) -> int:
         return self.map.tenure(placement.slots[placement.reducers.index(self.name)])
@@ -109,6 +108,7 @@ class Replica:
 
     def adopt(self, partition_map: PartitionMap) -> None:
         self.map = partition_map
+        self._held = [pair for pair in partition_map.grouped if self.name in pair[0].reducers]
         self._undecided = {
             key: job for key, job in self.state.jobs.items() if not job.entry and job.is_sealed
         }
