@@ -58,13 +58,15 @@ end:
         :: skip
         :: indexed[me] = RESULT; has_bytes[me] = true
         :: indexed[me] = NOTHING; has_bytes[me] = false
-        fi;
+        fi
+    }
 #ifdef BUG_SERVES_BEFORE_READING
 #define SERVES true
 #else
 #define SERVES has_read[me]
 #endif
-        check(deleted_stays_deleted, !(SERVES && must_know[me] && indexed[me] == RESULT && !knows[me]))
+    :: atomic {  /* it answers a read with the result, at any time, when it should know better */
+        SERVES && indexed[me] == RESULT && !knows[me] && must_know[me] -> check(deleted_stays_deleted, false)
     }
     od
 }

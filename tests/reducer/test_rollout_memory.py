@@ -32,11 +32,26 @@ async def test_the_older_job_closes_on_the_last_of_the_memory_and_the_younger_th
     older = await Team(world, "older").submit()
     await asyncio.sleep(1)
     younger = await Team(world, "younger").submit()
-    for place in pairs()[1:]:
+    for place in pairs()[12:]:
         assert [await send_bulky(team, place) for team in (older, younger)] == [[], []]
     await asyncio.sleep(3)
-    limit(world, 0.8 * world.processes["n0/0"].reducer.state.open_cells)
+    limit(world, 0.99 * world.processes["n0/0"].reducer.state.open_cells)
     assert await send_bulky(younger, (0, 0)) == ["unavailable"]
     for team in older, younger:
-        assert await send_bulky(team, (0, 0)) == []
+        assert [await send_bulky(team, place) for place in pairs()[:12]] == [[]] * 12
         await team.result()
+
+
+@scenario
+async def test_many_jobs_that_grow_alike_all_close_though_only_a_few_fit_at_once(world):
+    teams = [await Team(world, f"job{number}").submit() for number in range(12)]
+    limit(world, 4000)  # each job takes about 1,100
+
+    async def run(team):
+        for place in pairs():
+            give_up_at = world.now + 60
+            while await team.send([place], uri=f"{team.job}{place}" * 50):
+                assert world.now < give_up_at, "every job waits for the others"
+        await team.result()
+
+    await asyncio.gather(*map(run, teams))

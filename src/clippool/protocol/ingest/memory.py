@@ -1,21 +1,22 @@
 """Bounds the memory that single rollouts take with their `uri`s and lost draws, which no spec can foretell.
 
-Past `State.most_cells`, a job's first rollouts wait. From there to the hard limit, ever fewer jobs take such
-rollouts, and the oldest go on longest. So the last of the memory goes to a few jobs, which can then close and
-free theirs. If all grew alike, all would stop half way. See journal/2631.
+Past `State.most_cells`, a job's first rollouts wait. The memory from there to the hard limit is kept for the
+oldest jobs, as many as could finish in it, which then close and free theirs. If all shared it, all would stop
+half way. See journal/2631 and journal/2890.
 """
 
-import math
 from collections.abc import Iterator
 from contextlib import contextmanager
 
 import numpy as np
 
 from clippool.model.provenance import extra_bytes, source_key
+from clippool.model.rollouts import Layout
 from clippool.model.rows import report_dtype
 from clippool.protocol.consensus.replica import Replica
 from clippool.protocol.consensus.state import State
 from clippool.protocol.job.job import JobReplica
+from clippool.protocol.job.work import cells_in_use
 from clippool.protocol.messages import Append
 
 HARD_LIMIT = 4 / 3  # times `most_cells`
@@ -33,14 +34,23 @@ def _enlarged_by(state: State, frame: Append) -> list[JobReplica]:
     return [job for job in map(state.jobs.get, keys.tolist()) if job and job.entry]
 
 
+def _cells_to_come(job: JobReplica) -> float:
+    """What its other rollouts will take, if they are like those so far."""
+    per_row = (job.charged_cells - cells_in_use(job.spec, job.table.cells)) / max(job.weighed_count, 1)
+    return max(per_row, 0) * max(Layout.of(job.spec).rollouts - job.weighed_count, 0)
+
+
 def _must_wait(state: State, jobs: list[JobReplica]) -> list[JobReplica]:
     if not jobs or state.open_cells <= state.most_cells:
         return []
-    free_share = max(HARD_LIMIT - state.open_cells / state.most_cells, 0) / (HARD_LIMIT - 1)
+    free, growing = HARD_LIMIT * state.most_cells - state.open_cells, set[int]()
     begun = sorted(
         (job.entry.accepted_ms, key) for key, job in state.jobs.items() if job.entry and job.table.has_singles
     )
-    growing = {key for _, key in begun[: math.ceil(free_share * len(begun))]}
+    for _, key in begun if free > 0 else ():
+        if (free := free - _cells_to_come(state.jobs[key])) < 0 and growing:
+            break
+        growing.add(key)
     return [job for job in jobs if job.key not in growing]
 
 

@@ -434,6 +434,7 @@ FORGERIES: list[tuple[str, Callable[[JobHistory], Any], Forge]] = [
     ("deleted_stays_deleted", _final, _after_deletion(status=404)),
     ("deleted_stays_deleted", _final, _after_deletion(op="put", status=201)),
     ("deleted_stays_deleted", _final, _after_deletion(is_deleted=False, status=410)),
+    ("deleted_stays_deleted", _final, _after_deletion(op="delete", status=500)),
     ("listing_is_whole", _final, _walk(lambda _: [])),
     ("listing_is_whole", _final, _walk(lambda row: [row, row])),
     ("listing_is_whole", _final, _walk(lambda row: [row, ["another", "9999"]])),

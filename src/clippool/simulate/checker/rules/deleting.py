@@ -4,6 +4,7 @@ from clippool.simulate.checker.history import NO_ANSWER, History
 from clippool.simulate.checker.rules.registry import Findings, for_history
 
 HEARD_S = 30  # after a fault ends, the nodes that it cut off are back, and have read the ledger
+DOCUMENTED = NO_ANSWER, 200, 201, 404, 409, 410, 429, 503  # `answers_are_documented` does not see these jobs
 
 
 @for_history
@@ -15,6 +16,7 @@ def deleted_stays_deleted(history: History) -> Findings:
             for call in job.calls
             if call.status == 410 and call.t1 < asked_at
         )
+        yield from (f"{job.id}: {call}" for call in job.calls if call.status not in DOCUMENTED)
         if len({call.text for call in job.closed_views}) > 1:
             yield f"{job.id} has two results"
         if not (done := min(job.of("delete", 200), key=lambda call: call.t1, default=None)):
