@@ -33,7 +33,7 @@ class Figures(NamedTuple):
 
 @dataclass(frozen=True)
 class Lab:
-    """The first workers are the slow ones, and are never preempted."""
+    """The first workers are the slow ones, and the next are the broken ones. Neither kind is preempted."""
 
     score: str = "slow failures"  # or "slow passes", or "cost"
     function: str = "rollout"
@@ -45,6 +45,8 @@ class Lab:
     task_sigma: float = 0
     slow: int = 2
     slowness: float = 20
+    broken: int = 0
+    lost_passes: float = 0.5  # the share of its scores that a broken worker makes 0
     preempted: float = 0.1  # of the draws
     in_waves: float = 0.5  # of those. The rest have notice
     crashed: float = 0.003  # of the draws, with their machine
@@ -64,7 +66,7 @@ class _Run:
         self.tasks, self.firsts = {}, {}
         for shards, rollouts in lab.jobs:
             self._submit(shards, rollouts)
-        sound = range(lab.slow, len(lab.slots))
+        sound = range(lab.slow + lab.broken, len(lab.slots))
         for zone in range(ZONES):
             fleet.spawn(self._lose(sound[zone::ZONES], self.hazard * lab.in_waves))
         for machine in sound:
@@ -109,6 +111,8 @@ class _Run:
             score, seconds = self.firsts[given.job][given.shard][rollout]
         else:
             score, seconds = self._outcome(*self.tasks[given.job][given.shard])
+        if 0 <= worker - self.lab.slow < self.lab.broken and self.faults.random() < self.lab.lost_passes:
+            score = 0.0
         return score, seconds * (self.lab.slowness if worker < self.lab.slow else 1)
 
     def _lose(self, machines, share, notice=0):
@@ -131,7 +135,7 @@ class _Run:
     def ideal_ends(self):
         """The sound slots run the same first draws in order, and restart at once what they lose."""
         lab, ends = self.lab, []
-        free_at, rate = [0.0] * sum(lab.slots[lab.slow :]), (self.hazard + lab.crashed) / lab.draw_s
+        free_at, rate = [0.0] * sum(lab.slots[lab.slow + lab.broken :]), (self.hazard + lab.crashed) / lab.draw_s
         for id, tasks in self.tasks.items():
             draws = [(task, s) for task, own in zip(tasks, self.firsts[id], strict=True) for _, s in own]
             self.faults.shuffle(draws)

@@ -1,9 +1,12 @@
 """Workers that are only a few times too slow can finish their quick outcomes before they are found."""
 
 import math
+from random import Random
 
 import pytest
 
+from clippool.scheduler.jobs import timing
+from clippool.scheduler.jobs.draws import OpenShard
 from tests.scheduler.agents import AgentFleet, World, losses_of
 
 
@@ -25,3 +28,35 @@ def test_they_are_found_together_before_their_quick_draws_count(monkeypatch):
 def test_once_many_of_their_quick_draws_have_counted_the_rest_are_waited_for(monkeypatch):
     counted, lost = counted_and_lost("slow passes", monkeypatch)
     assert counted > 110 and lost <= 32  # two workers may be found before that
+
+
+def two_lengths(slots, slow):
+    """Passes take 5 s, and failures 15 s. The first workers are 20 times slow."""
+
+    def draw(worker, _given, _rollout):
+        passes = random.random() < 0.5
+        return float(passes), (5 if passes else 15) * random.uniform(0.9, 1.1) * (20 if worker < slow else 1)
+
+    random = Random(0)
+    fleet = AgentFleet(slots, "rollout", draw)
+    fleet.CHECK_COST = math.inf
+    return fleet
+
+
+@pytest.mark.slow
+def test_draws_that_a_busy_host_stops_late_do_not_pass_for_slow_outcomes(monkeypatch):
+    monkeypatch.setattr(timing, "SWEPT", 1)
+    monkeypatch.setattr("tests.scheduler.fleet.TICK_S", 0.2)
+    fleet = two_lengths([30] * 12, slow=1)
+    job = fleet.submit(shards=360, rollouts_per_shard=1)
+    ages = fleet.run() and [lost.age_s for each in job.reports.values() for lost in each.source.lost]
+    assert len(ages) > 15 and max(ages) < 5
+
+
+@pytest.mark.slow
+def test_a_job_does_not_search_all_of_its_slow_outcomes_for_overdue_ones_at_each_event(monkeypatch):
+    looks, awaited = [], OpenShard.awaited
+    monkeypatch.setattr(OpenShard, "awaited", lambda *both: looks.append(1) or awaited(*both))
+    fleet = two_lengths([50] * 40, slow=0)
+    job = fleet.submit(shards=100, rollouts_per_shard=20)
+    assert fleet.run() and job.closed_at and len(looks) < 100 * 2000

@@ -31,5 +31,24 @@ def test_an_old_worker_replaces_saved_rollouts_only_if_no_other_serves_the_job(s
     if not stays:
         fleet.kill(0, is_replaced=False)
     job = resume(fleet.run(until=fleet.now + 10), old, rollouts_per_shard=3, top_ups=1)
-    assert fleet.run(until=fleet.now + 30) and job.closed_at and not losses_of(job)
+    assert fleet.run(until=fleet.now + 30) and job.closed_at
+    assert losses_of(job) == ({} if stays else {"retried": 6})
     assert len(saved_of(job)) == 18 * stays
+
+
+@pytest.mark.parametrize("then", ["goes on", "moves", "is resumed", "is topped up"])
+def test_a_record_that_replaces_a_part_of_a_shard_is_a_rerun(then):
+    """The shards that a leaving worker did not complete are those of its slow outcomes."""
+    fleet = AgentFleet([1], "rollout", lambda *_: (1.0, 2))
+    job = fleet.submit(shards=1, rollouts_per_shard=4)
+    worker = fleet.run(until=3).workers[0]
+    worker.feed(worker.machine.drain)
+    assert 0 < len(saved_of(fleet.run(until=6) and job)) < 4
+    if then == "moves":
+        fleet.move_scheduler()
+    elif then == "is resumed":
+        job = resume(fleet, job)
+    elif then == "is topped up":
+        job = resume(fleet, job, rollouts_per_shard=6, top_ups=1)
+    join_old(fleet, 1)
+    assert fleet.run(until=60) and job.closed_at and losses_of(job)

@@ -263,8 +263,7 @@ class OpenShard:
             found += [loss for start, loss in dict(lost).items() if start < self.whole.start_of(0)]
             found += [loss for attempt in self.recalled for _, loss in attempt.lost]
             has_scores = any(each.draws and each.number < self.whole.number for each in self.valid())
-            has_scores |= any(one.generation < self.whole.generation for one in self.counted.values())
-            if has_scores and not found:
+            if (has_scores or self.counted) and not found:
                 found.append(LostDraw(EVERY_ROLLOUT, "retried"))  # the record replaces earlier scores
             is_one_draw = not self.earliest  # or else the age of a single rollout is not the record's
             return [LostDraw(EVERY_ROLLOUT, loss.cause, loss.age_s * is_one_draw) for loss in found]

@@ -74,6 +74,7 @@ class Lengths:
         self.mean_s = 0.0  # over all groups
         self.lagging: dict[str, float] = {}  # the slowness of each worker that may soon be shown slow
         self._ended = np.zeros((0, 6))
+        self._ranked: dict[int, Floats] = {}  # the lengths that `usual` is of, ascending
         self._new: list[Timing] = []
         self._packed: list[Floats] = []  # more new ones
         self._kept, self._fed_at, self._reviewed_at = MIN_KEPT, -math.inf, 0.0
@@ -116,6 +117,11 @@ class Lengths:
             self._summarize()
             self._fed_at = now
 
+    def shortest_s(self, group: int, draws: int) -> float:
+        """The usual length of the shortest of so many draws. It is inf if none of the group has finished."""
+        ranked = self._ranked.get(group)
+        return math.inf if ranked is None else float(ranked[len(ranked) // (draws + 1)])
+
     def is_due(self, now: float, *, is_urgent: bool) -> bool:
         """While no draw ends, a review shows something new only once the running ones are a tenth older."""
         least_s = 0 if is_urgent else self.mean_s / REVIEWS_PER_DRAW
@@ -155,6 +161,7 @@ class Lengths:
         p99s = seconds[order][firsts + (0.99 * counts).astype(int)]
         usual = map(Usual, counts.tolist(), means.tolist(), p99s.tolist())
         self.usual.update(zip(groups.tolist(), usual, strict=True))
+        self._ranked.update(zip(groups.tolist(), np.split(seconds[order], firsts[1:]), strict=True))
         self.mean_s = float(seconds.mean())
 
     def _compare(self, timings: Floats) -> Iterable[tuple[int, Pace, bool]]:

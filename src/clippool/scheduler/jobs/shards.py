@@ -159,11 +159,11 @@ class Shards:
             lost = shard.running_as_lost(attempt, cause, age_s)
         shard.lose(attempt, lost)
 
-    def stop(self, attempt: Attempt, cause: LossCause | None, now: float, slowness: float = 1) -> None:
+    def stop(self, attempt: Attempt, cause: LossCause | None, now: float, age_s: float | None = None) -> None:
         """Stop a live attempt. Under `none`, its rollouts wait until its worker has heard and cleaned up."""
         shard = self.live[attempt]
         if cause:
-            self.lose(shard, attempt, cause, attempt.age_at(now) / slowness)
+            self.lose(shard, attempt, cause, attempt.age_at(now) if age_s is None else age_s)
         self.move(shard, attempt, "stop")
         if self._runs_once:
             self.delay(shard, EVERY_ROLLOUT, now + LEASE_S + (self._spec.cleanup_s or DEFAULT_CLEANUP_S))

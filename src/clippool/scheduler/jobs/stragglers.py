@@ -28,6 +28,7 @@ TRUSTED_S = 3.0  # a draw that has been unheard of for longer may have died with
 CHANCE = 0.06  # that a sound worker's draws of a shard are all longer than the others'
 MIN_AT_ONCE, CHANCE_AT_ONCE = 4, 0.001
 FAR_SLOWER = 10  # times. Waiting for such a worker would stall a job
+SCAN_S_PER_ATTEMPT = 1e-4  # the pause after a search for overdue draws, for each attempt past `MAX_SCAN`
 QUICK_DRAWS, MIN_QUICK_DRAWS = 0.15, 4  # the first is times the square root of the job's rollouts
 
 Running = Sequence[tuple[Attempt, OpenShard]]  # live attempts
@@ -89,11 +90,13 @@ class Stragglers:
         self._max_backups = MAX_BACKUPS - (self._policy == "replicate")
         self._copied: set[Attempt] = set()
         self.overdue_at = math.inf  # when `give_up_overdue` may next find more, if nothing else happens
+        self._scan_at = -math.inf
         self._unspared = 0, 0  # the done shards and unknown draws with which it last found too many
         self._shown: dict[str, float] = {}  # the slowness of the workers that their shards show to be slow
+        self._unfinished: dict[str, int] = {}  # the attempts of some workers that have finished no draw
 
     def begin_review(self) -> None:
-        self._shown = {}
+        self._shown, self._unfinished = {}, {}
         for worker, slowness in self._lengths.lagging.items():
             own = self._shards.of_worker[worker]
             held = (shard for shard in own if any(each.worker.id == worker for each in shard.live))
@@ -127,10 +130,7 @@ class Stragglers:
                 self._lengths.add(
                     age_s, shard.group, shard.index, attempt.worker.id, attempt.elapsed_s, is_finished=False
                 )
-                # With no finished draw, only the least slowness that explained its draws' ages is known. They
-                # have aged since, and must not pass for slow outcomes.
-                is_least = not self._members[attempt.worker.id].draws
-                shards.stop(attempt, "slow_worker", now, slowness * (LAG if is_least else 1))
+                shards.stop(attempt, "slow_worker", now, self._sound_age_s(attempt, shard, slowness, now))
                 self._members[attempt.worker.id].overtaken += 1
         running = [each for each in running if each[0].state in LIVE]
         laggards = [attempt for attempt, _ in running if self._lags(attempt, is_seeded)]
@@ -143,6 +143,22 @@ class Stragglers:
                 len(running) / len(shards.live), 1
             )
             self._share_out(running, math.ceil(idle_slots))
+
+    def _sound_age_s(self, attempt: Attempt, shard: OpenShard, slowness: float, now: float) -> float:
+        """How long a slow worker's draw would have run on a sound worker, to get as far.
+
+        Of a worker with no finished draw, only the least slowness that once explained their ages is known.
+        They have aged since, and must not pass for slow outcomes. That none of n draws has ended shows only
+        that they are past the shortest of n.
+        """
+        worker, age_s = attempt.worker.id, attempt.age_at(now) / slowness
+        if self._members[worker].draws:
+            return age_s
+        if worker not in self._unfinished:
+            own = self._shards.of_worker[worker]
+            self._unfinished[worker] = sum(each.worker.id == worker for one in own for each in one.valid())
+        shortest_s = self._lengths.shortest_s(shard.group, self._unfinished[worker])
+        return min(age_s / LAG, shortest_s * self._width(attempt))
 
     def _slowness(self, shard: OpenShard, attempt: Attempt) -> float:
         """Above 1 if its worker is shown to be slow: by its home, or by this shard's finished draws."""
@@ -244,7 +260,9 @@ class Stragglers:
     def _overdue(self, limit_s_of: Callable[[int], float], now: float) -> set[tuple[int, int]]:
         """The shard and rollout of each awaited draw, if all are past their groups' limits."""
         unknown = set[tuple[int, int]]()
-        for attempt, shard in self._shards.live.items():
+        for count, (attempt, shard) in enumerate(self._shards.live.items()):
+            if count > MAX_SCAN:
+                self._scan_at = now + SCAN_S_PER_ATTEMPT * count
             for rollout in shard.awaited(attempt):
                 if rollout >= attempt.started or attempt.state == "dealt":
                     return set()
@@ -262,7 +280,11 @@ class Stragglers:
         """Stop the job's last draws, if all are overdue and it can spare them. Returns their attempts.
 
         Ranking all of a large job's draws is dear, so it waits until these are long among the recent ones.
+        Thousands may be, while only the quick outcomes have ended, so a long search is not soon repeated.
         """
+        if now < self._scan_at:
+            self.overdue_at = self._scan_at
+            return []
         shards, usual, self.overdue_at = self._shards, self._lengths.usual, math.inf
         if not self._overdue(lambda group: usual[group].p99_s, now):
             return []
