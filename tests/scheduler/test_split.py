@@ -246,3 +246,21 @@ def test_workers_that_every_job_refuses_cost_a_bounded_number_of_grants():
     fleet.run(until=7)
     grants = sum(isinstance(letter, letters.Grant) for _, letter in fleet.sent)
     assert grants - (fleet.rollouts - rollouts) < 5_000
+
+
+def test_a_clock_that_overtakes_its_news_lets_no_later_copy_count():
+    """The first attempt starts its second rollout at 10 s. Its host hears of that only 3 s later."""
+
+    def draw(_worker, given, rollout):
+        return [[(1.0, 10), (0.0, 10)], [(1.0, 10.5), (1.0, 0.2)]][given.attempt][rollout]
+
+    class Deaf(SpreadFleet):
+        def delay_s(self, sender, to, letter):
+            is_first = isinstance(letter, letters.Told) and any(not each.attempt for each in letter.news)
+            return [] if is_first and 9 < self.now < 13 else super().delay_s(sender, to, letter)
+
+    fleet = Deaf([], draw)
+    fleet.function = "generator"
+    fleet.join(1), fleet.join(1)
+    (job,) = submit(fleet, 1, 1, redundancy="replicate:2")
+    assert fleet.run(until=60) and job.reports[0].values[0] == 0.5 and not losses_of(job)

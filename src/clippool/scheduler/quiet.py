@@ -149,15 +149,15 @@ class QuietAttempts:
                     attempt.heard_at = heard_at
                     attempt.elapsed_s, attempt.age_s = elapsed_s + passed_s, age_s + passed_s
                     job.shards.live.move_to_end(attempt)
-                    if (shard := job.shards.live[attempt]).uncounted:  # it may now be too late to come first
-                        job.shards.touch(shard)
-                        job.settle(self._listed_at)
-                    if attempt.asked_end is not None:
+                    # Only its own news can show that it is too late to start another attempt's draw first.
+                    uncounted = job.shards.live[attempt].uncounted
+                    must_tell = uncounted and any(attempt.steps < each < attempt.end for each in uncounted)
+                    if must_tell or attempt.asked_end is not None:
                         order = Order(
                             job.id,
                             attempt.shard,
                             attempt.number,
-                            QUIET_S,
+                            MAX_BEAT_S if must_tell else QUIET_S,
                             None,
                             ticket,
                             attempt.steps,

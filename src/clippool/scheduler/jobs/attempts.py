@@ -81,6 +81,7 @@ class Attempt:
     drawn_s: float = 0  # the total length of `draws`
     elapsed_s: float = 0
     age_s: float = 0  # of the running draw
+    told_age_s: float = 0  # as its own news last had it. Its worker's clock may overtake later news
     asked_end: int | None = None  # its worker is asked to give up the rollouts from here on
     inherited: int = 0  # the rollouts before this one started under an earlier scheduler
     is_batch: bool = False  # its rollouts all start together
@@ -139,7 +140,7 @@ class Attempt:
         dealt_at = self.dealt_at + 1e-6 * self.number  # copies may be dealt at one instant
         if self.is_batch:
             return dealt_at
-        start = dealt_at + (self.drawn_s if rollout <= self.steps else self.drawn_s + self.age_s)
+        start = dealt_at + (self.drawn_s if rollout <= self.steps else self.drawn_s + self.told_age_s)
         if self.returned and rollout >= self.returned[0]:
             # Others were dealt these meanwhile. Their quick draws have counted, so their slow ones must too.
             return max(start, self.returned[1])
@@ -177,7 +178,7 @@ class Attempt:
                 started = self.steps + 1 if last == OPEN_END else last
             self.started = min(started, last)
             self.elapsed_s = news.elapsed_s
-            self.age_s = news.elapsed_s if self.is_batch and not self.draws else news.age_s
+            self.age_s = self.told_age_s = news.elapsed_s if self.is_batch and not self.draws else news.age_s
         self.started = max(self.started, self.steps)
 
     def age_at(self, time: float) -> float:
