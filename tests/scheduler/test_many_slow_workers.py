@@ -45,8 +45,12 @@ def two_lengths(slots, slow):
 
 @pytest.mark.slow
 def test_draws_that_a_busy_host_stops_late_do_not_pass_for_slow_outcomes(monkeypatch):
-    monkeypatch.setattr(timing, "SWEPT", 1)
-    monkeypatch.setattr("tests.scheduler.fleet.TICK_S", 0.2)
+    def dawdle(_timer):
+        yield
+        while fleet.standing("slow") and fleet.now < 60:
+            yield
+
+    monkeypatch.setattr(timing.Timer, "_stop_hung", dawdle)
     fleet = two_lengths([30] * 12, slow=1)
     job = fleet.submit(shards=360, rollouts_per_shard=1)
     ages = fleet.run() and [lost.age_s for each in job.reports.values() for lost in each.source.lost]
