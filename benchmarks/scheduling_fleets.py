@@ -22,6 +22,7 @@ from tests.scheduler.labs import Lab
 MIXED = Lab(slots=(32, 128, 64, 32, 48, 96, 32, 64, 40, 72, 32, 56), slow=1, draw_s=10)
 NEW = Lab(slots=(16, 32, 8, 16, 24, 48, 16, 8) * 3, draw_s=10, preempted=0, crashed=0)
 SHORT = Lab(function="generator", slots=(8,) * 64, draw_s=1)
+ONE_BROKEN = Lab(slots=(*MIXED.slots * 2, 64), draw_s=20, slow=0, broken=1, preempted=0.02)
 SUITES = {
     "mixed": {
         "single rollouts": replace(MIXED, jobs=((2500, 1),)),
@@ -31,6 +32,13 @@ SUITES = {
         "costs in groups": replace(MIXED, jobs=((2100, 1),), groups=(1, 4, 16), score="cost", sigma=0.8),
     },
     "new": {f"{job[0]} x {job[1]}": replace(NEW, jobs=(job,)) for job in ((300, 1), (100, 10), (20, 20))},
+    "broken": {
+        "10 jobs": replace(ONE_BROKEN, jobs=((50, 8),) * 10),
+        "24 jobs": replace(
+            ONE_BROKEN, jobs=tuple((max(200 // (7 * at % 24 + 1), 20), 20) for at in range(24))
+        ),
+        "200 jobs": Lab(broken=3),
+    },
     "agents": {
         "the default": Lab(),
         "longer rollouts": Lab(draw_s=12),

@@ -135,7 +135,10 @@ class _Run:
     def ideal_ends(self):
         """The sound slots run the same first draws in order, and restart at once what they lose."""
         lab, ends = self.lab, []
-        free_at, rate = [0.0] * sum(lab.slots[lab.slow + lab.broken :]), (self.hazard + lab.crashed) / lab.draw_s
+        free_at, rate = (
+            [0.0] * sum(lab.slots[lab.slow + lab.broken :]),
+            (self.hazard + lab.crashed) / lab.draw_s,
+        )
         for id, tasks in self.tasks.items():
             draws = [(task, s) for task, own in zip(tasks, self.firsts[id], strict=True) for _, s in own]
             self.faults.shuffle(draws)
