@@ -43,6 +43,7 @@ def test_the_first_of_two_rivals_in_one_batch_wins_even_if_the_other_is_copied_f
 
 
 @pytest.mark.parametrize("seed", range(8))
+@pytest.mark.slow
 def test_every_table_keeps_its_rows_and_counts_as_the_columns_grow(seed):
     rng, jobs = random.Random(seed), {}
     with patch.object(module, "FIRST_CELLS", 4096):

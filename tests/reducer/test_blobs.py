@@ -95,6 +95,7 @@ def test_a_from_job_whose_scores_do_not_compress_travels_a_slice_at_a_time(place
     run(scenario)
 
 
+@pytest.mark.slow
 def test_a_from_jobs_table_is_filled_with_other_work_in_between(monkeypatch):
     async def scenario(world):
         await old_job(world)

@@ -172,6 +172,7 @@ async def test_progress_goes_by_the_winning_report(world):
 
 
 @scenario
+@pytest.mark.slow
 async def test_replicas_that_each_hold_a_losing_short_report_still_close_the_job(world):
     team = await Team(world).submit(shards=2, min_coverage=1)
     await team.report([0, 1], attempt=1, unscored=1)

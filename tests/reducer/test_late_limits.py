@@ -95,6 +95,7 @@ def test_no_replica_keeps_what_a_full_shard_refused_and_other_shards_take_theirs
     run(scenario)
 
 
+@pytest.mark.slow
 def test_resends_never_fill_a_job(monkeypatch):
     async def scenario(world):
         await close_with_shard_0(world)

@@ -221,6 +221,7 @@ def test_a_backup_from_before_the_upgrade_mends_them_too(what, tmp_path, monkeyp
     run(scenario)
 
 
+@pytest.mark.slow
 def test_a_shard_whose_late_report_may_be_lost_is_not_called_missing():
     async def scenario(world):
         await with_a_chain(world)

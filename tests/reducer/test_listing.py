@@ -33,6 +33,7 @@ def test_a_job_that_is_being_archived_does_not_end_a_listing_early():
     run(scenario)
 
 
+@pytest.mark.slow
 def test_a_vote_for_a_submit_that_lost_is_not_listed_beside_the_job():
     async def scenario(world):
         _, entry = await submit(world, "job")

@@ -25,6 +25,7 @@ from tests.seeded import fakes
 JOBS = 200
 
 
+@pytest.mark.slow
 def test_fingerprints_and_ages_go_a_few_jobs_at_a_time(monkeypatch):
     async def scenario(world):
         for number in range(JOBS):

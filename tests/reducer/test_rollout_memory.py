@@ -2,6 +2,8 @@
 
 import asyncio
 
+import pytest
+
 from tests.reducer.test_generations import scenario
 from tests.reducer.test_single_rollouts import Team, pairs
 
@@ -17,6 +19,7 @@ async def send_bulky(team, place):
 
 
 @scenario
+@pytest.mark.slow
 async def test_open_jobs_rollouts_stay_within_the_memory_for_them(world):
     team = await Team(world).submit(close="hold")
     states = limit(world, 100)

@@ -34,6 +34,7 @@ def held(team):
     return [len(job.table.workers()) for job in team.replicas()]
 
 
+@pytest.mark.slow
 def test_many_rivals_are_dropped_and_a_restart_does_not_bring_them_back(little_room):
     async def scenario(world):
         await flood(team := await Team(world).submit(close="hold"))

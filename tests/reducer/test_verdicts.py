@@ -133,6 +133,7 @@ def store_conviction(world, **more):
     world.ledger.commit(Txn({}, {key: msgspec.json.encode(verdict)}))
 
 
+@pytest.mark.slow
 def test_a_conviction_that_was_lifted_does_not_come_back_from_a_stale_copy():
     async def scenario(world):
         store_conviction(world)

@@ -30,6 +30,7 @@ def test_a_batch_of_many_unknown_jobs_is_judged_with_other_work_in_between(monke
     run(scenario)
 
 
+@pytest.mark.slow
 def test_its_receipt_names_each_report_by_its_place_in_the_whole_batch():
     async def scenario(world):
         await submit(world, "known")

@@ -71,6 +71,7 @@ def screened(rates, rollouts):
     return total.max()
 
 
+@pytest.mark.slow
 def test_evidence_grows_with_rollouts_until_the_differences_between_tasks_are_all_that_is_left():
     alike, unlike = [0.3, *[0.6] * 7] * 4, [0.3, 0.9, 0.3, 0.9, 0.3, 0.9, 0.3, 0.6] * 4
     assert screened(alike, 4) < screened(alike, 20) < screened(alike, 100) > 2 * suspicions.LEVEL

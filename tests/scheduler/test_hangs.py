@@ -43,6 +43,7 @@ def test_a_job_whose_shards_mostly_hang_finishes_given_a_time_out(limit):
     assert fleet.run() and job.closed_at < 1200 and losses_of(job) == {"timeout": 6}
 
 
+@pytest.mark.slow
 def test_a_job_recovers_though_every_shard_that_starts_in_its_first_ten_minutes_hangs():
     fleet = Fleet([Machine() for _ in range(4)], lambda *_: Plan(math.inf if fleet.now < 600 else 1))
     job = fleet.submit()

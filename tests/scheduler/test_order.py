@@ -39,6 +39,7 @@ def test_priority_goes_before_age_and_starves_none():
 
 
 @pytest.mark.parametrize("workers", [1, 2, 50])
+@pytest.mark.slow
 def test_a_small_job_does_not_queue(workers):
     fleet = fleet_of(workers)
     for _ in range(5):
@@ -48,6 +49,7 @@ def test_a_small_job_does_not_queue(workers):
     assert small.closed_at < 10 + 3 + 12 / workers
 
 
+@pytest.mark.slow
 def test_a_stream_of_small_jobs_leaves_a_large_one_about_half():
     fleet = fleet_of(10)
     large = fleet.submit(shards=5000)
@@ -58,6 +60,7 @@ def test_a_stream_of_small_jobs_leaves_a_large_one_about_half():
 
 
 @pytest.mark.parametrize("workers", [1, 10])
+@pytest.mark.slow
 def test_one_team_cannot_take_all_workers_by_number_age_or_priority(workers):
     fleet = fleet_of(workers)
     for _ in range(20):

@@ -235,6 +235,7 @@ def weak_worker_beside(fails):
 
 
 @pytest.mark.parametrize("bad_places", [{0}, {0, 40, 80}, {5, 6, 7, 8, 70, 140}])
+@pytest.mark.slow
 def test_shards_that_fail_everywhere_hold_back_no_block_while_they_are_retried(bad_places):
     fleet = weak_worker_beside(lambda _, __, place: place in bad_places)
     fleet.submit(shards=600, min_coverage=0.95, max_attempts=100)
@@ -273,6 +274,7 @@ def test_a_first_retry_that_can_run_is_scored_though_the_job_may_stop_first():
     assert [entry.shard for entry in block.entries if not entry.reporter] == [1]
 
 
+@pytest.mark.slow
 def test_the_only_able_worker_is_not_convicted_though_a_quarter_of_the_shards_fail_everywhere():
     def plan(worker, job, shard):
         draw = Random(f"{job.spec.seed} {job.id} {shard}")

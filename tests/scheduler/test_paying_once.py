@@ -145,6 +145,7 @@ def test_a_job_that_adds_rollouts_runs_only_those_unless_it_must_replay(function
 @pytest.mark.parametrize("moves", [False, True])
 @pytest.mark.parametrize("how", ["redo", "ban"])
 @SINGLY
+@pytest.mark.slow
 def test_a_sound_workers_slow_draw_outlasts_the_redo_of_a_worker_that_helped_with_its_shard(
     how, moves, singly
 ):
@@ -166,6 +167,7 @@ def test_a_sound_workers_slow_draw_outlasts_the_redo_of_a_worker_that_helped_wit
 
 @SINGLY
 @pytest.mark.parametrize("moves_at", [20, 20.005, 20.5])
+@pytest.mark.slow
 def test_a_lost_draw_outlasts_a_redo_of_its_stand_in_that_no_scheduler_saw(singly, moves_at):
     usual = except_first([(1, 0)], (1.0, 50), lambda *_: (1.0, 1))
     fleet = AgentFleet([1] * 4, "rollout", except_first([(0, 0)], (None, 1), usual))
@@ -189,6 +191,7 @@ def test_a_copy_of_a_redone_workers_shard_keeps_its_slow_first_draw(moves):
 
 @pytest.mark.parametrize("function", ["rollout", "generator", "list"])
 @pytest.mark.parametrize("is_seeded", [True, False])
+@pytest.mark.slow
 def test_seeded_is_checked_only_on_the_rollouts_that_a_job_adds(function, is_seeded):
     def draw(_, given, rollout):
         return Random(f"{given.seed} {given.shard} {rollout} {is_seeded or given.attempt}").random(), 1

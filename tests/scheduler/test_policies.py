@@ -23,6 +23,7 @@ def test_a_healthy_fleet_runs_each_shard_once(shards):
     assert OneJob(30, shards=shards).run().tries == dict.fromkeys(range(shards), 1)
 
 
+@pytest.mark.slow
 def test_the_seed_sets_the_order():
     def order(seed):
         return [shard for _, shard, _ in OneJob(1, seed=seed).run().given]

@@ -70,6 +70,7 @@ def test_it_does_not_take_a_shard_of_every_small_job():
     assert sum(job.wins[0] for job in jobs) < 2 * 2000 / 50
 
 
+@pytest.mark.slow
 def test_one_that_breaks_midway_is_held_within_a_few_shards():
     fleet = OneJob(4, lambda worker, *_: 0 if worker == 0 and fleet.now > 100 else 0.1, shards=400)
     assert fleet.run().wins[0] <= 100
@@ -97,6 +98,7 @@ def test_nor_can_a_hung_one_while_a_third_is_busy_elsewhere():
     assert fleet.run().now < 65 + 2 * fleet.trials
 
 
+@pytest.mark.slow
 def test_a_worker_that_nobody_comes_to_vouch_for_goes_on_late_and_is_named():
     fleet = one_instant(3, joins_at={1: math.inf, 2: math.inf}).run()
     assert (len(fleet.won), fleet.job.unvouched) == (100, {"0"})
