@@ -2,7 +2,8 @@
 
 It packs the ledger's keys and the reducers' files as a kill under load left them, a backup from just before,
 the spool of a killed reporter, and what the cluster had promised. A fixture never changes once it is made.
-That of release 0.4 lacks `lasting_jobs` and the spool.
+That of release 0.4 lacks `lasting_jobs` and the spool. Those before 0.10 lack `single_rollouts`,
+`amended_jobs` and the continuous backup.
 """
 
 import asyncio
@@ -19,11 +20,15 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
+from msgspec.structs import replace
+
 import clippool
 from clippool.ledger import admin
+from clippool.node.config import BackupSettings
 from clippool.node.local import LocalCluster
 
 FOREVER_S = 10**7
+PACKED = "ledger.json", "promised.json", "backup.db", "series", "spool", "*.py", "data/*/reducer-*"
 TASK = """
 import os, time
 
@@ -40,6 +45,9 @@ reporter = clippool.Client().reporter("spooler", spool=sys.argv[1])
 for shard in range(10):
     reporter.report("spooled", shard, shard / 10, 90, 20)
     reporter.report_scores("spooled-metrics", shard, [{"pass": 1, "cost": shard}, {"pass": 0, "cost": 1}])
+for rollout in range(3):
+    reporter.report_rollout("spooled-singly", 0, rollout, 1, uri=f"logs/{rollout}")
+reporter.fail("spooled-singly", 1, "out of memory")
 time.sleep(2)
 os.kill(os.getpid(), signal.SIGKILL)
 """
@@ -100,7 +108,7 @@ def lasting_jobs(client):
     client.submit("spooled", shards=10, **forever)
     client.submit("spooled-metrics", shards=10, deadline_s=FOREVER_S, metrics={"pass": {}, "cost": {}})
     client.submit("resumed", shards=3, deadline_s=FOREVER_S, from_job="late")
-    client.submit("uneven", shards=10, rollouts_per_shard=20, **forever)
+    client.submit("uneven", shards=10, max_rollouts_per_shard=20, **forever)
     client.submit("held", shards=10, close="hold", **forever)
     baseline = client.submit("baseline", shards=400, rollouts_per_shard=4, **forever)
     with client.reporter("first") as first, client.reporter("rival") as rival:
@@ -116,6 +124,41 @@ def lasting_jobs(client):
     with client.reporter("first") as first:
         for shard in json.loads(client.call("GET", "/v1/jobs/goal/wanted?count=5").body)["shards"]:
             first.report_scores(goal.id, shard, [1, 1, 1, shard % 2])
+
+
+def single_rollouts(client):
+    """Of each job's 12 rollouts, the number 5 has lost a draw. Those from 7 on are late, or not yet sent."""
+    spec = {"shards": 3, "rollouts_per_shard": 4, "deadline_s": FOREVER_S, "value_range": (0, 1)}
+
+    def send(job, numbers):
+        with client.reporter("single") as reporter:
+            for number in numbers:
+                options = {"uri": f"logs/{number}", "seconds": 1 + number, "lost": ["error"] * (number == 5)}
+                reporter.report_rollout(job, *divmod(number, 4), number % 2, **options)
+
+    client.submit("spooled-singly", **spec)
+    for name, count in ("singly", 12), ("open-singly", 7), ("late-singly", 7):
+        client.submit(name, **spec)
+        send(name, range(count))
+    client.job("late-singly").cancel()
+    with suppress(clippool.ClippoolError):
+        send("late-singly", range(7, 12))
+    for name in "singly", "late-singly":
+        read_closed(client, client.job(name))
+
+
+def amended_jobs(client, team):
+    deleted = team.submit("deleted", shards=2, deadline_s=FOREVER_S, params={"key": "secret"})
+    deleted.cancel()
+    deleted.delete()
+    labelled = submit(team, "labelled", 2, labels={"sweep": "typo", "draft": "yes"})
+    report(client, labelled, range(2))
+    read_closed(client, labelled)
+    labelled.label({"sweep": "june", "draft": None})
+    labelled.share("guests")
+    team.submit("lengthened", shards=1, deadline_s=60).extend(deadline_s=FOREVER_S)
+    client.set_quota("team", open_jobs=50)
+    client.set_limit("gpus", 7)
 
 
 def jobs_with_a_task(client, cluster):
@@ -152,13 +195,19 @@ def main(folder, fixture):
         command = [sys.executable, "-P", "-m", "clippool", "cluster", *map(str, arguments)]
         return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
 
-    with LocalCluster(folder, reducers=2) as cluster:
+    cluster = LocalCluster(folder, reducers=2)
+    (folder / "series").mkdir()
+    cluster.config.save(replace(cluster.config.settings, backup=BackupSettings(str(folder / "series"), 0.5)))
+    with cluster:
         promised["token"] = operate("token", "add", folder, "team").split()[0]
         client = clippool.Client(cluster.urls, cluster.token)
-        odd_jobs(client, clippool.Client(cluster.urls, promised["token"]))
+        odd_jobs(client, team := clippool.Client(cluster.urls, promised["token"]))
+        single_rollouts(client)
+        amended_jobs(client, team)
         lasting_jobs(client)
         jobs_with_a_task(client, cluster)
         operate("backup", folder, folder / "backup.db")
+        time.sleep(5)  # for the continuous backup to have all of the above
         for lane in range(4):
             threading.Thread(target=load, args=(cluster, lane), daemon=True).start()
         time.sleep(2)
@@ -168,7 +217,7 @@ def main(folder, fixture):
     subprocess.run([sys.executable, "-P", "-c", SPOOLER, folder / "spool"], env=os.environ | cluster.env())
     (folder / "promised.json").write_text(json.dumps(promised))
     with tarfile.open(fixture, "w:xz") as packed:
-        for pattern in "ledger.json", "promised.json", "backup.db", "spool", "*.py", "data/*/reducer-*":
+        for pattern in PACKED:
             for path in sorted(folder.glob(pattern)):
                 packed.add(path, path.relative_to(folder))
     os._exit(0)  # the lanes still wait for answers

@@ -15,7 +15,8 @@ from tests.plain_http import Api, report
 
 pytestmark = pytest.mark.integration
 
-RELEASES = "0.4", "0.5", "0.6", "0.7", "0.8", "0.9"
+RELEASES = "0.4", "0.5", "0.6", "0.7", "0.8", "0.9", "0.10"
+WITH_ROLLOUTS = RELEASES[RELEASES.index("0.10") :]  # and with deletions, labels and a continuous backup
 
 
 def check_closed(cluster, promised, jobs):
@@ -32,6 +33,28 @@ def check_closed(cluster, promised, jobs):
         assert [one.estimate for one in heir.reports()] == [promised["saved"]["late"]["0"], 0.25]
         assert "suites" in [job.id for job in client.jobs(labels={"m": "x"}).jobs]
     eventually(lambda: "broken" in cli("workers", env=os.environ | cluster.env()).stdout)
+
+
+def check_rollouts_and_amendments(client):
+    saved = [(*divmod(number, 4), f"logs/{number}") for number in range(12)]
+    client.submit("late-heir", from_job="late-singly")
+    for job in map(client.job, ["singly", "late-heir"]):
+        result = job.result(timeout=60)
+        assert (result.plain_mean, result.redrawn) == (0.5, {"error": 1})
+        assert [(one.shard, one.rollout, one.uri) for one in job.rollouts()] == saved
+    with pytest.raises(clippool.Deleted):
+        client.job("deleted").status()
+    assert [job.id for job in client.jobs(labels={"sweep": "june"}).jobs] == ["labelled"]
+    assert client.job("labelled").shared_with() == ["guests"]
+    assert client.limits() == {"gpus": 7} and client.quotas()["team"].open_jobs == 50
+
+
+def finish_rollouts(client, job):
+    with client.reporter("last") as reporter:
+        for number in range(7, 12):
+            reporter.report_rollout(job, *divmod(number, 4), number % 2)
+    assert client.job(job).result(timeout=60).plain_mean == 0.5
+    assert [one.uri for one in client.job(job).rollouts()][:7] == [f"logs/{number}" for number in range(7)]
 
 
 def finish_lasting_jobs(cluster, client):
@@ -95,12 +118,30 @@ def test_its_folders_open_whole(tmp_path, release, wiped):
             assert client.job("open-suites").result(timeout=60).coverage == 1
             if release != "0.4":
                 finish_lasting_jobs(cluster, client)
+            if release in WITH_ROLLOUTS:
+                check_rollouts_and_amendments(client)
+                finish_rollouts(client, "open-singly")
+                assert client.job("lengthened").status().progress.deadline_s == 10**7
+                assert len(client.job("spooled-singly").rollouts()) == 3
+                assert [one.shard for one in client.job("spooled-singly").status().progress.failures] == [1]
 
 
-@pytest.mark.parametrize("release", RELEASES)
-def test_its_backup_restores(tmp_path, release):
+@pytest.mark.parametrize(
+    ("release", "backup"),
+    [*((one, "backup.db") for one in RELEASES), *((one, "series") for one in WITH_ROLLOUTS)],
+)
+def test_its_backup_restores(tmp_path, release, backup):
     unpack(f"cluster-{release}.tar.xz", tmp_path)
     promised = json.loads((tmp_path / "promised.json").read_text())
-    with LocalCluster(tmp_path / "new", reducers=1, tuning=Tuning(keep_reports_s=1e10)) as cluster:
-        cli("cluster", "restore", cluster.dir, tmp_path / "backup.db")
+    with (
+        LocalCluster(tmp_path / "new", reducers=1, tuning=Tuning(keep_reports_s=1e10)) as cluster,
+        clippool.Client(cluster.urls, cluster.token) as client,
+    ):
+        cli("cluster", "restore", cluster.dir, tmp_path / backup, "--current")
         check_closed(cluster, promised, [job for job in promised["bodies"] if not job.startswith("job-")])
+        if release in WITH_ROLLOUTS:
+            check_rollouts_and_amendments(client)
+        if backup == "series":
+            cli("cluster", "resume", cluster.dir, tmp_path / backup)
+            finish_rollouts(client, "open-singly-resumed")
+            assert client.job("open-task-resumed").status().progress.coverage >= 0.9
