@@ -1,4 +1,4 @@
-"""Runs jobs of many kinds through the SDK until its input ends. Any release from 0.4 on can run it.
+"""Runs jobs of the kinds that its arguments name, until its input ends. Any release from 0.4 on can run it.
 
 It prints a line of JSON for each closed job: its id, its body, and the estimates that were saved.
 It retries nothing itself, so any error that the SDK raises ends it with a traceback.
@@ -74,7 +74,17 @@ def with_task(client, name):
     return client.submit(name, shards=12, rollouts_per_shard=3, deadline_s=3600, task=TASK, params=params), {}
 
 
-KINDS = plain, large, with_metrics, redone, carried_on, closed_by_hand, with_task
+def singly(client, name):
+    job = client.submit(name, shards=10, rollouts_per_shard=4, deadline_s=60)
+    job.extend(deadline_s=3600), job.label({"kind": "singly"})
+    with client.reporter("w") as reporter:
+        for number in range(40):
+            reporter.report_rollout(name, *divmod(number, 4), number % 2, uri=f"logs/{number}")
+    return job, dict.fromkeys(range(10), 0.5)
+
+
+KINDS = ["plain", "large", "with_metrics", "redone", "carried_on", "closed_by_hand", "with_task"]
+LATER_KINDS = [*KINDS, "singly"]  # from release 0.10 on
 
 
 def record(client, job, saved):
@@ -100,7 +110,7 @@ def run_lane(kind):
 
 
 if __name__ == "__main__":
-    lanes = [threading.Thread(target=run_lane, args=[kind]) for kind in KINDS]
+    lanes = [threading.Thread(target=run_lane, args=[globals()[kind]]) for kind in sys.argv[1:]]
     for lane in lanes:
         lane.start()
     sys.stdin.read()

@@ -1,4 +1,4 @@
-"""The upgrade from the real release 0.9 goes one node at a time, while its SDK and workers keep working."""
+"""An upgrade from the real releases 0.9 and 0.10 goes node by node, while their SDKs and workers work on."""
 
 import contextlib
 import json
@@ -16,7 +16,7 @@ from clippool.analysis.audit import verify
 from clippool.node.local import LocalCluster
 from clippool.simulate.checker.programs import reporters
 from tests.migration.releases import creator, prefix_of, python_of
-from tests.migration.sdk_load import KINDS, TASK
+from tests.migration.sdk_load import KINDS, LATER_KINDS, TASK
 from tests.node.harness import cli, eventually
 from tests.plain_http import Api, report
 
@@ -24,14 +24,23 @@ pytestmark = pytest.mark.integration
 
 OLD = "0.9.0"
 SDK_LOAD = Path(__file__).with_name("sdk_load.py")
+STAGED_TASK = """
+import asyncio, os, clippool
+
+@clippool.rollout
+async def run(rollout):
+    while not os.path.exists(f"stage-{rollout.shard % rollout.params['stages']}"):
+        await asyncio.sleep(0.5)
+    return rollout.shard % 2
+"""
 
 
 class Load:
-    def __init__(self, cluster, command, output):
-        self._output = output
+    def __init__(self, cluster, command, kinds, output):
+        self._output, self._kinds = output, kinds
         with output.open("w") as file:
             env = os.environ | cluster.env()
-            self.process = subprocess.Popen(command, env=env, stdin=subprocess.PIPE, stdout=file)
+            self.process = subprocess.Popen([*command, *kinds], env=env, stdin=subprocess.PIPE, stdout=file)
 
     def closed(self):
         return [json.loads(line) for line in self._output.read_text().split("\n")[:-1]]
@@ -44,7 +53,7 @@ class Load:
             lines = self._output.read_text().splitlines()
             return Counter(line.removeprefix('{"id": "').partition("-")[0] for line in lines)
 
-        goal = counts() + Counter({kind.__name__: 2 for kind in KINDS})
+        goal = counts() + Counter(dict.fromkeys(self._kinds, 2))
         eventually(lambda: counts() >= goal, "more jobs of each kind")
 
     def finish(self):
@@ -95,36 +104,60 @@ def check(cluster, jobs):
                 assert counted == job["saved"]
 
 
-def test_the_upgrade_rolls_under_load_and_can_be_undone_until_the_last_node(old_cluster, tmp_path):
-    cluster = old_cluster
-    with contextlib.ExitStack() as stack:
+def is_upgraded(cluster):
+    with clippool.Client(cluster.urls, cluster.token) as client:
+        view = client.cluster()
+    return not view.upgrade and {one.release for one in view.reducers} == {clippool.__version__}
+
+
+@pytest.mark.parametrize("release", ["0.9.0", "0.10.0"])
+def test_the_upgrade_rolls_under_load_and_can_be_undone_until_the_last_node(release, tmp_path):
+    """From 0.10, some of one job's rollouts end after each restart, and the others run on through it."""
+    steps = [("n1", False, "stop"), ("n2", False, "kill"), ("n2", True, "kill"), ("n3", False, "stop")]
+    steps.append(("n2", False, "stop"))
+    has_rollouts = release != "0.9.0"
+    has_ended = is_upgraded if has_rollouts else takes_a_new_field
+
+    def hire(*options):
         for _ in range(2):
-            command = python_of(OLD, "-m", "clippool", "worker", "--task", TASK)
-            stack.callback(
-                stack.enter_context(subprocess.Popen(command, env=os.environ | cluster.env())).kill
+            command, env = (
+                python_of(release, "-m", "clippool", "worker", *options),
+                os.environ | cluster.env(),
             )
-        old_load = Load(cluster, python_of(OLD, SDK_LOAD), tmp_path / "old.jsonl")
-        stack.callback(stack.enter_context(old_load.process).kill)
-        old_load.advance()
-        for name, old, end in [
-            ("n1", False, cluster.stop),
-            ("n2", False, cluster.kill),
-            ("n2", True, cluster.kill),
-            ("n3", False, cluster.stop),
-            ("n2", False, cluster.stop),
-        ]:
-            assert not takes_a_new_field(cluster)
-            restart(cluster, name, old=old, end=end)
-            cluster.wait_healthy()
-            old_load.advance()
-        eventually(lambda: takes_a_new_field(cluster))
-        new_load = Load(cluster, [sys.executable, SDK_LOAD], tmp_path / "new.jsonl")
-        stack.callback(stack.enter_context(new_load.process).kill)
-        new_load.advance()
-        jobs = old_load.finish() + new_load.finish()
-    for name in cluster.names:
-        assert "a reducer ended" not in cluster.log_path(name).read_text()
-    check(cluster, jobs)
+            stack.callback(stack.enter_context(subprocess.Popen(command, cwd=tmp_path, env=env)).kill)
+
+    def start_load(command, kinds, name):
+        load = Load(cluster, command, kinds, tmp_path / name)
+        stack.callback(stack.enter_context(load.process).kill)
+        load.advance()
+        return load
+
+    with cluster_of(release, tmp_path) as cluster:
+        with contextlib.ExitStack() as stack:
+            hire("--task", TASK)
+            if has_rollouts:
+                (tmp_path / "staged.py").write_text(STAGED_TASK)
+                hire("--task", "staged:run", "--concurrency", 128)
+                client = stack.enter_context(clippool.Client(cluster.urls, cluster.token))
+                spec = {"shards": 60, "rollouts_per_shard": 3, "min_coverage": 1, "deadline_s": 3600}
+                staged = client.submit("staged", task="staged:run", params={"stages": len(steps)}, **spec)
+            old_load = start_load(python_of(release, SDK_LOAD), LATER_KINDS if has_rollouts else KINDS, "old")
+            for stage, (name, old, end) in enumerate(steps):
+                assert not has_ended(cluster)
+                (tmp_path / f"stage-{stage - 1}").touch()
+                restart(cluster, name, old=old, end=getattr(cluster, end))
+                cluster.wait_healthy()
+                old_load.advance()
+            eventually(lambda: has_ended(cluster))
+            new_load = start_load([sys.executable, SDK_LOAD], LATER_KINDS, "new")
+            if has_rollouts:
+                (tmp_path / f"stage-{stage}").touch()
+                result = staged.result(timeout=90)
+                assert (result.rollouts, result.plain_mean) == (180, 0.5)
+            jobs = old_load.finish() + new_load.finish()
+        for name in cluster.names:
+            assert "a reducer ended" not in cluster.log_path(name).read_text()
+        check(cluster, jobs)
 
 
 def test_only_a_job_from_after_the_last_nodes_upgrade_takes_single_rollouts(old_cluster):
