@@ -25,6 +25,8 @@ MOVED = "MOVED_FIRST NO_PREPARES BARE_QUORUM"
 MOVE = "MOVES=1 SPARES=1"
 HELD_FRAME = "REPORT FENCES"
 BAN = "REPORT BAN"
+GROW = f"{ENTRY} ROUNDS=1 PAIRS RESIZES=1 SPARES=2"
+SHRINK = f"{ENTRY} ROUNDS=1 PAIRS RESIZES=1 SLOTS=5"
 TWO_RIVALS = "RIVALS WORKERS=2 REDOS=1"
 FENCE = f"{ENTRY} ROUNDS=1 ABSENCES=1 NO_PREPARES BARE_QUORUM"
 
@@ -47,6 +49,8 @@ SMALL = {
     "decide, move, restart": f"{ENTRY} ROUNDS=1 {MOVE} RESTARTS=1 DECIDED_FIRST NO_PREPARES",
     "fence, any old copy": f"{FENCE} RESTARTS=1 OLD_COPIES",
     "fence, two reboots": f"{FENCE} RESTARTS=2 BAD_DISKS=0 STAYS_AWAY",
+    "decide, add a pair": f"{GROW} {BARE}",
+    "decide, drop a pair": f"{SHRINK} {BARE}",
     "ledger": "LEDGER ENTRIES=2",
     "rollouts, redo": "ROLLOUTS",
     "rollouts, bad whole report": "ROLLOUTS BAD_WHOLE",
@@ -99,6 +103,12 @@ LARGE = {
     "a fourth slot, restart": f"{ENTRY} ROUNDS=1 SPARES=1 RESIZES=1 RESTARTS=1",
     "a fourth slot, two restarts": f"{ENTRY} ROUNDS=1 SPARES=1 RESIZES=1 RESTARTS=2 NO_PREPARES BARE_QUORUM",
     "four slots to three, restart": f"{ENTRY} ROUNDS=1 SLOTS=4 RESIZES=1 RESTARTS=1",
+    "add a pair": GROW,
+    "drop a pair": SHRINK,
+    "add a pair, restart": f"{GROW} RESTARTS=1 {BARE}",
+    "drop a pair, restart": f"{SHRINK} RESTARTS=1 {BARE}",
+    "add a pair, drop it": f"{ENTRY} ROUNDS=1 PAIRS RESIZES=2 SPARES=2 NO_PREPARES BARE_QUORUM",
+    "add a pair, move": f"{ENTRY} ROUNDS=1 PAIRS RESIZES=1 SPARES=3 MOVES=1 {BARE}",
     "fence, report, close": f"{RESULT} REPORT ROUNDS=1 ABSENCES=1 RESTARTS=1 OLD_COPIES FENCED_FIRST",
     "fence, two proposers": f"{ENTRY} ABSENCES=1 NO_READ",
     "fence, two restarts": f"{FENCE} RESTARTS=2 FENCED_FIRST",
@@ -149,6 +159,8 @@ BUGS = {
         "reads_never_go_back",
     ),
     "DROP_WITHOUT_RENEWAL": (f"{ENTRY} ROUNDS=1 SLOTS=5 RESIZES=2", "reads_never_go_back"),
+    "DROPPED_NOT_ASKED": (SMALL["decide, drop a pair"], "reads_never_go_back"),
+    "DROPPED_LEAVE_EARLY": (SMALL["decide, drop a pair"], "reads_never_go_back"),
     "REDO_BYPASSES_REGISTER": (REDO, "one_decision"),
     "REDO_REPEATS": ("FIRST_STEP=1 LAST_STEP=3", "redo_applies_once"),
     "NO_GENERATIONS": (f"{REDO} REPORT", "void_never_counts"),

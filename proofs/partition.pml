@@ -30,7 +30,7 @@
 #ifndef MOVES
 #define MOVES 0
 #endif
-#ifndef RESIZES    /* slots added or dropped */
+#ifndef RESIZES    /* steps that add or drop a slot, or with PAIRS two */
 #define RESIZES 0
 #endif
 #ifndef RENEWALS   /* changes of which replica is first */
@@ -139,6 +139,9 @@ byte absent_since[EPOCHS];
 byte unsettled;
 byte leaver[NODES] = NOBODY;
 byte spare = SLOTS;
+byte added;           /* the unsettled holders whose slots had none before */
+byte dropped;         /* the pair that has left, until a majority of the others are settled */
+byte dropped_in;
 
 /* The truth, which no replica reads beyond the steps that it has learned. */
 byte decision[LAST_STEP + 2];
@@ -596,14 +599,15 @@ inline obey(n) {
 #define ANSWERS(d) true
 #elif defined(BUG_RECOVERING_STAY_SILENT)
 #define ANSWERS(d) process[d].voting
-#else
-#define ANSWERS(d) (disk[d].standing != INCOMPLETE || !HAS(unsettled, d))
+#else /* an added slot has no history to wait for */
+#define ANSWERS(d) (disk[d].standing != INCOMPLETE || !HAS(unsettled & ~added, d))
 #endif
+#define DROPPED(n) (process[n].view >= dropped_in -> dropped : 0)
 /* One that lost its slot before it settled answers anyway, and the holder before it is asked too. */
 #define WAS_REPLACED(d) ((d) != NOBODY && HAS(unsettled & ~members[latest], d))
 #define EARLIER(n) (WAS_REPLACED(leaver[n]) -> leaver[leaver[n] % NODES] : NOBODY)
 #define HAS_NEWS(n, d) (!HAS(process[n].answered, d) || STANDING(d) == CURRENT && !HAS(process[n].sure, d))
-#define MAY_PULL(n, d) (IS_RECOVERING(n) && (d) != n && (HAS(SLOTS_OF(n), d) || leaver[n] == (d) || EARLIER(n) == (d)) \
+#define MAY_PULL(n, d) (IS_RECOVERING(n) && (d) != n && (HAS(SLOTS_OF(n) | DROPPED(n), d) || leaver[n] == (d) || EARLIER(n) == (d)) \
     && (ANSWERS(d) || leaver[n] == (d) && WAS_REPLACED(d)) && HAS_NEWS(n, d) && !IS_AWAY(d))
 
 #if defined(BUG_ANY_HOLDER_PASSES_ON)
@@ -665,7 +669,9 @@ inline pull(n, d) {
 #define LEAVER_IN(n, set) (process[n].saw_move && HAS(set, leaver[n]))
 #endif
 #define SLOTS_THAT(n, set, own) (COUNT(set & SLOTS_OF(n)) + ((own) || LEAVER_IN(n, set)))
-#define SURE_SLOTS(n) SLOTS_THAT(n, process[n].sure, STANDING(n) == CURRENT)
+/* An added slot has no votes of its own to lose, until its first process has ended. */
+#define IS_FRESH(n) (HAS(added, n) && process[n].saw_move)
+#define SURE_SLOTS(n) SLOTS_THAT(n, process[n].sure, STANDING(n) == CURRENT || IS_FRESH(n))
 /* After a restart, a disk that shows no vote in the slot lets the leaver stand for it, but only as MAYBE_STALE. */
 #ifdef BUG_WIPED_DISK_REMEMBERS
 #define NEVER_VOTED(n) (leaver[n] != NOBODY)
@@ -673,7 +679,8 @@ inline pull(n, d) {
 #define NEVER_VOTED(n) disk[n].remembers
 #endif
 /* If the leaver's shows none either, the holder before it stands for the slot. */
-#define HAS_HISTORY(n) (HAS(process[n].intact, leaver[n]) || process[n].passed_on && HAS(process[n].intact, EARLIER(n)))
+#define HAS_HISTORY(n) (HAS(added, n) || HAS(process[n].intact, leaver[n]) \
+    || process[n].passed_on && (HAS(added, leaver[n]) || HAS(process[n].intact, EARLIER(n))))
 #define INTACT_SLOTS(n) SLOTS_THAT(n, process[n].intact, STANDING(n) != INCOMPLETE || NEVER_VOTED(n) && HAS_HISTORY(n))
 /* A fenced replica need not answer once a majority of the disks show that they are from after its fence. */
 #define MARKED_SLOTS(n) (COUNT(process[n].marked & SLOTS_OF(n)) + IS_MARKED(n, n))
@@ -708,7 +715,15 @@ inline pull(n, d) {
 #else
 #define ALL_INTACT(n) (INTACT_SLOTS(n) == COUNT(SLOTS_OF(n)))
 #endif
-#define MAY_VOTE(n) (IS_RECOVERING(n) && (SURE_SLOTS(n) >= MAJORITY(process[n].view) \
+/* The five slots from before a pair was dropped must pass the same test. */
+#define OF_FIVE(n, set, own) (COUNT(set & (SLOTS_OF(n) | dropped)) + (own))
+#ifdef BUG_DROPPED_NOT_ASKED
+#define HAS_OLD_QUORUM(n) true
+#else
+#define HAS_OLD_QUORUM(n) (DROPPED(n) == 0 || OF_FIVE(n, process[n].sure, STANDING(n) == CURRENT) >= 3 \
+    || OF_FIVE(n, process[n].answered, 1) == 5 && OF_FIVE(n, process[n].intact, STANDING(n) != INCOMPLETE) >= 3)
+#endif
+#define MAY_VOTE(n) (IS_RECOVERING(n) && HAS_OLD_QUORUM(n) && (SURE_SLOTS(n) >= MAJORITY(process[n].view) \
     || ALL_INTACT(n) || ENOUGH_INTACT(n) && ALL_ANSWERED(n)))
 
 inline erase(n, as) {
@@ -761,8 +776,25 @@ inline restart(n) {
 #endif
 #define MAY_GO_BAD(n) (MAY_RESTART(n) && COUNT(bad_disks | BIT(n)) <= BAD_DISKS)
 
+#ifdef BUG_DROPPED_LEAVE_EARLY
+#define LETS_GO true
+#else
+#define LETS_GO QUORUM(members[latest] & ~unsettled, latest)
+#endif
+
 inline settle(n) {
-    unsettled = unsettled & ~BIT(n);
+    unsettled = unsettled & ~BIT(n); added = added & ~BIT(n);
+    if
+    :: dropped != 0 && LETS_GO ->
+        for (each : 0 .. NODES - 1) {
+            if
+            :: HAS(dropped, each) -> adopt(each, latest); erase(each, INCOMPLETE)
+            :: else
+            fi
+        }
+        bad_disks = bad_disks & ~dropped; dropped = 0; dropped_in = 0; each = 0
+    :: else
+    fi;
     process[n].saw_move = 0; disk[n].remembers = 0;
     if
     :: leaver[n] != NOBODY ->
@@ -773,15 +805,19 @@ inline settle(n) {
     fi
 }
 
+inline seat(from) {
+    unsettled = unsettled | BIT(spare); added = added | ((from == NOBODY) << spare);
+    leaver[spare] = from;
+    adopt(spare, latest);
+    process[spare].saw_move = 1; disk[spare].remembers = 1;
+    spare++
+}
+
 /* The next spare takes a new slot, or the slot of `from`. */
 inline join(from) {
     change_map((members[latest] & ~BIT(from)) | BIT(spare), BIT(spare));
     first[latest] = (first[latest] == from -> spare : first[latest]);
-    unsettled = unsettled | BIT(spare);
-    leaver[spare] = from;
-    adopt(spare, latest);
-    process[spare].saw_move = 1; disk[spare].remembers = (from != NOBODY);
-    spare++
+    seat(from)
 }
 
 #ifdef BUG_NO_WAIT_TO_SETTLE
@@ -789,6 +825,8 @@ inline join(from) {
 #else
 #define SETTLED_BUT(n) ((unsettled & members[latest] & ~BIT(n)) == 0)
 #endif
+#define OTHERS_ALLOW(pair) ((unsettled & members[latest] & ~(pair)) == 0)
+#define MAY_MOVE(n) (SETTLED_BUT(n) || HAS(added, n) && OTHERS_ALLOW(added))
 #define HOLDS(n) HAS(members[latest], n)
 #define MAY_CHANGE(n) (HOLDS(n) && IS_TRIED(n))
 
@@ -912,7 +950,7 @@ end:
 #else
     :: d_step { MAY_GO_BAD(n) -> bad_disks = bad_disks | BIT(n); erase(n, INCOMPLETE); restart(n) }
     :: d_step { MAY_GO_BAD(n) -> bad_disks = bad_disks | BIT(n); erase(n, MAYBE_STALE); restart(n) }
-    :: d_step { MAY_GO_BAD(n) && leaver[n] != NOBODY -> /* a copy from before its first vote */
+    :: d_step { MAY_GO_BAD(n) && (leaver[n] != NOBODY || HAS(added, n)) -> /* a copy from before its first vote */
         bad_disks = bad_disks | BIT(n); erase(n, INCOMPLETE); disk[n].remembers = 1; restart(n) }
 #endif
     :: d_step { process[n].unclaimed -> claim(n) }
@@ -927,13 +965,15 @@ end:
 #endif
 
     /* It is moved out, dropped, or made the first replica. */
-    :: d_step { moves < MOVES && spare < NODES && MAY_CHANGE(n) && SETTLED_BUT(n) -> moves++; join(n) }
+    :: d_step { moves < MOVES && spare < NODES && MAY_CHANGE(n) && MAY_MOVE(n) -> moves++; join(n) }
+#ifndef PAIRS
     :: d_step { resizes < RESIZES && COUNT(members[latest]) > 3 && MAY_CHANGE(n) && first[latest] != n && SETTLED_BUT(NOBODY) ->
         resizes++; unsettled = unsettled | (members[latest] & ~BIT(n));
 #ifdef BUG_DROP_WITHOUT_RENEWAL
         change_map(members[latest] & ~BIT(n), 0) }
 #else
         change_map(members[latest] & ~BIT(n), members[latest] & ~BIT(n)) }
+#endif
 #endif
     :: d_step { renewals < RENEWALS && MAY_CHANGE(n) && first[latest] != n ->
         renewals++;
@@ -964,8 +1004,10 @@ end:
     od
 }
 
+#define LAST_PAIR (BIT(3) | BIT(4))
+#define MAY_RESIZE(count) (resizes < RESIZES && COUNT(members[latest]) == count && IS_TRIED(0))
 #define WAITS(n) (HOLDS(n) && !process[(n) % NODES].voting && !IS_AWAY(n))
-#define HAS_WHOLE_LEAVER(n) (disk[n].remembers && disk[leaver[n] % NODES].standing != INCOMPLETE)
+#define HAS_WHOLE_LEAVER(n) (disk[n].remembers && (HAS(added, n) || disk[leaver[n] % NODES].standing != INCOMPLETE))
 #define HAS_STAND_IN(n) (HAS_WHOLE_LEAVER(n) || disk[n].remembers && HAS_WHOLE_LEAVER(leaver[n] % NODES))
 #define IS_BLANK(n) ((HOLDS(n) || HAS(unsettled, n)) && disk[(n) % NODES].standing == INCOMPLETE && !HAS_STAND_IN((n) % NODES))
 #define HOW_MANY(are) (are(0) + are(1) + are(2) + are(3) + are(4) + are(5))
@@ -1002,8 +1044,16 @@ init {
     :: atomic { call == IDLE && steps > FIRST_STEP ->
         call = READING; call_steps = steps; select (call_epoch : 0 .. EPOCHS - 1) }
 #endif
+#ifdef PAIRS /* three slots become five, or five three, in one step. The last two of five are as good as any */
+    :: d_step { MAY_RESIZE(3) && spare + 1 < NODES && OTHERS_ALLOW(0) ->
+        resizes++; change_map(members[latest] | (3 << spare), 3 << spare); seat(NOBODY); seat(NOBODY) }
+    :: d_step { MAY_RESIZE(5) && (members[latest] & LAST_PAIR) == LAST_PAIR && OTHERS_ALLOW(LAST_PAIR) ->
+        resizes++; change_map(members[latest] & ~LAST_PAIR, members[latest] & ~LAST_PAIR);
+        unsettled = members[latest]; added = 0; dropped = LAST_PAIR; dropped_in = latest }
+#else
     :: d_step { resizes < RESIZES && spare < NODES && COUNT(members[latest]) < 5 && SETTLED_BUT(NOBODY) ->
         resizes++; join(NOBODY) }
+#endif
     /* Every action changes something, so each run ends. Only too many blank disks may leave a replica waiting. */
     :: timeout -> REQUIRE(everyone_recovers, HOW_MANY(WAITS) == 0 || HOW_MANY(IS_BLANK) > BAD_DISKS); break
     od

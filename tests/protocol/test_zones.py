@@ -7,6 +7,7 @@ from clippool.model.cluster import Node
 from clippool.protocol.placement.balance import most_siblings
 from clippool.protocol.placement.layout import moves, next_step, plan, reducers_of, settle
 from clippool.protocol.placement.partitions import PARTITIONS, Placement, Slot, node_of
+from clippool.protocol.placement.recovery import Disk, Readiness, donors, judge
 from clippool.protocol.placement.roster import Roster
 from clippool.protocol.placement.zones import (
     crowded_zone,
@@ -16,6 +17,7 @@ from clippool.protocol.placement.zones import (
     why_no_room,
     zones_by_node,
 )
+from tests.protocol.cluster import first_map
 
 
 def nodes_in(zones, reducers=1):
@@ -169,3 +171,46 @@ def test_a_zone_that_is_given_up_is_replaced_if_other_zones_have_room():
 @pytest.mark.parametrize("zones", ["-" * 24, "abc" * 8])
 def test_a_slow_start_replaces_only_the_node_that_never_comes(zones):
     assert layouts_over_time(zones, lambda at, now: now < 20 * at or at == 23) == [[23]]
+
+
+ZONES = zones_by_node(nodes_in("abcabab"))
+FIVE = tuple(f"n{at}/0" for at in range(5))
+
+
+def step_of(placement, name, dead=(), **options):
+    return next_step(placement, name, 9, lambda other: other not in dead, zones=ZONES, **options)
+
+
+@pytest.mark.parametrize("lost", "abc")
+@pytest.mark.parametrize(("holders", "target"), [(FIVE[:3], FIVE), (FIVE, FIVE[:3])])
+def test_a_quorum_recovers_if_a_zone_is_lost_just_as_the_replicas_change_in_number(holders, target, lost):
+    before = Placement(tuple(map(Slot, holders)), target)
+    after = next(filter(None, (step_of(before, name) for name in target)))
+    assert set(after.reducers) == set(target) and all(after.kept_since(name) == 0 for name in holders)
+    left = [name for name in FIVE if ZONES[node_of(name)] != lost]
+    disks = {name: Disk.CURRENT if name in holders else Disk.INCOMPLETE for name in left}
+
+    def votes(name):
+        copied = {donor: disks[donor] for donor in donors(after, name) if donor in disks}
+        return judge(first_map(), after, name, disks[name], copied) == Readiness.VOTE
+
+    assert sum(after.slot_of(name).settled or votes(name) for name in target if name in left) >= after.quorum
+
+
+def test_three_slots_need_a_majority_of_the_five_until_two_of_them_are_settled():
+    three = step_of(Placement(tuple(map(Slot, FIVE)), FIVE[:3]), FIVE[0])
+    for settled, verdict in zip(FIVE[1:3], [Readiness.WAIT, Readiness.VOTE], strict=True):
+        three = settle(three, settled)
+        assert judge(first_map(), three, FIVE[0], Disk.CURRENT, {FIVE[1]: Disk.CURRENT}) == verdict
+        assert (three.kept_since(FIVE[3]) is None) == (verdict == Readiness.VOTE)
+
+
+def test_a_pair_that_dies_before_it_is_settled_can_be_replaced_or_given_up():
+    slots, dead = step_of(Placement(tuple(map(Slot, FIVE[:3])), FIVE), FIVE[3]).slots, FIVE[3:]
+    assert "n5/0" in step_of(Placement(slots, (*FIVE[:3], "n5/0", "n6/0")), "n5/0", dead).reducers
+    assert step_of(Placement(slots, FIVE[:3]), FIVE[0], dead, given_up=dead).reducers == FIVE[:3]
+
+
+def test_slots_change_one_at_a_time_while_an_earlier_release_runs():
+    for holders, target, name in (FIVE[:3], FIVE, FIVE[3]), (FIVE, FIVE[:3], FIVE[0]):
+        assert len(step_of(Placement(tuple(map(Slot, holders)), target), name, in_pairs=False).slots) == 4

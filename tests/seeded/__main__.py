@@ -15,7 +15,7 @@ from tests.seeded.loop import Violation
 from tests.seeded.planted import BUGS, plant
 from tests.seeded.schedule import run_schedule
 from tests.seeded.singles import SinglesSchedule
-from tests.seeded.zones import ZonesSchedule
+from tests.seeded.zones import ResizingSchedule, ZonesSchedule
 
 
 def attempt(bug, goals, kind, seed):
@@ -36,8 +36,12 @@ def main():
     parser.add_argument("--goals", action="store_true", help="most jobs may stop early")
     parser.add_argument("--singles", action="store_true", help="teams report single rollouts")
     parser.add_argument("--zones", action="store_true", help="the nodes have zones, which fail whole")
+    parser.add_argument(
+        "--resizing", action="store_true", help="zones fail while the replicas change in number"
+    )
     args = parser.parse_args()
     kind = SinglesSchedule if args.singles else ZonesSchedule if args.zones else None
+    kind = ResizingSchedule if args.resizing else kind
     if args.replay is not None:
         with plant(args.plant):
             run_schedule(args.replay, print, args.goals, kind)

@@ -57,7 +57,7 @@ class Faults:
     async def run(self, length_s):
         """Returns once the faults have ended. What an operator has begun may still be going on."""
         world, random = self._world, self._random
-        getattr(self, random.choice(AIMS))()
+        self._aim()
         world.trace(f"{self._kinds} {world.weather} {world.tuning}")
         gap_s = random.choice((0.3, 1, 3))
         while world.now < length_s:
@@ -70,6 +70,9 @@ class Faults:
         world.weather = Weather()
         while any(+machine.troubles for machine in world.machines.values()) or +world.cuts:
             await asyncio.sleep(WATCH_S)
+
+    def _aim(self):
+        getattr(self, self._random.choice(AIMS))()
 
     def _back_up(self):
         machines = self._world.machines.values()
@@ -116,6 +119,13 @@ class Faults:
         kind = self._random.choice(("old_disk", "old_disk", "corrupt_disk", "empty_disk", "two_empty_disks"))
         self._kinds, self._durations_s = [kind, kind, self._random.choice((kind, "power_loss"))], (0.01, 0.3)
         self._keep_gaps(held=())
+
+    def _aim_at_results(self):
+        """The case of `_aim_at_disks` in which a replica has missed a result, and the lost disk is empty."""
+        self._kinds, self._durations_s = ["empty_disk"], (0.01,)
+        laggard = self._random.choice(list(self._world.machines))
+        muted = "Fingerprints", "Decide", "Copy"
+        self._world.weather = Weather(spares_heartbeats=True, muted=muted, laggard=laggard)
 
     def _aim_at_absences(self):
         """Nodes restart, some on bad disks, just before and after another is fenced or lifts its fence."""

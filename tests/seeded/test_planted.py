@@ -19,7 +19,7 @@ QUICKEST_WITH = {
     "answers_before_the_disk": "_aim_at_votes",
     "accepts_any_ballot": "_aim_at_votes",
     "does_not_keep_the_chosen_set": "_aim_at_disks",
-    "recovers_no_closed_jobs": "_aim_at_disks",
+    "recovers_no_closed_jobs": "_aim_at_results",
 }
 NEED_REDOS = {"takes_void_reports_again", "closes_in_any_generation", "redoes_only_a_shards_own_worker"}
 # Where each was last found. The other seeds are still searched if a change has shifted the schedules.

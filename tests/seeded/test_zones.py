@@ -1,11 +1,11 @@
-"""A failing seed replays with `python -m tests.seeded --zones --replay SEED`."""
+"""A failing seed replays with `python -m tests.seeded --zones --replay SEED`, or with `--resizing`."""
 
 from collections import Counter
 
 import pytest
 
 from tests.seeded.schedule import run_schedule
-from tests.seeded.zones import ZonesSchedule
+from tests.seeded.zones import ResizingSchedule, ZonesSchedule
 
 SEEDS, SEEDS_PER_TEST = 16, 16
 
@@ -18,3 +18,10 @@ def test_every_promise_and_the_rule_on_zones_hold(first):
     )
     faults = "zone power loss", "zone cut", "zone empty disks", "zones given"
     assert all(totals[f"fault: {kind}"] for kind in faults) and totals["map versions with a move"]
+
+
+@pytest.mark.slow
+def test_a_zone_may_fail_while_the_replicas_change_in_number():
+    totals = sum((run_schedule(seed, kind=ResizingSchedule) for seed in range(8)), Counter())
+    assert all(totals[f"zone faults after a pair was {how}"] for how in ("added", "dropped"))
+    assert totals["fault: zone empty disks"]

@@ -5,7 +5,7 @@ import asyncio
 from msgspec.structs import replace
 
 from clippool.protocol.placement.layout import replicas_for
-from clippool.protocol.placement.partitions import majority, node_of
+from clippool.protocol.placement.partitions import PARTITIONS, majority, node_of
 from clippool.protocol.placement.zones import ledger_successors, room_in, spread
 from tests.seeded.fakes import Disk
 from tests.seeded.faults import MOVES, WATCH_S, Faults
@@ -30,15 +30,23 @@ class ZonesSchedule(Schedule):
         self._faults = ZoneFaults(world, self._oracle)
 
 
+class ResizingSchedule(Schedule):
+    def __init__(self, world, goals):
+        super().__init__(world, goals)
+        self._faults = ResizingFaults(world, self._oracle)
+
+
 class ZoneFaults(Faults):
     """It replaces the world's machines, so make it before they start."""
 
+    shapes, late_share = SHAPES, LATE_SHARE
+
     def __init__(self, world, oracle):
         super().__init__(world, oracle)
-        self._zones = {f"n{at}": zone for at, zone in enumerate(self._random.choice(SHAPES))}
+        self._zones = {f"n{at}": zone for at, zone in enumerate(self._random.choice(self.shapes))}
         self._more_kinds = [*self._random.sample(ZONE_KINDS, 2), self._random.choice(MOVES)]
         world.machines = {name: Machine(name, self._random.choice((1, 1, 1, 1, 2))) for name in self._zones}
-        self._is_zoned = self._random.random() > LATE_SHARE
+        self._is_zoned = self._random.random() > self.late_share
         nodes = self._seated([machine.node for machine in world.machines.values()], 3)
         world.membership = replace(world.membership, nodes=nodes)
         self._read_map, world.ledger.on_write = world.ledger.on_write, self._check_map
@@ -53,6 +61,8 @@ class ZoneFaults(Faults):
             was_crowded = is_crowded(old.reducers, after.zones)
             if is_crowded(new.target, after.zones) or is_crowded(new.reducers, after.zones) > was_crowded:
                 raise Violation(f"a zone holds a majority: {describe(new)}")
+            if len(new.slots) == 4 != len(old.slots) and not was_crowded:
+                raise Violation(f"a zone may hold half: {describe(new)}")
 
     def _seated(self, nodes, members):
         """The nodes with their zones, and with a ledger of that size that keeps the rule."""
@@ -109,12 +119,8 @@ class ZoneFaults(Faults):
             await self._cut("zone cut", outward + [link[::-1] for link in outward])
 
     async def zone_empty_disks(self, machine):
-        """Not on the way between three replicas and five, where a zone has two of four (docs/limits.md)."""
-        world = self._world
-        if self._keeps_the_rule() and all(
-            len(one.slots) == len(one.target) == replicas_for(world.membership.nodes)
-            for one in world.map.placements
-        ):
+        """Not while four slots are left from before the cluster had zones, since a zone may have two."""
+        if self._keeps_the_rule() and all(len(one.slots) != 4 for one in self._world.map.placements):
             await self._lose_disks("zone empty disks", self._zone_of(machine), lambda name, disk: Disk())
 
     def _can_spare(self, machine):
@@ -141,3 +147,24 @@ class ZoneFaults(Faults):
         if world.map and self._has_room(members) and not self._is_recovering:
             self._begin(f"{members} replicas", "everywhere")
             world.change_nodes(self._seated(world.membership.nodes, members))
+
+
+class ResizingFaults(ZoneFaults):
+    """A zone fails just after a step between three replicas and five, with writes on bare quorums."""
+
+    shapes, late_share = ("aabbc", "aabbcc"), 0
+
+    def _aim(self):
+        self._kinds, self._more_kinds, self._durations_s = ["change_replicas"], [], (0.01, 0.3)
+        self._keep_gaps(held=self._random.choice(((), ("Recover",))))
+
+    def _check_map(self):
+        world, before = self._world, self._world.map
+        super()._check_map()
+        sizes = [
+            sum(len(one.placement(p).slots) for p in range(PARTITIONS)) for one in (before, world.map) if one
+        ]
+        if len(set(sizes)) > 1 and world.weather.muted and self._random.random() < 0.3:
+            world.counts[f"zone faults after a pair was {'added' if sizes[1] > sizes[0] else 'dropped'}"] += 1
+            machine = self._random.choice(list(world.machines.values()))
+            world.loop.call_later(self._random.choice((0.003, 0.1)), self._strike, machine, ZONE_KINDS)

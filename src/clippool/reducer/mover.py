@@ -5,7 +5,14 @@ import logging
 from clippool.model.cluster import Node, Tuning
 from clippool.model.errors import Unavailable
 from clippool.protocol.messages import Heartbeat
-from clippool.protocol.placement.layout import next_step, plan, reducers_of, replicas_for, settle
+from clippool.protocol.placement.layout import (
+    PAIRS_FORMAT,
+    next_step,
+    plan,
+    reducers_of,
+    replicas_for,
+    settle,
+)
 from clippool.protocol.placement.partitions import PARTITIONS, PartitionMap, Placement, node_of
 from clippool.protocol.placement.recovery import DiskHistory
 from clippool.protocol.placement.roster import Roster
@@ -59,6 +66,7 @@ class Mover:
             lambda name: self._peers.is_able(name, partition),
             partition_map.given_up,
             partition_map.zones,
+            partition_map.known_format >= PAIRS_FORMAT,
         )
 
     async def move(self) -> None:

@@ -226,12 +226,10 @@ class Reducer:
             for p in partition_map.placements
             if self.name in (*p.reducers, *p.target) or p.kept_since(self.name) is not None
         ]
-        names = {
-            name for placement in shared for slot in placement.slots for name in (slot.reducer, slot.leaver)
-        }
+        names = {name for placement in shared for slot in placement.slots for name in slot.keepers}
         # A new replica times their heartbeats, so it must get them.
         names.update(*(placement.target for placement in shared))
-        self.peers.set_siblings(names - {"", self.name})
+        self.peers.set_siblings(names - {self.name})
         self._has_peer_changed = True
         self.driver.flush_soon()
         if self.replica.run_id and not self.replica.has_claimed:

@@ -1,4 +1,4 @@
-"""Where partitions should live, and the steps that take them there, one slot at a time.
+"""Where partitions should live, and the steps that take them there, a slot or a pair at a time.
 
 Reducers stand in a ring, and each is first in one replica set, with its nearest followers on other nodes. So
 a reducer shares partitions with only a few others, however large the cluster is. With zones, the ring
@@ -8,6 +8,7 @@ takes the zones in turn, and a follower is passed over if its zone has no room l
 import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from itertools import combinations
 from types import MappingProxyType
 
 from msgspec.structs import replace
@@ -21,6 +22,7 @@ from clippool.protocol.placement.zones import most_in_a_zone, zone_of, zones_by_
 MOVES_FOR_A_RING = 1.5
 # or mending would leave a reducer with this many times the siblings that it has in an even ring.
 SIBLINGS_FOR_A_RING = 4
+PAIRS_FORMAT = 9  # an earlier release could not recover after a step that adds or drops two slots
 
 
 def reducers_of(nodes: Iterable[Node]) -> dict[str, tuple[Node, int]]:
@@ -118,6 +120,7 @@ def next_step(
     can_vote: Callable[[str], bool],
     given_up: Collection[str] = (),
     zones: Mapping[str, str] = MappingProxyType({}),
+    in_pairs: bool = True,
 ) -> Placement | None:
     """What this reducer should change, in the map of that version, to bring a partition nearer its target.
 
@@ -125,19 +128,27 @@ def next_step(
     cannot vote and has not been given up. An unwanted slot in that state is therefore replaced first. That
     costs no vote, so it is enough for a quorum of the others to vote.
 
-    `zones` has each node's zone. No step gives a zone a majority of the slots.
+    `zones` has each node's zone. No step gives a zone a majority of the slots. One of three zones would have
+    half of four slots, so with zones they are added and dropped `in_pairs`.
     """
     slots, target = placement.slots, placement.target
     if reducer not in target:
         return None
-    zone = {name: zones.get(node_of(name), node_of(name)) for name in (*placement.reducers, reducer)}
-    held = Counter(zone.values())  # as if this reducer had a slot already
+    zone = {name: zones.get(node_of(name), node_of(name)) for name in (*placement.reducers, *target)}
+    held = Counter(map(zone.get, {*placement.reducers, reducer}))  # as if this reducer had a slot already
+    in_pairs &= bool(zones) and len(slots) != 4 and _is_spread([zone[slot.reducer] for slot in slots])
+    if in_pairs and (
+        resized := _with_a_pair(placement, reducer, version, can_vote, zone)
+        or _without_a_pair(placement, reducer, version, can_vote, zone, given_up)
+    ):
+        return Placement(resized, target)
     unwanted = [slot for slot in slots if slot.reducer not in target]
     unwanted.sort(key=lambda slot: (slot.settled, can_vote(slot.reducer), -held[zone[slot.reducer]]))
     has_all = set(target).issubset(placement.reducers)
     leaving = None
     if (
         len(slots) > len(target)
+        and not in_pairs
         and (not can_vote(unwanted[0].reducer) or (has_all and reducer == target[0]))
         and (has_all or _is_spread([zone[slot.reducer] for slot in slots if slot is not unwanted[0]]))
     ):
@@ -151,12 +162,15 @@ def next_step(
     elif reducer not in placement.reducers:
         leaving = next((slot for slot in slots if node_of(slot.reducer) == node_of(reducer)), None)
         is_added = len(slots) < len(target) and all(can_vote(slot.reducer) for slot in unwanted)
+        is_added &= not in_pairs
         if not leaving and held[zone[reducer]] > most_in_a_zone(len(slots) + is_added):
             if not (
                 leaving := next((slot for slot in unwanted if zone[slot.reducer] == zone[reducer]), None)
             ):
                 return None  # until a reducer of another zone has replaced the slot that cannot vote
         elif not leaving and not is_added:
+            if not unwanted:
+                return None  # until another reducer can be added with it
             leaving = unwanted[0]
         if leaving:
             if not leaving.settled and can_vote(leaving.reducer):
@@ -180,9 +194,53 @@ def next_step(
     staying = [slot for slot in slots if slot is not leaving]
     absent = {slot.reducer for slot in staying if not can_vote(slot.reducer)}
     is_free = leaving and not can_vote(leaving.reducer) and len(staying) - len(absent) >= placement.quorum
-    if not all(slot.settled for slot in staying) or not (is_free or absent.issubset(given_up)):
+    is_lost_pair = is_free and leaving and leaving.is_added  # neither of the two would ever settle
+    if not all(one.settled or (is_lost_pair and one.is_added and one.reducer in absent) for one in staying):
         return None
-    return Placement(tuple(changed), target)
+    return Placement(tuple(changed), target) if is_free or absent.issubset(given_up) else None
+
+
+def _with_a_pair(
+    placement: Placement, reducer: str, version: int, can_vote: Callable[[str], bool], zone: Mapping[str, str]
+) -> tuple[Slot, ...] | None:
+    """Five slots in place of three. One of the new ones is this reducer's."""
+    nodes = set(map(node_of, placement.reducers))
+    free = [name for name in placement.target if node_of(name) not in nodes]
+    if len(placement.slots) >= len(placement.target) or reducer not in free:
+        return None
+    if all(slot.settled and can_vote(slot.reducer) for slot in placement.slots):
+        for pair in ((reducer, other) for other in free if other != reducer and can_vote(other)):
+            if _is_spread([zone[name] for name in (*placement.reducers, *pair)]):
+                return *placement.slots, *(Slot(name, version, settled=False) for name in pair)
+    return None
+
+
+def _without_a_pair(
+    placement: Placement,
+    reducer: str,
+    version: int,
+    can_vote: Callable[[str], bool],
+    zone: Mapping[str, str],
+    given_up: Collection[str],
+) -> tuple[Slot, ...] | None:
+    """Three slots in place of five, once they are the target's, or sooner to drop one that cannot vote.
+
+    An unsettled slot's disk may be blank, and would count as a lost one. So it stays, unless it is given up.
+    """
+    if len(placement.slots) <= len(placement.target):
+        return None
+    is_due = reducer == placement.target[0] and set(placement.target).issubset(placement.reducers)
+    for pair in combinations((slot for slot in placement.slots if slot.reducer not in placement.target), 2):
+        left = [slot for slot in placement.slots if slot not in pair]
+        if (
+            (is_due or not all(can_vote(slot.reducer) for slot in pair))
+            and all(slot.settled or slot.reducer in given_up for slot in pair)
+            and all(slot.settled and can_vote(slot.reducer) for slot in left)
+            and _is_spread([zone[slot.reducer] for slot in left])
+        ):
+            dropped = tuple((slot.reducer, slot.since) for slot in pair)
+            return tuple(replace(slot, renewed=version, settled=False, dropped=dropped) for slot in left)
+    return None
 
 
 def is_moving(placement: Placement) -> bool:
@@ -196,5 +254,10 @@ def _is_spread(zones: Sequence[str]) -> bool:
 
 
 def settle(placement: Placement, reducer: str) -> Placement:
-    slots = (Slot(s.reducer, s.since, s.renewed) if s.reducer == reducer else s for s in placement.slots)
+    slots = [
+        Slot(one.reducer, one.since, one.renewed, dropped=one.dropped) if one.reducer == reducer else one
+        for one in placement.slots
+    ]
+    if sum(slot.settled for slot in slots) >= placement.quorum:
+        slots = [replace(slot, dropped=()) for slot in slots]
     return Placement(tuple(slots), placement.target)

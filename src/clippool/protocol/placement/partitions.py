@@ -49,6 +49,14 @@ class Slot(msgspec.Struct, frozen=True, omit_defaults=True):
     # From format 5, after an unsettled leaver: each tenure that may have the slot's history, from the
     # leaver's back. Unlike in `earlier`, a reducer may come twice. One of `ADDED` means that there was none.
     tenures: tuple[tuple[str, int], ...] = ()
+    # From format 9, in all three slots that are left of five: the other two holders, each with its `since`.
+    # They keep their data until most of the three are settled.
+    dropped: tuple[tuple[str, int], ...] = ()
+
+    @property
+    def is_added(self) -> bool:
+        """Whether its holder is its first, and may not have voted yet."""
+        return self.past == (ADDED,)
 
     @property
     def past(self) -> tuple[tuple[str, int], ...]:
@@ -61,7 +69,7 @@ class Slot(msgspec.Struct, frozen=True, omit_defaults=True):
     def keepers(self) -> dict[str, int]:
         """The reducers that must keep this slot's data, each with the version at which it got the slot."""
         leavers = [(self.leaver, self.leaver_since)] if self.leaver else []
-        return dict([(self.reducer, self.since), *leavers, *(self.earlier or ())])
+        return dict([(self.reducer, self.since), *leavers, *(self.earlier or ()), *self.dropped])
 
 
 class Placement(msgspec.Struct, frozen=True, dict=True):
@@ -77,6 +85,14 @@ class Placement(msgspec.Struct, frozen=True, dict=True):
     @cached_property
     def quorum(self) -> int:
         return majority(len(self.slots))
+
+    @property
+    def joint(self) -> tuple["Placement", ...]:
+        """The sets of slots that each have part of its history on a majority. After a drop there are two."""
+        if not (dropped := self.slots[0].dropped):
+            return (self,)
+        left = tuple(replace(slot, dropped=()) for slot in self.slots)
+        return Placement(left, self.target), Placement((*left, *(Slot(*one) for one in dropped)), self.target)
 
     def slot_of(self, reducer: str) -> Slot | None:
         return next((slot for slot in self.slots if slot.reducer == reducer), None)

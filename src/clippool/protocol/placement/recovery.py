@@ -10,6 +10,9 @@ votes in none until a later map lifts the fence. Each other replica then logs a 
 before which its disk has all of its votes. Even an old copy has those, if it has the mark. So a majority of
 marked disks hold everything from before the fence, and nothing since rests on the fenced disk. They need not
 wait for it.
+
+Three slots can become five in one step. Any majority of the five has all three old slots, or a new one that
+has recovered. When five become three, a replica must pass the test both among the three and among the five.
 """
 
 from collections.abc import Mapping
@@ -113,8 +116,8 @@ def _earlier(slot: Slot) -> set[str]:
 def missing_donors(
     partition_map: PartitionMap, placement: Placement, reducer: str, copied: Mapping[str, Disk]
 ) -> list[str]:
-    """The donors still to wait for. A blank newcomer is one, since it has yet to get its slot's history."""
-    newcomers = {slot.reducer for slot in placement.slots if not slot.settled and slot.since > slot.renewed}
+    """The donors still to wait for. A blank newcomer is one, if it has yet to get its slot's history."""
+    newcomers = {slot.reducer for slot in placement.slots if slot.past and not slot.is_added}
     unneeded = (_earlier(slot) for slot in placement.slots if copied.get(slot.leaver) != Disk.INCOMPLETE)
     optional = set(partition_map.given_up).union(*unneeded)
     return [
@@ -140,11 +143,15 @@ def judge(
     """
     if partition_map.run_of(reducer).is_fenced:
         return Readiness.WAIT
+    if len(sets := placement.joint) > 1:
+        return min(judge(partition_map, one, reducer, own, copied, remembers_from, memories) for one in sets)
     slot = placement.slots[placement.reducers.index(reducer)]
     excused = _excused(partition_map, placement, {**copied, reducer: own}, memories)
     # The leaver has all of the slot's history only if no earlier process can have voted in it since.
-    if slot.leaver in copied and slot.since > max(partition_map.run_of(reducer).incarnation, slot.renewed):
-        own = max(own, copied[slot.leaver])
+    if slot.since > max(partition_map.run_of(reducer).incarnation, slot.renewed):
+        # Among five, an added slot lacks nothing that two sure others do not have.
+        is_fresh = slot.is_added and len(placement.slots) == 5
+        own = max(own, Disk.CURRENT if is_fresh else copied.get(slot.leaver, Disk.INCOMPLETE))
     # After a restart, a disk that would show such a vote says so. But like any disk, it may be an old copy.
     if slot.past and remembers_from is not None and slot.since > remembers_from:
         own = max(
