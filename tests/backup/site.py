@@ -69,6 +69,7 @@ def survive_the_loss_of_every_disk(folder, store):
         eventually(lambda: all(site.call(token, "GET", "/v1/jobs").status == 200 for _ in site.names))
         with site.client(token) as red, site.client() as admin:
             admin.ban("broken")
+            admin.set_quota("red", open_jobs=3)
             finish(red, "done")
             red.submit("cancelled", shards=2, **PLAN).cancel()
             whole = red.submit("whole", shards=20, shared_with=["blue"], **PLAN)
@@ -83,6 +84,7 @@ def survive_the_loss_of_every_disk(folder, store):
             site.kill(writer := site.wait_for_backup().node)
             whole.redo(workers=["liar"])
             whole.unshare("blue")
+            whole.extend(deadline_s=7200)
             report(red, "whole", [12, 13])
             with suppress(clippool.ClippoolError):
                 report(red, "cancelled", [1])
@@ -118,6 +120,15 @@ def survive_the_loss_of_every_disk(folder, store):
 
             job = admin.job("whole-resumed")
             assert (job.status().owner, job.shared_with()) == ("red", [])
+            assert job.status().spec.deadline_s == 7200
+
+            site.tokens_verb("confirm", "red")
+            eventually(lambda: site.statuses(token) == {200})
+            assert admin.quotas()["red"].open_jobs == 3
+            with site.client(token) as red, pytest.raises(clippool.OverQuota):
+                red.submit("third", shards=1, **PLAN), red.submit("fourth", shards=1, **PLAN)
+            admin.job("third").cancel()
+
             missing = list(job.status().progress.missing)
             assert missing == [10, 11, *range(14, 20)]
             report(admin, job.id, missing)

@@ -180,6 +180,28 @@ def test_new_labels_are_listed_searched_and_ranked_and_the_result_keeps_its_byte
         assert lab.call(red, "GET", path).body == stored
 
 
+def test_a_labels_key_cannot_be_empty(lab, name):
+    red, path, spec = lab.teams["red"], f"/v1/jobs/{name}", {"shards": 1, "deadline_s": 60}
+    assert_problem(lab.call(red, "PUT", path, spec | {"labels": {"": "x"}}), 422, "invalid", "empty")
+    assert lab.call(red, "PUT", path, spec).status == 201
+    assert_problem(lab.call(red, "POST", f"{path}/labels", {"labels": {"": "x"}}), 422, "invalid", "empty")
+    assert lab.command(red, "label", name, "=x")[0] == 2
+    assert lab.call(red, "POST", f"{path}/labels", {"labels": {"": None}}).json == {"labels": {}}
+
+
+def test_a_token_ranks_just_the_jobs_that_it_can_read_and_is_told_which_it_cannot(lab, name):
+    for team in "red", "blue":
+        with lab.client(lab.teams[team]) as client:
+            job = client.submit(f"{name}-{team}", shards=9, **PLAN)
+            report(client, job.id, range(9))
+            job.result(timeout=60)
+    question = {"jobs": [f"{name}-red", f"{name}-blue"]}
+    for path in "/v1/rank", "/v1/compare":
+        assert {lab.call(lab.tokens["admin"], "POST", path, question).status for _ in lab.urls} == {200}
+        for token, hidden in (lab.tokens["read"], "red"), (lab.teams["red"], "blue"):
+            assert_problem(lab.call(token, "POST", path, question), 403, "forbidden", f"{name}-{hidden}")
+
+
 def test_only_its_owner_or_an_admin_deletes_a_job(lab, name):
     red, ids = lab.teams["red"], [f"{name}-{number}" for number in range(3)]
     with lab.client(red) as client:

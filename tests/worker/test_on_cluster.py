@@ -41,7 +41,7 @@ def test_hedging_does_not_wait_for_a_slow_or_paused_worker(crew):
     crew.hire("a", "b", "paused")
     crew.hire("slow", SLOWNESS="10000")
     crew.wait_until_all_work()
-    job = crew.submit(24, {"rollout_s": 0.04})
+    job = crew.submit(24, {"rollout_s": 0.04}, seeded=True)
     wait_for(lambda: any(who == "paused" for *_, who in crew.attempts()))
     crew.workers["paused"].send_signal(signal.SIGSTOP)
     assert "slow" not in {report.worker for report in crew.exact_reports(job)}

@@ -26,7 +26,7 @@ def shards_in(text: str, option: str) -> Ranges:
 
 def _pair(text: str, option: str, form: str) -> tuple[str, str]:
     name, equals, value = text.partition("=")
-    if not equals:
+    if not equals or not name:
         raise typer.BadParameter(f"{text!r} must be {form}", param_hint=option)
     return name, value
 

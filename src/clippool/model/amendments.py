@@ -1,6 +1,6 @@
 """Changes to a job after its submit, and the bodies of their calls. None rewrites its spec or result."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import Annotated
 
 import msgspec
@@ -8,9 +8,16 @@ from msgspec import Meta
 from msgspec.structs import replace
 
 from clippool.model import limits
+from clippool.model.errors import Invalid
 
 AMENDMENTS_FORMAT = 8  # an earlier release would ignore them
 MAX_LABELS_BYTES = 4096  # of a job whose labels have changed, since every reducer keeps those in memory
+
+
+def check_labels(labels: Mapping[str, str], before: Mapping[str, str]) -> None:
+    """A job from before release 0.11 may have an empty key, and may keep it."""
+    if "" in labels and "" not in before:
+        raise Invalid("labels: a key cannot be empty")
 
 
 class Deadline(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

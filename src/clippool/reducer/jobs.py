@@ -8,12 +8,13 @@ from collections import OrderedDict
 from collections.abc import Callable, Sequence
 from contextlib import AbstractAsyncContextManager, nullcontext, suppress
 from functools import partial
+from itertools import chain
 from typing import cast
 
 from msgspec.structs import replace
 
 from clippool.model import limits
-from clippool.model.amendments import JobPlace
+from clippool.model.amendments import JobPlace, check_labels
 from clippool.model.cluster import Tuning
 from clippool.model.errors import (
     Conflict,
@@ -83,7 +84,7 @@ from clippool.reducer.ports import Ports
 from clippool.reducer.quorum import Call, Quorum
 from clippool.reducer.refusals import Refusals, Witnesses
 from clippool.reducer.sharing import SharedReads
-from clippool.stopping import Scores, check_baseline, earlier_results, with_baseline
+from clippool.stopping import Scores, check_baseline, earlier_results, with_baseline, with_baseline_of
 
 MAX_CACHED_ENTRY_BYTES, ENTRY_OVERHEAD_BYTES = 16 * 2**20, 1000
 MAX_OFFERS = 4
@@ -302,6 +303,7 @@ class Jobs:
         check_goal(spec)
         check_rollout_rules(spec)
         failed, checkpoints, is_untracked = FailedShards(), Checkpoints(), False
+        old = None
         if spec.from_job:
             old = await self.decoded(closed := await self._closed(spec.from_job, "from_job"))
             spec = replace(spec, earlier_results=earlier_results(spec, old))
@@ -318,10 +320,17 @@ class Jobs:
                 )
             was_untracked = closed.format < PROVENANCE_FORMAT or (old.result and old.result.untracked_draws)
             is_untracked = bool(was_untracked and taken.shards)
+        check_labels(spec.labels or {}, (old and old.spec.labels) or {})
         if not self._maps.current.all_know(spec):
             raise Unavailable(f"{spec.new_features[-1]} needs every node to be upgraded", 10)
         if spec.stop and spec.stop.baseline:
-            spec = await self._with_baseline(spec, spec.stop.baseline)
+            try:
+                spec = await self._with_baseline(spec, spec.stop.baseline)
+            except Expired:  # or deleted
+                carried = await self._offload(partial(with_baseline_of, spec, old.spec)) if old else None
+                if not carried:
+                    raise
+                spec = carried
         # While older nodes remain, the job takes only the reports that they can pool too.
         stored = StoredSpec.of(spec, min(FORMAT, self._maps.current.known_format))
         count, now_ms = int(taken.shards), self._clock.wall_ns() // 10**6
@@ -634,7 +643,7 @@ class Jobs:
             return Reports()
         self.check_kept(closed)
         placement = self._quorum.placement(key)
-        holders = [*placement.reducers, *(slot.leaver for slot in placement.slots if slot.leaver)]
+        holders = list(dict.fromkeys(chain(placement.reducers, *(slot.keepers for slot in placement.slots))))
         holders.sort(
             key=lambda name: (
                 not self._peers.is_live(name),

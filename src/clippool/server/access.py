@@ -45,7 +45,7 @@ class Access:
         return share.teams if share.teams is not None else sorted(set(job.spec.shared_with or ()))
 
     async def check_reads(self, caller: Caller, job: Entry | Closed, field: str = "") -> None:
-        if may_read(caller.reads_as, owner := owner_of(job)):
+        if may_read(caller.reads_as, owner := owner_of(job)) or caller.reads_all:
             return
         if not may_read(caller.reads_as, owner, await self._shared_with(job)):
             raise Forbidden(

@@ -10,6 +10,7 @@ from clippool.model.amendments import (
     Deletion,
     LabelChanges,
     Labels,
+    check_labels,
 )
 from clippool.model.codec import from_json, to_json
 from clippool.model.errors import Conflict, Deleted, Invalid, Unavailable
@@ -55,6 +56,7 @@ def routes(reducer: Reducer) -> list[Route]:
                 raise Deleted(f"job {request.params['id']} was deleted")
             old = (job.spec.labels or {}) if before.labels is None else before.labels
             labels = {name: value for name, value in (old | asked).items() if value is not None}
+            check_labels(labels, old)
             if (size := len(to_json(labels))) > max(MAX_LABELS_BYTES, len(to_json(old))):
                 raise Invalid(f"labels: a change may bring them to {MAX_LABELS_BYTES:,} bytes, not {size:,}")
             return before.labelled(labels, reducer.ports.clock.wall_ns() // 10**6)

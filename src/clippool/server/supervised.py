@@ -106,6 +106,7 @@ class Resume(msgspec.Struct, tag="resume"):
     new_id: str
     shared_with: list[str] | None  # if that has changed since its submit
     labels: dict[str, str] | None = None  # likewise
+    deadline_s: float = 0  # if it was lengthened
 
 
 class ShowBackup(msgspec.Struct, tag="show_backup"):
@@ -211,10 +212,11 @@ async def _resume(reducer: Reducer, request: Resume) -> bool:
     if not (old and old.result and old.result.interrupted):
         return False
     fields = msgspec.to_builtins(found.spec) | {"without_workers": None, "without_shards": None}
+    fields["deadline_s"] = max(found.spec.deadline_s, request.deadline_s)
     if request.shared_with is not None:
         fields["shared_with"] = request.shared_with or None
     if request.labels is not None:
-        fields["labels"] = request.labels or None
+        fields["labels"] = {key: value for key, value in request.labels.items() if key} or None
     asked = Submission.parse(to_json(fields | {"from_job": old.id}))
     await reducer.jobs.submit(request.new_id, asked, old.owner)
     return True

@@ -1,6 +1,6 @@
 """Stop a job at the first planned look that meets its goal. See `docs/guides/stopping.md`. No I/O."""
 
-from clippool.stopping.baseline import check_baseline
+from clippool.stopping.baseline import check_baseline, with_baseline_of
 from clippool.stopping.look import ROW_COLUMNS, Scores, unmet_share, widened
 from clippool.stopping.order import looks_of, order_of
 from clippool.stopping.result import earlier_results, pool_to_goal, with_baseline
@@ -19,4 +19,5 @@ __all__ = [
     "unmet_share",
     "widened",
     "with_baseline",
+    "with_baseline_of",
 ]

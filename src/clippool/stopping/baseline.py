@@ -6,6 +6,7 @@ import zlib
 from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 
 from clippool.model.errors import Invalid
 from clippool.model.job import Job
@@ -50,6 +51,16 @@ def check_baseline(spec: Spec, baseline: Job) -> Result:
     else:
         return result
     raise Invalid(f"stop.baseline: job {baseline.id} {why}")
+
+
+def with_baseline_of(spec: Spec, old: Spec) -> Spec | None:
+    """The spec with the baseline's scores that its `from_job` holds, if they pair with its shards too."""
+    if not (spec.stop and old.stop and old.stop.baseline == spec.stop.baseline):
+        return None
+    if differences(spec, old, ("shards", "shard_names", "groups", "metrics", "value_range")):
+        return None
+    held = {"baseline_scores": old.stop.baseline_scores, "baseline_doubted": old.stop.baseline_doubted}
+    return replace(spec, stop=replace(spec.stop, **held))
 
 
 def packed(side: Side) -> str:

@@ -7,6 +7,7 @@ import os
 import time
 from collections import OrderedDict
 from collections.abc import AsyncIterator, Callable, Iterable, Mapping, Sequence
+from contextlib import suppress
 from functools import partial
 from http import HTTPStatus
 from numbers import Real
@@ -25,6 +26,7 @@ from clippool.client.api.arguments import (
     as_ranges,
     as_spec,
     as_time,
+    fields_beside,
     inherited_from,
 )
 from clippool.client.api.submits import check_is_open
@@ -49,7 +51,7 @@ from clippool.model import labels_filter, limits
 from clippool.model.amendments import Deadline, Deletion, Labels
 from clippool.model.cluster import ClusterView
 from clippool.model.codec import from_json, to_json
-from clippool.model.errors import ClippoolError, Invalid, TooLarge, Unavailable
+from clippool.model.errors import ClippoolError, Deleted, Forbidden, Invalid, NotFound, TooLarge, Unavailable
 from clippool.model.fleet import WorkerList
 from clippool.model.grants import MAX_TOKENS_PER_CALL, JobTokens
 from clippool.model.job import Job, JobPage, Status
@@ -166,14 +168,23 @@ class AsyncClient(AsyncClosesOnExit):
         """
         handle, spec = self.job(id), as_spec(spec)
         if spec.get("from_job") is not None:
-            inherited = inherited_from(await self.job(spec["from_job"]).status(), spec)
-            spec = inherited | spec
+            spec = await self._inherited(handle, spec) | spec
         call = _call("PUT", handle._path, to_json(spec), os.urandom(8).hex())
         answer = await self._ask(Request(call, self._deadline(timeout)))
         body = body_of(answer)
         if answer.status != HTTPStatus.CREATED and not exist_ok:
             check_is_open(id, body)
         return handle
+
+    async def _inherited(self, handle: "AsyncJobHandle", given: dict[str, Any]) -> dict[str, Any]:
+        """If the source can no longer be read, the submit may be a repeat, whose job has those fields."""
+        try:
+            return inherited_from(await self.job(given["from_job"]).status(), given)
+        except (Deleted, Forbidden):
+            with suppress(NotFound, Forbidden):
+                if (made := (await handle.status()).spec).from_job == given["from_job"]:
+                    return fields_beside(made, given)
+            raise
 
     def job(self, id: str) -> "AsyncJobHandle":
         """A handle on a job. This makes no call."""

@@ -12,6 +12,7 @@ from clippool.model.errors import Invalid
 from clippool.model.job import Job
 from clippool.model.ranges import Ranges, ranges_of
 from clippool.model.shardset import ShardSet
+from clippool.model.spec import Spec
 
 Shards = Iterable[Any]  # ids, or the API's [first, last] and [first, last, step]
 Moment = datetime | date | timedelta | float | str
@@ -92,10 +93,16 @@ def as_spec(fields: dict[str, Any]) -> dict[str, Any]:
 
 
 def inherited_from(old: Job, given: Mapping[str, Any]) -> dict[str, Any]:
-    """What `from_job` supplies beside the `given` fields. What the old job left out is already gone."""
-    fields: dict[str, Any] = msgspec.to_builtins(old.spec)
+    """What `from_job` supplies beside the `given` fields."""
+    fields = fields_beside(old.spec, given)
     if old.result and old.result.closed_by == "stopped":  # the same goal would stop it again at once
         del fields["stop"]
+    return fields
+
+
+def fields_beside(spec: Spec, given: Mapping[str, Any]) -> dict[str, Any]:
+    """The spec's fields that a copy takes. What its job left out is already gone."""
+    fields: dict[str, Any] = msgspec.to_builtins(spec)
     sizes = "rollouts_per_shard", "max_rollouts_per_shard"
     if any(name in given for name in sizes):  # either replaces both
         fields = {name: value for name, value in fields.items() if name not in sizes}

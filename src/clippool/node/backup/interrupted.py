@@ -60,6 +60,12 @@ def entry_in(pieces: list[Piece]) -> Entry | None:
     return next((msgspec.msgpack.decode(value, type=Entry) for value in values), None)
 
 
+def lengthened_to(pieces: list[Piece]) -> float:
+    """The job's longer deadline in seconds, or 0."""
+    values = {one.value for one in pieces if one.kind == "standing"}
+    return max((msgspec.msgpack.decode(value, type=Standing)[1].deadline_s for value in values), default=0)
+
+
 def close_all(jobs: dict[int, list[Piece]], at_ms: int) -> Iterator[CheckedJob]:
     """The pieces are merged as a replica would merge them."""
     state = State(lambda key: None)

@@ -94,8 +94,11 @@ async def resume(operator: Operator, series: Series, only: Collection[str] = ())
     async def through(home: copying.Home, some: list[Entry]) -> None:
         for old in some:
             try:
-                amended = await read_amendment(operator.ledger, (old.accepted_ms, key_of(old.id)))
-                request = Resume(home[1], old.id, resumed_id(old.id), amended.teams, amended.labels)
+                amended = await read_amendment(operator.ledger, (old.accepted_ms, key := key_of(old.id)))
+                deadline_s = interrupted.lengthened_to(jobs[key])
+                request = Resume(
+                    home[1], old.id, resumed_id(old.id), amended.teams, amended.labels, deadline_s
+                )
                 if not amended.is_deleted and await operator.link.call(home[0], request, bool):
                     resumed.jobs[old.id] = request.new_id
             except Unavailable as error:
