@@ -323,8 +323,8 @@ class WorkerMachine:
             self._trim(attempt, attempt.end if order.end is None else order.end)
         if news:
             attempt.is_heard = was_last and attempt.have >= attempt.drawn
-        if self._is_leaving:
-            wait_s = min(attempt.beat_s, RESEND_S)
+        if self._is_leaving:  # nobody vouches for its quiet attempts any more, and it wants to exit soon
+            wait_s = min(attempt.beat_s, MAX_BEAT_S if attempt.state == "running" else RESEND_S)
         else:
             if attempt.is_heard and not attempt.outcome.error:  # it only waits to be let go
                 attempt.lazy_s = DRAW_GAP_S
