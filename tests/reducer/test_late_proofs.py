@@ -272,3 +272,25 @@ def test_word_of_a_loss_puts_no_job_in_doubt_that_has_expired():
         assert not archive.doubts_late
 
     asyncio.run(scenario())
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("shard", [1, 2], ids=["a repeat", "a report that the backup lacks"])
+def test_what_an_old_release_lost_after_its_backup_is_called_lost(shard, tmp_path, monkeypatch):
+    """Either leaves only a hash of bytes that are gone, so to mend the first would hide the second."""
+
+    async def scenario(world):
+        await close_with_shard_0(world)
+        await send(world, "slow", 1)
+        await back_up(world, tmp_path / "backup", monkeypatch)
+        await asyncio.sleep(10)  # so that this start's rewrite comes first
+        with monkeypatch.context() as patch:
+            store_repeats(patch)
+            await send(world, "slow", shard)
+            await lose(world, NODES)
+        await healthy(world)
+        restored = await copying.restore(operator_of(world, monkeypatch), tmp_path / "backup")
+        assert restored.without_late == ["old"]
+        await is_called_lost(world)
+
+    run(scenario)
