@@ -21,4 +21,4 @@ A real lab at scale 0.005 with lots forced on filled 6,089 slots from them, lost
 that the other run lacked. In that other run, of about a minute, a half-broken worker among 25 was never convicted, and left a bias of 0.3 standard errors.
 
 **Not done.** Neither change has been measured here on a fleet of 1,000 real workers, and the first was not timed at all. Idle workers still poll. A worker whose cross-check has gone in its favour so far can get lots, which slows that check.
-`experiments/lots_follow_up.patch` has two untested lines for that, the benchmark above, and a paragraph for the design page.
+[Entry 2800](2800-a-matcher-that-is-behind.md) replaced this design.
