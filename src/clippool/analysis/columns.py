@@ -1,4 +1,4 @@
-"""Each kind of figure, from means of columns. `docs/guides/figures.md` has the methods."""
+"""Each kind of figure, from means of columns. `docs/internals/comparing.md` has the methods."""
 
 import math
 from bisect import bisect_left
