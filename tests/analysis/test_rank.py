@@ -20,6 +20,7 @@ def wins(found):
     }
 
 
+@pytest.mark.slow
 def test_students_tails_and_holms_correction_are_the_usual_ones():
     t, freedom = (one.ravel() for one in np.meshgrid([0, 0.3, 1.7, 1.8, 4, 9, 1e9], [1, 2.5, 30, 2e3, 1e6]))
     assert t_tails(t, freedom) == pytest.approx(2 * stats.t.sf(t, freedom), rel=1e-6, abs=1e-250)

@@ -117,6 +117,7 @@ def stop_of_0_8(seed):
     return job, reports, rule.look(shards, *scores_and_names(spec, reports)).difference.interval
 
 
+@pytest.mark.slow
 def test_verify_lists_an_honest_stop_of_0_8_only_if_todays_interval_lacks_its_verdict():
     listed = set()
     for job, reports, today in map(stop_of_0_8, range(6)):

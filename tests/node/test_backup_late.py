@@ -223,6 +223,7 @@ def test_a_job_is_not_taken_over_until_its_restore_has_stored_its_late_reports(t
     run(restore)
 
 
+@pytest.mark.slow
 def test_a_shorter_setting_in_the_operators_file_costs_a_backup_nothing(tmp_path, monkeypatch):
     async def make(world):
         await with_a_chain(world)

@@ -213,6 +213,7 @@ def test_small_groups_of_skewed_costs_that_rose_by_a_tenth():
 
 
 @pytest.mark.parametrize("suites", [2, 10])
+@pytest.mark.slow
 def test_a_costly_suite_that_doubles_hides_no_saving_in_the_others(monkeypatch, suites):
     group = np.arange(20 * suites) // 20
     for rng in rngs(4):

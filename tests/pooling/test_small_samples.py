@@ -71,6 +71,7 @@ def test_groups_of_one_task_with_many_rollouts():
     assert sum(covers(np.random.default_rng(seed)) for seed in range(20)) >= 16
 
 
+@pytest.mark.slow
 def test_an_equal_group_of_two_skewed_tasks_beside_tasks_that_are_alike():
     def covers(rng):
         run = Run.of_passes(rng, np.append(rng.beta(20, 20, 300), rng.beta(0.3, 1, 2)), 20, IDS[:302] % 8)

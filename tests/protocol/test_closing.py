@@ -113,6 +113,7 @@ def test_a_trickle_does_not_prolong_the_drain():
 
 @settings(derandomize=True, max_examples=200, deadline=None)
 @given(st.lists(st.tuples(st.floats(0, 1e4), st.integers(0, 5000)), min_size=1), st.integers(1, 10_000))
+@pytest.mark.slow
 def test_both_times_are_finite_and_the_drain_is_bounded(steps, missing):
     arrivals, now = Arrivals(sum(new for _, new in steps) + 1 + missing, 0.0), 0.0
     arrivals.add(now, 1)

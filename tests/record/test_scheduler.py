@@ -3,6 +3,8 @@
 from contextlib import closing
 from functools import partial
 
+import pytest
+
 from clippool.model.stop import Goal
 from clippool.record.doubts import Doubted, Findings
 from tests.plain_http import new_id
@@ -30,6 +32,7 @@ def seasoned_fleet():
     return fleet.run()
 
 
+@pytest.mark.slow
 def test_an_avoided_worker_runs_only_other_owners_jobs_until_it_is_watched():
     doubt(fleet := seasoned_fleet(), "red", [0, 1])
     assert (runners(fleet, "red"), runners(fleet, "blue")) == ({2, 3, 4}, {0, 1, 2, 3, 4})

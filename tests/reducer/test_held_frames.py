@@ -101,6 +101,7 @@ def test_a_refused_report_is_not_saved_by_a_replica_that_learns_of_its_job_as_it
     run(scenario)
 
 
+@pytest.mark.slow
 def test_a_refused_report_is_not_saved_by_a_replica_that_has_yet_to_hear_of_the_others_restarts():
     async def scenario(world):
         team, release, behind = Team(world), hold(world), world.processes["n2/0"].reducer

@@ -123,6 +123,7 @@ async def report_in_order(world, spec, places):
     await world.call(lambda reducer: reducer.ingest.save("", rows, ()), "n1/0")
 
 
+@pytest.mark.slow
 def test_a_job_that_earlier_formulas_sealed_at_a_look_runs_on_after_an_upgrade(monkeypatch):
     spec = replace(GOAL, stop=Goal(half_width=0.06))
     monkeypatch.setattr(Rule, "met_at", lambda *_: 100)
@@ -144,6 +145,7 @@ def test_a_job_that_earlier_formulas_sealed_at_a_look_runs_on_after_an_upgrade(m
     run(scenario)
 
 
+@pytest.mark.slow
 def test_a_look_that_raises_stops_nothing_and_is_tried_again(monkeypatch):
     monkeypatch.setattr(Rule, "met_at", fail)
 

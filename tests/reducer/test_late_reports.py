@@ -395,6 +395,7 @@ def test_a_job_whose_only_reports_were_late_and_have_expired_cannot_be_taken_ove
     run(scenario)
 
 
+@pytest.mark.slow
 def test_many_late_rivals_travel_in_slices(monkeypatch):
     async def scenario(world):
         await close_with_shard_0(world)

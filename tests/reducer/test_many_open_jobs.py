@@ -42,6 +42,7 @@ def test_fingerprints_and_ages_go_a_few_jobs_at_a_time(monkeypatch):
     run(scenario)
 
 
+@pytest.mark.slow
 def test_a_restart_reaches_the_open_jobs_with_other_work_in_between(monkeypatch):
     async def scenario(world):
         for number in range(100):

@@ -11,6 +11,7 @@ from tests.reducer.test_rejoin import JOBS, hang_disk, lacking, needing_an_opera
 from tests.seeded.fakes import Disk
 
 
+@pytest.mark.slow
 def test_the_others_go_on_after_a_power_cut_though_one_disk_is_full():
     async def scenario(world):
         await with_closed_jobs(world)
@@ -149,6 +150,7 @@ def test_a_low_disk_takes_jobs_while_the_other_two_cannot_reach_each_other(cut, 
     run(scenario)
 
 
+@pytest.mark.slow
 def test_jobs_do_not_pile_up_in_memory_behind_a_hung_disk(monkeypatch):
     async def scenario(world):
         hang_disk(world, "n0", monkeypatch)

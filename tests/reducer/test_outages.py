@@ -53,6 +53,7 @@ def test_a_partition_with_no_quorum_fails_only_its_own_calls_and_a_listing_says_
     run(scenario, nodes=5)
 
 
+@pytest.mark.slow
 def test_an_ended_job_closes_soon_when_each_live_replica_lacks_another_report():
     async def scenario(world):
         submission = Submission.of(Spec(shards=3, deadline_s=600, min_coverage=0.3, close="manual"))

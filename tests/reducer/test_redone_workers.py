@@ -240,6 +240,7 @@ def test_outranked_reports_do_not_multiply_at_restarts():
     run(scenario)
 
 
+@pytest.mark.slow
 def test_a_redo_of_another_jobs_worker_is_refused_though_the_jobs_reports_were_copied():
     async def scenario(world):
         jobs = [await Team(world, f"job{number}").submit(close="hold") for number in range(12)]

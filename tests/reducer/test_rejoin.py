@@ -71,6 +71,7 @@ def test_peers_that_cannot_read_their_archives_are_not_taken_to_have_no_copy(mon
     run(scenario)
 
 
+@pytest.mark.slow
 def test_a_reducer_that_was_cut_off_gets_the_jobs_that_it_never_heard_of():
     async def scenario(world):
         world.cuts.update(links_of(world, "n0"))
@@ -253,6 +254,7 @@ def test_a_node_with_a_hung_disk_drains(hung, monkeypatch):
     run(scenario, nodes=4)
 
 
+@pytest.mark.slow
 def test_a_reducer_that_starts_on_a_full_disk_says_so_and_is_well_once_there_is_room(monkeypatch):
     def full(*_):
         raise OSError("No space left on device")

@@ -61,6 +61,7 @@ def test_a_bad_shard_gets_max_attempts(max_attempts):
 
 @pytest.mark.parametrize("max_attempts", [1, 3])
 @pytest.mark.parametrize(("workers", "broken"), [(2, 1), (10, 1), (10, 4)])
+@pytest.mark.slow
 def test_workers_that_always_fail_cost_no_shard(workers, broken, max_attempts):
     fleet = OneJob(workers, lambda worker, *_: None if worker < broken else 0.01, max_attempts=max_attempts)
     assert len(fleet.run(until=120).won) == 100
@@ -69,6 +70,7 @@ def test_workers_that_always_fail_cost_no_shard(workers, broken, max_attempts):
 
 
 @pytest.mark.parametrize("workers", [2, 10])
+@pytest.mark.slow
 def test_a_worker_that_always_hangs_costs_no_shard(workers):
     assert (
         len(OneJob(workers, lambda worker, *_: math.inf if worker == 0 else 0.01).run(until=120).won) == 100
@@ -120,6 +122,7 @@ def test_a_few_workers_get_through_the_retries_of_several_bad_shards_quickly(wor
     assert max(map(ends_at, range(100))) < 60
 
 
+@pytest.mark.slow
 def test_a_job_that_always_fails_takes_little_from_the_others():
     fleet = Fleet(
         [Machine() for _ in range(10)], lambda _, job, __: Plan(0.01, None) if job is bad else Plan(1)

@@ -107,6 +107,7 @@ def test_a_slow_worker_gets_only_trials_until_they_are_quick():
 
 
 @pytest.mark.parametrize(("killed", "causes"), [(1, {"crashed": 1, "preempted": 3}), (3, {"preempted": 12})])
+@pytest.mark.slow
 def test_a_lone_death_keeps_the_full_allowance_for_one_draw_and_a_wave_for_none(killed, causes):
     fleet = AgentFleet([4] * 5, "rollout", lambda *_: (1.0, 10))
     job = fleet.submit(shards=20, rollouts_per_shard=3)
@@ -297,6 +298,7 @@ def test_draws_that_were_never_saved_are_unknown_if_their_worker_goes_with_the_s
 
 
 @pytest.mark.parametrize(("declared", "scores"), [(0, [1, 1, 0]), (None, [1, 1])])
+@pytest.mark.slow
 def test_a_generators_scores_and_losses_are_saved_though_one_rollout_always_times_out(declared, scores):
     fleet = AgentFleet([1] * 3, "generator", lambda _, given, at: (1.0, 9 if given.shard == at == 2 else 1))
     job = fleet.submit(shards=3, rollouts_per_shard=4, rollout_timeout_s=5, score_on_timeout=declared)

@@ -18,6 +18,7 @@ def test_a_common_outcome_is_not_stopped_however_slow_it_is(failure_s):
     assert fleet.run() and mean_of(job) == pytest.approx(fleet.first_mean(job)) and not losses_of(job)
 
 
+@pytest.mark.slow
 def test_a_quick_group_sets_no_limit_for_a_slow_one():
     fleet = AgentFleet([4] * 4, "rollout", lambda _, given, __: (1.0, 0.2 if given.shard < 99 else 500))
     job = fleet.submit(rollouts_per_shard=1, groups={"quiz": [(0, 98)], "agent": [(99, 99)]})
@@ -77,6 +78,7 @@ def test_a_draw_that_raises_gets_the_declared_score_and_is_not_run_again():
     assert (fleet.run().job.reports[7].values[0], fleet.tries[7], losses_of(fleet.job)) == (0, 1, {})
 
 
+@pytest.mark.slow
 def test_a_job_whose_draws_all_time_out_gets_the_declared_score():
     fleet = AgentFleet([2] * 3, "rollout", lambda *_: (1.0, 99))
     job = fleet.submit(shards=12, rollouts_per_shard=2, rollout_timeout_s=1, score_on_timeout=0)

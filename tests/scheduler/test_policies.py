@@ -38,11 +38,13 @@ def test_workers_in_step_do_not_get_the_same_shards_of_jobs_with_one_seed():
     assert len({shard for _, shard, worker in fleet.run().given if worker == 0}) > 5
 
 
+@pytest.mark.slow
 def test_with_no_redundancy_the_job_waits_for_a_slow_worker():
     assert OneJob(30, slowed({3}), redundancy="none").run().now >= 40
 
 
 @pytest.mark.parametrize("slow", [[3], [3, 4, 5]])
+@pytest.mark.slow
 def test_hedging_finishes_at_the_healthy_pace_and_names_the_slow_workers(slow):
     fleet = OneJob(30, slowed(slow)).run(until=1)
     job = fleet.scheduler.jobs[fleet.job.id]
@@ -164,6 +166,7 @@ def test_a_hung_worker_loses_its_shard_beside_one_that_always_fails():
     )
 
 
+@pytest.mark.slow
 def test_a_very_long_shard_is_not_given_up_as_hung():
     assert (
         len(OneJob(4, lambda worker, shard, step: 300 if (shard, step) == (7, 0) else 0.01).run().won) == 100
@@ -179,6 +182,7 @@ def test_a_pause_of_the_whole_fleet_costs_no_shard(policy, pause_s):
 
 
 @pytest.mark.parametrize("at", [0.5, 2.5, 3, 6.5])
+@pytest.mark.slow
 def test_a_new_scheduler_takes_up_the_running_shards(at):
     fleet = OneJob(30).run(until=at)
     fleet.move_scheduler()

@@ -61,6 +61,7 @@ def test_a_banned_workers_shards_are_run_again_and_a_new_scheduler_deals_no_furt
 
 
 @pytest.mark.parametrize("redundancy", ["none", "hedge", "replicate:2"])
+@pytest.mark.slow
 def test_the_count_of_rollouts_is_what_the_workers_ran(redundancy):
     fleet = OneJob(20, lambda worker, shard, step: 1.0 if worker == 0 else 0.1, redundancy=redundancy)
     counted = fleet.run().job.rollouts_run
@@ -110,6 +111,7 @@ def test_dealing_past_it_ends_at_the_first_look_that_can_do_without_it():
     assert len(fleet.run(until=40) and job.reports) == 149
 
 
+@pytest.mark.slow
 def test_shards_of_unlike_length_do_not_make_a_job_deal_past_its_look():
     def plan(worker, job, shard):
         return Plan(10 * Random(shard).lognormvariate(0, 0.7), record(shard))
@@ -120,6 +122,7 @@ def test_shards_of_unlike_length_do_not_make_a_job_deal_past_its_look():
 
 
 @pytest.mark.parametrize(("close", "dealt"), [("team", 150), ("hold", 100)])
+@pytest.mark.slow
 def test_a_job_goes_on_if_its_replicas_do_not_find_its_goal_met(close, dealt):
     """As when they run another release. These replicas never stop a job."""
     fleet = Fleet([Machine() for _ in range(20)], plan_with_liar(1.0))

@@ -89,6 +89,7 @@ def test_a_small_job_does_not_wait_behind_a_large_one(team):
     assert last_start(draws) < 4
 
 
+@pytest.mark.slow
 def test_the_ideal_holds_the_lab_steady_and_gives_up_only_a_few_overdue_draws():
     lab = replace(SMALL, scale=0.02, hold_s=20)
     plan = list(plan_of(lab))
