@@ -121,11 +121,23 @@ class Faults:
         self._keep_gaps(held=())
 
     def _aim_at_results(self):
-        """The case of `_aim_at_disks` in which a replica has missed a result, and the lost disk is empty."""
-        self._kinds, self._durations_s = ["empty_disk"], (0.01,)
-        laggard = self._random.choice(list(self._world.machines))
-        muted = "Fingerprints", "Decide", "Copy"
-        self._world.weather = Weather(spares_heartbeats=True, muted=muted, laggard=laggard)
+        """A result is on only two disks, and one of them is emptied."""
+        world, laggard = self._world, self._random.choice(list(self._world.machines))
+        self._kinds, self._durations_s = ["slow_disk"], (0.01,)
+        muted = "Fingerprints", "Decide", "Copy", "Reconcile"
+        world.weather = Weather(spares_heartbeats=True, muted=muted, laggard=laggard)
+
+        def on_activity(process, kind):
+            has_results = process.reducer and process.reducer.state.unarchived
+            if (
+                kind == "Decide"
+                and has_results
+                and process.machine.name != laggard
+                and not self._is_recovering
+            ):
+                self._strike(process.machine, ["empty_disk"])
+
+        world.on_activity = on_activity
 
     def _aim_at_absences(self):
         """Nodes restart, some on bad disks, just before and after another is fenced or lifts its fence."""

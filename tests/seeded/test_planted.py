@@ -24,7 +24,7 @@ QUICKEST_WITH = {
 NEED_REDOS = {"takes_void_reports_again", "closes_in_any_generation", "redoes_only_a_shards_own_worker"}
 # Where each was last found. The other seeds are still searched if a change has shifted the schedules.
 TRIED_FIRST = {
-    "recovers_no_closed_jobs": 240,
+    "recovers_no_closed_jobs": 6,
     "trusts_an_old_disk": 9,
     "goes_on_with_two_disks_lost": 7,
     "trusts_a_fence_without_marks": 16,
