@@ -169,3 +169,25 @@ def test_an_empty_ledger_is_not_founded_beside_a_node_that_has_data(tmp_path):
         settle(own, *members)
         assert (own.data_dir("n1") / "ledger.aside").exists()
         assert "afterwards" in cli("cluster", "token", "list", own.dir).stdout
+
+
+def test_a_new_ledger_is_founded_after_a_seat_has_moved(tmp_path):
+    with LocalCluster(tmp_path, nodes=4, reducers=1, tuning=TOO_FAST) as own:
+        own.power_off("n3")
+        await_voters(own, *(members := ["n1", "n2", "n4"]))
+        own.start("n3")
+        own.wait_healthy()
+        eventually(lambda: voters(own, "n3") == set(members))
+        own.kill(*own.names)
+        for name in members:
+            own.wipe(name)
+        own.start(*own.names)
+        eventually(lambda: all("cluster recover" in waiting(own, name) for name in members[:2]))
+        cli("cluster", "recover", own.dir)
+        eventually(lambda: all(map(own.ledger_pid, members)))
+        cli("cluster", "token", "add", own.dir, "afterwards")
+        assert [node.name for node in own.config.nodes if node.ledger] == members
+        own.kill(*own.names)
+        own.start(*own.names)
+        assert "afterwards" in cli("cluster", "token", "list", own.dir).stdout
+        assert not own.ledger_pid("n3")

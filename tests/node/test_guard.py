@@ -113,6 +113,21 @@ def test_one_founder_goes_first_and_only_if_all_are_new():
         assert "recover" in decide("n0", used).reason
 
 
+def test_only_an_operator_founds_a_ledger_that_a_former_member_remembers():
+    lost = roster(3, 57)
+    heard = reports(BLANK, BLANK, BLANK, index=1) | {"n3": MemberReport(roster=lost, has_data=True)}
+    assert "recover" in decide("n0", heard, None, heard).reason
+    assert decide("n0", heard, [], heard) is Start.FOUND
+    new = lost.founded_again(1000)
+    assert new.founded_again(1001) == new
+    assert lost.order < new.order < (later := new.followed_by(5, 5, new.voters, [])).order
+    assert later.order < later.founded_again(0).order
+
+
+def test_an_empty_member_does_not_vote_in_place_of_a_slow_one():
+    assert isinstance(decide("n1", reports((2, 7), BLANK, (3, 8), claimed="n0 n2", waiting="n1")), Wait)
+
+
 def test_two_bad_disks_of_three_wait_for_an_operator():
     heard = reports((2, 9), (2, 3), BLANK, damaged="n1")
     assert all("recover" in decide(name, heard).reason for name in heard)

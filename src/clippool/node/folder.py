@@ -92,7 +92,7 @@ class DataFolder:
 
     def adopt(self, roster: Roster) -> None:
         known = self.known.roster
-        if roster.index > known.index:
+        if roster.order > known.order:
             self.known = msgspec.structs.replace(self.known, roster=roster)
             if msgspec.structs.replace(roster, index=known.index) != known or known.index <= 1:
                 self.remember()

@@ -11,7 +11,8 @@ only in one of these ways:
   Others may start while they number less than a quorum, so that every quorum includes a holder.
 - Carry on. Its witness shows that it has forgotten nothing, and another member confirms that it has not
   started anywhere else since. This is as if it had only been paused.
-- Found. Every node has answered, no founder has ever seen a leader, and no node has any data.
+- Found. Every node has answered, no founder has ever seen a leader, and no node has any data. An operator
+  may waive the last, and the voters that anyone last knew of then found a new *generation* of the ledger.
 
 A member that was removed is *fenced*, and need not answer a member whose log goes past its removal. An older
 log still takes it for a voter, and the two could form a quorum of their own. A learner must answer, since it
@@ -41,14 +42,23 @@ class Roster(msgspec.Struct, frozen=True):
     voters: list[Node]
     joining: list[str] = []  # the learners that have started
     fenced: dict[str, int] = {}  # former voters, each with an index that is at or after its removal
+    generation: int = 0  # rises when a lost ledger is founded again, whose log then starts afresh
+
+    @property
+    def order(self) -> tuple[int, int]:
+        return self.generation, self.index
+
+    def founded_again(self, now_s: int) -> "Roster":
+        """The first roster of a new ledger. The time puts it after any that a silent node may remember."""
+        is_new = self.generation and self.index == 1
+        return self if is_new else Roster(1, self.voters, generation=max(self.generation + 1, now_s))
 
     def followed_by(self, earliest: int, latest: int, voters: list[Node], joining: list[str]) -> "Roster":
         """The roster once these members have been seen at some index from `earliest` to `latest`."""
         members = {*joining, *(node.name for node in voters)}
         former = self.fenced | {node.name: latest for node in self.voters}
-        return Roster(
-            earliest, voters, joining, {name: at for name, at in former.items() if name not in members}
-        )
+        fenced = {name: at for name, at in former.items() if name not in members}
+        return Roster(earliest, voters, joining, fenced, self.generation)
 
 
 class Announcement(msgspec.Struct, frozen=True):
@@ -91,7 +101,7 @@ class Wait(NamedTuple):
 
 
 def newest_roster(reports: Mapping[str, MemberReport]) -> Roster:
-    return max((report.roster for report in reports.values()), key=lambda roster: roster.index)
+    return max((report.roster for report in reports.values()), key=lambda roster: roster.order)
 
 
 def decide(
@@ -119,7 +129,7 @@ def decide(
     if silent := {*voters, *may_vote} - excused:
         return Wait(f"the ledger has no quorum, and {_names(silent)} must answer before it can safely start")
     present = {name: reports[name] for name in voters if name in reports}
-    if is_unborn(reports) and roster.index <= is_forced:
+    if is_unborn(reports) and (is_forced or not roster.index):
         return _found(me, reports, roster, set(nodes) - excused, is_forced)
     present |= {name: reports[name] for name in may_vote if name in reports and reports[name].sound}
     if me not in voters and (

@@ -389,13 +389,16 @@ class Operator:
             )
         if len(silent) * 2 >= len(voters):
             raise Conflict("most ledger members must run, if need be on a new, empty disk at the old address")
-        may_found = guard.newest_roster(reports).index <= 1 and any(one.has_data for one in reports.values())
+        may_found = any(one.has_data for one in reports.values())
         if all(report.position[0] == 0 for report in reports.values()) and (silent or not may_found):
             raise Conflict("no node has any of the ledger's log: make a new cluster, and restore a backup")
         await self.link.reports([node for node in voters if node not in silent], ForceStart(gone))
         self.ledger.set_nodes(voters)
         # Their logs may hold entries that the ledger now goes on without, so they must come back empty.
         await self._remove_from_etcd(silent)
+        if guard.is_unborn(reports):  # a new ledger has the config's seats, and some may have moved since
+            seated = {node.name for node in voters}
+            await self._change_nodes(lambda nodes: [replace(one, ledger=one.name in seated) for one in nodes])
 
     async def _give_up(self, gone: list[str]) -> None:
         """Mark these nodes as given up. Until then, a replica that restarts waits for them."""

@@ -150,6 +150,8 @@ class LedgerProcess:
 
     async def _plan_start(self) -> Launch | Wait | None:
         """None if this node holds no member."""
+        if time.monotonic() < self._forced_without[1]:  # an empty disk has forgotten a seat that moved here
+            await self._reports()
         known, self._is_waiting = self._folder.known, False
         if not any(
             node.name == self._node.name and node.ledger for node in (*known.nodes, *known.roster.voters)
@@ -199,6 +201,8 @@ class LedgerProcess:
             self._folder.set_ledger_aside("its log has no readable entry")
         else:
             self._cut_bad_tail(own)
+        if start is Start.FOUND and self._has_had_ledger:
+            self._folder.adopt(self._folder.known.roster.founded_again(int(time.time())))
         log.info(
             "starting the ledger member",
             extra={"how": start.value, "position": own.position, "etcd": self._etcd.path},
