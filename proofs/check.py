@@ -107,7 +107,7 @@ LARGE = {
     "drop a pair": SHRINK,
     "add a pair, restart": f"{GROW} RESTARTS=1 {BARE}",
     "drop a pair, restart": f"{SHRINK} RESTARTS=1 {BARE}",
-    "add a pair, drop it": f"{ENTRY} ROUNDS=1 PAIRS RESIZES=2 SPARES=2 NO_PREPARES BARE_QUORUM",
+    "add a pair, drop it": f"{ENTRY} ROUNDS=1 PAIRS RESIZES=2 SPARES=2 {BARE}",
     "add a pair, move": f"{ENTRY} ROUNDS=1 PAIRS RESIZES=1 SPARES=3 MOVES=1 {BARE}",
     "fence, report, close": f"{RESULT} REPORT ROUNDS=1 ABSENCES=1 RESTARTS=1 OLD_COPIES FENCED_FIRST",
     "fence, two proposers": f"{ENTRY} ABSENCES=1 NO_READ",
