@@ -2,7 +2,7 @@
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| `POST /v1/rank` gave an admin 403. [2700](2700-housekeeping-under-faults.md) took it for a tester's slip | Each caller of `check_reads` had to let admins through itself, and this one did not. Its tests used a team's own token, or jobs with no owner | `check_reads` does so |
+| `POST /v1/rank` gave an admin 403. [2700](2700-housekeeping-and-catching-up-under-faults.md) took it for a tester's slip | Each caller of `check_reads` had to let admins through itself, and this one did not. Its tests used a team's own token, or jobs with no owner | `check_reads` does so |
 | `from_job` failed once the job's baseline was deleted | The baseline was always read again | It still is, for newer doubts. If it has gone or expired, the old job's copy of its scores serves |
 | So did a repeat of a copy's submit | The SDK reads the source for the fields that are not given | It then reads them from the copy itself |
 | `resume` forgot a lengthened deadline | That is in the job's notes, and not in its spec | It comes from the backup's notes. Lengthening after the submit would leave a window in which a short deadline passes |
