@@ -39,7 +39,7 @@ class Mover:
         ports: Ports,
         tuning: Tuning,
     ) -> None:
-        self._driver, self._replica, self._name, self._history = driver, driver.replica, peers.name, history
+        self._replica, self._name, self._history = driver.replica, peers.name, history
         self._archiver, self._catch_up, self._maps, self._peers = archiver, catch_up, maps, peers
         self._archive, self._now, self._roster = (
             ports.archive,

@@ -1,4 +1,8 @@
-"""Stop a job at the first planned look that meets its goal. See `docs/guides/stopping.md`. No I/O."""
+"""Early stopping: a group-sequential test that closes a job once its goal is met. No I/O.
+
+A *look* is one planned test, on the first so many shards in a random order. Start at `rule.py`.
+`docs/internals/stopping-rule.md` has the method.
+"""
 
 from clippool.stopping.baseline import check_baseline, with_baseline_of
 from clippool.stopping.look import ROW_COLUMNS, Scores, unmet_share, widened
