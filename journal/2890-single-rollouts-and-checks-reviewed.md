@@ -11,6 +11,7 @@ The reviewer wrote neither. Each cluster had three real nodes on two shared core
 | 256 Inspect rollouts cost at most 1.5 times plain Inspect's 275 MB and 25.3 s | Live, 280 MB and 25.1 s. On a worker, 315 MB and 24.9 s. One run each |
 | 2,000 bare rollouts take under 200 MB | Their process takes under 150 MB |
 | The seeded simulation covers them | 60 schedules passed. Three bugs that were planted for this review were found by seeds 1, 9 and 1: in a redo, in late rollouts and in the fold. It has no backups, so only the checker and `tests/backup` cover restores |
+| The checker covers them | A run with a kill, an emptied disk, a restore and four lone disks had 22 such jobs. It broke no rule, and noticed every forgery. A run on two cores, which were too few, left 14,586 calls unanswered and did not recover in time |
 
 Jobs with groups, metrics and `uri`s were then crossed with a redo beside a dead node, a ban beside one, an emptied disk, a goal and twelve heirs, a top-up,
 the loss of every disk with a restore, and an upgrade from 0.10.0. No rollout was lost, and the figures equalled those of whole shards.
@@ -26,8 +27,9 @@ share of the jobs grow that falls from all to none. Of N jobs, the oldest then g
 | Past the lower limit, only the oldest grows | Small jobs would finish one at a time |
 | Keep the rest for the oldest jobs, as many as could finish in it at their size so far | Chosen |
 
-With that, twelve such jobs all finished beside an emptied disk, at a limit of 100,000. At a limit of 20,000 one run of three still stalled. We suppose that one frame
-passed both limits, since it can be that large. The default is 20,000,000. A job that needs more than half of the limit can still wait for good.
+With that, twelve such jobs all finished beside an emptied disk, at a limit of 100,000. At a limit of 20,000 one run of three still stalled, and so did the new test
+once its timing shifted. Jobs were weighed only by a timer until the memory was a quarter full, and a burst passed both limits between two weighings. New sources now count toward
+that quarter as they come. A job that needs more than half of the limit can still wait for good.
 
 ## Changes to fault tests and checks, from `21b903d4` to `eccf8058`
 

@@ -16,15 +16,18 @@ from clippool.model.rows import report_dtype
 from clippool.protocol.consensus.replica import Replica
 from clippool.protocol.consensus.state import State
 from clippool.protocol.job.job import JobReplica
-from clippool.protocol.job.work import cells_in_use
+from clippool.protocol.job.work import CELL_BYTES, cells_in_use
 from clippool.protocol.messages import Append
 
 HARD_LIMIT = 4 / 3  # times `most_cells`
 WATCHED_FROM = 1 / 4  # of `most_cells`. Below it, weighing jobs a few times a second is enough
+MOST_HELD_PER_BYTE = 5  # of a source's `extra_bytes`, as in `cells_in_use`
 
 
 def is_tight(state: State) -> bool:
-    return state.open_cells > WATCHED_FROM * state.most_cells
+    """New sources count before their jobs are weighed, or a burst could fill the memory unseen."""
+    unweighed = MOST_HELD_PER_BYTE * state.names.added_bytes // CELL_BYTES
+    return state.open_cells + unweighed > WATCHED_FROM * state.most_cells
 
 
 def _enlarged_by(state: State, frame: Append) -> list[JobReplica]:

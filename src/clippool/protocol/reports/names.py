@@ -58,7 +58,7 @@ class Names:
         self.has_extras = False  # whether any source has had `extra_bytes`
         self._provenance_keys = defaultdict[str, "array[int]"](partial(array, "Q"))  # by each of its workers
         self._hashed: set[Source] = set()
-        self._prune_at, self._added_bytes = MIN_NAMES_TO_PRUNE, 0
+        self._prune_at, self.added_bytes = MIN_NAMES_TO_PRUNE, 0
         self._recent: tuple[NDArray[np.uint64], dict[int, Source]] = np.zeros(1, np.uint64), {0: ""}
         self.add(known or {})
 
@@ -79,10 +79,10 @@ class Names:
             if key not in self.by_key:
                 self.by_key[key] = source
                 if isinstance(source, Provenance):
-                    self._added_bytes += extra_bytes(source)
+                    self.added_bytes += extra_bytes(source)
                     for worker in workers_of(source):
                         self._provenance_keys[worker].append(key)
-        self.has_extras |= self._added_bytes > 0
+        self.has_extras |= self.added_bytes > 0
 
     def get(self, key: int) -> Source | None:
         return self.by_key.get(key)
@@ -114,7 +114,7 @@ class Names:
 
     @property
     def needs_pruning(self) -> bool:
-        return len(self.by_key) > self._prune_at or self._added_bytes > MIN_BYTES_TO_PRUNE
+        return len(self.by_key) > self._prune_at or self.added_bytes > MIN_BYTES_TO_PRUNE
 
     def keep_only(self, workers: list[NDArray[np.uint64]]) -> None:
         """It goes through the names that stay or through those that go, whichever are fewer."""
@@ -129,5 +129,5 @@ class Names:
             own = np.frombuffer(self._provenance_keys.pop(worker), np.uint64)
             if kept := own.compress(_are_among(own, keys)).tobytes():
                 self._provenance_keys[worker].frombytes(kept)
-        self._hashed, self._added_bytes = set(), 0
+        self._hashed, self.added_bytes = set(), 0
         self._prune_at = MIN_NAMES_TO_PRUNE + 2 * len(keys)
