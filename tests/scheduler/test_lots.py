@@ -54,3 +54,18 @@ def test_owners_get_equal_shares_and_a_limit_holds():
             shares[fleet.jobs[job].owner] += count
     assert most == 5 and shares["a"] == pytest.approx(shares["b"], rel=0.1)
     assert granted(fleet, LotGrant) > 300
+
+
+def test_a_host_that_is_behind_gets_no_lots_until_it_has_caught_up(monkeypatch):
+    fleet = busy_fleet()
+    for owner in "abcdefgh":
+        fleet.submit(owner=owner, shards=2000, rollouts_per_shard=1)
+
+    def hosts_with_lots(since, until):
+        fleet.run(until=since).sent.clear()
+        return {to for to, letter in fleet.run(until=until).sent if type(letter) is LotGrant}
+
+    with monkeypatch.context() as patch:
+        patch.setattr(fleet.scheduler.reducers["1"], "lag_s", lambda: 0.2)
+        assert hosts_with_lots(2, 4) == {"0", "2"}
+    assert hosts_with_lots(5, 7) == {"0", "1", "2"}

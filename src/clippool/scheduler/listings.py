@@ -11,7 +11,7 @@ from clippool.scheduler.order import CROWDED, HELD, USUAL, JobQueue, ListedJob
 from clippool.scheduler.workers.fleet import Fleet
 
 CROWDED_SHARE, MIN_CROWDED = 1.25, 2_000  # a crowded host runs so much of an even share, and so many attempts
-CROWDED_LAG_S = 0.05  # a large fleet's host is also crowded if its letters wait so long
+BEHIND_S = 0.05  # a host whose letters wait so long gets no lots
 ORPHAN_S = 30.0  # how long the attempts of a job with no host are taken to go on running
 MAX_HOLD_SHARDS = 300  # for each worker of the fleet
 
@@ -20,7 +20,6 @@ MAX_HOLD_SHARDS = 300  # for each worker of the fleet
 class _Host:
     jobs: dict[str, ListedJob] = field(default_factory=dict)
     running: int = 0
-    lag_s: float = 0
     is_crowded: bool = False
 
 
@@ -33,6 +32,7 @@ class Listings:
         self.queue = JobQueue(self.loans)
         self.stale: dict[str, ListedJob] = {}  # of the current ones
         self.invited = Counter[Eligibility]()  # the number of current jobs with each
+        self.behind: set[str] = set()  # hosts
         self.has_changed = False  # the queue, since the matcher last looked
         self.vouched_for = 0.0  # see `Standings.vouches_for`
         self.deals = 0
@@ -71,6 +71,7 @@ class Listings:
         self.file(job, now)
 
     def forget_host(self, host: str, now: float) -> None:
+        self.behind.discard(host)
         for job in list(self._hosts[host].jobs.values()) if host in self._hosts else ():
             self._drop(job, now + ORPHAN_S, now)
 
@@ -166,14 +167,12 @@ class Listings:
         return Backlog(job.undealt, job.counted, ahead, *pace)
 
     def note_lag(self, host: str, lag_s: float) -> None:
-        if known := self._hosts.get(host):
-            known.lag_s = lag_s
+        (self.behind.add if lag_s > BEHIND_S else self.behind.discard)(host)
 
     def weigh_hosts(self, slots: int, now: float) -> None:
         most = max(CROWDED_SHARE * slots / max(len(self._post.reducers()), 1), MIN_CROWDED)
         for host in self._hosts.values():
-            is_behind = host.lag_s > CROWDED_LAG_S and slots > MIN_CROWDED
-            if host.is_crowded != (host.running > most or is_behind):
+            if host.is_crowded != (host.running > most):
                 host.is_crowded = not host.is_crowded
                 for job in host.jobs.values():
                     self.file(job, now)

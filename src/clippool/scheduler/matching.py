@@ -8,7 +8,7 @@ its letters starts nothing. Workers then ask for more slots at a time, which cos
 """
 
 import math
-from collections import OrderedDict, defaultdict, deque
+from collections import Counter, OrderedDict, defaultdict, deque
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from itertools import takewhile
@@ -35,6 +35,7 @@ MAX_KEPT_PARAMS = 4_096
 BACKLOG_JOBS = 3
 LOT_WORKERS = 1_000  # a smaller fleet gets no lots, since its matcher has time for every request
 LOT_SLOTS = 16
+LENT_SHARE, MIN_LENT = 2, 256  # a host's usual most in open lots: times an even share, and in slots
 BEHIND_S = GRANT_S / 5  # the matcher is behind if its letters wait so long
 
 _Caller = tuple[str, int]  # a home, and its number for the call
@@ -86,6 +87,7 @@ class Matching:
         self._grants: OrderedDict[int, _Grant] = OrderedDict()
         self._params: dict[str, Raw] = {}  # by job, so that the answers that are kept for repeats share them
         self._lent = deque[tuple[float, ListedJob, int]]()  # the lots that count as granted, and until when
+        self._lent_to = Counter[str]()  # their slots, by host
         self._last_grant, self._budget, self._woken_at = first_grant, float(MAX_REFUSALS), -math.inf
 
     @property
@@ -148,27 +150,35 @@ class Matching:
             self._wait(request)
 
     def lend(self, order: LotOrder, now: float) -> list[Lot] | None:
-        """None if no job has any. A matcher that is behind lends none for now."""
+        """None if no job has any. While the matcher or the jobs' hosts are behind, it lends none for now."""
         if self._is_behind:
             return []
         listings, lots, left = self._listings, list[Lot](), order.slots
-        while left > 0 and (pick := self._pick_lot(order, now)):
+        most = max(LENT_SHARE * self._lent_to.total() / max(len(self._post.reducers()), 1), MIN_LENT)
+        while left > 0 and (pick := self._pick_lot(order, most, now)):
             job, keeps_last = pick
             slots = min(LOT_SLOTS, left, max(job.room - keeps_last, 1))
             crew = self._crews.of(job.terms.invited)
             lots.append(Lot(job.id, slots, crew, self._fleet.census(crew, now), keeps_last))
             self._lent.append((now + LOT_S, job, slots))
+            self._lent_to[job.host] += slots
             job.granted += slots
             left -= slots
             self._queue.note_deal(job)
             listings.file(job, now)
             listings.note_deal(job, slots)
             self._probation.note_deal(slots)
-        return lots or None
+        return lots if lots or listings.behind else None
 
-    def _pick_lot(self, order: LotOrder, now: float) -> tuple[ListedJob, bool] | None:
-        picks = self._candidates(order.version, order.team, now, may_end_holds=False)
-        return next((pick for pick in picks if not pick[0].terms.limits), None)
+    def _pick_lot(self, order: LotOrder, most: float, now: float) -> tuple[ListedJob, bool] | None:
+        """The lots are spread, or every home would send its workers to the first few jobs' hosts at once."""
+        first = None
+        for pick in self._candidates(order.version, order.team, now, may_end_holds=False):
+            if not (job := pick[0]).terms.limits and job.host not in self._listings.behind:
+                if self._lent_to[job.host] < most:
+                    return pick
+                first = first or pick
+        return first
 
     def _wait(self, request: _Request) -> None:
         request.state = "waiting"
@@ -298,6 +308,7 @@ class Matching:
     def tick(self, now: float) -> None:
         while self._lent and now > self._lent[0][0]:
             _, job, slots = self._lent.popleft()
+            self._lent_to[job.host] -= slots
             job.granted -= slots
             self._listings.file(job, now)
         while self._grants and now > self._grants[number := next(iter(self._grants))].ends_at:
