@@ -221,6 +221,10 @@ WORLDS = [
     ),
     *(World(score, "waves", 600, tasks=tasks) for score in SCORES[::2] for tasks in ("differ", "alike")),
     *(World(score, tasks=tasks, whole=True) for score in SCORES[::2] for tasks in ("differ", "alike")),
+    *(
+        World(score, fault, 10_000, rollouts, tail=1.0 if fault == "steady" else 0.5)
+        for fault, rollouts, score in product(("steady", "wave", "hardest", "waves"), (2, 4), SCORES)
+    ),
 ]
 
 

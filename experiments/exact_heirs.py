@@ -2,7 +2,7 @@
 
 python -m experiments.exact_heirs ROLLOUTS [TRIALS]
 
-The estimator has its own form of both (entry 2511), which is turned off here.
+The estimator has its own form of both (entry 2511), which is turned off here. This runs on release 0.10.0.
 """
 
 import sys

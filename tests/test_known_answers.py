@@ -98,7 +98,7 @@ def test_missing_shards_may_have_scored_anything(pooled, precision):
     assert low < 0.72 and 0.82 < high < 0.85
     if precision:
         stderr = math.hypot(0.9 / math.sqrt(90 * precision), 0.8 * math.sqrt(0.1 * 0.9 / 100))
-        assert 0.72 - 1.96 * stderr < low < 0.70  # at most the error of ten whole shards missing by chance
+        assert low == pytest.approx(0.72 - 1.96 * stderr, abs=0.001)
     else:
         assert low > 0.69
 

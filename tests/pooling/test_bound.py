@@ -16,6 +16,7 @@ from hypothesis import strategies as st
 from numpy._core._multiarray_umath import __cpu_dispatch__
 
 from clippool.model.codec import to_json
+from clippool.pooling import ages
 from clippool.pooling.trust import Judge
 from tests.pooling.hostile import Case, Changes, brittle_case, extreme_case, hostile_case, largest_move
 from tests.pooling.hostile_draws import LyingChanges, case_with_draws
@@ -58,7 +59,9 @@ def test_a_search_finds_no_report_that_moves_the_estimate_past_the_bound(seed):
 
 @pytest.mark.slow
 @pytest.mark.parametrize("seed", range(4))
-def test_a_search_finds_no_lie_about_draws_that_moves_the_estimate_past_the_bound(seed):
+@pytest.mark.parametrize("many", [ages.MANY_REPORTS, 4])
+def test_a_search_finds_no_lie_about_draws_that_moves_the_estimate_past_the_bound(seed, many, monkeypatch):
+    monkeypatch.setattr(ages, "MANY_REPORTS", many)
     rng, corrected = np.random.default_rng(seed), 0
     for _ in range(20):
         result = (case := case_with_draws(rng)).pool()
@@ -237,7 +240,7 @@ def test_a_change_to_any_figure_comes_with_a_new_estimator_version():
         result.rollouts,
     )
     assert (result.estimator_version, hashlib.sha256(to_json(figures)).hexdigest()[:16]) == (
-        9,
+        10,
         "7818a7a99882ea09",
     )
 

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from scipy import stats
 
-from clippool.pooling.kaplan_meier import BLOCK_CLAIM, Longest, across_tasks, within_tasks
+from clippool.pooling.kaplan_meier import BLOCK_CLAIM, Longest, across_tasks, in_turn, within_tasks
 
 pytestmark = pytest.mark.filterwarnings("error", "ignore::ResourceWarning")
 
@@ -55,6 +55,22 @@ def test_the_weights_within_tasks_are_scipys():
     for own in map(np.flatnonzero, task == np.arange(20)[:, None]):
         curve = stats.ecdf(stats.CensoredData.right_censored(own, is_censored[own])).cdf
         assert weights[own].cumsum() / len(own) == pytest.approx(curve.evaluate(own))
+
+
+def test_in_turn_each_censored_rollout_passes_its_weight_to_the_longer_ones_that_come_later():
+    rng = np.random.default_rng(0)
+    task = np.arange(300).repeat(sizes := rng.integers(1, 5, 300))
+    turn, is_censored = np.concatenate(list(map(rng.permutation, sizes))), rng.random(len(task)) < 0.5
+    weights, alone, shorter, places = np.ones(len(task)), [], [], np.arange(len(task))
+    for at in places:
+        is_later = (task == task[at]) & (turn > turn[at])
+        if (is_heir := is_later & (places > at)).any():
+            weights += is_censored[at] * weights[at] * is_heir / is_heir.sum()
+        else:
+            alone.append(at)
+            shorter.append(places[is_later].max(initial=-1))
+    found = in_turn(task, turn, is_censored, is_censored, within_tasks(task, is_censored, is_censored))
+    assert found[0] == pytest.approx(weights) and (found[1].tolist(), found[2].tolist()) == (alone, shorter)
 
 
 def test_the_weights_across_tasks_are_those_of_passing_each_on_in_turn():

@@ -1,5 +1,9 @@
 """The statistical limits in `docs/limits.md`. Each test asks for more than its reports can show."""
 
+from collections import Counter
+from fractions import Fraction
+from itertools import product
+
 import numpy as np
 import pytest
 
@@ -117,3 +121,25 @@ def test_a_cut_worker_does_not_widen_the_interval_of_a_job_with_a_task(rng):
     costs = rng.lognormal(0, 0.5, (72, 20)) * np.where(IDS[:72] % 12, 1, 1000)[:, None]
     low, high = Run.of_rollouts(costs, IDS[:72] % 12).pool(value_range=None, task="t:f").interval
     assert high < 2 * low
+
+
+def wave_on_two_rollouts(passing):
+    """The chance of each report, and the pass rate, if a wave preempts each task's first long draw.
+
+    Of 45 tasks, 32 run long a quarter of the time, 12 half of the time and one always. Short draws fail, and
+    long ones pass on the kinds of task in `passing`.
+    """
+    reports, rate = Counter(), 0
+    for kind, (tasks, long) in enumerate([(32, Fraction(1, 4)), (12, Fraction(1, 2)), (1, Fraction(1))]):
+        rate += Fraction(tasks, 45) * long * (kind in passing)
+        for *draws, stand_in in product((False, True), repeat=3):
+            chance = Fraction(tasks, 45) * np.prod([long if one else 1 - long for one in (*draws, stand_in)])
+            if (lost := draws.index(True) if any(draws) else None) is not None:
+                draws[lost] = stand_in
+            reports[lost, *((is_long, is_long and kind in passing) for is_long in draws)] += chance
+    return +reports, rate
+
+
+def test_two_models_that_differ_send_the_same_reports_after_a_wave():
+    (first, high), (second, low) = wave_on_two_rollouts({0, 2}), wave_on_two_rollouts({1})
+    assert first == second and (high, low) == (Fraction(9, 45), Fraction(6, 45))

@@ -224,6 +224,35 @@ def test_a_wave_that_hits_tasks_unevenly_leaves_little_bias(world):
 
 
 @pytest.mark.slow
+@pytest.mark.parametrize(
+    "world",
+    [
+        World(fault="waves", shards=10_000, rollouts=4),
+        World("slow passes", "waves", shards=10_000, rollouts=4),
+        World(fault="hardest", shards=10_000, rollouts=2),
+        World("cost", "hardest", shards=10_000, rollouts=2),
+    ],
+    ids=str,
+)
+def test_uneven_waves_leave_little_bias_in_many_small_shards(world):
+    assert abs(measure(world, trials=8, seed=0)[1]) < 0.25
+
+
+def test_a_rollouts_distance_from_its_only_sibling_is_believed_as_far_as_three_reports_show():
+    scores = np.tile([1.0, 1], (200, 1))
+    scores[:3, 1], scores[3, 1] = 11, 21
+    lengths = [[1, 9 if at == 3 else 2] for at in range(200)]
+    provenance = [
+        Provenance(
+            "", lost=(LostDraw(1, "preempted", 5),) * (at == 4), seconds=pack_seconds(own), scores=y.tobytes()
+        )
+        for at, (own, y) in enumerate(zip(lengths, scores, strict=True))
+    ]
+    result = pool(scores.mean(axis=1), None, 2, provenance=provenance, own_scores=True)
+    assert result.age_correction == pytest.approx(20 / 400)
+
+
+@pytest.mark.slow
 def test_even_preemption_leaves_no_bias_that_grows_with_a_job_of_single_draws():
     assert abs(measure(World(shards=60_000, rollouts=1, tail=1.0), trials=4, seed=0)[1]) < 0.5
 

@@ -54,6 +54,7 @@ _RELEASES: dict[int | None, str] = {
     6: "clippool 0.7",
     7: "clippool 0.8",
     8: "clippool 0.9",
+    9: "clippool 0.10",
 }
 
 

@@ -115,6 +115,10 @@ class Draws:
     def slot_report(self) -> Ints:
         return np.arange(len(self.slots)).repeat(self.slots)
 
+    def turn_of(self, slot: Ints) -> Ints:
+        """Each slot's number in its report. The slot -1 has 0."""
+        return slot - np.append((self.slots.cumsum() - self.slots)[self.slot_report], -1)[slot]
+
     @cached_property
     def _slot_scores(self) -> Floats:
         packed = [self.given[at].scores for at in self.slots.nonzero()[0].tolist()]

@@ -71,9 +71,10 @@ def for_these_tasks(interval: Interval) -> Interval:
         added = total(share * share * np.where(is_silent, between, np.square(primary.parts) * extreme.noise))
         return math.sqrt(own + t_975(reports.count) * t_975(reports.count) * max(added, 0.0)) - math.sqrt(own)
 
-    if is_narrower:
-        narrowed.margins, narrowed.has_fixed_tasks = (math.sqrt(own), math.sqrt(own)), True
-    else:  # all of the scatter may be the rollouts'
+    narrowed.has_fixed_tasks = is_narrower
+    if own < math.inf:
+        narrowed.margins = math.sqrt(own), math.sqrt(own)
+    if not is_narrower:  # all of the scatter may be the rollouts'
         narrowed.allow_for_skew()
     if is_narrower and interval.extremes:
         narrowed.allow_for_lost((scatter(interval.extremes[0]), scatter(interval.extremes[1])))

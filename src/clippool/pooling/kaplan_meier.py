@@ -24,10 +24,12 @@ import numpy as np
 
 from clippool.pooling.reports import TINY, Floats, Ints, Mask, count, total
 
+LAST_SURVIVORS = 4  # among more, an unfair heir takes little
 BLOCK_CLAIM = 2.0  # heirs in a block take all of the weight if their claims add up to this
 LEAST_CLAIM = 2.0**-10  # a smaller sum of claims may be mostly rounding
 TAIL, LEAST_TAIL = 0.3, 8.0  # the longest rollouts that show a trend: as a share, and in claims
 CLEAR_TREND = 0.1  # the share of the tail's variance that length explains
+FAR_TAIL = 32  # the longest rollouts that show how soon one of their age ends
 MAX_OUTLASTING = 2.0  # times its age: the longest that a rollout with no heir is taken to run
 ROUNDING = 1e-12
 
@@ -57,6 +59,36 @@ def within_tasks(task: Ints, is_censored: Mask, passes_on: Mask) -> Floats:
         factor[step:], step = factor[step:] * np.where(is_same, factor[:-step], 1.0), 2 * step
     before = passes_on.cumsum() - passes_on
     return 1 + inherited[before] * (own[before] == task)
+
+
+def in_turn(
+    task: Ints, turn: Ints, is_censored: Mask, passes_on: Mask, gain: Floats
+) -> tuple[Floats, Ints, Ints]:
+    """The W in `gain` again, where among a task's last survivors only those with a later `turn` are heirs.
+
+    If rollouts run in turn, the earlier ones' lengths set the age at which a wave hits the next, so they are
+    no fair heirs. Also gives the rollouts that have no heir, and for each the longest that might have been.
+
+    >>> hit = np.arange(3) == 0
+    >>> found = in_turn(np.zeros(3, int), np.array([1, 2, 0]), hit, hit, np.array([1, 1.5, 1.5]))
+    >>> [own.tolist() for own in found]
+    [[1.0, 2.0, 1.0], [1, 2], [-1, 1]]
+    """
+    last = np.diff(task, append=-1).nonzero()[0]
+    start = np.append(0, last[:-1] + 1)
+    first = np.maximum(start, last + 1 - LAST_SURVIVORS)
+    at = last + np.arange(1 - LAST_SURVIVORS, 1)[:, None]
+    is_own, at = at >= first, np.maximum(at, first)
+    turns, held, gain = turn[at], np.tile(gain[first], (LAST_SURVIVORS, 1)), gain.copy()
+    is_alone, shorter = is_own.copy(), np.tile(np.where(first > start, first - 1, -1), (LAST_SURVIVORS, 1))
+    for place, own in enumerate(at[:-1]):
+        is_heir, longer = turns[place + 1 :] > turns[place], slice(place + 1, None)
+        passed = (held[place] - ~is_censored[own]) * (passes_on[own] & is_own[place])
+        held[longer] += is_heir * (passed / np.maximum(is_heir.sum(axis=0), 1))
+        is_alone[place] &= ~is_heir.any(axis=0)
+        shorter[longer] = np.where(~is_heir & is_own[place], own, shorter[longer])
+    gain[at[is_own]] = held[is_own]
+    return gain, at.T[is_alone.T], shorter.T[is_alone.T]
 
 
 class Longest(NamedTuple):
@@ -177,7 +209,7 @@ def across_tasks(sample: Longest, limit: Floats, strata: int) -> Passed:
     for stratum in np.unique(sample.stratum[left_over > 0]).tolist():
         is_own = sample.stratum == stratum
         lost = is_own & (left_over > 0)
-        guess[lost] = _guesses(sample, is_own & ~sample.is_censored & (claim > 0), sample.seconds[lost])
+        guess[lost] = _guesses(sample, is_own & (claim > 0), sample.seconds[lost])
     guess = np.clip(guess, -limit, limit)
 
     value = sample.value * ~sample.is_censored
@@ -240,12 +272,9 @@ def _onward(
     return np.array(values[::-1])
 
 
-def _guesses(sample: Longest, among: Mask, ages: Floats) -> Floats:
-    """The value of the next longer rollout, or past the longest, the value that the tail's trend gives.
-
-    Such a rollout is taken to outlast its age by the factor by which the tail outlasts its shortest rollout.
-    """
-    if not len(at := among.nonzero()[0]):
+def _guesses(sample: Longest, is_own: Mask, ages: Floats) -> Floats:
+    """The value of the next longer rollout, or past the longest, the value that the tail's trend gives."""
+    if not len(at := (is_own & ~sample.is_censored).nonzero()[0]):
         return 0.0
     at = at[sample.seconds[at].argsort(kind="stable")]
     seconds, value, claim = (
@@ -255,12 +284,31 @@ def _guesses(sample: Longest, among: Mask, ages: Floats) -> Floats:
     )
     after = claim[::-1].cumsum()[::-1] - claim
     tail = np.clip(max(TAIL * total(claim), LEAST_TAIL) - after, 0.0, claim)
-    tail = tail / total(tail)
-    length, mean = total(tail * seconds), total(tail * value)
-    longer, higher = seconds - length, value - mean
-    covariance = total(tail * longer * higher)
-    slope = covariance / (total(tail * longer * longer) + ROUNDING * seconds[-1] * seconds[-1] + TINY)
-    slope *= min(slope * covariance / (total(tail * higher * higher) + TINY) / CLEAR_TREND, 1.0)
-    outlasting = min(length / (seconds[(tail > 0).argmax()] + TINY), MAX_OUTLASTING)
-    beyond = mean + slope * (ages.astype(float) * outlasting - length)
+    far = (tail > 0).nonzero()[0][-FAR_TAIL:]
+    *_, slope, explained = _trend(tail, seconds, value)
+    # A trend may flatten, so the far tail gives its level, and may lessen its slope.
+    length, mean, far_slope, _ = _trend(tail[far], seconds[far], value[far])
+    slope = min(max(far_slope, min(slope, 0.0)), max(slope, 0.0)) * min(explained / CLEAR_TREND, 1.0)
+    beyond = mean + slope * (ages.astype(float) * _outlasting(sample, is_own, seconds[far[0]]) - length)
     return np.where(ages > seconds[-1], beyond, value.take(seconds.searchsorted(ages), mode="clip"))
+
+
+def _trend(weight: Floats, seconds: Floats, value: Floats) -> tuple[float, float, float, float]:
+    """The mean length and value, the slope between them, and the share of the variance that it explains."""
+    weight = weight / total(weight)
+    length, mean = total(weight * seconds), total(weight * value)
+    longer, higher = seconds - length, value - mean
+    covariance = total(weight * longer * higher)
+    slope = covariance / (total(weight * longer * longer) + ROUNDING * seconds[-1] * seconds[-1] + TINY)
+    return length, mean, slope, slope * covariance / (total(weight * higher * higher) + TINY)
+
+
+def _outlasting(sample: Longest, is_own: Mask, since: float) -> float:
+    """The factor by which a rollout outlasts its age, in a Pareto tail that fits those past the age `since`.
+
+    Its index is the rate at which they end, times their age. Censored ones add to the time at risk.
+    """
+    seconds, is_tail = sample.seconds.astype(float), is_own & (sample.seconds > since)
+    at_risk = total((seconds - np.maximum(sample.alone_from, since)) * is_tail)
+    ended = total(seconds * (is_tail & ~sample.is_censored))
+    return 1 + at_risk / max(ended - at_risk, at_risk / (MAX_OUTLASTING - 1), TINY)

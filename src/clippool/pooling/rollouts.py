@@ -92,6 +92,11 @@ class Rollouts:
         """How far from its report's mean a single score is believed, where no range says."""
         return HEADROOM * largest(ordered(self.farthest), WITNESSES - side)
 
+    def believed_from_others(self, side: int) -> float:
+        """The same, from the mean of its report's other scores."""
+        n = self.reports.n
+        return HEADROOM * largest(ordered(self.farthest * n / np.maximum(n - 1, 1)), WITNESSES - side)
+
     def range_seen(self, among: Mask) -> Range:
         """The range of these reports' means and single scores, as far as the latter are believed."""
         (slot, report, _), x, limit = self.scored, self.reports.x, self.believed(0)

@@ -89,12 +89,16 @@ class StandIns:
             (length_keys(found.report, found.seconds) + ~found.passes_on).argsort(kind="stable")
         )
 
-    def without_last(self, timed: Timed) -> Timed:
-        """Censors each rollout that was preempted as its task's only survivor, whatever its stand-in did."""
+    def lost_at_s(self, slot: Ints) -> Floats:
+        """The ages of each slot's first lost draw and of its oldest, or 0."""
         draws = self.rollouts.draws
         by_slot = np.zeros((2, draws.slots.sum() + 1), np.float32)  # the slot -1 lost nothing
         by_slot[:, draws.lost.slot] = draws.lost.first_age_s, draws.lost.age_s
-        first, oldest = by_slot[:, timed.slot]
+        return by_slot[:, slot]
+
+    def without_last(self, timed: Timed) -> Timed:
+        """Censors each rollout that was preempted as its task's only survivor, whatever its stand-in did."""
+        first, oldest = self.lost_at_s(timed.slot)
         alone_from = np.roll(timed.seconds, 1) * (np.diff(timed.report, prepend=-1) == 0)
         age = np.where(first > alone_from, first, oldest)
         is_hit = timed.was_preempted & (np.diff(timed.report, append=-1) != 0) & (age > alone_from)
