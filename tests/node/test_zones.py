@@ -6,14 +6,19 @@ import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from functools import partial
 
 import pytest
 
 from clippool import __version__
 from clippool.client import Client
+from clippool.ledger.partitions import read_map
 from clippool.node import config
 from clippool.node.local import LocalCluster
+from tests.migration.stored import on_ledger
 from tests.node.harness import PATIENCE_S, cli, command, eventually
+from tests.node.test_fenced_members import await_voters
+from tests.node.test_operations import finish_jobs, start_jobs
 from tests.plain_http import Api
 
 pytestmark = pytest.mark.integration
@@ -95,3 +100,28 @@ def test_a_running_cluster_is_given_zones_and_then_outlasts_the_loss_of_one(tmp_
         assert f'release="{__version__}",zone="c"' in metrics and __version__ in shown()
         own.start(*own.names_in("a"))
         own.wait_healthy()
+
+
+def test_a_zone_loses_its_disks_while_jobs_go_to_five_replicas_and_again_as_they_go_back(tmp_path):
+    def sizes_with(size):
+        sizes = {len(one.slots) for one in on_ledger(own, read_map).placements}
+        return size in sizes and sizes
+
+    with LocalCluster(tmp_path, reducers=1, zones="abcab") as own:
+        closed = start_jobs(own)
+        with jobs_running(own):
+            for names, zone in (own.names, "a"), (own.names[:3], "b"):
+                with subprocess.Popen(command("cluster", "ledger", own.dir, ",".join(names))) as changing:
+                    try:
+                        await_voters(own, *names)  # a ledger of four would not outlast the loss
+                        assert 4 not in eventually(partial(sizes_with, len(names)))
+                        own.power_off(*(lost := own.names_in(zone)))
+                        for name in lost:
+                            own.wipe(name)
+                        own.start(*lost)
+                        assert changing.wait(PATIENCE_S) == 0
+                    finally:
+                        changing.kill()
+                own.wait_healthy()
+                assert sizes_with(len(names)) == {len(names)}
+        finish_jobs(own, closed)

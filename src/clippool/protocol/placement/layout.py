@@ -194,9 +194,12 @@ def next_step(
     staying = [slot for slot in slots if slot is not leaving]
     absent = {slot.reducer for slot in staying if not can_vote(slot.reducer)}
     is_free = leaving and not can_vote(leaving.reducer) and len(staying) - len(absent) >= placement.quorum
-    is_lost_pair = is_free and leaving and leaving.is_added  # neither of the two would ever settle
-    if not all(one.settled or (is_lost_pair and one.is_added and one.reducer in absent) for one in staying):
-        return None
+    # Slots that were added or renewed together may also be lost together, and would then never settle.
+    is_pair_lost = is_free and leaving and leaving.is_added
+    for slot in (one for one in staying if not one.settled):
+        is_excused = is_pair_lost if slot.is_added else slot.renewed > slot.since and slot.reducer in given_up
+        if not (is_excused and slot.reducer in absent):
+            return None
     return Placement(tuple(changed), target) if is_free or absent.issubset(given_up) else None
 
 
