@@ -7,6 +7,7 @@ import subprocess
 import pytest
 
 import clippool
+from clippool.analysis.audit import verify
 from clippool.model.cluster import Tuning
 from clippool.node.local import LocalCluster
 from tests.migration.stored import from_fixture, unpack
@@ -42,6 +43,12 @@ def check_rollouts_and_amendments(client):
         result = job.result(timeout=60)
         assert (result.plain_mean, result.redrawn) == (0.5, {"error": 1})
         assert [(one.shard, one.rollout, one.uri) for one in job.rollouts()] == saved
+        checked = verify(job.status(), list(job.reports()))
+        assert (checked.matches, checked.recompute_with) == (
+            True,
+            "clippool 0.10" if job.id == "singly" else None,
+        )
+    assert client.compare("singly", "late-heir").difference == pytest.approx(0)
     with pytest.raises(clippool.Deleted):
         client.job("deleted").status()
     assert [job.id for job in client.jobs(labels={"sweep": "june"}).jobs] == ["labelled"]
