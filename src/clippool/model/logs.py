@@ -5,6 +5,7 @@ import logging
 import os
 from datetime import UTC, datetime
 
+_encode = json.JSONEncoder(default=str).encode
 _BUILT_IN = {*vars(logging.makeLogRecord({})), "message", "asctime"}
 
 
@@ -24,11 +25,14 @@ class JsonFormatter(logging.Formatter):
         }
         if record.exc_info:
             line["exception"] = self.formatException(record.exc_info)
-        return json.dumps(line, default=str)
+        return _encode(line)
 
 
 def configure(**fields: object) -> None:
     """Every line carries `fields`. `CLIPPOOL_LOG` sets the level of our own loggers."""
+    # No line shows its thread, process or source file, and every job has two audit lines.
+    logging.logThreads = logging.logProcesses = logging.logMultiprocessing = False
+    logging._srcfile = None
     handler = logging.StreamHandler()
     handler.setFormatter(JsonFormatter(fields))
     logging.basicConfig(handlers=[handler], level=logging.WARNING, force=True)

@@ -77,6 +77,14 @@ static int lacks_a_score(const Row *row, int metrics) {
     return 0;
 }
 
+/* A whole report's rollouts, or -1 if one of them lacks a score. */
+static double scored_by_all(const Row *row, int metrics) {
+    for (int at = 1; at < metrics; at++)
+        if (row->values[at].n != row->values[0].n)
+            return -1;
+    return row->unscored ? -1 : row->values[0].n;
+}
+
 /* A single rollout's scores were checked against its job's spec when it was packed. */
 static int matches(const Row *row, const Gate *gate, int metrics, int64_t kind, int64_t spare, int64_t version) {
     int fits = gate->key == row->job && row->generation <= gate->generation && (gate->kind | spare) == kind &&
@@ -141,6 +149,7 @@ static PyObject *place(PyObject *module, PyObject *args) {
     char *seen = b[SEEN].buf, *cells = b[CELLS].buf;
     PyObject *left = PyList_New(0), *rivals = PyList_New(0), *conflicting = PyList_New(0), *result = NULL;
     int failed = !left || !rivals || !conflicting;
+    double least = INFINITY;
     if (!failed && (failed = rows * row_size != b[ROWS].len || (b[TEAMS].len && b[TEAMS].len != rows * 8)))
         PyErr_SetString(PyExc_ValueError, "a frame needs one worker, and one team or none, for each row");
     for (Py_ssize_t start = 0; start < rows && !failed; start += BLOCK) {
@@ -177,6 +186,7 @@ static PyObject *place(PyObject *module, PyObject *args) {
                 failed = append(left, start + at);
                 continue;
             }
+            least = Py_MIN(least, scored_by_all(row, metrics));
             ((int64_t *)b[EDITS].buf)[gate->handle] = edit;
             ((double *)b[CHANGED_AT].buf)[gate->handle] = now;
             char *cell = cells + where * (row_size + 8);
@@ -203,7 +213,7 @@ static PyObject *place(PyObject *module, PyObject *args) {
         }
     }
     if (!failed)
-        result = PyTuple_Pack(3, left, rivals, conflicting);
+        result = Py_BuildValue("OOOd", left, rivals, conflicting, least);
     Py_XDECREF(left);
     Py_XDECREF(rivals);
     Py_XDECREF(conflicting);

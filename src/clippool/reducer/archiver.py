@@ -51,7 +51,7 @@ class Archiver:
         return self._waiting_bytes(but_largest=True) > MAX_UNARCHIVED_BYTES
 
     def _waiting_bytes(self, *, but_largest: bool = False) -> int:
-        sizes = [one.reports.size_bytes for one in self._state.unarchived.values() if one.reports]
+        sizes = [one.size_bytes for one in self._state.unarchived.values()]
         late = sum(one.size_bytes for one in self._state.late)
         return sum(sizes) + late - but_largest * max(sizes, default=0)
 
@@ -59,7 +59,7 @@ class Archiver:
         portion, size = [], 0
         for key, one in list(self._state.unarchived.items()):
             portion.append(key)
-            size += len(one.closed.body) + (one.reports.size_bytes if one.reports else 0)
+            size += len(one.closed.body) + one.size_bytes
             if size > MAX_PUT_BYTES:
                 yield portion
                 portion, size = [], 0

@@ -61,10 +61,11 @@ def _closed_gate(spec: Spec, format: int, owner: str | None) -> bytes:
 class Unarchived:
     """A closed job that only the log has, so far."""
 
-    __slots__ = ("closed", "reports", "segment")
+    __slots__ = ("closed", "reports", "segment", "size_bytes")
 
     def __init__(self, closed: Closed, reports: Reports | None, segment: float) -> None:
         self.closed, self.reports, self.segment = closed, reports, segment
+        self.size_bytes = reports.size_bytes if reports else 0
 
 
 class SetAside(NamedTuple):

@@ -62,18 +62,25 @@ class Outranked:
     def _rows(self, cells: Cells) -> Cells:
         return cells.view(self._dtype)["row"]
 
-    def add(self, cells: Cells, held: Cells, outdated: Outdated, *, may_have: bool = False) -> None:
-        """`cells` is in shard order. It `may_have` those of a copy already."""
-        shards, start = self._rows(cells)["shard"], 0
-        self.workers.update(self._rows(cells)["worker"].tolist())
-        while start < len(cells):
-            number = shards.item(start) // self._slice_shards
+    def add(
+        self, cells: bytes, held: Callable[[], Cells], outdated: Outdated, *, may_have: bool = False
+    ) -> bool:
+        """Returns whether that leaves a slice to thin. It `may_have` those of a copy already.
+
+        `cells` is in shard order. They are mostly one or two, for which numpy's calls would cost the most.
+        """
+        size, view, start, is_full = self._dtype.itemsize, memoryview(cells), 0, False
+        self.workers.update(view.cast("Q")[:: size // 8])
+        shards = view.cast("I")[2 :: size // 4]
+        while start < len(shards):
+            number = shards[start] // self._slice_shards
             end = bisect_left(shards, (number + 1) * self._slice_shards, start)
-            packed = self._by_slice.setdefault(number, bytearray())
-            packed += self._lacked(packed, cells[start:end]) if may_have else cells[start:end].tobytes()
+            packed, some = self._by_slice.setdefault(number, bytearray()), cells[start * size : end * size]
+            packed += self._lacked(packed, self._cells(some)) if may_have else some
             if not self.asks_quorum and len(packed) > self._most_bytes:
-                packed[:] = self._trimmed(packed, held, outdated)
-            start = end
+                packed[:] = self._trimmed(packed, held(), outdated)
+            start, is_full = end, is_full or len(packed) > self._most_bytes
+        return is_full
 
     def _lacked(self, packed: bytearray, cells: Cells) -> bytes:
         own = self._cells(packed)

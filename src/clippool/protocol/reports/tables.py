@@ -299,14 +299,13 @@ class Tables:
             self.changed_at,
         )
         gates = self.metrics, self._keys[: len(self.keys)], self._gates.view(np.uint8)
-        left, duplicates, conflicting = place(
+        left, duplicates, conflicting, least_scored = place(
             *gates, *arrays, rows, workers, teams, stamp, *wanted, self._edit, now
         )
-        if self._large and not starts_with_rollout(rows):
+        planned = max(one.planned or 0 for one in self._large.values()) if self._large else 0
+        if self._large and least_scored < planned and not starts_with_rollout(rows):
             offered = np.frombuffer(rows, self.dtype)  # each has its job's key in place of its worker's
-            short = offered.compress(
-                _are_short(offered, max(one.planned or 0 for one in self._large.values()))
-            )
+            short = offered.compress(_are_short(offered, planned))
             for key in self._large.keys() & distinct(short["worker"]).tolist():
                 self._large[key]._weigh(short.compress(short["worker"] == key))
         size, tail = self.dtype.itemsize, stamp.to_bytes(8, "little")
@@ -331,12 +330,12 @@ class Tables:
             cells, self.cell_dtype, duplicates, bases, [one.outdated for one in tables]
         )
         spans = places.searchsorted([(one.base, one.base + one.cells) for one in tables]).tolist()
+        packed, size = outranked.tobytes(), outranked.itemsize
         for table, (start, end) in zip(tables, spans, strict=True):
             if table._shortfall:
                 table._weigh(duplicates.compress(bases == table.base).view(self.cell_dtype)["row"])
             if start < end:
-                table.outranked.add(outranked[start:end], table._own(self._cells), table.outdated)
-                self.to_thin.add(table.key)
+                table._keep_outranked(packed[start * size : end * size])
 
     def woken(self) -> list[int]:
         """The keys of the jobs that have changed and reached their `wake_at_count`, which is then cleared."""
@@ -542,9 +541,15 @@ class Table:
     def _resolve(self, duplicates: Cells) -> None:
         tables = self.tables
         outranked, _ = resolve(tables._cells.array, tables.cell_dtype, duplicates, self.base, [self.outdated])
-        self.outranked.add(outranked, self._own(tables._cells), self.outdated, may_have=True)
-        tables.to_thin.add(self.key)
+        self._keep_outranked(outranked.tobytes(), may_have=True)
         self._weigh(duplicates.view(tables.cell_dtype)["row"])
+
+    def _keep_outranked(self, cells: bytes, *, may_have: bool = False) -> None:
+        if self.outranked.add(cells, self._held, self.outdated, may_have=may_have):
+            self.tables.to_thin.add(self.key)
+
+    def _held(self) -> Cells:
+        return self._own(self.tables._cells)
 
     def bars(self, start: int, winners: Sequence[Reports], earlier: bytes = b"") -> bytes:
         """As in `Outranked`."""
@@ -558,7 +563,7 @@ class Table:
     def thin(self, start: int, bars: bytes) -> Iterator[Step]:
         """As in `Outranked`. Go on only while its job `may_thin`."""
         self._settle()
-        yield from self.outranked.thin(start, bars, lambda: self._own(self.tables._cells), self.outdated)
+        yield from self.outranked.thin(start, bars, self._held, self.outdated)
 
     def floor(self, shard: int) -> int:
         return int(self.tables._floors.array.item(self.base + shard))
