@@ -260,7 +260,8 @@ class Reducer:
         self.status.spare_low_disk()
         is_slow = self._ticks % TICKS_PER_SLOW_TICK == 0
         to_everyone = self._review_slowness(now) or is_slow
-        if to_everyone or self._ticks % 2 == 0 or self.peers.known_format < HALVED_BEATS_FORMAT:
+        is_due = self._ticks % 2 == 0 or lag_s > TICK_S / 2  # a late tick may be the only one for long
+        if to_everyone or is_due or self.peers.known_format < HALVED_BEATS_FORMAT:
             self._beat(lag_s, to_everyone=to_everyone)
         else:
             self.peers.time_out(lag_s, everyone=False)
