@@ -10,6 +10,7 @@ import secrets
 from functools import partial
 
 from clippool.cli import simulation_options
+from clippool.cli.simulation_text import print_load
 from clippool.simulate import run, workload
 
 
@@ -29,9 +30,9 @@ def main():
             if kills:
                 cluster.start(name)
                 cluster.wait_healthy()
-    for kills, done in rounds.items():
-        print("With a kill" if kills else "With no fault")
-        simulation_options.show(run.summarize(done), False)
+        for kills, done in rounds.items():
+            print("With a kill" if kills else "With no fault")
+            print_load(run.summarize(done))
 
 
 if __name__ == "__main__":
