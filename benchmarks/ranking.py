@@ -1,8 +1,9 @@
-"""Times each question on a cluster of three nodes, through the SDK and the command line.
+"""Times each question on a cluster of three nodes, through the SDK, the command line and HTTP, and on files.
 
 python -m benchmarks.ranking [JOBS [TASKS [SEED]]]
 """
 
+import json
 import os
 import subprocess
 import sys
@@ -44,6 +45,16 @@ def submit(client, name, scores, workers, **fields):
     job.result(60)
 
 
+def as_file(path, scores, suites):
+    rows = (
+        f"task-{task},s{task % (suites or 1)},{epoch},{'' if score != score else int(score)}\n"
+        for task, own in enumerate(scores.tolist())
+        for epoch, score in enumerate(own)
+    )
+    path.write_text("task_id,suite,epoch,score\n" + "".join(rows))
+    return path
+
+
 def timed(call, times=2):
     found = []
     for _ in range(times):
@@ -61,19 +72,26 @@ def main(jobs=50, tasks=2000, seed=0):
         clippool.Client(cluster.urls, cluster.token) as client,
     ):
 
-        def row(title, call, *arguments):
+        def run(*arguments):
             command = [sys.executable, "-m", "clippool", *arguments]
-            run = partial(
-                subprocess.run, command, env=os.environ | cluster.env(), check=True, capture_output=True
-            )
-            print(f"| {title} | {timed(call)} | {timed(run)} |", flush=True)
+            subprocess.run(command, env=os.environ | cluster.env(), check=True, capture_output=True)
 
-        print("| Seconds | SDK | Command |")
+        def post(ids):
+            assert client.call("POST", "/v1/rank", json.dumps({"jobs": ids}).encode()).status == 200
+
+        def row(title, call, *arguments, more=()):
+            cells = map(timed, [call, partial(run, *arguments), *more])
+            print(f"| {title} | {' | '.join(cells)} |", flush=True)
+
+        print("| Seconds | SDK | Command | HTTP | Files |")
         for setup, gain in SWEEPS:
             labels, groups = {"sweep": (sweep := f"{setup}-{gain}")}, groups_of(tasks, SETUPS[setup][0])
-            for at, own in enumerate(draw(rng, np.linspace(0, gain, jobs), tasks, setup)):
-                submit(client, f"{sweep}-{at}", *own, labels=labels, groups=groups)
-            row(f"rank {sweep}", partial(client.rank, labels=labels), "rank", "--label", f"sweep={sweep}")
+            ids, files = [f"{sweep}-{at}" for at in range(jobs)], []
+            for name, own in zip(ids, draw(rng, np.linspace(0, gain, jobs), tasks, setup), strict=True):
+                submit(client, name, *own, labels=labels, groups=groups)
+                files.append(as_file(Path(folder, f"{name}.csv"), own[0], SETUPS[setup][0]))
+            by_label, more = ("--label", f"sweep={sweep}"), (partial(post, ids), partial(run, "rank", *files))
+            row(f"rank {sweep}", partial(client.rank, labels=labels), "rank", *by_label, more=more)
         print(f"| only fetching them | {timed(partial(client.evaluations, labels=labels))} | |")
         a, b = f"{sweep}-0", f"{sweep}-1"
         row("compare", partial(client.compare, a, b), "compare", a, b)
