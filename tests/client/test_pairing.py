@@ -21,7 +21,7 @@ def suites(**names):
         shard_names=[f"{suite}/{name}" if uses[name] > 1 else str(name) for suite, name in tasks],
         groups={one: [(at, at) for at, (suite, _) in enumerate(tasks) if suite == one] for one in names},
     )
-    return Tasks(spec, np.arange(50), np.zeros(50, np.int64), np.zeros(50, bool))
+    return Tasks(spec, np.arange(50), np.zeros(50, np.int64), np.zeros(50, bool), spec.group_index())
 
 
 @pytest.mark.parametrize(

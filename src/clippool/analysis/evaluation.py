@@ -88,6 +88,10 @@ class Evaluation:
         found._judged[frozenset()] = judged
         return found
 
+    def __getstate__(self) -> dict[str, object]:
+        """A copy in another process judges its reports again."""
+        return self.__dict__ | {"_judged": {}}
+
     def __repr__(self) -> str:
         return f"<evaluation {self.job.id}>"
 
@@ -101,7 +105,8 @@ class Evaluation:
     def tasks(self) -> Tasks:
         past = np.zeros(self.job.spec.shards, bool)
         past[[*self.result.skipped, *self.result.unused]] = True
-        return Tasks(self.job.spec, self.counted.scores.shard, self.counted.samples.view(np.int64), past)
+        spec, (scores, _, samples) = self.job.spec, self.counted
+        return Tasks(spec, scores.shard, samples.view(np.int64), past, spec.group_index())
 
     @cached_property
     def _workers(self) -> set[str]:

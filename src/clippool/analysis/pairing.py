@@ -25,6 +25,7 @@ class Tasks(NamedTuple):
     shards: Ints  # that it counted
     samples: Ints  # each report's `sample_key`, or 0
     past: Mask  # by shard: whether the job stopped before it
+    group: Ints  # by shard
 
     def keys_of_names(self, other: Spec) -> tuple[Ints, Ints] | None:
         """By shard: the name's key within its group, and as a whole. None if a counted shard has no name."""
@@ -32,7 +33,7 @@ class Tasks(NamedTuple):
         if not names or self.shards.max() >= len(names):
             return None
         keys = np.zeros((2, self.spec.shards), np.uint64)
-        own = [groups[at] for at in self.spec.group_index().tolist()[: len(names)]]
+        own = [groups[at] for at in self.group.tolist()[: len(names)]]
         whole = _with_suites(names, own, other) if self.spec.groups and other.groups else names
         for shard, (name, group, full) in enumerate(zip(names, own, whole, strict=True)):
             keys[:, shard] = sample_key(name.removeprefix(f"{group}/"), group), sample_key(full)
@@ -143,13 +144,13 @@ def strata_of(a: Tasks, b: Tasks, matched: Match) -> tuple[tuple[Ints, Ints], St
     """The tasks that both jobs planned and neither stopped before, their groups, and the groups' names."""
     lead = int(_grouping(b) > _grouping(a))
     spec, other = (a, b)[lead].spec, (b, a)[lead]
-    names, index = list(spec.groups or ()), spec.group_index()
+    names, index = list(spec.groups or ()), (a, b)[lead].group
     size, is_due = len(names) or 1, ~a.past[matched.at[0]] & ~b.past[matched.at[1]]
     at = matched.at[0][is_due], matched.at[1][is_due]
     # The groups of the other job's shards, or -1 where only a pair could say.
     places = {name: place for place, name in enumerate(names)}
     theirs = np.array([places.get(name, -1 if names else 0) for name in other.spec.groups or [""]])
-    theirs = theirs[other.spec.group_index()]
+    theirs = theirs[other.group]
 
     def gaps_of(is_past: tuple[Mask, Mask]) -> Gaps:
         """A shard with no name is taken for one of the other job's unpaired tasks, while there are any."""
@@ -180,5 +181,5 @@ def strata_of(a: Tasks, b: Tasks, matched: Match) -> tuple[tuple[Ints, Ints], St
 def _grouping(tasks: Tasks) -> tuple[bool, int, list[str], list[bytes]]:
     """The job for which this is greater lends its groups, so that the order of the two changes nothing."""
     spec, names = tasks.spec, sorted(tasks.spec.groups or ())
-    rest = [one.tobytes() for one in (spec.group_index(), tasks.shards, tasks.samples)]
+    rest = [one.tobytes() for one in (tasks.group, tasks.shards, tasks.samples)]
     return spec.equal_groups and bool(names), len(names), names + (spec.shard_names or []), rest

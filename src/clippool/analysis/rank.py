@@ -14,9 +14,11 @@ from clippool.analysis.pairing import check_same_scale
 from clippool.analysis.screen import screen
 from clippool.analysis.significance import LEVEL, Evidence, holm, overall_last
 from clippool.model.errors import Conflict, Invalid
+from clippool.model.spare_cores import map_on_spare_cores
 
 MAX_JOBS = 500
 FEW_JOBS = 15  # of so many, every pair is compared in full
+PAIR_S, TASK_S = 2e-3, 1e-6  # about what a full comparison takes, and what each task adds
 
 
 class Standing(msgspec.Struct, frozen=True, kw_only=True):
@@ -175,9 +177,12 @@ class _Tests:
         would show nothing, nor A with C if A beats B and B beats C.
         """
         wanted = ~self._is_screened[:, -1]
+        each_s = self._paired * (PAIR_S + TASK_S * min(one.job.spec.shards for one in self._jobs))
         while True:
-            for pair in np.flatnonzero(wanted).tolist():
-                self._compare(pair)
+            pairs = np.flatnonzero(wanted).tolist()
+            found = map_on_spare_cores(self._compare, pairs, len(pairs) * each_s)
+            for pair, own in zip(pairs, found, strict=True):
+                self._known[:, pair], self._is_compared[pair] = own, True
             is_tested, p = ~np.isnan(self._known[0]), np.full(self._known[0].shape, np.nan)
             p[is_tested] = Evidence(*self._known[:, is_tested]).p_values()
             is_open = is_tested & ~self._is_compared[:, None]
@@ -202,13 +207,13 @@ class _Tests:
         chains = higher @ higher > 0
         return np.where(self._known[0] > 0, chains[:, b, a].T, chains[:, a, b].T)
 
-    def _compare(self, pair: int) -> None:
+    def _compare(self, pair: int) -> Any:
         a, b = self._pairs[pair]
         whole = compare(self._jobs[a], self._jobs[b], metrics=self._metrics, paired=self._paired)
         parts = [*map(whole.by_group.get, self._groups), whole]
         own = np.full(self._known[:, pair].shape, np.nan)
         own[:, [one is not None for one in parts]] = Evidence.of([one for one in parts if one])
-        self._known[:, pair], self._is_compared[pair] = own, True
+        return own
 
     def _rejected(self, p: Any, level: float) -> Any:
         is_tested = ~np.isnan(p)

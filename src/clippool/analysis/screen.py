@@ -38,7 +38,7 @@ def _aligned(jobs: Sequence[Evaluation], metric: str | None, groups: list[str]) 
         ours, theirs = match(jobs[0].tasks, one.tasks).at
         shards = np.arange(spec.shards)  # a shard with no report may have no name
         shards[ours] = theirs
-        places = np.array([*map(groups.index, spec.groups or ()), 0])[spec.group_index()[shards]]
+        places = np.array([*map(groups.index, spec.groups or ()), 0])[one.tasks.group[shards]]
         side = side.of_shards(shards)
         is_believed = np.bincount(group, side.trusted) >= MIN_BELIEVED * np.bincount(group)
         if np.bincount(shards).max() == 1 and (places == group).all() and is_believed.all():

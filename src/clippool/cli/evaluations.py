@@ -1,9 +1,11 @@
 """The arguments of verbs that take jobs, files and folders alike."""
 
 import inspect
+import math
 import os
 from collections.abc import Callable, Sequence
 from functools import wraps
+from itertools import chain
 from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
@@ -15,6 +17,10 @@ from clippool.model.spec import JOB_ID, check_value_range
 
 if TYPE_CHECKING:
     from clippool.analysis.evaluation import Evaluation
+    from clippool.formats.readers.sources import Source
+
+BYTES_A_SECOND = 5e6  # about how fast one core reads a table
+MAX_BYTES_AT_ONCE = 200 * 2**20
 
 Two = Annotated[
     list[str], typer.Argument(metavar="A B", help="The baseline and the candidate: jobs, files or folders.")
@@ -71,14 +77,9 @@ class Reader:
             with clippool.Client() as client:
                 fetched = client.evaluations(ids, labels=labels, **parts)
             jobs = {one.job.id: one for one in fetched}
-        found, paths = [], [name for name in names if name not in ids]
-        for name in names:
-            if name in ids:
-                found.append(jobs[name])
-            elif not self._split_by:
-                found += self._in_files([name])
-            elif paths:  # one model's rows may be in several of them
-                found, paths = found + self._in_files(paths), []
+        paths = [name for name in names if name not in ids]
+        by_path = iter(self._in_files(paths) if paths else ())
+        found = [one for name in names for one in ([jobs[name]] if name in ids else next(by_path, []))]
         return found + [one for name, one in jobs.items() if name not in ids]
 
     def read_two(self, names: Sequence[str], baseline: str | None, **parts: bool) -> "list[Evaluation]":
@@ -89,25 +90,39 @@ class Reader:
             raise typer.BadParameter(f"it must be one of {render.some(ids)}", param_hint="--baseline")
         return found[::-1] if baseline == ids[1] else found
 
-    def _in_files(self, paths: list[str]) -> "list[Evaluation]":
+    def _in_files(self, paths: list[str]) -> "list[list[Evaluation]]":
+        """By path. With `--split-by`, the first has them all, since one model's rows may be in several."""
         from clippool import formats
         from clippool.formats.evaluations import evaluation_of
+        from clippool.model.spare_cores import map_on_spare_cores
 
         for path in paths:
             if path != "-" and JOB_ID.fullmatch(path) and not os.path.exists(path):
                 raise Invalid(f"there is no file or folder {path}. If it is a job, set CLIPPOOL_URL")
-        sources, rules = files.find(paths), files.rules_of(self._options)
-        if self._split_by:
-            parts = formats.read_split(sources, rules, self._split_by)
-        else:
-            parts = {paths[0]: formats.read(sources, rules)}
-        for name, reports in parts.items():
-            if (plan := str(reports.plan)) not in self._plans:
+        sources = [files.find(paths)] if self._split_by else [files.find([path]) for path in paths]
+        rules = files.rules_of(self._options)
+
+        def read(at: int) -> "list[tuple[str, list[str], Evaluation]]":
+            if self._split_by:
+                parts = formats.read_split(sources[at], rules, self._split_by)
+            else:
+                parts = {paths[at]: formats.read(sources[at], rules)}
+            return [(str(own.plan), own.notes, evaluation_of(own, name)) for name, own in parts.items()]
+
+        found = map_on_spare_cores(read, range(len(sources)), _work_to_share_s(list(chain(*sources))))
+        for plan, notes, one in chain(*found):
+            if plan not in self._plans:
                 self._plans.add(plan)
                 render.say(f"plan: {plan}")
-            for note in dict.fromkeys(reports.notes):
-                render.say(f"note: {name}: {note}")
-        return [evaluation_of(reports, name) for name, reports in parts.items()]
+            for note in dict.fromkeys(notes):
+                render.say(f"note: {one.job.id}: {note}")
+        return [[one for *_, one in own] for own in found]
+
+
+def _work_to_share_s(sources: "list[Source]") -> float:
+    """Nothing if one is a pipe, which can be read only once, or if they may not all fit in memory at once."""
+    sizes = [one.path.stat().st_size if one.path and one.path.is_file() else math.inf for one in sources]
+    return sum(sizes) / BYTES_A_SECOND if sum(sizes) <= MAX_BYTES_AT_ONCE else 0.0
 
 
 def with_reader(verb: Callable[..., None]) -> Callable[..., None]:

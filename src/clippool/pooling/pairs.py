@@ -21,11 +21,11 @@ from clippool.pooling.counted import pool_counted
 from clippool.pooling.doubts import CLEAR_DEVIATIONS
 from clippool.pooling.gaps import Gaps, highest, limits_of
 from clippool.pooling.interval import Interval
-from clippool.pooling.reports import TINY, Z_975, Floats, Ints, Mask, Workers, total
+from clippool.pooling.reports import TINY, Z_975, Floats, Ints, Mask, Workers, count, total
 from clippool.pooling.sampling_error import error_of_shares, t_975
 from clippool.pooling.shifts import SHOWN_DEVIATIONS, Shifts, bias_of, shared_shifts
 from clippool.pooling.sides import Side
-from clippool.pooling.skew import skewed_ends
+from clippool.pooling.skew import needs_no_room, skewed_ends
 from clippool.pooling.survey import fade
 
 MIN_PAIRS = 3
@@ -284,6 +284,8 @@ class Pairs:
         Two jobs of one layout then differ by worker alike, as they would for tasks. But so do their pairs.
         """
         reading, margin, biases = self._likelier, self._likelier.margin, []
+        if not any(count(side.worker) for side in self.sides):
+            return np.array([reading.difference] * 2)
         found = [self._shifts(job, self.trusted, reading) for job in (0, 1)]
         shared = [shared_shifts(*shifts) for shifts in found]
         # Where the layouts differ, each job's workers show only their own half of it.
@@ -305,8 +307,9 @@ class Pairs:
         scores = ((side.estimate + side.correction)[at] for side, at in zip(self.sides, self.at, strict=True))
         terms = [reading.parts * (x - self._sum(reading.parts * x)[self.group]) for x in scores]
         worker, share = Workers(self.sides[job].worker[self.at[job]]).of_report, reading.shares[self.group]
+        senders = count(np.bincount(worker[kept]))
         return [
-            Shifts.of(worker, 0, len(np.unique(worker[kept])), share * own, share * reading.parts)
+            Shifts.of(worker, 0, senders, share * own, share * reading.parts)
             for own in (terms[job], terms[1 - job], reading.terms)
         ]
 
@@ -318,7 +321,7 @@ class Pairs:
         (a, b), (i, j) = self.sides, self.at
         settled = self.trusted & ~a.undecided[i] & ~b.undecided[j]
         kept = np.flatnonzero(settled)[own[settled].argsort()]
-        if len(np.unique(workers := side.worker[own[kept]])) < 2:
+        if not count((workers := side.worker[own[kept]]) != workers[:1]):
             return None
         if not self.differences[kept].any():  # all agree, and no sign tells the jobs apart
             return None
@@ -403,6 +406,8 @@ class Pairs:
     def _room_for_skew(self, kept: Ints, values: Floats) -> Floats:
         """Down and up, for a job with these pairs' values for scores."""
         rooms, found = np.zeros((2, len(self._count) + 1)), dict[int, Interval]()
+        if not self._strata.are_equal and needs_no_room(self.group[kept], self.weights[kept], values):
+            return rooms
         unit, _ = self._pooled(
             values,
             kept,

@@ -11,7 +11,7 @@ import math
 import numpy as np
 
 from clippool.pooling.estimator import Fit
-from clippool.pooling.reports import HUGE, TINY, Z_975, Floats, most, total
+from clippool.pooling.reports import HUGE, TINY, Z_975, Floats, Ints, most, total
 from clippool.pooling.sampling_error import Reading, t_975
 from clippool.pooling.survey import HERE, fade
 
@@ -20,6 +20,7 @@ BY_CHANCE = 6.0  # over the squared number of shards: that squared skewness, on 
 MILD = 0.008  # so much of it costs Student's t no coverage
 SKEWED, MIN_VARIATION = 0.7, 0.3  # a job's skewness, and its groups' squared coefficient of variation
 SMALL_GROUP, FEW_SHARDS = 30.0, 10.0
+SURELY = 0.9  # of a limit, which rounding cannot bridge
 MIN_ROOT = 0.2  # the approximation of a gamma quantile fails below it
 
 
@@ -61,6 +62,24 @@ def skewed_ends(fit: Fit, primary: Reading) -> tuple[Floats, Floats]:
                 passed = np.minimum(np.maximum(own, primary.margin), np.abs(end - primary.mean))
                 own[-1] = max(own[-1], most(say * passed[:-1]))
     return primary.mean - below, primary.mean + above
+
+
+def needs_no_room(group: Ints, weights: Floats, x: Floats) -> bool:
+    """Whether `skewed_ends` is sure to add nothing for these scores, in groups that weigh by their size.
+
+    That is far quicker to see than to pool them. The job's mean is no more skewed than some group's.
+    """
+    weight, counts = np.bincount(group, weights), np.bincount(group)
+    x = (x - x[0]) / (np.ptp(x) + TINY)
+    terms = weights * (x - (np.bincount(group, weights * x) / (weight + TINY))[group])
+    squares, cubes = np.bincount(group, terms * terms), np.bincount(group, terms * terms * terms)
+    apart, weights = x - total(weights * x) / total(weights), weights / total(weights)
+    is_mild = (cubes * cubes < SURELY * MILD * squares * squares * squares) & (
+        squares > 1e-12 * weight * weight
+    )
+    is_large = weight * weight > SMALL_GROUP * np.bincount(group, np.square(weights * total(weight)))
+    skew = total(weights * apart * apart * apart) / (total(weights * apart * apart) ** 1.5 + TINY)
+    return bool((is_mild & is_large)[counts > 0].all()) and abs(skew) < SURELY * SKEWED
 
 
 def _borrowed(fit: Fit, primary: Reading, shards: Floats) -> tuple[float, Floats]:

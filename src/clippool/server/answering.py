@@ -9,6 +9,7 @@ from clippool.analysis.evaluation import Evaluation
 from clippool.analysis.rank import Ranking, rank
 from clippool.model.codec import to_json
 from clippool.model.errors import ClippoolError
+from clippool.model.spare_cores import map_on_spare_cores
 from clippool.protocol.job.outcome import without_unused
 from clippool.protocol.reports.fold import folded
 from clippool.protocol.reports.reruns import with_reruns
@@ -16,6 +17,7 @@ from clippool.protocol.reports.values import Closed, Reports
 from clippool.server.explaining import counted_reports
 
 MAX_JOBS = 200
+REPORT_S = 3e-6  # about what it takes to read one stored report
 
 
 class _Question(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -92,6 +94,7 @@ class Refusal(NamedTuple):
 
 def answer(question: Question, jobs: list[Stored]) -> bytes | Refusal:
     try:
-        return to_json(question.of([one.evaluation() for one in jobs]))
+        about_s = REPORT_S * sum(len(one.rows.array) for one in jobs if one.rows)
+        return to_json(question.of(map_on_spare_cores(Stored.evaluation, jobs, about_s)))
     except ClippoolError as error:
         return Refusal(error.code, str(error))
