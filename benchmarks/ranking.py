@@ -77,6 +77,7 @@ def main(jobs=50, tasks=2000, seed=0):
             subprocess.run(command, env=os.environ | cluster.env(), check=True, capture_output=True)
 
         def post(ids):
+            ids.append(ids.pop(0))  # or the node would have the answer at hand
             assert client.call("POST", "/v1/rank", json.dumps({"jobs": ids}).encode()).status == 200
 
         def row(title, call, *arguments, more=()):

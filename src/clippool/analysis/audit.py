@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from clippool.model.coverage import total_unscored
 from clippool.model.errors import Conflict, Invalid
 from clippool.model.job import Job
-from clippool.model.report import CountedReport
+from clippool.model.report import CountedReport, Measure
 from clippool.model.result import MetricResult, Result
 from clippool.model.scores import NO_SCORE
 from clippool.model.shardset import ShardSet
@@ -231,12 +231,14 @@ def _unchanged(result: Result, today: Result) -> list[str]:
 
 def values_of(spec: Spec, reports: Sequence[CountedReport]) -> NDArray[np.float64]:
     """Each report's (estimate, precision, n) for each of the job's metrics, in their declared order."""
-    others = list(spec.metrics or ())[1:]
-    measures = (one for report in reports for one in (report, *map((report.metrics or {}).get, others)))
-    values = [
-        (one.estimate, one.precision or math.inf, float(one.n)) if one else NO_SCORE for one in measures
-    ]
-    return np.array(values, np.float64).reshape(len(reports), 1 + len(others), 3)
+    others, blank = list(spec.metrics or ())[1:], Measure(*NO_SCORE[:2], 0)
+    by_metric: list[Sequence[CountedReport | Measure]] = [reports]
+    by_metric += [[(one.metrics or {}).get(name, blank) for one in reports] for name in others]
+    values = np.empty((len(reports), 1 + len(others), 3))
+    for at, own in enumerate(by_metric):
+        values[:, at, 0], values[:, at, 2] = [one.estimate for one in own], [one.n for one in own]
+        values[:, at, 1] = [one.precision or math.inf for one in own]
+    return values
 
 
 def worker_keys(reports: Sequence[CountedReport]) -> NDArray[np.uint64]:

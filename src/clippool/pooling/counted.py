@@ -245,7 +245,7 @@ def _pool_metrics(
         if is_tested[at] and at and not ends:
             by_ratio = judges_of(on_log_scale(reports), settings, True)
             tested.append((at, by_ratio, Weighed(by_ratio[0])))
-    limits = limits_of_verdict([own for _, own, _ in tested], k)
+    limits = limits_of_verdict([own for _, own, _ in tested if plan.has_figures or listed], k)
     if listed:
         limits = listed.test_workers(values, weighed, [(at, own) for at, _, own in tested], limits)
     verdict = verdict_of([own for *_, own in tested], k)

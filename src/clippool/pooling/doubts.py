@@ -271,10 +271,12 @@ def _if_workers_differ_in_a_group(interval: Interval) -> None:
     variance = np.maximum(*(share * (1 - share) for share in shares))
     tails = (groups.each(groups.sum(np.maximum(way * terms * terms * terms, 0.0))) for way in (1, -1))
     squares = is_tested * pull * pull / (variance + np.abs(pull) * np.where(pull > 0, *tails) / 3 + 1e-9)
-    by_cell = squares[is_tested][np.unique(cell[is_tested], return_index=True)[1]]
+    by_cell = np.full(cell.max() + 1, -1.0)
+    by_cell[cell[is_tested]] = squares[is_tested]
+    usual = float(np.median(by_cell := by_cell[by_cell >= 0]))
     limit = 2 * (CELL_ODDS + 0.7 * len(by_cell).bit_length())
     if survey.settings.assignment != "random":  # where all workers differ, they were dealt other tasks
-        limit = max(limit, CELL_MEDIANS * CELL_MEDIANS * float(np.median(by_cell)))
+        limit = max(limit, CELL_MEDIANS * CELL_MEDIANS * usual)
     # One that is far off makes the group's others look off the other way.
     is_farthest = 2 * squares > groups.each(groups.max(squares))
     for side in pull > 0, pull < 0:
@@ -283,7 +285,7 @@ def _if_workers_differ_in_a_group(interval: Interval) -> None:
     cells = groups.each(groups.sum(is_tested / of_cell(np.ones(len(cell)))))
     own_limit = 2 * (IN_GROUP_ODDS + 0.7 * np.frexp(cells + 0.5)[1])
     if survey.settings.assignment != "random":
-        own_limit = np.maximum(own_limit, IN_GROUP_MEDIANS * IN_GROUP_MEDIANS * float(np.median(by_cell)))
+        own_limit = np.maximum(own_limit, IN_GROUP_MEDIANS * IN_GROUP_MEDIANS * usual)
     for side in pull > 0, pull < 0:
         interval.consider_in_groups(is_farthest & (squares > own_limit) & side)
 

@@ -21,7 +21,7 @@ from clippool.pooling.counted import pool_counted
 from clippool.pooling.doubts import CLEAR_DEVIATIONS
 from clippool.pooling.gaps import Gaps, highest, limits_of
 from clippool.pooling.interval import Interval
-from clippool.pooling.reports import TINY, Z_975, Floats, Ints, Mask, Workers, count, total
+from clippool.pooling.reports import TINY, Z_975, Floats, Ints, Mask, Workers, count, numbered, total
 from clippool.pooling.sampling_error import error_of_shares, t_975
 from clippool.pooling.shifts import SHOWN_DEVIATIONS, Shifts, bias_of, shared_shifts
 from clippool.pooling.sides import Side
@@ -105,7 +105,7 @@ class Pairs:
         rounded = np.unique(np.rint(self.differences / self._step / 1e-9), return_inverse=True)[1]
         usual = np.median(self.differences) if len(i) else 0.0  # a task's rollouts may all change together
         self._disagreement = np.abs(self.differences - usual) * self._sizes
-        self._ties = rounded, np.unique(rounded * len(self._count) + self.group, return_inverse=True)[1]
+        self._ties = rounded, numbered(rounded * len(self._count) + self.group)
         self.differences += b.correction[j] - a.correction[i]  # only now, since it breaks every tie
         self._likelier = self._read(self.trusted, self.weights)
         self.shares = self._likelier.shares

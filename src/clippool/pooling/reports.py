@@ -47,6 +47,18 @@ class Settings(Struct, frozen=True):
     doubted: frozenset[str] = frozenset()  # workers whose scores in other jobs were unlike the rest
 
 
+def numbered(keys: Ints) -> Ints:
+    """Each key's place among the distinct ones. Keys that lie close together need no sort.
+
+    >>> numbered(np.array([7, -2, 7, 3])).tolist()
+    [2, 0, 2, 1]
+    """
+    if not len(keys) or np.ptp(keys) > 4 * len(keys):
+        return np.unique(keys, return_inverse=True)[1]
+    keys = keys - keys.min()
+    return ((np.bincount(keys) > 0).cumsum() - 1)[keys]
+
+
 class Workers:
     """Numbered from 0. Each anonymous report has a worker of its own, with key 0."""
 
@@ -158,7 +170,7 @@ class Reports:
         """Numbers each worker's part of each group. Metrics with the same reports share their `groups`."""
         if self.groups.cell is None:
             group = self.groups.each(np.arange(len(self.groups.present)))
-            self.groups.cell = np.unique(group * len(self.sent) + self.worker, return_inverse=True)[1]
+            self.groups.cell = numbered(group * len(self.sent) + self.worker)
         return self.groups.cell
 
     def of_others(self, values: Floats) -> Floats:
