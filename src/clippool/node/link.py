@@ -1,4 +1,4 @@
-"""Calls to a supervisor: one request and one answer over mutual TLS, each as msgpack after its length.
+"""Calls to a supervisor: requests and answers in turn over mutual TLS, each as msgpack after its length.
 
 An answer that is a string says why the request failed.
 """
@@ -7,6 +7,7 @@ import asyncio
 import contextlib
 import logging
 import ssl
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable
 from typing import TypeVar
 
@@ -29,6 +30,7 @@ HANDSHAKE_TIMEOUT_S = 5
 MAX_MESSAGE_BYTES = 2**30
 
 T = TypeVar("T")
+Streams = tuple[asyncio.StreamReader, asyncio.StreamWriter]
 
 
 class Ask(msgspec.Struct, tag="ask"):
@@ -59,16 +61,16 @@ async def serve(
 ) -> asyncio.Server:
     async def answer(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         try:
-            if not names.admits(writer.transport):
-                return
-            async with asyncio.timeout(TRANSFER_TIMEOUT_S):
-                request = msgspec.msgpack.decode(await _receive(reader), type=Request)
+            while names.admits(writer.transport):  # until the caller hangs up, once it has everything
+                async with asyncio.timeout(TRANSFER_TIMEOUT_S):
+                    request = msgspec.msgpack.decode(await _receive(reader), type=Request)
+                if not server.is_serving():
+                    return
                 try:
-                    _send(writer, await handle(request))
+                    _send(writer, await asyncio.wait_for(handle(request), TRANSFER_TIMEOUT_S))
                 except Unavailable as error:
                     _send(writer, str(error))
-                await reader.read(1)  # the caller hangs up once it has everything
-        except (ConnectionError, EOFError, asyncio.CancelledError):
+        except (ConnectionError, EOFError, TimeoutError, asyncio.CancelledError):
             pass
         except (OSError, ValueError) as error:
             log.warning("a call to the supervisor failed: %r", error)
@@ -76,28 +78,45 @@ async def serve(
             writer.transport.abort()
 
     context = tls_context(tls, ssl.PROTOCOL_TLS_SERVER)
-    return await asyncio.start_server(
+    server = await asyncio.start_server(
         answer, node.listen_host, node.supervisor_port, ssl=context, ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S
     )
+    return server
 
 
 class Link:
-    def __init__(self, tls: Tls, timeout_s: float = TRANSFER_TIMEOUT_S) -> None:
-        self._timeout_s = timeout_s
+    """One that `keeps` its connections saves each later call a handshake, which costs far more than a call.
+
+    It is for a process that calls for as long as it runs.
+    """
+
+    def __init__(self, tls: Tls, timeout_s: float = TRANSFER_TIMEOUT_S, *, keeps: bool = False) -> None:
+        self._timeout_s, self._keeps = timeout_s, keeps
         self._context = tls_context(tls, ssl.PROTOCOL_TLS_CLIENT)
+        self._kept = defaultdict[tuple[str, int], list[Streams]](list)
 
     async def call(self, node: Node, request: Request, kind: type[T], timeout_s: float = 0) -> T:
-        timeout_s = timeout_s or self._timeout_s
-        try:
-            async with asyncio.timeout(min(timeout_s, HANDSHAKE_TIMEOUT_S)):
-                reader, writer = await hosts.connect(
-                    asyncio.open_connection, node.host, node.supervisor_port, self._context
-                )
+        timeout_s, address = timeout_s or self._timeout_s, (node.host, node.supervisor_port)
+        kept = self._kept[address]
+
+        async def call_on(streams: Streams) -> T:
             try:
-                answer = await asyncio.wait_for(exchange(reader, writer, request), timeout_s)
-                return decode_answer(node.name, answer, kind)
-            finally:
-                writer.transport.abort()
+                answer = await asyncio.wait_for(exchange(*streams, request), timeout_s)
+            except BaseException:
+                for _, writer in streams, *kept:  # the others lead to the same process
+                    writer.transport.abort()
+                kept.clear()
+                raise
+            kept.append(streams) if self._keeps else streams[1].transport.abort()
+            return decode_answer(node.name, answer, kind)
+
+        try:
+            if kept:  # its node may have restarted since, or run a release that answers only once
+                with contextlib.suppress(ConnectionError, EOFError, ssl.SSLError):
+                    return await call_on(kept.pop())
+            async with asyncio.timeout(min(timeout_s, HANDSHAKE_TIMEOUT_S)):
+                streams = await hosts.connect(asyncio.open_connection, *address, self._context)
+            return await call_on(streams)
         except (OSError, EOFError, ValueError) as error:
             raise Unavailable(f"{node.name} did not answer: {str(error) or 'timed out'}") from None
 

@@ -67,7 +67,7 @@ class Keeper:
     ) -> None:
         self._config, self._settings, self._name, self._folder = config, settings, node.name, folder
         self._show, self._poll_s = show, min(MAX_POLL_S, settings.every_s)
-        self._link = link.Link(config.tls(node.name), link.REPORT_TIMEOUT_S)
+        self._link = link.Link(config.tls(node.name), link.REPORT_TIMEOUT_S, keeps=True)
         self._shipping: asyncio.Task[None] | None = None
         self._failures, self._series = 0, ""
         self._holder: str | None = None  # of the turn

@@ -113,7 +113,7 @@ def _tell(progress: Progress) -> None:
 async def _run(order: Order) -> None:
     store, loaded = open_store(order.backup.to), config.load(Path(order.folder))
     async with operate(loaded, lambda _: None, float("inf")) as operator:
-        operator.link = Link(loaded.tls(order.node), CALL_TIMEOUT_S)
+        operator.link = Link(loaded.tls(order.node), CALL_TIMEOUT_S, keeps=True)
         operator.ledger.give_up_after_s = LEDGER_TIMEOUT_S
         operator.ledger.set_nodes(order.nodes)
         name = order.series
