@@ -86,7 +86,7 @@ def test_verify_says_which_figures_of_0_6_were_wrong(name, field):
     assert field in {one.field for one in verify(*results_of_0_6()[name]).outdated}
 
 
-@pytest.mark.parametrize("version", range(1, 9))
+@pytest.mark.parametrize("version", range(1, 10))
 def test_verify_checks_the_interval_of_an_earlier_estimator(version):
     job, reports = final_job(graded(np.random.default_rng(3), 50).a)
     job, mean = forged(job, estimator_version=version), job.result.estimate
@@ -94,6 +94,13 @@ def test_verify_checks_the_interval_of_an_earlier_estimator(version):
     assert wrong(forged(job, interval=(mean - 0.2, mean - 0.1)), reports) == {"interval"}
     narrow = verify(forged(job, interval=(mean - 1e-3, mean + 1e-3)), reports)
     assert [(one.field, one.recomputed) for one in narrow.outdated] == [("interval", job.result.interval)]
+
+
+def test_verify_accepts_an_earlier_estimators_other_correction_for_preemption():
+    job, reports = final_job(graded(np.random.default_rng(3), 50).a)
+    moved = forged(job, estimator_version=9, estimate=job.result.estimate + 0.01)
+    assert wrong(moved, reports) == {"estimate"}
+    assert verify(forged(moved, age_correction=0.01), reports).matches
 
 
 def test_the_verb_says_plainly_that_a_stored_verdict_is_not_borne_out(monkeypatch, capsys):

@@ -224,8 +224,10 @@ def _is_borne_out(stop: Stop, today: Stop) -> bool:
 
 
 def _unchanged(result: Result, today: Result) -> list[str]:
-    """The figures that every estimator since version 3 computes alike: the estimate too, if none was cut."""
-    is_plain = not any(one.flags.get("downweighted") or one.precision_share for one in (result, today))
+    """The figures that every estimator since version 3 computes alike: the estimate too, if it is plain."""
+    is_plain = not any(
+        one.flags.get("downweighted") or one.precision_share or one.age_correction for one in (result, today)
+    )
     return ["plain_mean", "rollouts"] + ["estimate"] * is_plain
 
 
