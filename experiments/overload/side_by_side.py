@@ -1,7 +1,8 @@
 """Runs three trials at once on 30 cores, each in a network namespace, and prints a few lines of each.
 
-A trial is `hold:RATE:SECONDS`, `surge:CAPACITY:SECONDS[:SETTINGS]`, `crowd` or `slow`. Its three nodes get
-three cores, and its load seven. `sitecustomize.py` explains the settings. Run it as root.
+A trial is `hold:RATE:SECONDS`, `surge:CAPACITY:SECONDS[:SETTINGS]`, `zone:BY`, `crowd` or `slow`. Its three
+nodes get three cores, and its load seven. A zone's nine nodes share all ten with the load.
+`sitecustomize.py` explains the settings. Run it as root.
 """
 
 import json
@@ -31,6 +32,8 @@ def command_of(kind, options, cpus, all_cpus):
     if kind == "surge":
         shared += f" --calm-s {CALM_S}"
         return f"{simulate} surge --capacity {options[0]} --surge-s {options[1]} --times 5 --kill {shared}"
+    if kind == "zone":
+        return f"taskset -c {all_cpus} {simulate} zone-loss --by {options[0]} --json"
     if kind == "crowd":
         return f"{sys.executable} -m benchmarks.crowd 10.9.9.9 --cluster-cpus {cpus} --seed {seed}"
     return f"taskset -c {all_cpus} {sys.executable} -m benchmarks.slow_node --seed {seed}"
@@ -48,11 +51,13 @@ def trial(place, name):
         done = subprocess.run(
             ["unshare", "-n", "sh", "-c", script], env=os.environ | env, capture_output=True, text=True
         )
-        lines = list(lines_of(trace.name, 6, brief=True))[-14:-1] if kind == "surge" and not place else []
+        lines = list(lines_of(trace.name, 5, brief=True))[-15:-3] if kind == "surge" and not place else []
     if not done.stdout.startswith("{"):
         return f"{name}: {done.stdout[-330:]} {done.stderr[-250:]}"
     run = json.loads(done.stdout, parse_float=lambda text: round(float(text), 2))
     figures = SURGE.format(**run["surge"]) if "surge" in run else (run["latency"], run["not_final"])
+    if kind == "zone":
+        figures = (*figures, f"submit max {run['submits']['max_s']}")
     failed = [gate["detail"] for gate in run["gates"] if not gate["passed"]]
     said = f"{name[-28:]}: {figures} submit p99 {run['submits']['p99_s']} {failed=} starved={run['starved']}"
     return "\n".join([said.replace("'", ""), *lines])

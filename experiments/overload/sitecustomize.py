@@ -14,6 +14,7 @@ import time
 
 def trace(path):
     from clippool.reducer.process import Reducer
+    from clippool.storage.repair import Repair
 
     async def pace(self):
         await real(self)
@@ -29,9 +30,21 @@ def trace(path):
                 f"window {self.ingest._window_bytes} ingest {self.ingest.delay_s:.2f}",
                 f"pooler {self.driver.pooler.delay_s:.2f} map {self.maps.current.version}",
                 f"lost {capacity._lost / 1e3:.0f} jobs {len(self.state.jobs)}",
+                f"cpu {time.process_time():.2f} own {time.thread_time():.2f}",
+                f"waited {self.ports.processor.waited_s():.2f}",
                 file=file,
             )
 
+    async def copy(self, donor, kind, keys, **options):
+        began = time.time()
+        try:
+            return await real_copy(self, donor, kind, keys, **options)
+        finally:
+            with open(f"{path}.copies", "a") as file:
+                asker = [sys._getframe(up).f_code.co_name for up in (1, 2)] if len(keys) > 3 else ()
+                print(f"{began:.1f} {time.time() - began:.2f}", os.getpid(), donor, kind, len(keys), *asker, file=file)
+
+    real_copy, Repair._copy = Repair._copy, copy
     real, last, Reducer._pace = Reducer._pace, [0], pace
 
 
@@ -59,8 +72,10 @@ async def _nothing(*_):
     pass
 
 
-# Each part of journal/2630, as the attributes to replace in order to turn it off.
+# Each part of journal/2630 and 2851, as the attributes to replace in order to turn it off.
 PARTS = {
+    "at_once": [("reducer.driver", "Driver", "_flush_and_write", lambda driver: driver.flush())],
+    "threads": [("server.processor", "SystemProcessor", "threads_s", lambda _: 0)],
     "top_up": [("reducer.rejoin", "Rejoin", "_top_up", _nothing)],
     "idle": [("reducer", "process", "idle", lambda usage: usage)],
     "grants": [

@@ -3,7 +3,8 @@
 A line has the jobs accepted each second, the unanswered ones, the slowest submit, and the p99 and the worst
 of the jobs whose map phase ended then. For each reducer, it has the speed, pace and work done in tens of
 thousands, the worst lag and the worst wait for a close. `x` marks one that cannot vote, and
-`c` one that copies.
+`c` one that copies. Then come the shares of time that the process ran, that its loop ran and that its loop
+waited for a core, the map's version, and `S` in a surge.
 """
 
 import sys
@@ -32,7 +33,9 @@ def lines_of(path, span_s, brief=False):
             last, (lag_s, close_s) = some[-1], (max(one[name] for one in some) for name in ("lag", "closes"))
             rates = "/".join(f"{last[name] / 10:.0f}" for name in ("speed", "pace", "done"))
             mark = "c" * int(last["copying"]) if last["votes"] else "x"
-            more = "" if brief else f" busy {last['busy']:.2f} map {last['map']:.0f}"
+            seconds = max(len(some) - 1, 1)
+            shares = (f"{(last[name] - some[0][name]) / seconds:.2f}" for name in ("cpu", "own", "waited"))
+            more = "" if brief else f" {' '.join(shares)} m{last['map']:.0f}{'S' * int(last['surge'])}"
             parts.append(f"{rates} {lag_s:.2f}+{close_s:.1f}{mark}{more}")
         yield "|".join(parts).replace(" 0.", " .").replace("+0.", "+.")
 

@@ -26,16 +26,25 @@ def test_making_a_large_answer_does_not_count_as_load():
     assert SystemClock.busy_s() - before < 0.1
 
 
-def test_a_reducer_does_not_count_on_the_cores_of_one_that_is_down():
-    def busy_share(cores):
-        clock = SimpleNamespace(now=lambda: 0, busy_s=lambda: 0)
-        processor = SimpleNamespace(cores=cores, waited_s=lambda: 0, system_calls=lambda: 0)
-        ports = SimpleNamespace(clock=clock, processor=processor, log=SimpleNamespace(backlog_bytes=0))
-        meter = Meter(State(lambda key: None), ports)
-        clock.now, clock.busy_s = lambda: 1, lambda: 0.25
-        return meter.usage(0).busy_share
+def busy_share(cores, threads_s=0, background_s=0):
+    """Of a second in which the event loop ran for a quarter."""
+    clock, background = SimpleNamespace(now=lambda: 0, busy_s=lambda: 0), SimpleNamespace(spent_s=0)
+    processor = SimpleNamespace(cores=cores, waited_s=lambda: 0, threads_s=lambda: 0, system_calls=lambda: 0)
+    log = SimpleNamespace(backlog_bytes=0)
+    ports = SimpleNamespace(clock=clock, processor=processor, log=log, background=background)
+    meter = Meter(State(lambda key: None), ports)
+    clock.now, clock.busy_s, processor.threads_s = lambda: 1, lambda: 0.25, lambda: threads_s
+    background.spent_s = background_s
+    return meter.usage(0).busy_share
 
+
+def test_a_reducer_does_not_count_on_the_cores_of_one_that_is_down():
     assert [busy_share(cores) for cores in (4, 1, 0.25)] == [0.25, 0.25, 1]
+    assert [busy_share(cores, threads_s=0.25) for cores in (4, 1, 0.25)] == [0.25, 0.5, 2]
+
+
+def test_background_work_does_not_count_as_load():
+    assert busy_share(1, background_s=0.125) == 0.125
 
 
 def test_a_reducer_shares_its_cores_only_with_those_that_may_run_on_them(monkeypatch):

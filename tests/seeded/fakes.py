@@ -72,6 +72,9 @@ class Network:
     def set_nodes(self, nodes):
         pass
 
+    def flush(self):
+        pass
+
     def arriving_bytes(self, reducer):
         return 0
 
@@ -169,7 +172,7 @@ class Log:
 
     def append(self, record):
         if not self._records and self._in_flight is None:
-            self._process.loop.call_soon(self._commit)
+            self._process.loop.call_soon(self.flush)
         self._records.append(record)
         self.backlog_bytes += len(record)
 
@@ -181,7 +184,7 @@ class Log:
         else:
             callback()
 
-    def _commit(self):
+    def flush(self):
         if self._records and self._in_flight is None:
             block, self._in_flight = self._records, self._callbacks
             self._records, self._callbacks = [], []
@@ -207,7 +210,7 @@ class Log:
         self._witness.write(*self._disk.end)
         callbacks, self._in_flight = self._in_flight, None
         self.backlog_bytes -= sum(map(len, block))
-        self._commit()
+        self.flush()
         for callback in callbacks:
             callback()
 

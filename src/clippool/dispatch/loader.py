@@ -7,8 +7,9 @@ loads one slice of one job. The job with the least left to do goes first, since 
 
 import asyncio
 import heapq
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import asynccontextmanager
+from functools import partial
 from itertools import count
 
 from clippool.dispatch.port import SchedulingPort
@@ -87,4 +88,9 @@ class Loader:
                     job.keep_out(seen.without)
                     saved = Saved(*(getattr(seen, name) for name in Saved._fields))
                     work = saving.read(job, saved._replace(age_s=seen.age_s + port.now() - read_at), port.now)
-                is_done = next(work, True) is True
+                is_done = await port.in_turn(partial(_ends, work, is_wanted))
+
+
+def _ends(slices: Iterator[object], is_wanted: Callable[[], bool]) -> bool:
+    """Run one more slice, unless the job has left while that waited."""
+    return not is_wanted() or next(slices, True) is True

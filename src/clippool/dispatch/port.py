@@ -4,8 +4,8 @@ Any call that waits may raise `Unavailable`, and is then safe to repeat. A call 
 raises `Conflict`, and one about a job that never was raises `NotFound`.
 """
 
-from collections.abc import Container, Coroutine, Mapping, Sequence
-from typing import Any, NamedTuple, Protocol
+from collections.abc import Callable, Container, Coroutine, Mapping, Sequence
+from typing import Any, NamedTuple, Protocol, TypeVar
 
 import msgspec
 
@@ -19,6 +19,8 @@ from clippool.model.rows import Rows
 from clippool.model.spec import Spec
 from clippool.model.views import RunningRollout
 from clippool.record.doubts import Doubts
+
+T = TypeVar("T")
 
 
 class OpenJob(msgspec.Struct, frozen=True):
@@ -108,6 +110,12 @@ class SchedulingPort(Protocol):
 
     def spawn(self, work: Coroutine[Any, Any, None]) -> None:
         """Run it in the background. `Unavailable` just ends it, and any other error stops the process."""
+
+    def soon(self, work: Callable[[], None]) -> None:
+        """Run a slice of work, of a few milliseconds, once votes and closes have had their turn."""
+
+    async def in_turn(self, work: Callable[[], T]) -> T:
+        """As `soon`, but waits for its value or its error."""
 
     def live_reducers(self) -> Sequence[str]: ...
 

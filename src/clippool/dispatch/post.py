@@ -73,9 +73,9 @@ class PostOffice:
         if not self._is_due:
             self._is_due = True
             if (wait_s := self._turn_at - self._port.now()) > 0:
-                self._loop.call_later(wait_s, self._take_turn)
+                self._loop.call_later(wait_s, self._port.soon, self._take_turn)
             else:
-                self._loop.call_soon(self._take_turn)
+                self._port.soon(self._take_turn)
 
     def _take_turn(self) -> None:
         try:

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Coroutine, Sequence
+from collections.abc import Callable, Coroutine, Sequence
 from contextlib import suppress
 from functools import partial
 from itertools import islice
@@ -12,7 +12,7 @@ import msgspec
 from msgspec.structs import replace
 
 from clippool.dispatch.places import Places
-from clippool.dispatch.port import FleetView, Listener, OpenJob, SoFar
+from clippool.dispatch.port import FleetView, Listener, OpenJob, SoFar, T
 from clippool.dispatch.so_far import so_far_of
 from clippool.dispatch.verdicts import Verdicts
 from clippool.ledger.limits import read_limits
@@ -213,6 +213,12 @@ class ScheduledJobs:
 
     def spawn(self, work: Coroutine[Any, Any, None]) -> None:
         self._reducer.tasks.spawn(work)
+
+    def soon(self, work: Callable[[], None]) -> None:
+        self._reducer.ports.background.soon(work)
+
+    async def in_turn(self, work: Callable[[], T]) -> T:
+        return await self._reducer.ports.background.call(work)
 
     def send(self, reducer: str, frame: bytes) -> None:
         self._peers.tell(reducer, Letters(frame))

@@ -139,7 +139,8 @@ class Schedulers:
             and all(home.is_idle for home in self._homes.values())
         )
 
-    def _tick(self, now: float, *, with_idle: bool) -> None:
+    def _tick(self, *, with_idle: bool = False) -> None:
+        now = self._port.now()
         for home in self._homes.values():
             home.tick(now)
             home.flush(now)
@@ -148,16 +149,19 @@ class Schedulers:
 
     async def _tick_while_busy(self) -> None:
         while not self._is_idle:
-            self._tick(self._port.now(), with_idle=False)
+            await self._port.in_turn(self._tick)
             await asyncio.sleep(TICK_S)
         self._is_ticking = False
 
     async def _keep_up(self) -> None:
         while True:
-            self._tick(now := self._port.now(), with_idle=True)
-            self.matchers.keep_up(now)
-            self.hosts.keep_up(now)
-            self._keepers.keep_up(now)
-            for task in [task for task, at in self._called_at.items() if now - at > RETIRE_AFTER_S]:
-                del self._called_at[task], self._homes[task]
+            await self._port.in_turn(self._do_upkeep)
             await asyncio.sleep(UPKEEP_S)
+
+    def _do_upkeep(self) -> None:
+        self._tick(with_idle=True)
+        self.matchers.keep_up(now := self._port.now())
+        self.hosts.keep_up(now)
+        self._keepers.keep_up(now)
+        for task in [task for task, at in self._called_at.items() if now - at > RETIRE_AFTER_S]:
+            del self._called_at[task], self._homes[task]

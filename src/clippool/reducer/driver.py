@@ -1,7 +1,7 @@
 """Runs the replica's state machines: feeds them messages and the time, and carries out their effects.
 
 Effects are flushed once for each turn of the event loop. Records go to the log first, and votes wait until
-it is on disk.
+it is on disk. Writes start at once, or on a busy loop each step of a submit would wait for one more turn.
 """
 
 import asyncio
@@ -83,7 +83,7 @@ class Driver:
         self._on_result = on_result
         self._tasks, self._offload, self._reading_turn = tasks, ports.offload, asyncio.Lock()
         self._peers, self._log, self._now = peers, ports.log, ports.clock.now
-        self._loop = asyncio.get_running_loop()
+        self._network, self._loop = ports.network, asyncio.get_running_loop()
         self._frames: list[tuple[Append, Reply]] = []
         self._answers: list[tuple[Reply, Message]] = []
         self._is_flush_due = False
@@ -254,7 +254,12 @@ class Driver:
     def flush_soon(self) -> None:
         if not self._is_flush_due:
             self._is_flush_due = True
-            self._loop.call_soon(self.flush)
+            self._loop.call_soon(self._flush_and_write)
+
+    def _flush_and_write(self) -> None:
+        self.flush()
+        self._network.flush()
+        self._log.flush()
 
     def flush(self) -> None:
         self._is_flush_due = False
@@ -283,7 +288,7 @@ class Driver:
                 listener(key, value)
         self._peers.tell_each(messages)
         if answers:
-            self._log.when_durable(partial(_send, answers))
+            self._log.when_durable(partial(self._send, answers))
         while proposer.work.withdrawn:
             self.on_withdrawn(proposer.work.withdrawn.pop())
         while out.to_sum:
@@ -299,6 +304,11 @@ class Driver:
         if proposer.next_wake_at < self._timer_at:
             self._set_timer(proposer.next_wake_at, now)
 
+    def _send(self, answers: list[tuple[Reply, Message]]) -> None:
+        for reply, message in answers:
+            reply(message)
+        self._network.flush()
+
     def _set_timer(self, at: float, now: float) -> None:
         if self._timer:
             self._timer.cancel()
@@ -307,7 +317,7 @@ class Driver:
     def _wake(self) -> None:
         self._timer_at, self._timer = math.inf, None
         self.proposer.wake(self._now())
-        self.flush()
+        self._flush_and_write()
 
     async def durable(self) -> None:
         """Wait until every change so far is on disk."""
@@ -315,8 +325,3 @@ class Driver:
         future: asyncio.Future[None] = self._loop.create_future()
         self._log.when_durable(partial(resolve, future))
         await future
-
-
-def _send(answers: list[tuple[Reply, Message]]) -> None:
-    for reply, message in answers:
-        reply(message)

@@ -1,5 +1,7 @@
 """How late and how busy a reducer is."""
 
+from operator import sub
+
 from clippool.protocol.admission.capacity import Usage
 from clippool.protocol.consensus.state import State
 from clippool.protocol.timing import SLOW_TICK_S, TICK_S
@@ -13,6 +15,7 @@ HALF_BUSY_LOG_BYTES = 2**19
 class Meter:
     def __init__(self, state: State, ports: Ports) -> None:
         self._state, self._clock, self._processor, self._log = state, ports.clock, ports.processor, ports.log
+        self._background = ports.background
         self.stall_s = 0.0  # how late the last tick was
         self.lag_s = 0.0  # how late ticks have lately been
         self._ticked_at = self._read_at = ports.clock.now()
@@ -24,17 +27,20 @@ class Meter:
         lag_s = min(self.stall_s, SLOW_TICK_S + 2 * self.lag_s)  # one long pause is no queue
         self.lag_s += (lag_s - self.lag_s) * min(elapsed_s / SLOW_TICK_S, 0.3)
 
-    def _read(self) -> tuple[int, float, float, int]:
+    def _read(self) -> tuple[float, ...]:
         processor = self._processor
-        return self._state.work_done(), self._clock.busy_s(), processor.waited_s(), processor.system_calls()
+        times_s = self._clock.busy_s(), self._background.spent_s, processor.waited_s(), processor.threads_s()
+        return self._state.work_done(), processor.system_calls(), *times_s
 
     def usage(self, queued_s: float) -> Usage:
         """Since the last call. `queued_s` is how long jobs and reports wait here, beside the loop's lag."""
         before, self._totals, now = self._totals, self._read(), self._clock.now()
         elapsed_s, self._read_at = max(now - self._read_at, TICK_S), now
-        work, ran_s, waited_s, calls = (new - old for new, old in zip(self._totals, before, strict=True))
+        work, calls, ran_s, background_s, waited_s, threads_s = map(sub, self._totals, before)
         # Count only on this reducer's own part of the machine. One that is down will want its part back.
-        busy_s = max(ran_s + waited_s, ran_s / self._processor.cores)
+        busy_s = max(ran_s + waited_s, (ran_s + threads_s) / self._processor.cores)
+        if ran_s > 0:  # background work gives way to jobs, so its time is theirs to take
+            busy_s *= max(1 - background_s / ran_s, 0)
         disk_share = self._log.backlog_bytes / (self._log.backlog_bytes + HALF_BUSY_LOG_BYTES)
         busy_share = max(busy_s / elapsed_s, disk_share)
         return Usage(elapsed_s, max(work, 0), busy_share, int(calls), self.lag_s + queued_s)

@@ -2,12 +2,14 @@
 
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
+from functools import cached_property
 from random import Random
 from typing import Protocol, TypeVar
 
 from clippool.ledger.store import Store
 from clippool.model.cluster import Node
 from clippool.protocol.messages import Heartbeat
+from clippool.reducer.background import Background
 from clippool.storage.archive import Archive as Archive
 
 T = TypeVar("T")
@@ -35,6 +37,9 @@ class Processor(Protocol):
     def waited_s(self) -> float:
         """The time for which the event loop has had work, and no core to do it on."""
 
+    def threads_s(self) -> float:
+        """The processor time that this reducer's other threads have used."""
+
     def system_calls(self) -> int:
         """The event loop's reads and writes so far."""
 
@@ -48,6 +53,9 @@ class OwnCore:
         pass
 
     def waited_s(self) -> float:
+        return 0
+
+    def threads_s(self) -> float:
         return 0
 
     def system_calls(self) -> int:
@@ -64,6 +72,9 @@ class Network(Protocol):
 
     def send(self, reducer: str, frame: bytes) -> bool:
         """False if the frame is already known to be lost."""
+
+    def flush(self) -> None:
+        """Write what was sent now. Otherwise it waits for the event loop's next pass."""
 
     def arriving_bytes(self, reducer: str) -> int:
         """How much has come of a frame from that reducer that is not whole yet."""
@@ -86,6 +97,9 @@ class Log(Protocol):
         """The readable records of earlier runs, and whether no more than a torn tail is missing."""
 
     def append(self, record: bytes) -> None: ...
+
+    def flush(self) -> None:
+        """Start writing what was appended, unless a write is under way. Otherwise it waits for that pass."""
 
     def when_durable(self, callback: Callable[[], None]) -> None:
         """Call back once all that was appended so far is on disk."""
@@ -114,3 +128,7 @@ class Ports:
     random: Random
     processor: Processor = field(default_factory=OwnCore)
     release: str = ""  # of the program, for heartbeats
+
+    @cached_property
+    def background(self) -> Background:
+        return Background(self.clock.now, self.clock.busy_s)

@@ -72,7 +72,7 @@ class TcpNetwork:
         if not transport or transport.is_closing() or transport.get_write_buffer_size() > MAX_UNSENT_BYTES:
             return False
         if not self._gathered:
-            self._loop.call_soon(self._write_gathered)
+            self._loop.call_soon(self.flush)
         parts = self._gathered.setdefault(transport, [])
         parts += LENGTH.pack(len(frame)), frame
         if len(frame) > MAX_GATHERED_FRAME_BYTES:
@@ -83,7 +83,7 @@ class TcpNetwork:
         link = self._framed.get(reducer)
         return link.partial_bytes if link else 0
 
-    def _write_gathered(self) -> None:
+    def flush(self) -> None:
         """A write costs more than most frames do, so those of one turn of the loop go together."""
         gathered, self._gathered = self._gathered, {}
         for transport, parts in gathered.items():

@@ -1,6 +1,7 @@
 """What the kernel says of a reducer's processor."""
 
 import os
+import time
 import timeit
 from collections.abc import Mapping, Sequence
 from functools import lru_cache
@@ -56,6 +57,9 @@ class SystemProcessor:
 
     def waited_s(self) -> float:
         return int(_words(self._schedstat)[1]) / 1e9 if self._schedstat else 0
+
+    def threads_s(self) -> float:
+        return time.process_time() - time.thread_time()
 
     def system_calls(self) -> int:
         return sum(map(int, _words(self._io)[5:8:2])) if self._io else 0  # syscr and syscw

@@ -152,7 +152,7 @@ class FileLog:
 
     def _add(self, length: bytes, record: bytes) -> None:
         if not self._parts and self._in_flight is None:
-            self._loop.call_soon(self._commit)
+            self._loop.call_soon(self.flush)
         self._parts += length, record
         self.backlog_bytes += len(length) + len(record)
 
@@ -164,7 +164,7 @@ class FileLog:
         else:
             callback()
 
-    def _commit(self) -> None:
+    def flush(self) -> None:
         if self._parts and self._in_flight is None:
             records = b"".join(self._parts)
             self._in_flight, self._in_flight_since = self._callbacks, time.monotonic()
@@ -174,7 +174,7 @@ class FileLog:
     def _committed(self, size: int) -> None:
         callbacks, self._in_flight = self._in_flight or [], None
         self.backlog_bytes -= size
-        self._commit()
+        self.flush()
         for callback in callbacks:
             callback()
 

@@ -38,9 +38,12 @@ def cells_in_use(spec: Spec, cells: int, rows: int = 0, extra_bytes: int = 0) ->
 
 
 def work_of(spec: Spec, reports: int | None = None) -> int:
-    """From its submit to its archive, with that many reports, or all."""
+    """From its submit to its archive, with that many reports, or all that its admission lets in.
+
+    A job with a task lets in none. Its fleet runs no faster for one more job, which waits in the queue.
+    """
     if reports is None:
-        reports = (spec.task and Layout.of(spec).rollouts) or spec.shards
+        reports = 0 if spec.task else spec.shards
     metrics = len(spec.metrics or ()) or 1
     return (
         OPENING_WORK

@@ -1,0 +1,96 @@
+"""Scheduling takes the time that is left. It must neither get submits refused, nor hold up their votes."""
+
+import asyncio
+
+import pytest
+
+from clippool.dispatch.schedulers import TICK_S, Schedulers
+from clippool.model.spec import Spec
+from clippool.model.submission import Submission
+from clippool.reducer.background import FREE_PASSES, Background
+from clippool.server.routing import Request
+from clippool.wire.work import Tell, WorkerInfo, encode
+from tests.reducer.staging import run
+
+
+async def submit_all(world, specs):
+    """The answers that are no new job."""
+    calls = (
+        world.call(lambda one, asked=(f"job{at}", Submission.of(spec)): one.jobs.submit(*asked), "n1/0")
+        for at, spec in enumerate(specs)
+    )
+    return [answer for answer in await asyncio.gather(*calls) if isinstance(answer, Exception)]
+
+
+@pytest.mark.slow
+def test_jobs_that_wait_for_workers_are_not_paced_by_their_rollouts():
+    async def scenario(world):
+        assert await submit_all(world, [Spec(100, 600, rollouts_per_shard=500, task="t:f")] * 100) == []
+
+    run(scenario)
+
+
+@pytest.mark.slow
+def test_reducers_that_schedule_all_the_time_still_admit_jobs(monkeypatch):
+    def tick(schedulers, **options):
+        asyncio.get_running_loop().spend(4 * TICK_S)
+        real(schedulers, **options)
+
+    async def scenario(world):
+        request = Request({}, {}, encode(Tell(WorkerInfo("w", "t:f", "rack"))))
+        monkeypatch.setattr(Schedulers, "_tick", tick)
+        monkeypatch.setattr(Schedulers, "_is_idle", False)
+        for name in world.processes:
+            await world.call(lambda reducer: world.routes[reducer]["/v1/work/tell"](request), name)
+        await asyncio.sleep(30)
+        assert min(one.loop.busy_s for one in world.processes.values()) > 25
+        assert await submit_all(world, [Spec(2000, 600)] * 100) == []
+
+    real = Schedulers._tick
+    run(scenario)
+
+
+class Passes:
+    """Records an endless queue of slices that take 3 ms, and the steps of other work."""
+
+    def __init__(self):
+        self.now, self.events = 0, ""
+        self.background = Background(lambda: self.now, lambda: self.now)
+        self.background.soon(self.slice)
+        self.background.soon(self.slice)
+
+    def slice(self):
+        self.now, self.events = self.now + 0.003, self.events + "S"
+        self.background.soon(self.slice)
+
+    async def steps(self, count, step_s):
+        for _ in range(count):
+            await asyncio.sleep(0)
+            self.now, self.events = self.now + step_s, self.events + "."
+        return self.events
+
+
+def events_with(count, step_s):
+    async def main():
+        return await Passes().steps(count, step_s)
+
+    return asyncio.run(main())
+
+
+def test_a_vote_that_takes_several_passes_waits_for_one_slice():
+    assert events_with(FREE_PASSES, 1e-4) == "S" + "." * FREE_PASSES
+
+
+def test_the_background_keeps_a_share_beside_endless_other_work():
+    assert events_with(100, 0.004).count("S") >= 100 // 3
+
+
+def test_a_caller_gets_the_value_or_the_error_of_its_slice():
+    async def main():
+        background = Passes().background
+        assert await background.call(lambda: 7) == 7
+        with pytest.raises(ZeroDivisionError):
+            await background.call(lambda: 1 / 0)
+        assert await background.call(lambda: 8) == 8
+
+    asyncio.run(main())
