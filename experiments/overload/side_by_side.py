@@ -1,7 +1,7 @@
-"""Runs three trials at once on 30 cores, each in a network namespace, and prints a few lines of each.
+"""Runs up to three trials at once on 32 cores, each in a network namespace, and prints a few lines of each.
 
 A trial is `hold:RATE:SECONDS`, `surge:CAPACITY:SECONDS[:SETTINGS]`, `zone:BY`, `crowd` or `slow`. Its three
-nodes get three cores, and its load seven. A zone's nine nodes share all ten with the load.
+nodes get three cores, and its load the rest of its part. A zone's nine nodes share all with the load.
 `sitecustomize.py` explains the settings. Run it as root.
 """
 
@@ -14,7 +14,7 @@ import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from timeline import lines_of
+from timeline import lines_of, unanswered_in
 
 CALM_S = os.environ.get("CALM_S", 30)
 SURGE = (
@@ -40,18 +40,19 @@ def command_of(kind, options, cpus, all_cpus):
 
 
 def trial(place, name):
-    (kind, *options), first = name.split(":"), 10 * place
-    command = command_of(kind, options, f"{first}-{first + 2}", f"{first}-{first + 9}")
-    script = (
-        f"ip link set lo up; ip address add 10.9.9.9 dev lo; taskset -c {first + 3}-{first + 9} {command}"
-    )
+    kind, *options = name.split(":")
+    width = 32 // len(sys.argv[1:])
+    first, last = width * place, width * (place + 1) - 1
+    command = command_of(kind, options, f"{first}-{first + 2}", f"{first}-{last}")
+    script = f"ip link set lo up; ip address add 10.9.9.9 dev lo; taskset -c {first + 3}-{last} {command}"
     with tempfile.NamedTemporaryFile() as trace:
         env = {"PYTHONPATH": str(Path(__file__).resolve().parent), "OVERLOAD_TRACE": trace.name}
         env |= {"OVERLOAD_SET": "".join(options[2:]), "OPENBLAS_NUM_THREADS": "1"}
         done = subprocess.run(
             ["unshare", "-n", "sh", "-c", script], env=os.environ | env, capture_output=True, text=True
         )
-        lines = list(lines_of(trace.name, 5, brief=True))[-15:-3] if kind == "surge" and not place else []
+        lines = list(lines_of(trace.name, 5, brief=True))[-18:-1] if kind == "surge" and not place else []
+        lines += [" ".join(unanswered_in(trace.name))] if kind == "surge" else []
     if not done.stdout.startswith("{"):
         return f"{name}: {done.stdout[-330:]} {done.stderr[-250:]}"
     run = json.loads(done.stdout, parse_float=lambda text: round(float(text), 2))

@@ -42,7 +42,15 @@ def trace(path):
         finally:
             with open(f"{path}.copies", "a") as file:
                 asker = [sys._getframe(up).f_code.co_name for up in (1, 2)] if len(keys) > 3 else ()
-                print(f"{began:.1f} {time.time() - began:.2f}", os.getpid(), donor, kind, len(keys), *asker, file=file)
+                print(
+                    f"{began:.1f} {time.time() - began:.2f}",
+                    os.getpid(),
+                    donor,
+                    kind,
+                    len(keys),
+                    *asker,
+                    file=file,
+                )
 
     real_copy, Repair._copy = Repair._copy, copy
     real, last, Reducer._pace = Reducer._pace, [0], pace

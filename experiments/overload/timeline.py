@@ -8,7 +8,7 @@ waited for a core, the map's version, and `S` in a surge.
 """
 
 import sys
-from collections import defaultdict
+from collections import Counter, defaultdict
 from pathlib import Path
 
 
@@ -38,6 +38,13 @@ def lines_of(path, span_s, brief=False):
             more = "" if brief else f" {' '.join(shares)} m{last['map']:.0f}{'S' * int(last['surge'])}"
             parts.append(f"{rates} {lag_s:.2f}+{close_s:.1f}{mark}{more}")
         yield "|".join(parts).replace(" 0.", " .").replace("+0.", "+.")
+
+
+def unanswered_in(path):
+    """For each second that has any: how many of its submits got no answer."""
+    jobs = map(str.split, Path(f"{path}.jobs").read_text().splitlines()[1:])
+    seconds = Counter(int(float(at)) for _, status, at, *_ in jobs if status == "unavailable")
+    return [f"{second}!{count}" for second, count in sorted(seconds.items())][:10]
 
 
 if __name__ == "__main__":

@@ -215,10 +215,13 @@ class CatchUp:
 
     async def _copy_late(self, name: str, shared: Shared) -> None:
         """From one sound donor at a time, since the first brings most of what the next would."""
+        await self._archiver.archive_unless_stuck()
+        await self._await_other_donors()
+        await self.repair.copy_late(name, [partition for partition, _ in shared])
+
+    async def _await_other_donors(self) -> None:
         while any(self._is_sound(one) and self.pacer.is_busy(one) for one in self.repair.late_donors):
             await asyncio.sleep(SLOW_TICK_S / 4)
-        await self._archiver.archive_unless_stuck()
-        await self.repair.copy_late(name, [partition for partition, _ in shared])
 
     def _is_sound(self, name: str) -> bool:
         peers = self._peers
@@ -295,7 +298,7 @@ class CatchUp:
         """Copy all that the archive's jobs lack. Returns how many wait for a holder that did not answer."""
         waiting = await self.repair.copy_reports(self._holders_of, self.expired_before_ms())
         if with_late:
-            await self.repair.copy_all_late(self._holders_of)
+            await self.repair.copy_all_late(self._holders_of, self._await_other_donors)
         return waiting
 
     async def _sweep(self) -> None:

@@ -395,9 +395,11 @@ class Jobs:
     ) -> Entry | Closed:
         """Stamp the proposal while its caller waits, and again whenever a refusal of its id is later."""
         entry = cast(Entry, proposal.value)
-        if is_first and self._refusals.are_likely:
-            replica = self._quorum.in_turn(key)[0]
-            if busy := self.door.refusal(replica, entry.owner, work_of(entry.spec), self._clock.now()):
+        if is_first and self.door.is_in_use(now := self._clock.now()):
+            replicas = self._quorum.in_turn(key)
+            needed = self._peers.name, *replicas[: self._quorum.placement(key).quorum]
+            lag_s = max(map(self._peers.lag_s, needed))
+            if busy := self.door.refusal(replicas[0], entry.owner, work_of(entry.spec), now, lag_s):
                 raise Overloaded(busy.detail, busy.retry_after_s)
         await self._refusals.gather()
         stamp_ms, is_in_doubt = self._peers.clock.ms(), False
@@ -427,7 +429,7 @@ class Jobs:
     ) -> Entry | Closed:
         stamp_ms = proposal.value.stamp_ms if isinstance(proposal.value, Entry) else 0
         witnesses = self._witnesses(key, stamp_ms)
-        untold = self.door.take_untold(self._quorum.in_turn(key)[0]) if self._refusals.are_likely else 0
+        untold = self.door.take_untold(self._quorum.in_turn(key)[0]) if self.door.has_untold else 0
         call = Call(
             self._quorum,
             key,

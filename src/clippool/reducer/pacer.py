@@ -34,19 +34,21 @@ class Pacer:
         return any(self._peers.heartbeats.get(end, Heartbeat()).is_busy for end in ends)
 
     async def rest(self, donor: str, work_s: float) -> None:
-        """Call after a page that took about this much of either end. Copies from one donor share a pace."""
+        """Call after a page that took about this much of either end. Copies from one donor share a pace.
+
+        Once this replica votes, all copies do, since its own speed then limits what the cluster admits.
+        """
         if self.is_busy(donor):
             share = RECOVERY_SHARE if self._replica.behind else REPAIR_SHARE
             share /= 1 + self._peers.delay_s(donor) / HALVING_DELAY_S
             share = max(share, MIN_RECOVERY_SHARE if self._replica.behind else 0)
-            await self._rest(
-                donor, work_s, share / max(self._peers.heartbeats.get(donor, Heartbeat()).takers, 1)
-            )
+            takers = max(self._peers.heartbeats.get(donor, Heartbeat()).takers, 1)
+            await self._rest(donor if self._replica.behind else self._replica.name, work_s, share / takers)
 
     async def rest_long(self, donor: str, work_s: float) -> None:
         await self._rest(donor, work_s, IDLE_WORK_SHARE)
 
-    async def _rest(self, donor: str, work_s: float, share: float) -> None:
+    async def _rest(self, end: str, work_s: float, share: float) -> None:
         now, rest_s = self._now(), min(work_s / share - work_s, MAX_REST_S)
-        self._free_at[donor] = max(self._free_at.get(donor, now), now) + rest_s
-        await asyncio.sleep(self._free_at[donor] - now)
+        self._free_at[end] = max(self._free_at.get(end, now), now) + rest_s
+        await asyncio.sleep(self._free_at[end] - now)

@@ -25,7 +25,8 @@ MAX_UNSENT_BYTES = 32 * 2**20  # past this, frames to a slow peer are dropped; i
 MAX_GATHERED_FRAME_BYTES = 16 * 2**10
 DIAL_TIMEOUT_S = 1.0
 HELLO_TIMEOUT_S = 10.0
-REDIAL_S = 0.05
+# A peer that restarts is found at once. One that stays away costs little: the wait is a share of its absence.
+REDIAL_S, REDIAL_SHARE, MAX_REDIAL_S = 0.05, 1 / 30, 0.5
 PEER_PROTOCOL = 3  # in the proof, so a release that could not read our frames hangs up instead of crashing
 _PROOF_BYTES = 32
 
@@ -93,6 +94,7 @@ class TcpNetwork:
 
     async def _keep_dialling(self, reducer: str, host: str, port: int) -> None:
         opener = partial(self._loop.create_connection, lambda: _Link(self, reducer))
+        reached_at = self._loop.time()
         while True:
             with suppress(OSError):
                 async with asyncio.timeout(DIAL_TIMEOUT_S):
@@ -101,7 +103,9 @@ class TcpNetwork:
                     await link.lost.wait()
                 finally:
                     transport.abort()
-            await asyncio.sleep(REDIAL_S)
+                    reached_at = self._loop.time()
+            away_s = self._loop.time() - reached_at
+            await asyncio.sleep(min(max(REDIAL_SHARE * away_s, REDIAL_S), MAX_REDIAL_S))
 
     def add_link(self, reducer: str, link: Framed) -> None:
         if earlier := self._links.get(reducer):

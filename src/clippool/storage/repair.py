@@ -558,9 +558,12 @@ class Repair:
         self.lost, self.awaited = len(lost), min(silent, default=None) if waiting else None
         return waiting
 
-    async def copy_all_late(self, holders_of: Holders) -> None:
+    async def copy_all_late(
+        self, holders_of: Holders, turn: Callable[[], Awaitable[None]] = _nothing
+    ) -> None:
         """Fetch late reports from each holder that `copy_late` has not yet compared with."""
         for holder, partitions in self._partitions_by_holder(holders_of).items():
+            await turn()
             if rest := sorted(set(partitions) - self._late_copied.get(holder, set())):
                 with suppress(Unavailable):  # recovery has already copied those that a quorum kept
                     await self.copy_late(holder, rest)

@@ -9,6 +9,11 @@ from collections import Counter
 from typing import NamedTuple
 
 from clippool.protocol.messages import Busy
+from clippool.protocol.timing import FAILURE_TIMEOUT_S
+
+# A submit takes about ten lags to answer, and its client repeats it after a second or so. While reducers lag
+# by this much, a refusal therefore holds on. It does end, in case the lag is not from admitted jobs.
+LONG_LAG_S, MAX_HELD_OVER_S = FAILURE_TIMEOUT_S / 2, 4
 
 
 class _Notice(NamedTuple):
@@ -26,16 +31,29 @@ class Door:
     def note(self, replica: str, owner: str | None, work: int, why: Busy, now: float) -> None:
         self._notices.pop((replica, owner), None)
         self._notices[replica, owner] = _Notice(now + why.holds_s, work, why)
-        while self._notices and self._notices[oldest := next(iter(self._notices))].until <= now:
+        while (
+            self._notices
+            and self._notices[oldest := next(iter(self._notices))].until + MAX_HELD_OVER_S <= now
+        ):
             del self._notices[oldest]
 
-    def refusal(self, replica: str, owner: str | None, work: int, now: float) -> Busy | None:
+    def is_in_use(self, now: float) -> bool:
+        return bool(self._notices) and now < next(reversed(self._notices.values())).until + MAX_HELD_OVER_S
+
+    def refusal(self, replica: str, owner: str | None, work: int, now: float, lag_s: float) -> Busy | None:
+        """`lag_s` is the worst among the reducers that the submit would wait for."""
         notice = self._notices.get((replica, owner))
-        if not notice or now >= notice.until or work < notice.work:
+        if not notice or work < notice.work:
+            return None
+        if now >= notice.until + (MAX_HELD_OVER_S if notice.why.holds_s and lag_s > LONG_LAG_S else 0):
             return None
         self.jobs_refused += 1
         self._untold[replica] += notice.why.work
         return notice.why
+
+    @property
+    def has_untold(self) -> bool:
+        return bool(self._untold)
 
     def take_untold(self, replica: str) -> int:
         """The work refused in its name. Unless it hears of that, it takes the surge to be over."""
