@@ -3,13 +3,17 @@
 Put this folder on PYTHONPATH. OVERLOAD_SET changes constants, as in `protocol.admission.pacing.LED_PART=0`,
 with commas between. In that list, `unmarked` makes the SDK mark no try, and a name in `PARTS` turns that off.
 With OVERLOAD_TRACE, each reducer
-appends a line to that file each second.
+appends a line to that file each second, and lists its copies beside it. OVERLOAD_STALLS adds its long turns.
 """
 
 import importlib
+import math
 import os
+import signal
 import sys
 import time
+import traceback
+from collections import Counter
 
 
 def trace(path):
@@ -52,6 +56,28 @@ def trace(path):
                     file=file,
                 )
 
+    async def tick(self):
+        if len(stalled) > 3:
+            with open(f"{path}.stalls", "a") as file:
+                took_s, most = time.monotonic() - ticked_at[0], Counter(stalled).most_common(4)
+                print(
+                    f"{time.time():.1f} {self.name} {took_s:.2f}", *(f"{a}:{b}" for a, b in most), file=file
+                )
+        stalled.clear()
+        ticked_at[0] = time.monotonic()
+        await real_tick(self)
+
+    def sample(_, frame):
+        """Notes what the event loop does while a tick is late."""
+        if time.monotonic() - ticked_at[0] > 0.06:
+            stalled.append(
+                ">".join([one.f_code.co_name for one, _ in traceback.walk_stack(frame)][::-1][6:9])
+            )
+
+    stalled, ticked_at, real_tick, Reducer._tick = [], [math.inf], Reducer._tick, tick
+    if "OVERLOAD_STALLS" in os.environ:
+        signal.signal(signal.SIGALRM, sample)
+        signal.setitimer(signal.ITIMER_REAL, 0.01, 0.01)
     real_copy, Repair._copy = Repair._copy, copy
     real, last, Reducer._pace = Reducer._pace, [0], pace
 

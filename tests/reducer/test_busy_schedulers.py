@@ -15,11 +15,12 @@ from tests.reducer.staging import run
 
 async def submit_all(world, specs):
     """The answers that are no new job."""
-    calls = (
-        world.call(lambda one, asked=(f"job{at}", Submission.of(spec)): one.jobs.submit(*asked), "n1/0")
-        for at, spec in enumerate(specs)
-    )
-    return [answer for answer in await asyncio.gather(*calls) if isinstance(answer, Exception)]
+
+    async def submit(number, spec):
+        return await world.call(lambda one: one.jobs.submit(f"job{number}", Submission.of(spec)), "n1/0")
+
+    answers = await asyncio.gather(*map(submit, range(len(specs)), specs))
+    return [answer for answer in answers if isinstance(answer, Exception)]
 
 
 @pytest.mark.slow

@@ -5,6 +5,7 @@ import asyncio
 from clippool.model.errors import NotFound, Overloaded
 from clippool.model.spec import Spec, key_of
 from clippool.model.submission import Submission
+from clippool.protocol.admission.door import LONG_LAG_S, MAX_HELD_OVER_S
 from clippool.protocol.admission.duties import duties
 from clippool.protocol.admission.pacing import REFUSAL_HOLDS_S, TOO_FAST, Admission
 from clippool.protocol.job.work import work_of
@@ -48,6 +49,21 @@ def test_first_tries_are_refused_with_no_message_until_the_replica_may_have_room
         assert (await surge.submit(1))[0]
         assert surge.asked[1].refused_work == 20 * work_of(Spec(100, 600))
         assert isinstance(await world.call(lambda one: one.jobs.find(surge.names[2]), "n0/0"), NotFound)
+
+    run(scenario)
+
+
+def test_a_refusal_holds_on_while_reducers_lag_but_not_for_ever(monkeypatch):
+    async def scenario(world):
+        surge = Surge(world, monkeypatch)
+        await surge.submit(0)
+        surge.is_on = False
+        monkeypatch.setattr(Peers, "lag_s", lambda _, name: 2 * LONG_LAG_S * (name == "n0/0"))
+        await asyncio.sleep(MAX_HELD_OVER_S)
+        assert isinstance(await surge.submit(1), Overloaded) and len(surge.asked) == 1
+        await asyncio.sleep(REFUSAL_HOLDS_S)
+        assert (await surge.submit(1))[0]
+        assert surge.asked[1].refused_work == work_of(Spec(100, 600))
 
     run(scenario)
 
