@@ -4,7 +4,8 @@ import numpy as np
 import pytest
 from scipy import stats
 
-from clippool.pooling.kaplan_meier import BLOCK_CLAIM, Longest, across_tasks, in_turn, within_tasks
+from clippool.pooling import chain
+from clippool.pooling.kaplan_meier import BLOCK_CLAIM, Flow, Heirs, Longest, in_turn, within_tasks
 
 pytestmark = pytest.mark.filterwarnings("error", "ignore::ResourceWarning")
 
@@ -29,7 +30,7 @@ def samples(count, crowd=np.inf):
 
 
 def passed(sample):
-    found = across_tasks(sample, np.ones(len(sample.value)), 2)
+    found = Flow(sample, Heirs(sample), 2).passed(sample.value, np.ones(len(sample.value)))
     return found, (sample.kept * sample.weight * found.value) @ sample.is_censored
 
 
@@ -45,6 +46,16 @@ def passed_one_by_one(sample):
             inherited, held = inherited + given, held - given.sum()
         left_over[at] = held
     return inherited, left_over
+
+
+def test_the_clients_loops_give_the_same_bits_as_the_servers(monkeypatch):
+    def found():
+        return [np.concatenate(passed(sample)[0]).tobytes() for _, sample in samples(200, crowd=3.0)]
+
+    assert chain._chain
+    native = found()
+    monkeypatch.setattr(chain, "_chain", None)
+    assert found() == native
 
 
 def test_the_weights_within_tasks_are_scipys():

@@ -1,6 +1,7 @@
 """The vectorised fold of single rollouts, held against the plain one for a shard's scores."""
 
 import math
+import pickle
 import random
 
 import numpy as np
@@ -159,3 +160,17 @@ def test_rollouts_added_to_a_whole_report_give_the_figures_of_all_the_scores(is_
     assert (row["unscored"], source.others, source.lost) == (1, ("u", "w"), (LostDraw(2, "error"),))
     assert bool(source.scores) == is_listed
     assert sum(one.averaged for one in listing_of(spec, both).counted()) == (0 if is_listed else 2)
+
+
+@pytest.mark.parametrize("rollouts", [1, 2, 20, 1000])
+@pytest.mark.parametrize("orders", [0, 5, 30, 300])
+def test_sums_are_rounded_only_once(rollouts, orders):
+    rng = np.random.default_rng(0)
+    scales = 10.0 ** rng.uniform(-300, 100, 500) * 10.0 ** rng.uniform(-orders, 0, (rollouts, 500))
+    matrix = rng.uniform(rng.choice([-1, 0.9], 500), 1, scales.shape) * scales
+    assert fold._exact_sums(matrix).tolist() == list(map(math.fsum, matrix.T.tolist()))
+
+
+def test_rollouts_reach_a_helper_process_whole():
+    rollouts = [ReportedRollout("", 0, 0, 1.0, worker="é", lost=(LOSS,)), ReportedRollout("", 1, 2, 0.0)]
+    assert pickle.loads(pickle.dumps(reports := stored(SPEC, rollouts))) == reports

@@ -29,7 +29,16 @@ import numpy as np
 
 from clippool.pooling.clocks import Clocks, clocks_of
 from clippool.pooling.correction import Correction, Sensitivity, Unknown, largest_value
-from clippool.pooling.kaplan_meier import LAST_SURVIVORS, Longest, Passed, across_tasks, in_turn, within_tasks
+from clippool.pooling.kaplan_meier import (
+    LAST_SURVIVORS,
+    Flow,
+    Heirs,
+    Longest,
+    Passed,
+    in_order,
+    in_turn,
+    within_tasks,
+)
 from clippool.pooling.reports import TINY, WITNESSES, Floats, Mask, count, total
 from clippool.pooling.shared_shards import SharedShards
 from clippool.pooling.stand_ins import BY_ROLLOUT, KINDS, WHOLE, StandIns
@@ -90,6 +99,7 @@ class _Tasks:
         self.censored = by_report(report[timed.is_censored], None)
 
         self.last = last
+        self.heirs: Heirs | None = None  # kept for each set of weights
         self.report = own = report[last]
         self.alone_from = self.next_longest = timed.seconds[shorter] * (shorter >= 0)
         self.turn = stand_ins.rollouts.draws.turn_of(timed.slot[last])
@@ -244,8 +254,12 @@ class _Blend:
         self, stand_ins: StandIns, tasks: list[_Tasks], judge: Judge, kept: Floats, limits: Floats
     ) -> None:
         def both_slopes(own: _Tasks) -> list[_Found]:
-            slopes = (False, True)[: 1 + own.favours_rollouts]
-            return [_Found(stand_ins, own, judge, kept, limits, is_centred) for is_centred in slopes]
+            found = _Found(stand_ins, own, judge, kept, limits)
+            return (
+                [found, _Found(stand_ins, own, judge, kept, limits, found.flow)]
+                if own.favours_rollouts
+                else [found]
+            )
 
         found, weights = list(map(both_slopes, tasks)), judge.survey.size * kept
         self._all, even, uneven = [one for own in found for one in own], found[0][0], found[-1]
@@ -297,11 +311,17 @@ class _Blend:
 class _Found:
     """The correction of the reports that `tasks` uses, under one set of weights.
 
-    If it `is_centred`, b is the job's centre for every report.
+    Given the `flow` of one in which b is each task's own, b is the job's centre for every report.
     """
 
     def __init__(
-        self, stand_ins: StandIns, tasks: _Tasks, judge: Judge, kept: Floats, limits: Floats, is_centred: bool
+        self,
+        stand_ins: StandIns,
+        tasks: _Tasks,
+        judge: Judge,
+        kept: Floats,
+        limits: Floats,
+        flow: Flow | None = None,
     ) -> None:
         survey, reports, groups, own, last = (
             judge.survey,
@@ -312,7 +332,7 @@ class _Found:
         )
         self.tasks, self._survey, self._sum = tasks, survey, stand_ins.rollouts.sum
         self._kind = kind = 1 * stand_ins.is_kind[BY_ROLLOUT]
-        self._limits_at = [WHOLE, BY_ROLLOUT + is_centred]
+        self._limits_at = [WHOLE, BY_ROLLOUT + bool(flow)]
         is_whole, limit, is_censored = (
             kind[own] == WHOLE,
             limits[self._limits_at][kind],
@@ -323,7 +343,7 @@ class _Found:
         self._moved = tasks.censored / tasks.n  # the share of each report that is passed on
         self._shift = np.where(kind == WHOLE, -offset * self._moved, tasks.shift)
         self._others = (offset + tasks.mean)[own] + tasks.base  # b, less the centre
-        if is_centred:
+        if flow:
             self._value = self._value + self._others * ~is_whole
             crossing = (tasks.gain[last] - tasks.weight[last]) * ~is_whole
             self._shift -= self._sum(own, crossing * self._others) / tasks.n
@@ -348,7 +368,9 @@ class _Found:
             is_censored,
             crowd.ravel(),
         )
-        self._passed: Passed = across_tasks(sample, limit[own], 2 * len(groups.present))
+        tasks.heirs = tasks.heirs or Heirs(sample)
+        self.flow: Flow = flow or Flow(sample, tasks.heirs, 2 * len(groups.present))
+        self._passed: Passed = self.flow.passed(sample.value, limit[own])
         shift = np.clip(self._shift, -limit * self._moved, limit * self._moved)
         self._filled = self._of_report(is_censored * sample.weight * self._passed.value)
         self.change = shift + self._filled  # a
@@ -366,8 +388,9 @@ class _Found:
         """The weight that has no heir, that met a failed rollout, or that one heir has too much of."""
         tasks, sample, passed, timed = self.tasks, self._sample, self._passed, self.tasks.timed
         mean = self._survey.reports.x + tasks.mean
-        within = self._sum(timed.report, (tasks.gain - 1) * timed.has_failed) / tasks.n
-        replaced = self._sum(timed.report, tasks.residual * timed.is_censored) / tasks.n
+        failed, censored = timed.has_failed.nonzero()[0], timed.is_censored.nonzero()[0]
+        within = self._sum(timed.report[failed], tasks.gain[failed] - 1) / tasks.n
+        replaced = self._sum(timed.report[censored], tasks.residual[censored]) / tasks.n
         filled_with = mean + (tasks.shift + self._filled + replaced) / np.maximum(self._moved, 1 / tasks.n)
         allowed = MAX_INHERITED * self._unit * tasks.gain[tasks.last] * ~timed.has_failed[tasks.last]
         excess = (
@@ -418,7 +441,8 @@ class _Found:
         untied = untied * np.where(
             sample.is_censored, 1.0, np.minimum(own / (heirs + TINY), 1)[sample.stratum]
         )
-        lengths = ordered(self.tasks.next_longest).searchsorted(self.tasks.next_longest)
+        order, lengths = in_order(self.tasks.next_longest), np.empty(len(given), np.int64)
+        lengths[order] = (ascending := self.tasks.next_longest[order]).searchsorted(ascending)
         for own, values in (given, self._others), (untied, lengths), (untied, self.tasks.turn):
             terms = own * self._scaled(values, weight)[0]
             apart, by_chance = abs(total(terms)), UNLIKE_ERRORS * math.sqrt(total(terms * terms)) + TINY

@@ -19,6 +19,7 @@ import numpy as np
 from clippool.pooling.kaplan_meier import length_keys
 from clippool.pooling.reports import WITNESSES, Floats, Ints, Mask, count, total
 from clippool.pooling.stand_ins import StandIns
+from clippool.pooling.within_tasks import numbered
 
 FAR, FAR_SHARE, MIN_GROUP = 32.0, 0.75, 8
 MORE_OFTEN = 8.0  # a draw that is truly `FAR` times as long is preempted at least this times as often
@@ -39,7 +40,7 @@ def clocks_of(stand_ins: StandIns) -> Clocks:
     runner = of_part[part]
     if count(runners.is_shared):
         runner = np.where(timed.slot < 0, runner, runners.of_slot[timed.slot])
-        of_part, part = np.unique(timed.report * runners.count + runner, return_inverse=True)
+        of_part, part, _ = numbered(timed.report * runners.count + runner)
         of_part %= runners.count
 
     def in_parts(among: Mask | None) -> Floats:

@@ -117,7 +117,11 @@ class Draws:
 
     def turn_of(self, slot: Ints) -> Ints:
         """Each slot's number in its report. The slot -1 has 0."""
-        return slot - np.append((self.slots.cumsum() - self.slots)[self.slot_report], -1)[slot]
+        return (
+            (slot - (self.slots.cumsum() - self.slots)[self.slot_report[slot]]) * (slot >= 0)
+            if len(self.slot_report)
+            else 0 * slot
+        )
 
     @cached_property
     def _slot_scores(self) -> Floats:

@@ -6,7 +6,7 @@
 
 over the task's censored rollouts k that are shorter than j, where R_k rollouts are longer than k.
 
-A task's longest rollout has no such heir, so `across_tasks` gives it those of other tasks. If rollout k was
+A task's longest rollout has no such heir, so a `Flow` gives it those of other tasks. If rollout k was
 censored at the age c, they are the rollouts that were their own task's only survivor at c, and its value is
 
     V_k = sum(P_kj * V_j) + (1 - sum(P_kj)) * guess_k,    P_kj = h_j * (b_kj / max(B, 2) + rest / N).
@@ -22,6 +22,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from clippool.pooling import chain
 from clippool.pooling.reports import TINY, Floats, Ints, Mask, count, total
 
 LAST_SURVIVORS = 4  # among more, an unfair heir takes little
@@ -34,12 +35,17 @@ MAX_OUTLASTING = 2.0  # times its age: the longest that a rollout with no heir i
 ROUNDING = 1e-12
 
 
-def length_keys(part: Ints, seconds: Floats) -> Ints:
+def length_keys(part: Ints | int, seconds: Floats) -> Ints:
     """Integers that sort by `part` and then by length. The lowest bit is free."""
     keys: Ints = (
         part << 32 | (seconds.astype(np.float32) + np.float32(0)).view(np.uint32).astype(np.int64) << 1
     )
     return keys
+
+
+def in_order(seconds: Floats) -> Ints:
+    """A stable `argsort` of lengths. Sorting integers that hold their places is several times as quick."""
+    return np.sort(length_keys(0, seconds) << 31 | np.arange(len(seconds))) & (2**32 - 1)
 
 
 def within_tasks(task: Ints, is_censored: Mask, passes_on: Mask) -> Floats:
@@ -107,7 +113,7 @@ class Longest(NamedTuple):
 
 
 class Passed(NamedTuple):
-    """What `across_tasks` found. The first five have a value for each rollout, as if its `kept` were 1."""
+    """What a `Flow` gives. The first five have a value for each rollout, as if its `kept` were 1."""
 
     value: Floats  # V
     inherited: Floats  # the weight that was passed to it
@@ -132,26 +138,39 @@ class _Level:
         keys = length_keys(part, sample.seconds)
         order = keys[censored].argsort(kind="stable")
         ascending, self.part, self.size = keys[censored][order], part[censored], len(order) + part.max() + 2
-        self.place = order.argsort() + self.part
+        self.place = self.part.copy()
+        self.place[order] += np.arange(len(order))
         self.start = ascending.searchsorted(length_keys(part, sample.alone_from), "right") + part
         end = ascending.searchsorted(keys + ~sample.is_censored) + part
         self.end, self.first_tied = np.maximum(end, self.start), end[censored]
+        self._heirs = (self.end > self.start).nonzero()[0]
+        self._ranges = self.start[self._heirs], self.end[self._heirs]
 
-    def steps(self, values: Floats) -> Floats:
-        return np.bincount(self.start, values, self.size) - np.bincount(self.end, values, self.size)
+    def _running(self, values: Floats) -> Floats:
+        start, end = self._ranges
+        return (np.bincount(start, values, self.size) - np.bincount(end, values, self.size)).cumsum()
 
     def of_heirs(self, values: Floats) -> Floats:
         """For each censored rollout, the sum of its heirs' values."""
-        values = values * (self.end > self.start)
-        return (self.steps(values).cumsum() * (self.steps(values != 0).cumsum() > 0))[self.place]
+        values = values[self._heirs]
+        return (self._running(values) * (self._running(values != 0) > 0))[self.place]
 
     def as_heir(self, values: Floats) -> Floats:
         """For each rollout, the sum of the values of the censored rollouts whose heir it is."""
         sums = np.bincount(self.place + 1, values, self.size).cumsum()
         return sums[self.end] - sums[self.start]
 
-    def rows(self, censored: Ints) -> list[list[int]]:
-        return [own.tolist() for own in (self.place, self.start[censored], self.end[censored])]
+
+class Heirs:
+    """Which rollouts are whose heirs. Their weights, claims and values have no say in that."""
+
+    def __init__(self, sample: Longest) -> None:
+        at = sample.is_censored.nonzero()[0]
+        self.at = at = at[in_order(sample.seconds[at])]
+        self.levels = _Level(sample.block, sample, at), _Level(sample.stratum, sample, at)
+        self.links = np.stack(
+            [own for one in self.levels for own in (one.place, one.start[at], one.end[at])], axis=1
+        )
 
 
 class _Growth:
@@ -183,100 +202,76 @@ class _Growth:
         return found, np.bincount(far.part, held + as_censored, len(crowd)) / crowd
 
 
-def across_tasks(sample: Longest, limit: Floats, strata: int) -> Passed:
-    """Passes on the weight of the censored rollouts. No guess is larger than its rollout's `limit`.
+class Flow:
+    """Where the censored rollouts' weight goes, whatever the values are.
 
     >>> zeros, ones, seconds = np.zeros(4, int), np.ones(4), np.arange(1.0, 5)
-    >>> values = np.array([1.0, 0, 4, 6])
-    >>> sample = Longest(zeros, zeros, zeros, seconds, ones, ones, ones, values, seconds == 2)
-    >>> found = across_tasks(sample, 9 * ones, 1)
+    >>> sample = Longest(zeros, zeros, zeros, seconds, ones, ones, ones, zeros, seconds == 2)
+    >>> found = Flow(sample, Heirs(sample), 1).passed(np.array([1.0, 0, 4, 6]), 9 * ones)
     >>> found.value.tolist(), found.inherited.tolist()
     ([1.0, 5.0, 4.0, 6.0], [0.0, 0.0, 0.5, 0.5])
     """
-    at = sample.is_censored.nonzero()[0]
-    at = at[sample.seconds[at].argsort(kind="stable")]
-    levels = near, far = _Level(sample.block, sample, at), _Level(sample.stratum, sample, at)
-    growth = _Growth(sample, at, far, strata)
-    sample, claim = sample._replace(claim=growth.claim), growth.claim * sample.kept
-    claims = [np.maximum(level.of_heirs(claim), 0.0) for level in levels]
-    rest = 1 - np.minimum(claims[0] / BLOCK_CLAIM, 1.0)
-    rates = 1 / np.maximum(claims[0], BLOCK_CLAIM), rest / np.maximum(claims[1], LEAST_CLAIM)
-    unplaced = rest * (1 - np.minimum(claims[1] / LEAST_CLAIM, 1.0))
 
-    held = _held(sample, at, near, far, rates)
-    left_over, guess = np.zeros((2, len(claim)))
-    left_over[at], held = held * unplaced, held * sample.kept[at]
-    for stratum in np.unique(sample.stratum[left_over > 0]).tolist():
-        is_own = sample.stratum == stratum
-        lost = is_own & (left_over > 0)
-        guess[lost] = _guesses(sample, is_own & (claim > 0), sample.seconds[lost])
-    guess = np.clip(guess, -limit, limit)
-
-    value = sample.value * ~sample.is_censored
-    direct = sum(rate * level.of_heirs(claim * value) for level, rate in zip(levels, rates, strict=True))
-    value[at] = _onward(direct + unplaced * guess[at], claim[at], at, near, far, rates)
-    value = np.clip(value, -limit, limit)
-    influence, inherited = sample.is_censored * sample.weight * value, 0.0
-    for level, rate, among in zip(levels, rates, claims, strict=True):
-        own, mean = level.as_heir(held * rate), level.of_heirs(claim * value) / np.maximum(among, ROUNDING)
-        influence = influence + sample.claim * (own * value - level.as_heir(held * rate * mean))
-        inherited = inherited + sample.claim * own
-
-    is_frail, by_block, by_new = claims[1] < 1, np.zeros(len(at)), np.zeros(strata)
-    in_block, in_stratum = (held * rate * ~is_frail for rate in rates)
-    by_block += np.bincount(near.part, in_block)[near.part]
-    np.maximum.at(by_new, far.part, by_block)
-    by_growth, by_new_growth = growth.diverted(held * ~is_frail)
-    return Passed(
-        value,
-        inherited,
-        left_over,
-        guess,
-        influence,
-        sample.claim * (near.as_heir(in_block) + far.as_heir(in_stratum)) + by_growth,
-        np.bincount(far.part, held * is_frail, strata),
-        by_new + np.bincount(far.part, in_stratum, strata) + by_new_growth,
-    )
-
-
-def _held(sample: Longest, at: Ints, near: _Level, far: _Level, rates: tuple[Floats, Floats]) -> Floats:
-    """Each censored rollout's own weight plus what it inherited, from the shortest up."""
-    given_near, given_far, held = [0.0] * near.size, [0.0] * far.size, []
-    columns = (own.tolist() for own in (sample.weight[at], sample.claim[at], sample.kept[at], *rates))
-    for weight, claim, kept, rate_near, rate_far, i, i_start, i_end, j, j_start, j_end in zip(
-        *columns, *near.rows(at), *far.rows(at), strict=True
-    ):
-        own = weight + claim * (
-            given_near[i_end] - given_near[i_start] + given_far[j_end] - given_far[j_start]
+    def __init__(self, sample: Longest, heirs: Heirs, strata: int) -> None:
+        self._heirs, at, (near, far) = heirs, heirs.at, heirs.levels
+        growth = _Growth(sample, at, far, strata)
+        self._sample = sample = sample._replace(claim=growth.claim)
+        self._claim = claim = growth.claim * sample.kept
+        self._claims = claims = [np.maximum(level.of_heirs(claim), 0.0) for level in heirs.levels]
+        rest = 1 - np.minimum(claims[0] / BLOCK_CLAIM, 1.0)
+        self._rates = rates = (
+            1 / np.maximum(claims[0], BLOCK_CLAIM),
+            rest / np.maximum(claims[1], LEAST_CLAIM),
         )
-        given_near[i + 1] = given_near[i] + kept * own * rate_near
-        given_far[j + 1] = given_far[j] + kept * own * rate_far
-        held.append(own)
-    return np.array(held)
+        self._unplaced = rest * (1 - np.minimum(claims[1] / LEAST_CLAIM, 1.0))
 
+        self._figures = np.stack([sample.weight[at], sample.claim[at], sample.kept[at], *rates], axis=1)
+        held, self._left_over = chain.held(heirs.links, self._figures), np.zeros(len(claim))
+        self._left_over[at], self._held = held * self._unplaced, (held := held * sample.kept[at])
+        self._given = [level.as_heir(held * rate) for level, rate in zip(heirs.levels, rates, strict=True)]
+        self._inherited = sample.claim * self._given[0] + sample.claim * self._given[1]
 
-def _onward(
-    direct: Floats, claims: Floats, at: Ints, near: _Level, far: _Level, rates: tuple[Floats, Floats]
-) -> Floats:
-    """Each censored rollout's V: the `direct` part plus that of its censored heirs, from the longest down."""
-    sums_near, sums_far, values = [0.0] * near.size, [0.0] * far.size, []
-    rows = zip(
-        *(own.tolist() for own in (direct, claims, *rates)), *near.rows(at), *far.rows(at), strict=True
-    )
-    for own, claim, rate_near, rate_far, i, i_start, i_end, j, j_start, j_end in reversed(list(rows)):
-        values.append(value := own + rate_near * sums_near[i + 1] + rate_far * sums_far[j + 1])
-        for sums, place, start, end in (sums_near, i, i_start, i_end), (sums_far, j, j_start, j_end):
-            sums[place] += sums[place + 1]
-            sums[end] += claim * value
-            sums[start] -= claim * value
-    return np.array(values[::-1])
+        is_frail, by_new = claims[1] < 1, np.zeros(strata)
+        in_block, in_stratum = (held * rate * ~is_frail for rate in rates)
+        np.maximum.at(by_new, far.part, np.bincount(near.part, in_block)[near.part])
+        by_growth, by_new_growth = growth.diverted(held * ~is_frail)
+        self._for_bound = (
+            sample.claim * (near.as_heir(in_block) + far.as_heir(in_stratum)) + by_growth,
+            np.bincount(far.part, held * is_frail, strata),
+            by_new + np.bincount(far.part, in_stratum, strata) + by_new_growth,
+        )
+
+    def passed(self, values: Floats, limit: Floats) -> Passed:
+        """With these values. No guess is larger than its rollout's `limit`."""
+        sample, claim, left_over = self._sample._replace(value=values), self._claim, self._left_over
+        guess, at, levels = np.zeros(len(claim)), self._heirs.at, self._heirs.levels
+        for stratum in np.unique(sample.stratum[left_over > 0]).tolist():
+            is_own = sample.stratum == stratum
+            lost = is_own & (left_over > 0)
+            guess[lost] = _guesses(sample, is_own & (claim > 0), sample.seconds[lost])
+        guess, value, figures = (
+            np.clip(guess, -limit, limit),
+            values * ~sample.is_censored,
+            self._figures.copy(),
+        )
+        direct = sum(
+            rate * own.of_heirs(claim * value) for own, rate in zip(levels, self._rates, strict=True)
+        )
+        figures[:, 0] = direct + self._unplaced * guess[at]
+        value[at] = chain.onward(self._heirs.links, figures)
+        value = np.clip(value, -limit, limit)
+        influence = sample.is_censored * sample.weight * value
+        for level, rate, among, given in zip(levels, self._rates, self._claims, self._given, strict=True):
+            mean = level.of_heirs(claim * value) / np.maximum(among, ROUNDING)
+            influence = influence + sample.claim * (given * value - level.as_heir(self._held * rate * mean))
+        return Passed(value, self._inherited, left_over, guess, influence, *self._for_bound)
 
 
 def _guesses(sample: Longest, is_own: Mask, ages: Floats) -> Floats:
     """The value of the next longer rollout, or past the longest, the value that the tail's trend gives."""
     if not len(at := (is_own & ~sample.is_censored).nonzero()[0]):
         return 0.0
-    at = at[sample.seconds[at].argsort(kind="stable")]
+    at = at[in_order(sample.seconds[at])]
     seconds, value, claim = (
         sample.seconds[at].astype(float),
         sample.value[at],

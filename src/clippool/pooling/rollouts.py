@@ -1,7 +1,8 @@
 """The single rollouts that reports list: who ran each one, and its score in one metric."""
 
+from collections import defaultdict
 from functools import cached_property
-from itertools import chain
+from itertools import chain, count
 
 import numpy as np
 
@@ -25,11 +26,14 @@ class Runners:
         sizes = np.array([len(one.ran_by) for one in draws.given])
         at = ((sizes == 4 * draws.slots) & (sizes > 0)).nonzero()[0]
         given = [draws.given[one] for one in at.tolist()]
-        others = list(chain.from_iterable(one.others for one in given))
-        key_by_name = {name: source_key(name) for name in dict.fromkeys(others)}
-        self.names = dict(zip(key_by_name.values(), key_by_name, strict=True))  # by key, of those others
-        listed = np.fromiter(map(key_by_name.__getitem__, others), np.uint64, len(others))
+        met = defaultdict[str, int](count().__next__)
+        others = np.fromiter(
+            map(met.__getitem__, chain.from_iterable([one.others for one in given])), np.int64
+        )
+        listed = np.fromiter(map(source_key, met), np.uint64, len(met))
+        self.names = dict(zip(listed.tolist(), met, strict=True))  # by key, of those others
         self.keys, number = np.unique(np.append(workers.keys, listed), return_inverse=True)
+        number = np.append(number[: len(workers.keys)], number[len(workers.keys) :][others])
         self.count, self.is_named = len(self.keys), self.keys != 0
         self.of_worker = number[: len(workers.keys)]  # for each of the job's `Workers`
         self.of_report = self.of_worker[workers.of_report]
@@ -65,6 +69,8 @@ class Rollouts:
 
     def report_of(self, slot: Ints) -> Ints:
         """Each slot's report, or -1 if that has no score for the metric."""
+        if isinstance(self.reports.rows, slice):  # it has the job's every report, in order
+            return self.draws.slot_report[slot]
         place = np.full(len(self.draws.slots), -1)
         place[self.reports.rows] = np.arange(self.reports.count)
         return place[self.draws.slot_report[slot]]

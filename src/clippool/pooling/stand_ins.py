@@ -91,21 +91,21 @@ class StandIns:
 
     def lost_at_s(self, slot: Ints) -> Floats:
         """The ages of each slot's first lost draw and of its oldest, or 0."""
-        draws = self.rollouts.draws
-        by_slot = np.zeros((2, draws.slots.sum() + 1), np.float32)  # the slot -1 lost nothing
-        by_slot[:, draws.lost.slot] = draws.lost.first_age_s, draws.lost.age_s
-        return by_slot[:, slot]
+        lost = self.rollouts.draws.lost
+        at = lost.slot.searchsorted(slot)
+        ages = np.array([np.append(own, 0)[at] for own in (lost.first_age_s, lost.age_s)], np.float32)
+        return ages * (np.append(lost.slot, -1)[at] == slot)
 
     def without_last(self, timed: Timed) -> Timed:
         """Censors each rollout that was preempted as its task's only survivor, whatever its stand-in did."""
-        first, oldest = self.lost_at_s(timed.slot)
-        alone_from = np.roll(timed.seconds, 1) * (np.diff(timed.report, prepend=-1) == 0)
+        at = (timed.was_preempted & (np.diff(timed.report, append=-1) != 0)).nonzero()[0]
+        first, oldest = self.lost_at_s(timed.slot[at])
+        alone_from = timed.seconds[at - 1] * ((timed.report[at - 1] == timed.report[at]) & (at > 0))
         age = np.where(first > alone_from, first, oldest)
-        is_hit = timed.was_preempted & (np.diff(timed.report, append=-1) != 0) & (age > alone_from)
+        seconds, is_hit = timed.seconds.copy(), np.zeros(len(timed.report), bool)
+        seconds[at], is_hit[at] = np.where(age > alone_from, age, seconds[at]), age > alone_from
         return timed._replace(
-            seconds=np.where(is_hit, age, timed.seconds),
-            is_censored=timed.is_censored | is_hit,
-            passes_on=timed.passes_on | is_hit,
+            seconds=seconds, is_censored=timed.is_censored | is_hit, passes_on=timed.passes_on | is_hit
         )
 
     def unknown(self, is_cut: Mask | None) -> Unknown:

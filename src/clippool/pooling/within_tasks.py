@@ -15,6 +15,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from clippool.pooling.kaplan_meier import length_keys
 from clippool.pooling.reports import TINY, WITNESSES, Floats, Ints, Mask, count, total
 
 LOG_ODDS = 5.5  # against any suspect in an honest job, which then happens about once in 1,000
@@ -38,14 +39,26 @@ class Shared(NamedTuple):
         return Shared._make(column[chosen] for column in self)
 
 
+def numbered(keys: Ints) -> tuple[Ints, Ints, Ints]:
+    """As `np.unique` with the inverse and the counts. It is quicker for keys that are nearly in order."""
+    order = keys.argsort(kind="stable")
+    ascending, is_new, places = keys[order], np.ones(len(keys), bool), np.empty(len(keys), np.int64)
+    np.not_equal(ascending[1:], ascending[:-1], out=is_new[1:])
+    sizes = np.diff(starts := is_new.nonzero()[0], append=len(keys))
+    places[order] = np.arange(len(starts)).repeat(sizes)
+    return ascending[starts], places, sizes
+
+
 def ranks(report: Ints, values: Floats) -> Floats:
     """Each value's r within its report.
 
     >>> ranks(np.array([0, 0, 0, 0, 1]), np.array([5.0, 7.0, 7.0, 9.0, 1.0])).tolist()
     [-0.75, 0.0, 0.0, 0.75, 0.0]
     """
-    keys = report << 32 | np.unique(values, return_inverse=True)[1]
-    _, level, ties = np.unique(keys, return_inverse=True, return_counts=True)
+    if ((values.astype(np.float32) == values) & (values >= 0)).all():  # as lengths and passes are
+        _, level, ties = numbered(length_keys(report, values))
+    else:
+        _, level, ties = numbered(report << 32 | np.unique(values, return_inverse=True)[1])
     sizes = np.bincount(report)
     return ((2 * ties.cumsum() - ties)[level] - (2 * sizes.cumsum() - sizes)[report]) / sizes[report]
 
@@ -66,9 +79,7 @@ class WithinTasks:
 
     def __init__(self, shared: Shared, is_named: Mask, across: Floats, preempted: int) -> None:
         self.shared, self._is_named, self._across, self._preempted = shared, is_named, across, preempted
-        keys, self.part, m = np.unique(
-            shared.report * len(is_named) + shared.runner, return_inverse=True, return_counts=True
-        )
+        keys, self.part, m = numbered(shared.report * len(is_named) + shared.runner)
         report, self.runner = np.divmod(keys, len(is_named))
         self.rank = rank = ranks(shared.report, shared.score)
         n, squares, cubes = (

@@ -5,6 +5,7 @@ threefold, and it leaves the reducer with its peak of memory. A process costs ab
 """
 
 import asyncio
+import gc
 import logging
 import os
 import pickle
@@ -85,6 +86,7 @@ if __name__ == "__main__":
     signal.alarm(int(sys.argv[3]))
     with suppress(OSError):
         Path("/proc/self/oom_score_adj").write_text(MOST_KILLABLE)
+    gc.disable()  # a job is many objects, and they all stay until the process ends
     try:
         pickle.dump(pickle.load(sys.stdin.buffer)(), sys.stdout.buffer, pickle.HIGHEST_PROTOCOL)
     except MemoryError:

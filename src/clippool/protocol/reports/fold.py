@@ -6,33 +6,26 @@ A shard with no score at all gets none. The figures are exactly those that `repo
 """
 
 import math
-from collections import defaultdict
 from collections.abc import Iterator
-from itertools import pairwise
-from typing import NamedTuple
+from itertools import chain, pairwise, repeat
 
 import numpy as np
 from numpy.typing import NDArray
 
-from clippool.model.provenance import LostDraw, Provenance, Source, source_key, stamped
+from clippool.model.provenance import Provenance, Source, source_key
 from clippool.model.rollouts import AVERAGED, UNSCORED, Layout
 from clippool.model.rows import Rows
 from clippool.model.spec import Spec
-from clippool.protocol.reports.singles import Flags, Ints, Ranges, has_singles, losses_of, sizes_of
+from clippool.protocol.reports.crews import Runners, cut, objects
+from clippool.protocol.reports.names import distinct
+from clippool.protocol.reports.singles import Flags, Ints, Lists, Ranges, has_singles, losses_in, sizes_of
 from clippool.protocol.reports.values import CONFLICTING, Reports
 
 Floats = NDArray[np.float64]
+Keys = NDArray[np.uint64]
+Objects = NDArray[np.object_]
 
 SCORES_AT_ONCE = 2**15  # so that the arrays fit the cache, and no call holds the GIL for long
-
-
-class _Runner(NamedTuple):
-    """Who ran a rollout. Two teams' workers of one name are two runners."""
-
-    worker: str
-    teams: tuple[str, ...] = ()
-    token: str = ""
-    others: tuple[str, ...] = ()  # if it came from a whole report that did not say who ran which
 
 
 def folded(spec: Spec, reports: Reports, *, only_complete: bool = False) -> Reports:
@@ -43,12 +36,16 @@ def folded(spec: Spec, reports: Reports, *, only_complete: bool = False) -> Repo
     """
     if not has_singles(reports, spec.shards):
         return reports
-    parts, names = [], dict[int, Source]()
-    for ranges in _in_parts(spec, reports):
+    parts, names, in_parts = [], dict[int, Source](), list(_in_parts(spec, reports))
+    sources = [_sources_of(ranges.scores) for ranges in in_parts]
+    keys = distinct(np.concatenate([own for own, _ in sources]))
+    lists, runners = Lists.of(spec, reports.names, keys.tolist()), None
+    for ranges, (own, places) in zip(in_parts, sources, strict=True):
         part = ranges.whole
         names |= {key: reports.names[key] for key in set(part["worker"].tolist())}
         if len(ranges.scores):
-            part = _Fold(spec, ranges, reports).reports(names, only_complete)
+            runners, places = runners or Runners(keys, reports.names), keys.searchsorted(own).take(places)
+            part = _Fold(spec, ranges, reports, places, runners, lists).reports(names, only_complete)
         parts.append(part.tobytes())
     return Reports(b"".join(parts), names, reports.metrics)
 
@@ -66,7 +63,7 @@ def for_folding(spec: Spec, reports: Reports) -> Reports:
         return reports
     names = dict[int, Source]()
     for whole, scores, losses in _in_parts(spec, reports):
-        keys = *whole["worker"].tolist(), *_sources_of(scores)[0], *losses["worker"].tolist()
+        keys = *whole["worker"].tolist(), *_sources_of(scores)[0].tolist(), *losses["worker"].tolist()
         names |= {key: reports.names[key] for key in keys}
     return Reports(reports.rows, names, reports.metrics)
 
@@ -78,14 +75,16 @@ def _in_parts(spec: Spec, reports: Reports) -> Iterator[Ranges]:
         yield Ranges.of(layout, reports.array, first, min(first + step, layout.rollouts))
 
 
-def _sources_of(scores: Rows) -> tuple[list[int], Ints]:
+def _sources_of(scores: Rows) -> tuple[Keys, Ints]:
     """The keys of these rollouts' sources, with one for each likeness, and each row's place among them."""
     _, likeness, marks = scores["values"][:, 0].T
+    if not likeness.any():
+        return np.unique(scores["worker"], return_inverse=True)
     alike = np.where((likeness != 0) & (marks != AVERAGED), likeness.view(np.uint64), scores["worker"])
     kinds, places = np.unique(alike, return_inverse=True)
     keys = np.zeros(len(kinds), np.uint64)
     np.maximum.at(keys, places, scores["worker"])
-    return keys.tolist(), places
+    return keys, places
 
 
 def late_as_reports(spec: Spec, late: Reports) -> Reports:
@@ -111,22 +110,31 @@ def with_own_keys(reports: Reports) -> Reports:
 
 
 def _exact_sums(matrix: Floats) -> Floats:
-    """`math.fsum` of each row. Sums of small multiples of 1/256, such as passes, are exact in any order."""
-    scaled = matrix * 256
-    if (scaled == np.rint(scaled)).all() and np.abs(scaled).max() < 2**30:
-        sums: Floats = matrix.sum(axis=1)
-        return sums
-    return np.fromiter(map(math.fsum, matrix.tolist()), np.float64, len(matrix))
+    """`math.fsum` of each column.
+
+    Adding a large power of two and taking it away again cuts off leading bits, which add up with no rounding.
+    Two such cuts leave nothing of most numbers, and the sum of the two sums is then rounded only once.
+    """
+    room = len(matrix).bit_length() + 1
+    large, sums, rest = np.ldexp(1.0, np.frexp(np.abs(matrix).max(axis=0))[1] + room), 0.0, matrix
+    for power in large, np.ldexp(large, room - 53):
+        leading = (rest + power) - power
+        sums, rest = sums + leading.sum(axis=0), rest - leading
+    found: Floats = np.asarray(sums)
+    is_left = rest.any(axis=0)
+    found[is_left] = list(map(math.fsum, matrix.T[is_left].tolist()))
+    return found
 
 
 def _summaries(scores: Floats, more_squares: Floats) -> Floats:
     """The (estimate, precision, n) of each row. NaN is no score."""
+    scores = np.ascontiguousarray(scores.T)  # numpy is slow along short rows
     has = scores == scores
-    n = has.sum(axis=1, dtype=np.float64)
+    n = has.sum(axis=0, dtype=np.float64)
     with np.errstate(all="ignore"):
         mean = _exact_sums(np.where(has, scores, 0.0)) / n
-        mean = np.where(n > 0, mean.clip(np.fmin.reduce(scores, axis=1), np.fmax.reduce(scores, axis=1)), 0.0)
-        deviations = np.where(has, scores - mean[:, None], 0.0)
+        mean = np.where(n > 0, mean.clip(np.fmin.reduce(scores), np.fmax.reduce(scores)), 0.0)
+        deviations = np.where(has, scores - mean, 0.0)
         squares = _exact_sums(deviations * deviations) + more_squares
         return np.stack([mean, np.where(squares > 0, n * (n - 1) / squares, np.inf), n], axis=1)
 
@@ -134,7 +142,9 @@ def _summaries(scores: Floats, more_squares: Floats) -> Floats:
 class _Fold:
     """Of some shards that have single rollouts. Its matrices are by shard and rollout."""
 
-    def __init__(self, spec: Spec, ranges: Ranges, reports: Reports) -> None:
+    def __init__(
+        self, spec: Spec, ranges: Ranges, reports: Reports, places: Ints, runners: Runners, lists: Lists
+    ) -> None:
         self._spec, self._ranges, self._names, rows = spec, ranges, reports.names, ranges.scores
         self._layout = layout = Layout.of(spec)
         shards, rollouts = np.divmod(rows["shard"].astype(np.int64) - layout.shards, layout.per_shard)
@@ -143,8 +153,9 @@ class _Fold:
         self._shards, self._at = shards[self._starts], (is_first.cumsum() - 1, rollouts)
         self._shape = len(self._shards), layout.per_shard
         self._are_complete = np.diff(self._starts, append=len(rows)) == layout.per_shard
-        self._keys, self._places = _sources_of(rows)
-        self._losses = losses_of(spec, ranges, reports.names, self._keys, self._places)
+        self._runners = runners
+        self._ran, self._firsts = runners.of_rows(places, self._starts)
+        self._losses = losses_in(spec, ranges, reports.names, lists, places)
         marks = rows["values"][:, :, 2]
         self._are_averaged = self._any((marks == AVERAGED).any(axis=1))
         self._scores = np.full((*self._shape, reports.metrics), np.nan)
@@ -205,61 +216,37 @@ class _Fold:
         whole["attempt"][theirs[differs]] |= CONFLICTING
         return whole
 
-    def _source_keys(self, counts: Flags, names: dict[int, Source]) -> NDArray[np.uint64]:
+    def _source_keys(self, counts: Flags, names: dict[int, Source]) -> Keys:
         """A shard that one runner ran, with no lengths or losses, shares its source with others like it."""
-        (runners, ran, firsts), seconds = self._runners(), self._ranges.scores["unscored"].view("<f4")
-        are_shared, are_timed = self._any(ran != firsts[self._at[0]]), self._any(seconds == seconds)
-        are_told, lost = self._lost()
-        untold, is_own = self._untold(are_told), are_shared | are_timed
-        is_own[[*lost, *untold]] = True
+        seconds, is_helped = (
+            self._ranges.scores["unscored"].view("<f4"),
+            self._ran != self._firsts[self._at[0]],
+        )
+        are_shared, are_timed = self._any(is_helped), self._any(seconds == seconds)
+        are_told, lost, has_lost = self._lost()
+        untold, is_own = self._untold(are_told), are_shared | are_timed | has_lost
+        is_own[list(untold)] = True
 
-        kinds, places = np.unique(2 * firsts + are_told, return_inverse=True)
-        plain = [_plain_source(runners[kind // 2], bool(kind % 2)) for kind in kinds.tolist()]
-        plain_keys = list(map(source_key, plain))
-        names.update(zip(plain_keys, plain, strict=True))
-        keys = np.array(plain_keys, np.uint64).take(places)
-        if len(at := (is_own & counts).nonzero()[0]):
-            keys[at] = self._shards[at] + 1
-            lengths = np.full(self._shape, np.nan, "<f4")
-            lengths[self._at] = seconds
-            columns = (
-                self._crews(runners, ran, firsts, at, are_shared),
-                self._listed(lengths, at, are_timed),
-                self._listed(self._scores, at, is_own),
-            )
-            for key, place, is_told, (crew, ran_by), times, scores in zip(
-                keys[at].tolist(), at.tolist(), are_told[at].tolist(), *columns, strict=True
-            ):
-                draws = tuple(lost.get(place, ())) if is_told else None
-                worker, teams, token, others = crew
-                names[key] = Provenance(
-                    worker, others, token, draws, times, scores, teams, ran_by, untold=untold.get(place, ())
-                )
+        keys = (self._shards + 1).astype(np.uint64)
+        if not is_own.all():
+            keys[~is_own] = self._runners.plain_keys(self._firsts[~is_own], are_told[~is_own], names)
+        if not len(at := (is_own & counts).nonzero()[0]):
+            return keys
+        lengths, helpers = np.full(self._shape, np.nan, "<f4"), np.full(self._shape, -1)
+        lengths[self._at], helpers[self._at] = seconds, np.where(is_helped, self._ran, -1)
+        shared, ran_by = are_shared[at].nonzero()[0], np.full(len(at), b"", object)
+        crews, indexes, unsaid = self._runners.crews(self._firsts[at], shared, helpers[at[shared]])
+        ran_by[shared] = self._listed(indexes, at[shared])
+        ran_by[shared[unsaid]] = b""
+        times, scores = self._listed(lengths[at], at, are_timed[at]), self._listed(self._scores[at], at)
+        columns = crews.worker, crews.others, crews.token, lost[at], times, scores, crews.teams, ran_by
+        rest = repeat(""), repeat(None), repeat(()), map(untold.get, at.tolist(), repeat(()))
+        sources = map(Provenance, *(column.tolist() for column in columns), *rest)
+        names.update(zip(keys[at].tolist(), sources, strict=True))
         return keys
 
-    def _runners(self) -> tuple[list[_Runner], Ints, Ints]:
-        """The distinct ones in order, and the place among them of each row's and of each shard's first."""
-        sources = list(map(self._names.__getitem__, self._keys))
-        of_key = [
-            (one, (), "", ()) if isinstance(one, str) else (one.worker, one.teams, one.token, one.others)
-            for one in sources
-        ]
-        dealt = {
-            at: (one.dealt_to[0], one.dealt_to[1:], "", ())
-            for at, one in enumerate(map(sources.__getitem__, self._places[self._starts].tolist()))
-            if isinstance(one, Provenance) and one.dealt_to
-        }
-        given = sorted(map(_Runner._make, {*of_key, *dealt.values()}), key=lambda one: (_identity(one), one))
-        runners = {_identity(one): one for one in given}
-        numbers = {identity: number for number, identity in enumerate(runners)}
-        number_of: dict[tuple[object, ...], int] = {one: numbers[_identity(one)] for one in given}
-        ran = np.fromiter(map(number_of.__getitem__, of_key), np.int64, len(of_key)).take(self._places)
-        firsts = ran[self._starts]
-        firsts[list(dealt)] = list(map(number_of.__getitem__, dealt.values()))
-        return list(runners.values()), ran, firsts
-
-    def _lost(self) -> tuple[Flags, dict[int, list[LostDraw]]]:
-        """Whether each shard lists its lost draws, and those by the shard's place.
+    def _lost(self) -> tuple[Flags, Objects, Flags]:
+        """For each shard: whether it lists its lost draws, its `Provenance.lost`, and whether it has any.
 
         If all its rollouts are reruns that say nothing, its report is such a rerun too, by its attempt.
         """
@@ -267,16 +254,18 @@ class _Fold:
         lists = self._any(are_told | are_implied)
         if not self._spec.task and lists.any():
             lists &= self._any(~are_implied)
-        lost = defaultdict[int, list[LostDraw]](list)
+        lost = objects([None, ()]).take(lists)
+        if not by_number:
+            return lists, lost, np.zeros(len(lists), bool)
         shards = np.fromiter(by_number, np.int64) // self._layout.per_shard
-        places = self._shards.searchsorted(shards).clip(max=len(self._shards) - 1)
-        are_listed = lists[places] & (self._shards[places] == shards)
-        for place, is_listed, draws in zip(
-            places.tolist(), are_listed.tolist(), by_number.values(), strict=True
-        ):
-            if is_listed:
-                lost[place] += draws
-        return lists, lost
+        first, end = shards.searchsorted(self._shards), shards.searchsorted(self._shards, "right")
+        edges, has_lost = (
+            np.append(0, np.fromiter(map(len, by_number.values()), int).cumsum()),
+            lists & (end > first),
+        )
+        draws = tuple(chain.from_iterable(by_number.values()))
+        lost[has_lost] = cut(draws, edges[first[has_lost]], edges[end[has_lost]])
+        return lists, lost, has_lost
 
     def _untold(self, lists: Flags) -> dict[int, tuple[int, ...]]:
         """By the place of each shard that lists its lost draws: its `Provenance.untold`."""
@@ -287,61 +276,11 @@ class _Fold:
         untold, spans = tuple(rollouts[are_untold].tolist()), pairwise([*starts.tolist(), None])
         return {place: untold[start:end] for place, (start, end) in zip(places.tolist(), spans, strict=True)}
 
-    def _listed(self, matrix: NDArray[np.generic], at: Ints, are_wanted: Flags) -> Iterator[bytes]:
-        """Those shards' rows as bytes. The scores of an averaged shard are unknown, so it lists nothing."""
-        whole, width = matrix.tobytes(), matrix.strides[0]
-        sizes = (self._sizes * (are_wanted & ~self._are_averaged))[at] * (width // self._layout.per_shard)
-        return map(whole.__getitem__, map(slice, (at * width).tolist(), (at * width + sizes).tolist()))
-
-    def _crews(
-        self, runners: list[_Runner], ran: Ints, firsts: Ints, at: Ints, are_shared: Flags
-    ) -> Iterator[tuple[_Runner, bytes]]:
-        """For each of those shards: all its workers, with the one that is charged first, and `ran_by`."""
-        if not are_shared.any():
-            yield from ((runners[first], b"") for first in firsts[at].tolist())
-            return
-        helpers = np.full(self._shape, -1)
-        helpers[self._at] = np.where(ran == firsts[self._at[0]], -1, ran)
-        in_order = np.take_along_axis(helpers, order := helpers.argsort(axis=1), axis=1)
-        is_new, ran_by = np.diff(in_order, axis=1, prepend=-1) > 0, np.empty(self._shape, "<u4")
-        np.put_along_axis(ran_by, order, is_new.cumsum(axis=1), axis=1)
-        distinct, ends = in_order[is_new], is_new.sum(axis=1).cumsum()
-        workers = np.array([one.worker for one in runners], object).take(distinct).tolist()
-        teams = np.array([_teams(one)[0] for one in runners], object).take(distinct).tolist()
-        has_crews = any(one.others for one in runners)
-        spans = map(slice, np.append(0, ends)[at].tolist(), ends[at].tolist())
-        for first, span, packed in zip(
-            map(runners.__getitem__, firsts[at].tolist()),
-            spans,
-            self._listed(ran_by, at, are_shared),
-            strict=True,
-        ):
-            if span.start == span.stop:
-                yield first, b""
-            elif has_crews and any(one.others for one in (first, *map(runners.__getitem__, distinct[span]))):
-                yield _joined([first, *map(runners.__getitem__, distinct[span])]), b""
-            else:
-                own = (first.teams[0] if first.teams else first.token, *teams[span])
-                own_teams = own if first.teams or any(own) else ()
-                yield _Runner(first.worker, own_teams, first.token, tuple(workers[span])), packed
-
-
-def _teams(runner: _Runner) -> tuple[str, ...]:
-    return runner.teams or (runner.token,) * (1 + len(runner.others))
-
-
-def _identity(runner: _Runner) -> tuple[str, tuple[str, ...], tuple[str, ...]]:
-    return runner.worker, _teams(runner), runner.others
-
-
-def _joined(crew: list[_Runner]) -> _Runner:
-    first = crew[0].worker, _teams(crew[0])[0]
-    rest = {pair for one in crew for pair in zip((one.worker, *one.others), _teams(one), strict=False)}
-    workers, teams = zip(first, *sorted(rest - {first}), strict=True)
-    return _Runner(workers[0], teams if crew[0].teams or any(teams) else (), crew[0].token, workers[1:])
-
-
-def _plain_source(runner: _Runner, is_told: bool) -> Source:
-    if not (is_told or runner.teams or runner.others):
-        return stamped(runner.worker, runner.token)
-    return Provenance(runner.worker, runner.others, runner.token, () if is_told else None, teams=runner.teams)
+    def _listed(self, matrix: NDArray[np.generic], at: Ints, are_wanted: Flags | bool = True) -> Objects:
+        """The rows of the shards `at` as bytes. An averaged shard's scores are unknown, so it lists none."""
+        width = matrix.itemsize * math.prod(matrix.shape[1:])
+        sizes = self._sizes[at] * (are_wanted & ~self._are_averaged[at]) * (width // self._layout.per_shard)
+        found: Objects = np.frombuffer(whole := matrix.tobytes(), f"V{width}").astype(object)
+        short = (sizes < width).nonzero()[0]
+        found[short] = cut(whole, short * width, short * width + sizes[short])
+        return found

@@ -161,20 +161,36 @@ class Losses(NamedTuple):
         return ~(self.are_told | self.are_implied)
 
 
+class Lists(NamedTuple):
+    """The lost draws that some sources list. A `seeded` job with no task loses nothing by them."""
+
+    lost: NDArray[np.object_]
+    lengths: Ints  # -1 for a source that does not say
+
+    @classmethod
+    def of(cls, spec: Spec, names: dict[int, Source], keys: list[int]) -> "Lists":
+        lists = [None if isinstance(one, str) else one.lost for one in map(names.__getitem__, keys)]
+        if spec.seeded and not spec.task:
+            lists = [None if one else one for one in lists]
+        lengths = np.array([-1 if one is None else len(one) for one in lists], np.int64)
+        return cls(np.fromiter(lists, object, len(lists)), lengths)
+
+
 def losses_of(spec: Spec, ranges: Ranges, names: dict[int, Source], keys: list[int], places: Ints) -> Losses:
+    """`keys` are the distinct sources of `ranges.scores`, and `places` has each row's place among them."""
+    return losses_in(spec, ranges, names, Lists.of(spec, names, keys), places)
+
+
+def losses_in(spec: Spec, ranges: Ranges, names: dict[int, Source], lists: Lists, places: Ints) -> Losses:
     """A rollout's own list of lost draws is believed. Without one, the last that was pending applies.
 
-    `keys` are the distinct sources of `ranges.scores`, and `places` has each row's place among them. As with
-    reports, a `seeded` job with no task loses nothing by a rerun, unless the scores differ.
+    As with reports, a `seeded` job with no task loses nothing by a rerun, unless the scores differ.
     """
     layout, rows = Layout.of(spec), ranges.scores
     numbers, is_exempt = rows["shard"].astype(np.int64) - layout.shards, spec.seeded and not spec.task
-    lists = [None if isinstance(one, str) else one.lost for one in map(names.__getitem__, keys)]
-    if is_exempt:
-        lists = [None if one else one for one in lists]
-    lengths = np.array([-1 if one is None else len(one) for one in lists], np.int64).take(places)
+    lengths = lists.lengths.take(places)
     are_told, at = lengths >= 0, (lengths > 0).nonzero()[0]
-    found = dict(zip(numbers[at].tolist(), (lists[one] or () for one in places[at].tolist()), strict=True))
+    found = dict(zip(numbers[at].tolist(), lists.lost[places[at]].tolist(), strict=True))
     if len(ranges.losses) and not is_exempt:
         pending = ranges.losses["shard"].astype(np.int64) - layout.losses_from
         applies = ~np.isin(pending, numbers[are_told])
@@ -187,4 +203,4 @@ def losses_of(spec: Spec, ranges: Ranges, names: dict[int, Source], keys: list[i
         are_implied &= rows["attempt"] >= CONFLICTING
     for number in numbers[are_implied].tolist():
         found[number] = (LostDraw(number % layout.per_shard, "retried"),)
-    return Losses(dict(sorted(found.items())), are_told, are_implied)
+    return Losses(found if len(found) == len(at) else dict(sorted(found.items())), are_told, are_implied)

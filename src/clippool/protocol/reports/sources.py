@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from clippool.model.provenance import Provenance, Source, source_key, worker_of, workers_of
+from clippool.model.provenance import Provenance, Source, source_key, worker_of
 from clippool.model.rows import Rows
 from clippool.model.spec import Spec
 from clippool.pooling.draws import Provenances, column_of
@@ -48,7 +48,8 @@ def sources_in(reports: Reports) -> Iterator[Source]:
 
 def workers_in(reports: Reports) -> set[str]:
     """All the workers that ran some of these reports' rollouts."""
-    return {name for source in sources_in(reports) for name in workers_of(source)}
+    sources = list(sources_in(reports))
+    return set(map(worker_of, sources)).union(*[one.others for one in sources if not isinstance(one, str)])
 
 
 def worker_keys(reports: Reports) -> bytes:

@@ -35,6 +35,10 @@ def row_dtype(metrics: int) -> np.dtype[np.void]:
     return np.dtype([("worker" if name == "job" else name, packed[name]) for name in packed.names or ()])
 
 
+def _unpickled(rows: bytes, names: bytes, metrics: int, stamps: bytes) -> "Reports":
+    return Reports(rows, msgspec.msgpack.decode(names, type=dict[int, Source]), metrics, stamps)
+
+
 class Reports(msgspec.Struct, frozen=True, gc=False):
     """At most one row for each cell, in order. `fold.folded` makes reports of the single rollouts."""
 
@@ -46,6 +50,10 @@ class Reports(msgspec.Struct, frozen=True, gc=False):
     @property
     def array(self) -> Rows:
         return np.frombuffer(self.rows, row_dtype(self.metrics))
+
+    def __reduce__(self) -> tuple[object, ...]:
+        """Pickling each source by itself takes ten times as long, and holds up the reducer meanwhile."""
+        return _unpickled, (self.rows, msgspec.msgpack.encode(self.names), self.metrics, self.stamps)
 
     def digest(self) -> bytes:
         return hashlib.sha256(self.rows).digest()
