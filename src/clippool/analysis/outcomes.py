@@ -78,6 +78,8 @@ class Outcomes:
         return math.inf if self.side.correction.any() or self._clip_bound is None else self._clip_bound
 
     def _sum(self, shards: Ints, values: Floats) -> Floats:
+        if values is not None and values.dtype == bool:  # counting is far quicker than adding
+            shards, values = shards[values], None
         return np.bincount(shards, values, len(self.side.estimate)).astype(float)
 
     @cached_property
@@ -139,7 +141,11 @@ class Outcomes:
             )
         return found
 
+    @cached_property
+    def _scored(self) -> Floats:
+        return self._sum(self.singles.shard, None)
+
     def up_to(self, value: float) -> Tally:
         singles = self.singles
         is_hit = singles.value <= value
-        return self._tally(self._sum(singles.shard, is_hit), self._sum(singles.shard, None), singles, is_hit)
+        return self._tally(self._sum(singles.shard, is_hit), self._scored, singles, is_hit)

@@ -4,7 +4,7 @@ import csv
 import io
 import re
 from collections.abc import Iterator
-from itertools import islice, product
+from itertools import compress, islice, product, repeat
 from typing import NamedTuple
 
 from clippool.formats.cells import numbers
@@ -46,7 +46,9 @@ def read(text: str, rules: Rules) -> Table:
         notes.append(f"the header is on line {header.line}, so the lines above it are left out")
     # With no scores it may be no table at all, unless it names tasks.
     key = header.roles.index("task") if header.key is None and "task" in header.roles else header.key
-    cells, lines = ([], []) if key is None else _read_rows(text, header, key, notes)
+    cells, lines = list[str](), list[int]()
+    if key is not None:
+        cells, lines = _split_rows(text, header, key) or _read_rows(text, header, key, notes)
     columns: dict[str, list[str]] = {}
     for at, heading in enumerate(header.cells):
         while heading in columns:
@@ -91,6 +93,22 @@ def _within_cells(header: _Header, lines: list[str]) -> Iterator[tuple[int, str]
             if last > first:
                 yield from product([first], _SEPARATORS)
         first = last + 1
+
+
+def _split_rows(text: str, header: _Header, key: int) -> tuple[list[str], list[int]] | None:
+    """The quick way, for a text with no quotes in which every line is a whole row."""
+    separator, width = header.separator, len(header.cells)
+    text = text.replace("\r\n", "\n")
+    if not text.endswith("\n") or any(mark in text for mark in ('"', "\r", "\n ", f"{separator} ")):
+        return None
+    rows = text.split("\n")[header.line : -1]
+    if set(map(str.count, rows, repeat(separator))) != {width - 1} or "" in rows:
+        return None
+    cells = separator.join(rows).split(separator)
+    unusual = compress(rows, map({"", header.cells[key]}.__contains__, cells[key::width]))
+    if not all(_fit(row.split(separator), header, 0) for row in unusual):
+        return None
+    return cells, list(range(header.line + 1, header.line + 1 + len(rows)))
 
 
 def _read_rows(text: str, header: _Header, key: int, notes: list[str]) -> tuple[list[str], list[int]]:
