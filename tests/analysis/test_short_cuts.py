@@ -1,0 +1,57 @@
+"""What makes comparisons and rankings quick changes none of their answers."""
+
+import os
+
+import numpy as np
+import pytest
+
+import clippool
+from benchmarks.sweeps import evaluation, groups_of, sweep
+from clippool.cli import evaluations
+from clippool.model import spare_cores
+from clippool.pooling import pairs, skew
+from tests.commands import run
+
+pytestmark = pytest.mark.slow
+
+
+def test_pairs_that_are_said_to_need_no_room_for_skew_get_none_from_pooling(monkeypatch):
+    rng, said = np.random.default_rng(0), []
+
+    def needs_no_room(*columns):
+        said.append(skew.needs_no_room(*columns))
+        return said[-1]
+
+    for _ in range(60):
+        tasks, groups, spread = rng.choice([40, 150, 600]), rng.choice([0, 3]), rng.choice([0.05, 0.3, 1])
+        level = rng.lognormal(0, spread, (tasks, 1))
+        fields = {"value_range": None, "groups": groups_of(int(tasks), int(groups))}
+        jobs = [evaluation(name, level * rng.lognormal(0, spread, (tasks, 2)), **fields) for name in "ab"]
+        monkeypatch.setattr(pairs, "needs_no_room", needs_no_room)
+        quick = clippool.compare(*jobs)
+        monkeypatch.setattr(pairs, "needs_no_room", lambda *_: False)
+        assert quick == clippool.compare(*jobs)
+    assert 0.2 < np.mean(said) < 0.8
+
+
+@pytest.mark.integration
+def test_a_ranking_is_the_same_on_one_core_and_on_three(monkeypatch):
+    monkeypatch.setattr(os, "sched_getaffinity", lambda _: range(3))
+    jobs = sweep(np.random.default_rng(0), np.linspace(0, 0.2, 16), 200, "liars")
+    shared = clippool.rank(jobs)
+    monkeypatch.setenv(spare_cores.VARIABLE, "1")
+    assert shared == clippool.rank(jobs) and shared.overall[0].beats
+
+
+@pytest.mark.integration
+def test_files_that_other_processes_read_keep_their_order_notes_and_errors(tmp_path):
+    padding = "x" * int(evaluations.BYTES_A_SECOND * spare_cores.WORTH_A_FORK_S / 30)
+    paths = [tmp_path / f"{at}.csv" for at in range(4)]
+    for at, path in enumerate(paths):
+        rows = "".join(f"t{task},{task * at % 7},{padding}\n" for task in range(30))
+        path.write_text(f"A title\ntask_id,score,answer\n{rows}")
+    alone = run("rank", *paths, env={spare_cores.VARIABLE: "1"})
+    assert run("rank", *paths) == alone and alone[2].count("the header is on line 2") == 4
+    paths[1].write_text("")
+    code, _, error = run("rank", *paths)
+    assert code == 1 and "1.csv: it is empty" in error
