@@ -1,5 +1,6 @@
 """Which tests `make quick` runs, and how `make test` spreads all of them over its processes."""
 
+import os
 import sys
 import zlib
 
@@ -23,6 +24,7 @@ def pytest_configure(config):
     for name, meaning in LEFT_OUT_OF_QUICK.items():
         config.addinivalue_line("markers", f"{name}: {meaning}")
     if config.option.quick:
+        os.environ["CLIPPOOL_PROCESSES"] = "1"  # or a ranking would fork
         sys.addaudithook(_refuse_integration)
 
 
