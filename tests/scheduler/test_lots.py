@@ -3,11 +3,15 @@
 import math
 from collections import Counter
 from random import Random
+from types import SimpleNamespace
 
 import pytest
 
 from clippool.scheduler import home, matching
-from clippool.scheduler.letters import Grant, LotGrant
+from clippool.scheduler.host import NOBODY
+from clippool.scheduler.letters import Grant, Lot, LotGrant, View, Work
+from clippool.scheduler.messages import Eligibility
+from clippool.wire.work import Tell, WorkerInfo
 from tests.scheduler.spread import SpreadFleet
 
 pytestmark = pytest.mark.slow
@@ -69,3 +73,17 @@ def test_a_host_that_is_behind_gets_no_lots_until_it_has_caught_up(monkeypatch):
         patch.setattr(fleet.scheduler.reducers["1"], "lag_s", lambda: 0.2)
         assert hosts_with_lots(2, 4) == {"0", "2"}
     assert hosts_with_lots(5, 7) == {"0", "1", "2"}
+
+
+def test_two_parts_of_one_request_are_not_taken_for_its_repeats():
+    sent, everyone = [], Eligibility()
+    post = SimpleNamespace(matcher=lambda: "m", host_of=lambda _: "h", send=lambda _, letter: sent.append(letter))
+    place, info = home.Home(post), WorkerInfo("w", "t", "z", 8, run_id="run", can_be_quiet=True)
+    place.receive(View(1, [], {}, 5, unusual=[]), 0)
+    for number in 1, 2:  # the first is the matcher's sample
+        place.tell(Tell(info, wants=8, number=number), lambda _: None, 0)
+    place.receive(Work(sent[-1].call, [], [Lot("job", 3, everyone, NOBODY, False)]), 0)
+    place.receive(Work(sent[-1].grant, []), 0)
+    sent.clear()
+    place.receive(View(1, [], {}, 5), 0)
+    assert [(want.slots, want.number) for want in sent] == [(5, 0), (3, 0)]

@@ -185,3 +185,32 @@ def test_thousands_of_slots_fill_and_report_in_a_few_messages():
     scene.is_saved = True
     scene.until(3)
     assert all(scene.rollouts(shard) == [0] for shard in range(3000)) and len(scene.told) < 30
+
+
+def test_an_assignment_that_comes_twice_runs_once():
+    scene = Scene(assignment(rollouts=1), assignment(rollouts=1), slots=2)
+    scene.until(3)
+    assert scene.began == [(0, 0)]
+
+
+def test_a_score_does_not_wait_for_the_answer_to_another_jobs_news():
+    clock, told = Clock(), []
+
+    def serve(tell, reply):
+        if isinstance(tell, Take):
+            return
+        told.append((clock.now, tell))
+        given = [Assignment(job, 0, 0, "ticket", 0, 1, Raw(b"{}"), beat_s) for job, beat_s in jobs.items()]
+        orders = [Order(each.job, 0, 0, each.beat_s, each) for each in given if len(told) == 1]
+        is_busy = any(news.job == "busy" for news in tell.news)
+        clock.call_at(clock.now + (1.5 if is_busy else 0.001), lambda: reply(orders))
+
+    jobs, seconds = {"busy": 1.0, "ending": 60.0}, {"busy": 100, "ending": 1.5}
+    VirtualWorker(
+        clock, WorkerInfo("w", "t", "z", 2), "rollout", lambda given, _: (1.0, seconds[given.job]), serve
+    )
+    clock.run_until(3)
+    ends = [(at, tell) for at, tell in told if any(news.state == "finished" for news in tell.news)]
+    (express_at, express), (usual_at, usual) = ends
+    assert express_at < 1.51 < 2.4 < usual_at and express.news[0].draws == usual.news[-1].draws
+    assert not express.clock_s and not express.wants

@@ -90,6 +90,8 @@ class WorkerMachine:
         for task, uplink in self._uplinks.items():
             if uplink.tell_at <= now:
                 self._out.append(Call(task, uplink.tell(now, 0, self._free, self._is_leaving)))
+            if uplink.express_at <= now:
+                self._out.append(Call(task, uplink.tell_express(now, self._is_leaving)))
             if self._take_at(uplink) <= now:
                 uplink.note_take(now)
                 self._out.append(Call(task, Take(uplink.info, next(uplink.numbers))))
@@ -109,6 +111,7 @@ class WorkerMachine:
         at = self._timeouts[0][0] if self._timeouts else math.inf
         for uplink in self._uplinks.values():
             at = min(at, uplink.tell_at, self._take_at(uplink), uplink.group.ask_at, uplink.share_at)
+            at = min(at, uplink.express_at)
         return at
 
     def is_done(self, now: float) -> bool:
@@ -171,6 +174,8 @@ class WorkerMachine:
         uplink, message = self._uplinks[call.task], call.message
         if isinstance(message, WorkerInfo):
             uplink.group.answered(answer, now)
+        elif message is uplink.express:
+            uplink.express = None
         elif isinstance(message, Take):
             uplink.take_at = now
             if answer:
@@ -189,6 +194,8 @@ class WorkerMachine:
         uplink, message = self._uplinks[call.task], call.message
         if isinstance(message, WorkerInfo):
             uplink.group.answered(uplink.group.peers, now)
+        elif message is uplink.express:
+            uplink.express = None
         elif isinstance(message, Take):
             uplink.take_at = now + RESEND_S
         else:
@@ -248,6 +255,8 @@ class WorkerMachine:
             self._unaware.discard(uplink.info.task)
 
     def _begin(self, uplink: Uplink, given: Assignment, now: float) -> None:
+        if uplink.has(given):  # two runs of one attempt would race, and the quicker outcome would count
+            return
         form: Form = "rollout" if uplink.info.form == "rollout" else "shard"
         uplink.add(attempt := Attempt(next(self._ids), uplink.info.task, given, form, now))
         if self._is_leaving or self._free <= 0:  # two tasks may answer for one free slot
@@ -348,7 +357,7 @@ class WorkerMachine:
             outcome = msgspec.structs.replace(outcome, cause="crashed")
         attempt.move("ended", now)
         attempt.outcome, attempt.share_at = outcome, now
-        self._uplinks[attempt.task].tell_by(attempt, now + GATHER_S)
+        self._uplinks[attempt.task].note_end(attempt, now)
 
     def _watch(self, attempt: Attempt) -> None:
         if attempt.given.timeout_s is None:

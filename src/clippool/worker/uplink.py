@@ -5,19 +5,35 @@ import itertools
 import math
 from collections.abc import Iterator
 
-from clippool.wire.work import EVERY_SHARD, MAX_BEAT_S, Fragment, Mailbox, News, Order, Tell, WorkerInfo
+from clippool.wire.work import (
+    EVERY_SHARD,
+    MAX_BEAT_S,
+    Assignment,
+    Fragment,
+    Mailbox,
+    News,
+    Order,
+    Tell,
+    WorkerInfo,
+)
 from clippool.worker.attempt import Attempt, room_for
 
 RESEND_S = 0.25
 GATHER_S = 0.005  # news waits this long, so that a request for work can carry it
 EARLY_S = 0.2  # a message also carries the news that would be due this soon
 REGROUP_S = 2.0
+HELD_UP_S = 0.03  # a `Tell` that takes longer may be waiting for a busy host
 MAX_ROUND_TRIP_S = 60.0
 MAX_NEWS, MAX_DRAWS, MAX_FRAGMENT_BYTES = 1024, 4096, 2**19  # in one message
+MAX_EXPRESS = 32
 
 
 class Uplink:
-    """At most one `Tell` is in flight, so news arrives in order, and a busy scheduler gets larger batches."""
+    """At most one `Tell` is in flight, so news arrives in order, and a busy scheduler gets larger batches.
+
+    Its answer waits for the slowest of its jobs' hosts, and another job's result may be waiting for a score.
+    So a copy of that score goes ahead, in an *express* `Tell`, whose answer is ignored.
+    """
 
     def __init__(self, info: WorkerInfo) -> None:
         self.info = info
@@ -29,6 +45,8 @@ class Uplink:
         self.group = ParityGroup()
         self.told: list[tuple[Attempt, News]] | None = None  # in the `Tell` that is in flight
         self.unanswered_since = math.inf
+        self.express: Tell | None = None  # in flight
+        self._held_up: list[Attempt] = []  # that have ended since `told` was sent
         self._by_key: dict[tuple[str, int, int], list[Attempt]] = {}
         self._due: list[tuple[float, int]] = []  # a heap of (due_at, id), with stale entries
         self._lazy: list[tuple[float, int]] = []  # and another, of news that waits for a message to carry it
@@ -36,6 +54,10 @@ class Uplink:
         self._fragment_bytes = 0
         self._beat_at, self._quiet_until = math.inf, -math.inf
         self._round_trip_s = 0.0
+
+    def has(self, given: Assignment) -> bool:
+        namesakes = self._by_key.get((given.job, given.shard, given.attempt), ())
+        return any(each.given.ticket == given.ticket for each in namesakes)
 
     def add(self, attempt: Attempt) -> None:
         self.attempts[attempt.id] = attempt
@@ -83,6 +105,27 @@ class Uplink:
             return math.inf
         return max(min(self._next_due(self._due), self._beat_at), self._quiet_until)
 
+    def note_end(self, attempt: Attempt, now: float) -> None:
+        self.tell_by(attempt, now + GATHER_S)
+        if self.told is None or attempt.lazy_s or attempt.outcome.error or attempt.given.parity:
+            return
+        if self.told and all(news.job != attempt.given.job for _, news in self.told):
+            self._held_up.append(attempt)
+
+    @property
+    def express_at(self) -> float:
+        return self.unanswered_since + HELD_UP_S if self._held_up and not self.express else math.inf
+
+    def tell_express(self, now: float, is_leaving: bool) -> Tell:
+        """It has no clock, since that would speak for the news that it may overtake."""
+        held_up, self._held_up = self._held_up[:MAX_EXPRESS], []
+        news = [each.news(now, each.have, MAX_DRAWS // MAX_EXPRESS) for each in held_up]
+        self.express = Tell(self.info, news, [], is_leaving, 0, round_trip_s=self._round_trip_by(now))
+        return self.express
+
+    def _round_trip_by(self, now: float) -> float:
+        return round(min(max(self._round_trip_s, now - self.unanswered_since), MAX_ROUND_TRIP_S), 3)
+
     def note_take(self, now: float) -> None:
         """A `Take` shows that an idle worker lives, as a heartbeat would."""
         self.take_at = math.inf
@@ -104,11 +147,12 @@ class Uplink:
         self.unanswered_since = min(self.unanswered_since, now)
         number = next(self.numbers) if wants else 0
         told = [news for _, news in self.told]
-        round_trip_s = round(min(max(self._round_trip_s, now - self.unanswered_since), MAX_ROUND_TRIP_S), 3)
+        round_trip_s = self._round_trip_by(now)
         return Tell(self.info, told, fragments, is_leaving, wants, number, free, round_trip_s, round(now, 4))
 
     def unanswered(self, now: float) -> None:
         told, self.told, self._quiet_until = self.told or [], None, now + RESEND_S
+        self._held_up = []
         for attempt, _ in told:
             self.tell_now(attempt, now)
 
@@ -116,7 +160,7 @@ class Uplink:
         self, orders: list[Order], now: float
     ) -> Iterator[tuple[Attempt, News | None, Order | None]]:
         """Each attempt that was told of or has an order, with that news and that order."""
-        self._round_trip_s = now - self.unanswered_since
+        self._round_trip_s, self._held_up = now - self.unanswered_since, []
         told, self.told, self.unanswered_since = dict(self.told or []), None, math.inf
         order_of: dict[Attempt, Order] = {}
         for order in orders:
