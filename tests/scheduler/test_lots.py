@@ -77,7 +77,9 @@ def test_a_host_that_is_behind_gets_no_lots_until_it_has_caught_up(monkeypatch):
 
 def test_two_parts_of_one_request_are_not_taken_for_its_repeats():
     sent, everyone = [], Eligibility()
-    post = SimpleNamespace(matcher=lambda: "m", host_of=lambda _: "h", send=lambda _, letter: sent.append(letter))
+    post = SimpleNamespace(
+        matcher=lambda: "m", host_of=lambda _: "h", send=lambda _, letter: sent.append(letter)
+    )
     place, info = home.Home(post), WorkerInfo("w", "t", "z", 8, run_id="run", can_be_quiet=True)
     place.receive(View(1, [], {}, 5, unusual=[]), 0)
     for number in 1, 2:  # the first is the matcher's sample

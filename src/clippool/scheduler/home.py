@@ -85,7 +85,7 @@ class Home:
         beat = Beat(info, max(tell.free, wants), tell.round_trip_s, 0, tell.leaving, 0, tell.clock_s)
         guest = self._greet(id, beat, now)
         guest.told_at = now
-        if guest.pokes:
+        if guest.pokes and tell.clock_s:  # the answer to an express message is ignored
             told = {news.ticket for news in tell.news}  # their hosts will give newer orders
             call.orders, guest.pokes = [order for order in guest.pokes if order.ticket not in told], []
         if tell.news or tell.fragments:
@@ -211,6 +211,7 @@ class Home:
     # Lots
 
     def _wait_for_lots(self, call: _Call, want: Want, now: float) -> None:
+        want.number = 0  # it may reach the matcher in parts, and those are no repeats
         self._ask(call, None, want, now + (MAX_POLL_S - RESEND_S if want.may_wait else WAIT_S))
         self._stocks[kind := (want.beat.worker.task_version, want.beat.worker.team)].wait(want, now)
         self._fill(kind, now)

@@ -146,13 +146,10 @@ class Matcher:
                 self._post.send(self._post.host_of(job), Fates(job, [], [worker.id]))
         return worker
 
-    def _poke(self, id: str, order: Order) -> bool:
-        """Returns whether the worker takes orders that it has not asked for."""
-        worker = self.fleet.live.get(id)
-        if not (worker and worker.info and worker.info.can_be_quiet):
-            return False
-        self._pokes[worker.home].append((id, order))
-        return True
+    def _poke(self, id: str, order: Order) -> None:
+        """Only a worker that can be quiet takes orders that it has not asked for."""
+        if (worker := self.fleet.live.get(id)) and worker.info and worker.info.can_be_quiet:
+            self._pokes[worker.home].append((id, order))
 
     def _fate(self, job: str, silent: Silent, now: float) -> Fate | None:
         """None if it is too early to say. The job asks again."""
@@ -165,12 +162,13 @@ class Matcher:
             if now < self._missed_at + WAVE_S and not self.fleet.is_wave(worker.heard_at, now):
                 return None  # other jobs may be about to miss more
         fate = self.fleet.fate(silent._replace(heard_at=now + silent.heard_at), now)
-        if fate.kind == "alive" and self._poke(silent.worker, Order.retell(job)):
+        if fate.kind == "alive" and worker.info and worker.info.can_be_quiet:
+            self._poke(silent.worker, Order.retell(job))
             first, last = self._poked.get(key := (job, silent.worker), (now, now))
             first = first if now - last < MAX_BEAT_S else now
             self._poked[key] = first, now
-            if now - first < POKED_S + self.fleet.lease_s - LEASE_S:
-                return None
+            if worker.heard_at - first < POKED_S + self.fleet.lease_s - LEASE_S:
+                return None  # it may have died since, or be about to tell
         return fate._replace(watched_until=fate.watched_until - now)
 
     # Hosts
