@@ -33,7 +33,7 @@ def command_of(kind, options, cpus, all_cpus):
         shared += f" --calm-s {CALM_S}"
         return f"{simulate} surge --capacity {options[0]} --surge-s {options[1]} --times 5 --kill {shared}"
     if kind == "zone":
-        return f"taskset -c {all_cpus} {simulate} zone-loss --by {options[0]} --json"
+        return f"taskset -c {all_cpus} {simulate} zone-loss --by {options[0]} --processes 12 --json"
     if kind == "crowd":
         return f"{sys.executable} -m benchmarks.crowd 10.9.9.9 --cluster-cpus {cpus} --seed {seed}"
     return f"taskset -c {all_cpus} {sys.executable} -m benchmarks.slow_node --seed {seed}"
@@ -51,7 +51,7 @@ def trial(place, name):
         done = subprocess.run(
             ["unshare", "-n", "sh", "-c", script], env=os.environ | env, capture_output=True, text=True
         )
-        lines = list(lines_of(trace.name, 5, brief=True))[-18:-1] if kind == "surge" and not place else []
+        lines = list(lines_of(trace.name, 6, brief=True))[-13:-1] if kind == "surge" and not place else []
         lines += [" ".join(unanswered_in(trace.name))] if kind == "surge" else []
     if not done.stdout.startswith("{"):
         return f"{name}: {done.stdout[-330:]} {done.stderr[-250:]}"

@@ -110,6 +110,7 @@ async def _nothing(*_):
 PARTS = {
     "at_once": [("reducer.driver", "Driver", "_flush_and_write", lambda driver: driver.flush())],
     "threads": [("server.processor", "SystemProcessor", "threads_s", lambda _: 0)],
+    "held_over": [("protocol.admission", "door", "LONG_LAG_S", math.inf)],
     "top_up": [("reducer.rejoin", "Rejoin", "_top_up", _nothing)],
     "idle": [("reducer", "process", "idle", lambda usage: usage)],
     "grants": [

@@ -102,6 +102,17 @@ def test_a_stall_with_little_load_does_not_shut_the_next_wave_out():
     assert all(reducer.submit() for _ in range(200))
 
 
+@pytest.mark.parametrize("queued_s", [0.2, 0.4])
+def test_one_brief_queue_does_not_undo_the_measured_speed(queued_s):
+    capacity, calls = Capacity(1), 100_000 * TICK_S / WORK_PER_SYSTEM_CALL
+    for _ in range(round(30 / TICK_S)):
+        capacity.observe(Usage(TICK_S, 170_000 * TICK_S, 0.95, calls, 0.03))
+    before = capacity.speed
+    for _ in range(round(1 / TICK_S)):
+        capacity.observe(Usage(TICK_S, 170_000 * TICK_S, 0.95, calls, queued_s))
+    assert capacity.speed > 0.9 * before
+
+
 def test_one_team_cannot_take_all_admission():
     reducer = Reducer()
     while reducer.submit(owner="greedy"):

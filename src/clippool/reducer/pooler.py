@@ -13,8 +13,9 @@ from clippool.reducer.ports import Ports
 from clippool.reducer.tasks import Tasks
 
 # Pooling gets this share of the time that other work has had since the last turn, within these limits.
-# A submit takes a dozen turns of the loop, and its caller repeats it if they are long. See journal/2190.
-SHARE, MIN_TURN_S, MAX_TURN_S = 1 / 6, 0.005, 0.015
+# A submit takes a dozen turns of the loop, and its caller repeats it if they are long. With a smaller share,
+# jobs that end together queue here, which admission takes for overload. See journal/2190 and 2851.
+SHARE, MIN_TURN_S, MAX_TURN_S = 1 / 2, 0.005, 0.015
 MIN_LONG_S = 0.5  # longer jobs queue apart, so that the others need not wait for them
 MAX_PASSED_SOURCES = 20_000
 

@@ -52,12 +52,14 @@ class Capacity:
         weight = 1 - math.exp(-usage.elapsed_s / AVERAGE_S)
         self.done += (usage.work / usage.elapsed_s - self.done) * weight
         self.busy += (usage.busy_share - self.busy) * weight
-        self._lost += (usage.system_calls * WORK_PER_SYSTEM_CALL / usage.elapsed_s - self._lost) * weight
         self.delay_s += (usage.delay_s - self.delay_s) * (1 - math.exp(-usage.elapsed_s / DELAY_AVERAGE_S))
 
-        queued = min(self.delay_s / LONG_DELAY_S, 1)  # behind a long queue, messages grow no larger
+        queued = min(self.delay_s / LONG_DELAY_S, 1)
+        # Behind a long queue, messages grow no larger. One brief queue must not undo seconds of measuring.
+        lost = usage.system_calls * WORK_PER_SYSTEM_CALL / usage.elapsed_s * (1 - queued**2)
+        self._lost += (lost - self._lost) * weight
         guessed = max(max(1 - self.busy, 0) ** 2, 0.02)  # never 0, or work that is not counted could stop it
-        measured = self.done + self._lost * (1 - queued**2)
+        measured = self.done + self._lost
         # Time that went to small messages, such as a new cluster's first submits, is no evidence of speed.
         shown = self.done / measured if measured else 1
         self.speed = (shown * measured + guessed * self._first_speed) / (shown * self.busy + guessed)
