@@ -8,6 +8,7 @@
 | `resume` forgot a lengthened deadline | That is in the job's notes, and not in its spec | It comes from the backup's notes. Lengthening after the submit would leave a window in which a short deadline passes |
 | An empty label key was accepted | No check | New ones are refused. A stored one is inherited, or its job could not be carried on |
 | `quotas()` was empty after a restore | No bug: a quota belongs to its token, which was off | A test now confirms the token, and the resumed jobs count against the quota |
+| With estimator 10, `verify` failed 5 of 6 honest results of 0.10 that had preempted draws | It took any estimate with no clipping for one that every release computes alike, but the correction for preemption had changed | A corrected estimate is left to the release that made it |
 | A test of hedging took 66 s | Its job did not say `seeded`, so the slow worker's first draw had to count, until the limit on a hang | It says so now, and takes about 10 s |
 
 **Founding again.** Lists of the ledger's members were ordered by log index, which a new ledger starts afresh, so `recover` refused if anyone remembered a later list. They now have a generation.

@@ -1,10 +1,13 @@
 """Open bugs in what fleets cost. The README's known issues describe each."""
 
-from tests.known_issues.test_workers import known
+import pytest
+
 from tests.scheduler.agents import AgentFleet
 
 
-@known("each score is a row of its own, however brief its rollout")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="each score is a row, however brief its rollout"
+)
 def test_a_shard_of_brief_rollouts_costs_its_replicas_few_rows():
     fleet, rows = AgentFleet([2] * 3, "generator", lambda *_: (1.0, 0.25)), []
     job = fleet.submit(shards=6)
