@@ -6,6 +6,7 @@ import pytest
 
 from clippool.model.spec import Spec
 from clippool.model.submission import Submission
+from clippool.protocol.admission.pacing import TOO_FAST
 from clippool.protocol.placement.slowness import FORGOTTEN_S, Slowness
 from tests.reducer.staging import finish, report, run, submit, until
 from tests.reducer.test_cut_links import TASKS, ask
@@ -39,6 +40,19 @@ def test_jobs_are_quick_beside_a_slow_reducer_which_later_takes_its_share_again(
         await until(lambda: not peers.is_slow(slow))
         await asyncio.sleep(FORGOTTEN_S + 1)
         assert status.why_unready() is status.why_avoided() is None
+
+    run(scenario)
+
+
+def test_a_slow_reducer_does_not_refuse_a_submit_for_its_own_lack_of_speed(monkeypatch):
+    async def scenario(world):
+        reducer = world.processes["n2/0"].reducer
+        slow_down(world, "n2/0", 0.1)
+        await until(lambda: reducer.peers.is_slow("n2/0"))
+        monkeypatch.setattr(reducer.admission, "_why_too_fast", lambda *_: TOO_FAST)
+        monkeypatch.setattr(reducer.quorum, "in_turn", lambda _: ["n2/0", "n0/0", "n1/0"])  # as after a stall
+        is_new, _ = await submit(world, "job", "n2/0")
+        assert is_new
 
     run(scenario)
 

@@ -100,7 +100,9 @@ class Answers:
         ]
         is_short = len(placement.reducers) - len(shortages) < placement.quorum
         short_of = shortages[0] if is_short else None
-        busy = self._admission.refusal(value.stored, value.owner, short_of, is_paced=not submit.is_in_doubt)
+        # Jobs do not wait for a slow reducer, so its speed says nothing of the room for one that reaches it.
+        is_paced = not (submit.is_in_doubt or self._peers.is_slow(self._peers.name))
+        busy = self._admission.refusal(value.stored, value.owner, short_of, is_paced=is_paced)
         if not busy:
             self._admission.keep_room(submit.key, value.stored)
         return busy
