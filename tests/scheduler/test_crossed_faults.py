@@ -64,6 +64,7 @@ def run_fleet(seed):
 def test_a_job_closes_with_its_first_draws_or_lists_their_loss(seed, monkeypatch):
     if seed % 2:
         monkeypatch.setattr(quiet, "MIN_ATTEMPTS", 0)
+        monkeypatch.setattr(quiet, "MIN_LAZY_RATE", 0)
     fleet, job, draws, unheard = run_fleet(seed)
     dropped, tie_s = set(), LOSSY_TIE_S if fleet.loss else TIE_S
     assert job.closed_at
@@ -79,6 +80,7 @@ def test_a_job_closes_with_its_first_draws_or_lists_their_loss(seed, monkeypatch
 
 def test_a_first_draw_counts_while_its_copy_is_quiet(monkeypatch):
     monkeypatch.setattr(quiet, "MIN_ATTEMPTS", 0)
+    monkeypatch.setattr(quiet, "MIN_LAZY_RATE", 0)
     fleet = SpreadFleet([], lambda _, given, at: (1.0, 500 if given.attempt else [20, 0.1][at]))
     fleet.function = "generator"
     fleet.join(1), fleet.join(1)

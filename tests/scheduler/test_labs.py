@@ -53,3 +53,15 @@ def test_a_queue_of_jobs_on_a_new_fleet_keeps_near_the_ideal_schedule(monkeypatc
     monkeypatch.setattr(AgentFleet, "CHECK_COST", math.inf)
     lab = Lab(jobs=((30, 1),) * 20, slots=(4,) * 12, slow=0, preempted=0, crashed=0)
     assert lab.run(0).mean_time < 1.25
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("lag_s", [0, 0.2])
+def test_free_slots_wait_for_each_other_only_if_their_reducer_is_short_of_time(lag_s, monkeypatch):
+    monkeypatch.setattr(AgentFleet, "CHECK_COST", math.inf)
+    fleet = AgentFleet([16] * 18, "rollout", lambda _worker, given, _: (1.0, 4 + given.shard / 50))
+    fleet.scheduler.lag_s = lag_s
+    for _ in range(12):
+        fleet.submit(shards=200, rollouts_per_shard=1)
+    attempts = [each for worker in fleet.run(until=12).workers for each in worker.machine._on_slots.values()]
+    assert len(attempts) > 256 and any(each.lazy_s for each in attempts) == bool(lag_s)

@@ -16,6 +16,7 @@ pytestmark = pytest.mark.slow
 @pytest.fixture(autouse=True)
 def quiet_attempts(monkeypatch):
     monkeypatch.setattr(quiet, "MIN_ATTEMPTS", 0)
+    monkeypatch.setattr(quiet, "MIN_LAZY_RATE", 0)
 
 
 def drawing(mean_s, seed=0, score=lambda _worker, drawn: drawn, slowness=lambda _worker: 1):

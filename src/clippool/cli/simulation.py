@@ -163,6 +163,7 @@ def agents(
     in_waves: Annotated[float, Option(help="The share of preemptions that take a zone unannounced.")] = 0.5,
     crashed: Annotated[float, Option(help="The share of rollouts whose machine dies alone.")] = 0.003,
     failures_crash: Annotated[float, Option(help="The share of failing rollouts that crash.")] = 0,
+    broken: Annotated[float, Option(help="The share of workers that make half of their scores 0.")] = 0,
     reducers: shared.Reducers = None,
     seed: shared.Seed = None,
     as_json: AsJson = False,
@@ -173,10 +174,11 @@ def agents(
     from clippool.simulate.stragglers import scratch_cluster
 
     size = jobs, shards, rollouts, workers, slots, rollout_s
-    faults = slow, preempted, in_waves, crashed, failures_crash, shared.or_fresh(seed)
+    faults = slow, preempted, in_waves, crashed, failures_crash, broken
     worlds: Any = world or get_args(World)
     forms: Any = function or get_args(Function)
-    fleets, runs = [Fleet(each, form, *size, *faults) for form in forms for each in worlds], []
+    seed, runs = shared.or_fresh(seed), []
+    fleets = [Fleet(each, form, *size, *faults, seed) for form in forms for each in worlds]
     with scratch_cluster(reducers) as cluster:
         for number, fleet in enumerate(fleets, 1):
             say(f"fleet {number} of {len(fleets)}")

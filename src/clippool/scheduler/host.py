@@ -4,6 +4,7 @@ import math
 from collections import OrderedDict
 from collections.abc import Callable, Iterable
 from functools import cache, partial
+from itertools import islice
 from operator import attrgetter
 from random import Random
 
@@ -25,6 +26,7 @@ from clippool.scheduler.messages import (
     KEEPS_JOBS_S,
     LEASE_S,
     LISTEN_S,
+    MAX_SCAN,
     STALL_S,
     Census,
     Eligibility,
@@ -55,9 +57,10 @@ class Host:
         self._secret, self._post, self._doubts = secret, post, doubts
         self._random, self._run_id = random, run_id
         self._offering = Offering(post, run_id // 2)
-        self._quiet = quiet.QuietAttempts()
+        self._quiet, self._load = quiet.QuietAttempts(), quiet.Load(now)
         self._assemblies = Assemblies(secret)
         self._view, self._viewed_at = View(-1, [], {}, LEASE_S), now
+        self._missing = frozenset[str]()  # as in the view
         self._censuses: dict[Eligibility, Census] = {}
         self._verdicts: list[Subject] = []
         self._convicted: dict[Subject, float] = {}  # by the matcher, until the verdict has come the usual way
@@ -235,6 +238,7 @@ class Host:
         if view.run_id != self._view.run_id:
             self._offering.start_again()
         self._view, self._viewed_at, self._censuses = view, now, dict(view.censuses)
+        self._missing = frozenset(view.missing)
         self._offering.workers = self._censuses.get(Eligibility(), NOBODY).workers
         for job in [job for job in self._unread.values() if self._censuses.get(job.invited, NOBODY).workers]:
             self._changed(job, now)
@@ -253,6 +257,7 @@ class Host:
                 fleet = fleet._replace(idle_slots=fleet.idle_slots - 1) if fleet.idle_slots else fleet
             self._changed(job, now, worker.id)
         if job and given:
+            self._load.note(len(given), self._post.lag_s(), now)
             params = letters.wrap_params(job.params)
             lazy_s = self._lazy_s(job)
             for one in given:
@@ -265,7 +270,10 @@ class Host:
 
     def _lazy_s(self, job: TaskJob) -> float:
         """For the attempts that get an order now."""
-        if not (self._offering.is_busy and self._view.has_backlog) or job.id in self._stops:
+        if (
+            not (self._offering.is_busy and self._view.has_backlog and self._load.is_high)
+            or job.id in self._stops
+        ):
             return 0
         if lazy_s := quiet.lazy_s_of(job):
             self._lazy[job.id] = job
@@ -287,6 +295,9 @@ class Host:
         if job.is_ready(now):  # idle slots get a part of a shard each
             parts = min(shards.waiting_rollouts, self._censuses.get(job.invited, NOBODY).idle_slots)
             room = max(shards.undealt + len(shards.wanting), parts, 1) * job.policy.copies
+            room = max(
+                room, sum(len(each.wanted_copies) for each in islice(shards.wanting.values(), MAX_SCAN))
+            )
             room = min(room, self._most_starts(job))
         running = None if job.spec.limits and now < job.opens_at else self._count(job)
         return Supply(room, shards.undealt, bool(shards.wanting), running)
@@ -296,6 +307,7 @@ class Host:
 
     def _told(self, told: Told, now: float) -> list[Order]:
         worker = self._profile(told.worker)
+        self._load.note(sum([len(news.draws) for news in told.news]), self._post.lag_s(), now)
         speaker = quiet.Speaker(quiet.key_of_run(worker.id, worker.info), told.clock_s)
         orders = [order for news in told.news if (order := self._hear(worker, speaker, news, now))]
         for job in filter(None, map(self.jobs.get, {news.job: None for news in told.news})):
@@ -368,7 +380,7 @@ class Host:
         for job in sorted(
             (job for job in self._active.values() if now >= job.tick_at), key=attrgetter("tick_at")
         ):
-            job.tick(self.census(job.invited, now), self._view.has_backlog, now)
+            job.tick(self.census(job.invited, now), self._view.has_backlog, self._missing, now)
             self._changed(job, now)
             if job.id in self._lazy and quiet.is_ending(job):
                 for worker in {attempt.worker.id: None for attempt in self._lazy.pop(job.id).shards.live}:

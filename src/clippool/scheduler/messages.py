@@ -10,6 +10,7 @@ from clippool.wire.work import MAX_BEAT_S, WorkerInfo
 
 LEASE_S = 5.0  # a worker or an attempt that is silent for longer is taken for lost
 LISTEN_S = 1.2 * MAX_BEAT_S  # by then every busy worker has spoken
+MISSED_BEAT_S = 1.2 * MAX_BEAT_S  # a busy worker that is silent for longer may have gone
 STALL_S = 0.5  # a longer gap between ticks shows that this process stood still
 KEEPS_JOBS_S = 2.0  # a silent reducer keeps its jobs at least so long, unless its connections have closed
 PATIENCE = 0.25  # of a job's deadline: the longest that it waits for better evidence

@@ -5,9 +5,10 @@ workers to speak of an attempt only when something happens to it. A worker that 
 has said nothing of such an attempt, was still running the same draw then. The host *vouches* for that. It
 takes the moment from the worker's own clock, or a letter's wait in a queue would add to the draw's age.
 
-While other jobs wait for slots, most quiet attempts are also *lazy*: their news waits for the worker's next
-message. A job's last attempts are never lazy. Nor does the start of a further rollout wait long, unless the
-job's draws are brief: it could not be listed as lost if its worker died meanwhile.
+While other jobs wait for slots and the host is short of time, most quiet attempts are also *lazy*: their news
+waits for the worker's next message. A job's last attempts are never lazy. Nor does the start of a further
+rollout wait long, unless the job's draws are brief: it could not be listed as lost if its worker died
+meanwhile.
 """
 
 import math
@@ -31,6 +32,8 @@ BRIEF_WAVES = 2  # draws for each slot, before their mean is believed. The first
 SHORT_S = 3.0  # a job with shorter draws may soon close, once all are dealt
 SLICES, MIN_SLICE = 32, 500  # a pass over all quiet attempts takes at most so many ticks
 VOUCH_S = 2.5 * MAX_BEAT_S  # from the start of one pass to the end of the next, at most, if we keep up
+MIN_LAZY_RATE, RATE_S = 400, 4.0  # starts and scores a second, and about how long those are remembered
+LATE_S, LATE_KEPT_S = 0.1, 60.0  # a letter that waited so long shows a busy reducer, for so long
 _NEVER = math.inf, 0.0
 
 
@@ -57,6 +60,23 @@ def alive(told: Iterable[tuple[int, float, float]]) -> Alive:
     """From each worker's `key_of_run`, how long ago its latest `Tell` was heard, and that one's `clock_s`."""
     keys, ago_s, clocks_s = list(zip(*told, strict=True)) or [(), (), ()]
     return Alive(array("Q", keys).tobytes(), array("f", ago_s).tobytes(), array("d", clocks_s).tobytes())
+
+
+class Load:
+    """Whether a host is short of time. Lazy attempts save a third of it, but leave up to 7% of slots idle."""
+
+    def __init__(self, now: float) -> None:
+        self._events, self._at, self._late_until = 0.0, now, -math.inf
+
+    def note(self, events: int, lag_s: float, now: float) -> None:
+        """Other tasks and jobs share its reducer, and show only in `lag_s`."""
+        self._events, self._at = self._events * math.exp((self._at - now) / RATE_S) + events, now
+        if lag_s > LATE_S:
+            self._late_until = now + LATE_KEPT_S
+
+    @property
+    def is_high(self) -> bool:
+        return self._events >= MIN_LAZY_RATE * RATE_S or self._at < self._late_until
 
 
 class Speaker(NamedTuple):

@@ -37,13 +37,14 @@ TASK_SPREAD = 0.15  # a task's own mean is within this of the truth
 SLOW_OUTCOME = 5  # the slower outcome takes this many times as long
 LENGTH_SIGMA, COST_SIGMA = 0.4, 0.7  # of the logarithm of one outcome's length, and of a cost
 NOTICE = 0.2  # from a SIGTERM to the kill, in mean rollouts
+LOST_SCORES = 0.5  # the share that a broken worker quietly makes 0
 ZONES = 8  # a wave takes one whole zone, with no notice
 HORIZON = 20  # faults go on for this many times a perfect run
 IDEAL_RUNS = 5
 WORKERS_PER_PROCESS = 64
 
 MAX_BIAS_SE, MIN_COVERED, MAX_WIDTH = 0.25, 0.92, 1.5
-MAX_TIME, MAX_EXTRA_ROLLOUTS = 1.25, 0.05
+COST_LIMITS, BROKEN_COST_LIMITS = (1.25, 0.05), (1.5, 0.15)  # on time, and on extra rollouts
 
 
 @lru_cache(maxsize=4096)
@@ -66,6 +67,7 @@ class Fleet:
     in_waves: float = 0.5  # the share of those preemptions
     crashed: float = 0.003  # the share of rollouts whose machine dies alone, with no notice
     failures_crash: float = 0  # the share of failing rollouts that crash in place of giving their score
+    broken: float = 0  # the share of workers
     seed: int = 0
 
     def __post_init__(self) -> None:
@@ -76,7 +78,7 @@ class Fleet:
             raise Invalid("jobs, rollouts, workers and slots must be positive, and shards at least 2")
         if not 0 < self.rollout_s < math.inf:
             raise Invalid(f"rollout_s must be positive, not {self.rollout_s}")
-        shares = self.slow, self.preempted, self.crashed, self.failures_crash, self.in_waves / 2
+        shares = self.slow, self.preempted, self.crashed, self.failures_crash, self.broken, self.in_waves / 2
         if not all(0 <= share <= 0.5 for share in shares):
             raise Invalid("each share of faults must be from 0 to 0.5, and in_waves from 0 to 1")
 
@@ -91,6 +93,11 @@ class Fleet:
     @property
     def slow_workers(self) -> int:
         return round(self.slow * self.workers)
+
+    @property
+    def unsound_workers(self) -> int:
+        """The slow ones, and then the broken ones. They are never preempted, which would end their harm."""
+        return min(self.slow_workers + round(self.broken * self.workers), self.workers - 1)
 
     @property
     def horizon_s(self) -> float:
@@ -126,8 +133,9 @@ class Fleet:
         parts = []
         for index in range(self.workers):
             name, zone = f"w{index}-{suffix}", index % ZONES
-            if index < self.slow_workers:  # never preempted, which would end its harm
-                parts.append(Part(name, f"zone{zone}", slowness=SLOWNESS, slots=self.slots))
+            if index < self.unsound_workers:
+                slowness, lost = (SLOWNESS, 0) if index < self.slow_workers else (1, LOST_SCORES)
+                parts.append(Part(name, f"zone{zone}", slowness, slots=self.slots, lost_passes=lost))
                 continue
             noticed = losses(self._hazard * (1 - self.in_waves) / (1 - NOTICE), NOTICE * self.rollout_s)
             own = sorted([*waves[zone], *noticed, *losses(self.crashed)], key=lambda loss: loss.at)
@@ -144,7 +152,7 @@ class Fleet:
 
         They lose rollouts at the fleet's rate, and start those again at once.
         """
-        free_at = [0.0] * ((self.workers - self.slow_workers) * self.slots)
+        free_at = [0.0] * ((self.workers - self.unsound_workers) * self.slots)
         rate, ends = (self._hazard + self.crashed) / self.rollout_s, []
         for job in range(self.jobs):
             ends.append(0.0)
@@ -198,10 +206,9 @@ class Figures(msgspec.Struct, frozen=True, kw_only=True):
             if not self.fleet.failures_crash:
                 checks[f"bias under {MAX_BIAS_SE} SE"] = abs(self.bias_se) < MAX_BIAS_SE
                 checks[f"width at most {MAX_WIDTH}"] = width <= MAX_WIDTH
-            checks[f"time at most {MAX_TIME}"] = max(self.mean_job_time, self.last_job_time) <= MAX_TIME
-            checks[f"extra rollouts at most {MAX_EXTRA_ROLLOUTS:.0%}"] = (
-                self.extra_rollouts <= MAX_EXTRA_ROLLOUTS
-            )
+            most_time, most_extra = BROKEN_COST_LIMITS if self.fleet.broken else COST_LIMITS
+            checks[f"time at most {most_time}"] = max(self.mean_job_time, self.last_job_time) <= most_time
+            checks[f"extra rollouts at most {most_extra:.0%}"] = self.extra_rollouts <= most_extra
         return checks
 
     def lines(self) -> list[str]:
@@ -211,7 +218,8 @@ class Figures(msgspec.Struct, frozen=True, kw_only=True):
             f"{fleet.world}, {fleet.function}: {fleet.jobs} jobs of {fleet.shards} x {fleet.rollouts} "
             f"rollouts of {fleet.rollout_s:g} s, seed {fleet.seed}",
             f"fleet    {fleet.workers} workers of {fleet.slots} slots, {fleet.slow_workers} of them "
-            f"{SLOWNESS}x slow; {self.interrupted:.1%} of rollouts were interrupted",
+            f"{SLOWNESS}x slow and {fleet.unsound_workers - fleet.slow_workers} broken; "
+            f"{self.interrupted:.1%} of rollouts were interrupted",
             f"results  {self.final_jobs} final; redrawn: {redrawn or 'none'}",
             f"Truth    bias {self.bias_se:+.3f} ± {self.bias_error_se:.3f} SE",
             f"         interval: {self.interval}",

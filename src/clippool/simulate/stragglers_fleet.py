@@ -14,6 +14,7 @@ from multiprocessing.connection import Connection
 from typing import NamedTuple
 
 from clippool.client import AsyncClient
+from clippool.scheduler.messages import FIRST_TRIAL
 from clippool.simulate.processes import receive, wait_for_start
 from clippool.simulate.rollouts import Metric
 from clippool.simulate.sleeping import Function, SleepingRunner
@@ -67,7 +68,6 @@ class Troupe:
             passes = METRIC.score(rollout_seeds(given.seed, given.shard, given.rollouts, [index])[0]) > 0
         else:
             passes = random.random() < METRIC.truth
-        passes = passes and random.random() >= part.lost_passes
         cost = (1 if passes else FAILURE_COST) / (METRIC.truth + (1 - METRIC.truth) * FAILURE_COST)
         return float(passes), self.rollout_s * cost * random.uniform(1 - TIMING_NOISE, 1 + TIMING_NOISE)
 
@@ -78,7 +78,7 @@ class Spent:
     interrupted: int = 0  # of those, by a crash or the loss of their machine
     bytes: int = 0  # of message bodies, both ways, and of datagrams
     starts: list[tuple[float, str, int]] = field(default_factory=list)  # each attempt's time, job and shard
-    # By job, shard and rollout: when its first draw began, and the score that it would have given.
+    # By job, shard and rollout: when its first draw began, and its score had all gone well.
     first_draws: dict[tuple[str, int, int], tuple[float, float | None]] = field(default_factory=dict)
     busiest_cpu: float = 0  # the share of a core that the busiest process of workers used
 
@@ -158,10 +158,11 @@ class _Player:
         spent.interrupted += score is None
         if index == given.first:
             spent.starts.append((now, given.job, given.shard))
-        spent.first_draws.setdefault((given.job, given.shard, index), (now, score))
+        if given.attempt < FIRST_TRIAL:
+            spent.first_draws.setdefault((given.job, given.shard, index), (now, score))
         if self._dies_at < now + seconds:  # a timer of its own could fire between shards, and cost nothing
             self._loop.call_later(max(self._dies_at - now, 0), self._kill)
-        return score, seconds
+        return 0.0 if score and random.random() < self._part.lost_passes else score, seconds
 
 
 async def perform(parent: Connection, troupe: Troupe) -> Spent:

@@ -1,7 +1,7 @@
 """One job, as the rest of the scheduler sees it. Each event may leave messages for the homes in `mail`."""
 
 import hashlib
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
 from functools import cached_property
 from random import Random
 
@@ -20,6 +20,7 @@ from clippool.scheduler.jobs import hangs
 from clippool.scheduler.jobs.attempts import OPEN_END
 from clippool.scheduler.jobs.dealing import Dealer, Dealt
 from clippool.scheduler.jobs.outbox import ShardReport
+from clippool.scheduler.jobs.reserves import Reserves
 from clippool.scheduler.jobs.state import JobState
 from clippool.scheduler.jobs.timing import Timer
 from clippool.scheduler.messages import (
@@ -55,7 +56,7 @@ class TaskJob(JobState):
         self.eligibility, self._barred = self.invited, frozenset[Subject]()  # less those that have a verdict
         self.judged = {name: spec.metric_names.index(name) if name else 0 for name in self.screened}
         self.opens_at = self.tick_at = self.hold_until = now
-        self._dealer, self._timer = Dealer(self), Timer(self, now)
+        self._dealer, self._timer, self._reserves = Dealer(self), Timer(self, now), Reserves(self)
         self.is_superseded = False  # another scheduler has had the job since, so all this is out of date
         self._has_ended = self._was_settled = False
         self._advice: Advice | None = None
@@ -125,8 +126,9 @@ class TaskJob(JobState):
             needs_draws=dealt.needs_draws,
         )
 
-    def tick(self, fleet: Census, has_backlog: bool, now: float) -> None:
+    def tick(self, fleet: Census, has_backlog: bool, missing: Set[str], now: float) -> None:
         self._timer.tick(fleet, has_backlog, now)
+        self._reserves.review(missing, now)
         self.tick_at = now if self._timer.sweep else now + min(self.beat_s / 2, MAX_TICK_S)
         self.settle(now)
 

@@ -189,11 +189,13 @@ class Lengths:
             evidence(SLOW, dispersion),
             evidence(LAGGING, dispersion) if is_odd.any() else 0 * finished,
         )
+        # A worker that has finished nothing lags with no margin, so that copies of its draws start soon.
+        is_late = (finished == 0) & (evidence(1, dispersion) > SLOW_EVIDENCE) if not finished.all() else False
         slowness = (
             np.bincount(worker, seconds) / np.maximum(finished, 1) * max(finished.sum(), 1) / seconds.sum()
         )
         if (
-            is_slow := is_odd | (slow > 0)
+            is_slow := is_odd | is_late | (slow > 0)
         ).any():  # the least factor that explains how few draws each finished
             own = is_slow[worker]
             scaled = (hazards.at(seconds[own] / factor, group[own]) for factor in _SLOWNESSES[:-1])
@@ -201,7 +203,7 @@ class Lengths:
             slowness = np.where(is_slow, _SLOWNESSES[too_small], slowness)
         lag = np.where(_are_slow_together(lag * (slowness > SLOW)), np.maximum(lag, SLOW_EVIDENCE + 1), lag)
         slow = np.where((lag > SLOW_EVIDENCE) & (slowness > SLOW), lag, slow)
-        lags = (lag > SLOW_EVIDENCE) | (is_odd & (slowness > 2 * SLOW))
+        lags = is_late | (lag > SLOW_EVIDENCE) | (is_odd & (slowness > 2 * SLOW))
         return zip(numbers.tolist(), map(Pace, slow.tolist(), slowness.tolist()), lags.tolist(), strict=True)
 
 

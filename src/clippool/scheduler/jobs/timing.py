@@ -24,7 +24,7 @@ from clippool.wire.work import DEFAULT_CLEANUP_S, MAX_BEAT_S
 SWEEP_S_PER_DRAW = 1e-5  # the least pause between sweeps, for each draw that one looks at
 SWEEPS_PER_DRAW, UNHURRIED_SWEEPS_PER_DRAW = 16, 3  # the second while other jobs keep the slots busy
 LAST_ATTEMPTS = 48  # a job with no more left may soon close
-SWEPT = 1_000  # attempts at a tick
+SWEPT, UNHURRIED_SWEPT = 5_000, 1_000  # attempts at a tick
 MAX_SWEEP_S = 5.0
 ASK_AGAIN_S = 0.4  # of a silent worker. The matcher forgets a question that is not repeated in a second
 TAKE_OVER_S = 0.3  # from the end of the last draw that a dying scheduler saves to its successor's start
@@ -44,7 +44,7 @@ class Timer:
         self._stragglers = Stragglers(job.spec, job.shards, job.lengths, job.members, job.width)
         self._silent: dict[str, list[Attempt]] = {}  # by worker, until its home has said what became of it
         self._asked_at: dict[str, float] = {}  # of the same workers
-        self._sweep_at, self._lease_s = -math.inf, LEASE_S
+        self._sweep_at, self._lease_s, self._swept = -math.inf, LEASE_S, SWEPT
         self._probed: set[int] = set()  # groups
         self._paces: dict[str, Pace] = {}  # as last told, by worker
         self.sweep: Work | None = None  # under way
@@ -81,7 +81,7 @@ class Timer:
             if shard := shards.get(index):
                 for attempt in shard.live:
                     some.append((attempt, shard))
-            if len(some) >= SWEPT:
+            if len(some) >= self._swept:
                 act(some)
                 some = []
                 yield
@@ -89,6 +89,7 @@ class Timer:
 
     def _sweep(self, has_backlog: bool) -> Work:
         job, shards = self._job, self._job.shards
+        self._swept = UNHURRIED_SWEPT if has_backlog else SWEPT
         for worker in [
             worker for worker, trial in job.trials.items() if self._now - trial.heard_at > LEASE_S
         ]:
