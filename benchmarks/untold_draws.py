@@ -99,6 +99,7 @@ class Run:
 
 def measure(world, seed):
     AgentFleet.CHECK_COST, WorkerMachine.check, quiet.MIN_ATTEMPTS = math.inf, lambda _: None, 0
+    quiet.MIN_LAZY_RATE = 0
     run = Run(*world, seed)
     return [run.figures(job) for job in run.fleet.jobs.values()]
 

@@ -4,10 +4,12 @@ import math
 from collections import OrderedDict, defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import partial
 
 from msgspec.structs import replace
 
 from clippool.scheduler import letters
+from clippool.scheduler.heartbeats import Heartbeats
 from clippool.scheduler.identities import id_of
 from clippool.scheduler.jobs.hearing import RESEND_S
 from clippool.scheduler.letters import CALL_S, Beat, LotGrant, LotOrder, Post, Told, ToldReplays, Want
@@ -50,6 +52,7 @@ class _Call:
     orders: list[Order] = field(default_factory=list)
     starts: list[Order] = field(default_factory=list)
     want: Want | None = None  # if it may wait for lots again, should a host refuse some
+    on_answer: Callable[[bool], None] = lambda _has_starts: None
 
 
 @dataclass(slots=True)
@@ -69,7 +72,7 @@ class Home:
         self._unreported: dict[str, _Guest] = {}
         self._parts: dict[int, _Part] = {}
         self._beats_at = self._sweep_at = -math.inf
-        self._grace_s = 0.0
+        self._grace_s, self._heartbeats = 0.0, Heartbeats()
         self._stocks = defaultdict[tuple[str | None, str | None], Stock](Stock)  # by version and team
         self._unusual: frozenset[str] | None = None  # as in the `View`
         self._sample_at = -math.inf
@@ -85,6 +88,9 @@ class Home:
         beat = Beat(info, max(tell.free, wants), tell.round_trip_s, 0, tell.leaving, 0, tell.clock_s)
         guest = self._greet(id, beat, now)
         guest.told_at = now
+        if tell.clock_s:
+            self._heartbeats.hear(id)
+            call.on_answer = partial(self._heartbeats.note_answer, id, True, tell.free < info.slots)
         if guest.pokes and tell.clock_s:  # the answer to an express message is ignored
             told = {news.ticket for news in tell.news}  # their hosts will give newer orders
             call.orders, guest.pokes = [order for order in guest.pokes if order.ticket not in told], []
@@ -95,6 +101,7 @@ class Home:
             want = Want(0, guest.beat, tell.number, 0 if tell.leaving else wants, False)
             self._want(call, id, guest, want, now)
         if not call.awaited:
+            call.on_answer(False)
             answer(call.orders)
 
     def _want(self, call: _Call, id: str, guest: _Guest, want: Want, now: float) -> None:
@@ -121,7 +128,8 @@ class Home:
             beat.round_trip_s, beat.clock_s = known.beat.round_trip_s, known.beat.clock_s
             beat.since_tell_s = now - known.told_at
         guest = self._greet(id, beat, now)
-        self._want(_Call(answer), id, guest, want := Want(0, guest.beat, take.number, 1, True), now)
+        call = _Call(answer, on_answer=partial(self._heartbeats.note_answer, id, False, False))
+        self._want(call, id, guest, want := Want(0, guest.beat, take.number, 1, True), now)
         return want.call
 
     def withdraw(self, number: int) -> None:
@@ -251,6 +259,7 @@ class Home:
     def _settle(self, call: _Call) -> None:
         call.awaited -= 1
         if not call.awaited:
+            call.on_answer(bool(call.starts))
             call.answer(call.orders + call.starts if call.starts or self._post.matcher() else None)
 
     def _give_up(self, number: int) -> None:
@@ -291,6 +300,7 @@ class Home:
         self._beats_at = now
 
     def tick(self, now: float) -> None:
+        self._heartbeats.tick(self._grace_s, now)
         for kind in self._stocks if self._unusual is not None else ():
             self._fill(kind, now)
         if now < self._sweep_at:
@@ -302,8 +312,8 @@ class Home:
             self._guests.popitem(last=False)
 
     def flush(self, now: float) -> None:
-        if self._unreported and now >= self._beats_at:
+        if (self._unreported or self._heartbeats.missed) and now >= self._beats_at:
             beats = [replace(one.beat, ago_s=now - one.heard_at) for one in self._unreported.values()]
-            self._post.send(self._post.matcher(), letters.Beats(beats))
-            self._unreported = {}
+            self._post.send(self._post.matcher(), letters.Beats(beats, list(self._heartbeats.missed)))
+            self._unreported, self._heartbeats.missed = {}, {}
             self._beats_at = now + min(BEATS_S_PER_WORKER * len(self._guests), MAX_BEATS_S)

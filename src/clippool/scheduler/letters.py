@@ -58,6 +58,7 @@ class Beat(Struct, array_like=True, gc=False):
 
 class Beats(_Letter):
     beats: list[Beat]
+    missing: list[str] = []  # the ids of the busy workers that have just missed a heartbeat
 
 
 class Want(_Letter):
@@ -215,6 +216,7 @@ class View(_Letter):
     has_backlog: bool = False  # several jobs are waiting for slots
     full_limits: list[str] = []
     unusual: list[str] | None = None  # the workers that may get no lots. None while there are no lots
+    missing: list[str] = []  # the busy workers that have missed a heartbeat
 
 
 class Alive(_Letter):

@@ -105,6 +105,9 @@ class Matcher:
         elif isinstance(letter, letters.Beats):
             for beat in letter.beats:
                 self._hear(sender, beat, now)
+            for one in filter(None, map(self.fleet.live.get, letter.missing)):
+                if one.running and one.home == sender:
+                    self.fleet.missing[one.id] = None
         elif isinstance(letter, letters.LotOrder):
             self._post.send(sender, letters.Work(letter.call, [], self._matching.lend(letter, now)))
         elif isinstance(letter, letters.Withdrawn):
@@ -297,7 +300,8 @@ class Matcher:
         full = [name for name, loan in listings.loans.items() if loan.is_full(now)]
         has_backlog = len(listings.queue) > BACKLOG_JOBS
         unusual = self._unusual if self._matching.has_lots(now) else None
-        view = View(self._run_id, censuses, dict(fleet.slow), fleet.lease_s, has_backlog, full, unusual)
+        slow, missing = dict(fleet.slow), list(fleet.missing)
+        view = View(self._run_id, censuses, slow, fleet.lease_s, has_backlog, full, unusual, missing)
         if view != self._view or now - self._view_sent_at >= VIEW_S:
             self._view, self._view_sent_at = view, now
             for reducer in self._post.reducers():

@@ -148,6 +148,7 @@ class Fleet:
         self.known: dict[str, Worker] = {}  # by id
         self.live: OrderedDict[str, Worker] = OrderedDict()  # the longest silent first
         self.slow: dict[str, float] = {}  # the slowness of each live worker that is shown to be slow
+        self.missing: dict[str, None] = {}  # the live ones that have missed a heartbeat, and not spoken since
         self._tallies: dict[tuple[str | None, str | None], _Tally] = {}
         self._running = 0  # the sound workers' attempts, up to a constant
         self._censuses: dict[Eligibility, tuple[Census, int]] = {}  # each with `_running` at the time
@@ -183,6 +184,7 @@ class Fleet:
             self._began_at = min(self._began_at, at)
         self.live.move_to_end(worker.id)
         worker.heard_at = at
+        self.missing.pop(worker.id, None)
         if is_news or worker.is_silent:
             worker.is_silent = False
             self.recount(worker)
@@ -210,6 +212,7 @@ class Fleet:
         self._tallies = {kind: tally for kind, tally in self._tallies.items() if tally.workers}
         del self._deaths[: bisect_left(self._deaths, now - DEATHS_KEPT_S)]
         self._lone_deaths = {id: at for id, at in self._lone_deaths.items() if now - at < DEATHS_KEPT_S}
+        self.missing = {id: None for id in self.missing if id in self.live}
         self._censuses.clear()
         self._silences_until = -math.inf
         if len(self.known) - len(self.live) <= MAX_FORMER_WORKERS:
