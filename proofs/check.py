@@ -16,6 +16,7 @@ OTHER_MODELS = {
     "ROLLOUTS": "rollouts.pml",
     "DEADLINE": "deadline.pml",
     "DELETION": "deletion.pml",
+    "DRAIN": "drain.pml",
 }
 ENTRY = "LAST_STEP=0"  # only the first register
 RESULT = "FIRST_STEP=1"  # the job starts out accepted
@@ -56,6 +57,9 @@ SMALL = {
     "rollouts, bad whole report": "ROLLOUTS BAD_WHOLE",
     "longer deadline, close, empty disk": "DEADLINE",
     "delete, three faults": "DELETION",
+    "confirmed close": "DRAIN",
+    "confirmed close, old SDK": "DRAIN OLD_SDK",
+    "confirmed close, plain HTTP": "DRAIN PLAIN_HTTP",
 }
 
 LARGE = {
@@ -211,6 +215,13 @@ BUGS = {
     "SERVES_BEFORE_READING": ("DELETION", "deleted_stays_deleted"),
     "ONLY_INDEXED_IS_ERASED": ("DELETION", "every_copy_is_erased"),
     "ERASES_ONCE": ("DELETION", "every_copy_is_erased"),
+    "CLEAR_ONCE_SENT": ("DRAIN", "confirmed_close_has_held_reports"),
+    "SHARES_AN_EARLIER_CHECK": ("DRAIN", "confirmed_close_has_held_reports"),
+    "LEAVING_IS_NO_DOUBT": ("DRAIN", "confirmed_close_has_held_reports"),
+    "RESTART_IS_NO_DOUBT": ("DRAIN", "confirmed_close_has_held_reports"),
+    "ONE_REDUCER_IS_ENOUGH": ("DRAIN", "confirmed_close_has_held_reports"),
+    "OLD_SDK_IS_FORGOTTEN": ("DRAIN OLD_SDK", "confirmed_close_has_held_reports"),
+    "PLAIN_HTTP_IS_NO_DOUBT": ("DRAIN PLAIN_HTTP", "confirmed_close_has_held_reports"),
     "NO_TOMBSTONE": ("DELETION", "id_stays_taken"),
     "RESUME_SPARES_WITNESSES": ("LEDGER", "commits_last"),
     "WITNESS_NEEDS_NO_PEER": ("LEDGER MACHINES", "commits_last"),

@@ -71,6 +71,8 @@ class FakeNode:
             writer.close()
 
     def answer(self, request):
+        if isinstance(request, stream.Reporting):
+            return None
         if isinstance(request, stream.Ping):
             self.pings += 1
             return stream.Answer(request.id, self.ping_status or (503 if self.status == 503 else 200), b"")

@@ -344,6 +344,17 @@ class Coming(Message, tag=122):
     keys: list[int]
 
 
+class Drain(Message, tag=490):
+    """Answered by `Drained` once the receiver's clients confirm that they hold no report for this job."""
+
+    key: int
+    age_s: float  # the job's
+
+
+class Drained(Message, tag=491):
+    senders: int  # that were asked
+
+
 class Reconcile(Message, tag=22):
     """The replicas of these jobs disagree, so each should pull from the others."""
 
@@ -497,7 +508,7 @@ Sent = (
     Append | Ack | AddNote | Prepare | Promise | Accept | Accepted | Reject | Decide | Submit | Busy
     | ReadJob | JobState | Watch | Fetch | Fetched | Find | Found | Copy | Fingerprints | Reconcile | Pull
     | Recover | Donation | Heartbeat | GetMap | Map | Extension | Done | Nothing | Forward | Working
-    | WithBlob | GetPiece | Piece | Fenced | Coming | Letters
+    | WithBlob | GetPiece | Piece | Fenced | Coming | Drain | Drained | Letters
 )  # fmt: skip
 
 encode = msgspec.msgpack.Encoder().encode

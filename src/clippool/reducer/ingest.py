@@ -6,6 +6,7 @@ As a relay, a reducer does the same with other reducers' frames for its requests
 import asyncio
 import math
 from collections import deque
+from collections.abc import Container
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import groupby, islice
@@ -56,6 +57,22 @@ class Gathered:
     is_forwarded: bool = False
     sent_ns: int = 0  # the earliest of the forwarded frames'
     stamp: int = 0  # if its request has waited
+
+    def of_sources(self, sources: Container[Source], are_wanted: bool) -> "Gathered":
+        """Some of its requests, if each has one name."""
+        part = Gathered()
+        for request in zip(self.chunks, self.names, self.teams, self.callbacks, strict=True):
+            if (request[1] in sources) == are_wanted:
+                part.add(*request, 0 if isinstance(request[1], str) else extra_bytes(request[1]))
+        return part
+
+    def add(self, rows: bytes, source: Source, team: int, done: Done, extra: int) -> None:
+        self.chunks.append(rows)
+        self.names.append(source)
+        self.teams.append(team)
+        self.callbacks.append(done)
+        self.size_bytes += len(rows) + extra
+        self.extra_bytes += extra
 
 
 class Reporters:
@@ -156,12 +173,7 @@ class Ingest:
             gathered = self._gathered[kind] = Gathered()
             if not self._is_gathering:
                 self._gather()
-        gathered.chunks.append(rows)
-        gathered.names.append(worker)
-        gathered.teams.append(team)
-        gathered.callbacks.append(done)
-        gathered.size_bytes += len(rows) + extra
-        gathered.extra_bytes += extra
+        gathered.add(rows, worker, team, done, extra)
         if gathered.size_bytes > MAX_BATCH_BYTES:
             self._start(kind, self._gathered.pop(kind))
 
@@ -243,6 +255,22 @@ class Ingest:
             self._loop.call_later(self._linger.until_round_s(self._clock.wall_ns() / 1e9), self._on_round)
         else:
             self._loop.call_later(PAUSE_S, self._on_pause, 1, self._now())
+
+    def hurry(self, marks: list[bytes]) -> None:
+        """Send the requests that have one of these bytes now, with the others of their sources."""
+        self.reporters.read()
+        for kind, one in list(self._gathered.items()):
+            held = b"".join(one.chunks)
+            if not (found := [mark for mark in marks if mark in held]):
+                continue
+            del self._gathered[kind]
+            if not one.name_counts:
+                requests = zip(one.names, one.chunks, strict=True)
+                sources = {name for name, rows in requests if any(mark in rows for mark in found)}
+                if (rest := one.of_sources(sources, False)).chunks:
+                    self._gathered[kind], one = rest, one.of_sources(sources, True)
+            if one.chunks:
+                self._start(kind, one)
 
     def _on_pause(self, requests: int, since: float) -> None:
         self.reporters.read()

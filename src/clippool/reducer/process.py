@@ -35,6 +35,7 @@ from clippool.reducer.answers import Answers
 from clippool.reducer.archiver import Archiver
 from clippool.reducer.catchup import CatchUp
 from clippool.reducer.coming import Lobby
+from clippool.reducer.drain import Drainer
 from clippool.reducer.driver import MAX_LOG_BACKLOG_BYTES, Driver
 from clippool.reducer.duplicates import Rivals
 from clippool.reducer.ingest import Ingest
@@ -52,6 +53,7 @@ from clippool.reducer.quorum import WATCH_AGAIN_S, Quorum
 from clippool.reducer.quotas import QuotaKeeper
 from clippool.reducer.rejoin import Rejoin
 from clippool.reducer.rollouts import Rollouts
+from clippool.reducer.senders import Senders
 from clippool.reducer.status import Status
 from clippool.reducer.tasks import Tasks, sweep
 from clippool.reducer.thinning import Thinning
@@ -98,6 +100,8 @@ class Reducer:
         self.admission = Admission(state, tuning, ports.processor.cores, ports.processor.quickness)
         self.archiver = archiver = Archiver(driver, history, ports, tasks)
         self.ingest, self.lobby = Ingest(peers, ports.clock), Lobby(peers)
+        self.senders = Senders(self.ingest, ports.clock.now)
+        Drainer(driver, self.senders, peers, tasks, ports.clock.now)
         late = LateReads(self.replica, self.quorum, peers, ports)
         self.jobs = Jobs(state, self.quorum, late, maps, peers, ports, tuning)
         self.rollouts = Rollouts(self.jobs, self.ingest, self.quorum, ports)

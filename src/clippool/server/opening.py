@@ -138,7 +138,7 @@ class _Opening(asyncio.Protocol):
             self._task = asyncio.create_task(self._serve_extra(transport, head))
             return
         if ended and len(head) < MAX_HEAD_BYTES and plain_head(head):
-            posts = Posts(port.reducer.ingest, port.router, port.http, port.poller, self._socket)
+            posts = Posts(port.reducer, port.router, port.http, port.poller, self._socket)
             self._hand_over(transport, posts, self._data)
             return
         if not ended or not head.startswith(REQUEST_LINE) or not _UPGRADE.search(head):

@@ -49,6 +49,7 @@ async def save_records(reducer: Reducer, records: Records, caller: Caller) -> Sa
 
 def routes(reducer: Reducer) -> list[Route]:
     async def save(request: Request) -> Response:
+        reducer.senders.note_unaskable()
         try:
             records = _decode(request.body)
         except (ValueError, RecursionError) as error:

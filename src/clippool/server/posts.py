@@ -15,7 +15,7 @@ from http import HTTPStatus
 from typing import NamedTuple, cast
 
 from clippool.model.errors import ClippoolError
-from clippool.reducer.ingest import Ingest
+from clippool.reducer.process import Reducer
 from clippool.server.auth import REPORTERS, credential_in
 from clippool.server.bodies import SLICE_BYTES
 from clippool.server.http import KEEP_ALIVE_S
@@ -88,13 +88,13 @@ def in_http(response: Response) -> bytes:
 class Posts(asyncio.Protocol):
     def __init__(
         self,
-        ingest: Ingest,
+        reducer: Reducer,
         router: Router,
         http: Callable[[], asyncio.Protocol],
         poller: Poller,
         socket: asyncio.Transport,
     ) -> None:
-        self._ingest, self._router, self._http = ingest, router, http
+        self._reducer, self._router, self._http = reducer, router, http
         self._poller, self._socket = poller, socket
         self._data = b""
         self._is_serving = self._is_full = self._is_paused = False
@@ -154,7 +154,7 @@ class Posts(asyncio.Protocol):
             self._data, self._is_serving, self._quiet_s = b"", True, 0
             presence = AwaitingHttp(self._transport, self._answered_at)
             is_quick = head.path == "/v1/reports" and not caller.is_screened and presence.is_recent()
-            if not is_quick or not submit_plain(self._ingest, body, caller, self._respond):
+            if not is_quick or not submit_plain(self._reducer, body, caller, self._respond):
                 self._task = asyncio.create_task(self._serve(head, body, presence))
 
     async def _serve(self, head: _Head, body: bytes, presence: AwaitingHttp) -> None:

@@ -20,7 +20,6 @@ from clippool.model.provenance import LostDraw, Numbers, Provenance, pack_scores
 from clippool.model.report import Receipt, Refusal, packed
 from clippool.model.spec import Name, key_of
 from clippool.model.tokens import Caller
-from clippool.reducer.ingest import Ingest
 from clippool.reducer.process import Reducer
 from clippool.scheduler.tickets import is_genuine
 from clippool.server import screening
@@ -215,7 +214,7 @@ def answer_with(receipt: Receipt, is_alone: bool = False) -> Response:
     return Response(to_json(receipt))
 
 
-def submit_plain(ingest: Ingest, body: bytes, caller: Caller, respond: Callable[[Response], None]) -> bool:
+def submit_plain(reducer: Reducer, body: bytes, caller: Caller, respond: Callable[[Response], None]) -> bool:
     """Submit the usual batch without starting a task. Returns False, having done nothing, for others."""
 
     def done(refused: list[Refusal], conflicting: list[int]) -> None:
@@ -225,7 +224,8 @@ def submit_plain(ingest: Ingest, body: bytes, caller: Caller, respond: Callable[
         batch = _decode_flawless(body)
         check_count(len(batch.reports))
         if rows := _pack_plain(batch.reports):
-            ingest.submit(caller.source(batch.worker), rows, (), done, False, caller.team_key)
+            reducer.senders.note_unaskable()
+            reducer.ingest.submit(caller.source(batch.worker), rows, (), done, False, caller.team_key)
     except (ValueError, msgspec.DecodeError, RecursionError, ClippoolError):
         return False
     return bool(rows)
@@ -235,6 +235,7 @@ def routes(reducer: Reducer, secret: str) -> list[Route]:
     ingest, lobby = reducer.ingest, reducer.lobby
 
     async def save(request: Request) -> Response:
+        reducer.senders.note_unaskable()
         batch, team = await work_on(request.body, partial(_decode, request.body)), request.caller.team_key
         check_count(len(batch.reports))
         source = request.caller.source(batch.worker)

@@ -153,6 +153,7 @@ async def save_packed(reducer: Reducer, message: Rollouts, caller: Caller) -> Sa
 
 def routes(reducer: Reducer) -> list[Route]:
     async def save(request: Request) -> Response:
+        reducer.senders.note_unaskable()
         items, is_alone = await work_on(request.body, partial(_decode, request.body))
         keys = (key_of(one.job) for one in items if not isinstance(one, tuple))
         await reducer.lobby.confirm(request.presence, coming(keys))

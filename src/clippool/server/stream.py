@@ -24,13 +24,15 @@ from clippool.server.packed import check_records, save_records
 from clippool.server.polling import READ_BYTES, Poller
 from clippool.server.presence import OnStream
 from clippool.server.routing import Response, Router, problem
-from clippool.wire.frames import LENGTH, Framed
+from clippool.wire.frames import LENGTH, Framed, with_length
 from clippool.wire.sockets import address_of
 from clippool.wire.stream import (
     PROMPT,
     Answer,
     Call,
+    Clear,
     Records,
+    Reporting,
     Saved,
     around_body,
     decode_request,
@@ -39,6 +41,7 @@ from clippool.wire.stream import (
 
 MAX_CALLS_PER_STREAM = 10_000
 IDLE_S = 2  # after this, with no call in flight, a stream may be closed to make room
+_CLEAR = with_length(encode(Clear()))
 
 
 class Stream(Framed):
@@ -62,6 +65,7 @@ class Stream(Framed):
         self._unsent_bytes = self._writing_bytes = 0
         self._writer: asyncio.Task[None] | None = None
         self._calls: set[asyncio.Task[None]] = set()
+        self._senders, self._is_sender = reducer.senders, False
         self._bulky_calls: dict[int, asyncio.Semaphore] = {}  # by how many may run at once
         self._writable = asyncio.Event()
         self._writable.set()
@@ -77,6 +81,7 @@ class Stream(Framed):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._set_polled(False)
+        self._senders.leave(self.send_frame)
         self._room.streams.pop(self._abort, None)
         self._router.arriving.release(self._abort)
         self._router.unread.release(self._abort)
@@ -100,6 +105,9 @@ class Stream(Framed):
             self._router.unread.hold(self._abort, self._unsent_bytes + self._writing_bytes)
 
     def data_received(self, data: bytes) -> None:
+        if data == _CLEAR and not self.partial_bytes:  # an idle stream stays idle
+            self._senders.on_clear(self.send_frame)
+            return
         had_part, self._heard_at = self.partial_bytes, time.monotonic()
         if not had_part and int.from_bytes(data[:4], "little") == len(data) - 4:  # nearly always
             self.frame_received(data[4:])
@@ -171,6 +179,14 @@ class Stream(Framed):
             request = decode_request(frame)
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
             self.transport.abort()
+            return
+        if isinstance(request, Clear):
+            self._senders.on_clear(self.send_frame)
+            return
+        if not self._is_sender and isinstance(request, Reporting | Records):
+            self._is_sender = True
+            self._senders.join(self.send_frame, is_askable=isinstance(request, Reporting))
+        if isinstance(request, Reporting):
             return
         try:
             if self._router.is_finishing:

@@ -13,8 +13,10 @@ from clippool.model.report import Refusal
 FORMAT_HEADER = "Clippool-Format", "2"  # the latest spec format that the client can read
 REQUEST_LINE = b"GET /v1/stream HTTP/1.1\r\n"
 VERSION_HEADER = b"clippool-stream"  # in a node's answer. Nodes before 0.10 send none, and have version 1
+CHECKS_VERSION = 3  # from 0.11 on. An earlier node hangs up at `Reporting`
+MARK_BYTES = 3  # of a job's key. That is enough to find its reports, and too little to tell its id
 SWITCHED = (
-    b"HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: clippool.1\r\n%b: 2\r\n\r\n"
+    b"HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: clippool.1\r\n%b: 3\r\n\r\n"
     % VERSION_HEADER
 )
 
@@ -94,6 +96,23 @@ class Ping(msgspec.Struct, array_like=True, tag=3, gc=False):
     id: int
 
 
+class Reporting(msgspec.Struct, array_like=True, tag=490, gc=False):
+    """The client has reporters, and will answer each `Check`. This comes before their first reports."""
+
+
+class Check(msgspec.Struct, array_like=True, tag=491, gc=False):
+    """A node asks a `Reporting` client to send the reports of some closing jobs now, and then `Clear`.
+
+    Each mark is the first `MARK_BYTES` of such a job's rows. The node asks again only after the answer.
+    """
+
+    marks: list[bytes]
+
+
+class Clear(msgspec.Struct, array_like=True, tag=492, gc=False):
+    """Each of the client's reports with a mark of the `Check` is saved, or refused for good."""
+
+
 class Saved(msgspec.Struct, array_like=True, tag=4, gc=False):
     """Every report of the request is saved, but for those refused."""
 
@@ -110,7 +129,8 @@ class Answer(msgspec.Struct, array_like=True, tag=5, gc=False):
 
 
 encode = msgspec.msgpack.Encoder().encode
-decode_request = msgspec.msgpack.Decoder(Records | Rollouts | Call | Ping).decode
+decode_request = msgspec.msgpack.Decoder(Records | Rollouts | Call | Ping | Reporting | Clear).decode
+decode_from_node = msgspec.msgpack.Decoder(Saved | Answer | Check).decode
 decode_answer = msgspec.msgpack.Decoder(Saved | Answer).decode
 PROMPT = encode(Saved(-1, []))  # answers no request, so every SDK ignores it
 

@@ -19,6 +19,7 @@ from clippool.model.errors import ClippoolError, Invalid, Overloaded
 MAX_PENDING_REPORTS = 2_000_000  # of one metric: 112 MB
 MAX_BATCH_BYTES = 1_000_000  # nginx refuses a body over 1 MiB by default
 SMALL_BATCH_BYTES = 8_000
+MAX_SEARCHED_BYTES = 100_000
 WAKE_EVERY = 4096  # arrivals, which take more memory than the same reports in a batch
 
 _MAX_PENDING_BYTES = MAX_PENDING_REPORTS * record_bytes(())
@@ -248,6 +249,10 @@ class Outbox:
     def is_worth_gathering(self) -> bool:
         """Whether there are fresh reports, and so few that more could join their batch."""
         return bool(self.fresh) and self._bytes < SMALL_BATCH_BYTES
+
+    @property
+    def is_quick_to_search(self) -> bool:
+        return self._bytes <= MAX_SEARCHED_BYTES and not self.has_backlog
 
     def take(self, queue: Batcher) -> Batch | None:
         """Put that queue's next batch in flight. With no fresh one, the sender counts as idle."""

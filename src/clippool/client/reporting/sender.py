@@ -62,6 +62,10 @@ def without(batch: Batch, refusals: list[Refusal], indexes: Container[int]) -> t
     return pick(batch.records, batch.source, places), kept
 
 
+def _has_any(batches: list[Batch], marks: list[bytes]) -> bool:
+    return any(mark in batch.records for batch in batches for mark in marks)
+
+
 class Sender:
     def __init__(
         self,
@@ -103,6 +107,20 @@ class Sender:
         self._closers = 0
         self._left_at: tuple[int, int] | None = None  # the counts of reports and failures
         self._stopped = False
+        channel.holders.append(self.holds)
+
+    def holds(self, marks: list[bytes]) -> bool:
+        """Whether it may have an unsaved report with one of these bytes. It sends such reports at once."""
+        outbox = self.outbox
+        outbox.position()
+        if not (outbox.is_quick_to_search and self.failures.are_done_to(self.failures.added)):
+            return True
+        if not outbox.pending or not _has_any(outbox.unsettled(math.inf), marks):
+            return False
+        while len(self._requests) < MAX_BATCHES_IN_FLIGHT and _has_any(outbox.fresh.contents(), marks):
+            self._newest, self._next_at = None, 0
+            self.send_next()
+        return True
 
     def _follow(self, loop: asyncio.AbstractEventLoop) -> None:
         """Go on in this event loop. The timers of the last one ended with it."""
@@ -302,6 +320,8 @@ class Sender:
         return f". To send them again: clippool resend {self.outbox.spool.folder}"
 
     def _wake(self) -> None:
+        if self._channel.checks:
+            self._channel.answer_checks()
         if self._changed:
             self._changed.set()
             self._changed = None
@@ -362,6 +382,8 @@ class Sender:
                 self._stop()
 
     def _stop(self) -> None:
+        if not self._stopped:
+            self._channel.holders.remove(self.holds)
         self._stopped = True
         self.on_close(self)
         self._wake()

@@ -156,6 +156,8 @@ class Channel:
         self._tries = OpenTries()
         self.due = 0.0
         self.closed = False
+        self.holders: list[Callable[[list[bytes]], bool]] = []  # each reporter's `Sender.holds`
+        self.checks: dict[Link, list[bytes]] = {}  # the marks of each `Check` that is yet to be answered
         self._aside: Channel | None = None
         self._beside: list[_Node] = []  # the nodes of its aside, or of the channel whose aside it is
         self.on_new_loop: Callable[[], None] = lambda: None
@@ -295,6 +297,8 @@ class Channel:
 
     def _write(self, request: Request, transport: Transport) -> None:
         try:
+            if self.holders and request.link and isinstance(request.message, Records):
+                request.link.announce()
             if request.is_submit and request.link and isinstance(request.message, Call):
                 transport.send(self._tries.begin(request.message))
                 request.ends += ((request.link, request.link.sent_bytes),)
@@ -348,9 +352,22 @@ class Channel:
     def link_ready(self, link: Link) -> None:
         self.reached = True
         self._node_of(link).error = None
+        if self.holders and link is self._current.link:
+            link.announce()
         for request in self._requests.values():
             if request.link is link and link.transport:
                 self._write(request, link.transport)
+
+    def link_checked(self, link: Link, marks: list[bytes]) -> None:
+        self.checks[link] = marks
+        self.answer_checks()
+
+    def answer_checks(self) -> None:
+        """Call whenever a reporter may have got rid of some reports."""
+        for link, marks in list(self.checks.items()):
+            if not (link.transport and sum(holds(marks) for holds in self.holders)):
+                self.checks.pop(link, None)
+                link.clear()
 
     def link_lost(self, link: Link, error: ClippoolError) -> None:
         node = self._node_of(link)

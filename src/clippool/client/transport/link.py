@@ -18,15 +18,19 @@ from clippool.model import limits
 from clippool.model.errors import ClippoolError, Unauthorized, Unavailable
 from clippool.wire.frames import LENGTH, Framed, with_length
 from clippool.wire.stream import (
+    CHECKS_VERSION,
     FORMAT_HEADER,
     VERSION_HEADER,
     Answer,
     Call,
+    Check,
+    Clear,
     Ping,
     Records,
+    Reporting,
     Rollouts,
     Saved,
-    decode_answer,
+    decode_from_node,
     encode,
 )
 
@@ -35,7 +39,11 @@ MIN_PROGRESS_BYTES = 1000  # a paused node's machine still acknowledges pings
 MAX_UPGRADE_BYTES = 64 * 1024
 
 _UPGRADE = [("Connection", "Upgrade"), ("Upgrade", "clippool.1"), FORMAT_HEADER]
-_PING = Ping(PING_ID)
+_PING, _CLEAR = Ping(PING_ID), Clear()
+
+
+def _version_of(header: bytes) -> int:
+    return int(header) if header.isdigit() else 1
 
 
 class _NoNode(Unavailable):
@@ -45,6 +53,7 @@ class _NoNode(Unavailable):
 class Owner(Protocol):
     def link_ready(self, link: "Link") -> None: ...
     def link_answered(self, link: "Link", answer: Saved | Answer) -> None: ...
+    def link_checked(self, link: "Link", marks: list[bytes]) -> None: ...
     def link_lost(self, link: "Link", error: ClippoolError) -> None: ...
 
 
@@ -53,16 +62,22 @@ class _Stream(Framed):
     max_hold_s = limits.MAX_WAIT_S
     min_ping_gap_s = 0
 
-    def __init__(self, link: "Link", transport: asyncio.Transport, is_old: bool = False) -> None:
-        """A node that `is_old` runs a release before 0.10, and hangs up at a message that it cannot read."""
+    def __init__(self, link: "Link", transport: asyncio.Transport, version: int) -> None:
+        """A node of an earlier `version` hangs up at a message that it cannot read."""
         super().__init__()
-        self._link, self._is_old = link, is_old
+        self._link, self._is_old = link, version < 2
+        self._may_announce = version >= CHECKS_VERSION
         self.sent_bytes = 0
         self._held: list[bytes] | None = None  # frames that follow a write in this turn of the loop
         self.connection_made(transport)
         transport.set_protocol(self)
 
-    def send(self, message: Records | Call | Ping) -> None:
+    def announce(self) -> None:
+        if self._may_announce:
+            self._may_announce = False
+            self.send(Reporting())
+
+    def send(self, message: Records | Call | Ping | Reporting | Clear) -> None:
         """A TLS transport notices a dead peer only in a later turn, and logs each write until then."""
         if self._is_old and isinstance(message, Records) and message.is_new:
             self._turn_away(message)
@@ -98,11 +113,14 @@ class _Stream(Framed):
 
     def frame_received(self, frame: memoryview) -> None:
         try:
-            answer = decode_answer(frame)
+            answer = decode_from_node(frame)
         except msgspec.DecodeError as error:
             self._link.drop(f"sent a frame that this client cannot read: {error}")
         else:
-            self._link.answered(answer)
+            if isinstance(answer, Check):
+                self._link.checked(answer.marks)
+            else:
+                self._link.answered(answer)
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._link.drop("closed the connection")
@@ -165,6 +183,19 @@ class Link:
         return (
             isinstance(stream, _Stream) and unsent_bytes(stream.transport) <= stream.sent_bytes - sent_bytes
         )
+
+    def announce(self) -> None:
+        """Tell the node that this client has reporters, if it can ask them."""
+        if isinstance(self.transport, _Stream):
+            self.transport.announce()
+
+    def checked(self, marks: list[bytes]) -> None:
+        if self._owner is not None:
+            self._owner.link_checked(self, marks)
+
+    def clear(self) -> None:
+        if isinstance(self.transport, _Stream):
+            self.transport.send(_CLEAR)
 
     def answered(self, answer: Saved | Answer) -> None:
         self.heard = True
@@ -229,7 +260,7 @@ class Link:
         except h11.ProtocolError:
             raise Unavailable(f"{url} is not a clippool node") from None
         if status == 101:
-            return _Stream(self, http.transport, VERSION_HEADER not in fields)
+            return _Stream(self, http.transport, _version_of(fields.get(VERSION_HEADER, b"")))
         error = error_of(Answer(0, status, body))
         self.reached = isinstance(error, Unauthorized | Unavailable)
         if isinstance(error, Unauthorized):

@@ -72,6 +72,7 @@ class Replica:
         self.behind: list[tuple[Placement, list[int]]] = []  # the partitions that it has yet to recover
         self.rulings = Rulings()
         self.on_lengthened: Callable[[int], object] = lambda key: None  # a job has got a longer deadline
+        self.on_map_ended: Callable[[JobReplica], object] = lambda job: None  # a job has got a `close`
         self.spared: set[int] = set()  # partitions whose new jobs it leaves to the others, to spare its disk
         self._disk_works = True
         self._undecided: dict[int, JobReplica] = {}  # new jobs that it voted on under an earlier map
@@ -326,6 +327,8 @@ class Replica:
                 if note.deadline_s > job.notes.deadline_s:
                     self.on_lengthened(job.key)
                 job.take_note(note, now)
+                if note.map_ended:
+                    self.on_map_ended(job)
                 self.out.records.append(AddNote(request.version, job.key, note))
                 self.touch(job)
                 return Done(job.table.generation)

@@ -188,6 +188,9 @@ class Arrivals:
         quiet_at = max(max(map_ended_at, coming_at, self._retried_at) + DRAIN_QUIET_S, self._drained_at)
         return min(quiet_at, map_ended_at + MAX_DRAIN_S)
 
+    def may_be_in_retries(self, at: float) -> bool:
+        return at < self._retried_at
+
     def came_after_drain(self, map_ended_at: float) -> bool:
         """Whether the latest shard is a straggler: it came alone, when nothing was in flight any more."""
         return self._arrived_at - max(self._silent_since, self._retried_at, map_ended_at) > DRAIN_QUIET_S
@@ -231,6 +234,7 @@ class Ending:
         self.ended_at: float | None = None
         self.expect: int | Ranges | None = None
         self.coming_at = -math.inf  # when some node last had reports that waited for their sender
+        self.is_confirmed = False  # the senders have said that no report is in flight. See `reducer/drain.py`
         self._spec, self._covered_at = spec, math.inf
         self._expected_count, self._expected_at = -1, -math.inf
         # Expected shards that had no report at the last check.
@@ -267,7 +271,7 @@ class Ending:
 
     def lose_coverage(self) -> None:
         """A report with fewer scores replaced another, so drain again from the one that makes up for it."""
-        self._covered_at = math.inf
+        self._covered_at, self.is_confirmed = math.inf, False
 
     def due(
         self, arrivals: Arrivals, changed_at: float, counted: int, seen: Callable[[], NDArray[np.bool_]]
@@ -284,7 +288,8 @@ class Ending:
             arrivals.start_drain()
         drained_at = arrivals.drained_at(max(self.ended_at, self._covered_at), self.coming_at)
         if self.expect is None:
-            return drained_at, "map_ended"
+            is_drained = self.is_confirmed and not arrivals.may_be_in_retries(self.ended_at)
+            return self.ended_at if is_drained else drained_at, "map_ended"
         has_all = self._has_all(counted, seen)
         # A team that expects less than its minimum has not said what is still to come.
         is_enough = self._expected_count >= self._spec.min_shards or arrivals.came_after_drain(self.ended_at)
