@@ -11,6 +11,7 @@ from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
+from tests.seeded.holding import Holding
 from tests.seeded.loop import Violation
 from tests.seeded.planted import BUGS, plant
 from tests.seeded.schedule import run_schedule
@@ -39,8 +40,10 @@ def main():
     parser.add_argument(
         "--resizing", action="store_true", help="zones fail while the replicas change in number"
     )
+    parser.add_argument("--holding", action="store_true", help="senders hold reports while jobs close")
     args = parser.parse_args()
     kind = SinglesSchedule if args.singles else ZonesSchedule if args.zones else None
+    kind = Holding if args.holding else kind
     kind = ResizingSchedule if args.resizing else kind
     if args.replay is not None:
         with plant(args.plant):
