@@ -7,7 +7,7 @@ from contextlib import asynccontextmanager
 
 from clippool.model.report import Refusal, packed
 from clippool.wire import stream
-from clippool.wire.frames import LENGTH
+from clippool.wire.frames import LENGTH, with_length
 
 TOKEN = "secret"
 
@@ -31,6 +31,7 @@ class FakeNode:
         self.refuse = {}  # shard -> code
         self.never_answers_for = set()  # shards whose whole batch gets no answer
         self.upgrades = self.pings = 0
+        self.signals = []  # each `Reporting` and `Clear`, with the count of batches before it
         self.calls, self.batches, self.writers = [], [], []
 
     async def start(self, port=0):
@@ -43,6 +44,9 @@ class FakeNode:
         self.awake.set()
         for writer in self.writers:
             writer.transport.abort()
+
+    def send(self, message):
+        self.writers[-1].write(with_length(stream.encode(message)))
 
     @property
     def shards(self):
@@ -71,7 +75,8 @@ class FakeNode:
             writer.close()
 
     def answer(self, request):
-        if isinstance(request, stream.Reporting):
+        if isinstance(request, stream.Reporting | stream.Clear):
+            self.signals.append((type(request).__name__, len(self.batches)))
             return None
         if isinstance(request, stream.Ping):
             self.pings += 1

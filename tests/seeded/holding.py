@@ -58,13 +58,16 @@ class Holder:
                 await asyncio.sleep(world.random.choice((0, 0.5)))
                 self._link = Link(world, self)
                 self._link.tell("join", is_askable=self._is_askable)
-            elif self._link.send in (senders := self._link.process.reducer.senders)._askable.keys() | senders._mute:
+            elif (
+                self._link.send
+                in (senders := self._link.process.reducer.senders)._askable.keys() | senders._mute
+            ):
                 self.seen_at = world.now
             await asyncio.sleep(0.05)
 
     async def hold(self, report):
         self.held.append(report)
-        await asyncio.sleep(self._world.random.choice((0, 0, 0.02, 0.06, 0.3)) * self._world.random.random())
+        await asyncio.sleep(self._world.random.choice((0, 0.02, 0.1, 0.2, 0.4)) * self._world.random.random())
         await self._teams._send([report])
         self.held.remove(report)
         self.answer()
@@ -119,7 +122,7 @@ class Holding(Schedule):
         for shard in range(SHARDS - 1):
             report = teams._report(story, shard, 0, world.random.random())
             sending.append(world.spawn(world.random.choice(self._holders).hold(report)))
-            await asyncio.sleep(0.02 * world.random.random())
+            await asyncio.sleep(0.15 * world.random.random())
         known = [one for one in self._holders if world.now - one.seen_at < MIN_DOUBT_S / 2]
         self._owed[story.key] = [one for by in known for one in by.held if one.story is story]
         story.expect = None

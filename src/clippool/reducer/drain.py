@@ -6,29 +6,28 @@ makes the job due sooner, and the seal still gathers every saved report. See `pr
 
 import asyncio
 import math
-from collections.abc import Callable
 
-from clippool.protocol.job.closing import DRAIN_QUIET_S, MAX_DRAIN_S, TRICKLE_SHARE
+from clippool.protocol.job.closing import DRAIN_QUIET_S, TRICKLE_SHARE
 from clippool.protocol.job.job import JobReplica
 from clippool.protocol.messages import Drain, Drained
 from clippool.reducer.driver import Driver
 from clippool.reducer.peers import Peers
+from clippool.reducer.ports import Clock
 from clippool.reducer.senders import Senders
 from clippool.reducer.tasks import Tasks
 
 DRAIN_FORMAT = 9  # an earlier release cannot read `Drain`
 GRACE_S = 0.01  # before it asks, for a worker that reports just after its scheduler has seen it finish
+FEW_REPORTS = 2  # so many just before a `close` say nothing of a pace, however small the job
 # Asking a client costs about 25 microseconds, so this is a fifth of a core, and a reducer costs as several.
 MAX_ASKED_PER_S, ASKED_PER_REDUCER = 8000, 8
 BURST_S, MAX_DEBT_S = 0.5, 1
 
 
 class Drainer:
-    def __init__(
-        self, driver: Driver, senders: Senders, peers: Peers, tasks: Tasks, now: Callable[[], float]
-    ) -> None:
+    def __init__(self, driver: Driver, senders: Senders, peers: Peers, tasks: Tasks, clock: Clock) -> None:
         self._driver, self._replica, self._senders = driver, driver.replica, senders
-        self._peers, self._tasks, self._now = peers, tasks, now
+        self._peers, self._tasks, self._now, self._wall_ns = peers, tasks, clock.now, clock.wall_ns
         self._sender_count = 0  # in the whole cluster, at the last confirmation
         self._paid_until = -math.inf
         driver.replica.on_map_ended = self._on_map_ended
@@ -41,21 +40,18 @@ class Drainer:
             self._tasks.once(("drain", job.key), self._drain, job)
 
     async def _drain(self, job: JobReplica) -> None:
-        """It asks again for as long as reports keep coming quickly, since then the `close` came early."""
-        ending, count = job.ending, -math.inf
+        ending, since_ns = job.ending, self._wall_ns() - round(DRAIN_QUIET_S * 1e9)
 
-        def is_waiting() -> bool:
+        def may_hasten() -> bool:
+            """Reports that come quickly may go on after the `close`, and the usual wait would count them."""
             is_same = self._replica.state.jobs.get(job.key) is job and job.ending is ending
-            ended_at = -math.inf if ending.ended_at is None else ending.ended_at
-            return is_same and not job.is_sealed and self._now() < ended_at + MAX_DRAIN_S
+            if not is_same or ending.ended_at is None or job.is_sealed or not job.table.has_quick_snapshot:
+                return False
+            return job.table.count_since(since_ns) <= max(TRICKLE_SHARE * job.table.cells, FEW_REPORTS)
 
-        while job.table.count - count > TRICKLE_SHARE * job.table.cells:
-            count = job.table.count
-            await asyncio.sleep(GRACE_S)
-            if not (is_waiting() and self._can_afford() and await self._all_confirm(job) and is_waiting()):
-                return
-        if job.is_covered():
-            ending.is_confirmed = True
+        await asyncio.sleep(GRACE_S)
+        if may_hasten() and self._can_afford() and await self._all_confirm(job) and may_hasten():
+            ending.is_confirmed = job.is_covered()
             self._replica.touch(job)
             self._driver.flush_soon()
 

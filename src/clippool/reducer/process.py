@@ -101,7 +101,7 @@ class Reducer:
         self.archiver = archiver = Archiver(driver, history, ports, tasks)
         self.ingest, self.lobby = Ingest(peers, ports.clock), Lobby(peers)
         self.senders = Senders(self.ingest, ports.clock.now)
-        Drainer(driver, self.senders, peers, tasks, ports.clock.now)
+        Drainer(driver, self.senders, peers, tasks, ports.clock)
         late = LateReads(self.replica, self.quorum, peers, ports)
         self.jobs = Jobs(state, self.quorum, late, maps, peers, ports, tuning)
         self.rollouts = Rollouts(self.jobs, self.ingest, self.quorum, ports)

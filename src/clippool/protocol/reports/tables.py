@@ -525,6 +525,10 @@ class Table:
             self.has_singles and tables._filled.array.item(at) % MAY_BE_SHORT == self.layout.per_shard
         )
 
+    def count_since(self, stamp: int) -> int:
+        stamps = self._own(self.tables._cells).view(self.tables.cell_dtype)["stamp"]
+        return int(np.count_nonzero((stamps >= stamp) & self._own(self.tables._seen)))
+
     def count_unstamped(self) -> int:
         stamps = self._own(self.tables._cells).view(self.tables.cell_dtype)["stamp"]
         return int(np.count_nonzero((stamps == 0) & self._own(self.tables._seen)))
