@@ -135,9 +135,10 @@ async def close_again(team):
 def test_a_cluster_that_cannot_afford_every_check_stops_asking(monkeypatch):
     async def busy(world):
         client = Client(world)
-        for number in range(40):
+        for number in range(12):
             await close(await begin(world, f"job{number}", 0 if number else 3))
-        assert 0 < client.checks < 15
+        assert 0 < client.checks <= 3  # the first of each reducer
 
-    monkeypatch.setattr(drain, "MAX_ASKED_PER_S", 10)
+    monkeypatch.setattr(drain, "MAX_ASKED_PER_S", 1)
+    monkeypatch.setattr(drain, "MAX_DEBT_S", 60)
     run(busy)
