@@ -47,7 +47,7 @@ end:
         link[me] == NONE -> select(to : 0 .. N - 1);
         if
         :: !((askable[to] | mute[to]) & BIT(me)) ->
-            link[me] = to; is_known[me] = true; doubts[to] = true;
+            link[me] = to; doubts[to] = doubts[to] || !is_known[me] || !IS_ASKABLE(me); is_known[me] = true;
             if
             :: IS_ASKABLE(me) -> askable[to] = askable[to] | BIT(me)
             :: else ->

@@ -19,10 +19,10 @@ pytestmark = pytest.mark.slow
 class Client:
     """It answers a check once its `held` report, if any, is saved."""
 
-    def __init__(self, world, name="n1/0"):
+    def __init__(self, world, name="n1/0", is_new=True):
         self._reducer, self._loop = world.processes[name].reducer, world.processes[name].loop
         self.senders, self.checks, self.held, self.answers = self._reducer.senders, 0, None, True
-        self.senders.join(self.on_check, is_askable=True)
+        self.senders.join(self.on_check, is_new=is_new)
 
     def on_check(self, _):
         self.checks += 1
@@ -69,7 +69,7 @@ DOUBTS = {
     "silence": lambda world, client: setattr(client, "answers", False),
     "a newcomer": lambda world, _: Client(world, "n2/0"),
     "a leaver": lambda _, client: client.senders.leave(client.on_check),
-    "an old SDK": lambda _, client: client.senders.join(print, is_askable=False),
+    "an old SDK": lambda _, client: client.senders.join_mute(print),
     "plain HTTP": lambda _, client: client.senders.note_unaskable(),
 }
 
@@ -92,6 +92,13 @@ def test_nobody_is_asked_until_every_node_is_upgraded(monkeypatch):
 
     monkeypatch.setattr(drain, "DRAIN_FORMAT", math.inf)
     run(upgrading)
+
+
+@scenario
+async def test_a_sender_that_moves_is_asked_in_both_places_and_is_no_newcomer(world):
+    first = Client(world)
+    team, second = await begin(world), Client(world, "n2/0", is_new=False)
+    assert (await close(team))[0] < DRAIN_QUIET_S / 2 and first.checks == second.checks == 1
 
 
 @scenario

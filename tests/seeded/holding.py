@@ -8,7 +8,7 @@ import msgspec
 from clippool.model.codec import to_json
 from clippool.model.submission import Submission
 from clippool.reducer.drain import Drainer
-from clippool.reducer.senders import MIN_DOUBT_S
+from clippool.reducer.senders import MIN_DOUBT_S, RECONNECT_S
 from clippool.wire.stream import Check
 from tests.seeded.schedule import Schedule
 from tests.seeded.story import require
@@ -46,7 +46,7 @@ class Holder:
 
     def __init__(self, world, teams, is_askable):
         self._world, self._teams, self._is_askable = world, teams, is_askable
-        self.held, self._link, self._linked_at, self.seen_at = [], None, 0, -MIN_DOUBT_S
+        self.held, self._link, self.seen_at = [], None, -MIN_DOUBT_S
 
     async def stay_connected(self, leaving_share):
         world = self._world
@@ -57,7 +57,10 @@ class Holder:
                 self._link = None
                 await asyncio.sleep(world.random.choice((0, 0.5)))
                 self._link = Link(world, self)
-                self._link.tell("join", is_askable=self._is_askable)
+                if self._is_askable:
+                    self._link.tell("join", is_new=self.seen_at < 0)
+                else:
+                    self._link.tell("join_mute")
             elif (
                 self._link.send
                 in (senders := self._link.process.reducer.senders)._askable.keys() | senders._mute
@@ -123,7 +126,7 @@ class Holding(Schedule):
             report = teams._report(story, shard, 0, world.random.random())
             sending.append(world.spawn(world.random.choice(self._holders).hold(report)))
             await asyncio.sleep(0.15 * world.random.random())
-        known = [one for one in self._holders if world.now - one.seen_at < MIN_DOUBT_S / 2]
+        known = [one for one in self._holders if world.now - one.seen_at < RECONNECT_S / 2]
         self._owed[story.key] = [one for by in known for one in by.held if one.story is story]
         story.expect = None
         await teams.close(story)

@@ -17,7 +17,7 @@ from clippool.reducer.senders import Senders
 from clippool.reducer.tasks import Tasks
 
 DRAIN_FORMAT = 9  # an earlier release cannot read `Drain`
-GRACE_S = 0.01  # before it asks, for a worker that reports just after its scheduler has seen it finish
+GRACE_S = 0.005  # before it asks, for a worker that reports just after its scheduler has seen it finish
 FEW_REPORTS = 2  # so many just before a `close` say nothing of a pace, however small the job
 # Asking a client costs about 25 microseconds, so this is a fifth of a core, and a reducer costs as several.
 MAX_ASKED_PER_S, ASKED_PER_REDUCER = 8000, 8

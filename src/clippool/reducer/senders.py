@@ -1,7 +1,7 @@
 """The clients that send reports to this reducer, and whether they hold any more for a closing job.
 
 A reducer can vouch only for clients that are connected and can be asked. So it has doubts for a while after
-any other kind has reported, and after one has come or gone, since more may be about to come.
+any other kind has reported, after a new one has come, since more may follow, and after one has left.
 """
 
 import asyncio
@@ -13,6 +13,7 @@ from clippool.reducer.tasks import resolve, within
 from clippool.wire.stream import MARK_BYTES, Check, encode
 
 MIN_DOUBT_S = 2.0
+RECONNECT_S = 0.5  # by then, a sender that left is at another reducer, or its parent sends for it
 STEADY_SHARE = 0.5  # of a job's age. A fleet that starts with its job has connected by then
 READ_EVERY_S = 0.002  # while a check is open. Waking for each answer would cost more
 
@@ -31,16 +32,19 @@ class Senders:
         self._open: Asked = []
         self._next: Asked = []
         self._timer: asyncio.TimerHandle | None = None
-        self._changed_at = self._unaskable_at = self._asked_at = now()
+        self._joined_at = self._left_at = self._unaskable_at = self._asked_at = now()
 
     def __len__(self) -> int:
         return len(self._askable)
 
-    def join(self, sender: Send, *, is_askable: bool) -> None:
-        if is_askable:
-            self._askable[sender], self._changed_at = None, self._now()
-        else:
-            self._mute.add(sender)
+    def join(self, sender: Send, *, is_new: bool = True) -> None:
+        """One that is not new has moved. Its last reducer still asks it, or has seen it leave."""
+        self._askable[sender] = None
+        if is_new:
+            self._joined_at = self._now()
+
+    def join_mute(self, sender: Send) -> None:
+        self._mute.add(sender)
 
     def leave(self, sender: Send) -> None:
         if sender in self._mute:
@@ -48,7 +52,7 @@ class Senders:
             self.note_unaskable()
         elif sender in self._askable:
             del self._askable[sender]
-            self._changed_at = self._now()
+            self._left_at = self._now()
             self.on_clear(sender)
 
     def note_unaskable(self) -> None:
@@ -59,7 +63,8 @@ class Senders:
         now = self._now()
         return (
             not self._mute
-            and now - self._changed_at > max(MIN_DOUBT_S, STEADY_SHARE * age_s)
+            and now - self._left_at > RECONNECT_S
+            and now - self._joined_at > max(MIN_DOUBT_S, STEADY_SHARE * age_s)
             and now - self._unaskable_at > max(MIN_DOUBT_S, age_s)
         )
 

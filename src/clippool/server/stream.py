@@ -185,7 +185,10 @@ class Stream(Framed):
             return
         if not self._is_sender and isinstance(request, Reporting | Records):
             self._is_sender = True
-            self._senders.join(self.send_frame, is_askable=isinstance(request, Reporting))
+            if isinstance(request, Reporting):
+                self._senders.join(self.send_frame, is_new=request.is_new)
+            else:
+                self._senders.join_mute(self.send_frame)
         if isinstance(request, Reporting):
             return
         try:

@@ -99,6 +99,8 @@ class Ping(msgspec.Struct, array_like=True, tag=3, gc=False):
 class Reporting(msgspec.Struct, array_like=True, tag=490, gc=False):
     """The client has reporters, and will answer each `Check`. This comes before their first reports."""
 
+    is_new: bool = True  # it has said so on no other connection
+
 
 class Check(msgspec.Struct, array_like=True, tag=491, gc=False):
     """A node asks a `Reporting` client to send the reports of some closing jobs now, and then `Clear`.

@@ -158,6 +158,7 @@ class Channel:
         self.closed = False
         self.holders: list[Callable[[list[bytes]], bool]] = []  # each reporter's `Sender.holds`
         self.checks: dict[Link, list[bytes]] = {}  # the marks of each `Check` that is yet to be answered
+        self._is_known = False  # as a sender, to some node
         self._aside: Channel | None = None
         self._beside: list[_Node] = []  # the nodes of its aside, or of the channel whose aside it is
         self.on_new_loop: Callable[[], None] = lambda: None
@@ -298,7 +299,7 @@ class Channel:
     def _write(self, request: Request, transport: Transport) -> None:
         try:
             if self.holders and request.link and isinstance(request.message, Records):
-                request.link.announce()
+                self._is_known |= request.link.announce(not self._is_known)
             if request.is_submit and request.link and isinstance(request.message, Call):
                 transport.send(self._tries.begin(request.message))
                 request.ends += ((request.link, request.link.sent_bytes),)
@@ -353,7 +354,7 @@ class Channel:
         self.reached = True
         self._node_of(link).error = None
         if self.holders and link is self._current.link:
-            link.announce()
+            self._is_known |= link.announce(not self._is_known)
         for request in self._requests.values():
             if request.link is link and link.transport:
                 self._write(request, link.transport)

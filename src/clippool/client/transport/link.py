@@ -72,10 +72,11 @@ class _Stream(Framed):
         self.connection_made(transport)
         transport.set_protocol(self)
 
-    def announce(self) -> None:
-        if self._may_announce:
+    def announce(self, is_new: bool) -> bool:
+        if may_announce := self._may_announce:
             self._may_announce = False
-            self.send(Reporting())
+            self.send(Reporting(is_new))
+        return may_announce
 
     def send(self, message: Records | Call | Ping | Reporting | Clear) -> None:
         """A TLS transport notices a dead peer only in a later turn, and logs each write until then."""
@@ -184,10 +185,9 @@ class Link:
             isinstance(stream, _Stream) and unsent_bytes(stream.transport) <= stream.sent_bytes - sent_bytes
         )
 
-    def announce(self) -> None:
-        """Tell the node that this client has reporters, if it can ask them."""
-        if isinstance(self.transport, _Stream):
-            self.transport.announce()
+    def announce(self, is_new: bool) -> bool:
+        """Tell the node that this client has reporters. False if it knows, or cannot ask them."""
+        return isinstance(self.transport, _Stream) and self.transport.announce(is_new)
 
     def checked(self, marks: list[bytes]) -> None:
         if self._owner is not None:
