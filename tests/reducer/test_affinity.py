@@ -3,7 +3,7 @@ import threading
 
 import pytest
 
-from clippool.server.affinity import Affinity, should_pin
+from clippool.server.affinity import AWAY_S, Affinity, home_core, should_pin
 
 
 @pytest.mark.parametrize(
@@ -11,6 +11,22 @@ from clippool.server.affinity import Affinity, should_pin
 )
 def test_it_pins_only_while_it_is_busy_and_has_its_core_to_itself(busy, waited, pins):
     assert should_pin(busy, waited) == pins
+
+
+def test_reducers_have_homes_only_where_there_is_about_a_core_for_each():
+    assert [home_core(number, 3, {9, 4, 6, 7}) for number in range(3)] == [4, 6, 7]
+    assert home_core(2, 3, {0, 1}) is home_core(0, 4, set(range(64))) is None
+
+
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="needs two cores")
+def test_an_idle_reducer_is_at_home_except_after_another_program_has_wanted_that_core():
+    affinity = Affinity(home := max(allowed := os.sched_getaffinity(0)))
+    try:
+        for waited, now, cores in (0, 1, {home}), (0.5, 2, allowed), (0, 3, allowed), (0, 2 + AWAY_S, {home}):
+            affinity.review(0.05, waited, now)
+            assert os.sched_getaffinity(0) == cores
+    finally:
+        affinity.set_pinned(False)
 
 
 @pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="needs two cores")

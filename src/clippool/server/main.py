@@ -27,6 +27,7 @@ from clippool.ledger.etcd import EtcdStore
 from clippool.migration.steps import migrate
 from clippool.model import logs
 from clippool.model.cluster import EXIT_LOG_UNTRUSTED, Node, ReducerSettings
+from clippool.protocol.placement.layout import reducers_of
 from clippool.protocol.timing import SLOW_TICK_S
 from clippool.reducer.ports import Ports
 from clippool.reducer.process import Reducer
@@ -46,7 +47,7 @@ from clippool.server import (
     workers,
 )
 from clippool.server.access import Access
-from clippool.server.affinity import SPARE_CORES, Affinity
+from clippool.server.affinity import SPARE_CORES, Affinity, home_core
 from clippool.server.auth import Auth
 from clippool.server.bodies import LargeBody
 from clippool.server.draining import drain
@@ -174,7 +175,9 @@ async def _serve(settings: ReducerSettings) -> None:
     running = [asyncio.create_task(work) for work in (reducer.run(), Follower(reducer, router.auth).run())]
     running.append(asyncio.create_task(collect_in_small_passes()))
     if processor.cores < SPARE_CORES:
-        running.append(asyncio.create_task(Affinity().run(processor.waited_s)))
+        here = list(reducers_of(other for other in settings.nodes if other.host == node.host))
+        home = home_core(here.index(name), len(here), os.sched_getaffinity(0))
+        running.append(asyncio.create_task(Affinity(home).run(processor.waited_s)))
     for task in running:
         task.add_done_callback(lambda task: _die(1, "the reducer failed", task.exception()))
     await stop.wait()
