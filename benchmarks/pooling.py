@@ -15,13 +15,16 @@ from dataclasses import dataclass
 from functools import partial
 
 import numpy as np
+from msgspec.structs import replace
 
 from benchmarks.lost_draws import Job, World
 from clippool.model.note import Note
-from clippool.model.provenance import source_key
+from clippool.model.provenance import Provenance, source_key
+from clippool.model.rollouts import SCORED
 from clippool.model.spec import Metric, Spec
 from clippool.pooling import arguments_of, pool_counted
 from clippool.protocol.job.outcome import Sealed, conclude
+from clippool.protocol.reports.names import names_of
 from clippool.protocol.reports.sources import for_pooling
 from clippool.protocol.reports.values import Entry, Reports, StoredSpec, row_dtype
 from clippool.simulate.rollouts import KINDS, scores_of, summarize_each, value_range_of
@@ -68,6 +71,41 @@ class Shape:
         return Sealed(Entry("job", StoredSpec.of(spec), 1, 2), reports, b"", [], Note(), "all_shards", True)
 
 
+@dataclass(frozen=True)
+class Singles:
+    """Single rollouts as a scheduler stores them, of which a tenth were preempted and ran elsewhere."""
+
+    budget_ms: float  # which includes folding them
+    shards: int
+    rollouts: int = 20
+    is_spread: bool = False  # or else one worker starts all of a shard's
+
+    def sealed(self, rng, kind):
+        job = Job.run(
+            World("cost" if kind == "cost" else "slow failures", "steady", self.shards, self.rollouts), rng
+        )
+        size = job.scores.size
+        fleet = [Provenance(f"w{at}", token="t", lost=(), teams=("",)) for at in range(min(size // 8, 5000))]
+        ran = rng.integers(len(fleet), size=size if self.is_spread else self.shards)
+        sources = [fleet[one] for one in ran.repeat(size // len(ran)).tolist()]
+        for shard, draws in enumerate(job.lost):
+            for rollout in {one.rollout for one in draws}:
+                lost, at = (
+                    tuple(one for one in draws if one.rollout == rollout),
+                    shard * self.rollouts + rollout,
+                )
+                sources[at] = replace(
+                    fleet[rng.integers(len(fleet))], lost=lost, dealt_to=(sources[at].worker, "")
+                )
+        rows, keys = np.zeros(size, row_dtype(1)), list(map(source_key, sources))
+        rows["shard"], rows["worker"], rows["values"] = self.shards + np.arange(size), keys, (0, 0, SCORED)
+        rows["values"][:, 0, 0], rows["unscored"].view("<f4")[:] = job.scores.ravel(), job.seconds.ravel()
+        plan = {"rollouts_per_shard": self.rollouts, "value_range": value_range_of(kind)}
+        stored = StoredSpec.of(Spec(self.shards, 60, seed=1, task="a:b", **plan))
+        reports = Reports(rows.tobytes(), names_of(rows["worker"], dict(zip(keys, sources, strict=True))), 1)
+        return Sealed(Entry("job", stored, 1, 2), reports, b"", [], Note(), "all_shards", True)
+
+
 SHAPES = {
     "2,000 shards, anonymous": Shape(1, is_named=False),
     "2,000 shards, 600 workers": Shape(1.2),
@@ -79,15 +117,23 @@ SHAPES = {
     "100 shards": Shape(0.6, 100),
     "100 shards, preempted": Shape(3.5, 100, is_preempted=True),
     "100,000 shards, 3 liars": Shape(45, 100_000, liars=3),
+    "400 single rollouts": Singles(5, 100, 4),
+    "40,000 single rollouts": Singles(50, 2000),
+    "40,000 single rollouts, 4 a shard": Singles(100, 10_000, 4),
+    "1,000,000 single rollouts": Singles(1500, 50_000),
+    "1,000,000 single rollouts, spread": Singles(2000, 50_000, is_spread=True),
 }
 
 
 def pooling_of(sealed):
-    rows, name_of, provenance = for_pooling(spec := sealed.entry.spec, sealed.reports)
-    columns = rows["shard"], rows["values"], rows["worker"], name_of
-    return partial(
-        pool_counted, *columns, unscored=rows["unscored"], provenance=provenance, **arguments_of(spec)
-    )
+    def pooled(rows, name_of, provenance):
+        columns = rows["shard"], rows["values"], rows["worker"], name_of
+        return pool_counted(*columns, unscored=rows["unscored"], provenance=provenance, **arguments)
+
+    arguments = arguments_of(spec := sealed.entry.spec)
+    if spec.task:
+        return lambda: pooled(*for_pooling(spec, sealed.reports))
+    return partial(pooled, *for_pooling(spec, sealed.reports))
 
 
 def median_ms(call, is_cold=False):
@@ -111,7 +157,7 @@ def main():
         if not all(word in name for word in options.words):
             continue
         rng, digest, times = np.random.default_rng(options.seed), hashlib.sha256(), []
-        for kind in KINDS * (1 if shape.shards > 2000 else 2):
+        for kind in KINDS * 2 if shape.shards <= 2000 else KINDS[:: 1 + isinstance(shape, Singles)]:
             close = partial(conclude, sealed := shape.sealed(rng, kind), 3)
             digest.update(repr(close()).encode())
             times.append([median_ms(pooling_of(sealed)), median_ms(close), median_ms(close, is_cold=True)])

@@ -20,7 +20,7 @@ from clippool.node.local import LocalCluster
 from clippool.simulate.meter import Meter
 
 PER_SHARD, WORKERS, AT_ONCE = 20, 50, 5_000
-KINDS = "plain", "timed", "uri"
+KINDS = "plain", "timed", "uri", "preempted"
 
 
 def time_answers(clients, done, stalls):
@@ -35,6 +35,12 @@ def send(reporter, job, numbers, kind, rng):
     more = {} if kind == "plain" else {"seconds": rng.lognormal(3, 1, len(numbers))}
     if kind == "uri":
         more["uris"] = [f"s3://transcripts/{job}/{number}.json" for number in numbers.tolist()]
+    if kind == "preempted":
+        ages = rng.exponential(300, len(numbers)), rng.lognormal(3, 1, len(numbers))
+        more["lost"] = [
+            [{"cause": "preempted", "age_s": age}] * (age < length)
+            for age, length in np.transpose(ages).tolist()
+        ]
     scores = (rng.random(len(numbers)) < 0.7).astype(float)
     reporter.report_rollouts(job, *np.divmod(numbers, PER_SHARD), scores, **more)
 

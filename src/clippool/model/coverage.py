@@ -56,6 +56,8 @@ def total_unscored(n: NDArray[Any], unscored: NDArray[Any], first: int = 0) -> i
     >>> total_unscored(np.array([[4, 2], [0, 3], [1, 2]]), np.array([1, 0, 0]))
     5
     """
+    if n.shape[1] == 1 and not np.count_nonzero(unscored):
+        return 0
     n = np.minimum(n, 2.0**62)
     lacking = np.maximum(unscored, n.max(axis=1, initial=0) - n[:, first])
     return int(min(np.sort(lacking).sum(), 2.0**62))

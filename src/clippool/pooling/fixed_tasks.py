@@ -39,7 +39,7 @@ def for_these_tasks(interval: Interval) -> Interval:
     is_silent = np.zeros(reports.count, bool)
     if claims < reports.count:
         # With no precision, a shard's noise is unknown, unless its several rollouts all pass or all fail.
-        is_silent = ~survey.has_claim & ((reports.n < 2) | ~np.isin(reports.x, reports.scale_ends))
+        is_silent = ~survey.has_claim & ((reports.n < 2) | ~reports.is_at_an_end)
         terms = share * primary.terms * is_silent
         # Its distance from its group's other shards shows it. With none, its group has borrowed a spread.
         is_single = primary.parts > SINGLE

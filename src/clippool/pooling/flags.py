@@ -32,7 +32,7 @@ def flags(interval: Interval) -> dict[str, Mask]:
     certain = ~survey.has_claim
     if survey.settings.weighting != "precision" and count(certain):
         # No spread is routine in a single rollout, at an end of the range, or where many shards have none.
-        unusual = certain & (reports.n > 1) & (~np.isin(reports.x, reports.scale_ends) | outlying)
+        unusual = certain & (reports.n > 1) & (~reports.is_at_an_end | outlying)
         is_rare = count(unusual) < WITNESSES + reports.count // 200
         certain &= downweighted | unusual & is_rare & (survey.distance > survey.noise[HERE])
     is_clipped = certain | (survey.claim > precision_cap(judge, HERE))

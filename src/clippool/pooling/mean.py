@@ -25,9 +25,13 @@ class Mean(NamedTuple):
     planned: Floats  # each group's share of the job, not yet divided by their sum
 
 
+def _spread(kept: Floats, reports: int) -> Floats:
+    return kept if isinstance(kept, np.ndarray) else np.full(reports, kept)
+
+
 def mean_size(survey: Survey, kept: Floats, size: Floats) -> Floats:
     """Of each group's shards. A report has as much say in it as it is believed, unless none there is."""
-    groups, kept = survey.reports.groups, np.broadcast_to(kept, len(size))
+    groups, kept = survey.reports.groups, _spread(kept, len(size))
     kept = kept + groups.each(groups.sum(kept) == 0)
     return groups.sum(size * kept) / groups.sum(kept)
 
@@ -45,7 +49,7 @@ def mean_of(
     means = groups.sum(weights * (survey.offset if offset is None else offset)) / weight
     if not groups.several:
         return Mean(means, means, weights, weight, 1.0, float(groups.planned))
-    known, planned = np.minimum(groups.sum(np.broadcast_to(kept, len(weights))), 1.0), np.ones(len(means))
+    known, planned = np.minimum(groups.sum(_spread(kept, len(weights))), 1.0), np.ones(len(means))
     if not survey.settings.equal_groups:
         planned = groups.planned * mean_size(survey, kept, survey.size if size is None else size)
     share = planned * known

@@ -10,21 +10,28 @@ NEARLY = 1000.0  # a witness claims the absurd level over this, or more
 AGREEING_ERRORS, AGREEING_SHARE = 5.0, 0.1
 MAX_DECIMALS, MAX_STEPS = 6, 10.0
 _POWERS_OF_TEN = np.array([float(f"1e{power}") for power in range(-101, 309)])
+_PER_UNIT = _POWERS_OF_TEN[_POWERS_OF_TEN >= 1][: MAX_DECIMALS + 1, None]
 
 
-def borne_out(survey: Survey, vast: Mask, limits: list[float], side: int) -> Mask:
+def nearly_vast(survey: Survey, limits: list[float]) -> Mask:
+    """The claims that may be witnesses on some side: they come near a limit, and were not typed."""
+    found: Mask = survey.claim > min(limits) / NEARLY
+    found[found.nonzero()] = ~_are_typed(survey.reports, found, 2)
+    return found
+
+
+def borne_out(survey: Survey, vast: Mask, is_measured: Mask, limits: list[float], side: int) -> Mask:
     """Those of the `vast` claims whose reports count. A changed report moves each count by one at most."""
     reports, at = survey.reports, vast.nonzero()[0]
-    is_measured = survey.claim > min(limits) / NEARLY
-    is_measured[is_measured.nonzero()] = ~_are_typed(reports, is_measured, 2)
-    sharp, at_most = (is_measured & (survey.claim > limits[way] / NEARLY) for way in (-side, side))
-    enough = max(WITNESSES - 1, AGREEING_SHARE * (count(at_most) - side))
     found = np.zeros(reports.count, bool)
-    if len(np.unique(reports.precision[sharp])) + side >= WITNESSES:
-        found[at] = _agreeing(reports, at, sharp.nonzero()[0]) + side >= enough
-    if reports.groups.several:
-        found |= reports.groups.each(_quiet_groups(reports, sharp, side))
-    found &= is_measured
+    if count(is_measured):
+        sharp, at_most = (is_measured & (survey.claim > limits[way] / NEARLY) for way in (-side, side))
+        enough = max(WITNESSES - 1, AGREEING_SHARE * (count(at_most) - side))
+        if len(np.unique(reports.precision[sharp])) + side >= WITNESSES:
+            found[at] = _agreeing(reports, at, sharp.nonzero()[0]) + side >= enough
+        if reports.groups.several:
+            found |= reports.groups.each(_quiet_groups(reports, sharp, side))
+        found &= is_measured
     # Whole numbers that are not all equal can claim n squared, and no more.
     totals, n = reports.x[at] * reports.n[at], reports.n[at]
     is_whole = np.abs(totals - np.rint(totals)) < 1e-6
@@ -93,9 +100,10 @@ def _of_rounded_scores(x: Floats, precision: Floats, n: Floats) -> Floats:
 
     In such steps their sum is whole, and so is the sum of their squares.
     """
-    per_unit = _POWERS_OF_TEN[_POWERS_OF_TEN >= 1][: MAX_DECIMALS + 1, None]
-    sums, variance = x * n * per_unit, n / precision * per_unit * per_unit
+    sums, variance = x * n * _PER_UNIT, n / precision * _PER_UNIT * _PER_UNIT
     odd = np.rint(sums) % n  # the steps that the scores have beyond an equal share
+    if not count(odd):
+        return np.zeros(len(x), bool)
     squares = variance * (n - 1) + odd * odd / n
     fit = (np.abs(sums - np.rint(sums)) < 1e-3) & (np.abs(squares - np.rint(squares)) < 1e-3)
     return (fit & (odd > 0) & (np.rint(squares) >= odd) & (variance <= MAX_STEPS * MAX_STEPS)).any(axis=0)

@@ -9,7 +9,7 @@ Here t is the typical distance of step 1.
 
 import numpy as np
 
-from clippool.pooling.measured import SUITE_SHARE, borne_out, look_measured
+from clippool.pooling.measured import SUITE_SHARE, borne_out, look_measured, nearly_vast
 from clippool.pooling.reports import HUGE, WITNESSES, Mask, count, most
 from clippool.pooling.survey import (
     ABSURD_N,
@@ -90,8 +90,9 @@ def absurd_claims(survey: Survey) -> tuple[list[Mask | None], list[Mask | None]]
             return None
         if not count(is_absurd):
             return is_absurd
-        return is_absurd & ~borne_out(survey, is_absurd, limits, side)
+        return is_absurd & ~borne_out(survey, is_absurd, is_measured, limits, side)
 
+    is_measured = nearly_vast(survey, limits)
     is_clear = count(excess > limits[LENIENT]) == len(at)  # as it usually is, and then the sides agree
     found = (
         [among(limits[HERE], limits[HERE])] * 3 if is_clear else [among(limits[s], limits[-s]) for s in SIDES]

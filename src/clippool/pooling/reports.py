@@ -1,7 +1,7 @@
 """One metric's reports, with sums over each group and each worker."""
 
 import math
-from functools import lru_cache
+from functools import lru_cache, reduce
 from types import SimpleNamespace
 from typing import Any
 
@@ -181,6 +181,10 @@ class Reports:
     def scale_ends(self) -> tuple[float, ...]:
         """The scores at which a shard may have no spread. With no range, those of fractions and percent."""
         return self.value_range or (0.0, *PASS_SCORES)
+
+    @property
+    def is_at_an_end(self) -> Mask:
+        return reduce(np.logical_or, [self.x == end for end in self.scale_ends])
 
     def are_pass_rates(self, top: float = 1.0) -> Mask:
         """Which reports could be a count of passes, each worth `top`, over n, as a file might round it."""
