@@ -29,90 +29,20 @@ import numpy as np
 
 from clippool.pooling.clocks import Clocks, clocks_of
 from clippool.pooling.correction import Correction, Sensitivity, Unknown, largest_value
-from clippool.pooling.kaplan_meier import (
-    LAST_SURVIVORS,
-    Flow,
-    Heirs,
-    Longest,
-    Passed,
-    in_order,
-    in_turn,
-    within_tasks,
-)
+from clippool.pooling.other_tasks import Found
+from clippool.pooling.own_task import Tasks
 from clippool.pooling.reports import TINY, WITNESSES, Floats, Mask, count, total
 from clippool.pooling.shared_shards import SharedShards
 from clippool.pooling.stand_ins import BY_ROLLOUT, KINDS, WHOLE, StandIns
 from clippool.pooling.survey import HERE, LENIENT, SIDES, STRICT, fade, largest, ordered
 from clippool.pooling.trust import Judge
 
-BLOCK_SHARDS = 64  # shards often run in the order of their ids, so a wave hits neighbours
-MAX_CLAIM = 4.0  # the W up to which an heir in another task inherits in proportion to it
-CROWD, LEAST_CROWD = 1 / 64, 8.0  # the claims that show how heirs grow: for each shard, and in any group
 UNEVEN, UNEVEN_ERRORS = 0.15, 2.0  # where U sets in: in standard deviations, and in standard errors
 UNEVEN_WITH_NO_RANGE = 0.25  # even preemption of heavy-tailed costs gives 0.2
 MANY_REPORTS = 1024  # a job is large from here, where the tasks of the preempted show an uneven wave
 FEW_ROLLOUTS = 4.0  # a report of n more counts as (4 / n) ** 2 of one, as the bias in standard errors falls
 NO_HEIRS = 0.1  # where U sets in too: the weight that only E leaves unknown, over that of the long stand-ins
-UNLIKE_ERRORS = 2.5  # from so many standard errors, to twice that, heirs are taken to be of other tasks
-LIKENESS = 0.6  # the deviations that their values then differ by, for each that their tasks do
-SLOWER_HEIRS = 0.05  # the deviations allowed for in U, whose heirs are of slower tasks than the censored
-OTHERS_CLAIM = 1 / 256  # in U, of a draw that was never preempted
 HEADROOM = 3.0  # with no range, a whole report's value may be this times as far out as three reports show
-MAX_INHERITED = 15.0  # times an heir's own weight. The interval takes any more as unknown
-
-
-class _Tasks:
-    """The part of the correction that each report gives by itself, without the rollouts that are `left_out`.
-
-    A report that would have under two scores left keeps them all here, but is not `used`.
-    """
-
-    def __init__(self, stand_ins: StandIns, left_out: Mask, is_even: bool, is_large: bool) -> None:
-        self.is_large, self.favours_rollouts = is_large, is_large and not is_even
-        timed, by_report, is_whole = stand_ins.timed, stand_ins.rollouts.sum, stand_ins.is_kind[WHOLE]
-        self.is_used = by_report(timed.report[timed.has_score & ~left_out], None) >= 2 - is_whole
-        if count(left_out):
-            timed = timed.only(~(left_out & self.is_used[timed.report]))
-        is_hit = timed.was_preempted & (timed.slot < 0)
-        first_s = stand_ins.rollouts.draws.first_lost_at_s[stand_ins.rollouts.reports.rows].astype(np.float32)
-        if is_even and count(is_hit):
-            timed = timed._replace(
-                seconds=np.where(is_hit, first_s[timed.report], timed.seconds),
-                is_censored=timed.is_censored | is_hit,
-                passes_on=timed.passes_on | is_hit,
-            )
-        if is_even and is_large:
-            timed = stand_ins.without_last(timed)
-        self.timed, report = timed, timed.report
-        self.n = np.maximum(by_report(report, timed.has_score), 1.0)
-        self.mean = by_report(report, timed.residual) / self.n  # less the report's own
-        self.residual = (timed.residual - self.mean[report]) * timed.has_score
-        self.gain = within_tasks(report, timed.is_censored, timed.passes_on)
-        if self.favours_rollouts:
-            self.gain, last, shorter = in_turn(
-                report, timed.slot, timed.is_censored, timed.passes_on, self.gain
-            )
-        else:
-            last = np.diff(report, append=-1).nonzero()[0]
-            shorter = np.where(np.diff(last, prepend=-1) > 1, last - 1, -1)
-        self.weight = np.where(timed.passes_on, ~timed.is_censored, self.gain)  # that each one keeps
-        self.censored = by_report(report[timed.is_censored], None)
-
-        self.last = last
-        self.heirs: Heirs | None = None  # kept for each set of weights
-        self.report = own = report[last]
-        self.alone_from = self.next_longest = timed.seconds[shorter] * (shorter >= 0)
-        self.turn = stand_ins.rollouts.draws.turn_of(timed.slot[last])
-        self.favour: Floats = 1.0
-        if not is_even:  # a stand-in is an heir only from the age at which it was known to be one
-            has_favour = (timed.slot[last] < 0) | is_large
-            is_heir = timed.was_preempted[last] & has_favour
-            hit_at = np.where(is_hit[last], first_s[own], stand_ins.lost_at_s(timed.slot[last])[0])
-            self.favour = np.where(has_favour & ~is_heir, OTHERS_CLAIM, 1.0)
-            self.alone_from = np.maximum(self.alone_from, np.nextafter(hit_at, np.float32(0)) * is_heir)
-        self.base = -self.residual[last] / np.maximum(self.n[own] - 1, 1)  # b, less the mean
-        self.shift = by_report(report, (self.weight - 1) * self.residual) / self.n
-        self.shift += by_report(own, (self.gain[last] - self.weight[last]) * self.base) / self.n
 
 
 class Ages:
@@ -130,7 +60,7 @@ class Ages:
         nobody = np.zeros(len(at), bool)
         return clocks_of(self.stand_ins) if self._tests_workers else Clocks(nobody, nobody, at[:0])
 
-    def _tasks(self, left_out: Mask) -> list[_Tasks]:
+    def _tasks(self, left_out: Mask) -> list[Tasks]:
         """For E, for any other E or U that a neighbour may have, and for U if that differs."""
         if self._shared:
             left_out = left_out | np.append(self._shared.is_cut, False)[self.stand_ins.timed.slot]
@@ -139,18 +69,18 @@ class Ages:
         reports = total(self.stand_ins.is_kind[BY_ROLLOUT] * np.square(FEW_ROLLOUTS / n))
         sizes = list(dict.fromkeys(reports + side >= MANY_REPORTS for side in SIDES))
         uneven = [(False, is_large) for is_large in sizes[::-1]] * (has_both or any(sizes))
-        return [_Tasks(self.stand_ins, left_out, *way) for way in [(True, own) for own in sizes] + uneven]
+        return [Tasks(self.stand_ins, left_out, *way) for way in [(True, own) for own in sizes] + uneven]
 
     @cached_property
-    def _own_tasks(self) -> list[_Tasks] | None:
+    def _own_tasks(self) -> list[Tasks] | None:
         return self.clocks and self._tasks(self.clocks.is_false)
 
     @cached_property
     def _unknown(self) -> Unknown:
         return self.stand_ins.unknown(self._shared.is_cut if self._shared else None)
 
-    def correction(self, judge: Judge, kept: Floats) -> Correction:
-        """The correction when each report weighs its size times `kept`."""
+    def correction(self, judge: Judge, kept: Floats, is_for_bound: bool = False) -> Correction:
+        """The correction when each report weighs its size times `kept`. The bound needs no errors."""
         groups, widest = self._reports.groups, self._limits(judge, LENIENT)
         reach = 2 * float(widest[: len(KINDS)].max())
         if not reach or not (clocks := self.clocks) or not (tasks := self._own_tasks):
@@ -176,9 +106,7 @@ class Ages:
             of_group,
             np.where(kept > 0, of_report, groups.each(of_group)),
             self._sensitivity(found.sensitivity(self._limits(judge, STRICT), widest), judge, clocks),
-            found.noise(),
-            found.added_to(self._unknown),
-            found.doubt(),
+            *() if is_for_bound else (found.noise(), found.added_to(self._unknown), found.doubt()),
         )
 
     def if_clocks_are_true(self, judge: Judge, kept: Floats) -> Floats:
@@ -251,12 +179,12 @@ class _Blend:
     """The weighted mean of the corrections E and U. A neighbour may weigh them in any other way."""
 
     def __init__(
-        self, stand_ins: StandIns, tasks: list[_Tasks], judge: Judge, kept: Floats, limits: Floats
+        self, stand_ins: StandIns, tasks: list[Tasks], judge: Judge, kept: Floats, limits: Floats
     ) -> None:
-        def both_slopes(own: _Tasks) -> list[_Found]:
-            found = _Found(stand_ins, own, judge, kept, limits)
+        def both_slopes(own: Tasks) -> list[Found]:
+            found = Found(stand_ins, own, judge, kept, limits)
             return (
-                [found, _Found(stand_ins, own, judge, kept, limits, found.flow)]
+                [found, Found(stand_ins, own, judge, kept, limits, found.flow)]
                 if own.favours_rollouts
                 else [found]
             )
@@ -273,7 +201,7 @@ class _Blend:
         self.influence = sum(share * one.influence for share, one in self._parts if share)
 
     @staticmethod
-    def _share_of_even(stand_ins: StandIns, even: "_Found", uneven: "_Found", weights: Floats) -> float:
+    def _share_of_even(stand_ins: StandIns, even: Found, uneven: Found, weights: Floats) -> float:
         tasks = even.tasks
         long = weights * tasks.is_used * (tasks.censored - uneven.tasks.censored) / tasks.n
         if count(long) < WITNESSES:
@@ -306,192 +234,3 @@ class _Blend:
         each = [one.sensitivity(narrowest, widest) for one in self._all]
         worst = Sensitivity._make(reduce(np.maximum, own) for own in zip(*each, strict=True))
         return worst._replace(of_values=worst.of_values + self._apart)
-
-
-class _Found:
-    """The correction of the reports that `tasks` uses, under one set of weights.
-
-    Given the `flow` of one in which b is each task's own, b is the job's centre for every report.
-    """
-
-    def __init__(
-        self,
-        stand_ins: StandIns,
-        tasks: _Tasks,
-        judge: Judge,
-        kept: Floats,
-        limits: Floats,
-        flow: Flow | None = None,
-    ) -> None:
-        survey, reports, groups, own, last = (
-            judge.survey,
-            judge.reports,
-            judge.reports.groups,
-            tasks.report,
-            tasks.last,
-        )
-        self.tasks, self._survey, self._sum = tasks, survey, stand_ins.rollouts.sum
-        self._kind = kind = 1 * stand_ins.is_kind[BY_ROLLOUT]
-        self._limits_at = [WHOLE, BY_ROLLOUT + bool(flow)]
-        is_whole, limit, is_censored = (
-            kind[own] == WHOLE,
-            limits[self._limits_at][kind],
-            tasks.timed.passes_on[last],
-        )
-        offset = reports.x - (sum(ends) / 2 if (ends := reports.value_range) else survey.centre)
-        self._value = np.where(is_whole, offset[own], tasks.residual[last] - tasks.base)
-        self._moved = tasks.censored / tasks.n  # the share of each report that is passed on
-        self._shift = np.where(kind == WHOLE, -offset * self._moved, tasks.shift)
-        self._others = (offset + tasks.mean)[own] + tasks.base  # b, less the centre
-        if flow:
-            self._value = self._value + self._others * ~is_whole
-            crossing = (tasks.gain[last] - tasks.weight[last]) * ~is_whole
-            self._shift -= self._sum(own, crossing * self._others) / tasks.n
-
-        stratum = 2 * np.arange(len(groups.present)).repeat(groups.counts)[own] + kind[own]
-        is_new_block = (np.diff(reports.shard[own] // BLOCK_SHARDS, prepend=0) != 0) | (
-            np.diff(stratum // 2, prepend=0) != 0
-        )
-        claim = tasks.favour * np.where(is_whole, survey.size[own] / survey.cap, tasks.gain[last] / MAX_CLAIM)
-        self._unit = (survey.size / tasks.n)[own]  # the weight of one rollout
-        crowd = np.full((len(groups.present), len(KINDS)), np.inf)  # a whole report is alone from the start
-        crowd[:, BY_ROLLOUT] = np.maximum(CROWD * groups.counts, LEAST_CROWD)
-        self._sample = sample = Longest(
-            stratum,
-            2 * is_new_block.cumsum() + kind[own],
-            tasks.alone_from,
-            tasks.timed.seconds[last],
-            (tasks.gain[last] - tasks.weight[last]) * self._unit,
-            np.minimum(claim, 1.0),
-            (kept * tasks.is_used)[own],
-            np.clip(self._value, -limit[own], limit[own]),
-            is_censored,
-            crowd.ravel(),
-        )
-        tasks.heirs = tasks.heirs or Heirs(sample)
-        self.flow: Flow = flow or Flow(sample, tasks.heirs, 2 * len(groups.present))
-        self._passed: Passed = self.flow.passed(sample.value, limit[own])
-        shift = np.clip(self._shift, -limit * self._moved, limit * self._moved)
-        self._filled = self._of_report(is_censored * sample.weight * self._passed.value)
-        self.change = shift + self._filled  # a
-        self.influence = (shift + self._of_report(self._passed.influence)) * tasks.is_used
-        weights = survey.size * kept
-        self._weight = groups.sum(weights) + TINY
-        self.of_group = groups.sum(weights * self.change * tasks.is_used) / self._weight
-
-    def _of_report(self, by_longest: Floats) -> Floats:
-        """For each unit of its report's size."""
-        return self._sum(self.tasks.report, by_longest) / self._survey.size
-
-    @cached_property
-    def unknown(self) -> Unknown:
-        """The weight that has no heir, that met a failed rollout, or that one heir has too much of."""
-        tasks, sample, passed, timed = self.tasks, self._sample, self._passed, self.tasks.timed
-        mean = self._survey.reports.x + tasks.mean
-        failed, censored = timed.has_failed.nonzero()[0], timed.is_censored.nonzero()[0]
-        within = self._sum(timed.report[failed], tasks.gain[failed] - 1) / tasks.n
-        replaced = self._sum(timed.report[censored], tasks.residual[censored]) / tasks.n
-        filled_with = mean + (tasks.shift + self._filled + replaced) / np.maximum(self._moved, 1 / tasks.n)
-        allowed = MAX_INHERITED * self._unit * tasks.gain[tasks.last] * ~timed.has_failed[tasks.last]
-        excess = (
-            np.maximum(passed.inherited - allowed - passed.left_over, 0.0) * ~timed.is_censored[tasks.last]
-        )
-        base = mean[tasks.report] + tasks.residual[tasks.last] - sample.value
-        listed = within + self._of_report(excess + passed.left_over)
-        assumed = within * filled_with + self._of_report(
-            excess * (base + passed.value) + passed.left_over * (base + passed.guess)
-        )
-        return Unknown(listed * tasks.is_used, assumed * tasks.is_used)
-
-    @cached_property
-    def _given(self) -> Floats:
-        """The weight that each rollout passes to other tasks, or less what it inherits from them."""
-        sample, passed = self._sample, self._passed
-        given = np.where(sample.is_censored, sample.weight - passed.left_over, -passed.inherited)
-        return given * sample.kept * (self._kind[self.tasks.report] == BY_ROLLOUT)
-
-    def _scaled(self, values: Floats, weight: Floats) -> tuple[Floats, float]:
-        """Their distances from their strata's weighted means, in standard deviations, and that deviation."""
-        stratum, whole = self._sample.stratum, total(weight) + TINY
-        apart = (
-            values - (np.bincount(stratum, weight * values) / (np.bincount(stratum, weight) + TINY))[stratum]
-        )
-        deviation = math.sqrt(total(weight * apart * apart) / whole)
-        rounding = 1e-9 * total(weight * np.abs(values)) / whole + TINY
-        return apart * (weight > 0) / (deviation + rounding), deviation
-
-    def slope(self, centred: "_Found") -> float:
-        """Of the heirs' scores on their tasks' other scores, among the heirs of one rollout. From 0 to 1."""
-        scores, weight = centred._passed.value, -self._given
-        others = scores - self._passed.value
-        spread = max(total(weight * others * others), 0.0)
-        return 1 + min(max(total(weight * others * self._passed.value), -spread), 0.0) / (spread + TINY)
-
-    @cached_property
-    def unlike(self) -> list[tuple[float, float]]:
-        """How the censored rollouts' tasks differ from their heirs', in other scores, lengths and turns.
-
-        Even preemption leaves all alike. Each has a figure that falls from 1 to 0 as the difference passes
-        chance, and the difference in standard deviations.
-        """
-        sample, given, weight, found = self._sample, self._given, np.abs(self._given), []
-        # A wave that censors two rollouts of a task at one age leaves the last alone for no time at all.
-        untied = given * ~(sample.is_censored & (self.tasks.next_longest == sample.seconds))
-        own, heirs = (np.bincount(sample.stratum, np.maximum(way * untied, 0.0)) for way in (1, -1))
-        untied = untied * np.where(
-            sample.is_censored, 1.0, np.minimum(own / (heirs + TINY), 1)[sample.stratum]
-        )
-        order, lengths = in_order(self.tasks.next_longest), np.empty(len(given), np.int64)
-        lengths[order] = (ascending := self.tasks.next_longest[order]).searchsorted(ascending)
-        for own, values in (given, self._others), (untied, lengths), (untied, self.tasks.turn):
-            terms = own * self._scaled(values, weight)[0]
-            apart, by_chance = abs(total(terms)), UNLIKE_ERRORS * math.sqrt(total(terms * terms)) + TINY
-            found.append((float(fade(apart, by_chance, 2.0)), 2 * apart / (total(weight) + TINY)))
-        return found
-
-    def doubt(self) -> Floats:
-        """By group: the bias if the censored rollouts' values differ from their heirs' as their tasks do."""
-        effect = SLOWER_HEIRS
-        if not self.tasks.favours_rollouts:
-            effect = LIKENESS * max((1 - alike) * apart for alike, apart in self.unlike[:2])
-        if not effect:
-            return 0.0
-        weight = np.abs(self._given)
-        crossing = self._survey.reports.groups.sum(self._sum(self.tasks.report, weight)) / 2
-        return effect * self._scaled(self._sample.value, weight)[1] * crossing / self._weight
-
-    def noise(self) -> Floats:
-        """The variance of each report's weighted mean, less that of its plain mean."""
-        tasks, report, n = self.tasks, self.tasks.timed.report, self.tasks.n
-        weight = tasks.weight.copy()
-        weight[tasks.last] += self._passed.inherited / self._unit * ~self._sample.is_censored
-        weighted = weight * (tasks.residual - tasks.shift[report]) * tasks.timed.has_score
-        added = self._sum(report, weighted * weighted - tasks.residual * tasks.residual)
-        added = added / (n * np.maximum(n - 1, 1)) + self._filled * self._filled
-        return np.where(self._kind == WHOLE, self.influence * self.influence, added) * tasks.is_used
-
-    def sensitivity(self, narrowest: Floats, widest: Floats) -> Sensitivity:
-        """Among the neighbours that leave the same rollouts out, and whose limits lie between these."""
-        sample, passed, survey, own = self._sample, self._passed, self._survey, self.tasks.report
-        narrowest, widest = narrowest[self._limits_at], widest[self._limits_at]
-        groups, least, most = survey.reports.groups, narrowest[self._kind], widest[self._kind]
-
-        def by_group(by_stratum: Floats, join: np.ufunc) -> Floats:
-            found = join.reduce(2 * widest * by_stratum.reshape(-1, 2), axis=1)
-            return found if groups.several else float(found[0])
-
-        shift = np.minimum(np.abs(self._shift), most * self._moved)
-        clipped = np.maximum(np.minimum(np.abs(self._value), most[own]) - least[own], 0.0)
-        clipped = np.maximum(shift - least * self._moved, 0.0) + self._of_report(
-            clipped * passed.inherited * sample.kept * ~sample.is_censored
-        )
-        reach = 2 * float(widest.max())
-        return Sensitivity(
-            shift + most * self._of_report(sample.is_censored * sample.weight + 2 * passed.diverted),
-            reach
-            + by_group(passed.by_new, np.maximum)
-            * LAST_SURVIVORS**self.tasks.favours_rollouts
-            / survey.max_size,
-            groups.sum(survey.size * clipped) + by_group(passed.frail, np.add),
-            reach,
-        )

@@ -143,7 +143,7 @@ def _move_of_correction(judge: Judge, limits: Limits, kept: Pair, fit: Fit) -> f
     survey, reports, found = judge.survey, judge.reports, fit.correction
     middle = (kept[0] * reports.each(limits.low) + kept[1] * reports.each(limits.high)) / 2
     if not found or judge is not fit.judge or count(middle != fit.kept):
-        found = fit.ages.correction(judge, middle)
+        found = fit.ages.correction(judge, middle, is_for_bound=True)
         found = found.plus(fit.shared.correction(judge, middle)) if fit.shared else found
     if not (sensitivity := found.sensitivity).reach:
         return abs(fit.estimate - fit.uncorrected)

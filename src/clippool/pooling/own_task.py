@@ -1,0 +1,67 @@
+"""The first part of the correction for age (`ages.py`): what a censored rollout gets from its own task."""
+
+import numpy as np
+
+from clippool.pooling.kaplan_meier import (
+    Heirs,
+    in_turn,
+    within_tasks,
+)
+from clippool.pooling.reports import Floats, Mask, count
+from clippool.pooling.stand_ins import WHOLE, StandIns
+
+OTHERS_CLAIM = 1 / 256  # in U, of a draw that was never preempted
+
+
+class Tasks:
+    """The part of the correction that each report gives by itself, without the rollouts that are `left_out`.
+
+    A report that would have under two scores left keeps them all here, but is not `used`.
+    """
+
+    def __init__(self, stand_ins: StandIns, left_out: Mask, is_even: bool, is_large: bool) -> None:
+        self.is_large, self.favours_rollouts = is_large, is_large and not is_even
+        timed, by_report, is_whole = stand_ins.timed, stand_ins.rollouts.sum, stand_ins.is_kind[WHOLE]
+        self.is_used = by_report(timed.report[timed.has_score & ~left_out], None) >= 2 - is_whole
+        if count(left_out):
+            timed = timed.only(~(left_out & self.is_used[timed.report]))
+        is_hit = timed.was_preempted & (timed.slot < 0)
+        first_s = stand_ins.rollouts.draws.first_lost_at_s[stand_ins.rollouts.reports.rows].astype(np.float32)
+        if is_even and count(is_hit):
+            timed = timed._replace(
+                seconds=np.where(is_hit, first_s[timed.report], timed.seconds),
+                is_censored=timed.is_censored | is_hit,
+                passes_on=timed.passes_on | is_hit,
+            )
+        if is_even and is_large:
+            timed = stand_ins.without_last(timed)
+        self.timed, report = timed, timed.report
+        self.n = np.maximum(by_report(report, timed.has_score), 1.0)
+        self.mean = by_report(report, timed.residual) / self.n  # less the report's own
+        self.residual = (timed.residual - self.mean[report]) * timed.has_score
+        self.gain = within_tasks(report, timed.is_censored, timed.passes_on)
+        if self.favours_rollouts:
+            self.gain, last, shorter = in_turn(
+                report, timed.slot, timed.is_censored, timed.passes_on, self.gain
+            )
+        else:
+            last = np.diff(report, append=-1).nonzero()[0]
+            shorter = np.where(np.diff(last, prepend=-1) > 1, last - 1, -1)
+        self.weight = np.where(timed.passes_on, ~timed.is_censored, self.gain)  # that each one keeps
+        self.censored = by_report(report[timed.is_censored], None)
+
+        self.last = last
+        self.heirs: Heirs | None = None  # kept for each set of weights
+        self.report = own = report[last]
+        self.alone_from = self.next_longest = timed.seconds[shorter] * (shorter >= 0)
+        self.turn = stand_ins.rollouts.draws.turn_of(timed.slot[last])
+        self.favour: Floats = 1.0
+        if not is_even:  # a stand-in is an heir only from the age at which it was known to be one
+            has_favour = (timed.slot[last] < 0) | is_large
+            is_heir = timed.was_preempted[last] & has_favour
+            hit_at = np.where(is_hit[last], first_s[own], stand_ins.lost_at_s(timed.slot[last])[0])
+            self.favour = np.where(has_favour & ~is_heir, OTHERS_CLAIM, 1.0)
+            self.alone_from = np.maximum(self.alone_from, np.nextafter(hit_at, np.float32(0)) * is_heir)
+        self.base = -self.residual[last] / np.maximum(self.n[own] - 1, 1)  # b, less the mean
+        self.shift = by_report(report, (self.weight - 1) * self.residual) / self.n
+        self.shift += by_report(own, (self.gain[last] - self.weight[last]) * self.base) / self.n
