@@ -212,5 +212,5 @@ def test_a_score_does_not_wait_for_the_answer_to_another_jobs_news():
     clock.run_until(3)
     ends = [(at, tell) for at, tell in told if any(news.state == "finished" for news in tell.news)]
     (express_at, express), (usual_at, usual) = ends
-    assert express_at < 1.51 < 2.4 < usual_at and express.news[0].draws == usual.news[-1].draws
+    assert express_at < 1.51 < 2.4 < usual_at and express.news[0] in usual.news
     assert not express.clock_s and not express.wants
