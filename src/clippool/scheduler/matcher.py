@@ -195,6 +195,8 @@ class Matcher:
                     self._view_at = now
             self._matching.taken(offer.taken)
             self.listings.hear(host, offer, now)
+            if offer.terms and offer.terms.limits:
+                self._matching.note_relisted(offer.job, now)
             if offer.observations or offer.silent or offer.pokes:
                 convicted += self._weigh(host, offer, now)
         for granted in letter.granted:

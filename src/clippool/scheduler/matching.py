@@ -236,6 +236,15 @@ class Matching:
                 grant.is_taken = True
                 grant.job.granted -= grant.slots
 
+    def note_relisted(self, id: str, now: float) -> None:
+        """A job has been listed afresh. The grants that are on their way still count toward its limits."""
+        for grant in self._grants.values() if (job := self._listings.current.get(id)) else ():
+            if job and grant.job.id == id and grant.job.host == job.host and not grant.is_taken:
+                grant.job.granted -= grant.slots
+                grant.job = job
+                job.granted += grant.slots
+                self._listings.file(job, now)
+
     def granted(self, granted: Granted, now: float) -> None:
         """The assignments of a grant that was given up are dropped, so they cannot break a limit."""
         if not (grant := self._grants.pop(granted.grant, None)):
