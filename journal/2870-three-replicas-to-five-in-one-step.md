@@ -21,8 +21,15 @@ That zone's loss stopped the partition. On the way down it could also lose data:
 **A wrong guess.** At first any slot that could not vote could be dropped. In 2 of 60 schedules a pair was added, dropped again before it had recovered, and a zone was wiped. Two blank disks then counted as lost, and an operator was asked for.
 Counting a blank newcomer as whole for others is unsafe on the way up, where it would hide the loss of two of the old three. So an unsettled slot is dropped only once it is given up.
 
+**Another.** One of an unsettled pair could at first be replaced whenever neither could vote. In 1 of 60 schedules with zones, the other then restarted and a zone was wiped. Each of the two blank newcomers
+needed the other for a majority, and an operator was asked for. That too now waits until the other is given up, as does a step beside renewed slots that will never settle.
+
+**The model broke once,** for a drop with a restart. A replica kept copies that it had made before the dropped pair was let go, and was then judged by the three alone.
+The code judges each recovery by the slots with which it began, so the model now does too, and has the first form as a planted bug. It then holds, in 91 million states.
+It also holds for a pair that is added and dropped again (47 million), and for one that is added and moved (6 million). The whole search of a drop, with prepares, was not run.
+
 **Checks.** Spin holds for a decision and then either step (12,780 and 358,109 states), and for the step up with a restart on any disk (68 million, 7 minutes). It finds both planted bugs of the step down.
 A third, which trusted a newcomer after a restart, was not found in the instance with the decision first, and was left out.
-`python -m tests.seeded --resizing` fails zones just after these steps, with writes on bare quorums.
+`python -m tests.seeded --resizing` fails zones just after these steps, with writes on bare quorums. `tests/node/test_zones.py` wipes a zone during each change on real nodes.
 
 **What is left.** The ledger still passes through four members, since etcd changes one at a time. That stops no job, and is in `docs/limits.md`.

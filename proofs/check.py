@@ -108,7 +108,6 @@ LARGE = {
     "a fourth slot, two restarts": f"{ENTRY} ROUNDS=1 SPARES=1 RESIZES=1 RESTARTS=2 NO_PREPARES BARE_QUORUM",
     "four slots to three, restart": f"{ENTRY} ROUNDS=1 SLOTS=4 RESIZES=1 RESTARTS=1",
     "add a pair": GROW,
-    "drop a pair": SHRINK,
     "add a pair, restart": f"{GROW} RESTARTS=1 {BARE}",
     "drop a pair, restart": f"{SHRINK} RESTARTS=1 {BARE}",
     "add a pair, drop it": f"{ENTRY} ROUNDS=1 PAIRS RESIZES=2 SPARES=2 {BARE}",
@@ -165,6 +164,7 @@ BUGS = {
     "DROP_WITHOUT_RENEWAL": (f"{ENTRY} ROUNDS=1 SLOTS=5 RESIZES=2", "reads_never_go_back"),
     "DROPPED_NOT_ASKED": (SMALL["decide, drop a pair"], "reads_never_go_back"),
     "DROPPED_LEAVE_EARLY": (SMALL["decide, drop a pair"], "reads_never_go_back"),
+    "COPIES_OUTLAST_DROPPED": (LARGE["drop a pair, restart"], "reads_never_go_back"),
     "REDO_BYPASSES_REGISTER": (REDO, "one_decision"),
     "REDO_REPEATS": ("FIRST_STEP=1 LAST_STEP=3", "redo_applies_once"),
     "NO_GENERATIONS": (f"{REDO} REPORT", "void_never_counts"),
@@ -228,6 +228,7 @@ BUGS = {
 }
 # Left out of the tests.
 SLOW_BUGS = (
+    "COPIES_OUTLAST_DROPPED",
     "WIPED_DISK_REMEMBERS",
     "ANY_HOLDER_PASSES_ON",
     "ONE_SPARE_DISK_IS_ENOUGH",

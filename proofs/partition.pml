@@ -789,7 +789,11 @@ inline settle(n) {
         for (each : 0 .. NODES - 1) {
             if
             :: HAS(dropped, each) -> adopt(each, latest); erase(each, INCOMPLETE)
+#ifdef BUG_COPIES_OUTLAST_DROPPED
             :: else
+#else /* a recovery is judged by the slots as they were when it began, so this one must begin again */
+            :: else -> forget_donors(each)
+#endif
             fi
         }
         bad_disks = bad_disks & ~dropped; dropped = 0; dropped_in = 0; each = 0

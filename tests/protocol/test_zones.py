@@ -205,9 +205,11 @@ def test_three_slots_need_a_majority_of_the_five_until_two_of_them_are_settled()
         assert (three.kept_since(FIVE[3]) is None) == (verdict == Readiness.VOTE)
 
 
-def test_a_pair_that_dies_before_it_is_settled_can_be_replaced_or_given_up():
+def test_a_pair_that_dies_before_it_is_settled_is_replaced_or_dropped_once_it_is_given_up():
     slots, dead = step_of(Placement(tuple(map(Slot, FIVE[:3])), FIVE), FIVE[3]).slots, FIVE[3:]
-    assert "n5/0" in step_of(Placement(slots, (*FIVE[:3], "n5/0", "n6/0")), "n5/0", dead).reducers
+    moving = Placement(slots, (*FIVE[:3], "n5/0", "n6/0"))
+    assert step_of(moving, "n5/0", dead) is None  # or two blank newcomers could wait for each other
+    assert "n5/0" in step_of(moving, "n5/0", dead, given_up=dead).reducers
     assert step_of(Placement(slots, FIVE[:3]), FIVE[0], dead, given_up=dead).reducers == FIVE[:3]
 
 

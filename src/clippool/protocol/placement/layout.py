@@ -195,12 +195,10 @@ def next_step(
     absent = {slot.reducer for slot in staying if not can_vote(slot.reducer)}
     is_free = leaving and not can_vote(leaving.reducer) and len(staying) - len(absent) >= placement.quorum
     # Slots that were added or renewed together may also be lost together, and would then never settle.
-    is_pair_lost = is_free and leaving and leaving.is_added
-    for slot in (one for one in staying if not one.settled):
-        is_excused = is_pair_lost if slot.is_added else slot.renewed > slot.since and slot.reducer in given_up
-        if not (is_excused and slot.reducer in absent):
-            return None
-    return Placement(tuple(changed), target) if is_free or absent.issubset(given_up) else None
+    gone = absent.intersection(given_up)
+    if not all(one.settled or (one.reducer in gone and (one.is_added or not one.past)) for one in staying):
+        return None
+    return Placement(tuple(changed), target) if is_free or absent == gone else None
 
 
 def _with_a_pair(
