@@ -24,7 +24,7 @@ from clippool.protocol.timing import RETRY_S, SLOW_TICK_S, TICK_S
 from clippool.reducer.process import Reducer
 
 REFRESH_S = 1.0
-MAX_READS_PER_S = 6  # of all reducers together
+MAX_READS_PER_S = 3  # of all reducers together. Gossip spreads what any one has read
 OBEY_S = 2.0  # how long a reducer may take to redo its open jobs
 
 logger = logging.getLogger(__name__)

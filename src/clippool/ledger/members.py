@@ -19,6 +19,8 @@ _NO_ANSWER = grpc.StatusCode.UNAVAILABLE, grpc.StatusCode.DEADLINE_EXCEEDED
 _OPTIONS = {
     "grpc.enable_http_proxy": 0,
     "grpc.max_receive_message_length": -1,
+    "grpc.http2.bdp_probe": 0,  # its pings would follow each small call, and wake both ends again
+    "grpc.http2.lookahead_bytes": 2**22,  # the window that those would have found
     # Reconnect quickly to a member that comes back, and give up on one behind a cut link.
     "grpc.use_local_subchannel_pool": 1,
     "grpc.initial_reconnect_backoff_ms": 100,

@@ -69,8 +69,19 @@ def read(folder: Path) -> Log:
     return log
 
 
+def _is_unwritten(path: str, at: int) -> bool:
+    """Whether the record's length there is still zero. Every message that etcd sends asks, so it is quick."""
+    descriptor = open_to_read(path, os.O_RDONLY)
+    try:
+        return os.pread(descriptor, 8, at) == bytes(8)
+    finally:
+        os.close(descriptor)
+
+
 def end_after(folder: Path, end: End | None) -> End | None:
     """The log's present end. Only what follows an earlier `end` is read. Safe while etcd runs."""
+    if end and _is_unwritten(f"{folder}/member/wal/{end.segment}", end.stop):
+        return end
     paths = [folder / "member" / "wal" / end.segment] if end else _segments(folder)[-1:]
     while paths:
         path = paths.pop(0)
