@@ -26,7 +26,7 @@ GATHER_S = 0.1
 REVIEW_SHARE = 0.02  # of the reducer's time, at most
 MAX_WAITING_ROWS, MAX_WAITING_BYTES = 100_000, 32 * 2**20  # for one fleet's review, and for all
 MAX_KEPT_BYTES = 64 * 2**20
-MIN_SAVE_GAP_S = 1.0
+SAVE_GAP_S_PER_REDUCER = 1 / 3  # after any write, every reducer reads the keys that it follows again
 SAVED_BYTES_A_SECOND = 300_000  # by all reducers together
 MAX_LEDGER_SHARE = 0.5  # of its quota. The rest is for what cannot be rebuilt
 
@@ -150,5 +150,5 @@ class Keeper:
                     is_saved = True
             if not is_saved and self._records.get(fleet) is record:
                 self._unsaved[fleet] = record
-            share = SAVED_BYTES_A_SECOND / len(self._reducer.peers.everyone)
-            await asyncio.sleep(max(len(packed) / share, MIN_SAVE_GAP_S))
+            gap_s = max(len(packed) / SAVED_BYTES_A_SECOND, SAVE_GAP_S_PER_REDUCER)
+            await asyncio.sleep(gap_s * len(self._reducer.peers.everyone))
