@@ -93,9 +93,9 @@ class Listings:
             self._unlist(job)
 
     def _list(self, job: ListedJob) -> None:
-        running = 0
+        running, job.successor = 0, None
         if last := self.current.get(job.id):
-            running = last.counted
+            running, job.granted, last.successor = last.counted, last.granted, job
             last.is_stale |= last.host != job.host
             self._unlist(last)
         self.current[job.id] = job
