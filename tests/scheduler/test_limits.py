@@ -2,15 +2,11 @@
 
 from collections import Counter
 from random import Random
-from types import SimpleNamespace
 
 import pytest
 
-from clippool.scheduler.letters import Demand, Offer, Supply, Terms
+from clippool.scheduler.letters import Demand
 from clippool.scheduler.limits import GATHER_S, UNLIMITED, Keeper, Loan, fair_shares
-from clippool.scheduler.listings import Listings
-from clippool.scheduler.messages import Eligibility
-from clippool.scheduler.workers.fleet import Fleet
 from tests.scheduler.spread import SpreadFleet
 from tests.scheduler.test_split import drawing, submit
 
@@ -100,14 +96,3 @@ def test_tasks_share_a_limit_though_letters_are_late_and_its_keeper_moves(size, 
             else:
                 loans[task].hear(letter)
     assert min(started.values()) > 0.5 * max(started.values()) > 5 * size
-
-
-def test_a_grant_that_is_on_its_way_still_counts_when_its_host_lists_the_job_again():
-    listings = Listings(SimpleNamespace(host_of=lambda _: "host"), Fleet())
-    offer = Offer("job", Supply(5, 5, running=2), Terms(Eligibility(), 0, 5, 0, (), ("x",)))
-    listings.hear("host", offer, 0)
-    (granted := listings.current["job"]).granted += 1
-    listings.file(granted, 0)
-    listings.forget_host("host", 0)
-    listings.hear("host", offer, 0)
-    assert listings.loans["x"].running == 3 and granted.latest is listings.current["job"]

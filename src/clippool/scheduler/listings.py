@@ -93,9 +93,9 @@ class Listings:
             self._unlist(job)
 
     def _list(self, job: ListedJob) -> None:
-        running, job.successor = 0, None
+        running = 0
         if last := self.current.get(job.id):
-            running, job.granted, last.successor = last.counted, last.granted, job
+            running = last.counted
             last.is_stale |= last.host != job.host
             self._unlist(last)
         self.current[job.id] = job

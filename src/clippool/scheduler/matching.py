@@ -234,7 +234,7 @@ class Matching:
         for number in numbers:
             if (grant := self._grants.get(number)) and not grant.is_taken:
                 grant.is_taken = True
-                grant.job.latest.granted -= grant.slots
+                grant.job.granted -= grant.slots
 
     def note_relisted(self, id: str, now: float) -> None:
         """A job has been listed afresh. The grants that are on their way still count toward its limits."""
@@ -249,7 +249,7 @@ class Matching:
         """The assignments of a grant that was given up are dropped, so they cannot break a limit."""
         if not (grant := self._grants.pop(granted.grant, None)):
             return
-        request, job = grant.request, grant.job.latest
+        request, job = grant.request, grant.job
         if not grant.is_taken:
             job.granted -= grant.slots
             self._listings.file(job, now)
@@ -318,8 +318,8 @@ class Matching:
         while self._lent and now > self._lent[0][0]:
             _, job, slots = self._lent.popleft()
             self._lent_to[job.host] -= slots
-            job.latest.granted -= slots
-            self._listings.file(job.latest, now)
+            job.granted -= slots
+            self._listings.file(job, now)
         while self._grants and now > self._grants[number := next(iter(self._grants))].ends_at:
             self.granted(Granted(number, []), now)
         for request in list(takewhile(lambda one: now >= one.ends_at, self._takes.values())):

@@ -42,11 +42,6 @@ class ListedJob:
     granted: int = 0  # slots that `supply` does not allow for yet
     counted: int = 0  # toward its owner's share and its limits
     busy: dict[str, int] = field(default_factory=dict)  # running attempts, by worker
-    successor: "ListedJob | None" = None  # the later listing that has taken over `granted`
-
-    @property
-    def latest(self) -> "ListedJob":
-        return self.successor.latest if self.successor else self
 
     @property
     def owner(self) -> str | None:
