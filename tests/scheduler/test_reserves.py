@@ -41,3 +41,22 @@ def test_after_a_false_alarm_a_quick_copy_no_more_stands_in_than_a_slow_one(copy
     fleet.run(until=5).cut_off.clear()
     fleet.run(until=8).kill(worker)
     assert fleet.run() and job.reports[0].values[0] == 2 and losses_of(job).total() == 1
+
+
+@pytest.mark.parametrize(("age_s", "stand_in_s", "counted"), [(2, 3, 1), (2, 50, 1), (20, 50, 0)])
+def test_a_stand_in_that_has_outlived_the_lost_draw_counts_whether_or_not_it_has_ended(
+    age_s, stand_in_s, counted
+):
+    """A wave cuts three workers off for 10 s. If only ended stand-ins counted, they would be quick ones."""
+
+    def draw(worker, given, _rollout):
+        return given.attempt, stand_in_s if given.attempt else 1 if worker == 3 else 60
+
+    fleet = AgentFleet([1] * 4, "rollout", draw)
+    job = fleet.submit(shards=4, rollouts_per_shard=1)
+    fleet.run(until=age_s).cut_off.update(range(3))
+    for _ in range(3):
+        fleet.join(1)
+    fleet.run(until=age_s + 10).cut_off.clear()
+    assert fleet.run() and sum(each.values[0] for each in job.reports.values()) == 3 * counted
+    assert losses_of(job)["preempted"] == 3 * counted

@@ -28,7 +28,8 @@ TRANSITIONS: dict[State, dict[Event, State]] = {
         "fall_silent": "silent",
         "stop": "stopped",
     },
-    "silent": {"hear": "running", "void": "void"},  # its draws were the first, so they count if it returns
+    # Its draws were the first, so they count if it returns in time.
+    "silent": {"hear": "running", "stop": "stopped", "void": "void"},
     "finished": {"void": "void"},
     "failed": {"void": "void"},
     "stopped": {"void": "void"},

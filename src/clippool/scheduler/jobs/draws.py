@@ -126,6 +126,22 @@ class OpenShard:
         attempt.lost = [(attempt.start_of(attempt.steps), loss) for loss in lost]
         self.losers[attempt] = None
 
+    def is_outlived(self, attempt: Attempt, shortest_s: float, now: float) -> bool:
+        """Whether a draw that it lost has a stand-in that is running, and has got past the lost draw's age.
+
+        Such a stand-in would have been believed, had it ended by now. So it must count now too, or only the
+        quick ones would. A younger one that has ended is not believed, and the estimator allows for that.
+        One that is under `shortest_s` old could hardly have ended, so nothing was chosen by its length.
+        """
+        return any(
+            each.number > attempt.number
+            and each.steps == loss.rollout < each.started
+            and each.age_at(now) >= max(loss.age_s, shortest_s)
+            for _, loss in attempt.lost
+            if loss.cause in CENSORING_CAUSES
+            for each in self.live
+        )
+
     def lose_late_starts(self, attempt: Attempt, started: int) -> None:
         """A stopped attempt went on to the rollout before `started`, while the order was on its way.
 

@@ -17,6 +17,7 @@ from clippool.wire.work import MAX_BEAT_S, Draw, News
 
 MIN_BEAT_S = 0.05
 RESEND_S = 0.25  # scores and losses that are being saved
+RARE = 200  # hardly any draw is shorter than the shortest of so many
 QUICK_TRIALS = 3  # in a row, for a slow worker to return
 
 
@@ -41,6 +42,10 @@ def hear(job: JobState, worker: Profile, news: News, now: float) -> Reply:
     attempt = shard.attempts.get((news.attempt, generation, worker.info.name))
     if not attempt or (attempt.listed and "hear" in TRANSITIONS[attempt.state]):
         attempt = _inherit(job, shard, attempt, worker, news, now)
+    if attempt.state == "silent" and shard.is_outlived(
+        attempt, job.lengths.shortest_s(shard.group, RARE), now
+    ):
+        job.shards.move(shard, attempt, "stop")
     if "hear" in TRANSITIONS[attempt.state]:
         _hear_progress(job, shard, attempt, news, now)
         if news.state != "running" and not _has_more_draws(attempt, news):
