@@ -22,6 +22,11 @@ def test_every_promise_and_the_rule_on_zones_hold(first):
 
 @pytest.mark.slow
 def test_a_zone_may_fail_while_the_replicas_change_in_number():
-    totals = sum((run_schedule(seed, kind=ResizingSchedule) for seed in range(8)), Counter())
-    assert all(totals[f"zone faults after a pair was {how}"] for how in ("added", "dropped"))
-    assert totals["fault: zone empty disks"]
+    """About one schedule in seven has a fault after a drop, and any change of timing alters which."""
+    wanted = [f"zone faults after a pair was {how}" for how in ("added", "dropped")]
+    wanted.append("fault: zone empty disks")
+    totals, seed = Counter(), 0
+    while seed < 8 or (seed < 64 and not all(map(totals.get, wanted))):
+        totals += run_schedule(seed, kind=ResizingSchedule)
+        seed += 1
+    assert all(map(totals.get, wanted))
