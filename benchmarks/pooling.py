@@ -109,19 +109,19 @@ class Singles:
 SHAPES = {
     "2,000 shards, anonymous": Shape(1, is_named=False),
     "2,000 shards, 600 workers": Shape(1.2),
-    "2,000 shards, 3 liars": Shape(2.2, liars=3),
-    "2,000 shards, 3 liars, 1% missing": Shape(2.4, liars=3, missing=0.01),
+    "2,000 shards, 3 liars": Shape(1.9, liars=3),
+    "2,000 shards, 3 liars, 1% missing": Shape(2.1, liars=3, missing=0.01),
     "2,000 shards, 10 groups": Shape(3, groups=10),
     "2,000 shards, 3 metrics": Shape(3, metrics=3),
     "2,000 shards, preempted": Shape(18, is_preempted=True),
     "100 shards": Shape(0.6, 100),
     "100 shards, preempted": Shape(3.5, 100, is_preempted=True),
     "100,000 shards, 3 liars": Shape(45, 100_000, liars=3),
-    "400 single rollouts": Singles(5, 100, 4),
-    "40,000 single rollouts": Singles(50, 2000),
-    "40,000 single rollouts, 4 a shard": Singles(100, 10_000, 4),
-    "1,000,000 single rollouts": Singles(1500, 50_000),
-    "1,000,000 single rollouts, spread": Singles(2000, 50_000, is_spread=True),
+    "400 single rollouts": Singles(6.5, 100, 4),
+    "40,000 single rollouts": Singles(100, 2000),
+    "40,000 single rollouts, 4 a shard": Singles(170, 10_000, 4),
+    "1,000,000 single rollouts": Singles(2300, 50_000),
+    "1,000,000 single rollouts, spread": Singles(3200, 50_000, is_spread=True),
 }
 
 
