@@ -2,7 +2,7 @@
 
 **Problem.** After a `close` with no `expect`, a job waits 120 ms for reports in flight. That is most of `staggered`'s p99, whose target is 60 ms.
 
-`experiments/confirmed_close.patch`, against `0d9a2c02`, halves that p99. **It is not applied,** because it has no model and no tests, and has met no fault.
+A patch against `0d9a2c02` halved that p99. It was not applied, because it had no model and no tests, and had met no fault. [Entry 2891](2891-the-confirmed-close.md) has what was built from it.
 
 ## The design
 
