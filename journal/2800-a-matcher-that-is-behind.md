@@ -36,3 +36,5 @@ None of these was measured by itself on many machines.
   Lots are now spread over hosts, and none is lent for a host whose letters wait 50 ms.
 
 A wrong figure: we believed that an idle reducer used 0.3 of a core on these machines. Our meter's first sample divided 45 s of work by 10. It is about 0.07.
+
+**Third question.** What do the whole lab's figures and audit say on the nearly final code, with a zone lost in a hold of ten minutes?
