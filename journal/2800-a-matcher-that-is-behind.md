@@ -37,4 +37,50 @@ None of these was measured by itself on many machines.
 
 A wrong figure: we believed that an idle reducer used 0.3 of a core on these machines. Our meter's first sample divided 45 s of work by 10. It is about 0.07.
 
-**Third question.** What do the whole lab's figures and audit say on the nearly final code, with a zone lost in a hold of ten minutes?
+## The first audit of a large lab
+
+**Question.** No lab of 1,000 workers or more had been audited. At `--scale 0.4`, where the hosts have room, does a run that drains meet the targets?
+
+It met those on truth and cost, and missed latency. In 17 of 1,119 results, 50 of 3.5 million reruns counted without being listed. We found three causes.
+
+| Cause | Fix |
+|---|---|
+| **Ours, an hour old.** A request that a host had partly refused reached the matcher as two parts with one number. The matcher took the second for a repeat, and the worker ran each assignment twice. The two runs raced | Such parts have no number, and a worker ignores an assignment that it holds |
+| A new host asked about a quiet attempt that it knew only from a checkpoint. Its worker died just then, and 2 s later was not yet silent, so the matcher called it alive. The host concluded that the assignment had never arrived | A worker is alive only if it is heard 2 s after the question. A leaving worker gets the same wait |
+| A slot's next draw began 1.0 to 1.3 s before its worker died, while the worker's one message was waiting for a busy host | None. It is the known limit on untold draws, and the slot's earlier draw is listed in its place |
+
+**Latency.** A worker has one message in flight, and its answer waits for the slowest host that it names. So one busy host delayed the last score of every job. We considered answering early from the home.
+The worker would then repeat its news to the very host that is behind. A job's last score now goes ahead in an *express* message, whose answer is ignored.
+
+| `--scale 0.4`, jobs that closed in the 130 s from 20 s after the loss and gave up no draw | p50 | p90 | Audit |
+|---|---|---|---|
+| Before | 0.35 s | 1.18 s | 17 of 1,119 fail |
+| With those fixes, express messages, and lots spread over hosts | 0.14 s | 0.55 s | 831 of 831 pass |
+
+These are single runs on different machines and seeds, and we did not separate the two changes. Jobs that gave up a draw stayed at a median of 0.27 s.
+
+About 1% of jobs wait 9 to 54 s by the lab's measure. Their last first draw has a finished stand-in, made because its worker lagged or it might hang, and the job waits until that draw is overdue. The measure ends the map phase at the stand-in.
+Counting such a draw as given up would remove these figures. We left the measure alone, since that would flatter us and change nothing for users.
+
+## The whole lab, audited
+
+**Question.** What do its figures and its audit say, with a zone lost at the peak? This was `535bb083`, with a hold of 420 s and no drain. `docs/internals/lab.md` has the figures.
+
+It ran 22,000 draws a second for 150 s. That fell to 17,500 once jobs were closing and workers were being convicted, and to about 10,000 on the six nodes that were left. All 2,023 results passed the audit.
+When the run was cut short, 44 of the 2,541 last reads of open jobs got no answer. They had no time left to wait, and we did not check that this was the cause.
+
+**What stops the rest.** The target needs 20,000 scores a second from 24 reducers, which is 1.2 ms of a core for each, with no slack. These machines take about 1.9 ms. The hosts' profile is flat:
+
+| Work | Share |
+|---|---|
+| Hearing news, of which there are about three pieces for each score | 10% |
+| Sweeps, mostly the comparison of workers' speeds | 8% |
+| Serving workers' calls | 9% |
+| Reading and writing peers' frames | 9% |
+| Collecting garbage | 5% |
+| Vouching for quiet attempts | 4% |
+| Dealing | 3% |
+| Reading large jobs again, probably after convictions | 2% |
+
+Giving a worker only the jobs that its own home hosts would remove most frames. We did not build it: with 36 queues, a job of 4,000 rollouts would take about a minute to be dealt, instead of 2 s.
+The six runs took about 65 core-hours.
