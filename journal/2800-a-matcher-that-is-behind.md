@@ -41,7 +41,7 @@ A wrong figure: we believed that an idle reducer used 0.3 of a core on these mac
 
 **Question.** No lab of 1,000 workers or more had been audited. At `--scale 0.4`, where the hosts have room, does a run that drains meet the targets?
 
-It met those on truth and cost, and missed latency. In 17 of 1,119 results, 50 of 3.5 million reruns counted without being listed. We found three causes.
+It met those on truth and cost, and missed latency. In 17 of 1,119 results, 50 reruns counted without being listed, among 3.5 million rollouts. We found three causes.
 
 | Cause | Fix |
 |---|---|
@@ -83,4 +83,4 @@ When the run was cut short, 44 of the 2,541 last reads of open jobs got no answe
 | Reading large jobs again, probably after convictions | 2% |
 
 Giving a worker only the jobs that its own home hosts would remove most frames. We did not build it: with 36 queues, a job of 4,000 rollouts would take about a minute to be dealt, instead of 2 s.
-The six runs took about 65 core-hours.
+The five runs took about 65 core-hours.
