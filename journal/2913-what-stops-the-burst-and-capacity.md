@@ -2,7 +2,9 @@
 
 [2911](2911-where-0-10-spent-its-cpu.md) and [2912](2912-a-home-core.md) have the changes. None of them reaches a goal.
 
-RUNS
+The manual's figures are those of 2912, which came before the changes to the ledger's polls and to the close. The peer's are from an earlier comparison with 0.9.0.
+The quiet machine was not free for more, so **capacity was not measured, nor was a burst with a kill**. On three busy cores, `burst_with_a_kill.py` gave a p99 of 0.88 s with a kill and 0.97 without.
+That says little, since the survivors took over the dead node's core.
 
 ## A burst in 118 ms
 
