@@ -37,6 +37,7 @@ def test_pairs_that_are_said_to_need_no_room_for_skew_get_none_from_pooling(monk
 @pytest.mark.integration
 def test_a_ranking_is_the_same_on_one_core_and_on_three(monkeypatch):
     monkeypatch.setattr(os, "sched_getaffinity", lambda _: range(3))
+    monkeypatch.setattr(spare_cores, "_has_one_thread", lambda: True)  # pytest may have others
     jobs = sweep(np.random.default_rng(0), np.linspace(0, 0.2, 16), 200, "liars")
     shared = clippool.rank(jobs)
     monkeypatch.setenv(spare_cores.VARIABLE, "1")
@@ -44,7 +45,8 @@ def test_a_ranking_is_the_same_on_one_core_and_on_three(monkeypatch):
 
 
 @pytest.mark.integration
-def test_files_that_other_processes_read_keep_their_order_notes_and_errors(tmp_path):
+def test_files_that_other_processes_read_keep_their_order_notes_and_errors(tmp_path, monkeypatch):
+    monkeypatch.setattr(spare_cores, "_has_one_thread", lambda: True)
     padding = "x" * int(evaluations.BYTES_A_SECOND * spare_cores.WORTH_A_FORK_S / 30)
     paths = [tmp_path / f"{at}.csv" for at in range(4)]
     for at, path in enumerate(paths):

@@ -1,5 +1,7 @@
 import os
 import signal
+import subprocess
+import sys
 import threading
 
 import pytest
@@ -9,10 +11,25 @@ from clippool.model.spare_cores import map_on_spare_cores
 
 pytestmark = pytest.mark.integration
 
+PROGRAM = """
+import asyncio, os, threading
+from clippool.client.background import background
+from clippool.model.spare_cores import map_on_spare_cores
+
+def processes():
+    return len(set(map_on_spare_cores(lambda _: os.getpid(), range(9), 60)))
+
+os.sched_getaffinity = lambda _: range(3)
+print(processes(), background().run(asyncio.to_thread(processes)), processes())
+threading.Thread(target=threading.Event().wait, daemon=True).start()
+print(processes(), background().run(asyncio.to_thread(processes)))
+"""
+
 
 @pytest.fixture(autouse=True)
 def three_cores(monkeypatch):
     monkeypatch.setattr(os, "sched_getaffinity", lambda _: range(3))
+    monkeypatch.setattr(spare_cores, "_has_one_thread", lambda: True)  # pytest may have others
 
 
 def test_copies_share_long_work_and_leave_no_process():
@@ -20,6 +37,11 @@ def test_copies_share_long_work_and_leave_no_process():
     assert [one[0] for one in found] == list(range(9))
     assert len(copies := {one[1] for one in found} - {os.getpid()}) == 2
     assert not any(os.path.exists(f"/proc/{pid}") for pid in copies)
+
+
+def test_a_program_is_forked_beside_the_sdks_threads_and_never_beside_its_own():
+    printed = subprocess.check_output([sys.executable, "-c", PROGRAM], text=True, timeout=60)
+    assert printed.split() == ["3", "3", "3", "1", "1"]
 
 
 def test_brief_work_and_one_process_make_no_copy(monkeypatch):

@@ -9,6 +9,7 @@ import socket
 import threading
 import time
 from collections.abc import Callable, Coroutine, Iterable, Iterator
+from concurrent.futures import Executor
 from contextlib import contextmanager
 from typing import Any, TypeVar
 
@@ -74,6 +75,14 @@ class _Loop(asyncio.SelectorEventLoop):
             super().__init__()
         finally:
             log.removeFilter(is_anothers)
+        self._helpers: Executor | None = None
+
+    def run_in_executor(self, executor: Any, func: Any, *args: Any) -> Any:  # type: ignore[override]
+        """Its threads are named as the SDK's own, for `spare_cores`."""
+        from concurrent.futures import ThreadPoolExecutor  # late: it cannot be imported at exit
+
+        self._helpers = self._helpers or ThreadPoolExecutor(thread_name_prefix="clippool-helper")
+        return super().run_in_executor(executor or self._helpers, func, *args)
 
     async def getaddrinfo(self, host: Any, port: Any, **options: Any) -> Any:
         # Thread pools refuse work once the main thread has ended, and the last flush comes after that.

@@ -8,6 +8,7 @@ import gc
 import os
 import signal
 import sys
+import threading
 import time
 import warnings
 from collections.abc import Callable, Sequence
@@ -23,8 +24,17 @@ A = TypeVar("A")
 T = TypeVar("T")
 
 
+def _has_one_thread() -> bool:
+    """Apart from the SDK's own, which work only for a caller that waits.
+
+    A fork never returns if another thread is multiplying matrices, since it waits for OpenBLAS's threads.
+    """
+    own = {one.ident for one in threading.enumerate() if one.name.startswith("clippool-")}
+    return len(sys._current_frames().keys() - own) <= 1
+
+
 def _most_processes() -> int:
-    if sys.platform != "linux":
+    if sys.platform != "linux" or not _has_one_thread():
         return 1
     chosen = os.environ.get(VARIABLE, "")
     return min(len(os.sched_getaffinity(0)), int(chosen) if chosen.isdecimal() else MAX_PROCESSES)
