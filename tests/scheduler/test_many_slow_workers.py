@@ -7,6 +7,8 @@ import pytest
 
 from clippool.scheduler.jobs import timing
 from clippool.scheduler.jobs.draws import OpenShard
+from clippool.scheduler.jobs.lengths import Lengths
+from clippool.scheduler.messages import SLOW_EVIDENCE
 from tests.scheduler.agents import AgentFleet, World, losses_of
 
 
@@ -64,3 +66,13 @@ def test_a_job_does_not_search_all_of_its_slow_outcomes_for_overdue_ones_at_each
     fleet = two_lengths([50] * 40, slow=0)
     job = fleet.submit(shards=100, rollouts_per_shard=20)
     assert fleet.run() and job.closed_at and len(looks) < 100 * 2000
+
+
+def test_lone_draws_of_large_shards_show_a_worker_slow():
+    lengths = Lengths()
+    for draw in range(80):
+        lengths.add(1 + draw / 80, 0, draw % 10, f"sound{draw % 7}", 10)
+    lengths.update(0)
+    with pytest.raises(StopIteration) as ended:
+        next(lengths.review([lengths.running((100, 0, shard, "slow", 100) for shard in range(4))]))
+    assert ended.value.value["slow"].evidence > SLOW_EVIDENCE
