@@ -177,8 +177,8 @@ class Lengths:
 
         def evidence(margin: float, dispersion: float) -> Floats:
             expected = hazards.at(unpaused / margin, group)
-            by_shard = np.bincount(pair, (1 - RATE) * expected + math.log(RATE) * is_finished)
-            by_shard /= np.minimum(np.bincount(pair), dispersion)  # a lone draw is worth a whole one
+            sums = np.bincount(pair, (1 - RATE) * expected + math.log(RATE) * is_finished)
+            by_shard = sums / np.minimum(np.bincount(pair), dispersion)  # a lone draw counts in full
             logs = np.bincount(pairs % len(numbers), np.minimum(by_shard, MAX_SHARD_EVIDENCE)).astype(float)
             are_few = 2 * (logs > 1).sum() < len(logs)  # or else the rest are too fast
             return logs if are_few else np.minimum(logs, 0)
