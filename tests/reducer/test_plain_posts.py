@@ -40,3 +40,10 @@ def test_a_stalled_body_goes_to_the_general_server_and_its_time_out():
     half = HEAD + b"\r\n\r\n{"
     assert not after_s(half, 5)[1].data_received.called
     after_s(half, 10)[1].data_received.assert_called_once_with(half)
+
+
+def test_a_batch_on_the_quick_path_stops_the_confirming_of_closes():
+    reducer = Mock()
+    body = b'{"worker": "w", "reports": [{"job": "j", "shard": 0, "estimate": 1, "precision": 1, "n": 1}]}'
+    assert posts.submit_plain(reducer, body, Mock(), Mock())
+    reducer.senders.note_unaskable.assert_called_once()
