@@ -21,7 +21,7 @@ from tests.node.harness import eventually
 
 pytestmark = pytest.mark.integration
 
-SPEC = {"shards": 4, "rollouts_per_shard": 1, "min_coverage": 0.25, "close": "manual", "deadline_s": 600}
+SPEC = {"shards": 1000, "rollouts_per_shard": 1, "min_coverage": 0.0005, "close": "manual", "deadline_s": 600}
 NAMES = (f"job-{number}" for number in count())
 
 

@@ -102,6 +102,18 @@ async def test_a_sender_that_moves_is_asked_in_both_places_and_is_no_newcomer(wo
 
 
 @scenario
+async def test_a_small_job_still_waits_for_a_report_that_no_sender_knows_of(world):
+    Client(world)
+    await asyncio.sleep(3)
+    team = await Team(world).submit(shards=100, min_coverage=0.5, close="manual")
+    await team.report(range(98))
+    await asyncio.sleep(0.2)
+    closing = world.spawn(close(team))
+    await asyncio.sleep(0.05)
+    assert await team.report([98]) == [] and 98 in (await closing)[1].counted
+
+
+@scenario
 async def test_a_restarted_reducer_cannot_vouch_for_a_job_from_before(world):
     Client(world)
     team = await begin(world)

@@ -7,6 +7,7 @@ import msgspec
 
 from clippool.model.codec import to_json
 from clippool.model.submission import Submission
+from clippool.reducer import drain
 from clippool.reducer.drain import Drainer
 from clippool.reducer.senders import MIN_DOUBT_S, RECONNECT_S
 from clippool.wire.stream import Check
@@ -104,7 +105,10 @@ class Holding(Schedule):
                 world.counts.update({"closes confirmed": 1, "held reports awaited": len(self._owed[job.key])})
             return is_confirmed
 
-        with patch.object(Drainer, "_all_confirm", checked):
+        with (
+            patch.object(Drainer, "_all_confirm", checked),
+            patch.multiple(drain, MIN_SHARDS=0, TRICKLE_SHARE=0.4),
+        ):
             jobs = [world.spawn(self._evaluate(number)) for number in range(JOBS)]
             await asyncio.sleep(random.uniform(1, 4))
             await self._faults.run(2)

@@ -18,7 +18,8 @@ from clippool.reducer.tasks import Tasks
 
 DRAIN_FORMAT = 9  # an earlier release cannot read `Drain`
 GRACE_S = 0.005  # before it asks, for a worker that reports just after its scheduler has seen it finish
-FEW_REPORTS = 2  # so many just before a `close` say nothing of a pace, however small the job
+# A worker may keep a report from its reporter until later still. In a smaller job, one or two such matter.
+MIN_SHARDS = 2 / TRICKLE_SHARE
 # Asking a client costs about 25 microseconds, so this is a fifth of a core, and a reducer costs as several.
 MAX_ASKED_PER_S, ASKED_PER_REDUCER = 8000, 8
 BURST_S, MAX_DEBT_S = 0.5, 1
@@ -36,7 +37,12 @@ class Drainer:
     def _on_map_ended(self, job: JobReplica) -> None:
         peers = self._peers
         is_first = self._replica.map.placement_of(job.key).reducers[0] == peers.name
-        if is_first and peers.known_format >= DRAIN_FORMAT and not job.spec.task:
+        if (
+            is_first
+            and peers.known_format >= DRAIN_FORMAT
+            and not job.spec.task
+            and job.spec.shards >= MIN_SHARDS
+        ):
             self._tasks.once(("drain", job.key), self._drain, job)
 
     async def _drain(self, job: JobReplica) -> None:
@@ -47,7 +53,7 @@ class Drainer:
             is_same = self._replica.state.jobs.get(job.key) is job and job.ending is ending
             if not is_same or ending.ended_at is None or job.is_sealed or not job.table.has_quick_snapshot:
                 return False
-            return job.table.count_since(since_ns) <= max(TRICKLE_SHARE * job.table.cells, FEW_REPORTS)
+            return job.table.count_since(since_ns) <= TRICKLE_SHARE * job.table.cells
 
         await asyncio.sleep(GRACE_S)
         if may_hasten() and self._can_afford() and await self._all_confirm(job) and may_hasten():
