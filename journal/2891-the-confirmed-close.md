@@ -18,7 +18,7 @@ for 13% more CPU, with no model and no tests. This entry replaces it. `docs/refe
 ## Measured
 
 `staggered --duration 20 --audit-share 0.03 --cluster-cpus 0-11` has 400 jobs, which is too few for a firm p99. The machine had 32 cores. Its host was often busy,
-so each run has the seconds for which its cores waited. Every run passed its gates, and counted all of the healthy workers' shards.
+so each run has the seconds for which its cores waited. Every run passed its gates, and the 12 audited jobs of each counted all of the healthy workers' shards.
 
 | | Cores waited, s | p50, ms | p99, ms | Receipts' p50, ms | CPU seconds per million reports |
 |---|---|---|---|---|---|
@@ -36,7 +36,11 @@ Against the patch's p50 of 45 ms, not waiting for rounds gains 6 ms even with 10
 old wait. Asking costs the service about 6% more CPU in the best pair of runs, and the senders 14 to 25%.
 
 **What it cannot do.** The old wait also counted a lone report that was made up to about 100 ms after the `close`, or by a process that was not yet connected. No sender that can be asked
-knows of such a report. The doubts keep the old wait wherever that has been likely, and `expect` covers the rest.
+knows of such a report. So **the confirmed close can count fewer healthy reports than the old wait.** With `--linger-s 0.05`, workers keep reports from their reporters for up to 50 ms after
+the `close`. Jobs of 2,000 shards then counted 99.98% of the healthy workers' shards in two runs, with every job audited, and 100% with no lingering. A search for capacity with jobs of 100 shards failed a gate, we suppose
+for this reason. So jobs of under 800 shards now keep the old wait, which was added after the runs above. In larger ones, the rule on pace keeps the likely loss near 0.25% or less, and `expect` prevents it.
+
+The gain also needs a map phase that tails off. With 100 workers and a map phase of 4 s, most jobs kept the old wait, at a p50 of 131 ms. We suppose that their last reports came too quickly.
 
 In 200 seeded schedules, 1,712 confirmed closes waited for 1,051 held reports under faults, and missed none.
 
