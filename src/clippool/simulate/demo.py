@@ -62,8 +62,8 @@ def _tell_of_convictions(client: Client, done: list[Evaluation], tell: Tell) -> 
     redos = [redo for each in done if each.job.result for redo in each.job.result.redone]
     for worker in client.workers().workers:
         if worker.reason:
-            shards = sum(len(redo.shards) for redo in redos if worker.name in redo.workers)
-            tell(f"Caught {worker.name}: {worker.reason}. Others ran its {shards} shards again.")
+            was_redone = any(worker.name in redo.workers for redo in redos)
+            tell(f"Caught {worker.name}: {worker.reason}." + was_redone * " Others ran its rollouts again.")
 
 
 def _submit(

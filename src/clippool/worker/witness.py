@@ -12,9 +12,12 @@ import sys
 
 _PROGRAM = """
 import os, signal
-while os.read(0, 1):
-    has_come = signal.SIGTERM in signal.sigpending() and signal.sigwait([signal.SIGTERM])
-    os.write(0, b"1" if has_come else b"0")
+try:
+    while os.read(0, 1):
+        has_come = signal.SIGTERM in signal.sigpending() and signal.sigwait([signal.SIGTERM])
+        os.write(0, b"1" if has_come else b"0")
+except ConnectionError:  # the worker was killed
+    pass
 """
 
 
