@@ -7,6 +7,7 @@ import pytest
 from clippool.model.fleet import Verdict
 from clippool.model.provenance import EVERY_ROLLOUT, unpack_scores
 from clippool.scheduler import quiet
+from clippool.scheduler.letters import Told
 from clippool.scheduler.messages import FIRST_TRIAL
 from tests.scheduler.spread import SpreadFleet
 from tests.scheduler.test_paying_once import resume, saved_of
@@ -86,3 +87,23 @@ def test_a_first_draw_counts_while_its_copy_is_quiet(monkeypatch):
     fleet.join(1), fleet.join(1)
     job = fleet.submit(shards=1, rollouts_per_shard=2, redundancy="replicate:2")
     assert fleet.run() and job.closed_at < 25
+
+
+def test_a_copy_that_no_checkpoint_lists_hides_no_earlier_crash():
+    """The copy is taken never to have arrived. Its news comes only once the scheduler has moved."""
+
+    class Deaf(SpreadFleet):
+        def delay_s(self, sender, to, letter):
+            is_copys = isinstance(letter, Told) and any(each.attempt == 1 for each in letter.news)
+            return [] if is_copys and self.now < 20 else super().delay_s(sender, to, letter)
+
+    def draw(_worker, given, rollout):
+        return [[(1.0, 0.5), (None, 1)], [(0.5, 3)] * 2, [(1.0, 60)] * 2][min(given.attempt, 2)][rollout]
+
+    fleet = Deaf([], draw)
+    job = fleet.submit(shards=1, rollouts_per_shard=2, redundancy="replicate:2", max_attempts=9)
+    fleet.at(3, lambda: (fleet.join(1), fleet.join(1)))
+    fleet.at(18, fleet.move_scheduler)
+    source = fleet.run() and job.reports[0].source
+    assert list(unpack_scores(source.scores)) == [1, 0.5]
+    assert [(each.rollout, each.cause) for each in source.lost] == [(1, "crashed")]

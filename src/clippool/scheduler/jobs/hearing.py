@@ -107,6 +107,9 @@ def _inherit(
     if not attempt:
         generation = tickets.generation_of(news.ticket)
         attempt = Attempt(shard.index, news.attempt, generation, worker, first, OPEN_END, now, now, first)
+        # No checkpoint says when it began, but that was after the attempts that were dealt before it.
+        before = [one for one in shard.valid() if (one.generation, one.number) < (generation, news.attempt)]
+        attempt.began_s = max((each.began_s for each in before if each.began_s is not None), default=None)
         member.taken += not shard.attempts
         job.shards.start(shard, attempt)
     attempt.worker, attempt.listed = worker._replace(id=attempt.worker.id), None
