@@ -24,19 +24,20 @@ QUICKEST_WITH = {
 NEED_REDOS = {"takes_void_reports_again", "closes_in_any_generation", "redoes_only_a_shards_own_worker"}
 # Where each was last found. The other seeds are still searched if a change has shifted the schedules.
 TRIED_FIRST = {
-    "recovers_no_closed_jobs": 6,
-    "trusts_an_old_disk": 9,
+    "recovers_no_closed_jobs": 9,
+    "trusts_an_old_disk": 3,
     "goes_on_with_two_disks_lost": 7,
-    "trusts_a_fence_without_marks": 16,
-    "trusts_any_disk_until_a_reboot": 32,
-    "counts_votes_across_epochs": 19,
+    "trusts_a_fence_without_marks": 7,
+    "trusts_any_disk_until_a_reboot": 3,
+    "counts_votes_across_epochs": 20,
     "accepts_any_ballot": 17,
-    "does_not_keep_the_chosen_set": 22,
-    "takes_over_after_a_fixed_time": 9,
-    "ignores_unscored_rollouts": 3,
-    "takes_a_short_report_for_whole": 18,
+    "does_not_keep_the_chosen_set": 2,
+    "takes_over_after_a_fixed_time": 7,
+    "takes_a_short_report_for_whole": 62,
+    "redoes_only_a_shards_own_worker": 10,
+    "forgets_the_failures_that_others_saw": 19,
     "closes_in_any_generation": 5,
-    "never_gives_up_on_a_dead_worker": 3,
+    "never_gives_up_on_a_dead_worker": 1,
 }
 
 
