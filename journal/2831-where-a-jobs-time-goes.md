@@ -46,6 +46,8 @@ Broken workers of 16 slots are convicted after about 17 mean rollouts, and every
 These three were not timed apart. With no slow worker the job takes 21.4 s. No draw ends within 4.5 s, so no scheduler could take under 26 s.
 One of the first two runs had a bias of +0.39, with no correction for age. Its 402 stand-ins passed 57% of the time, which is 2.7 deviations. In a later run every counted score was checked against the workers' own logs, and was the first sound draw's.
 
+In virtual time, with log-normal lengths and all 40,000 at once (three runs from seed 700), the stretch went from 1.22 to 1.18, and the worst from 1.22 to 1.27. Extra rollouts were 4.1% and 3.8%.
+
 ## A race with a worker that returns
 
 Reserves made us test waves that are only cuts. A returning worker's draw counted unless its stand-in had ended, so the stand-ins that counted were the quick ones. The estimator believes a stand-in that outlived the lost draw.
