@@ -39,6 +39,9 @@ A copy was taken never to have arrived, and so left the checkpoint. It had run, 
 so the first draw's crash was not listed. It now starts no earlier than the attempts that were dealt before it. Neither lots nor express messages were the cause.
 If such news comes before the checkpoint has been read, the old order still holds. No schedule showed that.
 
+After the fix, 193 new schedules had one rollout whose second draw counted. A new host takes all that an attempt began before its first news for the old host's, so a draw that began
+1.2 s after the move came ahead of a copy's that began 0.8 s earlier. By reading, neither draw's outcome enters that choice, so it was left, and the manual now says so.
+
 ## The confirmed close
 
 On three real nodes, a report that was handed over just before `close` counted in all 27 tries: from a warm reporter, a new reporter, and a new client. The new clients got the usual wait.
