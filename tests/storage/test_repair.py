@@ -3,6 +3,7 @@ import random
 
 import pytest
 
+from clippool.model.amendments import Amendment
 from clippool.model.errors import Unavailable
 from clippool.protocol.reports.late import LateRows
 from clippool.storage import repair
@@ -170,4 +171,18 @@ def test_routine_repairs_take_turns_over_late_reports_and_mend_only_what_lasts(m
         assert mended[0] == 0 and 0 < mended[1] <= 10 and mended[-1] == 40
 
     monkeypatch.setattr(repair, "MAX_ROUTINE_LATE_KEYS", 10)
+    asyncio.run(run())
+
+
+def test_reports_whose_job_is_deleted_while_they_are_asked_for_are_not_called_lost(caplog):
+    class Deleting(Replicas):
+        async def ask(self, name, body):
+            self.archives["a"].amendments.take((job(0)[1].accepted_ms, key_of(0)), Amendment(is_deleted=True))
+            return await super().ask(name, body)
+
+    async def run():
+        replicas = Deleting()
+        await fill(replicas.archives["a"], [0], with_reports=False)
+        assert await replicas.copy_reports("a") == 0 and "no replica" not in caplog.text
+
     asyncio.run(run())

@@ -541,8 +541,12 @@ class Archive:
         """Those of these jobs whose counted reports should be here and are not."""
         return await self._read(lambda: list(filter(self._counted.lacks, keys)))
 
-    async def never_expired_among(self, keys: list[int]) -> list[int]:
-        return keys and await self._read(lambda: [k for k in keys if not self._counted.may_have_expired(k)])
+    async def still_kept_among(self, keys: list[int]) -> list[int]:
+        """Those of these jobs whose reports can have neither expired nor been deleted."""
+        may_have_expired, is_deleted = self._counted.may_have_expired, self._is_deleted
+        return keys and await self._read(
+            lambda: [key for key in keys if not (may_have_expired(key) or is_deleted(key))]
+        )
 
     def note_gone(self, keys: Sequence[int]) -> None:
         """Every holder of these jobs has said that it lacks their counted reports."""

@@ -548,7 +548,7 @@ class Repair:
             async for keys in self._archive.lacking(expired_before_ms):
                 rest, more_lost = await self._copy_from_any("counted", keys, holders_of, silent)
                 waiting += len(await self._worth_waiting_for(rest))
-                lost += (more_lost := await self._archive.never_expired_among(more_lost))
+                lost += (more_lost := await self._archive.still_kept_among(more_lost))
                 self._archive.note_gone(more_lost)
             waiting += await self._mend_debts(holders_of, silent)
         if len(lost) > self.lost:
@@ -580,7 +580,7 @@ class Repair:
             return await self._worth_waiting_for(keys)
 
     async def _worth_waiting_for(self, keys: list[int]) -> list[int]:
-        return await self._archive.never_expired_among([k for k in keys if not self._archive.is_gone(k)])
+        return await self._archive.still_kept_among([k for k in keys if not self._archive.is_gone(k)])
 
     async def _copy_from_any(
         self, kind: Kind, keys: list[int], holders_of: Holders, silent: set[str]
