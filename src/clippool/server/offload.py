@@ -20,7 +20,7 @@ from pathlib import Path
 from typing import IO, TypeVar, cast
 
 from clippool import __version__
-from clippool.model.errors import Unavailable
+from clippool.model.errors import Overloaded, Unavailable
 from clippool.protocol.job.costs import Heavy
 
 MAX_INLINE_BODY_BYTES = 2**18
@@ -45,7 +45,10 @@ async def work_on(body: bytes, work: Callable[[], T]) -> T:
 
 
 def in_spare_time(work: Callable[[], T], limit_s: int) -> Awaitable[T]:
-    """Work that no job waits for. It yields to all else, and raises `TimeoutError` past its limit."""
+    """Work that no job waits for. It yields to all else.
+
+    Past its limit it raises `TimeoutError`, or `Overloaded` if it mostly waited for an idle core.
+    """
     return asyncio.get_running_loop().run_in_executor(_SPARE_THREAD, _in_child, work, NICEST, limit_s)
 
 
@@ -61,18 +64,33 @@ def _in_process(work: Callable[[], T]) -> T:
 def _in_child(work: Callable[[], T], niceness: int, limit_s: int = 0) -> T:
     """Large bytes go from their object straight into the pipe, with no copy that would hold the GIL."""
     command, child = [sys.executable, "-P", __file__, __version__, str(niceness), str(limit_s)], None
+    waited_s = 0.0
     try:
         with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as child:
             to_child, from_child = cast(IO[bytes], child.stdin), cast(IO[bytes], child.stdout)
-            pickle.dump(work, to_child, pickle.HIGHEST_PROTOCOL)
-            to_child.close()
-            return cast(T, pickle.load(from_child))
+            try:
+                pickle.dump(work, to_child, pickle.HIGHEST_PROTOCOL)
+                to_child.close()
+                return cast(T, pickle.load(from_child))
+            finally:
+                waited_s = _wait_for_a_core_s(child.pid)
     except _CHILD_ERRORS:
         if limit_s and child and child.returncode == -signal.SIGALRM:
+            if 2 * waited_s > limit_s:
+                raise Overloaded(
+                    f"this needs an idle core, and the node had none for {limit_s} s", 5
+                ) from None
             raise TimeoutError from None
         if child and child.returncode < 0:
             raise Unavailable(f"the process that pools was killed by signal {-child.returncode}") from None
         raise
+
+
+def _wait_for_a_core_s(pid: int) -> float:
+    """How long a process has been ready and not running. 0 where the kernel does not say."""
+    with suppress(OSError, IndexError):
+        return int(Path(f"/proc/{pid}/schedstat").read_text().split()[1]) / 1e9
+    return 0.0
 
 
 if __name__ == "__main__":
