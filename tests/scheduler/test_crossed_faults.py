@@ -1,5 +1,6 @@
 """Random faults of workers, reducers and letters, crossed with bans, limits and a `from_job`."""
 
+import math
 from random import Random
 
 import pytest
@@ -7,6 +8,7 @@ import pytest
 from clippool.model.fleet import Verdict
 from clippool.model.provenance import EVERY_ROLLOUT, unpack_scores
 from clippool.scheduler import quiet
+from clippool.scheduler.jobs import saving
 from clippool.scheduler.letters import Told
 from clippool.scheduler.messages import FIRST_TRIAL
 from tests.scheduler.spread import SpreadFleet
@@ -89,7 +91,8 @@ def test_a_first_draw_counts_while_its_copy_is_quiet(monkeypatch):
     assert fleet.run() and job.closed_at < 25
 
 
-def test_a_copy_that_no_checkpoint_lists_hides_no_earlier_crash():
+@pytest.mark.parametrize("read_s", [0, 9], ids=["news after the checkpoint", "news before it"])
+def test_a_copy_that_no_checkpoint_lists_hides_no_earlier_crash(monkeypatch, read_s):
     """The copy is taken never to have arrived. Its news comes only once the scheduler has moved."""
 
     class Deaf(SpreadFleet):
@@ -100,10 +103,21 @@ def test_a_copy_that_no_checkpoint_lists_hides_no_earlier_crash():
     def draw(_worker, given, rollout):
         return [[(1.0, 0.5), (None, 1)], [(0.5, 3)] * 2, [(1.0, 60)] * 2][min(given.attempt, 2)][rollout]
 
+    def read_late(job, saved, _clock, read=saving.read):
+        yield read_s
+        list(read(job, saved._replace(age_s=saved.age_s + read_s), lambda: fleet.now))
+        fleet.scheduler.stepped(job, fleet.now)
+        yield math.inf
+
+    def move():
+        if read_s:
+            monkeypatch.setattr(saving, "read", lambda *given: fleet.spawn(read_late(*given)) or ())
+        fleet.move_scheduler()
+
     fleet = Deaf([], draw)
     job = fleet.submit(shards=1, rollouts_per_shard=2, redundancy="replicate:2", max_attempts=9)
     fleet.at(3, lambda: (fleet.join(1), fleet.join(1)))
-    fleet.at(18, fleet.move_scheduler)
+    fleet.at(18, move)
     source = fleet.run() and job.reports[0].source
     assert list(unpack_scores(source.scores)) == [1, 0.5]
     assert [(each.rollout, each.cause) for each in source.lost] == [(1, "crashed")]

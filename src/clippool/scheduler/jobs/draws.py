@@ -126,6 +126,22 @@ class OpenShard:
         attempt.lost = [(attempt.start_of(attempt.steps), loss) for loss in lost]
         self.losers[attempt] = None
 
+    def date(self, attempt: Attempt, began_s: float) -> None:
+        """Say when an earlier scheduler's attempt began, which moves its draws and its losses."""
+        attempt.note_beginning(began_s)
+        if attempt.lost:
+            self.lose(attempt, [loss for _, loss in attempt.lost])
+
+    def date_unlisted(self) -> None:
+        """An earlier scheduler's attempt that no checkpoint lists began after those dealt before it."""
+        valid = self.valid()
+        for attempt in [each for each in valid if each.inherited and each.began_s is None]:
+            before = (
+                one for one in valid if (one.generation, one.number) < (attempt.generation, attempt.number)
+            )
+            if known := [each.began_s for each in before if each.began_s is not None]:
+                self.date(attempt, max(known))
+
     def is_outlived(self, attempt: Attempt, shortest_s: float, now: float) -> bool:
         """Whether a draw that it lost has a stand-in that is running, and has got past the lost draw's age.
 

@@ -107,15 +107,13 @@ def _inherit(
     if not attempt:
         generation = tickets.generation_of(news.ticket)
         attempt = Attempt(shard.index, news.attempt, generation, worker, first, OPEN_END, now, now, first)
-        # No checkpoint says when it began, but that was after the attempts that were dealt before it.
-        before = [one for one in shard.valid() if (one.generation, one.number) < (generation, news.attempt)]
-        attempt.began_s = max((each.began_s for each in before if each.began_s is not None), default=None)
         member.taken += not shard.attempts
         job.shards.start(shard, attempt)
     attempt.worker, attempt.listed = worker._replace(id=attempt.worker.id), None
     attempt.dealt_at, attempt.end, attempt.asked_end = dealt_at, OPEN_END, None
     attempt.inherited = OPEN_END if news.started is None else max(news.started, news.steps, first + 1)
     attempt.begun = _begun(job, news)
+    shard.date_unlisted()
     job.shards.touch(shard)
     if member.first_dealt_at is None:
         member.first_dealt_at = dealt_at

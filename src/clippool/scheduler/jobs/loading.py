@@ -287,8 +287,7 @@ def _take_up(job: TaskJob, index: int, checkpoint: checkpoints.Checkpoint, now: 
                 shard.lose(attempt, each.lost)
                 shards.move(shard, attempt, "fall_silent")
         elif heard := shard.attempts.get(attempt.id):
-            heard.note_beginning(each.began_s)
-            if heard.lost:
-                shard.lose(heard, [loss for _, loss in heard.lost])
+            shard.date(heard, each.began_s)
+    shard.date_unlisted()
     if shard.uncounted:
         shard.take_all_again(len(job.metrics))
