@@ -23,6 +23,7 @@ MIXED = Lab(slots=(32, 128, 64, 32, 48, 96, 32, 64, 40, 72, 32, 56), slow=1, dra
 NEW = Lab(slots=(16, 32, 8, 16, 24, 48, 16, 8) * 3, draw_s=10, preempted=0, crashed=0)
 SHORT = Lab(function="generator", slots=(8,) * 64, draw_s=1)
 ONE_BROKEN = Lab(slots=(*MIXED.slots * 2, 64), draw_s=20, slow=0, broken=1, preempted=0.02)
+SMALL = Lab(jobs=((12, 2),) * 12, slots=(4,) * 12, draw_s=4, slow=1, preempted=0, crashed=0)
 SUITES = {
     "mixed": {
         "single rollouts": replace(MIXED, jobs=((2500, 1),)),
@@ -32,6 +33,14 @@ SUITES = {
         "costs in groups": replace(MIXED, jobs=((2100, 1),), groups=(1, 4, 16), score="cost", sigma=0.8),
     },
     "new": {f"{job[0]} x {job[1]}": replace(NEW, jobs=(job,)) for job in ((300, 1), (100, 10), (20, 20))},
+    "small": {
+        **{score: replace(SMALL, score=score) for score in ("slow failures", "slow passes", "cost")},
+        "5 times slow": replace(SMALL, slowness=5),
+        "heavy tails": replace(SMALL, sigma=1.2, task_sigma=0.5),
+        "jobs of 6": replace(SMALL, jobs=((6, 1),) * 48),
+        "generators": replace(SMALL, function="generator", jobs=((10, 4),) * 12),
+        "large workers": replace(SMALL, slots=(16,) * 8),
+    },
     "broken": {
         "10 jobs": replace(ONE_BROKEN, jobs=((50, 8),) * 10),
         "24 jobs": replace(

@@ -272,6 +272,7 @@ class Matcher:
         self._crews.forget()
         self.replays.suspicions.review(now)
         self.replays.forget_unused()
+        self.fleet.compare_speeds(now)
         self.standings.review(now)
         checks = self.replays.suspicions.checks
         self._unusual = sorted(id for id, one in self.fleet.live.items() if one.is_unusual or id in checks)

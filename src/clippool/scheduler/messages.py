@@ -116,6 +116,8 @@ class Pace(NamedTuple):
 
 class Paces(_Observation, frozen=True):
     by_worker: Mapping[str, Pace]
+    workers: Sequence[str | None] = ()  # by their numbers in `timings`
+    timings: bytes = b""  # a small job's draws so far, each a `lengths.Timing` in 32-bit floats
 
 
 class Recovered(_Observation, frozen=True):

@@ -108,7 +108,7 @@ class Offering:
                     offered.to_retell[worker] = None
             elif isinstance(message, Silent):
                 self._questions[job.id, message.worker] = message
-            elif isinstance(message, Paces) and self.workers > MANY_PACES:
+            elif isinstance(message, Paces) and message.by_worker and self.workers > MANY_PACES:
                 if (news := offered.news_in(message)).by_worker:
                     offer.observations.append(news)
             else:

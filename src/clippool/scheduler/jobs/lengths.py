@@ -14,7 +14,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from clippool.scheduler.messages import SLOW_EVIDENCE, Pace
+from clippool.scheduler.messages import SLOW_EVIDENCE, Pace, Paces
 
 Floats = NDArray[np.float64]
 # Seconds, group, shard, the worker's number, whether it finished, and how long its worker had been at it.
@@ -45,7 +45,7 @@ class Usual(NamedTuple):
     p99_s: float
 
 
-class _Hazards:
+class Hazards:
     """Every group's cumulative hazard. One sorted array holds them all, keyed by group and log time."""
 
     def __init__(
@@ -62,9 +62,9 @@ class _Hazards:
         keys: Floats = np.log(seconds) + 100.0 * group
         return keys
 
-    def at(self, seconds: Floats, group: NDArray[np.int64]) -> Floats:
+    def at(self, seconds: Floats, group: NDArray[np.int64], most: float = MAX_HAZARD) -> Floats:
         sums = self._sums[self._sorted.searchsorted(self._keys(seconds, group))]
-        hazards: Floats = np.minimum(sums - self._before[group], MAX_HAZARD)
+        hazards: Floats = np.minimum(sums - self._before[group], most)
         return hazards
 
 
@@ -143,13 +143,17 @@ class Lengths:
         for part in range(slices):
             if slices > 1:
                 yield
-            for number, pace, lags in self._compare(timings[is_sampled | (slice_of == part)]):
+            for number, pace, lags in compare(timings[is_sampled | (slice_of == part)]):
                 if number % slices == part and (worker := self._workers[number]):
                     paces[worker] = pace
                     if lags:
                         lagging[worker] = pace.slowness
         self.lagging = lagging
         return paces
+
+    def listed(self, running: Sequence[Floats]) -> Paces:
+        """All of a small job's draws, for the matcher to compare together with other jobs'."""
+        return Paces({}, list(self._workers), np.vstack([self._ended, *running]).astype(np.float32).tobytes())
 
     def _summarize(self) -> None:
         if not len(finished := self._ended[self._ended[:, 4] > 0]):
@@ -164,48 +168,47 @@ class Lengths:
         self._ranked.update(zip(groups.tolist(), np.split(seconds[order], firsts[1:]), strict=True))
         self.mean_s = float(seconds.mean())
 
-    def _compare(self, timings: Floats) -> Iterable[tuple[int, Pace, bool]]:
-        """Each worker's number and pace, and whether it lags."""
-        seconds, group = np.maximum(timings[:, 0], MIN_DRAW_S), timings[:, 1].astype(np.int64)
-        numbers, worker = np.unique(timings[:, 3].astype(np.int64), return_inverse=True)
-        is_finished, groups = timings[:, 4] > 0, int(group.max()) + 1
-        hazards, finished = _Hazards(seconds, group, is_finished, groups), np.bincount(worker, is_finished)
-        dispersion = _dispersion(timings[:, 2], is_finished, hazards.at(seconds, group))
 
-        pairs, pair = np.unique(timings[:, 2].astype(np.int64) * len(numbers) + worker, return_inverse=True)
-        unpaused = np.maximum(seconds * (1 - PAUSE_S / np.maximum(timings[:, 5], PAUSE_S)), MIN_DRAW_S)
+def compare(timings: Floats, fit: type[Hazards] = Hazards) -> Iterable[tuple[int, Pace, bool]]:
+    """Each worker's number and pace, and whether it lags."""
+    seconds, group = np.maximum(timings[:, 0], MIN_DRAW_S), timings[:, 1].astype(np.int64)
+    numbers, worker = np.unique(timings[:, 3].astype(np.int64), return_inverse=True)
+    is_finished, groups = timings[:, 4] > 0, int(group.max()) + 1
+    hazards, finished = fit(seconds, group, is_finished, groups), np.bincount(worker, is_finished)
+    dispersion = _dispersion(timings[:, 2], is_finished, hazards.at(seconds, group))
 
-        def evidence(margin: float, dispersion: float) -> Floats:
-            expected = hazards.at(unpaused / margin, group)
-            sums = np.bincount(pair, (1 - RATE) * expected + math.log(RATE) * is_finished)
-            by_shard = sums / np.minimum(np.bincount(pair), dispersion)  # a lone draw counts in full
-            logs = np.bincount(pairs % len(numbers), np.minimum(by_shard, MAX_SHARD_EVIDENCE)).astype(float)
-            are_few = 2 * (logs > 1).sum() < len(logs)  # or else the rest are too fast
-            return logs if are_few else np.minimum(logs, 0)
+    pairs, pair = np.unique(timings[:, 2].astype(np.int64) * len(numbers) + worker, return_inverse=True)
+    unpaused = np.maximum(seconds * (1 - PAUSE_S / np.maximum(timings[:, 5], PAUSE_S)), MIN_DRAW_S)
 
-        if (is_odd := evidence(LAGGING, 1) >= MAX_SHARD_EVIDENCE).any():
-            rest = ~is_odd[worker]  # slow workers' draws are the longest, and would hide each other
-            hazards = _Hazards(seconds[rest], group[rest], is_finished[rest], groups)
-        slow, lag = (
-            evidence(SLOW, dispersion),
-            evidence(LAGGING, dispersion) if is_odd.any() else 0 * finished,
-        )
-        # A worker that has finished nothing lags with no margin, so that copies of its draws start soon.
-        is_late = (finished == 0) & (evidence(1, dispersion) > SLOW_EVIDENCE) if not finished.all() else False
-        slowness = (
-            np.bincount(worker, seconds) / np.maximum(finished, 1) * max(finished.sum(), 1) / seconds.sum()
-        )
-        if (
-            is_slow := is_odd | is_late | (slow > 0)
-        ).any():  # the least factor that explains how few draws each finished
-            own = is_slow[worker]
-            scaled = (hazards.at(seconds[own] / factor, group[own]) for factor in _SLOWNESSES[:-1])
-            too_small = sum(np.bincount(worker[own], each, len(slow)) > finished + 0.5 for each in scaled)
-            slowness = np.where(is_slow, _SLOWNESSES[too_small], slowness)
-        lag = np.where(_are_slow_together(lag * (slowness > SLOW)), np.maximum(lag, SLOW_EVIDENCE + 1), lag)
-        slow = np.where((lag > SLOW_EVIDENCE) & (slowness > SLOW), lag, slow)
-        lags = is_late | (lag > SLOW_EVIDENCE) | (is_odd & (slowness > 2 * SLOW))
-        return zip(numbers.tolist(), map(Pace, slow.tolist(), slowness.tolist()), lags.tolist(), strict=True)
+    def evidence(margin: float, dispersion: float) -> Floats:
+        expected = hazards.at(unpaused / margin, group)
+        sums = np.bincount(pair, (1 - RATE) * expected + math.log(RATE) * is_finished)
+        by_shard = sums / np.minimum(np.bincount(pair), dispersion)  # a lone draw counts in full
+        logs = np.bincount(pairs % len(numbers), np.minimum(by_shard, MAX_SHARD_EVIDENCE)).astype(float)
+        are_few = 2 * (logs > 1).sum() < len(logs)  # or else the rest are too fast
+        return logs if are_few else np.minimum(logs, 0)
+
+    if (is_odd := evidence(LAGGING, 1) >= MAX_SHARD_EVIDENCE).any():
+        rest = ~is_odd[worker]  # slow workers' draws are the longest, and would hide each other
+        hazards = fit(seconds[rest], group[rest], is_finished[rest], groups)
+    slow, lag = (
+        evidence(SLOW, dispersion),
+        evidence(LAGGING, dispersion) if is_odd.any() else 0 * finished,
+    )
+    # A worker that has finished nothing lags with no margin, so that copies of its draws start soon.
+    is_late = (finished == 0) & (evidence(1, dispersion) > SLOW_EVIDENCE) if not finished.all() else False
+    slowness = np.bincount(worker, seconds) / np.maximum(finished, 1) * max(finished.sum(), 1) / seconds.sum()
+    if (
+        is_slow := is_odd | is_late | (slow > 0)
+    ).any():  # the least factor that explains how few draws each finished
+        own = is_slow[worker]
+        scaled = hazards.at(seconds[own] / _SLOWNESSES[:-1, None], group[own])
+        too_small = sum(np.bincount(worker[own], each, len(slow)) > finished + 0.5 for each in scaled)
+        slowness = np.where(is_slow, _SLOWNESSES[too_small], slowness)
+    lag = np.where(_are_slow_together(lag * (slowness > SLOW)), np.maximum(lag, SLOW_EVIDENCE + 1), lag)
+    slow = np.where((lag > SLOW_EVIDENCE) & (slowness > SLOW), lag, slow)
+    lags = is_late | (lag > SLOW_EVIDENCE) | (is_odd & (slowness > 2 * SLOW))
+    return zip(numbers.tolist(), map(Pace, slow.tolist(), slowness.tolist()), lags.tolist(), strict=True)
 
 
 def _are_slow_together(evidence: Floats) -> NDArray[np.bool_]:

@@ -25,6 +25,7 @@ SWEEP_S_PER_DRAW = 1e-5  # the least pause between sweeps, for each draw that on
 SWEEPS_PER_DRAW, UNHURRIED_SWEEPS_PER_DRAW = 16, 3  # the second while other jobs keep the slots busy
 LAST_ATTEMPTS = 48  # a job with no more left may soon close
 SWEPT, UNHURRIED_SWEPT = 5_000, 1_000  # attempts at a tick
+FEW_DRAWS = 256  # among no more, even the longest draw is weak evidence
 MAX_SWEEP_S = 5.0
 ASK_AGAIN_S = 0.4  # of a silent worker. The matcher forgets a question that is not repeated in a second
 TAKE_OVER_S = 0.3  # from the end of the last draw that a dying scheduler saves to its successor's start
@@ -231,6 +232,9 @@ class Timer:
             news = {worker: pace for worker, pace in paces.items() if _is_news(pace, self._paces.get(worker))}
             self._paces |= news
             job.mail.extend([Paces(news)] if news else [])
+            planned = job.spec.shards * (1 if job.starts_in_batches else job.shards.rollouts)
+            if max(planned, len(job.lengths)) <= FEW_DRAWS:
+                job.mail.append(job.lengths.listed(running))
         for worker, pace in paces.items():
             if pace.evidence > SLOW_EVIDENCE:
                 job.members[worker].slowness = pace.slowness

@@ -30,6 +30,7 @@ from clippool.scheduler.messages import (
 )
 from clippool.scheduler.quiet import key_of_run
 from clippool.scheduler.workers.repeats import Repeats
+from clippool.scheduler.workers.small_jobs import SmallJobs
 from clippool.wire.work import MAX_BEAT_S, Mailbox, WorkerInfo
 
 SILENT_S = 3.0  # a live worker speaks more often than this
@@ -89,6 +90,7 @@ class Worker:
     repeats: Repeats = field(default_factory=Repeats)
     refused_by: set[tuple[str, bool]] | None = None  # jobs, since it last had work or had asked them all
     paces: dict[str, Pace] = field(default_factory=dict)  # in its latest jobs
+    pooled_slowness: float = 1  # as small jobs show it together
     slowness: float = 1  # above 1 only once it is shown to be slow
     is_failing: bool = False
     is_too_fast: bool | None = None
@@ -113,17 +115,21 @@ class Worker:
         return Profile(self.id, info, self.slowness, self.is_too_fast, self.is_suspect)
 
     def note_pace(self, job: str, pace: Pace) -> None:
-        """It is slow if one of its latest jobs shows that, or all of them together."""
         self.paces[job] = pace
         if len(self.paces) > PACED_JOBS:
             del self.paces[next(iter(self.paces))]
         if pace.evidence > 0 or self.slowness > 1:
-            total = sum(max(each.evidence, MIN_EVIDENCE) for each in self.paces.values())
-            strongest = max(self.paces.values())
-            # A job that stopped its draws early knows only the least that its slowness can be.
-            shown = [each.slowness for each in self.paces.values() if each.evidence > SLOW_EVIDENCE / 4]
-            is_slow = max(total, strongest.evidence) > SLOW_EVIDENCE
-            self.slowness = max(strongest.slowness, *shown, 1) if is_slow else 1
+            self.judge_speed()
+
+    def judge_speed(self) -> None:
+        """It is slow if one of its latest jobs shows that, or all of them together."""
+        total = sum(max(each.evidence, MIN_EVIDENCE) for each in self.paces.values())
+        strongest = max(self.paces.values(), default=Pace(0, 1))
+        # A job that stopped its draws early knows only the least that its slowness can be.
+        shown = [each.slowness for each in self.paces.values() if each.evidence > SLOW_EVIDENCE / 4]
+        self.slowness = self.pooled_slowness
+        if max(total, strongest.evidence) > SLOW_EVIDENCE:
+            self.slowness = max(strongest.slowness, *shown, self.slowness)
 
 
 def _add_to_tally(worker: Worker, sign: int) -> None:
@@ -149,6 +155,7 @@ class Fleet:
         self.live: OrderedDict[str, Worker] = OrderedDict()  # the longest silent first
         self.slow: dict[str, float] = {}  # the slowness of each live worker that is shown to be slow
         self.missing: dict[str, None] = {}  # the live ones that have missed a heartbeat, and not spoken since
+        self._small_jobs = SmallJobs()
         self._tallies: dict[tuple[str | None, str | None], _Tally] = {}
         self._running = 0  # the sound workers' attempts, up to a constant
         self._censuses: dict[Eligibility, tuple[Census, int]] = {}  # each with `_running` at the time
@@ -230,6 +237,8 @@ class Fleet:
     def hear(self, job: str, message: Ended | Paces | Recovered | TooFast) -> None:
         """Take in what a job has learnt of its workers."""
         if isinstance(message, Paces):
+            if message.timings:
+                self._small_jobs.add(job, message)
             for id, pace in message.by_worker.items():
                 slowness = (worker := self.by_id(id)).slowness
                 worker.note_pace(job, pace)
@@ -245,9 +254,17 @@ class Fleet:
         elif isinstance(message, TooFast):
             worker.is_too_fast = message.is_too_fast
         else:
-            worker.paces, worker.slowness = {}, 1
+            worker.paces, worker.slowness, worker.pooled_slowness = {}, 1, 1
+            self._small_jobs.forget(worker.id)
         if before != (worker.is_failing, worker.is_too_fast, worker.slowness):
             self.recount(worker)
+
+    def compare_speeds(self, now: float) -> None:
+        for id, slowness in self._small_jobs.review(self.census(EVERYONE, now).slots, now).items():
+            if worker := self.known.get(id):
+                worker.pooled_slowness = slowness
+                worker.judge_speed()
+                self.recount(worker)
 
     def note_missing(self, worker: Worker, at: float) -> None:
         """A worker that this matcher never heard from is taken to have died at this time."""
