@@ -298,7 +298,7 @@ def _how_it_stopped(job: Job) -> str | None:
 
 def _why_unpaired(a: Evaluation, b: Evaluation, matched: Match) -> str:
     """Empty if the jobs can be paired. Raises if their names show that they ran other tasks."""
-    pairs = int((np.isin(matched.at[0], a.tasks.shards) & np.isin(matched.at[1], b.tasks.shards)).sum())
+    pairs = int(np.count_nonzero(a.is_counted[matched.at[0]] & b.is_counted[matched.at[1]]))
     smaller = min(len(a.tasks.shards), len(b.tasks.shards))
     if matched.by == "shard" and a.job.spec.shards != b.job.spec.shards:
         return "the jobs differ in size"
@@ -322,6 +322,7 @@ def _pairing(a: Job, b: Job, matched: Match, pairs: Pairs) -> dict[str, Any]:
     i, j = pairs.at
     before, after = pairs.sides[0].estimate[i], pairs.sides[1].estimate[j]
     moved = np.abs(after - before) * pairs.trusted
+    largest = np.flatnonzero(moved >= np.sort(moved)[-MAX_CHANGED:].min(initial=math.inf))
     changed = [
         Change(
             name=a.spec.name_of(i[at]) or b.spec.name_of(j[at]) or f"shard {i[at]}",
@@ -331,7 +332,7 @@ def _pairing(a: Job, b: Job, matched: Match, pairs: Pairs) -> dict[str, Any]:
             b=float(after[at]),
             difference=float(after[at] - before[at]),
         )
-        for at in np.lexsort((i, -moved))[:MAX_CHANGED]
+        for at in largest[np.lexsort((i[largest], -moved[largest]))[:MAX_CHANGED]].tolist()
         if moved[at]
     ]
     return {

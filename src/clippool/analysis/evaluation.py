@@ -109,6 +109,11 @@ class Evaluation:
         return Tasks(spec, scores.shard, samples.view(np.int64), past, spec.group_index())
 
     @cached_property
+    def is_counted(self) -> NDArray[np.bool_]:
+        """By shard."""
+        return np.bincount(self.tasks.shards, minlength=self.job.spec.shards) > 0
+
+    @cached_property
     def _workers(self) -> set[str]:
         scores, name_of, _ = self.counted
         shared = () if scores.provenance is None else (one.others for one in scores.provenance if one)

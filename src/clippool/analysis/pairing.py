@@ -154,6 +154,8 @@ def strata_of(a: Tasks, b: Tasks, matched: Match) -> tuple[tuple[Ints, Ints], St
 
     def gaps_of(is_past: tuple[Mask, Mask]) -> Gaps:
         """A shard with no name is taken for one of the other job's unpaired tasks, while there are any."""
+        if not any(map(len, matched.unnamed)):
+            return Gaps.none()
         (alone, unnamed), (their_alone, their_unnamed) = (
             [shards[~is_past[side][shards]] for shards in (matched.alone[side], matched.unnamed[side])]
             for side in (lead, 1 - lead)

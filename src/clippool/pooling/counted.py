@@ -79,7 +79,7 @@ def arguments_of(spec: Spec) -> dict[str, Any]:
 def pool_counted(
     shard: NDArray[Any],
     values: NDArray[Any],
-    worker: NDArray[np.uint64],
+    worker: NDArray[np.uint64] | Workers,
     name_of: Callable[[int], str],
     *,
     total_shards: int,
@@ -108,7 +108,7 @@ def pool_counted(
     `values` has the shape (reports, metrics, 3): estimate, precision and n, where an n of 0 is no score.
     Worker key 0 is anonymous. `group` indexes `group_names`, for every planned shard.
     `on_interval` is given the place and the interval of each metric that has an estimate. Unless the result
-    `has_figures`, those are all that is found, and they have the readings but no other room.
+    `has_figures`, those are all that is found, and they have the job's readings but no other room.
     """
     if is_scheduled:  # reruns, and a `from_job`'s new shards, are chosen by their content
         assignment = "unknown"
@@ -153,7 +153,7 @@ def pool_planned(
     values: NDArray[Any],
     unscored: NDArray[Any],
     group: NDArray[Any] | None,
-    worker: NDArray[np.uint64],
+    worker: NDArray[np.uint64] | Workers,
     provenance: Provenances | None,
     name_of: Callable[[int], str],
     plan: Plan,
@@ -168,7 +168,7 @@ def pool_planned(
         return Result(coverage=0.0, rollout_coverage=0.0, counted=counted, missing=missing)
     shard, values = np.asarray(shard, np.int64), np.asarray(values, float)
     unscored = np.asarray(unscored, float)
-    workers = Workers(np.ascontiguousarray(worker))
+    workers = worker if isinstance(worker, Workers) else Workers(np.ascontiguousarray(worker))
     with np.errstate(over="ignore", under="ignore"):
         listed = None
         if provenance is not None:
@@ -207,6 +207,10 @@ def _ranges(plan: Plan) -> list[Range | None]:
     return [first or plan.value_range, *others]
 
 
+def _by_group_order(group: Ints, groups: int) -> Ints:
+    return group.astype(np.min_scalar_type(groups)).argsort(kind="stable")  # short keys get a radix sort
+
+
 def _pool_metrics(
     shard: Ints,
     values: Any,
@@ -222,7 +226,7 @@ def _pool_metrics(
         values.transpose(1, 2, 0)
     )  # by metric and column, for the processor's cache
     k, n = len(shard), values[:, 2]
-    order = slice(None) if group is None else group.argsort(kind="stable")
+    order = slice(None) if group is None else _by_group_order(group, len(plan.group_shards))
     groups = Groups(None if group is None else group[order], plan.group_shards, k)
     lacking = unscored[None] if len(n) == 1 else unscored_by_metric(n.T, unscored).T
     is_tested = [at == 0 or name in plan.judged for at, name in enumerate(plan.metrics or [""])]
@@ -254,7 +258,7 @@ def _pool_metrics(
     for at, own_weighed in weighed.items():
         steps = listed.steps(at, own_weighed.judge.survey, verdict, limits) if listed else (None, None)
         if fitted := fit(own_weighed, verdict, *steps):
-            intervals[at] = interval_of(fitted)
+            intervals[at] = interval_of(fitted, plan.has_figures)
             if listed:
                 listed.allow_for_absurd(at, intervals[at])
     if len(intervals) > 1:

@@ -9,12 +9,14 @@ leave out one kind of suspect each. Every function named `_if_...` adds the read
 """
 
 import math
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from itertools import product
+from typing import Any
 
 import numpy as np
 
 from clippool.pooling.estimator import Fit
+from clippool.pooling.fused import fused
 from clippool.pooling.interval import ALONE, Interval
 from clippool.pooling.proof import EXPLAINED_ERRORS
 from clippool.pooling.reports import TINY, WITNESSES, Z_975, Floats, Ints, Mask, count, most, total
@@ -22,7 +24,7 @@ from clippool.pooling.rollout_doubts import add_rollout_readings
 from clippool.pooling.sampling_error import Reading
 from clippool.pooling.shifts import LYING_SHARE, Shifts
 from clippool.pooling.suites import ENOUGH_WITNESSES
-from clippool.pooling.survey import ABSURD_N, HERE, Survey, ordered
+from clippool.pooling.survey import ABSURD_N, HERE, Survey, median, ordered
 from clippool.pooling.trust import FAR_MEDIANS, FENCE, NEAR
 
 CLEAR_DEVIATIONS = 4.0
@@ -38,7 +40,8 @@ STUCK_ROOTS = 1.4  # the root of a count varies by a half
 MAX_FAR_SHARE = 0.2
 
 
-def interval_of(fit: Fit) -> Interval:
+def interval_of(fit: Fit, with_groups: bool = True) -> Interval:
+    """Unless `with_groups`, it lacks the readings that can only widen a group's interval."""
     interval, settings, reports = Interval(fit), fit.judge.survey.settings, fit.judge.reports
     if fit.precision_share:  # no test rules out a bias in P about as large as N's error
         estimates = interval.groups.with_job(fit.corrected_means, fit.estimate)
@@ -56,8 +59,9 @@ def interval_of(fit: Fit) -> Interval:
         _if_workers_are_stuck(interval, reports.worker)
         if reports.groups.several and reports.most_sent > 1:
             _if_workers_are_stuck(interval, reports.cell)
-            _if_workers_differ_in_a_group(interval)
-            _if_any_worker_is_broken_in_a_group(interval)
+            _if_workers_differ_in_a_group(interval, with_groups)
+            if with_groups:
+                _if_any_worker_is_broken_in_a_group(interval)
         if fit.judge.survey.workers_vote:
             _if_spared_workers_are_broken(interval)
         _if_a_pile_lies(interval)
@@ -80,6 +84,17 @@ def share_suspects(tested: list[Interval], intervals: Iterable[Interval]) -> Non
         if other is not own:
             suspects = other.fit.judge.reports.each(is_suspect) & (other.fit.kept > 0)
             other.consider("workers_counted", suspects, 0.0)
+
+
+def _leaves_out(find: Callable[..., Iterable[Mask]]) -> Callable[..., None]:
+    """For a function that yields suspect reports: adds a reading without each set of them."""
+    find = fused(find)
+
+    def add(interval: Interval, *more: Any) -> None:
+        for suspects in find(interval, *more):
+            interval.consider("workers_counted", suspects, 0.0)
+
+    return add
 
 
 def _if_doubted_are_broken(interval: Interval) -> None:
@@ -250,10 +265,20 @@ def _margin_by_worker(survey: Survey, reading: Reading) -> Floats | None:
     return np.maximum(margin + found.bias, reading.margin)
 
 
-def _if_workers_differ_in_a_group(interval: Interval) -> None:
-    """A worker may be broken for one suite alone, which its total over the job hides.
+def _if_workers_differ_in_a_group(interval: Interval, with_groups: bool) -> None:
+    """A worker may be broken for one suite alone, which its total over the job hides."""
+    for_the_job, for_groups = _odd_in_a_group(interval)
+    for suspects in for_the_job:
+        interval.consider("workers_counted", suspects, 0.0)
+    for suspects in for_groups if with_groups else ():
+        interval.consider_in_groups(suspects)
 
-    Its part of a group is tested as a random draw from that group. Bernstein's form allows for a long tail.
+
+@fused
+def _odd_in_a_group(interval: Interval) -> tuple[list[Mask], list[Mask]]:
+    """The high and the low suspects that the job's interval must allow for, and those that a group's must.
+
+    A worker's part of a group is tested as a random draw from it. Bernstein's form allows for a long tail.
     """
     fit, survey, groups = interval.fit, interval.fit.judge.survey, interval.groups
     cell, parts, terms = survey.reports.cell, interval.primary.parts, interval.primary.terms
@@ -266,30 +291,29 @@ def _if_workers_differ_in_a_group(interval: Interval) -> None:
     terms = terms * groups.each(~is_rounding / (error + TINY))
     pull, sent = of_cell(terms), of_cell(fit.kept)
     if not count(is_tested := (sent >= WITNESSES) & (pull != 0) & (fit.kept > 0)):
-        return
+        return [], []
     shares = (of_cell(own) / groups.each(groups.sum(own) + TINY) for own in (fit.kept, parts * parts))
     variance = np.maximum(*(share * (1 - share) for share in shares))
     tails = (groups.each(groups.sum(np.maximum(way * terms * terms * terms, 0.0))) for way in (1, -1))
     squares = is_tested * pull * pull / (variance + np.abs(pull) * np.where(pull > 0, *tails) / 3 + 1e-9)
     by_cell = np.full(cell.max() + 1, -1.0)
     by_cell[cell[is_tested]] = squares[is_tested]
-    usual = float(np.median(by_cell := by_cell[by_cell >= 0]))
+    usual = float(median(by_cell := by_cell[by_cell >= 0]))
     limit = 2 * (CELL_ODDS + 0.7 * len(by_cell).bit_length())
     if survey.settings.assignment != "random":  # where all workers differ, they were dealt other tasks
         limit = max(limit, CELL_MEDIANS * CELL_MEDIANS * usual)
     # One that is far off makes the group's others look off the other way.
     is_farthest = 2 * squares > groups.each(groups.max(squares))
-    for side in pull > 0, pull < 0:
-        interval.consider("workers_counted", is_farthest & (squares > limit) & side, 0.0)
+    sides = is_farthest & (pull > 0), is_farthest & (pull < 0)
     # A group's own interval need not allow for the many chances that all the other groups' parts have.
     cells = groups.each(groups.sum(is_tested / of_cell(np.ones(len(cell)))))
     own_limit = 2 * (IN_GROUP_ODDS + 0.7 * np.frexp(cells + 0.5)[1])
     if survey.settings.assignment != "random":
         own_limit = np.maximum(own_limit, IN_GROUP_MEDIANS * IN_GROUP_MEDIANS * usual)
-    for side in pull > 0, pull < 0:
-        interval.consider_in_groups(is_farthest & (squares > own_limit) & side)
+    return [side & (squares > limit) for side in sides], [side & (squares > own_limit) for side in sides]
 
 
+@fused
 def _if_any_worker_is_broken_in_a_group(interval: Interval) -> None:
     """Allow each group for a bias b as large as any one worker's effect on its mean.
 
@@ -306,7 +330,8 @@ def _if_any_worker_is_broken_in_a_group(interval: Interval) -> None:
         interval.hold("workers_counted", primary.mean - below, primary.mean + above)
 
 
-def _if_far_reports_gather(interval: Interval) -> None:
+@_leaves_out
+def _if_far_reports_gather(interval: Interval) -> Iterable[Mask]:
     """Workers that lie on only some shards get votes, and so raise the fence for their own lies.
 
     Hard tasks scatter. Far reports that share a worker much more often than by chance may all be lies.
@@ -330,12 +355,13 @@ def _if_far_reports_gather(interval: Interval) -> None:
             pairs
             > min(GATHERED * usual, 1.5 * usual + 2 * CLEAR_DEVIATIONS * math.sqrt(usual)) + 2 * WITNESSES
         ):
-            interval.consider("workers_counted", far, 0.0)
+            yield far
         if level > least:
             break
 
 
-def _if_workers_are_stuck(interval: Interval, owner: Ints) -> None:
+@_leaves_out
+def _if_workers_are_stuck(interval: Interval, owner: Ints) -> Iterable[Mask]:
     """A broken worker often sends the least score, or the most, every time. Honest shards may have it too.
 
     Those that sent nothing else are in doubt if there are more of them, or with more reports, than by chance.
@@ -357,7 +383,7 @@ def _if_workers_are_stuck(interval: Interval, owner: Ints) -> None:
         are_many = np.sqrt(np.arange(1, len(own) + 1)) - np.sqrt(expected) > STUCK_ROOTS
         if count(are_many) or expected[0] < BY_CHANCE / 10:
             is_stuck &= probability <= own[are_many.nonzero()[0].max(initial=0)]
-            interval.consider("workers_counted", is_stuck[owner] & (fit.kept > 0), 0.0)
+            yield is_stuck[owner] & (fit.kept > 0)
 
 
 def _if_a_pile_lies(interval: Interval) -> None:

@@ -35,6 +35,8 @@ class Gaps(NamedTuple):
 
     def adding(self, at: tuple[Ints, Ints], group: Ints, quota: int | None = None) -> "Gaps":
         """With one more pool. By default all of it is real."""
+        if not len(group):
+            return self
         return Gaps(
             (np.append(self.at[0], at[0]), np.append(self.at[1], at[1])),
             np.append(self.group, group),
@@ -75,6 +77,8 @@ def highest(
     A gap scores up to `top`, and weighs from the first of `weights` to the second. The mean is highest when
     the gaps above it are heaviest and the others lightest, so this repeats that choice until it settles.
     """
+    if not len(part):
+        return mean + 0.0
     found: Floats = mean
     for step in range(MAX_STEPS):
         above = top - found[part]

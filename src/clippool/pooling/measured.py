@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from clippool.pooling.fused import fused
 from clippool.pooling.reports import WITNESSES, Floats, Mask, Reports, count
 from clippool.pooling.survey import Survey, ordered
 
@@ -16,10 +17,13 @@ _PER_UNIT = _POWERS_OF_TEN[_POWERS_OF_TEN >= 1][: MAX_DECIMALS + 1, None]
 def nearly_vast(survey: Survey, limits: list[float]) -> Mask:
     """The claims that may be witnesses on some side: they come near a limit, and were not typed."""
     found: Mask = survey.claim > min(limits) / NEARLY
-    found[found.nonzero()] = ~_are_typed(survey.reports, found, 2)
+    reports, at = survey.reports, found.nonzero()[0]
+    precision = reports.precision[at]
+    found[at] = ~_are_round(precision, 2) | _of_rounded_scores(reports.x[at], precision, reports.n[at])
     return found
 
 
+@fused
 def borne_out(survey: Survey, vast: Mask, is_measured: Mask, limits: list[float], side: int) -> Mask:
     """Those of the `vast` claims whose reports count. A changed report moves each count by one at most."""
     reports, at = survey.reports, vast.nonzero()[0]
@@ -73,26 +77,25 @@ def look_measured(survey: Survey, claims: Mask) -> Mask:
     is at fault, unless it may have had a suite.
     """
     reports, precision = survey.reports, survey.reports.precision[claims]
-    _, kind, copies = np.unique(precision, return_inverse=True, return_counts=True)
-    is_made_up = _are_typed(reports, claims, 2 if len(precision) > 1 else 4)
-    is_made_up |= copies[kind] > max(len(precision) / 2, 1)
+    ascending = ordered(precision)
+    copies = ascending.searchsorted(precision, "right") - ascending.searchsorted(precision)
+    is_made_up = _are_round(precision, 2 if len(precision) > 1 else 4)
+    is_made_up |= copies > max(len(precision) / 2, 1)
     measured = claims.copy()
     measured[claims] = ~is_made_up | _of_rounded_scores(reports.x[claims], precision, reports.n[claims])
     made = reports.worker_sum(claims)
     may_be_honest = reports.each((made == 1) | (2 * made <= reports.sent))
     if survey.may_have_suites and count(measured) > SUITE_SHARE * reports.count:
-        may_be_honest |= len(copies) > min(count(made), len(precision) / 2)
+        may_be_honest |= 1 + count(ascending[1:] != ascending[:-1]) > min(count(made), len(precision) / 2)
     found: Mask = measured & may_be_honest
     return found
 
 
-def _are_typed(reports: Reports, among: Mask, digits: int) -> Floats:
-    """Whether each of these precisions has so few digits, or is a power of two, for no good cause."""
-    precision = reports.precision[among]
+def _are_round(precision: Floats, digits: int) -> Floats:
+    """Whether each of these precisions has so few digits, or is a power of two."""
     power = _POWERS_OF_TEN[_POWERS_OF_TEN.searchsorted(precision, "right") - 1]
     leading = precision / power * 10 ** (digits - 1)
-    is_round = (np.abs(leading - np.rint(leading)) < 1e-9) | (np.frexp(precision)[0] == 0.5)
-    return is_round & ~_of_rounded_scores(reports.x[among], precision, reports.n[among])
+    return (np.abs(leading - np.rint(leading)) < 1e-9) | (np.frexp(precision)[0] == 0.5)
 
 
 def _of_rounded_scores(x: Floats, precision: Floats, n: Floats) -> Floats:
@@ -100,10 +103,11 @@ def _of_rounded_scores(x: Floats, precision: Floats, n: Floats) -> Floats:
 
     In such steps their sum is whole, and so is the sum of their squares.
     """
-    sums, variance = x * n * _PER_UNIT, n / precision * _PER_UNIT * _PER_UNIT
+    sums = x * n * _PER_UNIT
     odd = np.rint(sums) % n  # the steps that the scores have beyond an equal share
     if not count(odd):
         return np.zeros(len(x), bool)
+    variance = n / precision * _PER_UNIT * _PER_UNIT
     squares = variance * (n - 1) + odd * odd / n
     fit = (np.abs(sums - np.rint(sums)) < 1e-3) & (np.abs(squares - np.rint(squares)) < 1e-3)
     return (fit & (odd > 0) & (np.rint(squares) >= odd) & (variance <= MAX_STEPS * MAX_STEPS)).any(axis=0)

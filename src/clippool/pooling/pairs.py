@@ -9,16 +9,18 @@ job, and the farthest of both together. An array of figures has a value for ever
 
 import math
 from collections.abc import Iterator
-from functools import partial
+from functools import lru_cache, partial, reduce
 from itertools import product, starmap
 from typing import Any, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from clippool.model.result import Result
 from clippool.pooling import unseen
 from clippool.pooling.counted import pool_counted
 from clippool.pooling.doubts import CLEAR_DEVIATIONS
+from clippool.pooling.fused import fused
 from clippool.pooling.gaps import Gaps, highest, limits_of
 from clippool.pooling.interval import Interval
 from clippool.pooling.reports import TINY, Z_975, Floats, Ints, Mask, Workers, count, numbered, total
@@ -26,7 +28,7 @@ from clippool.pooling.sampling_error import error_of_shares, t_975
 from clippool.pooling.shifts import SHOWN_DEVIATIONS, Shifts, bias_of, shared_shifts
 from clippool.pooling.sides import Side
 from clippool.pooling.skew import needs_no_room, skewed_ends
-from clippool.pooling.survey import fade
+from clippool.pooling.survey import fade, median
 
 MIN_PAIRS = 3
 TIE_ROLLOUTS = 1.5  # no disagreement in 600 rollouts is not +/- 0
@@ -36,6 +38,7 @@ COSTLIEST, FEW_PAIRS = 50.0, 10  # an unseen task's cost over its group's mean, 
 MORE_OPEN = 2.0  # times the most that open scores move any pair: what they may move an unseen task
 IN_PAIRS, IN_OTHER_JOB = 0.5, 0.85  # of a job's shifts: with less, or with more, they are its tasks' own
 LEAST_STEP = 1e-30  # of the largest score, so that no difference is too many steps to square
+REMEMBERED_JOBS, REMEMBERED_PAIRS = 64, 8192
 
 _OF_WORKERS = ("workers_cut", "workers_counted", "workers_differ", "outvoted")
 
@@ -103,7 +106,7 @@ class Pairs:
         self._step = max(ends[1] - ends[0], ends[3] - ends[2]) or max(map(abs, ends)) or 1.0
         self._step = max(self._step, LEAST_STEP * max(map(abs, ends)))
         rounded = np.unique(np.rint(self.differences / self._step / 1e-9), return_inverse=True)[1]
-        usual = np.median(self.differences) if len(i) else 0.0  # a task's rollouts may all change together
+        usual = median(self.differences) if len(i) else 0.0  # a task's rollouts may all change together
         self._disagreement = np.abs(self.differences - usual) * self._sizes
         self._ties = rounded, numbered(rounded * len(self._count) + self.group)
         self.differences += b.correction[j] - a.correction[i]  # only now, since it breaks every tie
@@ -116,7 +119,7 @@ class Pairs:
         return np.ones(len(sizes)) if self._by_shard else sizes
 
     def _sum(self, values: Floats | None) -> Floats:
-        return np.bincount(self.group, values, len(self._strata.planned)).astype(float)
+        return np.bincount(self.group, values, len(self._strata.planned)) * 1.0
 
     def _max(self, values: Floats) -> Floats:
         largest = np.zeros(len(self._count))
@@ -265,7 +268,7 @@ class Pairs:
         """
         differing = [side.differing[at] for side, at in zip(self.sides, self.at, strict=True)]
         doubted = [job for job in (0, 1) if differing[job].any()]
-        kept = np.all([self.trusted, *(differing[job] for job in doubted)], axis=0)
+        kept = reduce(np.logical_and, (differing[job] for job in doubted), self.trusted)
         if not doubted or total(kept) < MIN_PAIRS:
             return np.array([self._likelier.difference] * 2)
         reading = self._read(kept, self.weights)
@@ -304,9 +307,13 @@ class Pairs:
 
     def _shifts(self, job: int, kept: Mask, reading: _Reading) -> list[Shifts]:
         """By one job's workers: of its scores, of the other job's, and of the pairs."""
+        return self._shifts_among(_workers_of(self.sides[job].worker[self.at[job]]), job, kept, reading)
+
+    @fused
+    def _shifts_among(self, workers: Workers, job: int, kept: Mask, reading: _Reading) -> list[Shifts]:
         scores = ((side.estimate + side.correction)[at] for side, at in zip(self.sides, self.at, strict=True))
         terms = [reading.parts * (x - self._sum(reading.parts * x)[self.group]) for x in scores]
-        worker, share = Workers(self.sides[job].worker[self.at[job]]).of_report, reading.shares[self.group]
+        worker, share = workers.of_report, reading.shares[self.group]
         senders = count(np.bincount(worker[kept]))
         return [
             Shifts.of(worker, 0, senders, share * own, share * reading.parts)
@@ -325,7 +332,9 @@ class Pairs:
             return None
         if not self.differences[kept].any():  # all agree, and no sign tells the jobs apart
             return None
-        pool = partial(self._pooled, self.differences[kept], kept, 1.0, worker=workers, weighting="shards")
+        pool = partial(
+            self._pooled, self.differences[kept], kept, 1.0, worker=_workers_of(workers), weighting="shards"
+        )
         found: dict[int, Interval] = {}
         pool(on_interval=found.__setitem__, has_figures=False)
         if not any(cause in _OF_WORKERS for interval in found.values() for cause in interval.doubts):
@@ -391,6 +400,7 @@ class Pairs:
         farther *= fade(tasks, FEW_PAIRS, 2.0)
         return np.array([likelier.difference + np.append(np.sign(mean) * farther, 0.0)] * 2)
 
+    @fused
     def _slopes(self, apart: Floats) -> Floats:
         """Of each group's differences on `apart`: the median group's, as far as its own pairs allow that."""
         parts, terms = self._likelier.parts, self._likelier.terms / self._step
@@ -401,7 +411,7 @@ class Pairs:
         own = self._sum(apart * terms) / spread
         left = np.maximum(self._sum(terms * terms / (parts + TINY)) / spread - own * own, 0.0)
         margin = Z_975 * np.sqrt(left / freedom)
-        return np.clip(np.median(own[is_known]), own - margin, own + margin).clip(-SMALL_CHANGE, SMALL_CHANGE)
+        return np.clip(median(own[is_known]), own - margin, own + margin).clip(-SMALL_CHANGE, SMALL_CHANGE)
 
     def _room_for_skew(self, kept: Ints, values: Floats) -> Floats:
         """Down and up, for a job with these pairs' values for scores."""
@@ -436,6 +446,7 @@ class Pairs:
         ends = alike.difference - alike.margin, alike.difference + alike.margin
         return np.where(is_other, ends, by_size.difference)
 
+    @fused
     def _read(
         self, kept: Mask, weights: Floats, alike: bool = False, differences: Floats | None = None
     ) -> _Reading:
@@ -501,6 +512,7 @@ class Pairs:
             heaviest = np.where(is_limited, heaviest, largest[gaps.group])
         return (a_high - b_low, b_high - a_low), heaviest
 
+    @fused
     def _room(self, reading: _Reading, beliefs: tuple[Belief, Belief], ends: Floats) -> Floats:
         """How far down and up each figure can go, whatever is missing would have scored."""
         (a, b), (i, j), strata = self.sides, self.at, self._strata
@@ -527,6 +539,16 @@ class Pairs:
             centre = np.where(reading.pairs > 0, reading.difference, ends[0])
             room.append(way * np.maximum(np.append(found, of_job) - way * centre, 0.0))
         return np.array(room)
+
+
+def _workers_of(keys: NDArray[np.uint64]) -> Workers:
+    """Most of a job's comparisons have the same pairs, so they share this."""
+    return _recent_workers(keys.tobytes()) if len(keys) <= REMEMBERED_PAIRS else Workers(keys)
+
+
+@lru_cache(REMEMBERED_JOBS)
+def _recent_workers(keys: bytes) -> Workers:
+    return Workers(np.frombuffer(keys, np.uint64))
 
 
 def _hull(ends: Floats, others: Floats) -> Floats:

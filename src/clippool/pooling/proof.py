@@ -7,8 +7,11 @@
 Here t is the typical distance of step 1.
 """
 
+from operator import is_
+
 import numpy as np
 
+from clippool.pooling.fused import fused
 from clippool.pooling.measured import SUITE_SHARE, borne_out, look_measured, nearly_vast
 from clippool.pooling.reports import HUGE, WITNESSES, Mask, count, most
 from clippool.pooling.survey import (
@@ -38,6 +41,7 @@ def _spread(survey: Survey, side: int) -> float:
     return max(typical, ends[1] - ends[0]) if ends and is_tied else typical
 
 
+@fused
 def absurd_claims(survey: Survey) -> tuple[list[Mask | None], list[Mask | None]]:
     """For each side, the precisions far above the median, and those that no ordinary workers share."""
     reports, changes = survey.reports, survey.changes
@@ -59,7 +63,9 @@ def absurd_claims(survey: Survey) -> tuple[list[Mask | None], list[Mask | None]]
     luck = LUCK.take(np.minimum(n, 4).astype(int))
     # A score that is nearly at an end of its scale may have a spread as tiny as its distance from there.
     # So may one that is nearly 0 or 1, where scores also saturate within a wider range.
-    errors = np.abs([x - end for end in {*reports.scale_ends, 0.0, 1.0}]) * np.sqrt(reports.precision[at])
+    errors = np.abs([x - end for end in frozenset((*reports.scale_ends, 0.0, 1.0))]) * np.sqrt(
+        reports.precision[at]
+    )
     is_odd = ((errors < 0.99) | (errors > OWN_DEVIATIONS * np.sqrt(n * luck))).all(axis=0)
     excess = is_odd * claim / luck
     claims_made = reports.worker_sum(survey.has_claim | is_single)
@@ -90,9 +96,11 @@ def absurd_claims(survey: Survey) -> tuple[list[Mask | None], list[Mask | None]]
             return None
         if not count(is_absurd):
             return is_absurd
-        return is_absurd & ~borne_out(survey, is_absurd, is_measured, limits, side)
+        if (like := HERE if is_clear and not count(is_measured) else side) not in by_side:
+            by_side[like] = is_absurd & ~borne_out(survey, is_absurd, is_measured, limits, side)
+        return by_side[like]
 
-    is_measured = nearly_vast(survey, limits)
+    is_measured, by_side = nearly_vast(survey, limits), dict[int, Mask]()
     is_clear = count(excess > limits[LENIENT]) == len(at)  # as it usually is, and then the sides agree
     found = (
         [among(limits[HERE], limits[HERE])] * 3 if is_clear else [among(limits[s], limits[-s]) for s in SIDES]
@@ -134,6 +142,7 @@ def proof(survey: Survey) -> tuple[list[Mask | None], list[float]]:
     return found, _sharp(survey, vast if found is claims else list(map(_either, found, vast)))
 
 
+@fused
 def _sharp(survey: Survey, ignored: list[Mask | None]) -> list[float]:
     """The precision per rollout that 4% of the reports reach, and three workers. At least the median."""
     reports, middle = survey.reports, survey.claimed // 2 + 1
@@ -144,7 +153,7 @@ def _sharp(survey: Survey, ignored: list[Mask | None]) -> list[float]:
         level = largest(survey.claims, rank + passed)
         # In the usual job no two workers have enough reports to fill that rank.
         if rank <= 2 * (reports.most_sent + 2) and level and reports.senders - side >= MIN_WORKERS:
-            if shown is None or own is not last:
+            if shown is None or not is_(own, last):
                 shown, last = (
                     ordered(reports.worker_max(survey.claim if own is None else survey.claim * ~own)),
                     own,
@@ -158,6 +167,7 @@ def _either(first: Mask | None, second: Mask | None) -> Mask | None:
     return second if first is None else first if second is None else first | second
 
 
+@fused
 def proved_false(survey: Survey, found: Mask) -> Mask:
     """Those of the absurd reports that the interval leaves out too."""
     false = _unless_rare_or_a_suite(survey, found)

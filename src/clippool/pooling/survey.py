@@ -16,6 +16,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from clippool.pooling.fused import fused
 from clippool.pooling.reports import HUGE, MAX_N, TINY, WITNESSES, Floats, Reports, Settings, count, most
 from clippool.pooling.scramble import scrambled
 
@@ -35,6 +36,12 @@ def ordered(values: Floats) -> Floats:
     values = values.copy()
     values.sort()
     return values
+
+
+def median(values: Floats) -> Floats:
+    """As `np.median`, which takes ten times as long on a few values."""
+    ascending, k = ordered(values), len(values)
+    return (0.0 + ascending[(k - 1) // 2] + ascending[k // 2]) / 2
 
 
 def upper_quartile(values: int) -> int:
@@ -72,6 +79,7 @@ def _powers_of_two(here: float, highest: float, least: float) -> list[float]:
     return [2.0**power for power in (own, *range(first, last + 1))]
 
 
+@fused
 def _caps(reports: Reports, settings: Settings) -> list[float]:
     if settings.weighting == "shards":
         return [1.0]
@@ -91,6 +99,7 @@ def _caps(reports: Reports, settings: Settings) -> list[float]:
     return [min(cap, declared) for cap in _powers_of_two(*(1.25 * value for value in believed))]
 
 
+@fused
 def _quotas(reports: Reports, workers: int) -> list[float]:
     """A worker that fails fast can take most of a job, and must not outvote the rest by that."""
     spare = 4 + reports.count / 400
@@ -106,6 +115,7 @@ def _quotas(reports: Reports, workers: int) -> list[float]:
 class Survey:
     """A report weighs `size`. Its `distance` from the median is per rollout, so all sizes compare."""
 
+    @fused
     def __init__(self, reports: Reports, settings: Settings, is_tested: bool, layout: Layout) -> None:
         self.is_tested = is_tested  # whether this metric tests workers
         self.reports, self.settings, (self.cap, quota, self.workers_vote) = reports, settings, layout
@@ -142,8 +152,7 @@ class Survey:
         self.has_claim = sharpness * (ROUNDING * np.abs(x) + 1e-34) < 1
         self.error = self.has_claim * self.root / sharpness  # the distance that its own noise accounts for
         self.believed_n = reports.n if by_shard else np.minimum(reports.n, self.max_size)
-        self.claim = reports.precision / self.believed_n
-        self.claim[~self.has_claim] = 0.0
+        self.claim = np.where(self.has_claim, reports.precision / self.believed_n, 0.0)
         self.claims, self.claimed = ordered(self.claim), count(self.has_claim)
 
         seen = self.distances if self.changes == 1 else ordered(self.distance[self.reference])
@@ -174,6 +183,7 @@ class Survey:
         return largest(self.distances, rank + side) - side * self.drift <= self.noise[side]
 
     @cached_property
+    @fused
     def rank(self) -> Floats:
         """From -1 to 1: the share of the reference that lies below each report, less the share above."""
         order, k = self.reports.x.argsort(), len(self.ascending)
