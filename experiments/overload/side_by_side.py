@@ -1,4 +1,4 @@
-"""Runs up to three trials at once on 32 cores, each in a network namespace, and prints a few lines of each.
+"""Runs up to four trials at once on 32 cores, each in a network namespace, and prints a few lines of each.
 
 A trial is `hold:RATE:SECONDS`, `surge:CAPACITY:SECONDS[:SETTINGS]`, `zone:BY`, `crowd` or `slow`. Its three
 nodes get three cores, and its load the rest of its part. A zone's nine nodes share all with the load.
@@ -14,13 +14,17 @@ import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from timeline import lines_of, unanswered_in
+from timeline import lines_of, unanswered_in, upset_after
+
+from clippool.simulate.capacity import why_not_held
+from clippool.simulate.gates import Gate
 
 CALM_S = os.environ.get("CALM_S", 30)
 SURGE = (
     "finished {finished_share_of_capacity}, p99 {accepted_latency[p99_s]}, max {accepted_latency[max_s]}, "
     "unanswered {unanswered_submits}, refused until {refused_after_s}, normal after {normal_after_s},"
 )
+OTHER = "p99 {latency[p99_s]}, max {latency[max_s]}, {not_final}, submit max {submits[max_s]},"
 
 
 def command_of(kind, options, cpus, all_cpus):
@@ -51,18 +55,23 @@ def trial(place, name):
         done = subprocess.run(
             ["unshare", "-n", "sh", "-c", script], env=os.environ | env, capture_output=True, text=True
         )
-        lines = list(lines_of(trace.name, 6, brief=True))[-13:-1] if kind == "surge" and not place else []
-        lines += [" ".join(unanswered_in(trace.name))] if kind == "surge" else []
+        lines = list(lines_of(trace.name, 6, brief=True))[-12:-1] if kind == "surge" and not place else []
+        if kind == "surge":
+            end_s = float(CALM_S) + float(options[1])
+            lines.append(" ".join([*unanswered_in(trace.name), "after:", *upset_after(trace.name, end_s)]))
     if not done.stdout.startswith("{"):
         return f"{name}: {done.stdout[-330:]} {done.stderr[-250:]}"
     run = json.loads(done.stdout, parse_float=lambda text: round(float(text), 2))
-    figures = SURGE.format(**run["surge"]) if "surge" in run else (run["latency"], run["not_final"])
-    if kind == "zone":
-        figures = (*figures, f"submit max {run['submits']['max_s']}")
+    figures = SURGE.format(**run["surge"]) if "surge" in run else OTHER.format(**run)
+    if kind == "hold" and not run["not_final"]:
+        whole = json.loads(done.stdout)
+        figures += f" {why_not_held(whole | {'gates': [Gate(**gate) for gate in run['gates']]}) or 'HELD'},"
+    exact = next(gate["detail"] for gate in run["gates"] if gate["name"] == "exact")
+    figures += f" exact {exact.partition(' results')[0]},"
     failed = [gate["detail"] for gate in run["gates"] if not gate["passed"]]
     said = f"{name[-28:]}: {figures} submit p99 {run['submits']['p99_s']} {failed=} starved={run['starved']}"
     return "\n".join([said.replace("'", ""), *lines])
 
 
 with ThreadPoolExecutor() as threads:
-    print(*threads.map(trial, range(3), sys.argv[1:]), sep="\n")
+    print(*threads.map(trial, range(4), sys.argv[1:]), sep="\n")

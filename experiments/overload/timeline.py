@@ -11,6 +11,8 @@ import sys
 from collections import Counter, defaultdict
 from pathlib import Path
 
+SUBMIT_AHEAD_S = 3
+
 
 def lines_of(path, span_s, brief=False):
     start, *jobs = [line.split() for line in Path(f"{path}.jobs").read_text().splitlines()]
@@ -45,6 +47,17 @@ def unanswered_in(path):
     jobs = map(str.split, Path(f"{path}.jobs").read_text().splitlines()[1:])
     seconds = Counter(int(float(at)) for _, status, at, *_ in jobs if status == "unavailable")
     return [f"{second}!{count}" for second, count in sorted(seconds.items())][:10]
+
+
+def upset_after(path, end_s):
+    """By the second since the surge's end: how many jobs were refused (r), and how many took 1 s (s)."""
+    jobs = map(str.split, Path(f"{path}.jobs").read_text().splitlines()[1:])
+    seconds = Counter(
+        (int(since_s), "s" if status == "final" else "r")
+        for _, status, at, *_, latency_s in jobs
+        if float(latency_s) >= 1 and (since_s := float(at) + SUBMIT_AHEAD_S - end_s) > 0
+    )
+    return [f"{second}{how}{count}" for (second, how), count in sorted(seconds.items())][-12:]
 
 
 if __name__ == "__main__":
