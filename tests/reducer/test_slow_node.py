@@ -1,6 +1,7 @@
 """Jobs do not wait for a reducer that is far slower than its peers, unless they need its vote."""
 
 import asyncio
+import itertools
 
 import pytest
 
@@ -40,6 +41,29 @@ def test_jobs_are_quick_beside_a_slow_reducer_which_later_takes_its_share_again(
         await until(lambda: not peers.is_slow(slow))
         await asyncio.sleep(FORGOTTEN_S + 1)
         assert status.why_unready() is status.why_avoided() is None
+
+    run(scenario)
+
+
+def test_a_slow_reducer_says_so_though_all_its_peers_have_taken_it_for_dead():
+    async def scenario(world):
+        peers, loop = world.processes["n2/0"].reducer.peers, world.processes["n2/0"].loop
+        real, said = peers.beat, []
+
+        def beat(heartbeat, *arguments, **options):
+            if all(map(peers.is_lost, peers.siblings)):
+                said.append(heartbeat.is_slow)
+            real(heartbeat, *arguments, **options)
+
+        async def hog():
+            for turn_s in itertools.cycle((0.3, 0.6, 5, 0.6)):
+                loop.spend(turn_s)
+                await asyncio.sleep(0)
+
+        peers.beat, slowing = beat, loop.create_task(hog())
+        await asyncio.sleep(60)
+        slowing.cancel()
+        assert said and all(said)
 
     run(scenario)
 

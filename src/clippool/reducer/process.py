@@ -292,9 +292,10 @@ class Reducer:
         peers, slowness = self.peers, self._slowness
         before = slowness.is_slow, slowness.stays_slow
         if peers.known_format >= SLOWNESS_FORMAT:
-            # After each stall its peers have taken it for dead, so they are not live for a moment.
-            heard = (one for one in peers.siblings if one in peers.heartbeats and not peers.is_lost(one))
-            others = (one for one in heard if node_of(one) != node_of(self.name))  # which share no fault
+            heard = (one for one in peers.siblings if one in peers.heartbeats)
+            others = [one for one in heard if node_of(one) != node_of(self.name)]  # which share no fault
+            # After a stall its peers have taken it for dead. They are not live then, and may all seem lost.
+            others = list(filterfalse(peers.is_lost, others)) or others
             slowness.review(self._meter.lag_s, map(peers.lag_s, others), self.ports.clock.busy_s(), now)
         if slowness.stays_slow > before[1]:
             logger.warning("this reducer is far slower than its peers, which now work around it")
