@@ -37,7 +37,7 @@ def trace(path):
                 f"cpu {time.process_time():.2f} own {time.thread_time():.2f}",
                 f"waited {self.ports.processor.waited_s():.2f}",
                 f"tokens {admission._peak_tokens / 1e3:.0f} senders {len(self.senders)}",
-                f"untold {sum(self.jobs.door._untold.values()) / 1e3:.0f} door {self.jobs.door.jobs_refused}",
+                f"door {self.jobs.door.jobs_refused}",
                 file=file,
             )
 

@@ -2,6 +2,7 @@
 
 import asyncio
 
+from clippool.client.transport.channel import RETURN_S
 from clippool.model.errors import NotFound, Overloaded
 from clippool.model.spec import Spec, key_of
 from clippool.model.submission import Submission
@@ -64,6 +65,19 @@ def test_a_refusal_holds_on_while_reducers_lag_but_not_for_ever(monkeypatch):
         await asyncio.sleep(REFUSAL_HOLDS_S)
         assert (await surge.submit(1))[0]
         assert surge.asked[1].refused_work == work_of(Spec(100, 600))
+
+    run(scenario)
+
+
+def test_old_refusals_start_no_surge_when_a_client_comes_back(monkeypatch):
+    async def scenario(world):
+        surge = Surge(world, monkeypatch)
+        for number in range(20):
+            await surge.submit(number)
+        surge.is_on = False
+        await asyncio.sleep(RETURN_S)
+        assert (await surge.submit(1))[0]
+        assert not any(one.refused_work for one in surge.asked)
 
     run(scenario)
 

@@ -429,7 +429,8 @@ class Jobs:
     ) -> Entry | Closed:
         stamp_ms = proposal.value.stamp_ms if isinstance(proposal.value, Entry) else 0
         witnesses = self._witnesses(key, stamp_ms)
-        untold = self.door.take_untold(self._quorum.in_turn(key)[0]) if self.door.has_untold else 0
+        now = self._clock.now()
+        untold = self.door.take_untold(self._quorum.in_turn(key)[0], now) if self.door.has_untold else 0
         call = Call(
             self._quorum,
             key,

@@ -5,7 +5,6 @@ It goes on earning meanwhile, so no capacity is lost. Only a *first try* may be 
 has no earlier try of that id without an answer. Any other needs the fences of `consensus/refused_ids.py`.
 """
 
-from collections import Counter
 from typing import NamedTuple
 
 from clippool.protocol.messages import Busy
@@ -14,6 +13,9 @@ from clippool.protocol.timing import FAILURE_TIMEOUT_S
 # A submit takes about ten lags to answer, and its client repeats it after a second or so. While reducers lag
 # by this much, a refusal therefore holds on. It does end, in case the lag is not from admitted jobs.
 LONG_LAG_S, MAX_HELD_OVER_S = FAILURE_TIMEOUT_S / 2, 4
+# Refusals are told with the next submit. If the clients have left meanwhile, that may be long after the
+# surge, and the replica would take them for a new one.
+FORGOTTEN_S = 1
 
 
 class _Notice(NamedTuple):
@@ -25,7 +27,7 @@ class _Notice(NamedTuple):
 class Door:
     def __init__(self) -> None:
         self._notices: dict[tuple[str, str | None], _Notice] = {}  # by replica and owner, oldest first
-        self._untold = Counter[str]()
+        self._untold: dict[str, tuple[int, float]] = {}  # by replica: work refused, and when last
         self.jobs_refused = 0
 
     def note(self, replica: str, owner: str | None, work: int, why: Busy, now: float) -> None:
@@ -48,13 +50,14 @@ class Door:
         if now >= notice.until + (MAX_HELD_OVER_S if notice.why.holds_s and lag_s > LONG_LAG_S else 0):
             return None
         self.jobs_refused += 1
-        self._untold[replica] += notice.why.work
+        self._untold[replica] = self.take_untold(replica, now) + notice.why.work, now
         return notice.why
 
     @property
     def has_untold(self) -> bool:
         return bool(self._untold)
 
-    def take_untold(self, replica: str) -> int:
-        """The work refused in its name. Unless it hears of that, it takes the surge to be over."""
-        return self._untold.pop(replica, 0)
+    def take_untold(self, replica: str, now: float) -> int:
+        """The work lately refused in its name. Unless it hears of that, it takes the surge to be over."""
+        work, refused_at = self._untold.pop(replica, (0, now))
+        return work if now - refused_at < FORGOTTEN_S else 0
