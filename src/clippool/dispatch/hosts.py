@@ -15,6 +15,7 @@ from clippool.scheduler.host import Host, ToHost
 from clippool.scheduler.jobs.job import TaskJob
 from clippool.scheduler.jobs.outbox import Read, Step
 from clippool.scheduler.jobs.saving import lengthen
+from clippool.scheduler.letters import Told
 from clippool.scheduler.messages import Eligibility
 
 RETIRE_AFTER_S = 60.0
@@ -115,6 +116,9 @@ class Hosts:
                 self._place(task, job)
         hosted.heard_at, self._changed[hosted] = now, None
         hosted.host.receive(sender, letter, now)
+
+    def has_last_scores(self, task: str, told: Told) -> bool:
+        return task in self._hosts and self._hosts[task].host.has_last_scores(told)
 
     def fleet(self, task: str, version: str | None, job_id: str, shard: int | None) -> FleetView:
         if not (hosted := self._hosts.get(task)):

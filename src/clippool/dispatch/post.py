@@ -3,6 +3,9 @@
 The work is done in *turns*. A turn delivers letters for a few milliseconds at most, so that votes and closes
 get in between, and then sends one frame to each reducer that has letters waiting. A frame costs more than the
 letters in it, so the pause after a turn grows with the rate of frames.
+
+A busy reducer's letters can wait for tenths of a second. So the *urgent* ones, which a result may be waiting
+for, have a queue of their own. The two queues take turns, and each keeps its order.
 """
 
 import asyncio
@@ -26,6 +29,8 @@ STALE_S = CALL_S / 4
 _encode = msgspec.msgpack.Encoder(enc_hook=lambda scalar: scalar.item()).encode  # the hook is for numpy's
 _decode = msgspec.msgpack.Decoder(list[tuple[str, Letter]]).decode
 
+_Arrival = tuple[str, str, Letter, float]  # the sender, the task, the letter, and when it came
+
 logger = logging.getLogger(__name__)
 
 
@@ -35,18 +40,20 @@ class PostOffice:
         port: SchedulingPort,
         deliver: Callable[[str, str, Letter, float], None],
         act: Callable[[float], None],
+        is_urgent: Callable[[str, Letter], bool],
     ) -> None:
         """`deliver` gets the sender, the task, a letter and the time. `act` follows the deliveries."""
-        self._port, self._deliver, self._act = port, deliver, act
+        self._port, self._deliver, self._act, self._is_urgent = port, deliver, act, is_urgent
         self._loop = asyncio.get_running_loop()
-        self._inbox = deque[tuple[str, str, Letter, float]]()  # each with when it came
+        self._usual, self._urgent = deque[_Arrival](), deque[_Arrival]()
+        self._last = self._usual  # the queue of the latest delivery
         self._outbox = defaultdict[str, list[tuple[str, Letter]]](list)
         self._is_due, self._turn_at = False, port.now()
         self._frames, self._sent_at = 0.0, port.now()
 
     def send(self, reducer: str | None, task: str, letter: Letter) -> None:
         if reducer == self._port.name:
-            self._inbox.append((reducer, task, letter, self._port.now()))
+            self._queue(reducer, task, letter, self._port.now())
         elif reducer:
             self._outbox[reducer].append((task, letter))
         if not self._is_due:
@@ -58,14 +65,21 @@ class PostOffice:
         except msgspec.DecodeError as error:
             logger.warning("ignored the letters of %s, which may run a later release: %s", sender, error)
             return
-        self._inbox += [(sender, task, letter, now) for task, letter in received]
+        for task, letter in received:
+            self._queue(sender, task, letter, now)
         self.wake()
 
+    def _queue(self, sender: str, task: str, letter: Letter, now: float) -> None:
+        (self._urgent if self._is_urgent(task, letter) else self._usual).append((sender, task, letter, now))
+
     def lag_s(self) -> float:
-        return self._port.now() - self._inbox[0][3] if self._inbox else 0
+        now = self._port.now()
+        return now - min(
+            self._usual[0][3] if self._usual else now, self._urgent[0][3] if self._urgent else now
+        )
 
     def put_back(self, sender: str, task: str, letter: Letter) -> None:
-        self._inbox.append((sender, task, letter, self._port.now()))
+        self._queue(sender, task, letter, self._port.now())
         self.wake()
 
     def wake(self) -> None:
@@ -84,24 +98,25 @@ class PostOffice:
             self._port.spawn(_stop_with(error))
 
     def _turn(self) -> None:
-        inbox, clock = self._inbox, self._port.now
+        usual, urgent, clock = self._usual, self._urgent, self._port.now
         ends_at = (now := clock()) + TURN_S
         while True:
-            while inbox and now < ends_at:
-                sender, task, letter, came_at = inbox.popleft()
+            while (usual or urgent) and now < ends_at:
+                self._last = (usual or urgent) if self._last is urgent else (urgent or usual)
+                sender, task, letter, came_at = self._last.popleft()
                 if now - came_at < STALE_S or _is_worth_delivering(letter, now - came_at):
                     self._deliver(sender, task, letter, now)
                 now = clock()
             self._act(now)
-            if not inbox or (now := clock()) >= ends_at:
+            if not (has_more := bool(usual or urgent)) or (now := clock()) >= ends_at:
                 break
         self._frames = self._frames * math.exp((self._sent_at - now) / FRAMES_KEPT_S) + len(self._outbox)
         self._sent_at, pause_s = now, MAX_PAUSE_S * min(self._frames / FRAMES_KEPT_S / BUSY_FRAMES, 1) ** 2
         while self._outbox:
             reducer, sent = self._outbox.popitem()
             self._port.send(reducer, _encode(sent))
-        self._is_due, self._turn_at = False, now if inbox or pause_s < MIN_PAUSE_S else now + pause_s
-        if inbox:
+        self._is_due, self._turn_at = False, now if has_more or pause_s < MIN_PAUSE_S else now + pause_s
+        if has_more:
             self.wake()
 
 

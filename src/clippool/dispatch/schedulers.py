@@ -24,7 +24,7 @@ MAX_WAITERS = 100_000
 
 class Schedulers:
     def __init__(self, port: SchedulingPort, secret: str, random: Random) -> None:
-        self.office = PostOffice(port, self._deliver, self._act)
+        self.office = PostOffice(port, self._deliver, self._act, self._is_urgent)
         self.hosts = Hosts(port, self.office, secret, random)
         self.matchers = Matchers(port, self.office, secret, random)
         self._keepers = Keepers(port, self.office, random)
@@ -106,6 +106,12 @@ class Schedulers:
         return home
 
     # Letters and time
+
+    def _is_urgent(self, task: str, letter: Letter) -> bool:
+        """A job's last scores are, and so is the exchange in which the matcher then judges its workers."""
+        if isinstance(letter, letters.Told):
+            return self.hosts.has_last_scores(task, letter)
+        return isinstance(letter, (letters.Offers, letters.Judged))
 
     def _deliver(self, sender: str, task: str, letter: Letter, now: float) -> None:
         if isinstance(letter, letters.ToHome):

@@ -5,7 +5,6 @@ from collections import OrderedDict
 from collections.abc import Callable, Iterable
 from functools import cache, partial
 from itertools import islice
-from operator import attrgetter
 from random import Random
 
 from msgspec.structs import replace
@@ -40,6 +39,8 @@ from clippool.wire.work import MAX_BEAT_S, Assignment, Fragment, News, Order, Wo
 REVIEW_S = 0.5
 FLUSH_S = 0.1  # a batch costs about as much as one report. Only a lazy attempt's start waits for it
 FIRST_RECHECK_S, MAX_RECHECK_S = 2.0, 60.0
+VERY_LAST_ATTEMPTS = 16  # a job with no more left may close at its next score
+HEAD_START_S = 1.0  # in the queue for ticks, of a job whose last draws may have become overdue
 MAX_CLOSED_JOBS = 10_000
 NOBODY = Census(0, 0, 0, 0, 0, 0)
 
@@ -198,6 +199,13 @@ class Host:
                 self._changed(job, now)
 
     # Letters
+
+    def has_last_scores(self, told: Told) -> bool:
+        for news in told.news:
+            job = self.jobs.get(news.job) if news.draws or news.record else None
+            if job and len(job.shards.live) <= VERY_LAST_ATTEMPTS and not job.shards.undealt:
+                return True
+        return False
 
     def receive(self, sender: str, letter: ToHost, now: float) -> None:
         self._notice_stall(now)
@@ -377,9 +385,8 @@ class Host:
             self._offering.poke(worker, order)
         self._running = sum(len(job.shards.live) for job in self._active.values())
         self._offering.is_busy = self._running >= quiet.MIN_ATTEMPTS
-        for job in sorted(
-            (job for job in self._active.values() if now >= job.tick_at), key=attrgetter("tick_at")
-        ):
+        due = (job for job in self._active.values() if now >= job.tick_at)
+        for job in sorted(due, key=lambda job: job.tick_at - HEAD_START_S * (now >= job.overdue_at)):
             job.tick(self.census(job.invited, now), self._view.has_backlog, self._missing, now)
             self._changed(job, now)
             if job.id in self._lazy and quiet.is_ending(job):

@@ -1,6 +1,7 @@
 """One job, as the rest of the scheduler sees it. Each event may leave messages for the homes in `mail`."""
 
 import hashlib
+import math
 from collections.abc import Sequence, Set
 from functools import cached_property
 from random import Random
@@ -56,6 +57,7 @@ class TaskJob(JobState):
         self.eligibility, self._barred = self.invited, frozenset[Subject]()  # less those that have a verdict
         self.judged = {name: spec.metric_names.index(name) if name else 0 for name in self.screened}
         self.opens_at = self.tick_at = self.hold_until = now
+        self.overdue_at = math.inf  # when it may next be able to close without its last draws
         self._dealer, self._timer, self._reserves = Dealer(self), Timer(self, now), Reserves(self)
         self.is_superseded = False  # another scheduler has had the job since, so all this is out of date
         self._has_ended = self._was_settled = False
@@ -143,7 +145,8 @@ class TaskJob(JobState):
     def review(self, fleet: Census, now: float) -> None:
         """After any change. The map phase ends when every shard is done or spent, unless the job is held."""
         shards, spec = self.shards, self.spec
-        self.tick_at = min(self.tick_at, self._timer.give_up_overdue(now))
+        self.overdue_at = self._timer.give_up_overdue(now)
+        self.tick_at = min(self.tick_at, self.overdue_at)
         if spec.stop and shards.is_last_wave:
             self.blocks.await_no_retries(lambda index, workers: self._can_retry(index, workers, fleet, now))
         if self.adviser and shards.deck:
