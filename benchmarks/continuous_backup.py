@@ -129,7 +129,9 @@ def cost(folder, store, asked):
         with cluster:
             if has_backup:
                 wait_until_whole(cluster)
-            said = simulated_load(cluster, asked) if asked.simulate else uvloop.run(steady_load(cluster, asked))
+            said = (
+                simulated_load(cluster, asked) if asked.simulate else uvloop.run(steady_load(cluster, asked))
+            )
         print(f"with ({size_of(store) / 1e6:,.0f} MB)" if has_backup else "without", said, flush=True)
         for used in cluster.dir, *store.iterdir():
             shutil.rmtree(used)

@@ -84,6 +84,7 @@ class Export(msgspec.Struct, tag="export"):
 
     reducer: int
     keys: list[int]
+    only_late: set[int] = set()  # as in `Archive.export_jobs`. Releases before 0.11 send all
 
 
 class Restore(msgspec.Struct, tag="restore"):
@@ -163,7 +164,8 @@ async def _answer(reducer: Reducer, request: Request) -> object:
         if isinstance(request, Resume):
             return await _resume(reducer, request)
         if isinstance(request, Export):
-            return await _paced(reducer, reducer.ports.archive.export_jobs(request.keys, MAX_EXPORTED_BYTES))
+            export = reducer.ports.archive.export_jobs(request.keys, MAX_EXPORTED_BYTES, request.only_late)
+            return await _paced(reducer, export)
         await reducer.amender.catch_up()  # with the deletions that the restore has just put in the ledger
         if request.debts:
             await reducer.ports.archive.owe_late(request.debts)

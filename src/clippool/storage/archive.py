@@ -637,26 +637,45 @@ class Archive:
 
         return await self._read(read)
 
-    async def export_jobs(self, keys: Sequence[int], max_bytes: int) -> list[PackedJob | None]:
-        """The first of these jobs, until they pass `max_bytes`."""
+    async def export_jobs(
+        self, keys: Sequence[int], max_bytes: int, only_late: Container[int] = ()
+    ) -> list[PackedJob | None]:
+        """The first of these jobs, until they pass `max_bytes`.
+
+        A job of `only_late` that has both kinds of reports here gets empty bytes for its counted ones.
+        """
+
+        def late() -> Iterator[Record | None]:
+            for at in range(0, len(keys), CHECKED_CHAINS):
+                kept = [key for key in keys[at : at + CHECKED_CHAINS] if not self._is_deleted(key)]
+                found, is_kept = self._packed_late(kept, []), set(kept)
+                yield from (next(found) if key in is_kept else None for key in keys[at : at + CHECKED_CHAINS])
 
         def export() -> list[PackedJob | None]:
             jobs: list[PackedJob | None] = []
-            size, records = 0, (self._results.store.read_many(keys), self._counted.store.read_many(keys))
-            for key, result, counted in zip(keys, *records, strict=True):
-                jobs.append(job := self._packed(key, result or self._readable_result(key), counted))
+            size, counted = 0, self._counted.store.read_many(key for key in keys if key not in only_late)
+            for key, result, own_late in zip(keys, self._results.store.read_many(keys), late(), strict=True):
+                result, own = (
+                    result or self._readable_result(key),
+                    None if key in only_late else next(counted),
+                )
+                jobs.append(job := self._packed(key, result, own, own_late, key in only_late))
                 if (size := size + sum(len(value or b"") for value in job or ())) >= max_bytes:
                     break
             return jobs
 
         return await self._read(export)
 
-    def _packed(self, key: int, result: Record | None, counted: Record | None) -> PackedJob | None:
+    def _packed(
+        self, key: int, result: Record | None, counted: Record | None, late: Record | None, only_late: bool
+    ) -> PackedJob | None:
         if result and self._is_deleted(key):
             return PackedJob(pack_closed(tombstone(unpack_closed(result.payload))), None, None)
         if not result or result.closed_ms < self._expired_before_ms:
             return PackedJob(result.payload, None, None) if result else None
-        counted, late = counted or self._counted.record(key), next(self._packed_late([key], []))
+        if only_late and late and not self.needs("counted", key):
+            return PackedJob(result.payload, b"", late.payload)
+        counted = counted or self._counted.record(key)
         return PackedJob(result.payload, counted.payload if counted else None, late.payload if late else None)
 
     def _readable_result(self, key: int) -> Record | None:

@@ -27,6 +27,19 @@ def tag_of(reports: Reports, *, is_restored: bool = False) -> int:
     return int(hashes(reports.array, stamps_of([reports])).sum()) + RESTORED * is_restored & MASK
 
 
+def tags_of(sets: Sequence[Reports]) -> list[int]:
+    """Each one's `tag_of`. For many small sets, it is far quicker to hash their rows together."""
+    tags = np.zeros(len(sets), np.uint64)
+    for metrics in {one.metrics for one in sets}:
+        alike = {at: one for at, one in enumerate(sets) if one.metrics == metrics}
+        rows = Reports(b"".join(one.rows for one in alike.values()), {}, metrics).array
+        sums = np.append(np.uint64(0), hashes(rows, stamps_of(list(alike.values()))).cumsum())
+        ends = np.cumsum([0, *(len(one.rows) // rows.itemsize for one in alike.values())])
+        tags[list(alike)] = np.diff(sums.take(ends))
+    found: list[int] = tags.tolist()
+    return found
+
+
 def newest_tags(reports: Reports) -> list[int]:
     """The newest rows' own tags, newest first. A copy that has these rows was made after the others came."""
     newest = stamps_of([reports]).argsort(kind="stable")[::-1][:NEWEST_ROWS]

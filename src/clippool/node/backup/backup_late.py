@@ -4,7 +4,7 @@ Replicas nearly always agree. A copy that was taken from one stands for all that
 """
 
 from array import array
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -16,7 +16,7 @@ from clippool.server.supervised import Listing
 from clippool.storage.encoding import unpack_reports
 from clippool.storage.index import Keys, mixed, partitions_of
 from clippool.storage.late_owed import table_of
-from clippool.storage.late_tags import tag_of
+from clippool.storage.late_tags import tags_of
 from clippool.storage.segment import TABLE
 
 
@@ -69,11 +69,17 @@ class LateCopies:
         """Some replica has dropped, as expired, the late reports of jobs that closed before then."""
         return max((listed.from_ms for listed in self._listed.values()), default=0)
 
-    def note_copied(self, reducer: str, key: int, late: bytes | None) -> None:
-        listed = self._listed[reducer]
-        if (at := listed.keys.searchsorted(np.uint64(key))) < len(listed.keys) and listed.keys[at] == key:
-            self._copied.append(mark := int(listed.marks[at]))
-            if late and listed.is_exact and (digest := mark ^ mixed(key)) != tag_of(unpack_reports(late)):
+    def note_copied(self, reducer: str, lates: Mapping[int, bytes | None]) -> None:
+        if not len((listed := self._listed[reducer]).keys):
+            return
+        places = listed.keys.searchsorted(keys := np.fromiter(lates, np.uint64, len(lates)))
+        places = places[listed.keys.take(places, mode="clip") == keys]
+        keys, marks = listed.keys.take(places), listed.marks.take(places)
+        self._copied.frombytes(marks.tobytes())
+        digests = zip(keys.tolist(), (marks ^ mixed(keys)).tolist(), strict=True) if listed.is_exact else ()
+        copies = [(key, digest, unpack_reports(late)) for key, digest in digests if (late := lates[key])]
+        for (key, digest, _), tag in zip(copies, tags_of([one for _, _, one in copies]), strict=True):
+            if digest != tag:
                 self.unproven.setdefault(key, []).append(digest)
 
     def wanted_from(self, reducer: str, jobs: Keys) -> Keys:

@@ -10,7 +10,7 @@ import random
 import time
 from array import array
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Sequence, Set
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -89,8 +89,15 @@ def _has_expired(operator: Operator, closed: Closed) -> bool:
     return closed.closed_ms < expired_before_ms(operator)
 
 
+def _has_counted(job: PackedJob) -> bool:
+    """Also if its export left them out, as `Export.only_late` asked."""
+    return job.counted is not None
+
+
 def _lacks_reports(operator: Operator, job: CheckedJob) -> bool:
-    return not (job.packed.counted or job.closed.digest == NO_REPORTS or _has_expired(operator, job.closed))
+    return not (
+        _has_counted(job.packed) or job.closed.digest == NO_REPORTS or _has_expired(operator, job.closed)
+    )
 
 
 def _checked(jobs: dict[int, PackedJob | None]) -> dict[int, CheckedJob | None]:
@@ -117,16 +124,27 @@ async def back_up(operator: Operator, path: Path) -> Summary:
         return summary
 
 
-async def copy_some(operator: Operator, writer: Writer, now: Reach, keys: Keys, max_bytes: int) -> Copied:
-    """Copy these ascending jobs, and wait for no reducer. One that fails is dropped from `now`."""
-    return await _Backup(operator, writer, keys, max_bytes).run_once(now)
+async def copy_some(
+    operator: Operator, writer: Writer, now: Reach, keys: Keys, max_bytes: int, only_late: Set[int]
+) -> Copied:
+    """Copy these ascending jobs, and wait for no reducer. One that fails is dropped from `now`.
+
+    The caller has the counted reports of the jobs of `only_late`, so those may be left out.
+    """
+    return await _Backup(operator, writer, keys, max_bytes, only_late).run_once(now)
 
 
 class _Backup:
     def __init__(
-        self, operator: Operator, writer: Writer, only: Keys | None = None, max_bytes: float = float("inf")
+        self,
+        operator: Operator,
+        writer: Writer,
+        only: Keys | None = None,
+        max_bytes: float = float("inf"),
+        only_late: Set[int] = frozenset(),
     ) -> None:
         self._operator, self._writer, self._only, self._max_bytes = operator, writer, only, max_bytes
+        self._only_late = only_late
         self._listed: Keys = np.zeros(0, np.uint64)  # of `only`
         self._silent: set[str] = set()  # nodes that stopped answering, and may have had better copies
         # Ascending: the jobs that are saved, or are in `_incomplete`.
@@ -195,9 +213,9 @@ class _Backup:
         self._written.extend(jobs)
         for closed, packed, *_ in jobs.values():
             self._closed_ms.append(closed.closed_ms)
-            self._has_counted.append(bool(packed.counted))
+            self._has_counted.append(_has_counted(packed))
             self._late_before_ns.append(closed.late_before_ns)
-            self._is_usable.append(bool(packed.counted) or closed.digest == NO_REPORTS)
+            self._is_usable.append(_has_counted(packed) or closed.digest == NO_REPORTS)
 
     async def _copy_late(self, homes: dict[str, Home], partition_map: PartitionMap) -> list[str]:
         """Merge in what each replica has beyond the first. Returns the jobs for which too few could."""
@@ -213,7 +231,7 @@ class _Backup:
                     for number, job in zip(numbers.tolist(), page.values(), strict=True):
                         if job and job.late:
                             self._writer.add_late(number, job.late)
-                        elif job and not job.counted:  # it may have expired since the first copy
+                        elif job and not _has_counted(job):  # it may have expired since the first copy
                             self._has_counted[number - 1] = False
                     self._note_late(name, _checked(page))
                     keys = keys[len(page) :]
@@ -247,9 +265,11 @@ class _Backup:
         ]
 
     def _note_late(self, name: str, jobs: dict[int, CheckedJob | None]) -> None:
-        for key, job in jobs.items():
-            if job and (job.packed.late or self._late.may_have_none(name)):
-                self._late.note_copied(name, key, job.packed.late)
+        lates, takes_none = (
+            {key: job.packed.late for key, job in jobs.items() if job},
+            self._late.may_have_none(name),
+        )
+        self._late.note_copied(name, {key: late for key, late in lates.items() if late or takes_none})
 
     async def _copy_from(self, name: str, home: Home) -> set[int]:
         pages: list[Listing] = []
@@ -295,7 +315,8 @@ class _Backup:
         """Export these jobs from one reducer. It may return only the first few."""
         if not keys:
             return {}
-        answer = await self._operator.link.call(home[0], Export(home[1], keys), list[PackedJob | None])
+        export = Export(home[1], keys, {key for key in keys if key in self._only_late})
+        answer = await self._operator.link.call(home[0], export, list[PackedJob | None])
         return dict(zip(keys, answer, strict=False))
 
     async def _finish(self, homes: list[Home]) -> Summary:
@@ -322,14 +343,14 @@ class _Backup:
         unasked, give_up_at = homes[:], time.monotonic() + RESTART_TIMEOUT_S
         while True:
             for home in unasked[:]:
-                keys = [key for key, saved in best.items() if not saved or not saved.packed.counted]
+                keys = [key for key, saved in best.items() if not saved or not _has_counted(saved.packed)]
                 with suppress(Unavailable):
                     while keys:
                         page = _checked(await self._fetch(home, keys))
                         best |= {key: saved for key, saved in page.items() if saved}
                         keys = keys[len(page) :]
                     unasked.remove(home)
-            if not unasked or all(saved and saved.packed.counted for saved in best.values()):
+            if not unasked or all(saved and _has_counted(saved.packed) for saved in best.values()):
                 return best
             if time.monotonic() > give_up_at or self._silent or self._only is not None:
                 self._silent.update(node.name for node, _ in unasked)

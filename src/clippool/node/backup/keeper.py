@@ -29,6 +29,11 @@ MAX_POLL_S = 2
 STALL_S = 30  # past its interval, before a silent shipper is ended. Each failure in a row adds as much again
 MAX_STALL_S = 600
 STOP_TIMEOUT_S = 1
+# The shipper keeps some freed memory for its next part, since a first touch of a page costs more than a copy.
+SHIPPER_ENV = {
+    "GLIBC_TUNABLES": f"glibc.malloc.arena_max=1:glibc.malloc.mmap_max=0:glibc.malloc.trim_threshold={2**28}",
+    "OPENBLAS_NUM_THREADS": "1",
+}
 
 
 class Order(msgspec.Struct):
@@ -145,7 +150,7 @@ class Keeper:
         """Returns why it ended."""
         command = [sys.executable, "-P", "-m", "clippool.node.backup.shipper"]
         order = Order(str(self._config.folder), self._name, self._nodes(), self._settings, self._series)
-        env, (ours, theirs) = os.environ | {"OPENBLAS_NUM_THREADS": "1"}, socket.socketpair()
+        env, (ours, theirs) = os.environ | SHIPPER_ENV, socket.socketpair()
         reader, writer = await asyncio.open_connection(sock=ours)
         with theirs, closing(writer):
             writer.write(msgspec.json.encode(order) + b"\n")

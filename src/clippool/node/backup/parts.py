@@ -2,7 +2,7 @@
 
 A *mark* is a hash that stands for one record of an archive: a result, its counted reports, or a state of its
 late reports. Each part has a list of its jobs and their marks. So what is saved, and where a job lies, is
-known without reading any part.
+known without reading any part. A job may be in several parts, of which only one has its counted reports.
 """
 
 from collections import Counter
@@ -20,6 +20,7 @@ from clippool.node.backup.backup_file import InMemory
 from clippool.node.backup.series import CLOSED, MARKS, Series, number_of
 from clippool.protocol.job.amendments import Amendments, tombstone
 from clippool.protocol.reports.late import ranked
+from clippool.protocol.reports.values import NO_REPORTS
 from clippool.storage.archive import Kind
 from clippool.storage.encoding import CheckedJob, PackedJob, pack_closed, pack_reports, unpack_reports
 from clippool.storage.folder import verified, with_checksum
@@ -120,16 +121,21 @@ def read(
     held: dict[int, dict[int, CheckedJob]] = {}  # by key and nonce, since a lost job's id may be used again
     for name, data in parts:
         for job in _jobs_in(InMemory(name, data), digests):
-            if not job or (key := key_of(job.closed.summary.id)) not in to_come:
+            if not job or ((key := key_of(job.closed.summary.id)) not in to_come and not _has_only_late(job)):
                 yield job
                 continue
             earlier = held.setdefault(key, {}).get(job.closed.nonce)
             held[key][job.closed.nonce] = _merged(earlier, job) if earlier else job
             to_come[key] -= 1
-            if to_come[key] <= 0:
+            # A running cluster may have added copies since the marks were read.
+            if to_come[key] <= 0 and not any(map(_has_only_late, held[key].values())):
                 yield from held.pop(key).values()
     for jobs in held.values():
         yield from jobs.values()
+
+
+def _has_only_late(job: CheckedJob) -> bool:
+    return bool(job.packed.late and not job.packed.counted) and job.closed.digest != NO_REPORTS
 
 
 def _merged(one: CheckedJob, other: CheckedJob) -> CheckedJob:

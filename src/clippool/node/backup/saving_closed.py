@@ -1,6 +1,7 @@
 """Keeps a series' parts up to date with the cluster's archives.
 
 Each reducer lists its new records. A job is copied if one of its records has a mark that the series lacks.
+Late reports trickle in for minutes, so a copy that is made only for them leaves the counted reports out.
 """
 
 import asyncio
@@ -60,6 +61,7 @@ class ClosedSaver:
         self._marks, self._keys = _Numbers(), _Numbers()
         self._cursors: dict[str, ListRecords] = {}
         self._unsaved = parts.no_marks()
+        self._waited: Keys | None = None  # the jobs left from the last round, or None if none may wait now
         # By key, the jobs that could not be saved whole: when to try again, and the last pause.
         self.troubled: dict[int, tuple[float, float]] = {}
         self._ids: dict[int, str] = {}  # of those, where known
@@ -71,12 +73,27 @@ class ClosedSaver:
     def troubled_ids(self) -> list[str]:
         return sorted(self._ids.get(key) or f"key {key:016x}" for key in self.troubled)
 
-    async def save(self, reach: Reach) -> bool:
+    def has_waiting(self) -> bool:
+        """Whether `save` left any late reports for the next round."""
+        return bool(self._are_waiting().any())
+
+    def _are_waiting(self) -> NDArray[np.bool_]:
+        if self._waited is None:
+            return np.zeros(len(self._unsaved), bool)
+        return self._lack_only_late(self._unsaved) & ~np.isin(self._unsaved["key"], self._waited)
+
+    def _lack_only_late(self, jobs: Rows) -> NDArray[np.bool_]:
+        has = self._marks.has
+        return has(parts.marks_of("results", jobs)["mark"]) & has(parts.marks_of("counted", jobs)["mark"])
+
+    async def save(self, reach: Reach, *, may_wait: bool) -> bool:
         """Work for about one interval, newest jobs first. Returns whether it has caught up.
 
-        A reducer that fails is dropped from `reach`.
+        A reducer that fails is dropped from `reach`. With `may_wait`, a saved job that has got late reports
+        since the last round is left for the next, by when it often has more.
         """
         await asyncio.to_thread(self._read_marks)
+        self._waited = self._unsaved["key"] if may_wait and self._cursors else None
         until = time.monotonic() + self._every_s
         unlisted = list(reach.answers)
         while True:
@@ -121,7 +138,7 @@ class ClosedSaver:
         return listed.has_more
 
     def _due(self) -> Keys:
-        now, rows = time.monotonic(), self._unsaved
+        now, rows = time.monotonic(), self._unsaved[~self._are_waiting()]
         if resting := [key for key, (retry_at, _) in self.troubled.items() if now < retry_at]:
             rows = rows[~np.isin(rows["key"], np.array(resting, np.uint64))]
         if len(rows) > PART_JOBS:
@@ -129,9 +146,10 @@ class ClosedSaver:
         return np.unique(rows["key"])
 
     async def _save_part(self, reach: Reach, keys: Keys) -> None:
-        asked = len(reach.answers)
+        asked, others = len(reach.answers), self._unsaved["key"][~self._lack_only_late(self._unsaved)]
+        only_late = set(keys[~np.isin(keys, others)].tolist())
         with backup_file.writing_in_memory() as writer:
-            copied = await copying.copy_some(self._operator, writer, reach, keys, parts.PART_BYTES)
+            copied = await copying.copy_some(self._operator, writer, reach, keys, parts.PART_BYTES, only_late)
             data = writer.contents()
         ids = {key_of(one): one for one in copied.summary.without_late + copied.summary.without_reports}
         is_whole = np.isin(keys, copied.written) & ~np.isin(keys, np.array(list(ids), np.uint64))
