@@ -222,9 +222,13 @@ def restore(
 
     if "://" in source or Path(source).is_dir():
         series = _series_at(source)
-        summary = _run(folder, lambda operator: recovery.restore(operator, series, current, say))
+        summary = _run(
+            folder, lambda operator: recovery.restore(operator, series, current, say), calls_often=True
+        )
     else:
-        summary = _run(folder, lambda operator: copying.restore(operator, Path(source), current))
+        summary = _run(
+            folder, lambda operator: copying.restore(operator, Path(source), current), calls_often=True
+        )
     if summary.interrupted and not as_json:
         command = shlex.join(["clippool", "cluster", "resume", str(folder), series.location])
         print(f"Interrupted {count(len(summary.interrupted), 'open job')}: {some(summary.interrupted)}")
@@ -350,7 +354,13 @@ def _split(names: str) -> list[str]:
     return [name.strip() for name in names.split(",") if name.strip()]
 
 
-def _run(folder: Path, steps: Callable[["Operator"], Awaitable[T]], timeout_s: float = TIMEOUT_S) -> T:
+def _run(
+    folder: Path,
+    steps: Callable[["Operator"], Awaitable[T]],
+    timeout_s: float = TIMEOUT_S,
+    *,
+    calls_often: bool = False,
+) -> T:
     import asyncio
 
     from clippool.node import config
@@ -358,7 +368,7 @@ def _run(folder: Path, steps: Callable[["Operator"], Awaitable[T]], timeout_s: f
     from clippool.node.admin.audit import audited
 
     async def run() -> T:
-        async with operations.operate(loaded, say, timeout_s) as operator:
+        async with operations.operate(loaded, say, timeout_s, calls_often=calls_often) as operator:
             return await steps(operator)
 
     loaded = config.load(folder)

@@ -120,6 +120,11 @@ class Link:
         except (OSError, EOFError, ValueError) as error:
             raise Unavailable(f"{node.name} did not answer: {str(error) or 'timed out'}") from None
 
+    def close(self) -> None:
+        while self._kept:
+            for _, writer in self._kept.popitem()[1]:
+                writer.transport.abort()
+
     async def reports(
         self, nodes: Iterable[Node], request: Ask | ForceStart | None = None
     ) -> dict[str, MemberReport]:

@@ -39,8 +39,8 @@ class Archiver:
         self._problem: str | None = None
         self.first_sound_segment = 0  # those before it are damaged, and must go soon
         self._first_clean_segment = 0  # those before it may hold a deleted job
-        # Gets the jobs that were archived without their reports.
-        self.on_bare: Callable[[Iterable[int]], None] = lambda keys: None
+        # Gets the jobs that were archived without their reports: their keys, and when each closed.
+        self.on_bare: Callable[[Iterable[tuple[int, int]]], None] = lambda jobs: None
 
     @property
     def problem(self) -> str | None:
@@ -88,7 +88,7 @@ class Archiver:
                 jobs = [(k, state.unarchived[k].closed, state.unarchived[k].reports) for k in keys]
                 await self._write(self._archive.put(jobs))
                 self.on_bare(
-                    key
+                    (key, closed.closed_ms)
                     for key, closed, reports in jobs
                     if closed.digest != values.NO_REPORTS and not (reports and reports.rows)
                 )

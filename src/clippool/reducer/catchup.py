@@ -10,7 +10,7 @@ up with enough siblings to make a quorum with itself. One that is away or slow i
 
 import asyncio
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
 
@@ -90,7 +90,7 @@ class CatchUp:
         # Set once the disk has been judged. A claim needs a write, and a full or failed disk can still give.
         self.unclaimed_run_id = 0
         self._archive.note_expired(self.expired_before_ms())
-        archiver.on_bare = self._bare.update
+        archiver.on_bare = self._note_bare
         self._archive.on_corrupt = self._on_corrupt
         peers.handle_extension("repair", self._answer_repair)
         peers.handle_extension("news", self._answer_news)
@@ -262,6 +262,11 @@ class CatchUp:
             finally:
                 self._bare.update(missing)
             await self._copy_bare()
+
+    def _note_bare(self, jobs: Iterable[tuple[int, int]]) -> None:
+        """A restore brings many jobs whose reports have expired, and are not worth asking for."""
+        since_ms = self.expired_before_ms()
+        self._bare.update(key for key, closed_ms in jobs if closed_ms >= since_ms)
 
     async def _copy_bare(self) -> None:
         """Copy the reports of the jobs that closed without them here. Those that no running replica has are

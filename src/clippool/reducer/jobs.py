@@ -71,6 +71,7 @@ from clippool.protocol.timing import (
     CALL_TIMEOUT_S,
     FAILURE_TIMEOUT_S,
     RETRY_S,
+    TAKEOVER_S,
     TRANSFER_S_PER_BYTE,
     TRANSFER_S_PER_SHARD,
     backoff_s,
@@ -84,6 +85,7 @@ from clippool.reducer.ports import Ports
 from clippool.reducer.quorum import Call, Quorum
 from clippool.reducer.refusals import Refusals, Witnesses
 from clippool.reducer.sharing import SharedReads
+from clippool.reducer.tasks import resolve, within
 from clippool.stopping import Scores, check_baseline, earlier_results, with_baseline, with_baseline_of
 
 MAX_CACHED_ENTRY_BYTES, ENTRY_OVERHEAD_BYTES = 16 * 2**20, 1000
@@ -290,9 +292,33 @@ class Jobs:
             asked.check_same(job_id, found.spec, format_of(found))
         return found.nonce == nonce, found
 
-    async def restore(self, closed: Closed, reports: Reports | None) -> Entry | Closed:
-        """Add a closed job from a backup, unless its id is taken. Returns the job that has the id."""
-        return await self._decide_first(key_of(closed.summary.id), Proposal(closed, reports or Reports()))
+    async def restore(self, jobs: Sequence[tuple[int, Proposal]]) -> list[Entry | Closed]:
+        """Add closed jobs from a backup, by key, unless their ids are taken. Gives what has each id."""
+        found = await self._decide_own(jobs)
+        rest = [at for at in range(len(jobs)) if at not in found]
+        found |= zip(rest, await asyncio.gather(*(self._decide_first(*jobs[at]) for at in rest)), strict=True)
+        return [found[at] for at in range(len(jobs))]
+
+    async def _decide_own(self, jobs: Sequence[tuple[int, Proposal]]) -> dict[int, Entry | Closed]:
+        """One try at those of which this is the first replica, with one wait for all. Gives them by place."""
+        answers, ended = dict[int, object](), asyncio.get_running_loop().create_future()
+
+        def is_own(key: int) -> bool:
+            reducers = self._quorum.placement(key).reducers
+            return reducers[0] == self._peers.name and all(map(self._peers.is_live, reducers))
+
+        def take(at: int, answer: object) -> None:
+            answers[at] = answer.value if isinstance(answer, Decide) else None
+            if len(answers) == len(own):
+                resolve(ended)
+
+        if own := [at for at, (key, _) in enumerate(jobs) if is_own(key)]:
+            for at in own:
+                self._peers.ask(
+                    self._peers.name, Submit(self._maps.current.version, *jobs[at]), partial(take, at)
+                )
+            await within(TAKEOVER_S, ended)
+        return {at: value for at, value in answers.items() if isinstance(value, Entry | Closed)}
 
     async def _proposal(self, job_id: str, asked: Submission, owner: str | None, nonce: int) -> Proposal:
         spec, taken, task_code, doubted = (

@@ -21,12 +21,12 @@ import numpy as np
 from clippool.model.cluster import BackupView
 from clippool.model.codec import to_json
 from clippool.model.errors import ClippoolError
-from clippool.model.spec import key_of
 from clippool.model.submission import Submission
 from clippool.protocol.job.amendments import tombstone
 from clippool.protocol.placement.partitions import PARTITIONS
+from clippool.protocol.register import Proposal
 from clippool.protocol.reports.late import awaiting
-from clippool.protocol.reports.values import Closed, Reports, Unreadable
+from clippool.protocol.reports.values import Closed, Entry, Reports, Unreadable
 from clippool.protocol.timing import CALL_TIMEOUT_S, TICK_S
 from clippool.reducer.process import Reducer
 from clippool.server import changes
@@ -245,6 +245,22 @@ async def _note_lost_late(reducer: Reducer, jobs: LostLate, tags: LateTags) -> N
         await archive.note_lost_late(new)
 
 
+class _Offer(NamedTuple):
+    """A job of a backup, as it goes to its register."""
+
+    key: int
+    job: PackedJob
+    closed: Closed
+    reports: Reports | None = None
+    was_here: bool = False  # in this reducer's archive
+    was_lost: bool = False  # there, and is now mended
+    is_deleted: bool = False
+
+    @property
+    def proposal(self) -> Proposal:
+        return Proposal(self.closed, self.reports or Reports())
+
+
 class _Direct(NamedTuple):
     """What goes straight into this reducer's archive. It is gathered, so that a page shares its syncs."""
 
@@ -261,8 +277,7 @@ async def _restore_all(
     size = sum(len(job.closed) + len(job.counted or b"") for job in jobs)
     step = min(max(RESTORED_AT_ONCE, len(jobs) * RESTORED_BYTES // (size or 1)), MAX_RESTORED_AT_ONCE)
     for at in range(0, len(jobs), step):
-        some = asyncio.gather(*(_restore(reducer, job, direct, lost_late) for job in jobs[at : at + step]))
-        outcomes += await _paced(reducer, some)
+        outcomes += await _paced(reducer, _restore(reducer, jobs[at : at + step], direct, lost_late))
     await archive.absorb("counted", direct.counted)
     await archive.put(direct.jobs)
     await archive.restore_late(direct.late, tags or {})
@@ -272,7 +287,7 @@ async def _restore_all(
 
 def _identities(jobs: list[PackedJob]) -> list[tuple[int, int]]:
     """Each job's key, and when it closed."""
-    return [(key_of(one.summary.id), one.closed_ms) for one in (unpack_closed(job.closed) for job in jobs)]
+    return [(one.key, one.closed_ms) for one in (unpack_closed(job.closed) for job in jobs)]
 
 
 async def _with_lacks(reducer: Reducer, jobs: list[PackedJob], outcomes: list[Outcome]) -> list[Outcome]:
@@ -285,27 +300,41 @@ async def _with_lacks(reducer: Reducer, jobs: list[PackedJob], outcomes: list[Ou
     ]
 
 
-async def _restore(reducer: Reducer, job: PackedJob, direct: _Direct, lost_late: Container[int]) -> Outcome:
-    """Restore one job. Large reports skip the register, and go straight to each replica's archive."""
+async def _restore(
+    reducer: Reducer, jobs: list[PackedJob], direct: _Direct, lost_late: Container[int]
+) -> list[Outcome]:
+    """Large reports skip the register, and go straight to each replica's archive."""
+    offers = [await _offer(reducer, job) for job in jobs]
+    found = await reducer.jobs.restore([(offer.key, offer.proposal) for offer in offers])
+    return [await _settle(reducer, *one, direct, lost_late) for one in zip(offers, found, strict=True)]
+
+
+async def _offer(reducer: Reducer, job: PackedJob) -> _Offer:
     archive, closed = reducer.ports.archive, unpack_closed(job.closed)
-    if reducer.state.amendments.is_deleted(key_of(closed.summary.id), closed):
-        standing = await reducer.jobs.restore(tombstone(closed), None)
-        return "stands" if standing.accepted_ms == closed.accepted_ms else "conflicts"
-    key, is_large = key_of(closed.summary.id), bool(job.counted and not is_one_slice(job.counted))
-    reports = unpack_reports(job.counted) if job.counted and not is_large else None
-    was_here = key in archive
-    outcome: Outcome = "stands"
-    if was_here and await archive.is_lost_copy_of(key, closed):
-        await archive.put([(key, closed, reports)])
-        outcome = "mended"
-    if job.late and not was_here:
+    if reducer.state.amendments.is_deleted(key := closed.key, closed):
+        return _Offer(key, job, tombstone(closed), is_deleted=True)
+    reports = unpack_reports(job.counted) if job.counted and is_one_slice(job.counted) else None
+    if key in archive:
+        if was_lost := await archive.is_lost_copy_of(key, closed):
+            await archive.put([(key, closed, reports)])
+        return _Offer(key, job, closed, reports, was_here=True, was_lost=was_lost)
+    if job.late:
         late_reports = partial(unpack_reports, job.late)
         closed = awaiting(
             closed, late_reports() if is_one_slice(job.late) else await asyncio.to_thread(late_reports)
         )
-    if not was_here:
-        closed = msgspec.structs.replace(closed, is_restored=True)
-    standing = await reducer.jobs.restore(closed, reports)
+    return _Offer(key, job, msgspec.structs.replace(closed, is_restored=True), reports)
+
+
+async def _settle(
+    reducer: Reducer, offer: _Offer, standing: Entry | Closed, direct: _Direct, lost_late: Container[int]
+) -> Outcome:
+    """`standing` is the job that has the offer's id."""
+    key, job, closed, reports, was_here, was_lost, is_deleted = offer
+    if is_deleted:
+        return "stands" if standing.accepted_ms == closed.accepted_ms else "conflicts"
+    archive, is_large = reducer.ports.archive, bool(job.counted and not is_one_slice(job.counted))
+    outcome: Outcome = "mended" if was_lost else "stands"
     if not isinstance(standing, Closed) or standing.body != closed.body:
         return "conflicts"
     counted = job.counted

@@ -472,10 +472,16 @@ class Operator:
 
 
 @contextlib.asynccontextmanager
-async def operate(config: Config, say: Callable[[str], None], timeout_s: float) -> AsyncIterator[Operator]:
+async def operate(
+    config: Config, say: Callable[[str], None], timeout_s: float, *, calls_often: bool = False
+) -> AsyncIterator[Operator]:
     async with admin.connect(config.nodes, config.tls(), searches=True) as ledger:
         ledger.give_up_after_s = LEDGER_TIMEOUT_S
-        yield Operator(config, ledger, say, timeout_s)
+        operator = Operator(config, ledger, say, timeout_s)
+        if calls_often:
+            operator.link = Link(config.tls(), keeps=True)
+        with contextlib.closing(operator.link):
+            yield operator
 
 
 def find(nodes: list[Node], name: str) -> Node:

@@ -39,6 +39,7 @@ FORMAT = 2
 BLOCK_DIGESTS = 400  # a block takes one page
 APPLICATION_ID = int.from_bytes(b"clip")
 _PLACE = struct.Struct("<QB")  # a row's number, and a column's
+_EMPTY_VALUE_BYTES = len(with_checksum(_PLACE.pack(0, 0)))
 _SCHEMA = f"""
 PRAGMA page_size = 16384;
 PRAGMA application_id = {APPLICATION_ID};
@@ -88,7 +89,7 @@ def _values(number: int, row: Sequence[bytes | None]) -> Iterator[bytes | None]:
 def _fingerprint(number: int, late: bytes | None) -> tuple[int, ...]:
     """Stands in for the digest of a row's late reports, if it has any. It is the same in whichever row they
     lie, and outlasts damage that spares their length and checksum."""
-    if (size := len(late or b"") - len(_row(number, PackedJob(b"", None, None))[-1])) <= 0 or not late:
+    if (size := len(late or b"") - _EMPTY_VALUE_BYTES) <= 0 or not late:
         return ()
     blank = _row(number, PackedJob(b"", None, bytes(size)))[-1]
     return (size << 32 | int.from_bytes(late[-4:], "little") ^ int.from_bytes(blank[-4:], "little"),)

@@ -41,9 +41,10 @@ from clippool.storage.late_tags import tag_of
 
 PAGE_JOBS = 1000
 PAGE_DEBTS = 30_000
-PAGE_SHARDS = 200_000  # of the jobs with reports, in one page of a restore
+PAGE_RESULTS = 2000  # in one page of a restore
+PAGE_SHARDS = 400_000  # of its jobs with reports
 PAGE_BYTES = 16 * 2**20
-PAGES_AT_ONCE = 6  # so that each reducer has its next page waiting
+PAGES_AT_ONCE = 3  # so that each reducer has its next page waiting
 LIST_TIMEOUT_S = 5
 RESTART_TIMEOUT_S = 30  # for reducers that are restarting
 RESTART_POLL_S = 0.5
@@ -374,15 +375,15 @@ async def load(
     pages, turn, silent = _pages(jobs, summary), asyncio.Lock(), set[str]()
     settled = array("Q")  # the jobs that come with their late reports, or with word of their loss
 
-    async def work(lane: int) -> None:
+    async def work() -> None:
         while True:
             async with turn:
                 if not (page := await asyncio.to_thread(lambda: next(pages, None))):
                     return
             settled.extend(key_of(one.closed.summary.id) for one in page if one.packed.late or one.lacks_late)
-            await _load_page(operator, page, lane, silent, summary)
+            await _load_page(operator, page, silent, summary)
 
-    lanes = [asyncio.create_task(work(lane)) for lane in range(PAGES_AT_ONCE)]
+    lanes = [asyncio.create_task(work()) for _ in range(PAGES_AT_ONCE)]
     try:
         await asyncio.gather(*lanes)
     finally:
@@ -394,24 +395,22 @@ async def load(
         await _send_debts(operator, debts_in(debts[at : at + PAGE_DEBTS]), silent)
 
 
-async def _load_page(
-    operator: Operator, page: list[CheckedJob], lane: int, silent: set[str], summary: Summary
-) -> None:
-    """Each lane asks another of a partition's replicas first."""
+async def _load_page(operator: Operator, page: list[CheckedJob], silent: set[str], summary: Summary) -> None:
+    """Each job goes to its first replica, which decides it without passing it on."""
 
     async def send(names: tuple[str, ...], jobs: list[CheckedJob]) -> list[Outcome]:
-        first = lane % len(names)
-        replicas = {name: homes[name] for name in (*names[first:], *names[:first]) if name in homes}
+        replicas = {name: homes[name] for name in names if name in homes}
         return await _restore_to(operator, replicas, majority(len(names)), jobs, silent)
 
     homes, partition_map = await _cluster(operator)
     while page:
         groups = _by_replicas(page, partition_map, summary)
         outcomes = await asyncio.gather(*map(send, groups, groups.values()))
-        (homes, partition_map), page = await _cluster(operator), []
+        sent_by, (homes, partition_map), page = partition_map, await _cluster(operator), []
+        is_unmoved = partition_map == sent_by
         for (names, jobs), some in zip(groups.items(), outcomes, strict=True):
             for saved, outcome in zip(jobs, some, strict=True):
-                if _replicas_of(saved, partition_map) == names:
+                if is_unmoved or _replicas_of(saved, partition_map) == names:
                     _count(operator, saved, outcome, summary)
                 else:  # what went straight into archives may have gone to replicas that had left
                     page.append(saved)
@@ -428,7 +427,7 @@ async def _send_debts(operator: Operator, debts: list[Debt], silent: set[str]) -
 
 
 def _replicas_of(saved: CheckedJob, partition_map: PartitionMap) -> tuple[str, ...]:
-    return partition_map.placement_of(key_of(saved.closed.summary.id)).reducers
+    return partition_map.placement_of(saved.closed.key).reducers
 
 
 def _has_provenance(saved: CheckedJob) -> bool:
@@ -473,7 +472,7 @@ def _pages(jobs: Iterator[CheckedJob | None], summary: Summary) -> Iterator[list
         page.append(saved)
         shards += saved.closed.summary.shards if saved.packed.counted or saved.packed.late else 0
         size += len(saved.closed.body)
-        if len(page) >= PAGE_JOBS or shards >= PAGE_SHARDS or size >= PAGE_BYTES:
+        if len(page) >= PAGE_RESULTS or shards >= PAGE_SHARDS or size >= PAGE_BYTES:
             yield page
             page, shards, size = [], 0, 0
     if page:

@@ -18,7 +18,7 @@ from clippool.model.note import Checkpoints
 from clippool.model.provenance import PROVENANCE_FORMAT, LostDraw, Source, extra_bytes
 from clippool.model.rows import Rows, report_dtype
 from clippool.model.shardset import ShardSet
-from clippool.model.spec import FORMAT, PLAN_FORMAT, Spec, StoredSpec
+from clippool.model.spec import FORMAT, PLAN_FORMAT, Spec, StoredSpec, key_of
 from clippool.protocol.reports.names import names_of
 
 CONFLICTING = 1 << 31  # set in `attempt` once reports of the shard have differed
@@ -138,6 +138,13 @@ class _WithSpec(msgspec.Struct):
     spec: Spec
 
 
+class _WithId(msgspec.Struct, gc=False):
+    id: str
+
+
+_decode_id = msgspec.json.Decoder(_WithId).decode
+
+
 class _Tracking(msgspec.Struct):
     untracked_draws: bool = False
 
@@ -178,6 +185,10 @@ class Closed(msgspec.Struct, frozen=True, tag=3, dict=True):
     @property
     def job(self) -> Job:
         return msgspec.json.decode(self.body, type=Job, dec_hook=decode_extra)
+
+    @property
+    def key(self) -> int:
+        return key_of(_decode_id(self.summary_json).id)
 
     @cached_property
     def summary(self) -> JobSummary:
