@@ -38,6 +38,38 @@ def test_a_cluster_that_loses_a_zone_and_then_every_disk_is_restored(tmp_path, s
     survive_the_loss_of_every_disk(tmp_path / "cluster", store)
 
 
+def test_late_reports_are_saved_without_the_counted_ones_unless_the_store_loses_those(tmp_path, store):
+    def with_counted():
+        saved = series.find(open_store(location))
+        return [
+            Path(location, series.path_of(series.CLOSED, name))
+            for name, data in saved.each(series.CLOSED)
+            if any(job.packed.counted for job in backup_file.read(backup_file.InMemory(name, data)))
+        ]
+
+    def report_late(shard):
+        with suppress(clippool.ClippoolError):
+            report(client, "old", [shard])
+        site.wait_for_backup()
+
+    with Site(tmp_path / "cluster", store) as site, site.client() as client:
+        job = client.submit("old", shards=9, **PLAN)
+        report(client, "old", [0])
+        job.cancel()
+        location = site.wait_for_backup().location
+        report_late(1)
+        first = with_counted()
+        report_late(2)
+        assert with_counted() == first
+        for path in first:
+            path.unlink()
+        report_late(3)
+        report_late(4)
+        site.lose_every_disk()
+        assert site.verb("restore", location)["jobs"] == 1
+        assert list(client.submit("new", from_job="old").status().progress.counted) == [0, 1, 2, 3, 4]
+
+
 def test_workers_finish_a_resumed_job_and_the_old_series_is_untouched(tmp_path, store):
     with Site(tmp_path / "cluster", store) as site, site.client() as client:
         crew, gate = Crew(site, tmp_path), tmp_path / "gate"

@@ -11,10 +11,10 @@ from clippool.node.backup.saving_open import OpenSaver
 from clippool.node.backup.series import CLOSED, MARKS, OPEN, Series, find
 from clippool.node.backup.stores import open_store
 from clippool.protocol.job.outcome import Sealed, conclude
-from clippool.protocol.reports.values import Entry
+from clippool.protocol.reports.values import Entry, Reports, row_dtype
 from clippool.storage.encoding import PackedJob, pack_closed, pack_reports, unpack_reports
 from clippool.storage.late_owed import table_of
-from clippool.storage.late_tags import tag_of
+from clippool.storage.late_tags import tag_of, tags_of
 from tests.storage.jobs import reports_of
 
 
@@ -23,13 +23,14 @@ def series(tmp_path):
     return Series(open_store(str(tmp_path)), "one")
 
 
-def add_job(series, name, closed_ms, late_shards=(), lacks=None):
+def add_job(series, name, closed_ms, late_shards=(), lacks=None, has_counted=True):
     entry, counted = Entry(name, StoredSpec.of(Spec(shards=9, deadline_s=9)), 0, 1), reports_of(0, [0])
     closed = conclude(Sealed(entry, counted, counted.digest(), [], Note(), "cancelled", False), closed_ms)
     late = reports_of(1, late_shards)
     digests = table_of([(key_of(name), closed_ms, tag_of(lacks or late))])
     with backup_file.writing_in_memory() as writer:
-        writer.add([PackedJob(pack_closed(closed), pack_reports(counted), late.rows and pack_reports(late))])
+        packed = pack_reports(counted) if has_counted else b""
+        writer.add([PackedJob(pack_closed(closed), packed, late.rows and pack_reports(late))])
         writer.add_digests(digests)
         if lacks:
             writer.header.lacking_late, writer.header.late_tags = [1], {1: [tag_of(lacks)]}
@@ -61,6 +62,24 @@ def test_a_lack_of_late_reports_ends_only_with_a_copy_that_has_them(series):
     assert [job.lacks_late for job in jobs_in(series)] == [True]
     add_job(series, "job", 10, [1, 2])
     assert [job.lacks_late for job in jobs_in(series)] == [False]
+
+
+@pytest.mark.parametrize("known", [1, 2, 3])
+def test_late_reports_meet_their_counted_ones_even_if_saved_after_the_marks_were_read(series, known):
+    names = [add_job(series, "job", 10, range(1, n + 1), has_counted=not n) for n in range(3)]
+    newest_first = [(name, series.get(CLOSED, name)) for name in names[::-1]]
+    [job] = parts.read(newest_first, parts.read_marks(series, names[:known]), [])
+    assert job.packed.counted and unpack_reports(job.packed.late).array["shard"].tolist() == [1, 2]
+
+
+def test_tags_that_are_made_together_equal_those_made_alone():
+    sets = [
+        reports_of(1, [1, 2]),
+        Reports(),
+        Reports(bytes(range(row_dtype(2).itemsize)), {}, 2),
+        reports_of(2, [3]),
+    ]
+    assert tags_of(sets) == list(map(tag_of, sets)) and tags_of([]) == []
 
 
 def test_a_reader_misses_no_job_that_is_compacted_meanwhile(series):

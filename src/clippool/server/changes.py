@@ -76,6 +76,7 @@ class ExportOpen(msgspec.Struct, tag="export_open"):
 
     reducer: int
     cursors: list[Cursor]
+    others: dict[int, list[Cursor]] = {}  # by key: what other replicas have sent, which this one need not
 
 
 class Change(msgspec.Struct):
@@ -122,7 +123,8 @@ async def export_open(reducer: Reducer, asked: ExportOpen) -> list[Change | None
     changes, room = list[Change | None](), MAX_ANSWER_BYTES
     for cursor in asked.cursors:
         job = reducer.state.jobs.get(cursor.key)
-        changes.append(change := await _change(reducer, job, cursor, room) if job else None)
+        others = asked.others.get(cursor.key, [])
+        changes.append(change := await _change(reducer, job, cursor, others, room) if job else None)
         if change:
             room -= sum(one.size_bytes for one in change.reports)
             room -= sum(len(one.error) for one in change.note.failures)
@@ -132,14 +134,16 @@ async def export_open(reducer: Reducer, asked: ExportOpen) -> list[Change | None
     return changes
 
 
-async def _change(reducer: Reducer, job: JobReplica, cursor: Cursor, room: int) -> Change | None:
+async def _change(
+    reducer: Reducer, job: JobReplica, cursor: Cursor, others: list[Cursor], room: int
+) -> Change | None:
     if not (entry := job.entry):
         return None
     is_new = cursor.nonce != entry.nonce
     slices, start = ({}, 0) if is_new else (dict(cursor.slices), cursor.start)
-    found = []
+    found, by_others = [], [one.slices for one in others if one.nonce == entry.nonce]
     while start < job.table.cells and room > 0:
-        if (reports := _unsent(job.table, reducer.state.names, start, slices)).rows:
+        if (reports := _unsent(job.table, reducer.state.names, start, slices, by_others)).rows:
             found.append(reports)
         start, room = start + SLICE_CELLS, room - reports.size_bytes
         await asyncio.sleep(0)
@@ -149,15 +153,16 @@ async def _change(reducer: Reducer, job: JobReplica, cursor: Cursor, room: int) 
     return Change(cursor, entry if is_new else None, found, job.redos[:], job.note(with_checkpoints=False))
 
 
-def _unsent(table: Table, names: Names, start: int, slices: Slices) -> Reports:
+def _unsent(table: Table, names: Names, start: int, slices: Slices, by_others: list[Slices]) -> Reports:
     """The slice's new rows, or all of them if one that was sent has changed. It updates `slices`."""
-    part, (bitmap, sent_hash) = slice(start, start + SLICE_CELLS), slices.get(start, (b"", 0))
-    wanted = table.seen()
+    part, wanted = slice(start, start + SLICE_CELLS), table.seen()
     words, seen = table.words(wanted, part), wanted[part]
-    sent = from_bitmap(bitmap, len(seen))
+    earlier, held = [one[start] for one in (slices, *by_others) if start in one], seen.copy()
     slices[start] = to_bitmap(seen), xxhash.xxh3_64_intdigest(words.tobytes())
-    if slices[start][1] == sent_hash:
-        return Reports()
-    if xxhash.xxh3_64_intdigest(words.compress(sent[seen], axis=0).tobytes()) == sent_hash:
-        seen &= ~sent
+    for bitmap, sent_hash in earlier:
+        if slices[start][1] == sent_hash:
+            return Reports()
+        sent = from_bitmap(bitmap, len(seen))
+        if xxhash.xxh3_64_intdigest(words.compress(sent[held], axis=0).tobytes()) == sent_hash:
+            seen &= ~sent
     return table.copy(names, wanted, part)

@@ -5,6 +5,7 @@ import threading
 from array import array
 from bisect import bisect_left
 from collections.abc import Iterable
+from functools import cache
 from typing import Any, TypeVar
 
 import numpy as np
@@ -32,12 +33,19 @@ def mixed(number: Any) -> Any:
     return number ^ number >> 31
 
 
+@cache
+def _salts(words: int) -> Keys:
+    salts: Keys = mixed(np.arange(words, dtype=np.uint64))[:, None]
+    return salts
+
+
 def row_hashes(rows: NDArray[np.void]) -> Keys:
     """Of contiguous rows, each a whole number of 64-bit words."""
     words = rows.view(np.uint64).reshape(len(rows), rows.itemsize // 8)
-    hashes, salts = np.empty(len(rows), np.uint64), mixed(np.arange(words.shape[1], dtype=np.uint64))
+    hashes, salts = np.empty(len(rows), np.uint64), _salts(words.shape[1])
     for at in range(0, len(rows), HASHED_ROWS):
-        hashes[at : at + HASHED_ROWS] = mixed(mixed(words[at : at + HASHED_ROWS] ^ salts).sum(axis=1))
+        columns = np.bitwise_xor(words[at : at + HASHED_ROWS].T, salts, order="C")  # which add up faster
+        hashes[at : at + HASHED_ROWS] = mixed(mixed(columns).sum(axis=0))
     return hashes
 
 

@@ -178,7 +178,8 @@ class _Backup:
                 ):
                     continue
                 with suppress(Unavailable):
-                    copied[name] = copied.get(name, set()) | await self._copy_from(name, home)
+                    voting = await self._copy_from(name, home, await self._list(home))
+                    copied[name] = copied.get(name, set()) | voting
             has_given_up = bool(give_up_at and time.monotonic() > give_up_at)
             give_up_at = give_up_at or time.monotonic() + RESTART_TIMEOUT_S
         if not copied:
@@ -199,9 +200,18 @@ class _Backup:
 
     async def run_once(self, now: Reach) -> Copied:
         homes = {name: home for name, home in reducers_of(now.nodes).items() if name in now.answers}
-        for name in random.sample(list(homes), len(homes)):  # the first to be asked does most of the work
+        listings = dict[str, list[Listing]]()
+
+        async def list_one(name: str) -> None:
             try:
-                voting = await self._copy_from(name, homes[name])
+                listings[name] = await self._list(homes[name])
+            except Unavailable:
+                del now.answers[name]
+
+        await asyncio.gather(*map(list_one, homes))  # at one moment, so that their late reports seldom differ
+        for name in random.sample(list(listings), len(listings)):  # the first does most of the work
+            try:
+                voting = await self._copy_from(name, homes[name], listings[name])
                 now.answers[name].partitions = list(voting.intersection(now.answers[name].partitions))
             except Unavailable:
                 del now.answers[name]
@@ -272,7 +282,7 @@ class _Backup:
         )
         self._late.note_copied(name, {key: late for key, late in lates.items() if late or takes_none})
 
-    async def _copy_from(self, name: str, home: Home) -> set[int]:
+    async def _list(self, home: Home) -> list[Listing]:
         pages: list[Listing] = []
         only = None if self._only is None else self._only.tobytes()
         while not pages or (pages[-1].keys and only is None):
@@ -282,12 +292,15 @@ class _Backup:
                     home[0], ListJobs(home[1], start, only), Listing, LIST_TIMEOUT_S
                 )
             )
+        return pages
+
+    async def _copy_from(self, name: str, home: Home, pages: list[Listing]) -> set[int]:
         self._open |= pages[0].open
         keys = np.frombuffer(b"".join(page.keys for page in pages), np.uint64)
         places = np.frombuffer(b"".join(page.places for page in pages), np.uint64)
         voting = set(pages[0].partitions).intersection(*(page.partitions for page in pages))
         self._late.note_listing(name, keys, pages, voting, max(int(expired_before_ms(self._operator)), 0))
-        if only is not None:
+        if self._only is not None:
             self._listed = np.union1d(self._listed, keys)
         is_new = ~np.isin(keys, self._seen, assume_unique=True)
         keys, done = keys[is_new][places[is_new].argsort()], 0

@@ -31,7 +31,7 @@ from clippool.storage.segment import TABLE
 MARK = np.dtype([("key", "<u8"), ("closed_ms", "<u8"), ("mark", "<u8")])
 PART_BYTES = 32 * 2**20  # a part ends with the page that passes this
 MERGED_AT_ONCE = 16
-TIERS_BYTES = 2**18, 2**21, PART_BYTES // 2  # only parts of like sizes are merged, so few bytes move twice
+TIERS_BYTES = 2**18, 2**21, PART_BYTES // 4  # only parts of like sizes are merged, so few bytes move twice
 READERS = 16
 WITH_REPORTS = "-reports"
 

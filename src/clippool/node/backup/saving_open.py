@@ -51,6 +51,8 @@ class _Job:
         self.hashes = padded(self.hashes, int(cells.max()) + 1)
         is_new = self.hashes[cells] != hashes
         self.hashes[cells] = hashes
+        if is_new.all():
+            return reports
         kept = rows.view((np.void, rows.itemsize)).compress(is_new).tobytes()
         stamps = np.frombuffer(reports.stamps, np.uint64)[is_new].tobytes()
         return Reports(kept, names_of(rows["worker"][is_new], reports.names), reports.metrics, stamps)
@@ -90,8 +92,12 @@ class OpenSaver:
         node, index = reducers_of(reach.nodes)[name]
         while keys:
             cursors = [self._jobs[key].cursors.get(name) or Cursor(key) for key in keys[:PAGE_JOBS]]
+            others = {
+                key: [one for sender, one in self._jobs[key].cursors.items() if sender != name]
+                for key in keys[:PAGE_JOBS]
+            }
             try:
-                changes = await self._link.call(node, ExportOpen(index, cursors), list[Change | None])
+                changes = await self._link.call(node, ExportOpen(index, cursors, others), list[Change | None])
             except Unavailable:
                 del reach.answers[name]
                 return
