@@ -134,6 +134,10 @@ def _transfer_s(spec: Spec) -> float:
     return (spec.shards + Layout.of(spec).rollouts) * TRANSFER_S_PER_SHARD
 
 
+def _from_backup(closed: Closed, reports: Reports | None) -> tuple[int, Proposal]:
+    return closed.key, Proposal(closed, reports or Reports())
+
+
 class Jobs:
     def __init__(
         self,
@@ -292,11 +296,14 @@ class Jobs:
             asked.check_same(job_id, found.spec, format_of(found))
         return found.nonce == nonce, found
 
-    async def restore(self, jobs: Sequence[tuple[int, Proposal]]) -> list[Entry | Closed]:
-        """Add closed jobs from a backup, by key, unless their ids are taken. Gives what has each id."""
-        found = await self._decide_own(jobs)
+    async def restore(self, closed: Closed, reports: Reports | None) -> Entry | Closed:
+        """Add a closed job from a backup, unless its id is taken. Returns the job that has the id."""
+        return await self._decide_first(*_from_backup(closed, reports))
+
+    async def restore_all(self, jobs: Sequence[tuple[Closed, Reports | None]]) -> list[Entry | Closed]:
+        found = await self._decide_own([_from_backup(*job) for job in jobs])
         rest = [at for at in range(len(jobs)) if at not in found]
-        found |= zip(rest, await asyncio.gather(*(self._decide_first(*jobs[at]) for at in rest)), strict=True)
+        found |= zip(rest, await asyncio.gather(*(self.restore(*jobs[at]) for at in rest)), strict=True)
         return [found[at] for at in range(len(jobs))]
 
     async def _decide_own(self, jobs: Sequence[tuple[int, Proposal]]) -> dict[int, Entry | Closed]:

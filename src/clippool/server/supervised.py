@@ -24,7 +24,6 @@ from clippool.model.errors import ClippoolError
 from clippool.model.submission import Submission
 from clippool.protocol.job.amendments import tombstone
 from clippool.protocol.placement.partitions import PARTITIONS
-from clippool.protocol.register import Proposal
 from clippool.protocol.reports.late import awaiting
 from clippool.protocol.reports.values import Closed, Entry, Reports, Unreadable
 from clippool.protocol.timing import CALL_TIMEOUT_S, TICK_S
@@ -256,10 +255,6 @@ class _Offer(NamedTuple):
     was_lost: bool = False  # there, and is now mended
     is_deleted: bool = False
 
-    @property
-    def proposal(self) -> Proposal:
-        return Proposal(self.closed, self.reports or Reports())
-
 
 class _Direct(NamedTuple):
     """What goes straight into this reducer's archive. It is gathered, so that a page shares its syncs."""
@@ -305,7 +300,7 @@ async def _restore(
 ) -> list[Outcome]:
     """Large reports skip the register, and go straight to each replica's archive."""
     offers = [await _offer(reducer, job) for job in jobs]
-    found = await reducer.jobs.restore([(offer.key, offer.proposal) for offer in offers])
+    found = await reducer.jobs.restore_all([(offer.closed, offer.reports) for offer in offers])
     return [await _settle(reducer, *one, direct, lost_late) for one in zip(offers, found, strict=True)]
 
 
