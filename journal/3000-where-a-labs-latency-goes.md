@@ -52,3 +52,6 @@ Removing sweeps and vouching altogether would gain an eighth, and the whole lab 
 
 [2961](2961-a-last-review.md) left one order of events that no schedule had shown: an unlisted copy is heard before the new scheduler has read the checkpoint. A test that delays the read showed it at once, with a crashed first draw
 missing from `redrawn`. Unlisted attempts are now dated by one rule, which runs after either event.
+
+The new order of letters shifted the seeded schedules, and seed 228 reported a lost report. The test was wrong: its worker took the answer to a trial as a receipt for the trial's shard.
+The worker with that shard's real score was still being told to repeat it. A trial now gives no receipt, and the seed stays.

@@ -9,6 +9,7 @@ import msgspec
 from clippool.coding.messages import split
 from clippool.model.errors import ClippoolError
 from clippool.model.spec import key_of
+from clippool.scheduler.messages import FIRST_TRIAL
 from clippool.server.routing import Request
 from clippool.wire.work import (
     Assignment,
@@ -105,6 +106,8 @@ class Fleet:
     async def _hand_in(self, info, news, report):
         while isinstance(await self._call("/v1/work/tell", Tell(info, [news]), list[Order]), ClippoolError):
             pass
+        if news.attempt >= FIRST_TRIAL:  # it never counts, so its answer says nothing of its shard
+            return
         if (
             not report.story.closed and not report.story.redone
         ):  # else it may have been refused, which a worker is not told
