@@ -1,5 +1,7 @@
 """What a series keeps through compaction, damage, and a writer that works while it is read."""
 
+from itertools import permutations
+
 import pytest
 
 from clippool.model.errors import Invalid, NotFound
@@ -62,6 +64,14 @@ def test_a_lack_of_late_reports_ends_only_with_a_copy_that_has_them(series):
     assert [job.lacks_late for job in jobs_in(series)] == [True]
     add_job(series, "job", 10, [1, 2])
     assert [job.lacks_late for job in jobs_in(series)] == [False]
+
+
+@pytest.mark.parametrize("order", list(permutations(range(3))))
+def test_a_copy_from_a_cut_off_replica_does_not_spoil_a_whole_one(series, order):
+    names = [add_job(series, "job", 10, [shard], lacks=reports_of(1, [shard])) for shard in (3, 5)]
+    names.append(add_job(series, "job", 10, range(1, 7)))
+    copies = [(names[at], series.get(CLOSED, names[at])) for at in order]
+    assert [job.lacks_late for job in parts.read(copies, parts.all_marks(series), [])] == [False]
 
 
 @pytest.mark.parametrize("known", [1, 2, 3])

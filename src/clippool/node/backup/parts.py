@@ -149,7 +149,9 @@ def _merged(one: CheckedJob, other: CheckedJob) -> CheckedJob:
         counted=one.packed.counted or other.packed.counted,
         late=pack_reports(late, with_stamps=True) if lates else None,
     )
-    lacked = unfound({tag for job in (one, other) if job.lacks_late for tag in job.late_tags}, [late])
+    lacked = sorted({tag for job in (one, other) if job.lacks_late for tag in job.late_tags})
+    for rows in late, *lates:  # a replica that missed some has a tag which only its own copy gives
+        lacked = lacked and unfound(lacked, [rows])
     if lacked or (one.lacks_late and other.lacks_late):
         return CheckedJob(one.closed, packed, True, tuple(lacked))
     return CheckedJob(one.closed, packed, False, tuple({*one.late_tags, *other.late_tags}))
