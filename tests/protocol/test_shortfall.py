@@ -8,11 +8,14 @@ import pytest
 from clippool.model.coverage import metric_coverages
 from clippool.model.report import packed
 from clippool.model.shardset import ShardSet
+from clippool.model.spec import Spec, key_of
+from clippool.model.submission import Submission
 from clippool.protocol.reports import values
 from clippool.protocol.reports.duplicates import Outdated
 from clippool.protocol.reports.shortfall import MAX_ERROR
-from clippool.protocol.reports.tables import Tables
+from clippool.protocol.reports.tables import Table, Tables
 from clippool.protocol.reports.values import Reports
+from tests.reducer.staging import run
 
 pytestmark = pytest.mark.integration
 
@@ -50,4 +53,25 @@ def test_it_agrees_with_a_search_after_frames_rivals_copies_and_redos(seed, monk
             rough, has_short = table.rough_coverage(), table.has_short()
             exact = metric_coverages(table.column("values")[:, :, 2], table.column("unscored"), SHARDS, first)
             assert abs(rough - min(exact)) < MAX_ERROR and has_short == table.short().any()
+            assert table.exact_coverage() == min(exact)
     assert all(one.count for one in both)
+
+
+def test_coverage_that_is_exactly_at_its_limit_needs_no_reading_of_the_table(monkeypatch):
+    async def scenario(world):
+        spec = Spec(shards=500, deadline_s=600, min_coverage=0.98)
+        await world.call(lambda reducer: reducer.jobs.submit("job", Submission.of(spec)), "n1/0")
+        rows = b"".join(packed().pack(key_of("job"), at, 0, 0, 1, 0, 0.5, 4, 49) for at in range(500))
+        await world.call(lambda reducer: reducer.ingest.save("w", rows, ()), "n1/0")
+        closed = await world.call(lambda reducer: reducer.jobs.wait("job", 10), "n1/0")
+        assert closed.summary.status == "final"
+
+    def column(table, name, *part):
+        read.add(name)
+        return real(table, name, *part)
+
+    read, real = set(), Table.column
+    monkeypatch.setattr(values, "SLICE_BYTES", 2000)
+    monkeypatch.setattr(Table, "column", column)
+    run(scenario)
+    assert "values" not in read

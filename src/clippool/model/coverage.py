@@ -79,9 +79,21 @@ def rollout_coverage(n: NDArray[Any], unscored: NDArray[Any] | None, total_shard
     """
     if unscored is None or not (short := unscored > 0).any():
         return len(n) / total_shards
+    return coverage_less(lost_shares(n[short], unscored[short]), len(n), total_shards)
+
+
+def lost_shares(n: NDArray[Any], unscored: NDArray[Any]) -> NDArray[np.float64]:
+    """The share of each report's rollouts that have no score."""
+    shares: NDArray[np.float64] = unscored / np.where(unscored > 0, n.astype(float) + unscored, 1)
+    return shares
+
+
+def coverage_less(shares: NDArray[np.float64], reports: int, total_shards: int) -> float:
+    """The coverage of so many reports, if those that lack some score have these `lost_shares`."""
+    if not len(shares):
+        return reports / total_shards
     # Sorted first, so that the order of the reports cannot tip a job across its minimum.
-    lost = np.sort(unscored[short] / (n[short].astype(float) + unscored[short])).cumsum()[-1]
-    return round(float(len(n) - lost) / total_shards, 12)
+    return round(float(reports - np.sort(shares).cumsum()[-1]) / total_shards, 12)
 
 
 def metric_coverages(

@@ -340,6 +340,8 @@ class JobReplica:
         rough = self.table.rough_coverage()
         if rough is not None and abs(rough - self.spec.min_coverage) > MAX_ERROR:
             return rough
+        if (exact := self.table.exact_coverage()) is not None:
+            return exact
         n, unscored = counts_of(self.spec, {name: self.table.column(name) for name in ("values", "unscored")})
         return min(metric_coverages(n, unscored, self.spec.shards, headline_column(self.spec)))
 

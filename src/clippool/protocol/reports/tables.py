@@ -511,6 +511,11 @@ class Table:
         self._settle()
         return self._shortfall.coverage(self.count) if self._shortfall else None
 
+    def exact_coverage(self) -> float | None:
+        """Likewise. It takes some milliseconds."""
+        self._settle()
+        return self._shortfall.exact_coverage(self.count) if self._shortfall else None
+
     def _weigh(self, offered: Rows) -> None:
         """Call once these reports have been merged, whether or not they won."""
         if self._shortfall and (self._shortfall.count or _are_short(offered, self.planned).any()):
