@@ -198,7 +198,7 @@ def test_pruning_names_copies_none_if_most_stay(kept):
     names, workers = Names(), [f"w{number}" for number in range(100)]
     names.learn(workers)
     before = names.by_key
-    names.keep_only([np.array(list(map(key_of, workers[:kept])), np.uint64)])
+    list(names.prune([np.array(list(map(key_of, workers[:kept])), np.uint64)]))
     assert set(names.by_key.values()) == {"", *workers[:kept]}
     assert (names.by_key is before) == (kept == 90)
     names.learn(workers)

@@ -15,7 +15,7 @@ from clippool.protocol.reports.tables import WHOLE
 from clippool.protocol.timing import RETRY_S, SLOW_TICK_S
 from clippool.reducer.driver import Driver
 from clippool.reducer.ports import Ports
-from clippool.reducer.tasks import Tasks, resolve, sweep
+from clippool.reducer.tasks import PAUSE_S, Tasks, resolve, sweep
 
 MAX_PUT_BYTES = 16 * 2**20
 MAX_UNARCHIVED_BYTES = 128 * 2**20  # past this, the reducer reports that its disk is too slow
@@ -188,7 +188,8 @@ class Archiver:
     async def reclaim(self) -> None:
         """Rewrite long-open jobs to the log's end, and drop the segments that no job needs."""
         state, log = self._state, self._log
-        state.prune_names()
+        for _ in state.prune_names_in_steps():
+            await asyncio.sleep(PAUSE_S)
         if log.problem:
             return
         kept = SPARE_SEGMENTS + 3 * self._needed_bytes() // SEGMENT_BYTES

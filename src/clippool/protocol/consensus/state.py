@@ -170,11 +170,16 @@ class State:
             holder.segment = min(holder.segment, segment)
 
     def prune_names(self) -> None:
+        for _ in self.prune_names_in_steps():
+            pass
+
+    def prune_names_in_steps(self) -> Iterator[None]:
         """Not while a `from_job` is being filled, since its names may come ahead of its reports."""
         if self.names.needs_pruning and all(
             one.entry.digest == NO_REPORTS for one in self._fillings.values()
         ):
-            self.names.keep_only([job.table.workers() for job in self.jobs.values() if job.entry])
+            jobs = map(self.jobs.get, list(self.jobs))
+            yield from self.names.prune(job.table.workers() for job in jobs if job and job.entry)
 
     def promise(self, job: JobReplica, prepare: Prepare, now: float) -> bool:
         if not job.entry and not job.is_sealed:

@@ -5,7 +5,7 @@ A source is a worker's name or a `Provenance`, so two keys that differ may still
 
 from array import array
 from collections import defaultdict
-from collections.abc import Container, Iterable, Mapping
+from collections.abc import Container, Generator, Iterable, Iterator, Mapping
 from functools import partial
 from typing import Any
 
@@ -17,6 +17,8 @@ from clippool.model.provenance import Provenance, Source, extra_bytes, source_ke
 MIN_NAMES_TO_PRUNE = 100_000
 MIN_BYTES_TO_PRUNE = 64 * 2**20  # of provenance, added since the last pruning
 MAX_SPARE_SHARE = 0.25
+PRUNED_NAMES, PRUNED_ROWS, ROWS_A_TABLE = 5_000, 100_000, 100  # in one step, and a table's fixed cost
+_NO_RECENT: tuple[NDArray[np.uint64], dict[int, Source]] = np.zeros(1, np.uint64), {0: ""}
 
 
 def distinct(numbers: NDArray[Any]) -> NDArray[Any]:
@@ -59,7 +61,8 @@ class Names:
         self._provenance_keys = defaultdict[str, "array[int]"](partial(array, "Q"))  # by each of its workers
         self._hashed: set[Source] = set()
         self._prune_at, self.added_bytes = MIN_NAMES_TO_PRUNE, 0
-        self._recent: tuple[NDArray[np.uint64], dict[int, Source]] = np.zeros(1, np.uint64), {0: ""}
+        self._recent = _NO_RECENT
+        self._renewed: set[int] | None = None  # the keys added since the pruning under way began
         self.add(known or {})
 
     def learn(self, sources: Iterable[Source]) -> None:
@@ -72,6 +75,8 @@ class Names:
             self.add(dict(zip(map(source_key, new), new, strict=True)))
 
     def add(self, sources: Mapping[int, Source]) -> None:
+        if self._renewed is not None:
+            self._renewed.update(sources)
         if Provenance not in map(type, sources.values()):
             self.by_key.update(sources)
             return
@@ -116,18 +121,63 @@ class Names:
     def needs_pruning(self) -> bool:
         return len(self.by_key) > self._prune_at or self.added_bytes > MIN_BYTES_TO_PRUNE
 
-    def keep_only(self, workers: list[NDArray[np.uint64]]) -> None:
-        """It goes through the names that stay or through those that go, whichever are fewer."""
-        keys = distinct(np.concatenate([np.zeros(1, np.uint64), self._recent[0], *workers]))
-        if 2 * len(keys) < len(self.by_key):
-            self.by_key = {key: self.by_key[key] for key in keys.tolist()}
-        else:
-            known = np.sort(np.fromiter(self.by_key, np.uint64, len(self.by_key)))
-            for key in known[~_are_among(known, keys)].tolist():
-                del self.by_key[key]
-        for worker in list(self._provenance_keys):
-            own = np.frombuffer(self._provenance_keys.pop(worker), np.uint64)
-            if kept := own.compress(_are_among(own, keys)).tobytes():
-                self._provenance_keys[worker].frombytes(kept)
-        self._hashed, self.added_bytes = set(), 0
-        self._prune_at = MIN_NAMES_TO_PRUNE + 2 * len(keys)
+    def prune(self, tables: Iterable[NDArray[np.uint64]]) -> Iterator[None]:
+        """Forget the sources that no table has. It yields after each step, and reports may come meanwhile.
+
+        `tables` gives the workers of each job that was open at the start, as they are when its turn comes.
+        A row enters a table only just after its source is added, and what is added meanwhile stays.
+        """
+        if self._renewed is not None:
+            return
+        renewed = self._renewed = {0}
+        self._hashed, self.added_bytes, before = set(), 0, len(self.by_key)
+        try:
+            unused = yield from self._unused(tables)
+            dropped = defaultdict[str, "array[int]"](partial(array, "Q"))  # still in `_provenance_keys`
+            for start in range(0, len(unused), PRUNED_NAMES):
+                yield
+                self._forget(set(unused[start : start + PRUNED_NAMES].tolist()) - renewed, dropped)
+            yield from self._unlist(dropped)
+        finally:
+            self._renewed = None
+        if len(self.by_key) < min(before / 2, MIN_NAMES_TO_PRUNE):
+            self.by_key = dict(self.by_key)  # a dict does not shrink by itself
+        self._prune_at = MIN_NAMES_TO_PRUNE + 2 * (before - len(unused))
+
+    def _unused(self, tables: Iterable[NDArray[np.uint64]]) -> Generator[None, None, NDArray[np.uint64]]:
+        known = np.fromiter(self.by_key, np.uint64, len(self.by_key))
+        yield
+        known.sort()
+        is_used, rows = np.zeros(len(known), bool), 0
+        for workers in tables:
+            for start in range(0, len(workers) or 1, PRUNED_ROWS):
+                keys = distinct(some := workers[start : start + PRUNED_ROWS])
+                at = known.searchsorted(keys)
+                is_used[at[known.take(at, mode="clip") == keys]] = True
+                if (rows := rows + len(some) + ROWS_A_TABLE) >= PRUNED_ROWS:
+                    rows = 0
+                    yield
+        return known[~is_used]
+
+    def _forget(self, keys: set[int], dropped: Mapping[str, "array[int]"]) -> None:
+        self._recent = _NO_RECENT
+        for key in keys:
+            if isinstance(source := self.by_key.pop(key), Provenance):
+                for worker in workers_of(source):
+                    dropped[worker].append(key)
+
+    def _unlist(self, dropped: dict[str, "array[int]"]) -> Iterator[None]:
+        """Take forgotten keys out of `_provenance_keys`. Some may have been added again since."""
+        rows = 0
+        while dropped:
+            worker, keys = dropped.popitem()
+            if len(listed := self._provenance_keys.pop(worker)) > len(keys):
+                own = np.sort(np.frombuffer(listed, np.uint64))
+                gone = np.sort(np.frombuffer(keys, np.uint64))
+                repeats = np.arange(len(gone)) - gone.searchsorted(gone)
+                self._provenance_keys[worker].frombytes(
+                    np.delete(own, own.searchsorted(gone) + repeats).tobytes()
+                )
+            if (rows := rows + len(listed) + ROWS_A_TABLE) >= PRUNED_ROWS:
+                rows = 0
+                yield
