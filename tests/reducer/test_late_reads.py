@@ -144,3 +144,25 @@ def test_replicas_that_copy_late_reports_take_turns(monkeypatch):
     events = []
     asyncio.run(scenario())
     assert events == ["start", "end"] * 2
+
+
+def test_a_large_job_is_read_a_page_at_a_time_with_what_each_replica_alone_has(monkeypatch):
+    async def scenario(world):
+        await submit(world, "old", shards=10_000)
+        closed = await world.call(lambda reducer: reducer.jobs.cancel("old"), "n1/0")
+        common = late_reports(range(9000), [5] * 9000)
+        own = [late_reports([shard], [7], attempts=1) for shard in (1, 2, 9999)]
+        for name, more in zip(world.processes, own, strict=True):
+            rows = [LateRows.of(KEY, closed.closed_ms, one) for one in (common, more)]
+            await world.call(lambda reducer: reducer.ports.archive.put_late(rows), name)  # noqa: B023
+        assert await world.call(lambda reducer: reducer.jobs.late(closed), "n1/0") == ranked([common, *own])
+        assert max(counts) < 2000
+
+    async def counting(*arguments):
+        counts.append(len((found := await real(*arguments)).array))
+        return found
+
+    counts, real = [], Archive.late
+    monkeypatch.setattr(values, "SLICE_BYTES", 2**11)
+    monkeypatch.setattr(Archive, "late", counting)
+    run(scenario)

@@ -186,3 +186,24 @@ def test_reports_whose_job_is_deleted_while_they_are_asked_for_are_not_called_lo
         assert await replicas.copy_reports("a") == 0 and "no replica" not in caplog.text
 
     asyncio.run(run())
+
+
+@pytest.mark.parametrize("is_deleted", [True, False])
+def test_reports_that_no_holder_has_are_called_lost_only_once_the_ledger_is_read(is_deleted, caplog):
+    async def learn_deletions():
+        if "ledger" in replicas.down:
+            raise Unavailable("the ledger")
+        if is_deleted:
+            replicas.archives["a"].amendments.take(place, Amendment(is_deleted=True))
+
+    async def run():
+        await fill(replicas.archives["a"], [0], with_reports=False)
+        (mending := replicas.repair("a")).learn_deletions = learn_deletions
+        replicas.down.add("ledger")
+        assert await mending.copy_reports(lambda _: "bc", 0) == 0 and "no replica" not in caplog.text
+        replicas.down.clear()
+        assert await mending.copy_reports(lambda _: "bc", 0) == 0
+        assert ("no replica" in caplog.text) != is_deleted
+
+    replicas, place = Replicas(), (job(0)[1].accepted_ms, key_of(0))
+    asyncio.run(run())

@@ -291,6 +291,7 @@ class Fetch(Message, tag=16):
     start: int = 0  # counted reports come a slice at a time, from this byte on
     takes_blob: bool = False
     shard: int | None = None  # the only one whose late reports are needed. Releases before 0.8 give all
+    cells: tuple[int, int] | None = None  # likewise, for a range of cells and releases before 0.11
 
 
 class Fetched(Message, tag=17):

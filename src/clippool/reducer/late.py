@@ -5,18 +5,21 @@ whatever the others have lost.
 """
 
 import asyncio
+import io
 import logging
 from collections.abc import Collection
 from contextlib import suppress
 from functools import partial
+from itertools import pairwise
 
 from clippool.model.errors import Expired, Unavailable
+from clippool.model.provenance import Source
 from clippool.model.rollouts import Layout
 from clippool.protocol.consensus.replica import Replica
 from clippool.protocol.messages import Fetch, Fetched
 from clippool.protocol.reports import values
-from clippool.protocol.reports.late import are_awaited, by_job, of_shards, ranked
-from clippool.protocol.reports.values import Closed, Reports, Unreadable
+from clippool.protocol.reports.late import are_awaited, are_of, by_job, of_shards, ranked, where
+from clippool.protocol.reports.values import Closed, Reports, Unreadable, row_dtype
 from clippool.protocol.timing import CALL_TIMEOUT_S, SLOW_TICK_S, TRANSFER_S_PER_SHARD
 from clippool.reducer.peers import Peers
 from clippool.reducer.ports import Ports
@@ -26,6 +29,12 @@ from clippool.storage.blobs import Blobs, joined
 from clippool.storage.encoding import pack_reports, unpack_reports
 from clippool.storage.repair import FetchSlice, seal, unseal
 from clippool.storage.segment import Slice
+
+PAGED_FORMAT = 9  # an earlier release would answer each page with all of the job
+PAGE_SLICES = 48  # of rows, if each cell has one. Each page takes a pass over every replica's chain
+PAST_ALL_CELLS = 2**32 - 1
+
+Cells = tuple[int, int] | None  # where a range starts and stops, or all
 
 logger = logging.getLogger(__name__)
 
@@ -50,8 +59,11 @@ class LateReads:
         """Raises `OSError` or `Unreadable`."""
         if not self._replica.votes_on(key := fetch.key, fetch.version):
             return None
-        self._asked.setdefault(key, set()).add(fetch.shard)
-        own = await self._reads.get(key, partial(self._read_asked, key))
+        if cells := fetch.cells:
+            own = await self._reads.get((key, cells), partial(self._read_own, key, range(*cells)))
+        else:
+            self._asked.setdefault(key, set()).add(fetch.shard)
+            own = await self._reads.get(key, partial(self._read_asked, key))
         if not self._replica.votes_on(key, fetch.version):  # it may have left while it waited
             return None
         if not own or not own.reports:
@@ -97,17 +109,54 @@ class LateReads:
 
     async def read(self, key: int, closed: Closed, shard: int | None = None) -> Reports:
         """They are `ranked`. With a `shard`, those of others may be left out."""
-        with suppress(Unavailable):
-            return await self._read_once(key, closed, shard)
-        await asyncio.sleep(SLOW_TICK_S)  # the first read may be what finds damage, which is soon mended
-        return await self._read_once(key, closed, shard)
+        if shard is not None or not (pages := self._pages(closed)):
+            return await self._read_page(key, closed, shard, None, set())
+        rows, stamps, names, metrics = io.BytesIO(), io.BytesIO(), dict[int, Source](), 1
+        silent = set[str]()
+        for cells in pages:
+            if (page := await self._read_page(key, closed, None, cells, silent)).rows:
+                page = await self._offload(partial(where, page, are_of(page, range(*cells))))
+                rows.write(page.rows)
+                stamps.write(page.stamps)
+                names |= page.names
+                metrics = page.metrics
+        return Reports(rows.getvalue(), names, metrics, stamps.getvalue())
 
-    async def _read_once(self, key: int, closed: Closed, shard: int | None = None) -> Reports:
+    def _pages(self, closed: Closed) -> list[tuple[int, int]]:
+        """A large job's cells. Each page comes from a quorum by itself, so only the reader holds all."""
+        if self._quorum.maps.current.known_format < PAGED_FORMAT:
+            return []
+        row_bytes = row_dtype(len(closed.spec.metric_names) or 1).itemsize
+        step = max(PAGE_SLICES * values.SLICE_BYTES // row_bytes, 1)
+        starts = range(0, Layout.of(closed.spec).cells, step)
+        return list(pairwise([*starts, PAST_ALL_CELLS])) if starts[1:] else []
+
+    async def _read_page(
+        self, key: int, closed: Closed, shard: int | None, cells: Cells, silent: set[str]
+    ) -> Reports:
+        with suppress(Unavailable):
+            return await self._read_once(key, closed, silent, shard, cells)
+        silent.clear()
+        await asyncio.sleep(SLOW_TICK_S)  # the first read may be what finds damage, which is soon mended
+        return await self._read_once(key, closed, silent, shard, cells)
+
+    async def _read_once(
+        self, key: int, closed: Closed, silent: set[str], shard: int | None = None, cells: Cells = None
+    ) -> Reports:
+        """`silent` gets the holders that do not answer, so that a later page does not wait for them again."""
         placement = self._quorum.placement(key)
-        fetch = Fetch(key, late=True, version=self._quorum.maps.current.version, takes_blob=True, shard=shard)
+        fetch = Fetch(
+            key,
+            late=True,
+            version=self._quorum.maps.current.version,
+            takes_blob=True,
+            shard=shard,
+            cells=cells,
+        )
         timeout_s = CALL_TIMEOUT_S + closed.summary.shards * TRANSFER_S_PER_SHARD
-        live = filter(self._peers.is_live, placement.reducers)
+        live = [name for name in placement.reducers if self._peers.is_live(name) and name not in silent]
         given = await asyncio.gather(*(self._fetch(name, fetch, timeout_s) for name in live))
+        silent.update(name for name, answer in zip(live, given, strict=True) if not answer)
         answers = [answer for answer in given if answer]
         whole = [answer.reports or Reports() for answer in answers if not answer.is_lost]
         if len(whole) >= placement.quorum:
@@ -165,7 +214,7 @@ class LateReads:
                     closed := self._state.closed(key)
                 ):
                     try:
-                        reports = await self._read_once(key, closed)
+                        reports = await self._read_once(key, closed, set())
                     except Expired as error:
                         self._lost.add(key)
                         if not isinstance(error, LateLost):

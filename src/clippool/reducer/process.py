@@ -116,6 +116,7 @@ class Reducer:
         catch_up.on_late_doubt = lambda: self._beat(0, to_everyone=True)
         catch_up.repair.is_left_behind = driver.replica.state.is_left_behind
         catch_up.repair.on_lost_result = driver.replica.state.drop_open_copy
+        catch_up.repair.learn_deletions = self.amender.catch_up
         self._rejoin = Rejoin(
             driver, history, supervision_id, archiver, catch_up, maps, peers, ports, tasks, self._on_recovered
         )

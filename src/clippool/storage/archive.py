@@ -37,8 +37,9 @@ from clippool.storage.counted import Counted
 from clippool.storage.encoding import PackedJob, pack_closed, pack_reports, unpack_closed, unpack_reports
 from clippool.storage.folder import DiskFolder, Folder
 from clippool.storage.index import Index, Keys
-from clippool.storage.late import Chain, Doubts, LateReports
+from clippool.storage.late import Chain, Doubts, LateReports, Skimmed
 from clippool.storage.late_owed import Debt
+from clippool.storage.late_parts import Digests, Outline, digests_in
 from clippool.storage.old_rows import have_digest
 from clippool.storage.results import LostResult, Matches, Remains, Results
 from clippool.storage.segment import MARK_BYTES, TABLE, Record, Slice
@@ -329,9 +330,13 @@ class Archive:
     async def renew_late_tags(self) -> AsyncIterator[None]:
         """Rewrite the chains that a backup could not mend. Yields after each step."""
         for keys in self._late_keys():
-            if old := await self._read(partial(self._late.with_old_tags, keys)):
-                await self._write(partial(self._late.renew_tags, old))
+            await self.drop_late_repeats(keys)
             yield
+
+    async def drop_late_repeats(self, keys: Sequence[int]) -> None:
+        """Then replicas with the same rows have the same tag."""
+        if old := await self._read(partial(self._late.with_old_tags, keys)):
+            await self._write(partial(self._late.renew_tags, old))
 
     def _late_keys(self) -> Iterator[list[int]]:
         for partition in self._late.digests.partitions():
@@ -371,13 +376,62 @@ class Archive:
     def take_offered_late(self) -> set[int]:
         return self._late.take_offered()
 
-    def _packed_late(self, keys: Sequence[int], restored: list[int]) -> Iterator[Record | None]:
-        for found in self._late.read_many(keys):
+    def _packed_late(
+        self, keys: Sequence[int], restored: list[int], outlines: dict[int, Outline] | None = None
+    ) -> Iterator[Record | None]:
+        chains = self._late.read_many(keys) if outlines is None else self._outlined(keys, outlines)
+        for found in chains:
             if found and found.is_whole and (found.reports.rows or found.is_restored):
                 restored += [found.key] * found.is_restored
                 yield Record(found.key, found.closed_ms, 0, pack_reports(found.reports, with_stamps=True))
             else:
                 yield None
+
+    def _outlined(self, keys: Sequence[int], outlines: dict[int, Outline]) -> Iterator[Chain | None]:
+        for key, found in zip(keys, self._late.skim_many(keys), strict=True):
+            if not isinstance(found, Skimmed):
+                yield found
+            elif self._keeps_late_of(found.closed_ms) and self._is_never_restored(key):
+                outlines[key] = found.outline()
+                yield None
+            else:
+                yield self._late.read(key)
+
+    def _keeps_late_of(self, closed_ms: int) -> bool:
+        return closed_ms >= max(self._expired_before_ms, self.late_from_ms)
+
+    def _is_never_restored(self, key: int) -> bool:
+        """A few late reports of a restored job stand for all of its backup's, so they must arrive at once."""
+        with suppress(Unreadable):
+            return bool((closed := self.lookup(key)) and not closed.is_from_backup)
+        return False
+
+    async def held_late_parts(self, key: int, closed_ms: int) -> Digests | None:
+        """None if this job's late reports may only be copied here whole."""
+        return (
+            await self._read(partial(self._late.held_parts, key)) if self._keeps_late_of(closed_ms) else None
+        )
+
+    async def export_late_parts(self, key: int, tag: int, parts: Collection[int]) -> bytes:
+        """As `LateReports.read_parts`, but packed, and with no rows in place of None."""
+
+        def export() -> bytes:
+            return pack_reports(self._late.read_parts(key, tag, parts) or Reports(), with_stamps=True)
+
+        async with self._exporting_late:
+            return await self._read(export)
+
+    async def absorb_late_parts(self, item: Item, digests: Digests) -> bool:
+        """Append the rows that are new, unless they are not the parts with these digests."""
+        key, closed_ms, packed = item
+
+        def checked() -> LateRows | None:
+            reports = unpack_reports(packed)
+            return LateRows.of(key, closed_ms, reports) if digests_in(reports) == digests else None
+
+        if rows := await self._read(checked):
+            await self.put_late([rows])
+        return rows is not None
 
     async def search(self, search: Search) -> Matches:
         return await self._read(lambda: self._results.search(search, self.amendments))
@@ -598,16 +652,22 @@ class Archive:
                         part.note_corrupt(key, place)
 
     async def export(
-        self, kind: Kind, keys: Sequence[int], max_bytes: int, restored: list[int] | None = None
+        self,
+        kind: Kind,
+        keys: Sequence[int],
+        max_bytes: int,
+        restored: list[int] | None = None,
+        outlines: dict[int, Outline] | None = None,
     ) -> tuple[list[Item], int]:
         """The readable values of the first keys, until they pass `max_bytes`, and how many keys that took.
 
         `restored` gets the keys of the late reports that a backup gave back after they had expired.
+        With `outlines`, a large job's late reports are outlined there instead, and end the page.
         """
 
         def records() -> Iterator[Record | None]:
             if kind == "late":
-                return self._packed_late(keys, [] if restored is None else restored)
+                return self._packed_late(keys, [] if restored is None else restored, outlines)
             part, again = (
                 (self._counted, self._counted.record)
                 if kind == "counted"
@@ -623,6 +683,8 @@ class Archive:
                     items.append((record.key, record.closed_ms, record.payload))
                     if (size := size + len(record.payload)) >= max_bytes:
                         return items, done
+                elif outlines:
+                    return items, done
             return items, len(keys)
 
         async with self._exporting_late if kind == "late" else nullcontext():

@@ -18,6 +18,7 @@ import heapq
 import logging
 from collections.abc import Callable, Collection, Container, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
+from itertools import dropwhile
 from typing import NamedTuple
 
 import msgspec
@@ -30,8 +31,9 @@ from clippool.protocol.reports.late import Grouped, LateGaps, LateOfJob, LateRow
 from clippool.protocol.reports.values import Reports
 from clippool.storage.index import MASK, Index, row_hashes
 from clippool.storage.late_owed import Debt, Owed, table_of
+from clippool.storage.late_parts import Digests, Outline, digests_of, is_large, of_parts
 from clippool.storage.late_seen import RecentlySeen, Seen
-from clippool.storage.late_tags import UNKNOWN_TAG, hashes, newest_tags, tag_for_all, tag_of, unfound
+from clippool.storage.late_tags import UNKNOWN_TAG, hashes, newest_tags, stamped, tag_for_all, tag_of, unfound
 from clippool.storage.segment import Record
 from clippool.storage.store import SegmentStore
 
@@ -51,6 +53,10 @@ class ChainLink(msgspec.Struct, array_like=True, gc=False):
     stamps: bytes = b""
     is_restored: bool = False  # a backup gave the job's late reports back after they had expired
     lost: list[int] = []  # after `NOWHERE`: the tags of what it lacks. Before release 0.8, the record's
+
+    @property
+    def reports(self) -> Reports:
+        return Reports(self.rows, self.names, self.metrics, self.stamps)
 
 
 class _LinkInPlace(ChainLink):
@@ -74,10 +80,35 @@ class Chain(NamedTuple):
 _encode, _decode = msgspec.msgpack.Encoder().encode, msgspec.msgpack.Decoder(_LinkInPlace).decode
 
 
+Ahead = dict[int, tuple[Record, ChainLink]]  # records that have been read already, by place
+
+
+class Skimmed(NamedTuple):
+    """A large chain with no hole and no mark, which was read a record at a time. Its rows were not kept."""
+
+    closed_ms: int
+    tag: int
+    seen: Seen
+    row_bytes: int  # the mean, with their sources
+
+    def outline(self) -> Outline:
+        return Outline.of(self.closed_ms, self.tag, self.seen, self.row_bytes)
+
+
 class Doubts(NamedTuple):
     partitions: frozenset[int]
     keys: frozenset[int]
     inherited: int  # how often doubts had been inherited by then
+
+
+class _NotPlain(Exception):
+    """A chain is missing, has a hole, has expired, or was restored."""
+
+
+def _seen_in(found: Skimmed | Chain | None) -> Seen:
+    if isinstance(found, Skimmed):
+        return found.seen
+    return Seen.of(found.reports) if found else Seen()
 
 
 def _lost_before(record: Record, link: ChainLink) -> list[int]:
@@ -248,6 +279,18 @@ class LateReports:
         return self._read(key, {}, shards)
 
     def read_many(self, keys: Sequence[int], *, expired_too: bool = False) -> Iterator[Chain | None]:
+        ahead = self._read_ahead(keys)
+        return (self._read(key, ahead, expired_too=expired_too) for key in keys)
+
+    def skim_many(
+        self, keys: Sequence[int], *, expired_too: bool = False
+    ) -> Iterator[Skimmed | Chain | None]:
+        """As `read_many`, for callers that can do without a large chain's rows."""
+        ahead = self._read_ahead(keys)
+        for key in keys:
+            yield self._skim(key, ahead) or self._read(key, ahead, expired_too=expired_too)
+
+    def _read_ahead(self, keys: Sequence[int]) -> Ahead:
         """Quick for neighbouring keys, whose records lie side by side in each batch.
 
         So their chains are followed together, newest record first. A system call for each record would hand
@@ -255,7 +298,7 @@ class LateReports:
         """
         heads = [(-place, key) for key in keys if (place := self.store.index.get(key))]
         heapq.heapify(heads)
-        read, ahead, size = self.store.backward_reader(), dict[int, tuple[Record, ChainLink]](), 0
+        read, ahead, size = self.store.backward_reader(), Ahead(), 0
         while heads and size < MAX_READ_AHEAD_BYTES:
             place, key = heapq.heappop(heads)
             if record := read(key, -place):
@@ -263,7 +306,49 @@ class LateReports:
                 size += len(record.payload)
                 if link.previous:
                     heapq.heappush(heads, (-link.previous, key))
-        return (self._read(key, ahead, expired_too=expired_too) for key in keys)
+        return ahead
+
+    def _walk(self, key: int, ahead: Ahead) -> Iterator[tuple[Record, ChainLink]]:
+        """A plain chain's records, newest first. Raises `_NotPlain` for one that only `_read` can judge."""
+        if key in self._broken or not (place := self.store.index.get(key)):
+            raise _NotPlain
+        while place:
+            found = ahead.get(place) or self._link(key, place)
+            if not found or found[1].is_restored or found[0].closed_ms < self.expired_before_ms:
+                raise _NotPlain
+            yield found
+            place = found[1].previous
+
+    def _skim(self, key: int, ahead: Ahead) -> Skimmed | None:
+        """None unless the chain is large and plain."""
+        waiting, hashed, size_bytes, newest = list[ChainLink](), list[Seen](), 0, None
+        with suppress(_NotPlain):
+            for record, link in self._walk(key, ahead):
+                newest = newest or (record.closed_ms, record.tag)
+                waiting.append(link)
+                if is_large(size_bytes := size_bytes + len(record.payload)):
+                    hashed += [Seen.unsorted(one.reports) for one in waiting if one.rows]
+                    waiting.clear()
+            if newest and hashed:
+                rows = Seen(*map(np.concatenate, zip(*hashed, strict=True)))
+                hashed.clear()
+                return Skimmed(*newest, Seen().plus(rows)[0], size_bytes // len(rows.shards))
+        return None
+
+    def read_parts(self, key: int, tag: int, parts: Collection[int]) -> Reports | None:
+        """These parts, `ranked`, as they were when the chain had this tag. None if that cannot be told."""
+        with suppress(_NotPlain):
+            links = dropwhile(lambda found: found[0].tag != tag, self._walk(key, {}))
+            if pieces := [of_parts(link.reports, parts) for _, link in links]:
+                return ranked(pieces[::-1])
+        return None
+
+    def held_parts(self, key: int) -> Digests | None:
+        """None if only a whole copy will do, since that may prove what damage has cost."""
+        found = next(self.skim_many([key]))
+        if self.doubts(key) or (isinstance(found, Chain) and (found.lost or found.is_restored)):
+            return None
+        return digests_of(_seen_in(found))
 
     def _link(self, key: int, place: int) -> tuple[Record, ChainLink] | None:
         return (record, _decode(record.payload)) if (record := self.store.read(key, place)) else None
@@ -271,7 +356,7 @@ class LateReports:
     def _read(
         self,
         key: int,
-        ahead: dict[int, tuple[Record, ChainLink]],
+        ahead: Ahead,
         shards: Collection[int] | None = None,
         *,
         expired_too: bool = False,
@@ -282,7 +367,7 @@ class LateReports:
         oldest, is_restored, sorted_bytes = None, False, 0
         while place and (found := ahead.get(place) or self._link(key, place)):
             closed_ms, link = found[0].closed_ms, found[1]
-            parts.append(of_shards(Reports(link.rows, link.names, link.metrics, link.stamps), shards))
+            parts.append(of_shards(link.reports, shards))
             oldest, is_restored = found, link.is_restored
             if (
                 unsorted_bytes := unsorted_bytes + len(parts[-1].rows)
@@ -366,8 +451,8 @@ class LateReports:
                 seen[key] = known
             else:
                 unknown.append(key)
-        for key, found in zip(unknown, self.read_many(unknown, expired_too=True), strict=True):
-            seen[key] = Seen.of(found.reports) if found else Seen()
+        for key, found in zip(unknown, self.skim_many(unknown, expired_too=True), strict=True):
+            seen[key] = _seen_in(found)
         return seen
 
     def _links(self, group: Grouped) -> list[bytes]:
@@ -430,13 +515,14 @@ class LateReports:
     def with_old_tags(self, keys: Sequence[int]) -> list[int]:
         """The whole chains whose rows do not give their tags, so that no copy could prove to have them.
         Releases before 0.8 counted repeats, and those before 0.6 hashed only the shards."""
-        return [
-            one.key
-            for one in self.read_many(keys, expired_too=True)
-            if one
-            and one.is_whole
-            and tag_of(one.reports, is_restored=one.is_restored) != self.digests.get(one.key)
-        ]
+
+        def is_old(key: int, one: Skimmed | Chain) -> bool:
+            if isinstance(one, Skimmed):
+                return int(stamped(one.seen.hashes, one.seen.stamps).sum()) != one.tag
+            return one.is_whole and tag_of(one.reports, is_restored=one.is_restored) != self.digests.get(key)
+
+        chains = zip(keys, self.skim_many(keys, expired_too=True), strict=True)
+        return [key for key, one in chains if one and is_old(key, one)]
 
     def renew_tags(self, keys: Sequence[int]) -> None:
         """A chain that has expired is not stored again, but a backup still lists its tag."""

@@ -22,8 +22,13 @@ class Seen(NamedTuple):
 
     @classmethod
     def of(cls, reports: Reports) -> "Seen":
+        return cls().plus(cls.unsorted(reports))[0]
+
+    @classmethod
+    def unsorted(cls, reports: Reports) -> "Seen":
+        """Only for `plus`. It does not keep the rows alive."""
         rows = reports.array
-        return cls().plus(cls(row_hashes(rows), stamps_of([reports]), rows["shard"]))[0]
+        return cls(row_hashes(rows), stamps_of([reports]), rows["shard"].copy())
 
     def plus(self, more: "Seen") -> tuple["Seen", NDArray[np.intp]]:
         """Also gives the places in `more`, which has any order, of the rows that are new or came earlier."""

@@ -19,7 +19,11 @@ RESTORED = 0x5265_7374_6F72_6564  # added to the tag of a chain with that mark, 
 
 
 def hashes(rows: Rows, stamps: Keys) -> Keys:
-    hashed: Keys = mixed(row_hashes(rows) ^ stamps)
+    return stamped(row_hashes(rows), stamps)
+
+
+def stamped(unstamped: Keys, stamps: Keys) -> Keys:
+    hashed: Keys = mixed(unstamped ^ stamps)
     return hashed
 
 

@@ -27,6 +27,7 @@ from clippool.storage.folder import verified, with_checksum
 from clippool.storage.grants import Grant
 from clippool.storage.index import Index, Keys
 from clippool.storage.late_owed import Debt
+from clippool.storage.late_parts import Outline
 from clippool.storage.results import LostResult, Remains
 from clippool.storage.segment import Slice
 
@@ -78,6 +79,21 @@ class FetchItems(msgspec.Struct, tag=2):
     remains: list[Remains] = []  # of the results that the asker cannot read. An earlier release ignores them
     debts_of: list[tuple[int, int]] = []  # jobs, by key and closing time. Likewise
     granted_bytes: int | None = None  # the page ends with the value that passes this. Likewise
+    takes_outlines: bool = False  # likewise
+
+
+class FetchParts(msgspec.Struct, tag=5):
+    """Only for a donor that gave an `Outline`. Answered with `FetchedParts`."""
+
+    key: int
+    tag: int
+    parts: list[int]
+
+
+class FetchedParts(msgspec.Struct):
+    blob: int
+    size: int
+    work_s: float
 
 
 class FetchSlice(msgspec.Struct, tag=4):
@@ -105,6 +121,7 @@ class FetchedItems(msgspec.Struct):
     losses: list[tuple[int, int, int]] = []
     gone: list[int] = []  # keys of counted reports that it lacks, as did every other holder when it asked
     work_s: float = 0  # the processor time that the donor took to read the page
+    outlines: dict[int, Outline] = {}  # by key, of late reports to fetch in parts
 
 
 class AskNews(msgspec.Struct):
@@ -123,7 +140,7 @@ class News(msgspec.Struct):
 
 
 Holders = Callable[[int], Sequence[str]]  # of a partition
-Request = ComparePartitions | Compare | FetchItems | FetchSlice
+Request = ComparePartitions | Compare | FetchItems | FetchSlice | FetchParts
 
 
 def _numbers(data: bytes) -> Keys:
@@ -194,6 +211,7 @@ class Repair:
         self.vote_on: Callable[[int], Closed | None] = lambda key: None  # for a job that is open here
         self.on_proven_vote: Callable[[int, Closed], None] = lambda key, closed: None
         self.on_lost_result: Callable[[int], None] = lambda key: None
+        self.learn_deletions: Callable[[], Awaitable[None]] = _nothing  # all that the ledger has by now
         # By key, as in `FetchedItems.broken`: chains that a donor cannot read, and that are not here.
         self.told_broken: dict[int, list[tuple[int, int, int]]] = {}
         self._lost_results: set[int] = set()  # the keys of those that no holder could read
@@ -207,6 +225,10 @@ class Repair:
                 return seal(self.blobs.slice(request.blob, request.start))
             with _unless_disk_fails():
                 return seal(await self._archive.export_slice(request.key, request.start))
+        if isinstance(request, FetchParts):
+            with _unless_disk_fails(), timing() as timings:
+                packed = await self._archive.export_late_parts(request.key, request.tag, request.parts)
+            return seal(FetchedParts(self.blobs.keep(packed), len(packed), sum(timings)))
         if isinstance(request, ComparePartitions):
             if request.is_routine and self._is_behind:
                 return seal([])
@@ -228,9 +250,12 @@ class Repair:
             await self._flush()
         coming, restored = set(filter(self._is_on_its_way, request.keys)), list[int]()
         granted = min(request.granted_bytes or MAX_FETCHED_BYTES, MAX_FETCHED_BYTES)
+        outlines = dict[int, Outline]()
         with _unless_disk_fails(), timing() as timings:
-            items, done = await self._archive.export(request.kind, request.keys, granted, restored)
-        lacking = set(request.keys[:done]) - {item[0] for item in items}
+            items, done = await self._archive.export(
+                request.kind, request.keys, granted, restored, outlines if request.takes_outlines else None
+            )
+        lacking = set(request.keys[:done]) - {item[0] for item in items} - outlines.keys()
         is_sliced = {"counted": request.takes_slices, "late": request.takes_blobs}.get(request.kind)
         most = MAX_FETCHED_BYTES if is_sliced else math.inf
         made = items if request.kind == "late" else []  # from their chains, which may grow meanwhile
@@ -248,7 +273,7 @@ class Repair:
             with _unless_disk_fails():
                 lost = await self._archive.times_of(keys)
         reply = FetchedItems(items, done, has_more_later, large, told, blobs, unsure, restored, lost)
-        reply.work_s = sum(timings)
+        reply.work_s, reply.outlines = sum(timings), outlines
         if request.kind == "counted":
             reply.gone = sorted(filter(self._archive.is_gone, lacking))
         with _unless_disk_fails():
@@ -308,7 +333,7 @@ class Repair:
             await self._rest(donor, len(keys) * COMPARED_KEY_S)
 
     async def _copy(
-        self, donor: str, kind: Kind, keys: Sequence[int], *, inherits: bool = False
+        self, donor: str, kind: Kind, keys: Sequence[int], *, inherits: bool = False, whole: bool = False
     ) -> list[int]:
         """Returns the keys that the donor could not give. The next page travels while this one is written."""
         refused: list[int] = []
@@ -318,7 +343,7 @@ class Repair:
         grant = self._grants[kind]
         while at < len(keys):
             page = list(keys[at : at + grant.of(MAX_FETCHED_KEYS[kind])])
-            request = FetchItems(kind, page, takes_slices=True, takes_blobs=True)
+            request = FetchItems(kind, page, takes_slices=True, takes_blobs=True, takes_outlines=not whole)
             request.granted_bytes = grant.of(MAX_FETCHED_BYTES)
             if kind == "results":
                 with _unless_disk_fails():
@@ -347,7 +372,10 @@ class Repair:
             for key, closed_ms, size in reply.large:
                 packed = await self._fetch_in_slices(donor, key, size, reply.blobs.get(key, 0))
                 items.append((key, closed_ms, packed))
-            given = {item[0] for item in items}
+            for key, outline in reply.outlines.items():
+                if not await self._copy_parts(donor, key, outline):
+                    refused += await self._copy(donor, kind, [key], inherits=inherits, whole=True)
+            given = {item[0] for item in items} | reply.outlines.keys()
             refused += [key for key in page[: reply.done] if key not in given]
             at, has_more_later = at + reply.done, has_more_later or reply.has_more_later
             work_s = max(len(body) * BYTE_S + reply.done * ITEM_S[kind], reply.work_s)
@@ -357,6 +385,21 @@ class Repair:
         if has_more_later:
             raise Unavailable(f"{donor} has yet to archive some of the jobs")
         return refused
+
+    async def _copy_parts(self, donor: str, key: int, outline: Outline) -> bool:
+        """Returns whether every late report of the outline is now here. If not, they must be copied whole."""
+        with _unless_disk_fails():
+            if (held := await self._archive.held_late_parts(key, outline.closed_ms)) is None:
+                return False
+            for page in outline.pages(held):
+                request = seal(FetchParts(key, outline.tag, list(page)))
+                reply = unseal(await self._ask(donor, request), FetchedParts)
+                packed = await self._fetch_in_slices(donor, key, reply.size, reply.blob)
+                if not await self._archive.absorb_late_parts((key, outline.closed_ms, packed), page):
+                    return False
+                await self._rest(donor, reply.work_s)
+            await self._archive.drop_late_repeats([key])
+        return not self._archive.doubts_late_of(key)
 
     async def _note_lost_results(self, told: list[LostResult]) -> None:
         lost = [
@@ -449,7 +492,7 @@ class Repair:
             tags |= {key: listed[key] for key in listed.keys() & tags.keys()}
             await self._copy(donor, "late", [key for key in listed if key not in tags], inherits=inherits)
         if tags:
-            refused = set(await self._copy(donor, "late", sorted(tags), inherits=inherits))
+            refused = set(await self._copy(donor, "late", sorted(tags), inherits=inherits, whole=True))
             with _unless_disk_fails():
                 await self._archive.note_merged_late({key: tags[key] for key in tags.keys() - refused})
         copied.update(partitions)
@@ -542,21 +585,29 @@ class Repair:
         """
         silent: set[str] = set()
         rest, lost = await self._copy_from_any("results", self._archive.corrupt_keys(), holders_of, silent)
-        self._lost_results = set(lost)
+        self._lost_results, gone = set(lost), list[int]()
         waiting = len(rest) + await self.mend_late(holders_of)
         with _unless_disk_fails():
             async for keys in self._archive.lacking(expired_before_ms):
-                rest, more_lost = await self._copy_from_any("counted", keys, holders_of, silent)
+                rest, lacking = await self._copy_from_any("counted", keys, holders_of, silent)
                 waiting += len(await self._worth_waiting_for(rest))
-                lost += (more_lost := await self._archive.still_kept_among(more_lost))
-                self._archive.note_gone(more_lost)
+                gone += (lacking := await self._archive.still_kept_among(lacking))
+                self._archive.note_gone(lacking)
             waiting += await self._mend_debts(holders_of, silent)
-        if len(lost) > self.lost:
-            logger.error(
-                "no replica has a good copy of the result or the reports of %d closed jobs", len(lost)
-            )
-        self.lost, self.awaited = len(lost), min(silent, default=None) if waiting else None
+            with suppress(Unavailable):  # the next call finds the same jobs
+                await self._count_losses(len(lost), gone)
+        self.awaited = min(silent, default=None) if waiting else None
         return waiting
+
+    async def _count_losses(self, results: int, gone: list[int]) -> None:
+        """No holder has the reports of the jobs in `gone`. They may have erased those of a deleted job before
+        this reducer heard of it, but never before the ledger did."""
+        if gone and results + len(gone) > self.lost:
+            await self.learn_deletions()
+            gone = await self._archive.still_kept_among(gone)
+        if (lost := results + len(gone)) > self.lost:
+            logger.error("no replica has a good copy of the result or the reports of %d closed jobs", lost)
+        self.lost = lost
 
     async def copy_all_late(
         self, holders_of: Holders, turn: Callable[[], Awaitable[None]] = _nothing

@@ -169,9 +169,21 @@ def of_shards(late: Reports, shards: Collection[int] | None) -> Reports:
     """The rows of those shards, or of all for None, and the earliest row, which `are_awaited` needs."""
     if shards is None or not late.rows:
         return late
-    stamps, is_kept = stamps_of([late]), np.isin(late.array["shard"], list(shards))
-    is_kept[stamps.argmin()] = True
-    rows = _taken(late.rows, is_kept.nonzero()[0], late.metrics)
+    is_kept = are_of(late, shards)
+    is_kept[stamps_of([late]).argmin()] = True
+    return where(late, is_kept)
+
+
+def are_of(late: Reports, shards: Collection[int]) -> NDArray[np.bool_]:
+    own = late.array["shard"]
+    if isinstance(shards, range) and shards.step == 1:
+        return (shards.start <= own) & (own < shards.stop)
+    return np.isin(own, list(shards))
+
+
+def where(late: Reports, is_kept: NDArray[np.bool_]) -> Reports:
+    """Some of the rows, with their stamps and sources."""
+    stamps, rows = stamps_of([late]), _taken(late.rows, is_kept.nonzero()[0], late.metrics)
     names = {key: late.names[key] for key in late.names.keys() & set(rows["worker"].tolist())}
     return Reports(rows.tobytes(), names, late.metrics, stamps.compress(is_kept).tobytes())
 

@@ -1,0 +1,155 @@
+"""A large job's late reports are copied in parts, with the same outcome as a whole copy."""
+
+import asyncio
+from contextlib import closing
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from clippool.model.errors import Unavailable
+from clippool.protocol.placement.partitions import partition_of
+from clippool.protocol.reports import values
+from clippool.protocol.reports.late import LateRows, ranked
+from clippool.protocol.reports.values import Unreadable
+from clippool.storage import archive as stored_archive
+from clippool.storage import late as stored
+from clippool.storage import late_parts
+from clippool.storage.archive import DiskArchive
+from clippool.storage.late_seen import RecentlySeen
+from clippool.storage.late_tags import tag_of
+from clippool.storage.repair import FetchItems, FetchParts, Repair, Request, seal, unseal
+from tests.reducer.test_late_reads import late_reports, peak_bytes
+from tests.seeded.archive import MemoryArchive
+from tests.storage.jobs import job
+
+KEY, CLOSED, _ = job(0)
+BATCHES = [late_reports(some, some + 1) for some in np.arange(400).reshape(10, -1)]
+
+
+@pytest.fixture
+def small_parts(monkeypatch):
+    monkeypatch.setattr(values, "SLICE_BYTES", 200)
+    monkeypatch.setattr(late_parts, "PART_CELLS", 8)
+
+
+def archive_with(batches, closed=CLOSED):
+    return fill(MemoryArchive(), batches, closed)
+
+
+def fill(archive, batches, closed=CLOSED):
+    asyncio.run(archive.put([(KEY, closed, None)]))
+    for batch in batches:
+        asyncio.run(add(archive, batch))
+    return archive
+
+
+async def add(archive, batch):
+    await archive.put_late([LateRows.of(KEY, CLOSED.closed_ms, batch)])
+
+
+async def lose_some(archive):
+    await archive.note_lost_late([(KEY, CLOSED.closed_ms, 12345)])
+
+
+def copy(donor, receiver, before_page=None, *, is_old=False, inherits=False):
+    """Returns how many pages of parts were asked for."""
+    pages = []
+
+    async def ask(_, body):
+        if isinstance(request := unseal(body, Request), FetchParts):
+            pages.append(request)
+            if before_page and len(pages) == 2:
+                await before_page()
+        if is_old and isinstance(request, FetchItems):
+            request.takes_outlines = False
+        return await giver.answer(seal(request))
+
+    giver = Repair(donor, None)
+    asyncio.run(Repair(receiver, ask).copy_late("", [partition_of(KEY)], inherits=inherits))
+    return len(pages)
+
+
+def held(archive):
+    """After a restart."""
+    archive = MemoryArchive(archive.disk)
+    return asyncio.run(archive.late(KEY)), archive.index("late").get(KEY)
+
+
+def test_a_replica_that_lacks_one_late_report_does_not_copy_all(monkeypatch):
+    donor, behind = (archive_with([late_reports(range(count), [1] * count)]) for count in (10_000, 9_999))
+    copied, unpack = [], stored_archive.unpack_reports
+    monkeypatch.setattr(
+        stored_archive, "unpack_reports", lambda one: copied.append(unpack(one)) or copied[-1]
+    )
+    copy(donor, behind)
+    assert 0 < sum(len(one.array) for one in copied) <= late_parts.PART_CELLS
+    assert held(behind) == held(donor)
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_rivals_and_resends_end_as_after_a_whole_copy(small_parts, seed):
+    draw = np.random.default_rng(seed)
+    batches = [
+        late_reports(draw.integers(0, 300, n), draw.integers(1, 9, n), draw.integers(0, 2, n))
+        for n in draw.integers(1, 80, 12)
+    ]
+    sides = [[one for one in batches if draw.random() < share] for share in (0.9, seed % 3 / 2.2)]
+    ends = []
+    for is_old in True, False:
+        first, second = map(archive_with, sides)
+        copy(first, second, is_old=is_old)
+        copy(second, first, is_old=is_old)
+        ends += held(first), held(second)
+    assert ends[:2] == ends[2:] and ends[2] == ends[3]
+
+
+def test_reports_that_come_during_a_copy_do_not_undo_it(small_parts):
+    donor, receiver = archive_with(BATCHES), MemoryArchive()
+    assert copy(donor, receiver, lambda: add(donor, late_reports([399], [999], 1))) > 2
+    assert held(receiver) == (ranked(BATCHES), tag_of(ranked(BATCHES)))
+
+
+def test_a_copy_that_was_cut_short_goes_on_where_it_was(small_parts):
+    async def fail():
+        raise Unavailable("cut off")
+
+    donor, receiver = archive_with(BATCHES), archive_with([])
+    with pytest.raises(Unavailable):
+        copy(donor, receiver, fail)
+    receiver = MemoryArchive(receiver.disk)
+    assert copy(donor, receiver) == copy(donor, MemoryArchive()) - 1
+    assert held(receiver) == held(donor)
+
+
+def test_a_rebuilt_replica_inherits_damage_that_its_donor_finds_during_the_copy(small_parts):
+    donor, receiver = archive_with(BATCHES), archive_with([])
+    copy(donor, receiver, lambda: lose_some(donor), inherits=True)
+    with pytest.raises(Unreadable):
+        held(receiver)
+
+
+def test_a_damaged_replica_is_mended_by_a_whole_copy(small_parts):
+    donor, receiver = archive_with(BATCHES), archive_with(BATCHES[5:])
+    asyncio.run(receiver.note_lost_late([(KEY, CLOSED.closed_ms, tag_of(ranked(BATCHES[:5])))]))
+    assert copy(donor, receiver) == 0 and held(receiver) == held(donor)
+
+
+def test_a_restored_jobs_late_reports_arrive_all_at_once(small_parts):
+    donor, receiver = archive_with(BATCHES, replace(CLOSED, late_before_ns=2)), MemoryArchive()
+    assert copy(donor, receiver) == 0 and held(receiver) == held(donor)
+
+
+@pytest.mark.slow
+def test_neither_a_repair_nor_a_new_report_after_a_restart_holds_all_rows(tmp_path, monkeypatch):
+    monkeypatch.setattr(stored, "MAX_READ_AHEAD_BYTES", 2**16)
+    *batches, last = [late_reports(some, some + 1, metrics=16) for some in np.arange(80_000).reshape(80, -1)]
+    donor, behind = (DiskArchive(tmp_path / name, lambda: None) for name in "ab")
+    with closing(donor), closing(behind):
+        for archive in donor, behind:
+            fill(archive, batches)
+            archive._late._seen = RecentlySeen()
+        size_bytes = 80 * len(last.rows)
+        assert peak_bytes(lambda: asyncio.run(add(donor, last))) < size_bytes / 2
+        assert peak_bytes(lambda: copy(donor, behind)) < size_bytes / 2
+        assert behind.index("late").get(KEY) == donor.index("late").get(KEY)
