@@ -9,7 +9,9 @@ from clippool.protocol.reports import values
 from tests.reducer.staging import run, submit
 from tests.reducer.test_blobs import spy_on
 from tests.reducer.test_large_jobs import ROW_BYTES, SHARDS, report
+from tests.reducer.test_late_reads import late_reports
 from tests.seeded import fakes
+from tests.storage.test_late_parts import archive_with, copy
 
 
 def known(reason):
@@ -38,3 +40,12 @@ def test_a_result_with_very_many_ranges_travels_a_slice_at_a_time(monkeypatch):
 
     monkeypatch.setattr(values, "SLICE_BYTES", 50 * ROW_BYTES)
     run(scenario)
+
+
+@known("a job's late reports are rewritten, mended, restored and backed up as one record")
+def test_a_replica_that_had_one_late_report_only_from_a_resend_does_not_rewrite_all():
+    donor, behind = (archive_with([late_reports(range(10_000), [1] * 9_999 + [last])]) for last in (1, 2))
+    store = behind._late.store
+    before = store.end
+    copy(donor, behind)
+    assert store.end - before < before / 2
