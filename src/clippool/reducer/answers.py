@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from clippool.model.codec import to_json
 from clippool.protocol.admission.pacing import Admission
+from clippool.protocol.consensus.state import State
 from clippool.protocol.job.outcome import running, summary_of
 from clippool.protocol.job.search import matches_closed, matches_open
 from clippool.protocol.messages import (
@@ -31,6 +32,12 @@ from clippool.reducer.late import LateReads
 from clippool.reducer.peers import FORGET_CALL_AFTER_S, Peers, Reply
 from clippool.reducer.ports import Ports
 from clippool.reducer.tasks import SWEPT_JOBS
+
+
+def counted_in_memory(state: State, key: int) -> Reports | None:
+    """A closed job's counted reports, until they are archived."""
+    unarchived = state.unarchived.get(key)
+    return unarchived.reports if unarchived and unarchived.reports and unarchived.reports.rows else None
 
 
 class Answers:
@@ -137,8 +144,8 @@ class Answers:
 
     async def counted(self, key: int) -> Reports | None:
         """The job's counted reports. A large set is cached briefly, so that all its slices take one read."""
-        if (unarchived := self._state.unarchived.get(key)) and unarchived.reports and unarchived.reports.rows:
-            return unarchived.reports
+        if reports := counted_in_memory(self._state, key):
+            return reports
         if key not in self._reads:
             self._reads[key] = asyncio.ensure_future(self._archive.counted(key))
         read, reports = self._reads[key], None

@@ -1,15 +1,14 @@
 """Reports for shards that a closed job has counted. A resend needs nothing, and any other is kept as late."""
 
 import asyncio
-from collections import defaultdict
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
-from clippool.protocol.ingest.intake import take_rivals
-from clippool.protocol.ingest.validation import take_rows
+from clippool.protocol.ingest.intake import are_resends, facts_to_vote_by, repeats_by_job, take_rivals
 from clippool.protocol.messages import Ack, Append, Vote
 from clippool.protocol.reports.values import Reports
 from clippool.protocol.timing import CALL_TIMEOUT_S, SLOW_TICK_S
+from clippool.reducer.answers import counted_in_memory
 from clippool.reducer.driver import Driver
 from clippool.reducer.peers import Reply
 from clippool.reducer.ports import Clock
@@ -17,8 +16,10 @@ from clippool.reducer.tasks import Tasks, resolve
 
 READ_FOR_S = SLOW_TICK_S  # the frame's sender is waiting, so after this it must send the other rows again
 KEEP_READ_S = 2 * CALL_TIMEOUT_S  # a client that got 503 meanwhile has time to repeat its call
+SHARE_READ_S, MAX_SHARED, MAX_SHARED_BYTES = SLOW_TICK_S, 128, 2**18  # the last is for each
 
 Read = asyncio.Future[Reports | None]
+Close = tuple[int, int]  # a job's key and `closed_ms`, since a deleted job's id may be used again
 
 
 class Rivals:
@@ -34,42 +35,52 @@ class Rivals:
     ) -> None:
         self._driver, self._counted, self._tasks, self._now = driver, counted, tasks, clock.now
         self._clock, self._keep_reports_s = clock, keep_reports_s
-        self._reads: dict[int, Read] = {}
+        self._reads: dict[Close, Read] = {}
         driver.on_counted = lambda *answer: tasks.spawn(self._answer(*answer))
 
     async def _answer(self, frame: Append, ack: Ack, reply: Reply) -> None:
-        numbers = [at for at, vote in enumerate(ack.votes) if vote == Vote.COUNTED]
-        keys = take_rows(frame, [ack.rows[at] for at in numbers])["job"].tolist()
-        by_job: dict[int, list[int]] = defaultdict(list)
-        for at, key in zip(numbers, keys, strict=True):
-            by_job[key].append(at)
-        until = self._now() + READ_FOR_S
+        replica, until = self._driver.replica, self._now() + READ_FOR_S
         kept_from_ms = self._clock.wall_ns() / 1e6 - 1000 * self._keep_reports_s
-        for key, some in by_job.items():
-            if (read := await self._read(key, until)) and read.done():
-                take_rivals(self._driver.replica, frame, ack, key, some, read.result(), kept_from_ms)
-            else:
-                for at in some:
+        for repeats in repeats_by_job(frame, ack):
+            before = facts_to_vote_by(replica, frame, repeats.key)
+            read = await self._read((repeats.key, before.closed_ms), until) if before else None
+            facts = facts_to_vote_by(replica, frame, repeats.key)
+            if not (read and read.done() and before and facts and facts.closed_ms == before.closed_ms):
+                for at in repeats.numbers.tolist():
                     ack.votes[at] = Vote.RETRY
+            elif not are_resends(frame, repeats, facts, read.result()):
+                take_rivals(replica, frame, ack, repeats, facts, read.result(), kept_from_ms)
+                await asyncio.sleep(0)
         await self._driver.durable()
         reply(ack)
 
-    async def _read(self, key: int, until: float) -> Read | None:
+    async def _read(self, close: Close, until: float) -> Read | None:
         """One that outlasts the frame goes on, and is kept for when its rows are sent again."""
         if self._now() >= until:
-            return self._reads.get(key)
-        if not (read := self._reads.get(key)):
-            read = self._reads[key] = asyncio.get_running_loop().create_future()
-            self._tasks.spawn(self._carry_out(key, read, until))
-        await asyncio.wait([read], timeout=until - self._now())
+            return self._reads.get(close)
+        if not (read := self._reads.get(close)):
+            read = asyncio.get_running_loop().create_future()
+            if reports := counted_in_memory(self._driver.replica.state, close[0]):
+                read.set_result(reports)
+            else:
+                self._reads[close] = read
+                self._tasks.spawn(self._carry_out(close, read, until))
+        if not read.done():
+            await asyncio.wait([read], timeout=until - self._now())
         return read
 
-    async def _carry_out(self, key: int, read: Read, until: float) -> None:
+    async def _carry_out(self, close: Close, read: Read, until: float) -> None:
         try:
             with suppress(OSError):
-                read.set_result(await self._counted(key))
+                read.set_result(await self._counted(close[0]))
             resolve(read)
             if self._now() >= until:
                 await asyncio.sleep(KEEP_READ_S)
+            elif self._is_worth_sharing(read.result()):
+                await asyncio.sleep(SHARE_READ_S)
         finally:
-            del self._reads[key]
+            del self._reads[close]
+
+    def _is_worth_sharing(self, reports: Reports | None) -> bool:
+        """When a node dies, its clients resend the same jobs' reports through all the other reducers."""
+        return bool(reports and reports.size_bytes <= MAX_SHARED_BYTES and len(self._reads) <= MAX_SHARED)

@@ -5,8 +5,8 @@ from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Sequence
 from contextlib import suppress
-from itertools import compress
-from typing import Any
+from itertools import compress, pairwise
+from typing import Any, NamedTuple
 
 import numpy as np
 from msgspec.structs import astuple, replace
@@ -28,6 +28,7 @@ from clippool.protocol.ingest.validation import (
     RowVotes,
     take_rows,
 )
+from clippool.protocol.job.closed_facts import ClosedFacts
 from clippool.protocol.job.job import JobReplica
 from clippool.protocol.messages import Ack, Append, Nothing, Vote
 from clippool.protocol.reports.duplicates import differ
@@ -176,29 +177,61 @@ def _merge_widened(
     return [int(places[at]) for at in differing]
 
 
+class Repeats(NamedTuple):
+    """A frame's rows for shards that one closed job has counted."""
+
+    key: int
+    numbers: Numbers  # of their votes in the frame's `Ack`
+    places: Numbers
+    rows: Rows  # with the frame's metrics, and their workers' keys in place of the job's
+
+
+def repeats_by_job(frame: Append, ack: Ack) -> list[Repeats]:
+    """In the order of their keys, so that frames which wait for the archive share its reads."""
+    numbers = (np.frombuffer(bytes(ack.votes), np.uint8) == Vote.COUNTED).nonzero()[0]
+    places = np.array(ack.rows).take(numbers)
+    order = take_rows(frame, places)["job"].argsort(kind="stable")
+    numbers, places = numbers.take(order), places.take(order)
+    packed_keys, rows = _as_kept(frame, places, frame.metrics)
+    keys = np.frombuffer(packed_keys, np.uint64)
+    edges = [0, *((keys[1:] != keys[:-1]).nonzero()[0] + 1).tolist(), len(keys)]
+    return [Repeats(keys.item(a), numbers[a:b], places[a:b], rows[a:b]) for a, b in pairwise(edges)]
+
+
+def facts_to_vote_by(replica: Replica, frame: Append, key: int) -> ClosedFacts | None:
+    with suppress(Unreadable):
+        if replica.votes_on(key, frame.version):
+            return replica.state.facts_cache.get(key)
+    return None
+
+
+def are_resends(frame: Append, repeats: Repeats, facts: ClosedFacts, counted: Reports | None) -> bool:
+    """Whether each is its shard's counted report to the byte, so that `take_rivals` would change nothing."""
+    metrics = facts.spec.metric_names if facts.spec.metrics else ()
+    if not counted or not counted.rows or metrics != frame.metrics or facts.is_past(frame):
+        return False
+    positions = _positions(counted.array["shard"], repeats.rows["shard"])
+    held = np.frombuffer(counted.rows, np.uint8).reshape(-1, repeats.rows.itemsize)
+    return held.take(positions, axis=0, mode="clip").tobytes() == repeats.rows.tobytes()
+
+
 def take_rivals(
     replica: Replica,
     frame: Append,
     ack: Ack,
-    key: int,
-    numbers: list[int],
+    repeats: Repeats,
+    facts: ClosedFacts,
     counted: Reports | None,
     kept_from_ms: float = 0,
 ) -> None:
-    """Settle one job's `COUNTED` votes, which are at `numbers` in `ack`, by the reports that it counted.
+    """Settle one job's `COUNTED` votes in `ack`, by the reports that it counted.
 
     A row is kept as late unless it is known to be the counted one. A single rollout is refused as late
     unless the job counted another for it, or a whole report for its shard. For a partial shard only `counted`
     can tell. So a replica that lacks it abstains, unless the job closed before `kept_from_ms`.
     """
-    facts = None
-    with suppress(Unreadable):
-        facts = replica.state.facts_cache.get(key) if replica.votes_on(key, frame.version) else None
-    if not facts:
-        for at in numbers:
-            ack.votes[at] = Vote.RETRY
-        return
-    places, metrics = np.take(ack.rows, numbers), facts.spec.metric_names if facts.spec.metrics else ()
+    key, numbers, places = repeats.key, repeats.numbers.tolist(), repeats.places
+    metrics = facts.spec.metric_names if facts.spec.metrics else ()
     rows = _as_kept(frame, places, metrics)[1].view(row_dtype(len(metrics) or 1))
     is_new, was_missing = np.ones(len(rows), bool), rows["shard"] >= facts.spec.shards
     if counted and counted.rows:
@@ -236,7 +269,7 @@ def take_rivals(
 
 def _positions(ascending: NDArray[np.uint32], wanted: NDArray[np.uint32]) -> Places:
     """numpy's search would first copy the whole column, which may have a million shards."""
-    if len(wanted) < max(FEW_ROWS, len(ascending) // 1000):
+    if len(wanted) < len(ascending) // 1000:
         return [bisect_left(ascending, shard) for shard in wanted.tolist()]
     return ascending.searchsorted(wanted)
 
