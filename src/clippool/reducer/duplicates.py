@@ -4,7 +4,13 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
-from clippool.protocol.ingest.intake import are_resends, facts_to_vote_by, repeats_by_job, take_rivals
+from clippool.protocol.ingest.intake import (
+    Repeats,
+    are_resends,
+    facts_to_vote_by,
+    repeats_by_job,
+    take_rivals,
+)
 from clippool.protocol.messages import Ack, Append, Vote
 from clippool.protocol.reports.values import Reports
 from clippool.protocol.timing import CALL_TIMEOUT_S, SLOW_TICK_S
@@ -17,6 +23,7 @@ from clippool.reducer.tasks import Tasks, resolve
 READ_FOR_S = SLOW_TICK_S  # the frame's sender is waiting, so after this it must send the other rows again
 KEEP_READ_S = 2 * CALL_TIMEOUT_S  # a client that got 503 meanwhile has time to repeat its call
 SHARE_READ_S, MAX_SHARED, MAX_SHARED_BYTES = SLOW_TICK_S, 128, 2**18  # the last is for each
+JOBS_AT_ONCE, MAX_SMALL_SHARDS = 16, 5000
 
 Read = asyncio.Future[Reports | None]
 Close = tuple[int, int]  # a job's key and `closed_ms`, since a deleted job's id may be used again
@@ -39,34 +46,45 @@ class Rivals:
         driver.on_counted = lambda *answer: tasks.spawn(self._answer(*answer))
 
     async def _answer(self, frame: Append, ack: Ack, reply: Reply) -> None:
-        replica, until = self._driver.replica, self._now() + READ_FOR_S
+        by_job, until = repeats_by_job(frame, ack), self._now() + READ_FOR_S
+        for start in range(0, len(by_job), JOBS_AT_ONCE):
+            await self._settle(frame, ack, by_job[start : start + JOBS_AT_ONCE], until)
+            await asyncio.sleep(0)
+        await self._driver.durable()
+        reply(ack)
+
+    async def _settle(self, frame: Append, ack: Ack, by_job: list[Repeats], until: float) -> None:
+        """Small jobs are read together, since each read takes several turns of a loop that may be busy."""
+        replica = self._driver.replica
         kept_from_ms = self._clock.wall_ns() / 1e6 - 1000 * self._keep_reports_s
-        for repeats in repeats_by_job(frame, ack):
-            before = facts_to_vote_by(replica, frame, repeats.key)
-            read = await self._read((repeats.key, before.closed_ms), until) if before else None
-            facts = facts_to_vote_by(replica, frame, repeats.key)
+        jobs = [(one, facts_to_vote_by(replica, frame, one.key)) for one in by_job]
+        ahead = {
+            one.key: self._start_read((one.key, facts.closed_ms), until)
+            for one, facts in jobs
+            if facts and facts.spec.shards <= MAX_SMALL_SHARDS
+        }
+        for repeats, before in jobs:
+            key = repeats.key
+            read = before and (ahead.get(key) or self._start_read((key, before.closed_ms), until))
+            if read and not read.done() and self._now() < until:
+                await asyncio.wait([read], timeout=until - self._now())
+            facts = facts_to_vote_by(replica, frame, key)
             if not (read and read.done() and before and facts and facts.closed_ms == before.closed_ms):
                 for at in repeats.numbers.tolist():
                     ack.votes[at] = Vote.RETRY
             elif not are_resends(frame, repeats, facts, read.result()):
                 take_rivals(replica, frame, ack, repeats, facts, read.result(), kept_from_ms)
-                await asyncio.sleep(0)
-        await self._driver.durable()
-        reply(ack)
 
-    async def _read(self, close: Close, until: float) -> Read | None:
+    def _start_read(self, close: Close, until: float) -> Read | None:
         """One that outlasts the frame goes on, and is kept for when its rows are sent again."""
-        if self._now() >= until:
+        if close in self._reads or self._now() >= until:
             return self._reads.get(close)
-        if not (read := self._reads.get(close)):
-            read = asyncio.get_running_loop().create_future()
-            if reports := counted_in_memory(self._driver.replica.state, close[0]):
-                read.set_result(reports)
-            else:
-                self._reads[close] = read
-                self._tasks.spawn(self._carry_out(close, read, until))
-        if not read.done():
-            await asyncio.wait([read], timeout=until - self._now())
+        read: Read = asyncio.get_running_loop().create_future()
+        if reports := counted_in_memory(self._driver.replica.state, close[0]):
+            read.set_result(reports)
+        else:
+            self._reads[close] = read
+            self._tasks.spawn(self._carry_out(close, read, until))
         return read
 
     async def _carry_out(self, close: Close, read: Read, until: float) -> None:
