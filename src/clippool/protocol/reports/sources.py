@@ -1,6 +1,7 @@
 """Stored reports as the estimator takes them: each with its worker's own key, and its provenance apart."""
 
 from collections.abc import Callable, Iterable, Iterator
+from itertools import repeat
 from typing import NamedTuple
 
 import numpy as np
@@ -27,15 +28,22 @@ def for_pooling(spec: Spec, reports: Reports, failed: Failed = None) -> ForPooli
     rows, sources = reports.array, reports.names
     if _are_plain(sources.values()):
         return ForPooling(rows, lambda key: worker_of(sources[key]), None)
-    keys, places = np.unique(rows["worker"], return_inverse=True)
-    own = list(map(sources.__getitem__, keys.tolist()))
-    workers = list(map(worker_of, own))
-    key_by_name = {name: source_key(name) for name in set(workers)}
-    rows = np.frombuffer(bytearray(reports.rows), rows.dtype)
-    rows["worker"] = np.array(list(map(key_by_name.__getitem__, workers)), np.uint64).take(places)
-    told = column_of([None if isinstance(source, str) else source for source in own])
-    provenance = None if told is None else told.take(places)
-    return ForPooling(rows, {key: name for name, key in key_by_name.items()}.__getitem__, provenance)
+    keys = distinct(rows["worker"])
+    every = list(map(sources.__getitem__, keys.tolist()))
+    # One rerun gives a job provenance, so the rows of plain names must cost little.
+    own = [source for source in every if type(source) is Provenance]
+    keys = keys.compress(np.fromiter(map(isinstance, every, repeat(Provenance)), bool, len(every)))
+    key_by_name = {name: source_key(name) for name in {source.worker for source in own}}
+    names = {key: name for name, key in key_by_name.items()}
+    rows, provenance = np.frombuffer(bytearray(reports.rows), rows.dtype), None
+    if own:
+        places = keys.searchsorted(rows["worker"])
+        at = (keys.take(places, mode="clip") == rows["worker"]).nonzero()[0]
+        rows["worker"][at] = np.array([key_by_name[source.worker] for source in own], np.uint64)[places[at]]
+        if (told := column_of(own)) is not None:
+            provenance = np.empty(len(rows), object)
+            provenance[at] = told[places[at]]
+    return ForPooling(rows, lambda key: names[key] if key in names else worker_of(sources[key]), provenance)
 
 
 def _are_plain(sources: Iterable[Source]) -> bool:

@@ -1,0 +1,28 @@
+"""`for_pooling` gives each row its worker's own key, and its provenance apart."""
+
+import numpy as np
+import pytest
+
+from clippool.model.provenance import RETRIED, Provenance, source_key, worker_of
+from clippool.model.spec import Spec
+from clippool.protocol.reports.sources import for_pooling
+from clippool.protocol.reports.values import Reports, row_dtype
+
+TOLD = [Provenance(worker, lost=(RETRIED,)) for worker in ("a", "only here", "")]
+SILENT = Provenance("b", lost=())
+SOURCES = ["", "a", "b", SILENT, *TOLD]
+
+
+@pytest.mark.parametrize("own", [SOURCES * 2, TOLD, ["b", TOLD[1], "a"], ["a", SILENT], ["a", ""]])
+def test_any_mix_of_names_and_provenances(own):
+    rows = np.zeros(len(own), row_dtype(1))
+    rows["shard"], rows["worker"] = range(len(own)), np.array(list(map(source_key, own)), np.uint64)
+    reports = Reports(rows.tobytes(), {source_key(one): one for one in SOURCES})
+    rows, name_of, provenance = for_pooling(Spec(len(own), 60), reports)
+    workers = list(map(worker_of, own))
+    assert rows["worker"].tolist() == list(map(source_key, workers))
+    assert list(map(name_of, rows["worker"].tolist())) == workers
+    if any(one in TOLD for one in own):
+        assert provenance.tolist() == [None if isinstance(one, str) else one for one in own]
+    else:
+        assert provenance is None
