@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from clippool.scheduler.jobs.screening import Screening
+from clippool.scheduler.listings import Listings
 from clippool.scheduler.messages import SHIFTS
 from clippool.scheduler.workers import crosschecks, suspicions
 from clippool.scheduler.workers.crosschecks import CrossCheck
@@ -55,6 +56,37 @@ def test_false_alarms_convict_nobody_and_keep_to_their_budget(monkeypatch):
     jobs = ((30, 10),) * 12
     run = Faulty("all or nothing", jobs=jobs, slots=(8,) * 9, speeds=(1, 0.5, 2), broken=0, draw_s=2).run()
     assert run.convicted == [] and 0 < run.replays < 1500
+
+
+@pytest.mark.slow
+def test_a_check_holds_only_the_jobs_that_its_worker_has_run(monkeypatch):
+    keeps_last, held = Listings.keeps_last, {True: set(), False: set()}
+
+    def watched(listings, job, now):
+        is_held = keeps_last(listings, job, now)
+        if listings._suspected == {"0"} and job.terms.shards <= listings.vouched_for:
+            held["0" in job.workers].add(is_held)
+        return is_held
+
+    monkeypatch.setattr(Listings, "keeps_last", watched)
+    run = Faulty("alike", jobs=((30, 4),) * 50, slots=(16,) * 12, draw_s=2, preempted=0).run()
+    assert run.convicted == [0] and held == {True: {True}, False: {False}}
+
+
+def test_a_jobs_first_draws_wait_until_there_are_enough_to_weigh_them_against():
+    screening = Screening({"": 0})
+
+    def evidence(shards, now):
+        for shard in shards:
+            screening.add(str(shard // 10), shard, 0, Draw(0, 1, (float(shard >= 10),)))
+        screening.is_due(1, False, 0)
+        return [
+            np.frombuffer(found.logs, np.float32).reshape(-1, len(SHIFTS))[found.workers.index("0")].max()
+            for found in screening.weigh(bytes(100), (), (), now)
+        ]
+
+    assert not evidence(range(30), 10)
+    assert evidence(range(30, 100), 11)[0] > 5
 
 
 def screened(rates, rollouts):

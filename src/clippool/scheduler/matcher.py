@@ -279,7 +279,7 @@ class Matcher:
         for host in [name for name, channel in self._channels.items() if now - channel.heard_at > LEASE_S]:
             del self._channels[host]
             self.listings.forget_host(host, now)
-        self.listings.review(self.standings.vouches_for, now)
+        self.listings.review(self.standings.vouches_for, frozenset(checks), now)
         self._poked = {key: times for key, times in self._poked.items() if now - times[1] < MAX_BEAT_S}
 
     def flush(self, now: float) -> None:

@@ -69,6 +69,12 @@ class _Scores:
         self._long_draws += weight
         self._long_total += weight * score
 
+    @property
+    def are_enough(self) -> bool:
+        """Draws that are weighed against too few others give no evidence, so they wait for more."""
+        draws = self._sums[:, 0].sum() + sum(map(len, self.new.values()))
+        return len(self.new) >= MIN_WORKERS and bool(draws * (1 - 1 / MIN_WORKERS) >= MIN_OTHERS)
+
     def _assume(self, old: Mapping[_Run, int]) -> dict[str, float]:
         """Each run has so many old running draws. Returns the changes in workers' standardized scores."""
         count, total, squares = self._sums.sum(0)[:3].tolist()
@@ -183,7 +189,7 @@ class Screening:
             if attempt.heard_at - attempt.age_s < until:
                 old[group_of[attempt.shard]][attempt.worker.id, attempt.shard] += 1
         for (group, metric), scores in self._scores.items():
-            if len(scores.new) >= (MIN_WORKERS if self._running else 1):
+            if scores.are_enough if self._running else scores.new:
                 draws = sum(map(len, scores.new.values())) / len(self._columns)
                 workers, logs = scores.weigh(old[group])
                 scores.prune(done)

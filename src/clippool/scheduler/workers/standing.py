@@ -6,7 +6,6 @@ from collections.abc import Iterable
 from random import Random
 
 import msgspec
-import numpy as np
 from msgspec import UnsetType
 
 from clippool.model.fleet import Evidence, Standing, Subject, Verdict, WorkerStatus
@@ -18,6 +17,7 @@ from clippool.scheduler.workers.reputation import FINDINGS, SUSPECT, Reputation,
 
 # Enough shards to raise the alarm if a tenth of the workers score half a standard deviation off.
 RECORD_SHARDS = 50
+SUSPECT_ODDS = 0.5  # a sound worker is in a cross-check about as seldom as its doubt is twice `SUSPECT`
 MAX_STORED_WORKERS = 2_000
 MAX_EVIDENCE_SHARDS = 128
 
@@ -129,10 +129,8 @@ class Standings:
             self.reputation.forget(name)
         workers = [worker for worker, _ in self._fleet.able()]
         doubts = self.reputation.doubts([worker.id for worker in workers])
-        if self.checked:  # a sound worker is in a check about as seldom as its doubt is twice `SUSPECT`
-            doubts = np.maximum(doubts, [2 * SUSPECT * self.checked.get(worker.id, 0) for worker in workers])
         for worker, is_suspect in zip(workers, (doubts > SUSPECT).tolist(), strict=True):
-            worker.is_suspect = is_suspect
+            worker.is_suspect = is_suspect or self.checked.get(worker.id, 0) > SUSPECT_ODDS
         # Workers that are soon preempted never get a record, so those that have just gone count too.
         former = sum(
             each.shards

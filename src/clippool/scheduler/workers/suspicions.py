@@ -30,7 +30,7 @@ from clippool.wire.work import MAX_BEAT_S, Assignment, News, Order, WorkerInfo
 LEVEL = 11.0
 BUDGET = 0.005  # replayed draws for each that was screened
 DRAWS_PER_LEVEL, DRAWS_PER_WORKER = 60, 1  # replays raise the level by 1 for each so many
-USUAL_DRAWS = 400  # what a check is taken to cost while it runs
+USUAL_DRAWS = 400  # what a check is taken to waste while it runs, over the odds that it has won
 SHARD_FUNCTION_ROLLOUTS = 4  # in one replay, since such a function may have much to set up
 QUIET_BEAT_S = 10.0
 STALLED_S = 600.0
@@ -76,7 +76,10 @@ class Suspicions:
     @property
     def _level(self) -> float:
         step = DRAWS_PER_LEVEL + DRAWS_PER_WORKER * len(self._fleet.live)
-        return LEVEL + (self._debt + USUAL_DRAWS * len(self.checks)) / step
+        return (
+            LEVEL
+            + (self._debt + sum(USUAL_DRAWS / max(each.odds, 1) for each in self.checks.values())) / step
+        )
 
     def add(self, job: str, screened: Screened) -> None:
         self._debt = max(self._debt - BUDGET * screened.draws, 0)
