@@ -434,7 +434,7 @@ class Jobs:
             lag_s = max(map(self._peers.lag_s, needed))
             if busy := self.door.refusal(replicas[0], entry.owner, work_of(entry.spec), now, lag_s):
                 raise Overloaded(busy.detail, busy.retry_after_s)
-        await self._refusals.gather()
+        await self._refusals.gather(self._peers.lag_s(self._peers.name))
         stamp_ms, is_in_doubt = self._peers.clock.ms(), False
         is_suspect = self._refusals.may_have_overtaken(stamp_ms)
         for offers in range(MAX_OFFERS):

@@ -54,8 +54,9 @@ class Refusals:
     def are_likely(self) -> bool:
         return self._clock.now() - self._refused_at < SLOW_TICK_S
 
-    async def gather(self) -> None:
-        if self.are_likely:
+    async def gather(self, lag_s: float) -> None:
+        """A loop that lags gathers submits by itself, and a round would cost each of them two more turns."""
+        if self.are_likely and lag_s < ROUND_S / 2:
             loop = asyncio.get_running_loop()
             if not self._gathered:
                 loop.call_later(-self._clock.wall_ns() / 1e9 % ROUND_S, self._start_round)

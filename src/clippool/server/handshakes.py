@@ -1,6 +1,6 @@
 """Gives TLS handshakes their turns, so that a crowd of new clients cannot hold up the loop that also votes.
 
-A handshake costs milliseconds of CPU. So one begins in each turn of the loop at most, and few are under way
+A handshake costs milliseconds of CPU. So only a few begin in each turn of the loop, and few are under way
 at once. The rest wait with nothing but their first bytes. Addresses take turns, so a machine that opens
 thousands of connections does not keep a health check waiting behind them.
 """
@@ -19,7 +19,8 @@ Begin = Callable[[], bool]  # returns False if its client has left
 class Handshakes:
     """Each handshake is identified by the function that begins it."""
 
-    def __init__(self) -> None:
+    def __init__(self, per_turn: Callable[[], int] = lambda: 1) -> None:
+        self._per_turn = per_turn
         self._waiting: OrderedDict[str, deque[Begin]] = OrderedDict()  # by the client's address
         self._under_way: dict[Begin, float] = {}  # when each gives up its place, earliest first
         self._next: asyncio.Handle | None = None
@@ -27,25 +28,32 @@ class Handshakes:
 
     def add(self, address: str, begin: Begin) -> None:
         self._waiting.setdefault(address, deque()).append(begin)
-        self._next = self._next or asyncio.get_running_loop().call_soon(self._begin_one)
+        self._next = self._next or asyncio.get_running_loop().call_soon(self._take_turn)
 
     def end(self, begin: Begin) -> None:
         if self._under_way.pop(begin, None) and self._is_full and self._next:
             self._next.cancel()
-            self._is_full, self._next = False, asyncio.get_running_loop().call_soon(self._begin_one)
+            self._is_full, self._next = False, asyncio.get_running_loop().call_soon(self._take_turn)
 
-    def _begin_one(self) -> None:
+    def _take_turn(self) -> None:
         loop, now = asyncio.get_running_loop(), time.monotonic()
-        if len(self._under_way) >= MAX_UNDER_WAY:
-            oldest, until = next(iter(self._under_way.items()))
-            if now < until:
-                self._is_full, self._next = True, loop.call_later(until - now, self._begin_one)
-                return
-            del self._under_way[oldest]
+        self._is_full = False
+        for _ in range(self._per_turn()):
+            if len(self._under_way) >= MAX_UNDER_WAY:
+                oldest, until = next(iter(self._under_way.items()))
+                if now < until:
+                    self._is_full, self._next = True, loop.call_later(until - now, self._take_turn)
+                    return
+                del self._under_way[oldest]
+            self._begin_one(now)
+            if not self._waiting:
+                break
+        self._next = loop.call_soon(self._take_turn) if self._waiting else None
+
+    def _begin_one(self, now: float) -> None:
         address, queue = self._waiting.popitem(last=False)
         begin = queue.popleft()
         if queue:
             self._waiting[address] = queue
-        self._is_full, self._next = False, loop.call_soon(self._begin_one) if self._waiting else None
         if begin():
             self._under_way[begin] = now + HOLD_S

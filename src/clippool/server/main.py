@@ -55,6 +55,7 @@ from clippool.server.draining import drain
 from clippool.server.following import Follower
 from clippool.server.garbage import collect_in_small_passes
 from clippool.server.http import Http
+from clippool.server.listener import Listener
 from clippool.server.network import TcpNetwork
 from clippool.server.offload import offload
 from clippool.server.opening import ClientPort
@@ -66,7 +67,7 @@ from clippool.storage.archive import DiskArchive
 from clippool.storage.log import FileLog
 from clippool.storage.log_end import LogEnd, LogWitness
 from clippool.storage.off_disk import OffDiskNote
-from clippool.wire.sockets import is_network_error, probe_when_idle
+from clippool.wire.sockets import is_network_error
 from clippool.wire.tls import tls_context
 
 TRUST_LEDGER_S = 0.9
@@ -156,15 +157,8 @@ async def _serve(settings: ReducerSettings) -> None:
 
     await network.serve(node.listen_host, node.reducer_port(settings.index))
     tls = tls_context(settings.tls, ssl.PROTOCOL_TLS_SERVER, mutual=False) if settings.tls else None
-    clients = await loop.create_server(
-        ClientPort(reducer, router, http.protocol, poller, tls),
-        node.listen_host,
-        node.port,
-        reuse_port=True,
-        backlog=LISTEN_BACKLOG,
-    )
-    for listener in clients.sockets:
-        probe_when_idle(listener)
+    port = ClientPort(reducer, router, http.protocol, poller, tls)
+    clients = await Listener(port, port.openings_per_turn).listen(node.listen_host, node.port, LISTEN_BACKLOG)
     stop = asyncio.Event()
     loop.add_signal_handler(signal.SIGTERM, stop.set)
     loop.add_signal_handler(signal.SIGINT, stop.set)

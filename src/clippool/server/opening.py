@@ -25,6 +25,8 @@ from clippool.wire.stream import FORMAT_HEADER, REQUEST_LINE, SWITCHED
 OPENING_TIMEOUT_S = 30
 EXTRA_TIMEOUT_S = 5  # the whole life of a connection past the clients' share of the files
 LOG_GAP_S = 30
+OPENING_S, TLS_OPENING_S = 0.0003, 0.002  # roughly the processor time for a new connection
+OPENING_SHARE, MAX_PER_TURN = 0.1, 16
 MAX_OPENING_BYTES = 16 * 1024
 _UPGRADE = re.compile(rb"\r\nupgrade: *clippool\.1\b", re.IGNORECASE)  # a proxy may have dropped this header
 _AUTHORIZATION = re.compile(rb"\r\nauthorization:([^\r]*)", re.IGNORECASE)
@@ -43,11 +45,18 @@ class ClientPort:
     poller: Poller
     tls: ssl.SSLContext | None
     room: Room = field(default_factory=Room)
-    handshakes: Handshakes = field(default_factory=Handshakes)
     _logged_at: float = -math.inf
+
+    def __post_init__(self) -> None:
+        self.handshakes = Handshakes(self.openings_per_turn)
 
     def __call__(self) -> asyncio.Protocol:
         return _Opening(self)
+
+    def openings_per_turn(self) -> int:
+        """New connections get a share of a long turn, so that a surge does not shut out those who redial."""
+        lag_s = self.reducer.peers.lag_s(self.reducer.name)
+        return min(1 + int(OPENING_SHARE * lag_s / (TLS_OPENING_S if self.tls else OPENING_S)), MAX_PER_TURN)
 
     def note_refusal(self) -> Unavailable:
         error = Unavailable(f"this reducer's connections are near its limit of {limit():,} open files")

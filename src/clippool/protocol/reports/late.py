@@ -4,7 +4,7 @@ Every rival for a shard is kept, since which one counts depends on the job that 
 """
 
 import io
-from collections.abc import Collection, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from itertools import pairwise
 
 import msgspec
@@ -95,7 +95,9 @@ def grouped(batches: Iterable[LateRows], wanted: int | None = None) -> list[Grou
     return [Grouped(some, wanted) for some in by_metrics.values()]
 
 
-def by_job(batches: Iterable[LateRows], wanted: int | None = None) -> list[LateOfJob]:
+def by_job(
+    batches: Iterable[LateRows], wanted: int | None = None, where: Callable[[int], bool] = lambda key: True
+) -> list[LateOfJob]:
     return [
         (
             key,
@@ -106,6 +108,7 @@ def by_job(batches: Iterable[LateRows], wanted: int | None = None) -> list[LateO
         for key, closed_ms, (start, end) in zip(
             group.keys.tolist(), group.closed_ms.tolist(), group.spans(), strict=True
         )
+        if where(key)
     ]
 
 

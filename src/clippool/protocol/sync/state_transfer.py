@@ -34,7 +34,7 @@ def donate(state: State, recover: Recover, after: int, donation: Donation, now: 
     """Fills in one page."""
     if after < 0:
         wanted = set(recover.partitions)
-        donation.late = [one for one in by_job(state.late) if partition_of(one[0]) in wanted]
+        donation.late = by_job(state.late, where=lambda key: partition_of(key) in wanted)
     size, donation.next = 0, recover.last
     for key in _keys(state, recover.partitions, after):
         if recover.last is not None and key > recover.last:
