@@ -18,6 +18,7 @@ ARRAYS = [
     np.array([0.0, -0.0, math.nan, -math.inf]),
     np.array([-0.0, 0.0, -1.5, -0.0]),
     np.array([0.1, 0.5, 2.5, 1e-320, 7, 1, 1e300, 2])[::-2],
+    np.array([-math.inf, 0.0, 2.5, 2.5]),
     np.array([True, False, False, True]),
     *map(np.array, ([3, 0, 0, 1], [0, 2], [0, -1, 2**30, 5], [2**62, 1, 2, 3], [1.5], [], [[1.0, 2, 3, 4]])),
     np.arange(4, dtype=">f8"),

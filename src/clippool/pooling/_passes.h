@@ -148,6 +148,7 @@ UNARY(np_absolute, IS(a, FLOAT), a->kind | NUMPY, fabs(x))
 UNARY(np_square, IS(a, FLOAT), a->kind | NUMPY, x * x)
 UNARY(np_sqrt, IS(a, FLOAT), a->kind | NUMPY, sqrt(x))
 UNARY(np_rint, IS(a, FLOAT), a->kind | NUMPY, rint(x))
+UNARY(np_copy, IS_ARRAY(a), a->kind, x)
 PASS(np_maximum) { return a->kind |= NUMPY, maximum_pass(a, b, c, out); }
 PASS(np_minimum) { return a->kind |= NUMPY, minimum_pass(a, b, c, out); }
 
@@ -257,6 +258,20 @@ PASS(np_argmax) {
     while (*xs != most)
         xs++;
     return number_of(out, NUMPY | INT, xs - a->cells);
+}
+
+/* Among a few values, counting those below is quicker than a search, whose branches cannot be foreseen. */
+PASS(np_searchsorted) {
+    READ_ARRAY(a, 0);
+    READ_ARRAY(b, 1);
+    double *xs = b->cells, *restrict to = memset(out->cells, 0, b->length * sizeof *to), last = -INFINITY;
+    NEED(a->length <= 128);
+    for (int at = 0; at < a->length; at++) {
+        NEED(last <= a->cells[at]);
+        last = a->cells[at];
+        EACH(b->length) to[i] += xs[i] <= last ? 0.0 : 1.0;
+    }
+    return array_of(out, INT, b->length);
 }
 
 /* ---- By group and by worker ---- */
@@ -380,6 +395,6 @@ static const Pass passes[] = {
     ONE(np_absolute), ONE(np_square), ONE(np_sqrt), ONE(np_rint), TWO(np_maximum), TWO(np_minimum), TAKES(np_where, 3, 3),
     ONE(np_count_nonzero), ONE(np_any), ONE(np_all), ONE(np_add_reduce), ONE(np_max), ONE(np_argmax),
     TWO(np_add_reduceat), TWO(np_maximum_reduceat), TWO(np_repeat), TAKES(np_bincount, 1, 3), TWO(np_take), TWO(np_append),
-    TAKES(np_maximum_at, 3, 3), TWO(np_full), ONE(np_ones), ONE(np_cumsum),
+    TAKES(np_maximum_at, 3, 3), TWO(np_full), ONE(np_ones), ONE(np_copy), ONE(np_cumsum), TWO(np_searchsorted),
     {NULL},
 };

@@ -143,7 +143,7 @@ static inline bool by_pass(const Step *step, const Register *registers, Value *o
 
 static PyObject *by_call(const Step *step, Register *registers) {
     PyObject *objects[step->count + 1];
-    if (step->call == (PyObject *)&PyType_Type && !registers[step->arguments->source].object)
+    if (step->call == (PyObject *)&PyType_Type && !step->arguments->constant && !registers[step->arguments->source].object)
         return Py_NewRef(type_of(&registers[step->arguments->source].value));
     EACH(step->count)
         if (!(objects[i] = step->arguments[i].constant ?: box(registers + step->arguments[i].source)))

@@ -311,6 +311,8 @@ def _figures(interval: Interval, plan: Plan) -> dict[str, Any]:
         low, high = groups.ops.maximum(low, ends[0]), groups.ops.minimum(high, ends[1])
 
     def shards_of(flagged: Mask) -> ShardSet:
+        if not count(flagged):
+            return _NONE
         shards = reports.shard[flagged]
         return ShardSet.of_sorted(np.sort(shards) if plan.group_names else shards)
 

@@ -28,7 +28,7 @@ from clippool.pooling.sampling_error import error_of_shares, t_975
 from clippool.pooling.shifts import SHOWN_DEVIATIONS, Shifts, bias_of, shared_shifts
 from clippool.pooling.sides import Side
 from clippool.pooling.skew import needs_no_room, skewed_ends
-from clippool.pooling.survey import fade, median
+from clippool.pooling.survey import fade, kinds_of, median
 
 MIN_PAIRS = 3
 TIE_ROLLOUTS = 1.5  # no disagreement in 600 rollouts is not +/- 0
@@ -105,7 +105,7 @@ class Pairs:
         ends = a.extremes + b.extremes
         self._step = max(ends[1] - ends[0], ends[3] - ends[2]) or max(map(abs, ends)) or 1.0
         self._step = max(self._step, LEAST_STEP * max(map(abs, ends)))
-        rounded = np.unique(np.rint(self.differences / self._step / 1e-9), return_inverse=True)[1]
+        rounded = kinds_of(np.rint(self.differences / self._step / 1e-9))
         usual = median(self.differences) if len(i) else 0.0  # a task's rollouts may all change together
         self._disagreement = np.abs(self.differences - usual) * self._sizes
         self._ties = rounded, numbered(rounded * len(self._count) + self.group)
@@ -220,6 +220,7 @@ class Pairs:
         with np.errstate(over="ignore"):  # as in pooling: a skewness that overflows is clipped
             return unseen.room(np, tasks, np.square(reading.stderr), third, np.maximum(distance, 0.0))
 
+    @fused
     def _margins_with_gaps(self, margins: Floats, extremes: tuple[Floats, Floats]) -> Floats:
         """The margins of the pairs' `extremes`, once the gaps are tasks of the sample at that extreme too."""
         reading, gaps, strata = self._likelier, self._gaps, self._strata
@@ -327,7 +328,7 @@ class Pairs:
         """
         (a, b), (i, j) = self.sides, self.at
         settled = self.trusted & ~a.undecided[i] & ~b.undecided[j]
-        kept = np.flatnonzero(settled)[own[settled].argsort()]
+        kept = np.flatnonzero(settled)[own[settled].argsort(kind="stable")]
         if not count((workers := side.worker[own[kept]]) != workers[:1]):
             return None
         if not self.differences[kept].any():  # all agree, and no sign tells the jobs apart
@@ -350,9 +351,11 @@ class Pairs:
         # Pooling knows scales that start at 0, so it gets the same values whichever job is first.
         first = values[(values != 0).argmax()]
         unit = math.copysign(self._step, total(values) or first)
+        columns = np.empty((3, len(kept)))
+        columns[0], columns[1], columns[2] = values / unit, math.inf, n
         return unit, pool_counted(
             np.arange(len(kept)),
-            np.stack(np.broadcast_arrays(values / unit, math.inf, n), axis=-1)[:, None],
+            columns.T[:, None],
             name_of=str,
             total_shards=len(kept),
             group=self.group[kept],

@@ -39,7 +39,10 @@ _OF_NUMPY: tuple[Any, ...] = (
         np.ones,
         np.full,
     ),
-    *(getattr(np.ndarray, name) for name in ("any", "all", "max", "argmax", "take", "repeat", "cumsum")),
+    *(
+        getattr(np.ndarray, name)
+        for name in ("any", "all", "max", "argmax", "take", "repeat", "copy", "cumsum", "searchsorted")
+    ),
     *[np.count_nonzero] * isinstance(np.count_nonzero([1]), np.int64),  # before 2.3 it gives Python's int
 )
 # The calls that `_passes.h` may have a loop for, by that loop's name.
@@ -95,9 +98,12 @@ class _Recording:
             self.free.append(self.registers)
             self.registers += 1
         outcome = (YES if found else NO) if asks else NOTHING if found is None else SOMETHING
-        key = hash((call, asks, outcome, target := self.free[-1], *sources))
+        key = hash((call, asks, outcome, target := self.free.pop(), *sources))
         self.steps.append((key, call, _PASSES.get(call, ""), sources, constants, names, target, outcome))
-        return _traced(found, self.free.pop(), self) if outcome == SOMETHING else found
+        if outcome == SOMETHING:
+            return _traced(found, target, self)
+        self.free.append(target)
+        return found
 
     def _operand(self, one: Any) -> Any:
         """A container is built again by each replay."""
@@ -231,9 +237,9 @@ for _name in (*_BINARY, *_OTHERS):
 
 
 def _isinstance(value: Any, kind: Any) -> bool:
-    return _thread.recording.call(
-        isinstance, (value, kind if type(kind) is Global else Global(kind)), (), True
-    )
+    """By way of its type, for which a replay need make no object."""
+    kinds = _call(type, value), kind if type(kind) is Global else Global(kind)
+    return _thread.recording.call(issubclass, kinds, (), True)
 
 
 @cache

@@ -118,7 +118,7 @@ class Groups:
         self.counts: Any = counts[self.present] if self.several else reports
         self.planned: Any = planned[self.present] if self.several else int(planned[self.present[0]])
         self.cell: Ints | None = None  # see `Reports.cell`
-        self._starts = np.cumsum(self.counts) - self.counts if self.several else None
+        self._starts = self.counts.cumsum() - self.counts if self.several else None
 
     def each(self, by_group: Floats) -> Floats:
         """Each report's group's value."""

@@ -17,7 +17,18 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from clippool.pooling.fused import fused
-from clippool.pooling.reports import HUGE, MAX_N, TINY, WITNESSES, Floats, Reports, Settings, count, most
+from clippool.pooling.reports import (
+    HUGE,
+    MAX_N,
+    TINY,
+    WITNESSES,
+    Floats,
+    Ints,
+    Reports,
+    Settings,
+    count,
+    most,
+)
 from clippool.pooling.scramble import scrambled
 
 HERE, LENIENT, STRICT = SIDES = 0, 1, -1  # in this order, a side also indexes a list of three values
@@ -25,6 +36,7 @@ HERE, LENIENT, STRICT = SIDES = 0, 1, -1  # in this order, a side also indexes a
 MIN_WORKERS = 5  # fewer cannot outvote a liar and still leave three witnesses
 ABSURD_N = 1000.0  # times the usual n: no number of witnesses makes it believed
 ROUNDING = 1e-13
+FEW_VALUES = 64  # among so few, as of pass rates, a search is quicker than `argsort`
 
 
 def largest(ascending: Floats, rank: int, past_end: float = 0.0) -> float:
@@ -36,6 +48,19 @@ def ordered(values: Floats) -> Floats:
     values = values.copy()
     values.sort()
     return values
+
+
+def _edges(ascending: Floats) -> Ints:
+    """Where each run of equal values starts, and where the last ends."""
+    return np.concatenate([[True], ascending[1:] != ascending[:-1], [True]]).nonzero()[0]
+
+
+@fused
+def kinds_of(values: Floats) -> Ints:
+    """Each value's place among the distinct ones."""
+    if len(values) and len(edges := _edges(ascending := ordered(values))) <= FEW_VALUES:
+        return ascending[edges[:-1]].searchsorted(values)
+    return np.unique(values, return_inverse=True)[1]
 
 
 def median(values: Floats) -> Floats:
@@ -186,9 +211,11 @@ class Survey:
     @fused
     def rank(self) -> Floats:
         """From -1 to 1: the share of the reference that lies below each report, less the share above."""
-        order, k = self.reports.x.argsort(), len(self.ascending)
-        x, rank = self.reports.x[order], np.empty(len(order))
-        edges = np.concatenate([[True], x[1:] != x[:-1], [True]]).nonzero()[0]  # of the runs of equal scores
+        x, k = self.reports.x, len(self.ascending)
+        if k == len(x) and len(edges := _edges(self.ascending)) <= FEW_VALUES:
+            return ((edges[:-1] + edges[1:]) / k - 1)[self.ascending[edges[:-1]].searchsorted(x)]
+        x, rank = x[order := x.argsort()], np.empty(len(x))
+        edges = _edges(x)
         below = edges if k == len(x) else np.append(self.ascending.searchsorted(x[edges[:-1]]), k)
         rank[order] = ((below[:-1] + below[1:]) / k - 1).repeat(edges[1:] - edges[:-1])
         return rank
