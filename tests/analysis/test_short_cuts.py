@@ -9,8 +9,10 @@ import clippool
 from benchmarks.sweeps import evaluation, groups_of, sweep
 from clippool.cli import evaluations
 from clippool.model import spare_cores
-from clippool.pooling import pairs, skew
+from clippool.pooling import counted, doubts, pairs, skew
+from clippool.pooling.reports import Workers
 from tests.commands import run
+from tests.pooling.hostile import brittle_case, hostile_case
 
 pytestmark = pytest.mark.slow
 
@@ -32,6 +34,27 @@ def test_pairs_that_are_said_to_need_no_room_for_skew_get_none_from_pooling(monk
         monkeypatch.setattr(pairs, "needs_no_room", lambda *_: False)
         assert quick == clippool.compare(*jobs)
     assert 0.2 < np.mean(said) < 0.8
+
+
+def test_the_readings_for_groups_alone_change_no_doubt_of_the_job(monkeypatch):
+    rng, widened = np.random.default_rng(0), []
+
+    def interval_of(fit, _):
+        whole, quick = doubts.interval_of(fit), doubts.interval_of(fit, with_groups=False)
+        assert whole.doubts == quick.doubts
+        widened.append(np.any(whole.low < quick.low))
+        return whole
+
+    monkeypatch.setattr(counted, "interval_of", interval_of)
+    for kind in (hostile_case, brittle_case) * 200:
+        kind(rng).pool()
+    assert sum(widened) > 20
+
+
+@pytest.mark.parametrize("shift", [0, 60])
+def test_workers_are_numbered_alike_whichever_bits_their_keys_differ_in(shift):
+    keys = np.array([3, 0, 2, 3, 0, 1], np.uint64) << np.uint64(shift)
+    assert Workers(keys).of_report.tolist() == [4, 0, 3, 4, 1, 2]
 
 
 @pytest.mark.integration

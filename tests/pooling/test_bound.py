@@ -143,9 +143,6 @@ def test_the_bound_holds_when_a_worker_loses_its_one_ordinary_report_to_a_liar(m
     assert 2 * by_the_two_reports_alone < move <= before.clip_bound < before.stderr
     assert not Proof(case).broken_steps(*change)
     # The case must be sharp enough to need the allowance for the two touched workers.
-    monkeypatch.setattr(
-        "clippool.pooling.fused._replay", None
-    )  # a recording would miss the patch, or keep it
     monkeypatch.setattr(Judge, "trust_if_touched", lambda judge: (1.0, 1.0))
     assert case.pool().clip_bound < move
 

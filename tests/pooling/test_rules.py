@@ -5,7 +5,7 @@ import pytest
 from msgspec import structs
 
 from clippool import pool
-from clippool.pooling import counted, doubts, estimator, fused, trust
+from clippool.pooling import counted, doubts, estimator, trust
 from tests.pooling import rules
 
 pytestmark = pytest.mark.filterwarnings("error", "ignore::ResourceWarning")
@@ -79,7 +79,6 @@ def every_metric_tests_workers(patch):
     ],
 )
 def test_the_check_fails_on_a_planted_breach(rule, breach, monkeypatch):
-    monkeypatch.setattr(fused, "_replay", None)  # a recording would miss the breach, or keep it
     breach(monkeypatch)
     with pytest.raises(AssertionError):
         test_the_rule_holds(rule)

@@ -1,6 +1,5 @@
 """Jobs with a known truth, as columns, and what a job, a comparison and a look make of them."""
 
-from contextlib import contextmanager
 from dataclasses import dataclass, replace
 from unittest.mock import patch
 
@@ -104,14 +103,9 @@ class Run:
         return self.closed(**fields)[0].result
 
 
-@contextmanager
 def no_unseen_task():
     """Chance then has Student's margin, so the rest of an interval's width is for doubts."""
-    with (
-        patch("clippool.pooling.sampling_error._bounds", lambda *_: None),
-        patch("clippool.pooling.fused._replay", None),
-    ):
-        yield
+    return patch("clippool.pooling.sampling_error._bounds", lambda *_: None)
 
 
 def no_room_for_shifts():

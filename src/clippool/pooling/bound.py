@@ -18,7 +18,6 @@ from clippool.model.limits import MAX_ESTIMATE
 from clippool.pooling import precision
 from clippool.pooling.correction import Sensitivity
 from clippool.pooling.estimator import Fit
-from clippool.pooling.fused import fused
 from clippool.pooling.mean import mean_of, mean_size
 from clippool.pooling.reports import WITNESSES, Floats, Mask, count, most, total
 from clippool.pooling.survey import LENIENT, STRICT, Survey
@@ -59,7 +58,6 @@ def limits_of_verdict(tested: list[list[Judge]], reports: int) -> Limits:
     return Limits._make(reduce(np.minimum, own) for own in by_field)
 
 
-@fused
 def _limits(judge: Judge, reports: int) -> Limits:
     low = judge.trust(STRICT)
     losing, gaining = (np.minimum(low, own) for own in judge.trust_if_touched())
@@ -68,7 +66,7 @@ def _limits(judge: Judge, reports: int) -> Limits:
         losing, gaining = (np.where(lead > 0, lead > 2, own) for own in (losing, gaining))
     high = touched = 1.0  # step 5 may excuse anyone
     if not judge.survey.may_have_suites:
-        high, touched = judge.trust(LENIENT), judge.leaning(LENIENT, True)
+        high, touched = judge.trust(LENIENT), judge.leaning(LENIENT, is_touched=True)
 
     def allowed(side: int) -> Floats:
         if (found := judge.absurd[side]) is None:
@@ -118,7 +116,6 @@ def _move(judge: Judge, limits: Limits, fit: Fit) -> float:
     )
 
 
-@fused
 def _kept(judge: Judge, limits: Limits) -> tuple[Pair, float]:
     """The least and the most that each report keeps at the fence, and the widest fence."""
     survey, reports = judge.survey, judge.reports
@@ -188,7 +185,6 @@ def _move_of_mean(judge: Judge, limits: Limits, kept: Pair, fence: float, estima
     )
 
 
-@fused
 def _span(
     survey: Survey, trust: Limits, keep: Pair, full: Pair, heaviest: float, column: _Column
 ) -> tuple[float, float]:
@@ -202,7 +198,7 @@ def _span(
     reports, groups = survey.reports, survey.reports.groups
     kept_low, kept_high = keep[0] * reports.each(trust.low), keep[1] * reports.each(trust.high)
     low, high, top = full[0] * kept_low, full[1] * kept_high, full[1] * keep[1]
-    mean = mean_of(survey, middle := (kept_low + kept_high) / 2, full[0], None, offset)
+    mean = mean_of(survey, middle := (kept_low + kept_high) / 2, full[0], offset=offset)
     anywhere = abs(mean.of_job) + shift + reach
     # What each worker can lose or regain beyond that, if it is one of the two.
     losing, regained = trust.low - trust.if_losing, trust.if_touched - trust.high

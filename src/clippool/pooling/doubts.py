@@ -9,14 +9,12 @@ leave out one kind of suspect each. Every function named `_if_...` adds the read
 """
 
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from itertools import product
-from typing import Any
 
 import numpy as np
 
 from clippool.pooling.estimator import Fit
-from clippool.pooling.fused import fused
 from clippool.pooling.interval import ALONE, Interval
 from clippool.pooling.proof import EXPLAINED_ERRORS
 from clippool.pooling.reports import TINY, WITNESSES, Z_975, Floats, Ints, Mask, count, most, total
@@ -84,17 +82,6 @@ def share_suspects(tested: list[Interval], intervals: Iterable[Interval]) -> Non
         if other is not own:
             suspects = other.fit.judge.reports.each(is_suspect) & (other.fit.kept > 0)
             other.consider("workers_counted", suspects, 0.0)
-
-
-def _leaves_out(find: Callable[..., Iterable[Mask]]) -> Callable[..., None]:
-    """For a function that yields suspect reports: adds a reading without each set of them."""
-    find = fused(find)
-
-    def add(interval: Interval, *more: Any) -> None:
-        for suspects in find(interval, *more):
-            interval.consider("workers_counted", suspects, 0.0)
-
-    return add
 
 
 def _if_doubted_are_broken(interval: Interval) -> None:
@@ -266,19 +253,9 @@ def _margin_by_worker(survey: Survey, reading: Reading) -> Floats | None:
 
 
 def _if_workers_differ_in_a_group(interval: Interval, with_groups: bool) -> None:
-    """A worker may be broken for one suite alone, which its total over the job hides."""
-    for_the_job, for_groups = _odd_in_a_group(interval)
-    for suspects in for_the_job:
-        interval.consider("workers_counted", suspects, 0.0)
-    for suspects in for_groups if with_groups else ():
-        interval.consider_in_groups(suspects)
+    """A worker may be broken for one suite alone, which its total over the job hides.
 
-
-@fused
-def _odd_in_a_group(interval: Interval) -> tuple[list[Mask], list[Mask]]:
-    """The high and the low suspects that the job's interval must allow for, and those that a group's must.
-
-    A worker's part of a group is tested as a random draw from it. Bernstein's form allows for a long tail.
+    Its part of a group is tested as a random draw from that group. Bernstein's form allows for a long tail.
     """
     fit, survey, groups = interval.fit, interval.fit.judge.survey, interval.groups
     cell, parts, terms = survey.reports.cell, interval.primary.parts, interval.primary.terms
@@ -291,7 +268,7 @@ def _odd_in_a_group(interval: Interval) -> tuple[list[Mask], list[Mask]]:
     terms = terms * groups.each(~is_rounding / (error + TINY))
     pull, sent = of_cell(terms), of_cell(fit.kept)
     if not count(is_tested := (sent >= WITNESSES) & (pull != 0) & (fit.kept > 0)):
-        return [], []
+        return
     shares = (of_cell(own) / groups.each(groups.sum(own) + TINY) for own in (fit.kept, parts * parts))
     variance = np.maximum(*(share * (1 - share) for share in shares))
     tails = (groups.each(groups.sum(np.maximum(way * terms * terms * terms, 0.0))) for way in (1, -1))
@@ -304,16 +281,19 @@ def _odd_in_a_group(interval: Interval) -> tuple[list[Mask], list[Mask]]:
         limit = max(limit, CELL_MEDIANS * CELL_MEDIANS * usual)
     # One that is far off makes the group's others look off the other way.
     is_farthest = 2 * squares > groups.each(groups.max(squares))
-    sides = is_farthest & (pull > 0), is_farthest & (pull < 0)
+    for side in pull > 0, pull < 0:
+        interval.consider("workers_counted", is_farthest & (squares > limit) & side, 0.0)
+    if not with_groups:
+        return
     # A group's own interval need not allow for the many chances that all the other groups' parts have.
     cells = groups.each(groups.sum(is_tested / of_cell(np.ones(len(cell)))))
     own_limit = 2 * (IN_GROUP_ODDS + 0.7 * np.frexp(cells + 0.5)[1])
     if survey.settings.assignment != "random":
         own_limit = np.maximum(own_limit, IN_GROUP_MEDIANS * IN_GROUP_MEDIANS * usual)
-    return [side & (squares > limit) for side in sides], [side & (squares > own_limit) for side in sides]
+    for side in pull > 0, pull < 0:
+        interval.consider_in_groups(is_farthest & (squares > own_limit) & side)
 
 
-@fused
 def _if_any_worker_is_broken_in_a_group(interval: Interval) -> None:
     """Allow each group for a bias b as large as any one worker's effect on its mean.
 
@@ -330,8 +310,7 @@ def _if_any_worker_is_broken_in_a_group(interval: Interval) -> None:
         interval.hold("workers_counted", primary.mean - below, primary.mean + above)
 
 
-@_leaves_out
-def _if_far_reports_gather(interval: Interval) -> Iterable[Mask]:
+def _if_far_reports_gather(interval: Interval) -> None:
     """Workers that lie on only some shards get votes, and so raise the fence for their own lies.
 
     Hard tasks scatter. Far reports that share a worker much more often than by chance may all be lies.
@@ -355,13 +334,12 @@ def _if_far_reports_gather(interval: Interval) -> Iterable[Mask]:
             pairs
             > min(GATHERED * usual, 1.5 * usual + 2 * CLEAR_DEVIATIONS * math.sqrt(usual)) + 2 * WITNESSES
         ):
-            yield far
+            interval.consider("workers_counted", far, 0.0)
         if level > least:
             break
 
 
-@_leaves_out
-def _if_workers_are_stuck(interval: Interval, owner: Ints) -> Iterable[Mask]:
+def _if_workers_are_stuck(interval: Interval, owner: Ints) -> None:
     """A broken worker often sends the least score, or the most, every time. Honest shards may have it too.
 
     Those that sent nothing else are in doubt if there are more of them, or with more reports, than by chance.
@@ -383,7 +361,7 @@ def _if_workers_are_stuck(interval: Interval, owner: Ints) -> Iterable[Mask]:
         are_many = np.sqrt(np.arange(1, len(own) + 1)) - np.sqrt(expected) > STUCK_ROOTS
         if count(are_many) or expected[0] < BY_CHANCE / 10:
             is_stuck &= probability <= own[are_many.nonzero()[0].max(initial=0)]
-            yield is_stuck[owner] & (fit.kept > 0)
+            interval.consider("workers_counted", is_stuck[owner] & (fit.kept > 0), 0.0)
 
 
 def _if_a_pile_lies(interval: Interval) -> None:

@@ -12,7 +12,6 @@ from copy import copy
 
 import numpy as np
 
-from clippool.pooling.fused import fused
 from clippool.pooling.interval import Extreme, Interval
 from clippool.pooling.reports import Floats, count, most, total
 from clippool.pooling.sampling_error import t_975
@@ -21,7 +20,6 @@ UNSEEN_ROLLOUTS = 3.0  # no odd rollout in n leaves room for 3 in n
 SINGLE = 0.995  # of its group's weight
 
 
-@fused
 def for_these_tasks(interval: Interval) -> Interval:
     """A copy whose job-wide ends lack the variance between tasks. It is yet to allow for what is missing."""
     fit, primary, groups = interval.fit, interval.primary, interval.groups

@@ -5,12 +5,9 @@ A shard is `downweighted` if it keeps less than its whole weight, or lost some r
 0.25.
 """
 
-from operator import is_
-
 import numpy as np
 
 from clippool.pooling.doubts import unexplained
-from clippool.pooling.fused import fused
 from clippool.pooling.interval import Interval
 from clippool.pooling.precision import clipped, precision_cap
 from clippool.pooling.reports import WITNESSES, Mask, count
@@ -21,7 +18,6 @@ FEW_REPORTS = 8  # a worker with fewer may just have had a run of odd tasks
 OUTLYING = 4.5  # typical distances, for a report that its own error does not explain
 
 
-@fused
 def flags(interval: Interval) -> dict[str, Mask]:
     fit, judge = interval.fit, interval.fit.judge
     survey, reports, typical = judge.survey, judge.reports, judge.survey.typical[HERE]
@@ -53,7 +49,6 @@ def flags(interval: Interval) -> dict[str, Mask]:
     } | ({"redrawn": is_redrawn} if count(is_redrawn) else {})
 
 
-@fused
 def accused(interval: Interval) -> Mask:
     """The reports whose workers to name. Thin evidence is enough only with several liars about."""
     fit, survey, reports = interval.fit, interval.fit.judge.survey, interval.fit.judge.reports
@@ -77,7 +72,7 @@ def accused(interval: Interval) -> Mask:
         if "workers_differ" in interval.doubts and survey.settings.assignment == "unknown":
             is_clear &= (sent >= FEW_REPORTS) | (distance > fit.judge.fence[HERE])
     # If far more reports were excused than convicted, the rest may be of that suite too: ask for more.
-    if not is_(fit.kept, fit.kept_alone) and count(fit.kept > fit.kept_alone) > 2 * len(at):
+    if fit.kept is not fit.kept_alone and count(fit.kept > fit.kept_alone) > 2 * len(at):
         is_clear &= (sent >= FEW_REPORTS) | (distance > fit.judge.suite_fence(HERE))
     convicted[at] = is_clear
     return named | convicted

@@ -10,7 +10,6 @@ from typing import NamedTuple
 
 import numpy as np
 
-from clippool.pooling.fused import fused
 from clippool.pooling.reports import TINY, Floats
 from clippool.pooling.survey import Survey
 
@@ -37,7 +36,6 @@ def mean_size(survey: Survey, kept: Floats, size: Floats) -> Floats:
     return groups.sum(size * kept) / groups.sum(kept)
 
 
-@fused
 def mean_of(
     survey: Survey, kept: Floats, full: Floats, size: Floats | None = None, offset: Floats | None = None
 ) -> Mean:

@@ -2,7 +2,6 @@
 
 import numpy as np
 
-from clippool.pooling.fused import fused
 from clippool.pooling.reports import WITNESSES, Floats, Mask, Reports, count
 from clippool.pooling.survey import Survey, ordered
 
@@ -23,7 +22,6 @@ def nearly_vast(survey: Survey, limits: list[float]) -> Mask:
     return found
 
 
-@fused
 def borne_out(survey: Survey, vast: Mask, is_measured: Mask, limits: list[float], side: int) -> Mask:
     """Those of the `vast` claims whose reports count. A changed report moves each count by one at most."""
     reports, at = survey.reports, vast.nonzero()[0]

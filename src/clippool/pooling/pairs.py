@@ -9,7 +9,7 @@ job, and the farthest of both together. An array of figures has a value for ever
 
 import math
 from collections.abc import Iterator
-from functools import lru_cache, partial, reduce
+from functools import lru_cache, partial
 from itertools import product, starmap
 from typing import Any, NamedTuple
 
@@ -20,7 +20,6 @@ from clippool.model.result import Result
 from clippool.pooling import unseen
 from clippool.pooling.counted import pool_counted
 from clippool.pooling.doubts import CLEAR_DEVIATIONS
-from clippool.pooling.fused import fused
 from clippool.pooling.gaps import Gaps, highest, limits_of
 from clippool.pooling.interval import Interval
 from clippool.pooling.reports import TINY, Z_975, Floats, Ints, Mask, Workers, count, numbered, total
@@ -28,7 +27,7 @@ from clippool.pooling.sampling_error import error_of_shares, t_975
 from clippool.pooling.shifts import SHOWN_DEVIATIONS, Shifts, bias_of, shared_shifts
 from clippool.pooling.sides import Side
 from clippool.pooling.skew import needs_no_room, skewed_ends
-from clippool.pooling.survey import fade, kinds_of, median
+from clippool.pooling.survey import fade, median
 
 MIN_PAIRS = 3
 TIE_ROLLOUTS = 1.5  # no disagreement in 600 rollouts is not +/- 0
@@ -105,7 +104,7 @@ class Pairs:
         ends = a.extremes + b.extremes
         self._step = max(ends[1] - ends[0], ends[3] - ends[2]) or max(map(abs, ends)) or 1.0
         self._step = max(self._step, LEAST_STEP * max(map(abs, ends)))
-        rounded = kinds_of(np.rint(self.differences / self._step / 1e-9))
+        rounded = np.unique(np.rint(self.differences / self._step / 1e-9), return_inverse=True)[1]
         usual = median(self.differences) if len(i) else 0.0  # a task's rollouts may all change together
         self._disagreement = np.abs(self.differences - usual) * self._sizes
         self._ties = rounded, numbered(rounded * len(self._count) + self.group)
@@ -119,7 +118,7 @@ class Pairs:
         return np.ones(len(sizes)) if self._by_shard else sizes
 
     def _sum(self, values: Floats | None) -> Floats:
-        return np.bincount(self.group, values, len(self._strata.planned)) * 1.0
+        return np.bincount(self.group, values, len(self._strata.planned)).astype(float)
 
     def _max(self, values: Floats) -> Floats:
         largest = np.zeros(len(self._count))
@@ -220,7 +219,6 @@ class Pairs:
         with np.errstate(over="ignore"):  # as in pooling: a skewness that overflows is clipped
             return unseen.room(np, tasks, np.square(reading.stderr), third, np.maximum(distance, 0.0))
 
-    @fused
     def _margins_with_gaps(self, margins: Floats, extremes: tuple[Floats, Floats]) -> Floats:
         """The margins of the pairs' `extremes`, once the gaps are tasks of the sample at that extreme too."""
         reading, gaps, strata = self._likelier, self._gaps, self._strata
@@ -269,7 +267,7 @@ class Pairs:
         """
         differing = [side.differing[at] for side, at in zip(self.sides, self.at, strict=True)]
         doubted = [job for job in (0, 1) if differing[job].any()]
-        kept = reduce(np.logical_and, (differing[job] for job in doubted), self.trusted)
+        kept = np.all([self.trusted, *(differing[job] for job in doubted)], axis=0)
         if not doubted or total(kept) < MIN_PAIRS:
             return np.array([self._likelier.difference] * 2)
         reading = self._read(kept, self.weights)
@@ -308,14 +306,10 @@ class Pairs:
 
     def _shifts(self, job: int, kept: Mask, reading: _Reading) -> list[Shifts]:
         """By one job's workers: of its scores, of the other job's, and of the pairs."""
-        return self._shifts_among(_workers_of(self.sides[job].worker[self.at[job]]), job, kept, reading)
-
-    @fused
-    def _shifts_among(self, workers: Workers, job: int, kept: Mask, reading: _Reading) -> list[Shifts]:
         scores = ((side.estimate + side.correction)[at] for side, at in zip(self.sides, self.at, strict=True))
         terms = [reading.parts * (x - self._sum(reading.parts * x)[self.group]) for x in scores]
-        worker, share = workers.of_report, reading.shares[self.group]
-        senders = count(np.bincount(worker[kept]))
+        worker = _workers_of(self.sides[job].worker[self.at[job]]).of_report
+        senders, share = count(np.bincount(worker[kept])), reading.shares[self.group]
         return [
             Shifts.of(worker, 0, senders, share * own, share * reading.parts)
             for own in (terms[job], terms[1 - job], reading.terms)
@@ -328,7 +322,7 @@ class Pairs:
         """
         (a, b), (i, j) = self.sides, self.at
         settled = self.trusted & ~a.undecided[i] & ~b.undecided[j]
-        kept = np.flatnonzero(settled)[own[settled].argsort(kind="stable")]
+        kept = np.flatnonzero(settled)[own[settled].argsort(kind="stable")]  # quick if they are in order
         if not count((workers := side.worker[own[kept]]) != workers[:1]):
             return None
         if not self.differences[kept].any():  # all agree, and no sign tells the jobs apart
@@ -403,7 +397,6 @@ class Pairs:
         farther *= fade(tasks, FEW_PAIRS, 2.0)
         return np.array([likelier.difference + np.append(np.sign(mean) * farther, 0.0)] * 2)
 
-    @fused
     def _slopes(self, apart: Floats) -> Floats:
         """Of each group's differences on `apart`: the median group's, as far as its own pairs allow that."""
         parts, terms = self._likelier.parts, self._likelier.terms / self._step
@@ -449,7 +442,6 @@ class Pairs:
         ends = alike.difference - alike.margin, alike.difference + alike.margin
         return np.where(is_other, ends, by_size.difference)
 
-    @fused
     def _read(
         self, kept: Mask, weights: Floats, alike: bool = False, differences: Floats | None = None
     ) -> _Reading:
@@ -515,7 +507,6 @@ class Pairs:
             heaviest = np.where(is_limited, heaviest, largest[gaps.group])
         return (a_high - b_low, b_high - a_low), heaviest
 
-    @fused
     def _room(self, reading: _Reading, beliefs: tuple[Belief, Belief], ends: Floats) -> Floats:
         """How far down and up each figure can go, whatever is missing would have scored."""
         (a, b), (i, j), strata = self.sides, self.at, self._strata

@@ -12,7 +12,6 @@ import math
 
 import numpy as np
 
-from clippool.pooling.fused import fused
 from clippool.pooling.reports import HUGE, TINY, Floats, count, total
 from clippool.pooling.survey import Survey, fade, largest, ordered
 from clippool.pooling.trust import Judge
@@ -32,7 +31,6 @@ def precision_cap(judge: Judge, side: int) -> float:
     return HEADROOM * min(judge.sharp[side], 1e100)
 
 
-@fused
 def clipped(judge: Judge, side: int) -> Floats:
     """Each report's precision per rollout, as it is believed. No spread counts as the cap."""
     survey, cap = judge.survey, max(precision_cap(judge, side), 1e-120)
@@ -60,7 +58,6 @@ def may_help(judge: Judge, side: int) -> bool:
     return judge.sharp[side] > CHANCE_SPREAD * noisy
 
 
-@fused
 def max_gap(judge: Judge, side: int) -> float:
     """P is not used if it is farther than this from N."""
     survey, fence = judge.survey, min(judge.fence[side], HUGE)
@@ -69,7 +66,6 @@ def max_gap(judge: Judge, side: int) -> float:
     return MAX_GAP * math.sqrt(squares) / max(total(survey.root * survey.root) - side * survey.cap, 1)
 
 
-@fused
 def followed(survey: Survey, weights: Floats, claim: Floats, gap: float) -> float:
     """The share of the way from N to P that the gain justifies. `gap` is P - N, and `weights` are N's."""
     k, kept = survey.reports.count, weights / survey.size

@@ -7,11 +7,8 @@
 Here t is the typical distance of step 1.
 """
 
-from operator import is_
-
 import numpy as np
 
-from clippool.pooling.fused import fused
 from clippool.pooling.measured import SUITE_SHARE, borne_out, look_measured, nearly_vast
 from clippool.pooling.reports import HUGE, WITNESSES, Mask, count, most
 from clippool.pooling.survey import (
@@ -41,7 +38,6 @@ def _spread(survey: Survey, side: int) -> float:
     return max(typical, ends[1] - ends[0]) if ends and is_tied else typical
 
 
-@fused
 def absurd_claims(survey: Survey) -> tuple[list[Mask | None], list[Mask | None]]:
     """For each side, the precisions far above the median, and those that no ordinary workers share."""
     reports, changes = survey.reports, survey.changes
@@ -63,9 +59,7 @@ def absurd_claims(survey: Survey) -> tuple[list[Mask | None], list[Mask | None]]
     luck = LUCK.take(np.minimum(n, 4).astype(int))
     # A score that is nearly at an end of its scale may have a spread as tiny as its distance from there.
     # So may one that is nearly 0 or 1, where scores also saturate within a wider range.
-    errors = np.abs([x - end for end in frozenset((*reports.scale_ends, 0.0, 1.0))]) * np.sqrt(
-        reports.precision[at]
-    )
+    errors = np.abs([x - end for end in {*reports.scale_ends, 0.0, 1.0}]) * np.sqrt(reports.precision[at])
     is_odd = ((errors < 0.99) | (errors > OWN_DEVIATIONS * np.sqrt(n * luck))).all(axis=0)
     excess = is_odd * claim / luck
     claims_made = reports.worker_sum(survey.has_claim | is_single)
@@ -142,7 +136,6 @@ def proof(survey: Survey) -> tuple[list[Mask | None], list[float]]:
     return found, _sharp(survey, vast if found is claims else list(map(_either, found, vast)))
 
 
-@fused
 def _sharp(survey: Survey, ignored: list[Mask | None]) -> list[float]:
     """The precision per rollout that 4% of the reports reach, and three workers. At least the median."""
     reports, middle = survey.reports, survey.claimed // 2 + 1
@@ -153,7 +146,7 @@ def _sharp(survey: Survey, ignored: list[Mask | None]) -> list[float]:
         level = largest(survey.claims, rank + passed)
         # In the usual job no two workers have enough reports to fill that rank.
         if rank <= 2 * (reports.most_sent + 2) and level and reports.senders - side >= MIN_WORKERS:
-            if shown is None or not is_(own, last):
+            if shown is None or own is not last:
                 shown, last = (
                     ordered(reports.worker_max(survey.claim if own is None else survey.claim * ~own)),
                     own,
@@ -167,7 +160,6 @@ def _either(first: Mask | None, second: Mask | None) -> Mask | None:
     return second if first is None else first if second is None else first | second
 
 
-@fused
 def proved_false(survey: Survey, found: Mask) -> Mask:
     """Those of the absurd reports that the interval leaves out too."""
     false = _unless_rare_or_a_suite(survey, found)

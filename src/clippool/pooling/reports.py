@@ -2,7 +2,6 @@
 
 import math
 from functools import lru_cache, reduce
-from operator import or_
 from types import SimpleNamespace
 from typing import Any
 
@@ -11,7 +10,6 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from clippool.model.spec import Assignment, Weighting, key_of
-from clippool.pooling.fused import fused
 
 Floats = Any  # an array of float64, or one number that stands for every element
 Ints = NDArray[np.int64]
@@ -49,24 +47,23 @@ class Settings(Struct, frozen=True):
     doubted: frozenset[str] = frozenset()  # workers whose scores in other jobs were unlike the rest
 
 
-@fused
 def numbered(keys: Ints) -> Ints:
     """Each key's place among the distinct ones. Keys that lie close together need no sort.
 
     >>> numbered(np.array([7, -2, 7, 3])).tolist()
     [2, 0, 2, 1]
     """
-    if not len(keys) or keys[keys.argmax()] - (least := keys[keys.argmin()]) > 4 * len(keys):
+    if not len(keys) or np.ptp(keys) > 4 * len(keys):
         return np.unique(keys, return_inverse=True)[1]
-    keys = keys - least
+    keys = keys - keys.min()
     return ((np.bincount(keys) > 0).cumsum() - 1)[keys]
 
 
 def _in_order(keys: NDArray[np.uint64]) -> tuple[Ints, NDArray[np.uint64]]:
     """The keys' stable order, and the keys in it.
 
-    Hashes differ in their high bits. So the low bits can carry their places through a sort, which is five
-    times as quick as `argsort`.
+    Hashes differ in their high bits. So the low bits can carry their places through a sort, which is
+    quicker than `argsort`.
     """
     low = 2 ** len(keys).bit_length() - 1
     packed = keys & np.uint64(2**64 - 1 - low) | np.arange(len(keys), dtype=np.uint64)
@@ -86,7 +83,7 @@ class Workers:
         is_first[: anonymous + 1] = True
         np.not_equal(ascending[anonymous + 1 :], ascending[anonymous:-1], out=is_first[anonymous + 1 :])
         self.keys, self.of_report = ascending.compress(is_first), np.empty(len(keys), np.int64)
-        self.of_report[order] = is_first.astype(np.int64).cumsum() - 1
+        self.of_report[order] = is_first.cumsum() - 1
         self.named = self.keys != 0
 
     def among(self, names: frozenset[str]) -> tuple[Ints, list[str]]:
@@ -118,7 +115,7 @@ class Groups:
         self.counts: Any = counts[self.present] if self.several else reports
         self.planned: Any = planned[self.present] if self.several else int(planned[self.present[0]])
         self.cell: Ints | None = None  # see `Reports.cell`
-        self._starts = self.counts.cumsum() - self.counts if self.several else None
+        self._starts = np.cumsum(self.counts) - self.counts if self.several else None
 
     def each(self, by_group: Floats) -> Floats:
         """Each report's group's value."""
@@ -135,7 +132,7 @@ class Groups:
 
     def with_job(self, by_group: Floats, of_job: float) -> Floats:
         """A value for every group, and then the job's. One group is the job."""
-        return np.append(by_group, of_job) if self.several else of_job
+        return np.concatenate([by_group, [of_job]]) if self.several else of_job
 
     def of_job(self, figures: Floats) -> float:
         return float(figures[-1] if self.several else figures)
@@ -147,7 +144,6 @@ class Groups:
 class Reports:
     """The job's reports that have a score for one metric, by group and then by shard."""
 
-    @fused
     def __init__(
         self,
         rows: Any,
@@ -200,11 +196,9 @@ class Reports:
         return self.value_range or (0.0, *PASS_SCORES)
 
     @property
-    @fused
     def is_at_an_end(self) -> Mask:
-        return reduce(or_, [self.x == end for end in self.scale_ends])
+        return reduce(np.logical_or, [self.x == end for end in self.scale_ends])
 
-    @fused
     def are_pass_rates(self, top: float = 1.0) -> Mask:
         """Which reports could be a count of passes, each worth `top`, over n, as a file might round it."""
         if top not in self.pass_rates:

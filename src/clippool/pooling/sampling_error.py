@@ -9,13 +9,11 @@ Satterthwaite's degrees of freedom. Bounded scores take their margins from `unse
 """
 
 from collections.abc import Callable
-from operator import is_
 from typing import NamedTuple
 
 import numpy as np
 
 from clippool.pooling.estimator import Fit
-from clippool.pooling.fused import fused
 from clippool.pooling.mean import Mean, mean_of
 from clippool.pooling.precision import precision_cap
 from clippool.pooling.reports import TINY, WITNESSES, Z_975, Floats, Range, Reports, count, most, total
@@ -68,7 +66,6 @@ class Reading(NamedTuple):
 class SamplingError:
     """Computes a fit's readings, from the parts of the sampling error that they all share."""
 
-    @fused
     def __init__(self, fit: Fit) -> None:
         self.fit, survey, reports = fit, fit.judge.survey, fit.judge.reports
         self.offset = survey.offset + fit.influence if fit.correction else survey.offset
@@ -148,7 +145,6 @@ class SamplingError:
             return 0.0
         return error_of_shares(groups.sum, groups.each, kept, size, terms, mean.of_group - mean.of_job)
 
-    @fused
     def read(
         self, kept: Floats, full: Floats, size: Floats | None = None, shift: Floats | None = None
     ) -> Reading:
@@ -236,7 +232,7 @@ class SamplingError:
     def _ends_with(self, kept: Floats) -> Range | None:
         """The scores may look like pass rates only because those past that range were cut."""
         fit, ends = self.fit, self.ends
-        if not ends or is_(kept, fit.kept) or fit.judge.reports.value_range:
+        if not ends or kept is fit.kept or fit.judge.reports.value_range:
             return ends
         x = fit.judge.reports.x
         return _bounds(fit, kept) if count((kept > 0) & ((x < ends[0]) | (x > ends[1]))) else ends

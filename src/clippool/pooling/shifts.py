@@ -12,7 +12,6 @@ from typing import NamedTuple
 
 import numpy as np
 
-from clippool.pooling.fused import fused
 from clippool.pooling.reports import TINY, Z_975, Floats, Ints, total
 
 LYING_SHARE = 0.1  # of the workers
@@ -35,7 +34,6 @@ class Shifts(NamedTuple):
     spread: float  # the mean's 95% margin, with workers as the sample
 
     @classmethod
-    @fused
     def of(cls, worker: Ints, slots: int, senders: int, terms: Floats, parts: Floats) -> "Shifts":
         """`worker` is under `slots`. `terms` and `parts` are each report's error and weight in the mean."""
         terms = terms / (unit := math.sqrt(total(terms * terms)) + TINY)

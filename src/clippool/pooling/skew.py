@@ -11,7 +11,6 @@ import math
 import numpy as np
 
 from clippool.pooling.estimator import Fit
-from clippool.pooling.fused import fused
 from clippool.pooling.reports import HUGE, TINY, Z_975, Floats, Ints, most, total
 from clippool.pooling.sampling_error import Reading, t_975
 from clippool.pooling.survey import HERE, fade
@@ -25,7 +24,6 @@ SURELY = 0.9  # of a limit, which rounding cannot bridge
 MIN_ROOT = 0.2  # the approximation of a gamma quantile fails below it
 
 
-@fused
 def skewed_ends(fit: Fit, primary: Reading) -> tuple[Floats, Floats]:
     """For every group and then the job. Each is the mean itself where that side needs no more room."""
     groups, settings = fit.judge.reports.groups, fit.judge.survey.settings
@@ -66,14 +64,13 @@ def skewed_ends(fit: Fit, primary: Reading) -> tuple[Floats, Floats]:
     return primary.mean - below, primary.mean + above
 
 
-@fused
 def needs_no_room(group: Ints, weights: Floats, x: Floats) -> bool:
     """Whether `skewed_ends` is sure to add nothing for these scores, in groups that weigh by their size.
 
     That is far quicker to see than to pool them. The job's mean is no more skewed than some group's.
     """
     weight, counts = np.bincount(group, weights), np.bincount(group)
-    x = (x - x[0]) / (most(x) + most(-x) + TINY)
+    x = (x - x[0]) / (np.ptp(x) + TINY)
     terms = weights * (x - (np.bincount(group, weights * x) / (weight + TINY))[group])
     squares, cubes = np.bincount(group, terms * terms), np.bincount(group, terms * terms * terms)
     apart, weights = x - total(weights * x) / total(weights), weights / total(weights)

@@ -16,19 +16,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from clippool.pooling.fused import fused
-from clippool.pooling.reports import (
-    HUGE,
-    MAX_N,
-    TINY,
-    WITNESSES,
-    Floats,
-    Ints,
-    Reports,
-    Settings,
-    count,
-    most,
-)
+from clippool.pooling.reports import HUGE, MAX_N, TINY, WITNESSES, Floats, Reports, Settings, count, most
 from clippool.pooling.scramble import scrambled
 
 HERE, LENIENT, STRICT = SIDES = 0, 1, -1  # in this order, a side also indexes a list of three values
@@ -36,7 +24,6 @@ HERE, LENIENT, STRICT = SIDES = 0, 1, -1  # in this order, a side also indexes a
 MIN_WORKERS = 5  # fewer cannot outvote a liar and still leave three witnesses
 ABSURD_N = 1000.0  # times the usual n: no number of witnesses makes it believed
 ROUNDING = 1e-13
-FEW_VALUES = 64  # among so few, as of pass rates, a search is quicker than `argsort`
 
 
 def largest(ascending: Floats, rank: int, past_end: float = 0.0) -> float:
@@ -50,21 +37,8 @@ def ordered(values: Floats) -> Floats:
     return values
 
 
-def _edges(ascending: Floats) -> Ints:
-    """Where each run of equal values starts, and where the last ends."""
-    return np.concatenate([[True], ascending[1:] != ascending[:-1], [True]]).nonzero()[0]
-
-
-@fused
-def kinds_of(values: Floats) -> Ints:
-    """Each value's place among the distinct ones."""
-    if len(values) and len(edges := _edges(ascending := ordered(values))) <= FEW_VALUES:
-        return ascending[edges[:-1]].searchsorted(values)
-    return np.unique(values, return_inverse=True)[1]
-
-
 def median(values: Floats) -> Floats:
-    """As `np.median`, which takes ten times as long on a few values."""
+    """As `np.median`, which is slow to set up. There must be no NaN."""
     ascending, k = ordered(values), len(values)
     return (0.0 + ascending[(k - 1) // 2] + ascending[k // 2]) / 2
 
@@ -104,7 +78,6 @@ def _powers_of_two(here: float, highest: float, least: float) -> list[float]:
     return [2.0**power for power in (own, *range(first, last + 1))]
 
 
-@fused
 def _caps(reports: Reports, settings: Settings) -> list[float]:
     if settings.weighting == "shards":
         return [1.0]
@@ -124,7 +97,6 @@ def _caps(reports: Reports, settings: Settings) -> list[float]:
     return [min(cap, declared) for cap in _powers_of_two(*(1.25 * value for value in believed))]
 
 
-@fused
 def _quotas(reports: Reports, workers: int) -> list[float]:
     """A worker that fails fast can take most of a job, and must not outvote the rest by that."""
     spare = 4 + reports.count / 400
@@ -140,7 +112,6 @@ def _quotas(reports: Reports, workers: int) -> list[float]:
 class Survey:
     """A report weighs `size`. Its `distance` from the median is per rollout, so all sizes compare."""
 
-    @fused
     def __init__(self, reports: Reports, settings: Settings, is_tested: bool, layout: Layout) -> None:
         self.is_tested = is_tested  # whether this metric tests workers
         self.reports, self.settings, (self.cap, quota, self.workers_vote) = reports, settings, layout
@@ -177,7 +148,8 @@ class Survey:
         self.has_claim = sharpness * (ROUNDING * np.abs(x) + 1e-34) < 1
         self.error = self.has_claim * self.root / sharpness  # the distance that its own noise accounts for
         self.believed_n = reports.n if by_shard else np.minimum(reports.n, self.max_size)
-        self.claim = np.where(self.has_claim, reports.precision / self.believed_n, 0.0)
+        self.claim = reports.precision / self.believed_n
+        self.claim[~self.has_claim] = 0.0
         self.claims, self.claimed = ordered(self.claim), count(self.has_claim)
 
         seen = self.distances if self.changes == 1 else ordered(self.distance[self.reference])
@@ -208,14 +180,11 @@ class Survey:
         return largest(self.distances, rank + side) - side * self.drift <= self.noise[side]
 
     @cached_property
-    @fused
     def rank(self) -> Floats:
         """From -1 to 1: the share of the reference that lies below each report, less the share above."""
-        x, k = self.reports.x, len(self.ascending)
-        if k == len(x) and len(edges := _edges(self.ascending)) <= FEW_VALUES:
-            return ((edges[:-1] + edges[1:]) / k - 1)[self.ascending[edges[:-1]].searchsorted(x)]
-        x, rank = x[order := x.argsort()], np.empty(len(x))
-        edges = _edges(x)
+        order, k = self.reports.x.argsort(), len(self.ascending)
+        x, rank = self.reports.x[order], np.empty(len(order))
+        edges = np.concatenate([[True], x[1:] != x[:-1], [True]]).nonzero()[0]  # of the runs of equal scores
         below = edges if k == len(x) else np.append(self.ascending.searchsorted(x[edges[:-1]]), k)
         rank[order] = ((below[:-1] + below[1:]) / k - 1).repeat(edges[1:] - edges[:-1])
         return rank

@@ -13,11 +13,9 @@ fail a rank-sum test among the job's k, with ranks from -1 to 1: |mean rank| * s
 import math
 from functools import cached_property
 from itertools import pairwise
-from operator import is_
 
 import numpy as np
 
-from clippool.pooling.fused import fused
 from clippool.pooling.proof import EXPLAINED_ERRORS, proof
 from clippool.pooling.reports import HUGE, WITNESSES, Floats, count, most
 from clippool.pooling.survey import HERE, SIDES, STRICT, Survey, fade, largest, ordered, upper_quartile
@@ -46,7 +44,6 @@ def _vote(votes: Floats, rank: int, side: int, raised: int = 1) -> float:
 class Judge:
     """One metric's tests. Each list has a value for each side. A weight of 1.0 stands for all being 1."""
 
-    @fused
     def __init__(self, survey: Survey) -> None:
         self.survey, self.reports = survey, survey.reports
         self.absurd, self.sharp = proof(survey)
@@ -71,7 +68,6 @@ class Judge:
             self._farthest[key] = self.reports.worker_max(self.believable(side))
         return self._farthest[key]
 
-    @fused
     def _votes(self, side: int) -> Floats:
         typical, slack, nearest = (
             self.survey.typical[side],
@@ -111,13 +107,12 @@ class Judge:
 
         # Every report votes. Liars can too, so a vote is held to what is common, or explained by its error.
         distance, k = self.believable(side), self.reports.count
-        ascending = survey.distances if is_(distance, survey.distance) else ordered(distance)
+        ascending = survey.distances if distance is survey.distance else ordered(distance)
         third, common = at(ascending, WITNESSES), WITNESSES * at(ascending, WITNESSES + k // 100)
         if third <= common:
             return third
         return max(common, at(ordered(np.minimum(distance, EXPLAINED_ERRORS * survey.error)), WITNESSES))
 
-    @fused
     def _fence(self, side: int) -> float:
         survey, k, ends = self.survey, self.reports.count, self.reports.value_range
         fence = max(FENCE * survey.typical[side], VOTES * self._vouched(side))
@@ -132,7 +127,6 @@ class Judge:
             return max(fence, TIED_ROLLOUTS * size / math.sqrt(survey.cap))
         return fence
 
-    @fused
     def suite_fence(self, side: int) -> float:
         """For a report that proves to lie in a suite, any workers are witnesses."""
         survey, groups, farthest = self.survey, self.reports.groups, self.farthest(side)
@@ -162,7 +156,6 @@ class Judge:
         found = self._distances_by_group.take(counts.cumsum() - ranks, mode="clip")
         return np.where(ranks < 1, HUGE, found * (ranks <= counts))
 
-    @fused
     def in_far_groups(self, side: int) -> Floats:
         """How many of each worker's reports are usual for a far group, less how many are not."""
         survey, groups = self.survey, self.reports.groups
@@ -175,7 +168,6 @@ class Judge:
         )
         return 2 * self.reports.worker_sum(is_usual) - self.reports.sent
 
-    @fused
     def within(self, fence: float, side: int) -> Floats:
         """The share of its weight that each report keeps behind a fence."""
         survey = self.survey
@@ -186,14 +178,13 @@ class Judge:
     def trust(self, side: int) -> Floats:
         """From 0 to 1, for each worker."""
         if not self.survey.workers_vote:
-            return self.leaning(side)
-        by_levels, trust = self._by_levels(side), self.leaning(side)
+            return self.leaning(side, is_touched=False)
+        by_levels, trust = self._by_levels(side), self.leaning(side, is_touched=False)
         return trust if isinstance(by_levels, float) else np.minimum(by_levels, trust)
 
-    @fused
     def trust_if_touched(self) -> tuple[Floats, Floats]:
         """The least trust in a worker that loses the changed report, and in one that gains it."""
-        trust = self.leaning(STRICT, True)
+        trust = self.leaning(STRICT, is_touched=True)
         if not self.survey.workers_vote:
             return trust, trust
         # One report inside every level passes the all-far test.
@@ -202,9 +193,8 @@ class Judge:
 
     def doubted(self) -> Floats:
         """The trust in each worker by the levels that all reports set, with no allowance for a small job."""
-        return self._by_levels(HERE, False)
+        return self._by_levels(HERE, to_cut=False)
 
-    @fused
     def _by_levels(self, side: int, to_cut: bool = True) -> Floats:
         levels = np.array([2 * HUGE, *self._levels(side, to_cut)]).take(self.reports.sent, mode="clip")
         nearest = self.nearest - side * self.survey.drift
@@ -237,8 +227,7 @@ class Judge:
     def _lean(self) -> Floats:
         return np.abs(self.reports.worker_sum(self.survey.rank)) / np.maximum(self.reports.sent, 1)
 
-    @fused
-    def leaning(self, side: int, is_touched: bool = False) -> Floats:
+    def leaning(self, side: int, is_touched: bool) -> Floats:
         """A rank-sum test, which holds for any scores. With many reports, a small shift shows."""
         survey, sent, workers = self.survey, self.reports.sent, self.reports.senders
         # Ranking is slow, so skip it if every worker has too few of the k reports to move the mean much.

@@ -27,7 +27,6 @@ from clippool.ledger.etcd import EtcdStore
 from clippool.migration.steps import migrate
 from clippool.model import logs
 from clippool.model.cluster import EXIT_LOG_UNTRUSTED, Node, ReducerSettings
-from clippool.pooling.rehearsal import rehearse
 from clippool.protocol.placement.layout import reducers_of
 from clippool.protocol.timing import SLOW_TICK_S
 from clippool.reducer.ports import Ports
@@ -193,7 +192,6 @@ def _keep_heap_warm() -> None:
 def main() -> None:
     settings = msgspec.json.decode(sys.stdin.buffer.readline(), type=ReducerSettings)
     logs.configure(node=settings.node, reducer=settings.index)
-    rehearse()
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     sys.setswitchinterval(SWITCH_INTERVAL_S)
