@@ -5,6 +5,7 @@ import contextlib
 import types
 
 import msgspec
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -12,6 +13,7 @@ from clippool.model.cluster import Tuning
 from clippool.model.errors import Expired, Unavailable
 from clippool.model.spec import key_of
 from clippool.node.backup import backup_file, copying
+from clippool.node.backup.reach import Reach
 from clippool.protocol.placement.layout import reducers_of
 from clippool.server import supervised
 from clippool.storage.archive import Archive
@@ -81,6 +83,31 @@ def test_a_backup_names_the_jobs_whose_late_reports_it_could_not_get(tmp_path, m
         for node in NODES:
             spoil(world, node, "first record")
         assert (await back_up(world, tmp_path / "backup.db", monkeypatch)).without_late == ["old"]
+
+    run(scenario)
+
+
+@pytest.mark.parametrize("why", ["cut off", "cut off once listed", "damaged"])
+def test_a_short_copy_for_a_series_binds_later_copies_only_after_a_loss(monkeypatch, why):
+    async def scenario(world):
+        async def call(node, request, *rest):
+            if node.name != "n0" and why != "damaged":
+                if why == "cut off" or isinstance(request, supervised.Export):
+                    raise Unavailable("silent")
+                return replace(await real_call(node, request, *rest), late=b"another!")
+            return await real_call(node, request, *rest)
+
+        await with_a_chain(world)
+        for node in NODES if why == "damaged" else ():
+            spoil(world, node, "first record")
+        operator, keys = operator_of(world, monkeypatch), np.array([KEY], np.uint64)
+        real_call, operator.link.call = operator.link.call, call
+        answers = {f"{node}/0": types.SimpleNamespace(partitions=[]) for node in NODES}
+        with backup_file.writing_in_memory() as writer:
+            now = Reach(world.membership.nodes, world.map, answers)
+            await copying.copy_some(operator, writer, now, keys, 2**20, {KEY})
+            [saved] = backup_file.read(backup_file.InMemory("part", writer.contents()))
+        assert saved.lacks_late and bool(saved.late_tags) == (why == "damaged")
 
     run(scenario)
 

@@ -4,7 +4,7 @@ Replicas nearly always agree. A copy that was taken from one stands for all that
 """
 
 from array import array
-from collections.abc import Mapping, Sequence
+from collections.abc import Container, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -28,12 +28,18 @@ class _Listed(NamedTuple):
     from_ms: int  # those of jobs that closed before then may have expired
     restored: Keys  # except these
     unpaid: Rows  # as in `Listing.unpaid_late`
+    is_in_doubt: bool
 
 
 def _unpaid(listed: _Listed, jobs: Keys, closed_ms: Keys) -> Rows:
     """Less those of other jobs, which may have had the same ids."""
     rows = listed.unpaid[np.isin(listed.unpaid["key"], jobs)]
     return rows.compress(closed_ms.take(jobs.searchsorted(rows["key"])) == rows["closed_ms"])
+
+
+def _are_kept(listed: _Listed, jobs: Keys, closed_ms: Keys) -> NDArray[np.bool_]:
+    is_kept: NDArray[np.bool_] = (closed_ms >= listed.from_ms) | np.isin(jobs, listed.restored)
+    return is_kept & ~np.isin(jobs, _unpaid(listed, jobs, closed_ms)["key"])
 
 
 class LateCopies:
@@ -55,11 +61,13 @@ class LateCopies:
         else:  # a digest that no other replica shares
             digests = np.full(len(keys), hash(reducer) % 2**63 | 1, np.uint64)
         keys, digests = keys[digests != 0], digests[digests != 0]
-        vouches = set() if any(page.doubts_late for page in pages) else voting
+        vouches = set() if (is_in_doubt := any(page.doubts_late for page in pages)) else voting
         from_ms = max(expired_ms if page.late_from_ms is None else page.late_from_ms for page in pages)
         restored = np.array(pages[0].restored_late, np.uint64)
         marks, unpaid = mixed(keys) ^ digests, np.concatenate([table_of(page.unpaid_late) for page in pages])
-        self._listed[reducer] = _Listed(keys, marks, vouches, is_exact, from_ms, restored, unpaid)
+        self._listed[reducer] = _Listed(
+            keys, marks, vouches, is_exact, from_ms, restored, unpaid, is_in_doubt
+        )
 
     def may_have_none(self, reducer: str) -> bool:
         """Whether a job of its listing may come without late reports, though none were damaged."""
@@ -102,13 +110,21 @@ class LateCopies:
         table = table.take(np.unique(mixed(table["key"]) ^ table["tag"], return_index=True)[1])
         return table.take(np.lexsort((table["tag"], table["key"])))
 
+    def show_loss(self, jobs: Keys, closed_ms: Keys, silent: Container[str]) -> NDArray[np.bool_]:
+        """For each job, whether a replica may have lost late reports. Falling `silent` is no sign of that."""
+        lost = np.zeros(len(jobs), bool)
+        for reducer, listed in self._listed.items():
+            lost |= ~_are_kept(listed, jobs, closed_ms) | listed.is_in_doubt
+            if reducer not in silent:
+                lost |= np.isin(jobs, self.wanted_from(reducer, jobs))
+        return lost
+
     def are_short(self, jobs: Keys, closed_ms: Keys, partition_map: PartitionMap) -> NDArray[np.bool_]:
         """For each job, whether the late reports of fewer than a quorum were copied."""
         partitions, votes = partitions_of(jobs), np.zeros(len(jobs), np.uint8)
         for reducer, listed in self._listed.items():
             vouches = np.isin(np.arange(PARTITIONS), list(listed.vouches)).take(partitions)
-            is_kept = (closed_ms >= listed.from_ms) | np.isin(jobs, listed.restored)
-            is_kept &= ~np.isin(jobs, _unpaid(listed, jobs, closed_ms)["key"])
+            is_kept = _are_kept(listed, jobs, closed_ms)
             votes += vouches & is_kept & ~np.isin(jobs, self.wanted_from(reducer, jobs))
         quorums = np.array([partition_map.placement(partition).quorum for partition in range(PARTITIONS)])
         short: NDArray[np.bool_] = votes < quorums.take(partitions)

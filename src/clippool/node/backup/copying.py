@@ -232,7 +232,7 @@ class _Backup:
         """Merge in what each replica has beyond the first. Returns the jobs for which too few could."""
         written = np.frombuffer(self._written, np.uint64)
         order = written.argsort()
-        ascending = written.take(order)
+        ascending, silent = written.take(order), set[str]()
         for name in self._late.reducers() if len(written) else ():
             keys = self._late.wanted_from(name, ascending)
             with suppress(Unavailable):
@@ -246,6 +246,8 @@ class _Backup:
                             self._has_counted[number - 1] = False
                     self._note_late(name, _checked(page))
                     keys = keys[len(page) :]
+            if len(keys):
+                silent.add(name)
         closed_ms = np.frombuffer(self._closed_ms, np.uint64).take(order)
         has_counted = np.frombuffer(self._has_counted, np.bool_).take(order)
         is_usable = np.frombuffer(self._is_usable, np.bool_).take(order)
@@ -253,8 +255,10 @@ class _Backup:
         is_kept = has_counted & (closed_ms >= self._late.latest_from_ms())
         has_expired = (closed_ms < expired_before_ms(self._operator)) & ~is_kept
         is_short = self._late.are_short(ascending, closed_ms, partition_map)
+        is_awaited = np.zeros(len(ascending), bool)
         for at in np.flatnonzero(before_ns).tolist():  # its restore may have been cut short
-            is_short[at] |= are_awaited(int(before_ns[at]), self._writer.late(int(order[at]) + 1))
+            is_awaited[at] = are_awaited(int(before_ns[at]), self._writer.late(int(order[at]) + 1))
+        is_short |= is_awaited
         # The cluster that restores an expired job may keep reports for longer.
         is_lacking, header = is_short & (is_usable | ~has_expired), self._writer.header
         header.lacking_late = (order[is_lacking] + 1).tolist()
@@ -269,6 +273,11 @@ class _Backup:
             digests["tag"][at] = tag_of(self._writer.late(int(order[jobs[at]]) + 1)) or digests["tag"][at]
         self._writer.add_digests(digests)
         tags = self._late.unproven | lacked
+        if self._only is not None:
+            # A series copies these again once a quorum answers, and no tag of this copy need fit that one.
+            is_lost = self._late.show_loss(ascending, closed_ms, silent) | is_awaited
+            for key in ascending[is_lacking & ~is_lost].tolist():
+                tags.pop(key, None)
         rows = order.take(ascending.searchsorted(np.fromiter(tags, np.uint64, len(tags)))) + 1
         header.late_tags = dict(zip(rows.tolist(), tags.values(), strict=True))
         return [
