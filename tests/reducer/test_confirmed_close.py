@@ -161,3 +161,16 @@ def test_a_cluster_that_cannot_afford_every_check_stops_asking(monkeypatch):
     monkeypatch.setattr(drain, "MAX_ASKED_PER_S", 1)
     monkeypatch.setattr(drain, "MAX_DEBT_S", 60)
     run(busy)
+
+
+def test_it_stops_asking_even_if_no_poll_is_ever_confirmed(monkeypatch):
+    async def busy(world):
+        clients = [Client(world, f"n{at % 3}/0") for at in range(900)]
+        clients[0].senders.join_mute(print)
+        for number in range(12):
+            await close(await begin(world, f"job{number}", 0 if number else 3))
+        assert 0 < clients[1].checks <= 3
+
+    monkeypatch.setattr(drain, "MAX_ASKED_PER_S", 100)
+    monkeypatch.setattr(drain, "MAX_DEBT_S", 60)
+    run(busy)

@@ -63,7 +63,9 @@ class Drainer:
 
     def _can_afford(self) -> bool:
         """Each close is charged, asked or not. So a cluster that cannot afford all spends nothing on some."""
-        now, asked = self._now(), self._sender_count + ASKED_PER_REDUCER * len(self._peers.everyone)
+        now, reducers = self._now(), len(self._peers.everyone)
+        # In a busy cluster no poll may ever be confirmed, so this reducer's own senders stand for each one's.
+        asked = max(self._sender_count, len(self._senders) * reducers) + ASKED_PER_REDUCER * reducers
         can_afford = self._paid_until <= now
         self._paid_until = min(
             max(self._paid_until, now - BURST_S) + asked / MAX_ASKED_PER_S, now + MAX_DEBT_S
