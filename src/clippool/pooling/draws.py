@@ -7,6 +7,7 @@ its scores. Nothing here is trusted: what does not fit its report is read as not
 
 from collections.abc import Sequence
 from functools import cached_property
+from operator import attrgetter
 from typing import Any, NamedTuple, get_args
 
 import numpy as np
@@ -20,7 +21,7 @@ Provenances = NDArray[np.object_]  # a `Provenance` or None for each report
 
 ROUNDING = 1e-5  # of the scores' mean size: how far their mean may be from the report's
 MAX_S = 1e30
-_NOT_GIVEN, _NO_PLACES = Provenance(""), np.zeros(0, np.int64)
+_NO_PLACES = np.zeros(0, np.int64)
 _CAUSES = {cause: at for at, cause in enumerate(sorted(get_args(LossCause)))}
 _IS_CENSORING = np.array([cause in CENSORING_CAUSES for cause in _CAUSES])
 
@@ -57,10 +58,12 @@ class Draws:
 
     def __init__(self, provenance: Provenances, n: Floats, unscored: Floats, metrics: Sequence[str]) -> None:
         """`n` is each report's largest over the `metrics`, which are in their declared order."""
-        self.given: list[Provenance] = [one or _NOT_GIVEN for one in provenance.tolist()]
+        self.given: list[Provenance] = provenance.tolist()  # read only where `lengths` has found something
+        self._told_at = provenance.nonzero()[0]
+        self._told: list[Provenance] = provenance.take(self._told_at).tolist()
         self._columns = [sorted(metrics).index(name) for name in metrics]
-        time_bytes = np.array([len(one.seconds) for one in self.given])
-        slots, odd_bytes = np.divmod([len(one.scores) for one in self.given], 8 * len(metrics))
+        time_bytes = self.lengths("seconds")
+        slots, odd_bytes = np.divmod(self.lengths("scores"), 8 * len(metrics))
         self.slots = slots * (odd_bytes == 0)
         self.is_timed_whole = time_bytes == 4
         self.is_timed_by_rollout = (time_bytes == 4 * self.slots) & (self.slots > 1)
@@ -72,11 +75,17 @@ class Draws:
         self.first_lost_at_s = np.zeros(len(n))
         self.was_preempted = np.zeros(len(n), bool)  # and whether all were preempted, as in `Lost`
         self.lost = Lost(_NO_PLACES, np.zeros(0), np.zeros(0), np.zeros(0, bool))
-        if listed := [draw for one in self.given if one.lost for draw in one.lost]:
+        if listed := [draw for one in self._told if one.lost for draw in one.lost]:
             self._read_losses(listed, np.minimum(n, MAX_N), unscored)
 
+    def lengths(self, field: str) -> Ints:
+        """Of that field in each report's provenance, or 0 if it has none."""
+        found = np.zeros(len(self.given), np.int64)
+        found[self._told_at] = list(map(len, map(attrgetter(field), self._told)))
+        return found
+
     def _read_losses(self, listed: list[LostDraw], n: Floats, unscored: Floats) -> None:
-        report = np.arange(len(n)).repeat([len(one.lost or ()) for one in self.given])
+        report = self._told_at.repeat([len(one.lost or ()) for one in self._told])
         rollout = np.array([one.rollout for one in listed], float).clip(EVERY_ROLLOUT, 2**31).astype(np.int64)
         age_s = np.fmax([one.age_s for one in listed], 0.0).clip(max=MAX_S)
         cause = np.array([_CAUSES[one.cause] for one in listed])

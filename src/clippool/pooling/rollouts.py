@@ -23,7 +23,7 @@ class Runners:
 
     def __init__(self, draws: Draws, workers: Workers) -> None:
         self._draws, self.is_shared = draws, np.zeros(len(draws.slots), bool)
-        sizes = np.array([len(one.ran_by) for one in draws.given])
+        sizes = draws.lengths("ran_by")
         at = ((sizes == 4 * draws.slots) & (sizes > 0)).nonzero()[0]
         given = [draws.given[one] for one in at.tolist()]
         met = defaultdict[str, int](count().__next__)
