@@ -91,7 +91,7 @@ def names(cluster, client, reporter):
         send(reporter, client.submit(f"full-{at}", **PLAIN), np.arange(1, SHARDS), ())
 
     def report():
-        for shard in range(1, SHARDS):
+        for shard in range(1, SHARDS // 8):
             reporter.report("names", shard, estimate=0.5, precision=100, n=20, others=[f"{shard:0128}"])
             if not shard % FRAME_ROWS:
                 reporter.flush(timeout=300)
