@@ -1,6 +1,6 @@
 """Prints how long the largest jobs keep a reducer from answering, and the largest reducer's memory.
 
-python benchmarks/pauses.py [tie] [names] [ranges] [late]
+python benchmarks/pauses.py [tie] [ranges] [late]
 
 A pause is the longest wait for `/livez`, which a process of its own asks each node for every 5 ms.
 """
@@ -85,21 +85,6 @@ def tie(cluster, client, reporter):
     measured(cluster, "tie", lambda: (send(reporter, job, [1], unscored=1), job.wait()))
 
 
-def names(cluster, client, reporter):
-    """Each report names a worker of its own, so names are pruned beside eight full tables."""
-    for at in range(8):
-        send(reporter, client.submit(f"full-{at}", **PLAIN), np.arange(1, SHARDS), ())
-
-    def report():
-        for shard in range(1, SHARDS // 8):
-            reporter.report("names", shard, estimate=0.5, precision=100, n=20, others=[f"{shard:0128}"])
-            if not shard % FRAME_ROWS:
-                reporter.flush(timeout=300)
-
-    client.submit("names", **PLAIN)
-    measured(cluster, "names", report)
-
-
 def ranges(cluster, client, reporter):
     """The result lists 500,000 ranges as counted, and as many as missing."""
     send(reporter, job := client.submit("ranges", **PLAIN), np.arange(0, SHARDS, 2), ())
@@ -128,7 +113,7 @@ def late(cluster, client, reporter):
 
 if __name__ == "__main__":
     logging.disable(logging.WARNING)  # of late reports
-    cases = {case.__name__: case for case in (tie, names, ranges, late)}
+    cases = {case.__name__: case for case in (tie, ranges, late)}
     for name in sys.argv[1:] or cases:
         with tempfile.TemporaryDirectory() as folder, LocalCluster(folder, reducers=1) as cluster:
             os.environ.update(cluster.env())
