@@ -26,6 +26,7 @@ from clippool.wire.work import Draw
 
 Floats = NDArray[np.float64]
 _Run = tuple[str, int]  # a worker and a shard
+_Held = tuple[float, int, str, int, Draw]  # its start, a serial number, its worker and its shard
 
 HELD, BATCHED = 2.5, 0.5  # in mean lengths: until what age a draw is held back, and how often any are weighed
 MIN_BATCHED_S = 0.25
@@ -139,25 +140,45 @@ class _Scores:
         return [*names, *changes], np.vstack([logs, np.outer([*changes.values()], _SHIFTS)])
 
 
+class _Group:
+    """A group's draws that are held back. Its own lengths say for how long, since groups differ widely."""
+
+    def __init__(self) -> None:
+        self.held: list[_Held] = []  # a heap
+        self._draws, self._drawn_s = 0, 0.0
+
+    def add(self, held: _Held) -> None:
+        heapq.heappush(self.held, held)
+        self._draws, self._drawn_s = self._draws + 1, self._drawn_s + held[-1].seconds
+
+    def held_s(self, running_s: float) -> float:
+        """`running_s` is the total age of its running draws."""
+        return max(HELD * (self._drawn_s + running_s) / self._draws, 1e-3)
+
+
 class Screening:
     """One job's. `columns` has the place in a draw's scores of each metric to test on."""
 
     def __init__(self, columns: Mapping[str, int]) -> None:
         self._columns = columns
-        self._held: list[tuple[float, int, str, int, Draw]] = []  # a heap, by start
+        self._new: list[_Held] = []
+        self._groups = defaultdict[int, _Group](_Group)
         self._scores = defaultdict[tuple[int, str], _Scores](_Scores)
         self._draws = self._running = 0
+        self._has_held = False
         self._busy_s = 0.0  # of all slots. Over `_draws`, it is a mean length that allows for running draws
         self._seen_at = self._weighed_at = 0.0
 
     def add(self, worker: str, shard: int, start: float, draw: Draw) -> None:
         if self._columns:
             self._draws += 1
-            heapq.heappush(self._held, (start, self._draws, worker, shard, draw))
+            self._new.append((start, self._draws, worker, shard, draw))
+            self._has_held = True
 
     def forget(self, worker: str) -> None:
         """Its scores are no standard for the others."""
-        self._held = sorted(each for each in self._held if each[2] != worker)
+        for held in self._new, *(group.held for group in self._groups.values()):
+            held[:] = sorted(each for each in held if each[2] != worker)
         for scores in self._scores.values():
             scores.forget(worker)
 
@@ -165,29 +186,33 @@ class Screening:
         """Call it after any change to the number of running attempts."""
         self._busy_s += self._running * (now - self._seen_at)
         self._running, self._seen_at = running, now
-        return bool(self._held) and (
+        return self._has_held and (
             is_settled or now - self._weighed_at > max(BATCHED * self._busy_s / self._draws, MIN_BATCHED_S)
         )
 
     def weigh(
         self, group_of: Sequence[int], done: Container[int], live: Iterable[Attempt], now: float
     ) -> Iterator[Screened]:
-        self._weighed_at, held = now, self._held
-        held_s = max(HELD * self._busy_s / self._draws, 1e-3)
-        until = now - held_s if self._running else math.inf
-        for _ in range(MAX_WEIGHED):
-            if not held or held[0][0] > until:
-                break
-            _, _, worker, shard, draw = heapq.heappop(held)
-            for metric, column in self._columns.items():
-                if (score := draw.scores[column]) is not None:
-                    self._scores[group_of[shard], metric].add((worker, shard), score, draw.seconds / held_s)
-        else:
-            self._weighed_at = -math.inf
-        old = defaultdict[int, Counter[_Run]](Counter)
+        self._weighed_at, left, running = now, MAX_WEIGHED, defaultdict[int, list[Attempt]](list)
+        while self._new:
+            self._groups[group_of[self._new[-1][3]]].add(self._new.pop())
         for attempt in live:
-            if attempt.heard_at - attempt.age_s < until:
-                old[group_of[attempt.shard]][attempt.worker.id, attempt.shard] += 1
+            running[group_of[attempt.shard]].append(attempt)
+        old = defaultdict[int, Counter[_Run]](Counter)
+        for group, own in self._groups.items():
+            held_s = own.held_s(sum([each.age_at(now) for each in running[group]]))
+            until = now - held_s if self._running else math.inf
+            while left and own.held and own.held[0][0] <= until:
+                left, (_, _, worker, shard, draw) = left - 1, heapq.heappop(own.held)
+                for metric, column in self._columns.items():
+                    if (score := draw.scores[column]) is not None:
+                        self._scores[group, metric].add((worker, shard), score, draw.seconds / held_s)
+            old[group].update(
+                (each.worker.id, each.shard) for each in running[group] if each.heard_at - each.age_s < until
+            )
+        self._has_held = any(own.held for own in self._groups.values())
+        if not left:
+            self._weighed_at = -math.inf
         for (group, metric), scores in self._scores.items():
             if scores.are_enough if self._running else scores.new:
                 draws = sum(map(len, scores.new.values())) / len(self._columns)
