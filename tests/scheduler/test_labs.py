@@ -4,6 +4,7 @@ import math
 
 import pytest
 
+from benchmarks.scheduling_fleets import SUITES
 from tests.scheduler.agents import AgentFleet
 from tests.scheduler.labs import Lab
 
@@ -20,6 +21,12 @@ def test_a_wave_does_not_make_workers_of_single_rollouts_seem_to_differ():
 @pytest.mark.parametrize("job", [(200, 1), (60, 10), (12, 20)])
 def test_slow_workers_do_not_stall_a_small_job_on_a_new_fleet(job):
     assert Lab(jobs=(job,), slots=SLOTS, preempted=0, crashed=0).run(0).last_time < 2.5
+
+
+@pytest.mark.slow
+def test_a_long_groups_quick_outcomes_start_no_cross_check(monkeypatch):
+    monkeypatch.setattr(AgentFleet, "CHECK_COST", math.inf)
+    assert SUITES["mixed"]["three groups"].run(102).extra < 0.05
 
 
 @pytest.mark.parametrize("round_trip_s", [0.002, 0.3])
