@@ -14,4 +14,4 @@ Nearly all were replays. A cross-check of a sound worker costs 100 to 600, which
 | One group | 1 after | 2.4% and 2.8% |
 
 The manual's table is from fresh seeds. False checks remain, and a single run can still take a quarter more rollouts.
-Costs in groups had a bias of +0.42 ± 0.19 there, and of -0.07 from seed 100 before this change.
+From seed 300, costs in groups had a bias of +0.42 ± 0.19 and a width of 1.85. So we ran 128 more, which gave -0.04 ± 0.06 and 1.56.
