@@ -36,7 +36,7 @@ between packages is charged to its new one, so only the total is exact: `analysi
 
 Take every new file for a new feature, and give credit for every deleted file. That is generous, since the new files of `scheduler` and `formats` are partly
 rewrites of the deleted ones. The source is then still 1,150 lines larger. New features also added lines to old files, and nothing separates those, so
-this does not show that the old features grew either.
+this does not show that the old features grew either. [A sample of lines](3095-a-newcomers-reading.md) estimates that.
 
 ## The search for code to delete
 
