@@ -12,6 +12,7 @@ from array import array
 from collections import Counter
 from collections.abc import Iterator, Sequence, Set
 from contextlib import suppress
+from itertools import filterfalse
 from pathlib import Path
 from typing import NamedTuple
 
@@ -396,6 +397,7 @@ async def load(
     """Restore the jobs, which a thread reads, and then the `digests` of the late reports that they lack."""
     pages, turn, silent = _pages(jobs, summary), asyncio.Lock(), set[str]()
     settled = array("Q")  # the jobs that come with their late reports, or with word of their loss
+    additions = list[CheckedJob]()  # one that overtook its job would decide it without its counted reports
 
     async def work() -> None:
         while True:
@@ -403,7 +405,8 @@ async def load(
                 if not (page := await asyncio.to_thread(lambda: next(pages, None))):
                     return
             settled.extend(key_of(one.closed.summary.id) for one in page if one.packed.late or one.lacks_late)
-            await _load_page(operator, page, silent, summary)
+            additions.extend(filter(_is_addition, page))
+            await _load_page(operator, list(filterfalse(_is_addition, page)), silent, summary)
 
     lanes = [asyncio.create_task(work()) for _ in range(PAGES_AT_ONCE)]
     try:
@@ -411,10 +414,17 @@ async def load(
     finally:
         for lane in lanes:
             lane.cancel()
+    for page in _pages(iter(additions), summary):
+        await _load_page(operator, page, silent, summary)
     debts = np.concatenate([table_of([]), *digests])
     debts = debts[~np.isin(debts["key"], np.array(settled, np.uint64))]
     for at in range(0, len(debts), PAGE_DEBTS):
         await _send_debts(operator, debts_in(debts[at : at + PAGE_DEBTS]), silent)
+
+
+def _is_addition(saved: CheckedJob) -> bool:
+    """Whether it only has more late reports of a job that came before, as in `parts.read`."""
+    return saved.packed.counted == b""
 
 
 async def _load_page(operator: Operator, page: list[CheckedJob], silent: set[str], summary: Summary) -> None:
@@ -478,7 +488,7 @@ def _count(operator: Operator, saved: CheckedJob, outcome: Outcome, summary: Sum
     if outcome == "conflicts":
         summary.conflicting.append(saved.closed.summary.id)
         return
-    summary.jobs += 1
+    summary.jobs += not _is_addition(saved)
     if (saved.lacks_late or outcome == "lacks") and not _has_expired(operator, saved.closed):
         summary.without_late.append(saved.closed.summary.id)
     if _lacks_reports(operator, saved):

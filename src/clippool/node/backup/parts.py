@@ -5,6 +5,7 @@ late reports. Each part has a list of its jobs and their marks. So what is saved
 known without reading any part. A job may be in several parts, of which only one has its counted reports.
 """
 
+from array import array
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
@@ -114,24 +115,37 @@ def is_sound(name: str, data: bytes) -> bool:
 def read(
     parts: Iterable[tuple[str, bytes]], marks: Mapping[str, Rows], digests: list[Rows]
 ) -> Iterator[CheckedJob | None]:
-    """As `backup_file.read`, with each job's copies merged. `digests` gets those of the parts."""
+    """As `backup_file.read`, with each job's copies merged. `digests` gets those of the parts.
+
+    A running cluster may add copies after the marks were read. So late reports can follow a job that was
+    already given. They come last, with empty bytes for the counted reports.
+    """
+    given = array("Q")  # the jobs whose counted reports were found
     keys = np.concatenate([no_marks()["key"], *(np.unique(one["key"]) for one in marks.values())])
     keys, copies = np.unique(keys, return_counts=True)
     to_come = Counter(dict(zip(keys[copies > 1].tolist(), copies[copies > 1].tolist(), strict=True)))
     held: dict[int, dict[int, CheckedJob]] = {}  # by key and nonce, since a lost job's id may be used again
     for name, data in parts:
         for job in _jobs_in(InMemory(name, data), digests):
+            if job and job.packed.counted:
+                given.append(_identity(job))
             if not job or ((key := key_of(job.closed.summary.id)) not in to_come and not _has_only_late(job)):
                 yield job
                 continue
             earlier = held.setdefault(key, {}).get(job.closed.nonce)
             held[key][job.closed.nonce] = _merged(earlier, job) if earlier else job
             to_come[key] -= 1
-            # A running cluster may have added copies since the marks were read.
             if to_come[key] <= 0 and not any(map(_has_only_late, held[key].values())):
                 yield from held.pop(key).values()
-    for jobs in held.values():
-        yield from jobs.values()
+    rest = [job for jobs in held.values() for job in jobs.values()]
+    are_given = np.isin(np.fromiter(map(_identity, rest), np.uint64), np.array(given, np.uint64))
+    for job, is_given in zip(rest, are_given, strict=True):
+        is_addition = is_given and _has_only_late(job)
+        yield job._replace(packed=job.packed._replace(counted=b"")) if is_addition else job
+
+
+def _identity(job: CheckedJob) -> int:
+    return key_of(job.closed.summary.id) ^ job.closed.closed_ms
 
 
 def _has_only_late(job: CheckedJob) -> bool:
