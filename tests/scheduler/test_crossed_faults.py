@@ -9,8 +9,10 @@ from clippool.model.fleet import Verdict
 from clippool.model.provenance import EVERY_ROLLOUT, unpack_scores
 from clippool.scheduler import quiet
 from clippool.scheduler.jobs import saving
-from clippool.scheduler.letters import Told
+from clippool.scheduler.jobs.timing import Timer
+from clippool.scheduler.letters import Pokes, Told
 from clippool.scheduler.messages import FIRST_TRIAL
+from clippool.wire.work import MAX_BEAT_S
 from tests.scheduler.spread import SpreadFleet
 from tests.scheduler.test_paying_once import resume, saved_of
 
@@ -121,3 +123,25 @@ def test_a_copy_that_no_checkpoint_lists_hides_no_earlier_crash(monkeypatch, rea
     source = fleet.run() and job.reports[0].source
     assert list(unpack_scores(source.scores)) == [1, 0.5]
     assert [(each.rollout, each.cause) for each in source.lost] == [(1, "crashed")]
+
+
+def losses_if_questions_are_lost(monkeypatch, host_dies_at):
+    """Of a job whose one draw is quiet, and is run again when its worker does not tell the new host of it."""
+
+    class Deaf(SpreadFleet):
+        def delay_s(self, sender, to, letter):
+            return [] if isinstance(letter, Pokes) else super().delay_s(sender, to, letter)
+
+    monkeypatch.setattr(quiet, "MIN_ATTEMPTS", 0)
+    monkeypatch.setattr(Timer, "_beat_s", lambda *_: MAX_BEAT_S)  # as while other jobs wait
+    fleet = Deaf([2], lambda _worker, given, _rollout: (0.0, 1) if given.attempt else (1.0, 50))
+    job = fleet.submit(shards=1, rollouts_per_shard=1)
+    fleet.at(host_dies_at, lambda: fleet.kill_reducers(fleet.scheduler.host_of(job.id)))
+    source = fleet.run() and job.reports[0].source
+    if list(unpack_scores(source.scores)) != [0]:
+        pytest.fail("the rerun does not count")
+    return [each.cause for each in source.lost]
+
+
+def test_a_quiet_draw_is_listed_though_its_worker_never_gets_the_new_hosts_question(monkeypatch):
+    assert losses_if_questions_are_lost(monkeypatch, host_dies_at=3) == ["unaccounted"]

@@ -29,6 +29,7 @@ FEW_DRAWS = 256  # among no more, even the longest draw is weak evidence
 MAX_SWEEP_S = 5.0
 ASK_AGAIN_S = 0.4  # of a silent worker. The matcher forgets a question that is not repeated in a second
 TAKE_OVER_S = 0.3  # from the end of the last draw that a dying scheduler saves to its successor's start
+DELIVERY_S = 2.0  # from dealing an assignment until its worker has it, at most
 MIN_LAST_CALL_S, LAST_CALL_S = 1.0, 2 * MAX_SWEEP_S
 
 
@@ -201,10 +202,12 @@ class Timer:
         """An earlier scheduler's attempt, of which this one never heard.
 
         If its worker was preempted, the draw after its saved ones ran until then, or for as long as that
-        scheduler would have saved its score. Otherwise nothing is known of that draw.
+        scheduler would have saved its score. Otherwise nothing is known of that draw. A living worker may
+        have missed our question, so only an assignment that could still have been on its way never began.
         """
         job, shard = self._job, self._job.shards.live[attempt]
-        if fate.kind == "alive" and not listed.has_started:
+        dealt_at = job.outbox.checkpoints.accepted_at + listed.began_s
+        if fate.kind == "alive" and not listed.has_started and self._unwatched_from - dealt_at < DELIVERY_S:
             return
         job.shards.lose(shard, attempt, "unaccounted", 0)
         if fate.kind != "preempted" or not listed.is_live or len(attempt.lost) != 1:
@@ -212,7 +215,7 @@ class Timer:
         rollout = attempt.lost[0][1].rollout
         before = [shard.counted.get(each) for each in range(listed.first, rollout)]
         seconds = [one.seconds or 0 for one in before if one and one.attempt == listed.number]
-        began_at = job.outbox.checkpoints.accepted_at + listed.began_s + sum(seconds)
+        began_at = dealt_at + sum(seconds)
         if rollout != EVERY_ROLLOUT and len(seconds) == len(before) and job.shards.saves_singly:
             age_s = min(fate.watched_until, self._unwatched_from) - began_at
             shard.lose(attempt, [LostDraw(rollout, "preempted", max(age_s, MIN_AGE_S))])
