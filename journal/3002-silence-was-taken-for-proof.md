@@ -12,4 +12,7 @@ the host concluded that the assignment had never arrived. But nothing confirms t
 | Have the worker answer that it has no such attempt | The whole fix, but it needs a new message. Not built |
 | **List it, unless it was dealt in the old host's last 2 s** | Chosen. It covers both real cases. The rest is a known issue |
 
-The lab was not run again.
+**A second cause.** In a smaller lab, two slow workers' attempts were stopped as they began a draw. Late starts were listed only for an attempt that had already lost a draw, and one that is stopped
+between two draws has lost none. An attempt now remembers why it was stopped. A test forces that order of events, and the logs do not prove that it was the real one.
+
+Neither lab was run again.

@@ -4,10 +4,11 @@ import math
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from clippool.model.fleet import Verdict
 from clippool.model.provenance import EVERY_ROLLOUT, unpack_scores
-from clippool.scheduler import quiet
+from clippool.scheduler import host, quiet
 from clippool.scheduler.jobs import saving
 from clippool.scheduler.jobs.timing import Timer
 from clippool.scheduler.letters import Pokes, Told
@@ -145,3 +146,21 @@ def losses_if_questions_are_lost(monkeypatch, host_dies_at):
 
 def test_a_quiet_draw_is_listed_though_its_worker_never_gets_the_new_hosts_question(monkeypatch):
     assert losses_if_questions_are_lost(monkeypatch, host_dies_at=3) == ["unaccounted"]
+
+
+def test_an_attempt_that_is_stopped_between_two_draws_lists_the_one_that_it_then_began(monkeypatch):
+    def hear(job, worker, news, now, hear=host.hear):
+        if news.attempt == 0 and news.draws and not stopped:
+            hear(job, worker, replace(news, started=news.steps), now)
+            stopped.extend(job.shards.live)
+            job.shards.stop(stopped[0], "slow_worker", now)
+            job.settle(now)
+        return hear(job, worker, news, now)
+
+    stopped = []
+    monkeypatch.setattr(host, "hear", hear)
+    fleet = SpreadFleet([1], lambda _worker, given, _rollout: (float(given.attempt == 0), 5))
+    job = fleet.submit(shards=1, rollouts_per_shard=2)
+    source = fleet.run() and job.reports[0].source
+    assert list(unpack_scores(source.scores)) == [1, 0]
+    assert [(each.rollout, each.cause) for each in source.lost] == [(1, "slow_worker")]

@@ -6,7 +6,7 @@ from typing import Literal
 
 import msgspec
 
-from clippool.model.provenance import LostDraw
+from clippool.model.provenance import LossCause, LostDraw
 from clippool.model.rollouts import ReportedRollout
 from clippool.scheduler.identities import id_of, subject_of
 from clippool.scheduler.messages import Profile
@@ -92,6 +92,7 @@ class Attempt:
     listed: Listed | None = None  # an earlier scheduler dealt it, and its worker has yet to tell of it
     began_s: float | None = None  # as an earlier scheduler's checkpoint has it
     is_trimmed: bool = False
+    stopped_for: LossCause | None = None  # even if no draw was known to be running then
     returned: tuple[int, float] | None = None  # after it was given up: its first unstarted rollout, and when
     is_recalled: bool = False  # it only stands for one saved rollout
 
@@ -119,6 +120,10 @@ class Attempt:
     @property
     def steps(self) -> int:
         return self.first + len(self.draws)
+
+    @property
+    def loss_cause(self) -> LossCause | None:
+        return self.lost[-1][1].cause if self.lost else self.stopped_for
 
     def apply(self, event: Event) -> None:
         self.state = TRANSITIONS[self.state][event]

@@ -158,13 +158,13 @@ class OpenShard:
             for each in self.live
         )
 
-    def lose_late_starts(self, attempt: Attempt, started: int) -> None:
+    def lose_late_starts(self, attempt: Attempt, started: int, cause: LossCause) -> None:
         """A stopped attempt went on to the rollout before `started`, while the order was on its way.
 
         Those draws were given up before they began, so their ages must say nothing.
         """
-        start, last = attempt.lost[-1]
-        cause = last.cause if last.cause in CENSORING_CAUSES else "preempted"
+        start = attempt.lost[-1][0] if attempt.lost else attempt.start_of(attempt.steps)
+        cause = cause if cause in CENSORING_CAUSES else "preempted"
         late = range(attempt.started, min(started, attempt.end, self.size))
         attempt.lost += [(start, LostDraw(rollout, cause, MIN_AGE_S)) for rollout in late]
         attempt.started += len(late)

@@ -52,8 +52,10 @@ def hear(job: JobState, worker: Profile, news: News, now: float) -> Reply:
             _hear_end(job, shard, attempt, news, now)
         job.count(shard)
         job.settle(now)
-    elif attempt.state == "stopped" and attempt.lost and news.started and news.started > attempt.started:
-        shard.lose_late_starts(attempt, news.started)
+    elif (
+        attempt.state == "stopped" and attempt.loss_cause and news.started and news.started > attempt.started
+    ):
+        shard.lose_late_starts(attempt, news.started, attempt.loss_cause)
         job.outbox.checkpoints.note_change(shard)
     if shard.index in job.shards.done:
         return _reply_once_done(job, news)

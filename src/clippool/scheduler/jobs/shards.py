@@ -163,6 +163,7 @@ class Shards:
         """Stop a live attempt. Under `none`, its rollouts wait until its worker has heard and cleaned up."""
         shard = self.live[attempt]
         if cause:
+            attempt.stopped_for = cause
             self.lose(shard, attempt, cause, attempt.age_at(now) if age_s is None else age_s)
         self.move(shard, attempt, "stop")
         if self._runs_once:
