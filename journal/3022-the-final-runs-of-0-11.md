@@ -14,3 +14,15 @@ and its 12 reducers shared all 32 cores with its load. That may be why its CPU i
 
 **With a kill, 0.11 was slower than 0.9.0 in all three turns, and we do not know why.** In the turns of [3020](3020-resends-after-a-kill.md), the two were alike, at 287 to 500 and 352 to 530 ms.
 That change ended the receipts of 2 to 3 s, and shows no gain for results. `staggered` costs 14% more CPU than on 0.9.0, of which [asking the senders](2891-the-confirmed-close.md) explains about half.
+
+## Capacity
+
+There was time for one hold of 300 s each, at 380 jobs a second, with 0.1% audited. **Neither held**, so neither capacity is known. The host upset 0.9.0's run, so the two cannot be ranked.
+
+| | Cores waited, s | Final, of 114,000 | Refused | Unanswered | CPU seconds per million | Final in the last three samples, of 17 s each |
+|---|---|---|---|---|---|---|
+| 0.11 | 3 | 103,224 | 10,776 | 0 | 14.3 | 75%, 70%, 71% |
+| 0.9.0 | 1,352 | 80,248 | 23,282 | 10,470 | 17.2 | 98%, 100%, 100% |
+
+0.9.0 ended better, but its earlier refusals had left it fewer late reports. Nothing suggests twice its capacity, and 0.11's may be lower.
+`tenfold` at 450 was not run again after [3021](3021-what-a-busy-cluster-wasted.md). A few fixes to backups and the scheduler came after all these runs.
