@@ -147,3 +147,15 @@ def test_a_worker_whose_passes_time_out_is_not_convicted_for_the_rest():
 
 def test_one_control_alone_convicts_nobody():
     assert not convicts([(at % 2, at % 2, 0) for at in range(200)])
+
+
+@pytest.mark.slow
+def test_a_sound_suspect_that_differs_from_only_one_control_gets_that_one_checked():
+    def draw(worker, given, rollout):
+        return (0.0, 0.04) if worker == 2 else (Random(9 * given.shard + rollout + given.seed).random(), 0.15)
+
+    fleet = AgentFleet([1] * 3, "generator", draw)
+    job = fleet.submit(
+        shards=150, rollouts_per_shard=5, deadline_s=3600, value_range=(0, 1), redundancy="replicate:2"
+    )
+    assert fleet.run().standing("convicted") == [2] and not job.wins[2]

@@ -44,10 +44,14 @@ def test_no_fault_changes_where_a_job_stops(first):
 @pytest.mark.slow
 @pytest.mark.parametrize("first", range(0, 3 * SEEDS_PER_TEST, SEEDS_PER_TEST))
 def test_every_saved_rollout_counts_once(first):
-    """Replay these with `--singles`."""
+    """Replay these with `--singles`. If one of the events never came up, more schedules run until it has."""
+    events = "rollouts voided", "rollouts taken over", "partial shards counted"
     seeds = range(first, first + SEEDS_PER_TEST)
     totals = sum((run_schedule(seed, kind=SinglesSchedule) for seed in seeds), Counter())
-    assert totals["rollouts voided"] and totals["rollouts taken over"] and totals["partial shards counted"]
+    for seed in seeds:
+        if not all(totals[event] for event in events):
+            totals += run_schedule(SEEDS + seed, kind=SinglesSchedule)
+    assert all(totals[event] for event in events)
 
 
 @pytest.mark.integration

@@ -30,6 +30,7 @@ Scores = Sequence[float | None]
 
 ODDS = 10_000
 ODDS_WITHOUT_BEST = 100  # the other controls must win this without the best one, which may be the broken one
+NO_ODDS, MIN_OTHER_PAIRS = 2, 8  # if so many pairs of theirs win no more, the best control is checked instead
 CLEARED_AT, LEAST_GAIN = (
     0.15,
     0.008,
@@ -70,6 +71,7 @@ class CrossCheck:
     rollouts: int  # in one replay
     moved_at: float  # when a replay was last dealt or heard of
     odds: float = 1  # what the decided pairs have won
+    odd_control: Worker | None = None  # the pairs with this one have won it all, so it is the likelier fault
     pairs: list[Pair] = field(default_factory=list)
     open: dict[Pair, None] = field(default_factory=dict)
     unpaired: list[Pair] = field(default_factory=list)
@@ -135,11 +137,14 @@ class CrossCheck:
         np.add.at(by_control, table[:, 2], logs)
         decided = by_control[1:].sum(0)
         self.odds = float(_mean_over_bets(decided))
-        if (
-            _mean_over_bets(logs.cumsum(0)).max() >= needed
-            and _mean_over_bets(decided - by_control[1:]).min() >= ODDS_WITHOUT_BEST
-        ):
+        without = _mean_over_bets(decided - by_control[1:])
+        if _mean_over_bets(logs.cumsum(0)).max() >= needed and without.min() >= ODDS_WITHOUT_BEST:
             return True, int(decided.min(0).argmax())
+        best = int(without.argmin())
+        has_others = np.isin(table[1:, 2], (0, best + 1), invert=True).sum() >= MIN_OTHER_PAIRS
+        if self.odds >= ODDS and without[best] <= NO_ODDS and has_others:
+            self.odd_control = list(self.controls)[best]
+            return True, None
         is_spent = len(self.pairs) >= MAX_PAIRS and not self.open
         least = CLEARED_AT * math.exp(LEAST_GAIN * (len(self.pairs) - len(self.open)))
         return is_spent or self.odds < least, None

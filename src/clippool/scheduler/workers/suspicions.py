@@ -5,6 +5,7 @@ screening is only approximate, so the level that starts a check rises with the r
 were not convicted. Those therefore cost at most `BUDGET` in the long run, whatever the scores are like.
 """
 
+import math
 from collections.abc import Mapping
 from dataclasses import dataclass
 from random import Random
@@ -140,6 +141,8 @@ class Suspicions:
             reputation.lift_suspicion(worker.id)
             if not worker.verdict:
                 self._debt += 2 * len(check.pairs) * check.rollouts
+            if (odd := check.odd_control) and odd.id not in self.checks:
+                self._alarms[odd.id] = _Alarm(math.inf, -check.sign, check.job, check.group, check.metric)
 
     def deal(self, worker: Worker, info: WorkerInfo, now: float) -> Assignment | None:
         """A suspect's own replay, or a trusted worker's control of another's."""
