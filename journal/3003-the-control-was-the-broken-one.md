@@ -7,6 +7,7 @@ and in one the result was 0.04, in 0 to 0.27, for a true 0.5.
 So it was rightly not convicted, but its odds were too high for it to be cleared. Three workers allow one check at a time, and a suspect gets no shards to be ranked by. The job closed first.
 
 **Fix.** A check ends once it has won `ODDS` against one control alone, while eight or more pairs with the others have won next to nothing. That control is then checked. The rule for a conviction is unchanged, so its chance of error is too.
+A reviewer saw that lost pairs counted among those eight, and that two workers could hand a check to and fro for ever. Now only compared pairs count, and a check is handed on once.
 Clearing the suspect by the other controls' odds would have taken about 240 pairs.
 
 In virtual time the broken worker is now convicted after 29 s, in four runs of four, and the script passes on real nodes. Before, the job closed at 36 s with the check still open. We did not trace what ended its hold, so a shorter job may still close first.

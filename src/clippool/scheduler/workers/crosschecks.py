@@ -47,6 +47,7 @@ class Pair:
     scores: dict[str, Scores] = field(default_factory=dict)  # by worker
     ended_at: float = math.inf
     leads: tuple[int, int] | None = None  # d in each reading of failures, once the pair is decided
+    is_compared: bool = False  # or else it is open, or was lost
 
 
 def _lead(own: Scores, others: Scores, failure: float) -> int:
@@ -70,6 +71,7 @@ class CrossCheck:
     shards: Sequence[int]
     rollouts: int  # in one replay
     moved_at: float  # when a replay was last dealt or heard of
+    may_hand_on: bool = True  # to a check of one of its controls. Such a check may not
     odds: float = 1  # what the decided pairs have won
     odd_control: Worker | None = None  # the pairs with this one have won it all, so it is the likelier fault
     pairs: list[Pair] = field(default_factory=list)
@@ -119,6 +121,7 @@ class CrossCheck:
                 own, others = pair.scores[self.suspect.id], pair.scores[control.id]
                 low, high = (self.sign * _lead(own, others, failure) for failure in (-math.inf, math.inf))
                 self._decide(pair, (low, high))
+                pair.is_compared = True
 
     def _leads(self, is_trusted: Callable[[Worker], bool]) -> Iterator[tuple[int, int, int]]:
         """Each pair's leads, and its control's number. That is 0 while the pair is open."""
@@ -140,11 +143,12 @@ class CrossCheck:
         without = _mean_over_bets(decided - by_control[1:])
         if _mean_over_bets(logs.cumsum(0)).max() >= needed and without.min() >= ODDS_WITHOUT_BEST:
             return True, int(decided.min(0).argmax())
-        best = int(without.argmin())
-        has_others = np.isin(table[1:, 2], (0, best + 1), invert=True).sum() >= MIN_OTHER_PAIRS
-        if self.odds >= ODDS and without[best] <= NO_ODDS and has_others:
-            self.odd_control = list(self.controls)[best]
-            return True, None
+        if self.may_hand_on and self.odds >= ODDS and without.min() <= NO_ODDS:
+            best = list(self.controls)[without.argmin()]
+            compared = (pair.control for pair in self.pairs if pair.is_compared)
+            if sum(is_trusted(each) for each in compared if each and each is not best) >= MIN_OTHER_PAIRS:
+                self.odd_control = best
+                return True, None
         is_spent = len(self.pairs) >= MAX_PAIRS and not self.open
         least = CLEARED_AT * math.exp(LEAST_GAIN * (len(self.pairs) - len(self.open)))
         return is_spent or self.odds < least, None

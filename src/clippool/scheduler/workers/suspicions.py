@@ -39,7 +39,7 @@ PROBATION_TILTS = 0.25, 0.5, 1  # for a worker that each of a cross-check's bets
 
 
 class _Alarm(NamedTuple):
-    level: float
+    level: float  # inf if another check has handed on to this worker
     sign: int
     job: str
     group: int
@@ -115,7 +115,15 @@ class Suspicions:
             rollouts = 1 if worker.info.form == "rollout" else SHARD_FUNCTION_ROLLOUTS
             rollouts = min(rollouts, job.shards.rollouts)
             self.checks[id] = CrossCheck(
-                worker, job.id, alarm.group, alarm.metric, alarm.sign, shards, rollouts, now
+                worker,
+                job.id,
+                alarm.group,
+                alarm.metric,
+                alarm.sign,
+                shards,
+                rollouts,
+                now,
+                alarm.level < math.inf,
             )
 
     def _is_trusted(self, worker: Worker) -> bool:
