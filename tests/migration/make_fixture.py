@@ -71,8 +71,8 @@ def report(client, job, shards, worker="wörker", **options):
 def read_closed(client, job):
     with suppress(clippool.Incomplete):
         job.result(timeout=30)
-    promised["bodies"][job.id] = client.call("GET", f"/v1/jobs/{job.id}").body.decode()
     promised["reports"][job.id] = json.loads(client.call("GET", f"/v1/jobs/{job.id}/reports").body)["reports"]
+    promised["bodies"][job.id] = client.call("GET", f"/v1/jobs/{job.id}").body.decode()
 
 
 def with_suites(client, name, reported):

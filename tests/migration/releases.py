@@ -26,6 +26,7 @@ COMMITS = {
     "0.8.0": "556f480",
     "0.9.0": "ac6baf4",
     "0.10.0": "eccf805",
+    "0.11.0": "fef226d",
 }
 ROOT = Path(__file__).parents[2]
 

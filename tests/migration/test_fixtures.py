@@ -16,8 +16,9 @@ from tests.plain_http import Api, report
 
 pytestmark = pytest.mark.integration
 
-RELEASES = "0.4", "0.5", "0.6", "0.7", "0.8", "0.9", "0.10"
+RELEASES = "0.4", "0.5", "0.6", "0.7", "0.8", "0.9", "0.10", "0.11"
 WITH_ROLLOUTS = RELEASES[RELEASES.index("0.10") :]  # and with deletions, labels and a continuous backup
+OTHER_ESTIMATORS = {"0.10": "clippool 0.10"}
 
 
 def check_closed(cluster, promised, jobs):
@@ -36,7 +37,7 @@ def check_closed(cluster, promised, jobs):
     eventually(lambda: "broken" in cli("workers", env=os.environ | cluster.env()).stdout)
 
 
-def check_rollouts_and_amendments(client):
+def check_rollouts_and_amendments(client, release):
     saved = [(*divmod(number, 4), f"logs/{number}") for number in range(12)]
     client.submit("late-heir", from_job="late-singly")
     for job in map(client.job, ["singly", "late-heir"]):
@@ -44,10 +45,8 @@ def check_rollouts_and_amendments(client):
         assert (result.plain_mean, result.redrawn) == (0.5, {"error": 1})
         assert [(one.shard, one.rollout, one.uri) for one in job.rollouts()] == saved
         checked = verify(job.status(), list(job.reports()))
-        assert (checked.matches, checked.recompute_with) == (
-            True,
-            "clippool 0.10" if job.id == "singly" else None,
-        )
+        older = OTHER_ESTIMATORS.get(release) if job.id == "singly" else None
+        assert (checked.matches, checked.recompute_with) == (True, older)
     assert client.compare("singly", "late-heir").difference == pytest.approx(0)
     with pytest.raises(clippool.Deleted):
         client.job("deleted").status()
@@ -126,7 +125,7 @@ def test_its_folders_open_whole(tmp_path, release, wiped):
             if release != "0.4":
                 finish_lasting_jobs(cluster, client)
             if release in WITH_ROLLOUTS:
-                check_rollouts_and_amendments(client)
+                check_rollouts_and_amendments(client, release)
                 finish_rollouts(client, "open-singly")
                 assert client.job("lengthened").status().progress.deadline_s == 10**7
                 assert len(client.job("spooled-singly").rollouts()) == 3
@@ -147,7 +146,7 @@ def test_its_backup_restores(tmp_path, release, backup):
         cli("cluster", "restore", cluster.dir, tmp_path / backup, "--current")
         check_closed(cluster, promised, [job for job in promised["bodies"] if not job.startswith("job-")])
         if release in WITH_ROLLOUTS:
-            check_rollouts_and_amendments(client)
+            check_rollouts_and_amendments(client, release)
         if backup == "series":
             cli("cluster", "resume", cluster.dir, tmp_path / backup)
             finish_rollouts(client, "open-singly-resumed")
