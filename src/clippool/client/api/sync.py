@@ -5,42 +5,65 @@ A forked child gets its own connection on first use.
 
 import math
 import os
-from collections.abc import Coroutine, Iterable, Iterator, Mapping, Sequence
-from functools import partial
+from collections.abc import Callable, Coroutine, Iterator, Sequence
+from functools import partial, update_wrapper
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, TypeVar
+from typing import Any, Concatenate, ParamSpec, TypeVar
 
 from clippool.client.api import process
-from clippool.client.api.aio import DEFAULT_TIMEOUT_S, AsyncJobHandle, OnReceipt, SpoolOption
-from clippool.client.api.arguments import Moment, Shards
+from clippool.client.api.aio import DEFAULT_TIMEOUT_S, AsyncClient, AsyncJobHandle, OnReceipt, SpoolOption
 from clippool.client.api.sync_reporter import Reporter
-from clippool.client.api.tables import ReportList
-from clippool.client.api.wanted import Batch, RolloutBatch
+from clippool.client.api.wanted import Batch
 from clippool.client.background import Stuck
 from clippool.client.errors import raise_together
 from clippool.client.reporting.blocks import ClosesOnExit
 from clippool.client.reporting.sender import OnRecords, OnRollouts
 from clippool.client.transport.address import Access
 from clippool.model import limits
-from clippool.model.amendments import Deletion
-from clippool.model.cluster import ClusterView
-from clippool.model.fleet import WorkerList
-from clippool.model.job import Job, JobPage, Status
-from clippool.model.quotas import Quota
-from clippool.model.result import Redone, Result
-from clippool.model.views import Explanation, Peek
+from clippool.model.job import Job
+from clippool.model.result import Result
 from clippool.wire.stream import Answer
 
-if TYPE_CHECKING:
-    from clippool.analysis.compare import Comparison, Difference
-    from clippool.analysis.evaluation import Evaluation
-    from clippool.analysis.figures import Figure
-    from clippool.analysis.plan import Plan
-    from clippool.analysis.rank import Ranking
-    from clippool.analysis.regressed import Regressions
-    from clippool.client.api.rollout_table import RolloutTable
-
+P = ParamSpec("P")
 T = TypeVar("T")
+Async = TypeVar("Async")
+Blocking = TypeVar("Blocking", bound=Callable[..., Any])
+Method = Callable[Concatenate[Async, P], Coroutine[Any, Any, T]]
+
+
+def _on_client(method: Method[AsyncClient, P, T]) -> "Callable[Concatenate[Client, P], T]":
+    """The blocking form of a method of `AsyncClient`."""
+
+    def blocking(self: "Client", /, *args: P.args, **options: P.kwargs) -> T:
+        return self._run(method(self._start(), *args, **options))
+
+    return _described_as(method, blocking)
+
+
+def _on_job(method: Method[AsyncJobHandle, P, T]) -> "Callable[Concatenate[JobHandle, P], T]":
+    """The blocking form of a method of `AsyncJobHandle`."""
+
+    def blocking(self: "JobHandle", /, *args: P.args, **options: P.kwargs) -> T:
+        return self._client._run(method(self._handle(), *args, **options))
+
+    return _described_as(method, blocking)
+
+
+def _after_children(method: Method[AsyncJobHandle, P, T]) -> "Callable[Concatenate[JobHandle, P], T]":
+    """As `_on_job`, for a call that must first see what child processes have left unsent."""
+
+    def blocking(self: "JobHandle", /, *args: P.args, **options: P.kwargs) -> T:
+        call = method(self._handle(), *args, **options)
+        return self._client._run(process.after_children(call, self._client._timeout))
+
+    return _described_as(method, blocking)
+
+
+def _described_as(method: Callable[..., Any], blocking: Blocking) -> Blocking:
+    """`help` shows the method's signature and text, and `pickle` finds the blocking form by its name."""
+    update_wrapper(blocking, method, ("__name__", "__doc__", "__annotations__"))
+    blocking.__qualname__ = method.__qualname__.removeprefix("Async")
+    return blocking
 
 
 class Client(process.ClientInProcess, ClosesOnExit):
@@ -76,78 +99,23 @@ class Client(process.ClientInProcess, ClosesOnExit):
     def job(self, id: str) -> "JobHandle":
         return JobHandle(self, id)
 
-    def compare(self, a: str, b: str, *, paired: bool = True) -> "Comparison":
-        return self._run(self._start().compare(a, b, paired=paired))
-
-    def regressed(self, a: str, b: str, **options: Any) -> "Regressions":
-        return self._run(self._start().regressed(a, b, **options))
-
-    def figures(self, job: str, *names: str, **options: Any) -> "dict[str, Figure]":
-        return self._run(self._start().figures(job, *names, **options))
-
-    def compare_figures(self, a: str, b: str, *names: str, **options: Any) -> "dict[str, Difference]":
-        return self._run(self._start().compare_figures(a, b, *names, **options))
-
-    def plan(self, a: str, b: str | None = None, **options: Any) -> "Plan":
-        return self._run(self._start().plan(a, b, **options))
-
-    def evaluations(self, jobs: Iterable[str] = (), **options: Any) -> "list[Evaluation]":
-        return self._run(self._start().evaluations(jobs, **options))
-
-    def rank(self, jobs: Iterable[str] = (), **options: Any) -> "Ranking":
-        return self._run(self._start().rank(jobs, **options))
-
-    def jobs(
-        self,
-        limit: int = 50,
-        cursor: str | None = None,
-        *,
-        labels: Mapping[str, str] | None = None,
-        status: Status | None = None,
-        since: Moment | None = None,
-        until: Moment | None = None,
-        search: str | None = None,
-        owner: str | None = None,
-    ) -> JobPage:
-        return self._run(
-            self._start().jobs(
-                limit,
-                cursor,
-                labels=labels,
-                status=status,
-                since=since,
-                until=until,
-                search=search,
-                owner=owner,
-            )
-        )
-
-    def cluster(self) -> ClusterView:
-        return self._run(self._start().cluster())
-
-    def workers(self) -> WorkerList:
-        return self._run(self._start().workers())
-
-    def ban(self, worker: str) -> None:
-        self._run(self._start().ban(worker))
-
-    def clear(self, worker: str) -> None:
-        self._run(self._start().clear(worker))
-
-    def limits(self) -> dict[str, int]:
-        return self._run(self._start().limits())
-
-    def set_limit(self, name: str, max_running: int) -> None:
-        self._run(self._start().set_limit(name, max_running))
-
-    def quotas(self) -> dict[str, Quota]:
-        return self._run(self._start().quotas())
-
-    def set_quota(self, team: str, *, open_jobs: int | None = None, open_shards: int | None = None) -> None:
-        self._run(self._start().set_quota(team, open_jobs=open_jobs, open_shards=open_shards))
-
-    def remove_limit(self, name: str) -> None:
-        self._run(self._start().remove_limit(name))
+    compare = _on_client(AsyncClient.compare)
+    regressed = _on_client(AsyncClient.regressed)
+    figures = _on_client(AsyncClient.figures)
+    compare_figures = _on_client(AsyncClient.compare_figures)
+    plan = _on_client(AsyncClient.plan)
+    evaluations = _on_client(AsyncClient.evaluations)
+    rank = _on_client(AsyncClient.rank)
+    jobs = _on_client(AsyncClient.jobs)
+    cluster = _on_client(AsyncClient.cluster)
+    workers = _on_client(AsyncClient.workers)
+    ban = _on_client(AsyncClient.ban)
+    clear = _on_client(AsyncClient.clear)
+    limits = _on_client(AsyncClient.limits)
+    set_limit = _on_client(AsyncClient.set_limit)
+    remove_limit = _on_client(AsyncClient.remove_limit)
+    quotas = _on_client(AsyncClient.quotas)
+    set_quota = _on_client(AsyncClient.set_quota)
 
     def reporter(
         self,
@@ -190,29 +158,11 @@ class JobHandle:
     def _handle(self) -> AsyncJobHandle:
         return self._client._start().job(self.id)
 
-    def _run(self, coroutine: Coroutine[Any, Any, T]) -> T:
-        return self._client._run(process.after_children(coroutine, self._client._timeout))
-
-    def status(self, wait: float = 0) -> Job:
-        return self._run(self._handle().status(wait))
-
     def wait(self, timeout: float | None = None) -> Job:
         return self._client._run(self._handle().wait(timeout), math.inf if timeout is None else timeout)
 
     def result(self, timeout: float | None = None) -> Result:
         return self._client._run(self._handle().result(timeout), math.inf if timeout is None else timeout)
-
-    def close(self, expect: int | Shards | None = None) -> None:
-        self._run(self._handle().close(expect))
-
-    def redo(self, shards: Shards = (), workers: Iterable[str] = ()) -> int:
-        return self._run(self._handle().redo(shards, workers))
-
-    def make_void(self, shards: Shards = (), workers: Iterable[str] = ()) -> Redone:
-        return self._run(self._handle().make_void(shards, workers))
-
-    def peek(self) -> Peek:
-        return self._run(self._handle().peek())
 
     def wanted(
         self, count: int = limits.MAX_WANTED_SHARDS, *, patience_s: float | None = None
@@ -225,44 +175,23 @@ class JobHandle:
         while batch := self._client._run(next_batch()):
             yield batch
 
-    def wanted_rollouts(self, shards: Iterable[int] | None = None) -> RolloutBatch:
-        return self._run(self._handle().wanted_rollouts(shards))
+    status = _after_children(AsyncJobHandle.status)
+    close = _after_children(AsyncJobHandle.close)
+    redo = _after_children(AsyncJobHandle.redo)
+    make_void = _after_children(AsyncJobHandle.make_void)
+    peek = _after_children(AsyncJobHandle.peek)
+    wanted_rollouts = _after_children(AsyncJobHandle.wanted_rollouts)
+    explain = _after_children(AsyncJobHandle.explain)
+    cancel = _after_children(AsyncJobHandle.cancel)
+    rollouts = _after_children(AsyncJobHandle.rollouts)
 
-    def explain(self, shard: int | str) -> Explanation:
-        return self._run(self._handle().explain(shard))
-
-    def share(self, *teams: str) -> list[str]:
-        return self._client._run(self._handle().share(*teams))
-
-    def unshare(self, *teams: str) -> list[str]:
-        return self._client._run(self._handle().unshare(*teams))
-
-    def labels(self) -> dict[str, str]:
-        return self._client._run(self._handle().labels())
-
-    def label(self, changes: Mapping[str, str | None]) -> dict[str, str]:
-        return self._client._run(self._handle().label(changes))
-
-    def delete(self) -> Deletion:
-        return self._client._run(self._handle().delete())
-
-    def extend(self, *, deadline_s: float) -> float:
-        return self._client._run(self._handle().extend(deadline_s=deadline_s))
-
-    def shared_with(self) -> list[str]:
-        return self._client._run(self._handle().shared_with())
-
-    def token(self, *, shards: Shards, worker: str, ttl_s: float) -> str:
-        return self._client._run(self._handle().token(shards=shards, worker=worker, ttl_s=ttl_s))
-
-    def tokens(self, shards: Mapping[str, Shards], *, ttl_s: float) -> dict[str, str]:
-        return self._client._run(self._handle().tokens(shards, ttl_s=ttl_s))
-
-    def cancel(self) -> Job:
-        return self._run(self._handle().cancel())
-
-    def reports(self) -> ReportList:
-        return self._client._run(self._handle().reports())
-
-    def rollouts(self) -> "RolloutTable":
-        return self._run(self._handle().rollouts())
+    reports = _on_job(AsyncJobHandle.reports)
+    share = _on_job(AsyncJobHandle.share)
+    unshare = _on_job(AsyncJobHandle.unshare)
+    shared_with = _on_job(AsyncJobHandle.shared_with)
+    labels = _on_job(AsyncJobHandle.labels)
+    label = _on_job(AsyncJobHandle.label)
+    delete = _on_job(AsyncJobHandle.delete)
+    extend = _on_job(AsyncJobHandle.extend)
+    token = _on_job(AsyncJobHandle.token)
+    tokens = _on_job(AsyncJobHandle.tokens)
