@@ -18,7 +18,7 @@ from clippool.model.spec import key_of
 from clippool.simulate.acceptance import Acceptance
 from clippool.simulate.processes import receive, sleep_until, wait_for_start
 from clippool.simulate.schedule import Block, blocks_of
-from clippool.simulate.senders import FirstStreamSender, JsonSender, Receipts, SdkSender, Sender
+from clippool.simulate.senders import JsonSender, Receipts, SdkSender, Sender
 from clippool.simulate.strain import BusyMeter, histogram, percentiles_in
 from clippool.simulate.workload import RESULT_TIMEOUT_S, Ints, Workload, worker_name
 
@@ -107,8 +107,7 @@ class _Generator:
     def _make_senders(self) -> Iterator[Sender]:
         names = map(worker_name, self._workers.tolist())
         if self._load.transport != "json":
-            kind = SdkSender if self._load.transport == "stream" else FirstStreamSender
-            return (kind(name, self._receipts) for name in names)
+            return (SdkSender(name, self._receipts) for name in names)
         job_ids = {key_of(id): id for id in map(self._load.job_id, range(self._load.total_jobs))}
         return (JsonSender(name, self._receipts, job_ids) for name in names)
 

@@ -221,10 +221,10 @@ def _as_the_cluster_takes(load: Workload) -> Workload:
         contextlib.suppress(OSError),
         opener.open(f"{url[0].rstrip('/')}/openapi.json", timeout=10) as schema,
     ):
-        if b'"expect"' not in (text := schema.read()):
-            if load.close == "expect":
-                raise Invalid("this cluster's release has no close(expect=): give another --close")
-            return replace(load, transport="json" if load.transport == "json" else "stream-0.3", older=True)
+        if b'"expect"' not in (text := schema.read()) and (
+            load.close == "expect" or load.transport != "json"
+        ):
+            raise Invalid("a release before 0.4 needs --transport json, and has no --close expect")
         return replace(load, older=json.loads(text)["info"]["version"] != __version__)
     return load
 

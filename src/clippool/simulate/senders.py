@@ -1,4 +1,4 @@
-"""A simulated worker's connection: the SDK's, plain JSON as other languages send it, or that of 0.3.0."""
+"""A simulated worker's connection: the SDK's, or plain JSON as other languages send it."""
 
 import asyncio
 import contextlib
@@ -14,11 +14,8 @@ from clippool.client import AsyncClient, AsyncReporter, Undelivered
 from clippool.client.transport.address import Access, Address
 from clippool.model.errors import Unavailable
 from clippool.model.report import PACKED, Receipt, Refusal, packed
-from clippool.wire import stream
-from clippool.wire.frames import LENGTH, with_length
 
 MAX_BATCH_BYTES = 10_000 * PACKED.size
-FIRST_REPORTS_TAG = 1  # of a frame of `PACKED` rows, which only release 0.3.0 takes
 TIMEOUT_S = 2.0
 RESEND_S = 0.05
 NAMING_BYTES = 16  # the job, shard and attempt, with which both layouts begin
@@ -114,28 +111,30 @@ class SdkSender(Sender):
             await old.close(0)
 
 
-class _SocketSender(Sender, asyncio.Protocol):
+class _JsonReport(msgspec.Struct, gc=False):
+    job: str
+    shard: int
+    attempt: int
+    estimate: float
+    precision: float  # JSON writes inf as null, which is what no spread needs
+    n: int
+
+
+class JsonSender(Sender, asyncio.Protocol):
     """One request in flight on a kept-alive connection. After any failure it tries the next node.
 
     A general HTTP client would cost more processor time per request than the service that is being measured.
     """
 
-    timeout_s = TIMEOUT_S
-
-    def __init__(self, worker: str, receipts: Receipts) -> None:
+    def __init__(self, worker: str, receipts: Receipts, job_ids: Mapping[int, str]) -> None:
         super().__init__(worker, receipts)
+        self._job_ids, self._head = job_ids, b""
         self._access = Access.of(None, None, None)
         self._addresses = self._access.addresses()
         self._transport: asyncio.Transport | None = None
         self._timer: asyncio.TimerHandle | None = None
         self._reconnecting: asyncio.Task[None] | None = None
         self._batch = self._received = b""
-
-    def _opening(self, address: Address) -> bytes:
-        raise NotImplementedError
-
-    def _request(self, rows: bytes) -> bytes:
-        raise NotImplementedError
 
     async def connect(self) -> None:
         for _ in self._addresses:
@@ -169,7 +168,7 @@ class _SocketSender(Sender, asyncio.Protocol):
                 break
         self._batch = bytes(batch)
         self._transport.write(self._request(self._batch))
-        self._timer = asyncio.get_running_loop().call_later(self.timeout_s, self._abort)
+        self._timer = asyncio.get_running_loop().call_later(TIMEOUT_S, self._abort)
 
     def _answered(self, refused: list[Refusal] | None) -> None:
         """None stands for an error."""
@@ -184,7 +183,7 @@ class _SocketSender(Sender, asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
-        self._transport.write(self._opening(self._addresses[-1]))
+        self._head = self._head_for(self._addresses[-1])
         self._send_next()
 
     def connection_lost(self, exc: Exception | None) -> None:
@@ -199,28 +198,12 @@ class _SocketSender(Sender, asyncio.Protocol):
             with contextlib.suppress(Unavailable):
                 await self.connect()
 
-
-class _JsonReport(msgspec.Struct, gc=False):
-    job: str
-    shard: int
-    attempt: int
-    estimate: float
-    precision: float  # JSON writes inf as null, which is what no spread needs
-    n: int
-
-
-class JsonSender(_SocketSender):
-    def __init__(self, worker: str, receipts: Receipts, job_ids: Mapping[int, str]) -> None:
-        super().__init__(worker, receipts)
-        self._job_ids, self._head = job_ids, b""
-
-    def _opening(self, address: Address) -> bytes:
-        self._head = (
+    def _head_for(self, address: Address) -> bytes:
+        return (
             f"POST /v1/reports HTTP/1.1\r\nHost: {address.url.partition('//')[2].rstrip('/')}\r\n"
             f"Authorization: Bearer {self._access.token}\r\n"
             "Content-Type: application/json\r\nContent-Length: "
         ).encode()
-        return b""
 
     def _request(self, rows: bytes) -> bytes:
         reports = [
@@ -235,21 +218,3 @@ class JsonSender(_SocketSender):
         head, whole, body = self._received.partition(b"\r\n\r\n")
         if whole and (length := _CONTENT_LENGTH.search(head)) and len(body) >= int(length[1]):
             self._answered(_decode_receipt(body).refused if head.startswith(b"HTTP/1.1 200") else None)
-
-
-class FirstStreamSender(_SocketSender):
-    """The stream of release 0.3.0, for runs beside it. Like its SDK, it resends nothing to a busy node."""
-
-    timeout_s = 60
-
-    def _opening(self, address: Address) -> bytes:
-        return stream.upgrade_request(address.host, self._access.token)
-
-    def _request(self, rows: bytes) -> bytes:
-        return with_length(stream.encode([FIRST_REPORTS_TAG, 1, self._worker, rows]))
-
-    def data_received(self, data: bytes) -> None:
-        self._received = received = (self._received + data).removeprefix(stream.SWITCHED)
-        if len(received) >= LENGTH.size and len(received) >= LENGTH.size + LENGTH.unpack_from(received)[0]:
-            answer = stream.decode_answer(received[LENGTH.size :])
-            self._answered(answer.refused if isinstance(answer, stream.Saved) else None)

@@ -46,7 +46,7 @@ class Workload:
     large_every: int = 0
     linger_s: float = 0  # the least time between a worker's batches; it counts toward latency
     close: Literal["team", "expect", "inferred"] = "team"
-    transport: Literal["stream", "json", "stream-0.3"] = "stream"
+    transport: Literal["stream", "json"] = "stream"
     older: bool = False  # the cluster runs an earlier release, with another estimator
     restarts_per_s: float = 0
     surge_rate: float = 0  # in place of `rate`, for `surge_s` from `surge_at_s` on

@@ -489,15 +489,8 @@ class AsyncJobHandle:
         await children.wait_from_any_loop(self._client.timeout)
         # Every try names the same generation, so none can undo a redo that comes after another has acted.
         progress = (await self.status()).progress
-        await self._close(Close(expected, progress.generation if progress else 0))
-
-    async def _close(self, close: Close) -> None:
-        try:
-            body_of(await self._client.call("POST", f"{self._path}/close", to_json(close)))
-        except Invalid as error:
-            if close.generation is None or "unknown field `generation`" not in str(error):
-                raise
-            await self._close(Close(close.expect))  # a node that has yet to be upgraded
+        close = Close(expected, progress.generation if progress else 0)
+        body_of(await self._client.call("POST", f"{self._path}/close", to_json(close)))
 
     async def redo(self, shards: Shards = (), workers: Iterable[str] = ()) -> int:
         """Void the reports of these shards and workers. Returns the `generation` that reruns report with.
