@@ -11,7 +11,7 @@ from clippool.protocol.reports.late import LateRows
 from clippool.simulate.chaos import damage
 from clippool.storage.archive import DiskArchive
 from clippool.storage.folder import DiskFolder
-from clippool.storage.parity import ROW_BYTES, SLOT_BYTES, STRIPE_BYTES
+from clippool.storage.parity import COPY_BYTES, ROW_BYTES, STRIPE_BYTES
 from clippool.storage.segment import Record
 from clippool.storage.store import SegmentStore
 from tests.storage.jobs import fill, job, key_of, reports_of
@@ -109,7 +109,7 @@ def test_a_run_of_bad_bytes_is_rebuilt_wherever_it_lies_and_whatever_the_records
 def test_a_run_of_bad_bytes_spares_one_copy_of_the_parity(tmp_path):
     draw = random.Random(0)
     records = append(store_in(tmp_path), draw, [STRIPE_BYTES - 1000])
-    for at in range(0, 2 * SLOT_BYTES - 2 * LOST_BYTES, 7001):
+    for at in range(0, 2 * COPY_BYTES - 2 * LOST_BYTES, 7001):
         for folder in "store", "parity":
             overwrite(tmp_path / folder / "00000000.data", at, bytes(LOST_BYTES))
         assert read(store := store_in(tmp_path), records) == records

@@ -46,7 +46,7 @@ def test_a_rate_limit_on_the_whole_fleet_costs_no_shard(crew, tmp_path):
     write_task(
         crew, "if not os.path.exists(params['ok']): raise RuntimeError('429')", "return [1, 0, 1, 0, 1]"
     )
-    crew.hire("a", "b", options=["--slots", "2"])
+    crew.hire("a", "b", options=["--processes", "2"])
     job = crew.submit(288, {"ok": str(tmp_path / "ok")})
     wait_for(crew.attempts)
     time.sleep(5)

@@ -35,7 +35,9 @@ def worker(
     task_version: Annotated[
         str | None, typer.Option(help="A job with a `task_version` runs only on workers that have the same.")
     ] = None,
-    slots: Annotated[int, typer.Option(min=1, help="Processes that run the task.")] = 1,
+    processes: Annotated[
+        int, typer.Option("--processes", "--slots", min=1, help="Processes that run the task.")
+    ] = 1,
     concurrency: Annotated[
         int, typer.Option(min=1, help="Rollouts at once in each process, for a `@clippool.rollout` function.")
     ] = 1,
@@ -60,7 +62,7 @@ def worker(
     from clippool.worker.process import serve
 
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
-    asyncio.run(serve(task, task_version, slots, name, zone, mates_port, concurrency))
+    asyncio.run(serve(task, task_version, processes, name, zone, mates_port, concurrency))
 
 
 def workers(context: typer.Context, as_json: AsJson = False) -> None:

@@ -27,7 +27,7 @@ from clippool.wire.frames import LENGTH
 PAGE_BYTES, COLUMNS = 4096, 16
 ROW_BYTES = COLUMNS * PAGE_BYTES
 STRIPE_BYTES = 64 * ROW_BYTES
-SLOT_BYTES = 96 * 1024  # for one copy of a block
+COPY_BYTES = 96 * 1024  # the room for one copy of a block
 
 logger = logging.getLogger(__name__)
 
@@ -65,10 +65,10 @@ class _Block:
         return with_checksum(LENGTH.pack(self.size) + checksums + self.row[: self.size].tobytes())
 
     @classmethod
-    def unpacked(cls, slot: bytes) -> "_Block | None":
-        size = LENGTH.unpack_from(slot.ljust(LENGTH.size))[0]
+    def unpacked(cls, copy: bytes) -> "_Block | None":
+        size = LENGTH.unpack_from(copy.ljust(LENGTH.size))[0]
         row_at = LENGTH.size + 4 * _pages(size)
-        if not (data := verified(slot[: row_at + min(size, ROW_BYTES) + 4])):
+        if not (data := verified(copy[: row_at + min(size, ROW_BYTES) + 4])):
             return None
         block = cls(size, np.frombuffer(data[LENGTH.size : row_at], "<u4").tolist())
         block.flip(0, data[row_at:])
@@ -84,19 +84,19 @@ class Parity:
         self._checked: tuple[str, int, _Block] | None = None  # the block that `mend` last looked at
 
     def _copies(self, name: str, stripe: int) -> list[_Block]:
-        at = stripe // STRIPE_BYTES * 2 * SLOT_BYTES
-        slots = (self._folder.read(name, start, SLOT_BYTES) for start in (at, at + SLOT_BYTES))
-        return sorted(filter(None, map(_Block.unpacked, slots)), key=lambda block: -block.size)
+        at = stripe // STRIPE_BYTES * 2 * COPY_BYTES
+        copies = (self._folder.read(name, start, COPY_BYTES) for start in (at, at + COPY_BYTES))
+        return sorted(filter(None, map(_Block.unpacked, copies)), key=lambda block: -block.size)
 
     def _save(self, name: str, stripe: int, block: _Block) -> None:
-        at, packed = stripe // STRIPE_BYTES * 2 * SLOT_BYTES, block.packed()
+        at, packed = stripe // STRIPE_BYTES * 2 * COPY_BYTES, block.packed()
         self._checked = None
         try:
             self._folder.write(name, at, packed, sync=False)
         except FileNotFoundError:
             self._folder.replace(name, b"")
             self._folder.write(name, at, packed, sync=False)
-        self._folder.write(name, at + SLOT_BYTES, packed, sync=False)
+        self._folder.write(name, at + COPY_BYTES, packed, sync=False)
 
     def _read(self, name: str, at: int, size: int) -> bytes:
         data = self._segments.read(name, at, size)
@@ -123,7 +123,7 @@ class Parity:
             for stripe in _stripes(start, end):
                 with suppress(FileNotFoundError):
                     self._folder.write(
-                        name, stripe // STRIPE_BYTES * 2 * SLOT_BYTES, bytes(2 * SLOT_BYTES), sync=True
+                        name, stripe // STRIPE_BYTES * 2 * COPY_BYTES, bytes(2 * COPY_BYTES), sync=True
                     )
             write()
 

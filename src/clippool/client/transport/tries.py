@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from clippool.wire.stream import Answer, Call
 
-SLOTS = 2**16  # ids share them, which bounds the memory. A try that shares one only goes unmarked
+BUCKETS = 2**16  # ids share them, which bounds the memory. A try that shares one only goes unmarked
 
 
 class OpenTries:
@@ -18,11 +18,11 @@ class OpenTries:
 
     def begin(self, call: Call) -> Call:
         """The message to send for a new try."""
-        self._open[slot := hash(call.target) % SLOTS] += 1
-        return replace(call, is_first=self._open[slot] == 1)
+        self._open[bucket := hash(call.target) % BUCKETS] += 1
+        return replace(call, is_first=self._open[bucket] == 1)
 
     def end(self, call: Call, answer: Answer) -> None:
         if answer.status < HTTPStatus.INTERNAL_SERVER_ERROR:
-            self._open[slot := hash(call.target) % SLOTS] -= 1
-            if self._open[slot] <= 0:
-                del self._open[slot]
+            self._open[bucket := hash(call.target) % BUCKETS] -= 1
+            if self._open[bucket] <= 0:
+                del self._open[bucket]

@@ -16,17 +16,17 @@ from clippool.model.uri import checked_uri
 Losses = dict[int, list[tuple[LossCause, float]]]  # by counted row: its lost draws' causes and ages, in order
 
 
-def losses_of(rollouts: Rollouts, rows: Ints, slot: Ints, counted: Ints) -> Losses:
-    """Of the counted rows that fill a slot alone. `slot` is that of each of `rows`, which includes them."""
+def losses_of(rollouts: Rollouts, rows: Ints, unit: Ints, counted: Ints) -> Losses:
+    """Of the counted rows that fill a unit alone. `unit` is that of each of `rows`, which includes them."""
     if not rollouts.plan.of("lost"):
         return {}
     order = np.lexsort((rows, rollouts.attempt[rows]))
-    rows, slot = rows[order], slot[order]
+    rows, unit = rows[order], unit[order]
     is_counted, is_scored = np.isin(rows, counted), rollouts.values[rows, :, 2].max(axis=1) > 0
-    is_alone = np.bincount(slot, is_counted)[slot] == 1
+    is_alone = np.bincount(unit, is_counted)[unit] == 1
     earlier, losses = defaultdict[int, dict[object, tuple[LossCause, float]]](dict), Losses()
-    for at in np.flatnonzero(is_alone & np.isin(slot, slot[~is_scored])).tolist():
-        row, own = int(rows[at]), earlier[int(slot[at])]
+    for at in np.flatnonzero(is_alone & np.isin(unit, unit[~is_scored])).tolist():
+        row, own = int(rows[at]), earlier[int(unit[at])]
         attempt, age_s = int(rollouts.attempt[row]), float(rollouts.seconds[row])
         if not is_scored[at]:
             loss = _cause(rollouts.lost.texts[rollouts.lost.code[row]]), 0.0 if math.isnan(age_s) else age_s

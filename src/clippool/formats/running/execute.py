@@ -74,41 +74,41 @@ def execute(rollouts: Rollouts, rules: Rules) -> FileReports:
     return reports
 
 
-def _slots_and_takes(rollouts: Rollouts, rows: Ints) -> tuple[Ints, Ints]:
-    """For each of these rows, its slot and its take.
+def _units_and_takes(rollouts: Rollouts, rows: Ints) -> tuple[Ints, Ints]:
+    """For each of these rows, its unit and its take.
 
-    A *slot* is what counts once: a rollout if rows have rollout ids, else a task's run, or a shard's report.
-    A *take* is a set of rows that fills a slot: one row, one list, or all that one attempt gave.
+    A *unit* is what counts once: a rollout if rows have rollout ids, else a task's run, or a shard's report.
+    A *take* is a set of rows that fills a unit: one row, one list, or all that one attempt gave.
     """
     plan, each, record = rollouts.plan, np.arange(len(rollouts.shard)), rollouts.record
-    slot, take = [rollouts.shard, rollouts.task.code], [each]
-    slot += [] if plan.repeats == "last" else [rollouts.run.code]
+    unit, take = [rollouts.shard, rollouts.task.code], [each]
+    unit += [] if plan.repeats == "last" else [rollouts.run.code]
     if not plan.has_scores:
-        slot = slot[:1]
+        unit = unit[:1]
     elif plan.repeats == "rollouts":
-        slot = [each]
+        unit = [each]
     elif plan.of("rollout"):  # a row with a blank id is one of a kind, and a list's id is that of all in it
-        slot += [np.where(rollouts.rollout.where(bool), rollouts.rollout.code, -1 - each)]
-        slot += [] if record is None else [each - first_rows(record)[record]]
+        unit += [np.where(rollouts.rollout.where(bool), rollouts.rollout.code, -1 - each)]
+        unit += [] if record is None else [each - first_rows(record)[record]]
     elif record is not None:
         take = [record]
     else:  # a task's rollouts are often dealt to several workers, but a batch goes to one
         take = [rollouts.attempt, *([rollouts.worker.code] if has_batches(plan) else [])]
         if plan.repeats == "last":
             take = [*take, rollouts.run.code] if plan.marks_reruns else [each]
-    slots = combined(*(code[rows] for code in slot))
-    return slots, combined(slots, *(code[rows] for code in take))
+    units = combined(*(code[rows] for code in unit))
+    return units, combined(units, *(code[rows] for code in take))
 
 
 def choose_rows(rollouts: Rollouts) -> Counted:
-    """Fill each slot with one take: the last if the plan says so, else the first that has scores."""
+    """Fill each unit with one take: the last if the plan says so, else the first that has scores."""
     plan, table = rollouts.plan, rollouts.table
     rows = np.flatnonzero((rollouts.shard >= 0) & (rollouts.valid | plan.has_scores))
-    slot, take = _slots_and_takes(rollouts, rows)
+    unit, take = _units_and_takes(rollouts, rows)
     is_retry = (rollouts.attempt > plan.first_attempt) & (plan.repeats in (None, "apart"))
     conflicting = replaced = rows[:0]
     kept = rows
-    if take.max() > slot.max():
+    if take.max() > unit.max():
         at = first_rows(take)
         head, values = rows[at], rollouts.values[rows]
         n = np.column_stack([np.bincount(take, own) for own in values[:, :, 2].T])
@@ -119,7 +119,7 @@ def choose_rows(rollouts: Rollouts) -> Counted:
         )
         # A harness lists the rollouts that it planned, and such an entry is no later run of one.
         order = np.lexsort([*ranks, ~n.any(axis=1) & (plan.format != PLAIN.format)])
-        winner = order[first_rows(slot[at][order])][slot[at]]
+        winner = order[first_rows(unit[at][order])][unit[at]]
         lost, both = winner != np.arange(len(at)), (n > 0) & (n[winner] > 0)
         unequal = (n != n[winner]) | ~np.isclose(total, total[winner], rtol=1e-12, atol=0)
         unequal |= values[at, :, 1] != values[at[winner], :, 1]
@@ -139,7 +139,7 @@ def choose_rows(rollouts: Rollouts) -> Counted:
             _note_conflicts(rollouts, int(differs[take].sum()), conflicting[0], head[winner[differs]][0])
         kept = rows[~lost[take]]
     kept = kept[np.argsort(rollouts.shard[kept], kind="stable")]
-    return Counted(kept, is_retry, conflicting, replaced, losses_of(rollouts, rows, slot, kept))
+    return Counted(kept, is_retry, conflicting, replaced, losses_of(rollouts, rows, unit, kept))
 
 
 def _note_conflicts(rollouts: Rollouts, count: int, row: int, winner: int) -> None:
