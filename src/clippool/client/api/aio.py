@@ -202,7 +202,7 @@ class AsyncClient(AsyncClosesOnExit):
         first, second = await evaluations(self, (a, b), with_reports=paired)
         return await asyncio.to_thread(compare, first, second)
 
-    async def regressed(self, a: str, b: str, **options: Any) -> "Regressions":
+    async def regressed(self, /, a: str, b: str, **options: Any) -> "Regressions":
         """Which tasks got worse from job `a` to job `b`. The options are those of `clippool.regressed`."""
         from clippool.analysis.regressed import regressed
         from clippool.client.api.questions import evaluations
@@ -210,14 +210,16 @@ class AsyncClient(AsyncClosesOnExit):
         first, second = await evaluations(self, (a, b), with_rollouts=True)
         return await asyncio.to_thread(regressed, first, second, **options)
 
-    async def figures(self, job: str, *names: str, **options: Any) -> "dict[str, Figure]":
+    async def figures(self, /, job: str, *names: str, **options: Any) -> "dict[str, Figure]":
         """Such as "pass@5", "cost/pass" and "p95(seconds)". The options are those of `clippool.figures`."""
         from clippool.analysis.figures import figures
 
         [found] = await self.evaluations([job], with_rollouts=bool(names))
         return await asyncio.to_thread(figures, found, *names, **options)
 
-    async def compare_figures(self, a: str, b: str, *names: str, **options: Any) -> "dict[str, Difference]":
+    async def compare_figures(
+        self, /, a: str, b: str, *names: str, **options: Any
+    ) -> "dict[str, Difference]":
         """As `figures`, for job `b` less job `a`."""
         from clippool.analysis.figures import compare_figures
         from clippool.client.api.questions import evaluations
@@ -225,7 +227,7 @@ class AsyncClient(AsyncClosesOnExit):
         first, second = await evaluations(self, (a, b), with_rollouts=bool(names))
         return await asyncio.to_thread(compare_figures, first, second, *names, **options)
 
-    async def plan(self, a: str, b: str | None = None, **options: Any) -> "Plan":
+    async def plan(self, /, a: str, b: str | None = None, **options: Any) -> "Plan":
         """What would show a `difference`, going by these jobs. The options are those of `clippool.plan`."""
         from clippool.analysis.plan import plan
 
