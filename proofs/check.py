@@ -16,6 +16,7 @@ OTHER_MODELS = {
     "ROLLOUTS": "rollouts.pml",
     "DEADLINE": "deadline.pml",
     "DELETION": "deletion.pml",
+    "DELETION_LEASE": "deletion_lease.pml",
     "DRAIN": "drain.pml",
 }
 ENTRY = "LAST_STEP=0"  # only the first register
@@ -57,6 +58,7 @@ SMALL = {
     "rollouts, bad whole report": "ROLLOUTS BAD_WHOLE",
     "longer deadline, close, empty disk": "DEADLINE",
     "delete, three faults": "DELETION",
+    "delete, leases": "DELETION_LEASE",
     "confirmed close": "DRAIN",
     "confirmed close, old SDK": "DRAIN OLD_SDK",
     "confirmed close, plain HTTP": "DRAIN PLAIN_HTTP",
@@ -215,6 +217,9 @@ BUGS = {
     "SERVES_BEFORE_READING": ("DELETION", "deleted_stays_deleted"),
     "ONLY_INDEXED_IS_ERASED": ("DELETION", "every_copy_is_erased"),
     "ERASES_ONCE": ("DELETION", "every_copy_is_erased"),
+    "ONE_REPLICA_IS_TOLD": ("DELETION_LEASE", "returned_deletion_holds"),
+    "NO_WAIT_FOR_LEASES": ("DELETION_LEASE", "returned_deletion_holds"),
+    "LEASE_FROM_THE_ANSWER": ("DELETION_LEASE", "returned_deletion_holds"),
     "CLEAR_ONCE_SENT": ("DRAIN", "confirmed_close_has_held_reports"),
     "SHARES_AN_EARLIER_CHECK": ("DRAIN", "confirmed_close_has_held_reports"),
     "LEAVING_IS_NO_DOUBT": ("DRAIN", "confirmed_close_has_held_reports"),

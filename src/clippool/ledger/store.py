@@ -9,6 +9,7 @@ from typing import NamedTuple, Protocol
 
 MEMBERSHIP_KEY = b"membership"  # holds `model.cluster.Membership` as JSON
 PAST_ALL = b"\xff"  # after a prefix, it ends the range of that prefix's keys
+MAX_SCAN_AGE_S = 0.9  # a reducer's store may answer a scan from its cache for this long
 
 
 class Stored(NamedTuple):

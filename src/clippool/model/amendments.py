@@ -20,6 +20,11 @@ def check_labels(labels: Mapping[str, str], before: Mapping[str, str]) -> None:
         raise Invalid("labels: a key cannot be empty")
 
 
+def why_not_kept(job_id: str) -> str:
+    """The detail of a refusal, for a report or a rollout."""
+    return f"job {job_id} was deleted, so it keeps no reports"
+
+
 class Deadline(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Seconds from the job's acceptance, as in its spec."""
 

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Callable
 from contextlib import suppress
 
-from msgspec.msgpack import decode, encode
+from msgspec.msgpack import encode
 
 from clippool.ledger.amendments import amend, read_after
 from clippool.model.amendments import AMENDMENTS_FORMAT, Amendment, JobPlace
@@ -13,6 +13,7 @@ from clippool.model.presence import PRESENT, Presence
 from clippool.protocol.consensus.state import State
 from clippool.protocol.timing import RETRY_S, SLOW_TICK_S
 from clippool.reducer.archiver import Archiver
+from clippool.reducer.deletions import TELL, Deletions
 from clippool.reducer.maps import Maps
 from clippool.reducer.peers import Peers
 from clippool.reducer.ports import Ports
@@ -24,13 +25,19 @@ RENEW_LOG_EVERY_S = 20.0  # at most, since every open job is then written again
 
 class Amender:
     def __init__(
-        self, state: State, archiver: Archiver, maps: Maps, peers: Peers, ports: Ports, tasks: Tasks
+        self,
+        state: State,
+        deletions: Deletions,
+        archiver: Archiver,
+        maps: Maps,
+        peers: Peers,
+        ports: Ports,
+        tasks: Tasks,
     ) -> None:
         self._state, self._archiver, self._maps, self._peers = state, archiver, maps, peers
         self._store, self._archive, self._tasks = ports.store, ports.archive, tasks
         self._known = ports.archive.amendments = state.amendments
-        self._number, self._is_log_stale = 0, False
-        peers.handle_extension("amended", self._on_told)
+        self._deletions, self._now, self._is_log_stale = deletions, ports.clock.now, False
 
     async def read_first(self) -> None:
         while not self._known.are_read:
@@ -49,35 +56,29 @@ class Amender:
         await self._follow()
 
     async def _follow(self) -> None:
+        deletions, asked_at = self._deletions, self._now()
         if self._maps.current.known_format >= AMENDMENTS_FORMAT or not self._maps.current.version:
-            self._number, news = await read_after(self._store, self._number)
+            deletions.number, news = await read_after(self._store, deletions.number)
             for job, amendment in news.items():
-                self._take(job, amendment)
-
-    def _take(self, job: JobPlace, amendment: Amendment) -> None:
-        self._known.take(job, amendment)
-        if amendment.is_deleted:
-            self._state.uncache(job[1])
+                deletions.take(job, amendment)
+        deletions.followed_at = max(deletions.followed_at, asked_at)
 
     async def amend(
         self, job: JobPlace, change: Callable[[Amendment], Amendment], presence: Presence = PRESENT
     ) -> Amendment:
         """Returns once every reducer that answers knows. The others read it from the ledger."""
-        self._take(job, amendment := await amend(self._store, job, change, presence))
+        self._deletions.take(job, amendment := await amend(self._store, job, change, presence))
 
         async def tell(name: str) -> None:
             with suppress(Unavailable):
-                await self._peers.call_extension(name, "amended", encode((job, amendment)))
+                await self._peers.call_extension(name, TELL, encode((job, amendment)))
 
         await asyncio.gather(*(tell(name) for name in self._peers.everyone if not self._peers.is_lost(name)))
         return amendment
 
     async def delete(self, job: JobPlace, presence: Presence = PRESENT) -> None:
-        await self.amend(job, Amendment(is_deleted=True).merged, presence)
-
-    async def _on_told(self, body: bytes) -> bytes:
-        self._take(*decode(body, type=tuple[JobPlace, Amendment]))
-        return b""
+        deletion = await amend(self._store, job, Amendment(is_deleted=True).merged, presence)
+        await self._deletions.announce(job, deletion)
 
     async def _erase(self) -> None:
         """A job that is still open here waits until its siblings have sent its tombstone."""

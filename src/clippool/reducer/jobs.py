@@ -77,6 +77,7 @@ from clippool.protocol.timing import (
     backoff_s,
 )
 from clippool.record.doubts import NOBODY
+from clippool.reducer.deletions import Deletions
 from clippool.reducer.late import LateReads
 from clippool.reducer.looking import look
 from clippool.reducer.maps import Maps
@@ -154,7 +155,7 @@ class Jobs:
         self._entries: OrderedDict[int, tuple[int, Entry]] = OrderedDict()  # of other partitions, by epoch
         self._entry_bytes = 0
         self._redo_polls = SharedReads[Closed | list[JobState]]()
-        self.amendments = state.amendments
+        self.amendments, self.deletions = state.amendments, Deletions(state, quorum, peers, ports)
         self._decodings: dict[bytes, asyncio.Task[Job]] = {}
         self._decoding_turn = asyncio.Lock()
         self._late, self._refusals = late, Refusals(ports.clock)
@@ -182,6 +183,17 @@ class Jobs:
     def check_not_deleted(self, job: Entry | Closed) -> None:
         if self.amendments.is_deleted(key_of(job_id := id_of(job)), job):
             raise _deleted(job_id)
+
+    async def _confirm_not_deleted(self, job: Entry | Closed) -> None:
+        if isinstance(job, Closed):
+            await self.deletions.learn_about([job.key])
+        self.check_not_deleted(job)
+
+    async def learn_if_deleted(self, job_ids: Sequence[str]) -> None:
+        """Call it once for each request that names jobs. `find` then knows of every earlier deletion."""
+        if not self.deletions.are_current():
+            found = [await self.with_key(key_of(check_job_id(one))) for one in job_ids]
+            await self.deletions.learn_about(one.key for one in found if isinstance(one, Closed))
 
     async def with_key(self, key: int) -> Entry | Closed | None:
         return self.known(key) or await self._look_up(key)
@@ -287,7 +299,7 @@ class Jobs:
                 if not (found := await self._look_up(key)):
                     raise
             self._remember(key, found)
-        self.check_not_deleted(found)
+        await self._confirm_not_deleted(found)
         if found.nonce != nonce:
             if id_of(found) != job_id:
                 raise Conflict(
@@ -387,7 +399,7 @@ class Jobs:
         if not isinstance(found, Closed):
             why = "is still running; wait for it or cancel it" if found[0].step else "does not exist"
             raise Invalid(f"{field}: job {job_id} {why}")
-        self.check_not_deleted(found)
+        await self._confirm_not_deleted(found)
         return found
 
     async def _with_baseline(self, spec: Spec, job_id: str) -> Spec:
@@ -407,7 +419,7 @@ class Jobs:
         if not isinstance(old, Closed):
             why = "is still running; cancel it first" if old[0].step else "does not exist"
             raise Invalid(f"from_job: job {old_id} {why}")
-        self.check_not_deleted(old)
+        await self._confirm_not_deleted(old)
         counted, late = await self.stored(old), await self.late(old)
         self.check_not_deleted(old)  # or its late reports may have been erased meanwhile
         known_format = self._maps.current.known_format

@@ -73,6 +73,7 @@ class JobLister:
             summaries.append(_summary(listed))
             await pauses.after(len(listed.summary_json))
         current = await asyncio.gather(*map(self._current, readable, summaries))
+        await self._jobs.deletions.learn_about(one.key for one in readable)
         amended = self._jobs.amendments
         jobs = [
             replace(job, labels=amended.labels_of((one.accepted_ms, one.key), job.labels))

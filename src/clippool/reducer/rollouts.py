@@ -11,6 +11,7 @@ from functools import lru_cache, partial
 from typing import NamedTuple
 
 from clippool.model import limits
+from clippool.model.amendments import why_not_kept
 from clippool.model.errors import ClippoolError, Invalid
 from clippool.model.provenance import LostDraw, Provenance, Source, source_key, stamped
 from clippool.model.report import Receipt, Refusal, RefusalCode
@@ -115,6 +116,8 @@ class Rollouts:
         if caller and not may_report(caller.team, owner_of(job)):
             return "not_assigned", why_not_theirs(job_id)
         key, accepted = key_of(job_id), (job.accepted_ms, job.nonce)
+        if self._jobs.amendments.is_deleted(key, job):
+            return "closed", why_not_kept(job_id)
         if (target := self._targets.get(key)) and target.accepted == accepted:
             return target
         if why := why_no_single_rollouts(job.spec, format_of(job)):

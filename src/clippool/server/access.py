@@ -98,12 +98,13 @@ class Access:
         return WorkerList(shown, is_partial)
 
     def guard(self, route: Route) -> Route:
-        """Every read under a job's path is for that job's readers alone."""
-        if route.method != "GET" or not route.pattern.startswith("/v1/jobs/{id}"):
+        """Every read under a job's path is for that job's readers alone. No call there misses a deletion."""
+        if route.method == "PUT" or not route.pattern.startswith("/v1/jobs/{id}"):
             return route
 
         async def handle(request: Request) -> Response:
-            if not request.caller.reads_all:
+            await self._jobs.learn_if_deleted([request.params["id"]])
+            if route.method == "GET" and not request.caller.reads_all:
                 await self.check_reads(request.caller, await self._jobs.find(request.params["id"]))
             return await route.handler(request)
 

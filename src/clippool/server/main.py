@@ -24,6 +24,7 @@ from clippool.dispatch.record import Record
 from clippool.dispatch.scheduled_jobs import ScheduledJobs
 from clippool.dispatch.scheduling import Scheduling
 from clippool.ledger.etcd import EtcdStore
+from clippool.ledger.store import MAX_SCAN_AGE_S
 from clippool.migration.steps import migrate
 from clippool.model import logs
 from clippool.model.cluster import EXIT_LOG_UNTRUSTED, Node, ReducerSettings
@@ -69,7 +70,6 @@ from clippool.storage.off_disk import OffDiskNote
 from clippool.wire.sockets import is_network_error
 from clippool.wire.tls import tls_context
 
-TRUST_LEDGER_S = 0.9
 LISTEN_BACKLOG = 4096
 WARM_HEAP_BYTES = 32 * 2**20
 M_TRIM_THRESHOLD, M_MMAP_THRESHOLD = -1, -3  # glibc's names
@@ -139,7 +139,7 @@ async def _serve(settings: ReducerSettings) -> None:
     witness = LogWitness(OffDiskNote(wal.parent.parent, wal.parent.name), settings.supervision_id)
     log = FileLog(wal, lambda error: _die(EXIT_LOG_UNTRUSTED, "the log failed", error), LogEnd(wal, witness))
     archive = DiskArchive(Path(settings.data_dir, "archive"), lambda: _die(1, "the archive is damaged", None))
-    store = EtcdStore(settings.nodes, settings.ledger_tls, settings.node, TRUST_LEDGER_S, searches=True)
+    store = EtcdStore(settings.nodes, settings.ledger_tls, settings.node, MAX_SCAN_AGE_S, searches=True)
     network = TcpNetwork(name, settings.secret, settings.tls)
     processor = SystemProcessor(node, settings.nodes)
     ports = Ports(

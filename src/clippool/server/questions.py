@@ -56,6 +56,7 @@ class Questions:
 
     async def _find(self, caller: Caller, ids: list[str]) -> list[Stored]:
         found, values, size_bytes = [], 0, 0
+        await self._jobs.learn_if_deleted(ids)
         for job_id in ids:
             await self._access.check_reads(caller, await self._jobs.find(job_id))
             closed = await self._reading.closed(job_id)

@@ -10,7 +10,7 @@ import random
 import time
 from array import array
 from collections import Counter
-from collections.abc import Iterator, Sequence, Set
+from collections.abc import Iterator, Mapping, Sequence, Set
 from contextlib import suppress
 from itertools import filterfalse
 from pathlib import Path
@@ -19,7 +19,9 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from clippool.ledger.amendments import amendments_in, read_after
 from clippool.ledger.partitions import read_map
+from clippool.model.amendments import Amendment, JobPlace
 from clippool.model.cluster import Node
 from clippool.model.errors import Unavailable
 from clippool.model.provenance import PROVENANCE_FORMAT, Provenance
@@ -67,6 +69,12 @@ class Summary(msgspec.Struct):
     file: str | None = None  # in a backup: where it went
     interrupted: list[str] = []  # in a restore: they were open in the backup, and are now cancelled
     whole_at: str | None = None  # a continuous backup has all that was confirmed by then
+
+    def excuse(self, amendments: Mapping[JobPlace, Amendment]) -> None:
+        """A deleted job lacks nothing, though its replicas may have erased it while it was being copied."""
+        deleted = {key for (_, key), one in amendments.items() if one.is_deleted}
+        for ids in self.without_reports, self.without_late:
+            ids[:] = [one for one in ids if key_of(one) not in deleted]
 
 
 class Copied(NamedTuple):
@@ -121,6 +129,7 @@ async def back_up(operator: Operator, path: Path) -> Summary:
             writer.header.ledger = await backup_ledger.read(operator.ledger)
         except Unavailable:
             summary.lacks.append(WITHOUT_LEDGER)
+        summary.excuse(amendments_in(writer.header.ledger))
         writer.header.lacks = summary.lacks
         summary.file = str(backup_file.incomplete(path) if summary.lacks else path)
         return summary
@@ -420,6 +429,8 @@ async def load(
     debts = debts[~np.isin(debts["key"], np.array(settled, np.uint64))]
     for at in range(0, len(debts), PAGE_DEBTS):
         await _send_debts(operator, debts_in(debts[at : at + PAGE_DEBTS]), silent)
+    if summary.without_reports or summary.without_late:
+        summary.excuse((await read_after(operator.ledger, 0))[1])
 
 
 def _is_addition(saved: CheckedJob) -> bool:

@@ -71,7 +71,8 @@ class ClosedSaver:
         return set(asked[self._keys.has(asked)].tolist())
 
     def troubled_ids(self) -> list[str]:
-        return sorted(self._ids.get(key) or f"key {key:016x}" for key in self.troubled)
+        keys = self.troubled.keys() - self.amended.deleted.keys()
+        return sorted(self._ids.get(key) or f"key {key:016x}" for key in keys)
 
     def has_waiting(self) -> bool:
         """Whether `save` left any late reports for the next round."""

@@ -69,7 +69,7 @@ class Shipper:
         if before and before.short() - now.short():
             self._closed.retry_now()
         unlisted_s = max((answer.unlisted_s for answer in now.answers.values()), default=0)
-        lacks = [] if await self._save_ledger() else [copying.WITHOUT_LEDGER]
+        lacks = [] if (has_ledger := await self._save_ledger()) else [copying.WITHOUT_LEDGER]
         await self._open.save(now, at_ms)
         if not (is_whole := await self._closed.save(now, may_wait=self._caught_up_at is not None)):
             lacks.append("closed jobs that it has yet to copy")
@@ -77,6 +77,8 @@ class Shipper:
             unlisted_s = max(unlisted_s, began - self._caught_up_at)
         if short := now.short():
             lacks.append(about_short(short, now.map, now.answers))
+        if has_ledger and self._closed.troubled_ids():
+            await self._save_ledger()  # a replica erases a job only after the ledger has its deletion
         if ids := self._closed.troubled_ids():
             more = f" and {len(ids) - NAMED_JOBS:,} more" * (len(ids) > NAMED_JOBS)
             lacks.append(f"all or part of these jobs: {', '.join(ids[:NAMED_JOBS])}{more}")

@@ -14,6 +14,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from clippool.model.amendments import why_not_kept
 from clippool.model.coverage import required_column
 from clippool.model.report import packed, why_invalid
 from clippool.model.rollouts import Layout
@@ -104,6 +105,8 @@ class Judge:
         assert named
         if self._teams and (team := self._teams[place]) and team_key(named.owner) not in (0, team):
             return RowVotes(Vote.NOT_ASSIGNED, why_not_theirs(named.id))
+        if isinstance(job, ClosedFacts) and job.is_deleted:
+            return RowVotes(_LATE, why_not_kept(job.id))
         spec, shard, generation = job.spec, row[_SHARD], row[_GENERATION]
         if spec.task and not frame.assigned:
             detail = f"ticket: job {named.id} has a task, so it takes only the reports of assigned shards"

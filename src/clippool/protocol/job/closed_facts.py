@@ -118,6 +118,7 @@ class ClosedFacts(msgspec.Struct, frozen=True, gc=False):
     owner: str | None
     format: int
     fence_ns: int
+    is_deleted: bool
 
     def is_past(self, frame: Append) -> bool:
         """Whether the frame's sender may have had its answer before the job closed. See `fences`."""
@@ -196,9 +197,10 @@ class FactsCache:
             body.owner,
             closed.format,
             closed.fence_ns,
+            closed.is_deleted,
         )
         self.highest_fence_ns = max(self.highest_fence_ns, closed.fence_ns)
-        if not facts.redone:
+        if not facts.redone and not facts.is_deleted:
             self._gates[key] = facts.gate, facts.late_detail
         self._size_bytes += facts.size_bytes
         while self._size_bytes > MAX_BYTES:
