@@ -33,16 +33,16 @@ def test_a_spec_that_uses_nothing_new_is_written_as_the_first_format_was(fields)
     "fields",
     [{"assignment": "random"}, {"weighting": "shards"}, {"priority": 1}, {"groups": {"a": [[0, 5]]}}],
 )
-def test_a_new_feature_raises_the_format_and_survives_the_store(fields):
+def test_a_feature_of_format_2_waits_for_no_upgrade_and_survives_the_store(fields):
     spec = parse(**fields).spec
-    assert spec.format == 2
+    assert spec.format == 1
     assert StoredSpec(StoredSpec.of(spec).packed).spec == spec == from_json(to_json(spec), Spec)
 
 
 @pytest.mark.parametrize("fields", [{"own_scores": True}, {"metrics": {"a": {}, "b": {"judge": True}}}])
-def test_what_a_node_of_format_2_would_ignore_needs_format_3(fields):
+def test_a_feature_of_format_3_waits_for_an_upgrade_only_beside_a_newer_one(fields):
     spec = parse(priority=1, **fields).spec
-    assert (spec.format, parse(own_scores=False, metrics={"a": {"judge": False}}).spec.format) == (3, 2)
+    assert (spec.format, parse(seeded=True, **fields).spec.format) == (1, 8)
     assert StoredSpec(StoredSpec.of(spec).packed).spec == spec == from_json(to_json(spec), Spec)
 
 

@@ -126,8 +126,6 @@ class _Fields(msgspec.Struct, frozen=True, omit_defaults=True):
 
 
 _NAMES = _Fields.__struct_fields__
-_FORMAT_2_FIELDS = _NAMES[_NAMES.index("groups") : _NAMES.index("own_scores")]
-_FORMAT_3_FIELDS = _NAMES[_NAMES.index("own_scores") : _NAMES.index("max_rollouts_per_shard")]
 _FORMAT_8_FIELDS = _NAMES[_NAMES.index("max_rollouts_per_shard") :]
 _written_assignment = vars(_Fields)["assignment"]
 
@@ -161,27 +159,16 @@ class Spec(_Fields, frozen=True):
 
     @property
     def new_features(self) -> list[str]:
-        """The features that it uses and format 1 lacks, the newest last."""
-        return list(self._formats_of_features())
-
-    def _formats_of_features(self) -> dict[str, int]:
+        """The fields that it uses and release 0.9 lacks, the newest last."""
         written = msgspec.to_builtins(msgspec.structs.replace(self, params=None))
-        formats = {name: 2 for name in _FORMAT_2_FIELDS if name in written}
-        if self.weighting == "shards":
-            formats['weighting="shards"'] = 2
-        if self.close == "hold":
-            formats['close="hold"'] = 3
-        if any(metric.judge for metric in (self.metrics or {}).values()):
-            formats["a metric's judge"] = 3
-        formats |= {name: 3 for name in _FORMAT_3_FIELDS if name in written}
         if self.max_rollouts_per_shard == self.rollouts_per_shard:  # see `as_before_plans`
             written.pop("max_rollouts_per_shard", None)
-        return formats | {name: 8 for name in _FORMAT_8_FIELDS if name in written}
+        return [name for name in _FORMAT_8_FIELDS if name in written]
 
     @property
     def format(self) -> int:
-        """A cluster takes the job only once all of its nodes know this format."""
-        return max(self._formats_of_features().values(), default=1)
+        """A cluster takes the job only once all of its nodes know this format. 1 if any node will do."""
+        return 8 if self.new_features else 1
 
     @property
     def policy(self) -> Redundancy:
