@@ -1,6 +1,6 @@
 """Prints how long the largest jobs keep a reducer from answering, and the largest reducer's memory.
 
-python benchmarks/pauses.py [tie] [ranges] [late]
+python benchmarks/pauses.py [tie] [ranges] [failures] [uris] [late]
 
 A pause is the longest wait for `/livez`, which a process of its own asks each node for every 5 ms.
 """
@@ -22,6 +22,7 @@ from clippool.model import limits
 from clippool.model.rows import report_dtype
 from clippool.model.spec import key_of
 from clippool.node.local import LocalCluster
+from clippool.protocol.job.failures import MAX_FAILED_SHARDS
 from clippool.simulate.meter import Meter
 
 SHARDS, METRICS = limits.MAX_SHARDS, [f"m{at:02}" for at in range(limits.MAX_METRICS)]
@@ -88,7 +89,34 @@ def tie(cluster, client, reporter):
 def ranges(cluster, client, reporter):
     """The result lists 500,000 ranges as counted, and as many as missing."""
     send(reporter, job := client.submit("ranges", **PLAIN), np.arange(0, SHARDS, 2), ())
+    measured(cluster, "ranges, status", job.status)
     measured(cluster, "ranges", job.cancel)
+    measured(cluster, "ranges, a late report", lambda: send(reporter, job, [1], ()))
+
+
+def failures(cluster, client, reporter):
+    """The result lists as many failures as it can."""
+    job = client.submit("failures", **PLAIN | {"min_coverage": 0.5})
+    send(reporter, job, np.arange(MAX_FAILED_SHARDS, SHARDS), ())
+    for shard in range(MAX_FAILED_SHARDS):
+        reporter.fail(job.id, shard, f"the sandbox of task {shard} did not start")
+    reporter.flush(timeout=600)
+    measured(cluster, "failures, status", job.status)
+    measured(cluster, "failures", lambda: (job.close(), job.wait()))
+
+
+def uris(cluster, client, reporter):
+    """Each of a million rollouts has a link of its own."""
+
+    def report():
+        for part in np.arange(SHARDS).reshape(-1, FRAME_ROWS):
+            links = [f"s3://transcripts/nightly/{number}.json" for number in part.tolist()]
+            reporter.report_rollouts(job.id, part // 10, part % 10, part % 3 / 2, links)
+            reporter.flush(timeout=300)
+
+    job = client.submit("uris", **PLAIN | {"shards": SHARDS // 10, "rollouts_per_shard": 10, "close": "hold"})
+    measured(cluster, "uris, reporting", report)
+    measured(cluster, "uris", lambda: (job.close(), job.wait()))
 
 
 def late(cluster, client, reporter):
@@ -113,7 +141,7 @@ def late(cluster, client, reporter):
 
 if __name__ == "__main__":
     logging.disable(logging.WARNING)  # of late reports
-    cases = {case.__name__: case for case in (tie, ranges, late)}
+    cases = {case.__name__: case for case in (tie, ranges, failures, uris, late)}
     for name in sys.argv[1:] or cases:
         with tempfile.TemporaryDirectory() as folder, LocalCluster(folder, reducers=1) as cluster:
             os.environ.update(cluster.env())

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import pickle
 
 import msgspec
 import numpy as np
@@ -10,9 +11,11 @@ import pytest
 from clippool.model.report import packed
 from clippool.model.spec import key_of
 from clippool.protocol.consensus.state import State
-from clippool.protocol.reports import values
-from clippool.protocol.reports.names import Names
+from clippool.protocol.messages import encode
+from clippool.protocol.reports import many_sources, tables, values
+from clippool.protocol.reports.names import Names, distinct_in_parts
 from clippool.protocol.reports.packing import unpack_slice
+from clippool.protocol.reports.values import Reports
 from clippool.storage import encoding
 from clippool.storage.encoding import pack_reports, unpack_reports
 from tests.reducer.staging import restart, run, submit, until
@@ -38,8 +41,35 @@ def test_packed_slices_keep_every_name():
     assert unpack_reports(pack_reports(reports := from_a_worker_each(np.arange(50_000)))) == reports
 
 
-@pytest.fixture
-def small_slices(monkeypatch):
+def test_no_dict_of_sources_grows_large(monkeypatch):
+    monkeypatch.setattr(many_sources, "MAX_IN_ONE_DICT", 100)
+    names = Names()
+    for name in NAMES:
+        names.learn([name])
+    assert max(map(len, names.by_key.parts)) <= 101
+    assert names.by_key == {0: ""} | {key_of(name): name for name in NAMES}
+    reports = Reports(names=names.by_key)
+    assert (
+        pickle.loads(pickle.dumps(reports))
+        == msgspec.msgpack.decode(encode(reports), type=Reports)
+        == reports
+    )
+    list(names.prune([np.array(list(map(key_of, NAMES[:600])), np.uint64)]))
+    assert set(names.by_key.values()) == {"", *NAMES[:600]}
+
+
+@pytest.mark.parametrize("sorted_keys", [1, 50, 10**5])
+def test_keys_in_parts_are_the_distinct_keys_in_order(sorted_keys, monkeypatch):
+    monkeypatch.setattr("clippool.protocol.reports.names.SORTED_KEYS", sorted_keys)
+    keys = np.array([0, 2**63, 2**64 - 1, *map(key_of, NAMES)], np.uint64)
+    parts = list(distinct_in_parts([np.sort(keys[:500]), keys[:0], np.sort(keys[300:])], 20))
+    assert max(map(len, parts)) <= 20 and np.concatenate(parts).tolist() == sorted(keys.tolist())
+
+
+@pytest.fixture(params=[many_sources.MAX_IN_ONE_DICT, 20])
+def small_slices(request, monkeypatch):
+    monkeypatch.setattr(many_sources, "MAX_IN_ONE_DICT", request.param)
+    monkeypatch.setattr(tables, "NAMED_WORKERS", request.param)
     for module in values, encoding:
         monkeypatch.setattr(module, "SLICE_BYTES", 50 * ROW_BYTES + 3)
 

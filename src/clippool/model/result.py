@@ -26,7 +26,7 @@ DoubtCause = Literal[
 RangeBasis = Literal["declared", "evident", "seen"]
 
 
-class Failure(msgspec.Struct, frozen=True, repr_omit_defaults=True):
+class Failure(msgspec.Struct, frozen=True, repr_omit_defaults=True, gc=False):
     """Why an attempt at a shard gave no report."""
 
     shard: int

@@ -15,6 +15,7 @@ from clippool.protocol.placement.partitions import PartitionMap
 from clippool.protocol.placement.recovery import Disk, DiskHistory
 from clippool.protocol.register import Ballot, Proposal, Register
 from clippool.protocol.reports.late import LateGaps, LateRows
+from clippool.protocol.reports.many_sources import as_dict
 from clippool.protocol.reports.values import Decision, Entry, Listed, RedoDecision, Reports, Search
 
 
@@ -512,7 +513,7 @@ Sent = (
     | WithBlob | GetPiece | Piece | Fenced | Coming | Drain | Drained | Letters
 )  # fmt: skip
 
-encode = msgspec.msgpack.Encoder().encode
+encode = msgspec.msgpack.Encoder(enc_hook=as_dict).encode
 decode_record: Any = msgspec.msgpack.Decoder(Record).decode
 decode_message: Any = msgspec.msgpack.Decoder(Sent).decode
 decode_envelope: Any = msgspec.msgpack.Decoder(tuple[int, int, Sent]).decode

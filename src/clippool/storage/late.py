@@ -121,7 +121,9 @@ def _lost_before(record: Record, link: ChainLink) -> list[int]:
 def _rewritten(chain: Chain, tag: int = 0) -> Record:
     """The chain as one record. A broken one has the given tag, so that it equals no partial copy."""
     key, closed_ms, own, lost, is_restored = chain
-    link = ChainLink(NOWHERE if lost else 0, own.rows, own.names, own.metrics, own.stamps, is_restored, lost)
+    link = ChainLink(
+        NOWHERE if lost else 0, own.rows, dict(own.names), own.metrics, own.stamps, is_restored, lost
+    )
     return Record(key, closed_ms, tag if lost else tag_of(own, is_restored=is_restored), _encode(link))
 
 

@@ -12,7 +12,6 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from clippool.model.provenance import Source
 from clippool.protocol.messages import (
     Accept,
     Copy,
@@ -29,6 +28,7 @@ from clippool.protocol.messages import (
 )
 from clippool.protocol.register import Proposal
 from clippool.protocol.reports import values
+from clippool.protocol.reports.many_sources import Sources, with_room
 from clippool.protocol.reports.values import RedoDecision, Reports
 
 Content = Reports | list[bytes]  # a proposal's reports, or its packed slices
@@ -103,7 +103,7 @@ class Blob:
         self.logged = 0  # how much of its size
         self.segment: float = math.inf  # of the log, from which on its pieces lie
         self._gathered: io.BytesIO | list[bytes] = []
-        self._names: dict[int, Source] = {}
+        self._names: Sources = {}
 
     @property
     def is_logged(self) -> bool:
@@ -115,7 +115,7 @@ class Blob:
         if isinstance(content, list):
             return Piece(self.label, start, content[start])
         piece = content.piece(start)
-        return Piece(self.label, start, piece.rows, piece.names if self.label.metrics else {})
+        return Piece(self.label, start, piece.rows, dict(piece.names) if self.label.metrics else {})
 
     def add(self, piece: Piece) -> None:
         """Take a piece that is being logged. The first begins afresh, and one out of turn is ignored."""
@@ -129,7 +129,8 @@ class Blob:
             self._gathered = [] if label.is_packed else io.BytesIO(bytes(label.size))
         gathered = self._gathered
         (gathered.append if isinstance(gathered, list) else gathered.write)(piece.data)
-        self._names |= piece.names
+        self._names = with_room(self._names)
+        self._names.update(piece.names)
         if self.is_logged:
             self.content = (
                 gathered

@@ -53,7 +53,7 @@ def in_new_cells(spec: Spec, old: Spec, taken: Reports, *, adds_rollouts: bool) 
             singles.append(_moved(_kept(rows, ~are_beaten), before, spec, start))
     if adds_rollouts and (are_smaller := (sizes := sizes_of_reports(old, whole)) < layout.per_shard).any():
         apart = unfolded(layout, whole[are_smaller], sizes[are_smaller], names)
-        whole, names = whole[~are_smaller], names | apart.names
+        whole, names = whole[~are_smaller], {**names, **apart.names}
         singles.append(apart.array)
     items = np.concatenate([rows.view((np.void, rows.itemsize)) for rows in (whole, *singles)])
     order = items.view(whole.dtype)["shard"].argsort(kind="stable")

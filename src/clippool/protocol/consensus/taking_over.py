@@ -80,7 +80,8 @@ def taken_over(
         best_first = np.append(allowed[~is_last], allowed[is_last])
     places = best_first.take(np.unique(shards.take(best_first), return_index=True)[1])
     disputed = _disputed(late.array, allowed[allowed >= late_from] - late_from)
-    known, metrics = ChainMap[int, Source](counted.names, late.names, {0: ""}), dtype["values"].shape[0]
+    known = ChainMap[int, Source](counted.names, late.names, {0: ""})  # type: ignore[arg-type]  # only read
+    metrics = dtype["values"].shape[0]
     step = max(values.SLICE_BYTES // ((counted.size_bytes + late.size_bytes) // len(shards)), 1)
 
     def rows_from(start: int) -> Rows:

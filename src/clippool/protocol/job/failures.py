@@ -5,6 +5,7 @@ Any others wait for a place. They travel only with their slice of the job, when 
 
 import sys
 from collections.abc import Callable
+from itertools import compress
 
 import numpy as np
 from msgspec import UNSET
@@ -31,10 +32,11 @@ class Failures:
         self._first_bytes = self._repeated_bytes = 0
         self._has_failed: NDArray[np.bool_] | None = None  # by shard, once it has been full
         self._swept_edit = -1
+        self._in_order: tuple[NDArray[np.int64], list[Failure]] | None = None  # `by_shard`, until it changes
 
     def make_room(self, coming: list[Failure], table: Table) -> list[Failure]:
         """Shards that have a report give up their places. Returns the failures that need one."""
-        coming = [one for one in coming if not table.has(one.shard)]
+        coming = [one for one in coming if one != self.by_shard.get(one.shard) and not table.has(one.shard)]
         if len(self.by_shard) + len(coming) > MAX_FAILED_SHARDS:
             self._sweep(table)
         return coming
@@ -81,7 +83,7 @@ class Failures:
         if used_bytes >= MAX_WHOLE_BYTES:
             failure = _shortened(failure)
         self._count(failure.error, 1)
-        self.by_shard[shard] = failure
+        self.by_shard[shard], self._in_order = failure, None
         if self._has_failed is not None:
             self._has_failed[shard] = True
 
@@ -96,6 +98,7 @@ class Failures:
             self._has_failed[shards] = False
         for shard in shards:
             self._count(self.by_shard.pop(shard).error, -1)
+            self._in_order = None
 
     def _count(self, text: str, change: int) -> None:
         if (size := len(text.encode())) <= SHORT_BYTES:
@@ -108,8 +111,19 @@ class Failures:
         else:
             self._first_bytes += change * size
 
+    def _ordered(self) -> tuple[NDArray[np.int64], list[Failure]]:
+        if not self._in_order:
+            shards = np.sort(np.fromiter(self.by_shard, np.int64, len(self.by_shard)))
+            self._in_order = shards, list(map(self.by_shard.__getitem__, shards.tolist()))
+        return self._in_order
+
     def listed(self) -> list[Failure]:
-        return [self.by_shard[shard] for shard in sorted(self.by_shard)]
+        return self._ordered()[1][:] if self.by_shard else []
+
+    def standing(self, table: Table) -> list[Failure]:
+        """The listed ones whose shards still have no report."""
+        shards, failures = self._ordered()
+        return list(compress(failures, (~table.are_complete()[shards]).tobytes()))
 
 
 def untimed(failure: Failure) -> Failure:

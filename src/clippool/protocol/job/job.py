@@ -3,10 +3,12 @@
 import math
 import zlib
 from collections.abc import Iterator, Mapping, Sequence
-from itertools import compress
+from itertools import compress, starmap
+from operator import attrgetter
 from typing import Any, Literal
 
 import numpy as np
+from msgspec import Struct
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
@@ -38,6 +40,13 @@ from clippool.record.doubts import NOBODY, Doubts
 
 Reason = Cause | Literal["redo"]
 _NO_FINGERPRINT = -1, 0
+
+
+class _Attempt(Struct, array_like=True, gc=False):
+    """A pair that the garbage collector need not visit."""
+
+    shard: int
+    attempt: int
 
 
 class Disturbance:
@@ -229,8 +238,9 @@ class JobReplica:
             return waiting
         if not (failures := self.notes.failures.by_shard):
             return []
-        shards = np.sort(np.fromiter(failures if shard is None else failures.keys() & {shard}, np.int64))
-        return [failures[one] for one in shards[~self.table.are_complete()[shards]].tolist()]
+        if shard is None:
+            return self.notes.failures.standing(self.table)
+        return [failures[shard]] if shard in failures and not self.table.has(shard) else []
 
     def _waiting_failures(self, part: slice) -> list[Failure]:
         waiting = self.notes.failures.waiting_in(range(self.spec.shards)[part])
@@ -277,7 +287,7 @@ class JobReplica:
             note = self.note(with_checkpoints=False)
             facts = (
                 replace(note, failures=[], expect=None, rollouts_run={}, failed=b""),
-                [(f.shard, f.attempt) for f in note.failures],
+                list(starmap(_Attempt, map(attrgetter("shard", "attempt"), note.failures))),
             )
             self._fingerprint = table.edit, zlib.crc32(table.checksum(), zlib.crc32(encode(facts)))
         return self._fingerprint[1]

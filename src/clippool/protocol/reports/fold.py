@@ -96,7 +96,7 @@ def late_as_reports(spec: Spec, late: Reports) -> Reports:
     singles = folded(spec, Reports(best.tobytes(), late.names, late.metrics))
     rows = np.concatenate([whole, singles.array[~np.isin(singles.array["shard"], whole["shard"])]])
     in_order = rows[rows["shard"].argsort(kind="stable")]
-    return Reports(in_order.tobytes(), late.names | singles.names, late.metrics)
+    return Reports(in_order.tobytes(), {**late.names, **singles.names}, late.metrics)
 
 
 def with_own_keys(reports: Reports) -> Reports:

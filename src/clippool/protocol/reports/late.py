@@ -35,7 +35,7 @@ class LateRows(msgspec.Struct, array_like=True, gc=False, frozen=True, tag=60):
     def of(cls, key: int, closed_ms: int, reports: Reports) -> "LateRows":
         count = len(reports.array)
         jobs, times = key.to_bytes(8, "little") * count, closed_ms.to_bytes(8, "little") * count
-        return cls(jobs, times, reports.rows, reports.names, reports.metrics, reports.stamps)
+        return cls(jobs, times, reports.rows, dict(reports.names), reports.metrics, reports.stamps)
 
     @property
     def size_bytes(self) -> int:

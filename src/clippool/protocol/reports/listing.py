@@ -21,7 +21,7 @@ class Listing(NamedTuple):
 
     spec: Spec
     rows: Rows  # as stored. Each one's `worker` is a key of `names`
-    names: dict[int, Source]
+    names: Mapping[int, Source]
     lost: dict[int, tuple[LostDraw, ...]]  # by number. It also has those of rollouts that are only pending
 
     @property

@@ -13,10 +13,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from clippool.model.provenance import Provenance, Source, extra_bytes, source_key, workers_of
+from clippool.protocol.reports.many_sources import Sources, parts_of, with_room
 
 MIN_NAMES_TO_PRUNE = 100_000
 MIN_BYTES_TO_PRUNE = 64 * 2**20  # of provenance, added since the last pruning
 MAX_SPARE_SHARE = 0.25
+SORTED_KEYS = 100_000  # in one step
 PRUNED_NAMES, PRUNED_ROWS, ROWS_A_TABLE = 5_000, 100_000, 100  # in one step, and a table's fixed cost
 _NO_RECENT: tuple[NDArray[np.uint64], dict[int, Source]] = np.zeros(1, np.uint64), {0: ""}
 
@@ -25,6 +27,16 @@ def distinct(numbers: NDArray[Any]) -> NDArray[Any]:
     """Like `np.unique`, but several times faster."""
     ordered = np.sort(numbers)
     return np.concatenate([ordered[:1], ordered[1:].compress(ordered[1:] != ordered[:-1])])
+
+
+def distinct_in_parts(runs: list[NDArray[np.uint64]], most: int) -> Iterator[NDArray[np.uint64]]:
+    """The distinct keys of these ascending runs, in order, and at `most` so many at a time."""
+    parts = sum(map(len, runs)) // SORTED_KEYS + 1
+    edges = np.array([(part << 64) // parts for part in range(1, parts)], np.uint64)
+    for pieces in zip(*(np.split(run, run.searchsorted(edges)) for run in runs), strict=True):
+        keys = distinct(np.concatenate(pieces))
+        for start in range(0, len(keys), most):
+            yield keys[start : start + most].copy()
 
 
 def names_of(
@@ -42,10 +54,12 @@ class Introductions:
     """Gives each name with the first slice of reports that needs it. A million at once would hold the GIL."""
 
     def __init__(self, known: Mapping[int, Source]) -> None:
-        self._known, self.given = known, dict[int, Source]()
+        self._known = known
+        self.given: Sources = {}
 
     def for_next(self, workers: NDArray[np.uint64]) -> dict[int, Source]:
-        self.given |= (names := names_of(workers, self._known, self.given))
+        self.given = with_room(self.given)
+        self.given.update(names := names_of(workers, self._known, self.given))
         return names
 
     def rest(self) -> dict[int, Source]:
@@ -56,7 +70,7 @@ class Names:
     """The sources of the reports in one reducer's open jobs."""
 
     def __init__(self, known: Mapping[int, Source] | None = None) -> None:
-        self.by_key: dict[int, Source] = {0: ""}
+        self.by_key: Sources = {0: ""}
         self.has_extras = False  # whether any source has had `extra_bytes`
         self._provenance_keys = defaultdict[str, "array[int]"](partial(array, "Q"))  # by each of its workers
         self._hashed: set[Source] = set()
@@ -77,6 +91,7 @@ class Names:
     def add(self, sources: Mapping[int, Source]) -> None:
         if self._renewed is not None:
             self._renewed.update(sources)
+        self.by_key = with_room(self.by_key)
         if Provenance not in map(type, sources.values()):
             self.by_key.update(sources)
             return
@@ -145,9 +160,12 @@ class Names:
         self._prune_at = MIN_NAMES_TO_PRUNE + 2 * (before - len(unused))
 
     def _unused(self, tables: Iterable[NDArray[np.uint64]]) -> Generator[None, None, NDArray[np.uint64]]:
-        known = np.fromiter(self.by_key, np.uint64, len(self.by_key))
+        parts = []
+        for part in parts_of(self.by_key):
+            parts.append(np.fromiter(part, np.uint64, len(part)))
+            yield
+        (known := np.concatenate(parts)).sort()
         yield
-        known.sort()
         is_used, rows = np.zeros(len(known), bool), 0
         for workers in tables:
             for start in range(0, len(workers) or 1, PRUNED_ROWS):

@@ -153,7 +153,7 @@ def with_sources(
     new_keys, packed = list(map(source_key, sources)), bytearray(reports.rows)
     np.frombuffer(packed, rows.dtype)["worker"][which] = np.array(new_keys, np.uint64).take(places)
     return replace(
-        reports, rows=bytes(packed), names=reports.names | dict(zip(new_keys, sources, strict=True))
+        reports, rows=bytes(packed), names={**reports.names, **dict(zip(new_keys, sources, strict=True))}
     )
 
 

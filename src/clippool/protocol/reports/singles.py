@@ -1,6 +1,7 @@
 """Single rollouts among a job's stored rows and cells. `model.rollouts` has their layout."""
 
 from bisect import bisect_left
+from collections.abc import Mapping
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -168,7 +169,7 @@ class Lists(NamedTuple):
     lengths: Ints  # -1 for a source that does not say
 
     @classmethod
-    def of(cls, spec: Spec, names: dict[int, Source], keys: list[int]) -> "Lists":
+    def of(cls, spec: Spec, names: Mapping[int, Source], keys: list[int]) -> "Lists":
         lists = [None if isinstance(one, str) else one.lost for one in map(names.__getitem__, keys)]
         if spec.seeded and not spec.task:
             lists = [None if one else one for one in lists]
@@ -176,12 +177,14 @@ class Lists(NamedTuple):
         return cls(np.fromiter(lists, object, len(lists)), lengths)
 
 
-def losses_of(spec: Spec, ranges: Ranges, names: dict[int, Source], keys: list[int], places: Ints) -> Losses:
+def losses_of(
+    spec: Spec, ranges: Ranges, names: Mapping[int, Source], keys: list[int], places: Ints
+) -> Losses:
     """`keys` are the distinct sources of `ranges.scores`, and `places` has each row's place among them."""
     return losses_in(spec, ranges, names, Lists.of(spec, names, keys), places)
 
 
-def losses_in(spec: Spec, ranges: Ranges, names: dict[int, Source], lists: Lists, places: Ints) -> Losses:
+def losses_in(spec: Spec, ranges: Ranges, names: Mapping[int, Source], lists: Lists, places: Ints) -> Losses:
     """A rollout's own list of lost draws is believed. Without one, the last that was pending applies.
 
     As with reports, a `seeded` job with no task loses nothing by a rerun, unless the scores differ.

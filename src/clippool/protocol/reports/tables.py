@@ -27,7 +27,8 @@ from clippool.protocol._place import gather, malformed, place
 from clippool.protocol.reports import values
 from clippool.protocol.reports.columns import SMALL_PAGES_FROM_BYTES, Column
 from clippool.protocol.reports.duplicates import Cells, Outdated, resolve
-from clippool.protocol.reports.names import Names, distinct, names_of
+from clippool.protocol.reports.many_sources import Sources, with_room
+from clippool.protocol.reports.names import Names, distinct, distinct_in_parts, names_of
 from clippool.protocol.reports.outranked import Outranked, Step
 from clippool.protocol.reports.redone import paint
 from clippool.protocol.reports.shortfall import Shortfall
@@ -40,7 +41,7 @@ _NO_SNAPSHOT, _NOT_PACKED = (-1, Reports(), b""), (-1, b"", np.zeros(0, np.uint6
 MAX_DUPLICATES = 2_000  # duplicates that may wait before they are resolved
 BUSY_SWEEPS = 5
 SUMMED_SLICES = 6  # in one step of a checksum
-NAMED_WORKERS = 20_000  # in one step of a snapshot
+NAMED_WORKERS = 10_000  # in one step of a snapshot
 FREED_BYTES = 2**24  # in one step
 MAY_BE_SHORT = 1 << 31  # above a shard's count of single rollouts: one was offered that lacks some score
 FIRST_CELLS, FIRST_JOBS = 2**22, 64
@@ -584,7 +585,9 @@ class Table:
         """One field of its reports, in shard order."""
         self._settle()
         column = self._own(self.tables._cells).view(self.tables.cell_dtype)["row"][name]
-        return column[part].compress(self._own(self.tables._seen)[part], axis=0)
+        seen = self._own(self.tables._seen)[part]
+        # `compress` is quicker, but it first copies the empty cells too, and so touches all their pages.
+        return column[part].compress(seen, axis=0) if len(seen) <= self._slice_shards else column[part][seen]
 
     def workers(self) -> NDArray[np.uint64]:
         """Of its reports, outranked ones too."""
@@ -825,13 +828,13 @@ class Table:
             yield
             if self.edit != edit:
                 return
-        keys, named = distinct(np.concatenate(workers)), dict[int, Source]()
-        for start in range(0, len(keys), NAMED_WORKERS):
-            if start:
+        named: Sources = {}
+        for keys in distinct_in_parts(workers, NAMED_WORKERS):
+            if named:
                 yield
                 if self.edit != edit:
                     return
-            named |= names.of(keys[start : start + NAMED_WORKERS].copy())
+            (named := with_room(named)).update(names.of(keys))
         reports = Reports(packed.getvalue(), named, self.tables.metrics)
         self._snapshot = edit, reports, digest.digest()
 

@@ -1,6 +1,6 @@
 """Turns whole reports into single rollouts, so that a later job can add to them, or a team can list them."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 
 import numpy as np
 from numpy.typing import NDArray
@@ -24,12 +24,12 @@ def sizes_of_reports(spec: Spec, rows: Rows) -> Ints:
     return rollouts_run(n, unscored, first).clip(max=2**40).astype(np.int64)
 
 
-def are_listed(rows: Rows, names: dict[int, Source], most: int) -> Flags:
+def are_listed(rows: Rows, names: Mapping[int, Source], most: int) -> Flags:
     """Whether each whole report lists the very scores that it sums up, and at most so many."""
     return np.array([_scores_of(row, names, most) is not None for row in rows], bool)
 
 
-def _scores_of(row: np.void, names: dict[int, Source], most: int) -> NDArray[np.float64] | None:
+def _scores_of(row: np.void, names: Mapping[int, Source], most: int) -> NDArray[np.float64] | None:
     source, values = names[int(row["worker"])], row["values"]
     if isinstance(source, str) or not 0 < len(source.scores) <= 8 * most * len(values):
         return None
@@ -40,7 +40,7 @@ def _scores_of(row: np.void, names: dict[int, Source], most: int) -> NDArray[np.
     return scores if (is_close & (has.sum(axis=0) == n)).all() else None
 
 
-def unfolded(layout: Layout, rows: Rows, sizes: Ints, names: dict[int, Source]) -> Reports:
+def unfolded(layout: Layout, rows: Rows, sizes: Ints, names: Mapping[int, Source]) -> Reports:
     """A row in `layout` for each of these reports' `sizes` rollouts.
 
     Those of a report that does not list its scores are `AVERAGED`: together they keep its mean and spread.

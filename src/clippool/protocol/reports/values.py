@@ -4,7 +4,7 @@ Each is a map of named fields, so a later release can add some.
 """
 
 import hashlib
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from functools import cache, cached_property
 from itertools import islice
 
@@ -19,6 +19,7 @@ from clippool.model.provenance import PROVENANCE_FORMAT, LostDraw, Source, extra
 from clippool.model.rows import Rows, report_dtype
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import FORMAT, PLAN_FORMAT, Spec, StoredSpec, key_of
+from clippool.protocol.reports.many_sources import as_dict
 from clippool.protocol.reports.names import names_of
 
 CONFLICTING = 1 << 31  # set in `attempt` once reports of the shard have differed
@@ -43,7 +44,7 @@ class Reports(msgspec.Struct, frozen=True, gc=False):
     """At most one row for each cell, in order. `fold.folded` makes reports of the single rollouts."""
 
     rows: bytes = b""  # as `row_dtype(metrics)`
-    names: dict[int, Source] = {}  # its rows' sources by key, and perhaps a few others
+    names: Mapping[int, Source] = {}  # its rows' sources by key, and perhaps a few others
     metrics: int = 1
     stamps: bytes = b""  # uint64, to choose between reports of one attempt; absent once the set is chosen
 
@@ -53,7 +54,8 @@ class Reports(msgspec.Struct, frozen=True, gc=False):
 
     def __reduce__(self) -> tuple[object, ...]:
         """Pickling each source by itself takes ten times as long, and holds up the reducer meanwhile."""
-        return _unpickled, (self.rows, msgspec.msgpack.encode(self.names), self.metrics, self.stamps)
+        names = msgspec.msgpack.encode(self.names, enc_hook=as_dict)
+        return _unpickled, (self.rows, names, self.metrics, self.stamps)
 
     def digest(self) -> bytes:
         return hashlib.sha256(self.rows).digest()
