@@ -47,6 +47,7 @@ SUITES = {
             ONE_BROKEN, jobs=tuple((max(200 // (7 * at % 24 + 1), 20), 20) for at in range(24))
         ),
         "200 jobs": Lab(broken=3),
+        "a tenth of the fleet": Lab(score="slow passes", broken=6),
     },
     "agents": {
         "the default": Lab(),

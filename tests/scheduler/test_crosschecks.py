@@ -6,8 +6,8 @@ from random import Random
 import numpy as np
 import pytest
 
+from clippool.scheduler.jobs.job import TaskJob
 from clippool.scheduler.jobs.screening import Screening
-from clippool.scheduler.listings import Listings
 from clippool.scheduler.messages import SHIFTS
 from clippool.scheduler.workers import crosschecks, suspicions
 from clippool.scheduler.workers.crosschecks import CrossCheck
@@ -59,18 +59,63 @@ def test_false_alarms_convict_nobody_and_keep_to_their_budget(monkeypatch):
 
 
 @pytest.mark.slow
-def test_a_check_holds_only_the_jobs_that_its_worker_has_run(monkeypatch):
-    keeps_last, held = Listings.keeps_last, {True: set(), False: set()}
+def test_a_check_holds_only_the_jobs_that_its_worker_has_moved(monkeypatch):
+    await_checks, held = TaskJob.await_checks, {True: set(), False: set()}
 
-    def watched(listings, job, now):
-        is_held = keeps_last(listings, job, now)
-        if listings._suspected == {"0"} and job.terms.shards <= listings.vouched_for:
-            held["0" in job.workers].add(is_held)
-        return is_held
+    def watched(job, likely_broken, now):
+        await_checks(job, likely_broken, now)
+        if likely_broken == ["0"] and job.shards.is_settled:
+            has_moved = ("0", None) in job.contributors and job.screening.effect_of(["0"]) >= 0.25
+            held[has_moved].add(job.outbox.awaits_check)
 
-    monkeypatch.setattr(Listings, "keeps_last", watched)
+    monkeypatch.setattr(TaskJob, "await_checks", watched)
     run = Faulty("alike", jobs=((30, 4),) * 50, slots=(16,) * 12, draw_s=2, preempted=0).run()
     assert run.convicted == [0] and held == {True: {True}, False: {False}}
+
+
+def one_of_three_scores_zeros(shards, until=math.inf, **spec):
+    def draw(worker, given, rollout):
+        score = Random(9 * given.shard + rollout + given.seed).random()
+        return (score * (fleet.now > until), 0.04) if worker == 2 else (score, 0.15)
+
+    fleet = AgentFleet([1] * 3, "generator", draw)
+    spec |= {"rollouts_per_shard": 5, "value_range": (0, 1), "redundancy": "replicate:2"}
+    return fleet, fleet.submit(shards=shards, **spec)
+
+
+@pytest.mark.parametrize("shards", [40, 100])
+def test_a_fleets_only_job_does_not_close_while_its_cross_check_is_winning(shards):
+    fleet, job = one_of_three_scores_zeros(shards)
+    fleet.run()
+    assert job.convicted == {"2"} and not job.wins[2] and mean_of(job) == pytest.approx(0.5, abs=0.06)
+
+
+def test_a_job_that_waits_for_a_check_closes_once_the_suspect_is_cleared():
+    fleet, job = one_of_three_scores_zeros(40, until=9)
+    assert fleet.run(until=11).scheduler.jobs[job.id].outbox.awaits_check
+    assert not fleet.run().convictions and len(job.reports) == 40 and job.closed_at < 300
+
+
+def test_a_job_waits_for_no_check_past_half_of_its_deadline():
+    fleet, job = one_of_three_scores_zeros(40, deadline_s=24)
+    assert fleet.run() and 12 <= job.closed_at < 13 and len(job.reports) == 40
+
+
+def test_a_job_waits_for_no_check_that_has_lost_its_controls():
+    fleet, job = one_of_three_scores_zeros(40)
+    fleet.at(11, lambda: [fleet.kill(each, is_replaced=False) for each in (1, 2)])
+    assert fleet.run() and 11 < job.closed_at < 90 and len(job.reports) == 40
+
+
+def test_the_effect_of_a_workers_draws_is_the_change_in_the_mean_without_them():
+    screening, scores = Screening({"": 0}), np.random.default_rng(0).random(100)
+    for shard, score in enumerate(scores):
+        screening.add(str(shard // 10), shard, 0, Draw(0, 1, (score,)))
+    assert screening.effect_of(["0"]) == math.inf
+    list(screening.weigh(bytes(100), (), (), 10))
+    assert screening.effect_of(["0"]) == pytest.approx(
+        abs(scores.mean() - scores[10:].mean()) * 10 / scores.std()
+    )
 
 
 def test_a_jobs_first_draws_wait_until_there_are_enough_to_weigh_them_against():
@@ -151,11 +196,5 @@ def test_one_control_alone_convicts_nobody():
 
 @pytest.mark.slow
 def test_a_sound_suspect_that_differs_from_only_one_control_gets_that_one_checked():
-    def draw(worker, given, rollout):
-        return (0.0, 0.04) if worker == 2 else (Random(9 * given.shard + rollout + given.seed).random(), 0.15)
-
-    fleet = AgentFleet([1] * 3, "generator", draw)
-    job = fleet.submit(
-        shards=150, rollouts_per_shard=5, deadline_s=3600, value_range=(0, 1), redundancy="replicate:2"
-    )
+    fleet, job = one_of_three_scores_zeros(150)
     assert fleet.run().standing("convicted") == [2] and not job.wins[2]

@@ -133,7 +133,8 @@ class Hosts:
             )
             for one in (job.shards.open[shard].live if shard in job.shards.open else ())
         ]
-        return FleetView(host.census(job.invited, now).workers, slow, host.awaited_limit(job, now), running)
+        workers = host.census(job.invited, now).workers
+        return FleetView(workers, slow, host.awaited_limit(job, now), running, job.outbox.awaits_check)
 
     def _act_soon(self, hosted: _Hosted) -> None:
         self._changed[hosted] = None

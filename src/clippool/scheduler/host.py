@@ -424,7 +424,9 @@ class Host:
             job for job in owing if job.shards.undealt or not self._offering.awaits_verdicts(job.id, now)
         ]
         for job in owing:
-            del self._owing[job.id]
+            job.await_checks(self._view.likely_broken, now)
+            if not job.outbox.awaits_check:
+                del self._owing[job.id]
         return [(job, step) for job in owing for step in iter(partial(job.outbox.next_step, now), None)]
 
     def stepped(self, job: TaskJob, now: float) -> None:

@@ -217,6 +217,7 @@ class View(_Letter):
     full_limits: list[str] = []
     unusual: list[str] | None = None  # the workers that may get no lots. None while there are no lots
     missing: list[str] = []  # the busy workers that have missed a heartbeat
+    likely_broken: list[str] = []  # the workers whose cross-checks a job waits for before it closes
 
 
 class Alive(_Letter):

@@ -35,7 +35,6 @@ class Listings:
         self.behind: set[str] = set()  # hosts
         self.has_changed = False  # the queue, since the matcher last looked
         self.vouched_for = 0.0  # see `Standings.vouches_for`
-        self._suspected = frozenset[str]()  # the workers in cross-checks
         self.deals = 0
         self._post, self._fleet = post, fleet
         self._hosts: dict[str, _Host] = {}
@@ -62,10 +61,6 @@ class Listings:
         if flow := self._flows.get(job.owner):
             flow.shards += max(job.supply.undealt - offer.supply.undealt, 0)
         job.supply, job.hold_until = offer.supply, now + offer.hold_s
-        if job.workers is not None:
-            job.workers.update(offer.busy)
-        elif job.supply.undealt == job.terms.shards:
-            job.workers = set()
         is_current = self.current.get(job.id) is job
         for worker, count in offer.busy.items():
             change = count - job.busy.pop(worker, 0)
@@ -135,10 +130,8 @@ class Listings:
                 self.has_changed |= change < 0
 
     def keeps_last(self, job: ListedJob, now: float) -> bool:
-        """A closed job cannot be redone, so it stays open while one of its workers may soon be convicted."""
-        has_suspect = self._suspected and (job.workers is None or not self._suspected.isdisjoint(job.workers))
-        is_in_doubt = job.terms.shards > self.vouched_for or bool(has_suspect)
-        return is_in_doubt and job.may_hold and now < job.hold_until
+        """A closed job cannot be redone, so it stays open until the fleet's record vouches for it."""
+        return job.terms.shards > self.vouched_for and job.may_hold and now < job.hold_until
 
     def file(self, job: ListedJob, now: float) -> None:
         """After any change to a job."""
@@ -184,9 +177,9 @@ class Listings:
                 for job in host.jobs.values():
                     self.file(job, now)
 
-    def review(self, vouched_for: float, suspected: frozenset[str], now: float) -> None:
-        has_new_doubt = vouched_for < self.vouched_for or not suspected <= self._suspected
-        self.vouched_for, self._suspected = vouched_for, suspected
+    def review(self, vouched_for: float, now: float) -> None:
+        has_new_doubt = vouched_for < self.vouched_for
+        self.vouched_for = vouched_for
         for job in self.current.values() if has_new_doubt else ():
             self.file(job, now)
         for id, deals in list(self._held.items()):

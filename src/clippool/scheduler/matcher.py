@@ -279,7 +279,9 @@ class Matcher:
         for host in [name for name, channel in self._channels.items() if now - channel.heard_at > LEASE_S]:
             del self._channels[host]
             self.listings.forget_host(host, now)
-        self.listings.review(self.standings.vouches_for, frozenset(checks), now)
+        self.listings.review(self.standings.vouches_for, now)
+        if self.replays.suspicions.likely_broken:
+            self._matching.offer_replays(now)
         self._poked = {key: times for key, times in self._poked.items() if now - times[1] < MAX_BEAT_S}
 
     def flush(self, now: float) -> None:
@@ -305,6 +307,7 @@ class Matcher:
         unusual = self._unusual if self._matching.has_lots(now) else None
         slow, missing = dict(fleet.slow), list(fleet.missing)
         view = View(self._run_id, censuses, slow, fleet.lease_s, has_backlog, full, unusual, missing)
+        view.likely_broken = self.replays.suspicions.likely_broken
         if view != self._view or now - self._view_sent_at >= VIEW_S:
             self._view, self._view_sent_at = view, now
             for reducer in self._post.reducers():

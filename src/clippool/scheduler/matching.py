@@ -314,6 +314,13 @@ class Matching:
             self._serve(request := line.popitem(last=False)[0], now)
             self._budget -= request.state == "resting"
 
+    def offer_replays(self, now: float) -> None:
+        """Deal them to idle workers at once, since jobs may be waiting for their cross-check."""
+        for request in [request for line in self._waiting.values() for request in line]:
+            if self._replays.suspicions.may_have_replay_for(request.worker):
+                del self._waiting[request.info.task_version, request.info.team][request]
+                self._serve(request, now)
+
     def tick(self, now: float) -> None:
         while self._lent and now > self._lent[0][0]:
             _, job, slots = self._lent.popleft()

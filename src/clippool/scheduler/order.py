@@ -42,7 +42,6 @@ class ListedJob:
     granted: int = 0  # slots that `supply` does not allow for yet
     counted: int = 0  # toward its owner's share and its limits
     busy: dict[str, int] = field(default_factory=dict)  # running attempts, by worker
-    workers: set[str] | None = None  # all that have run any of it. None if it may have begun unseen
 
     @property
     def owner(self) -> str | None:

@@ -209,8 +209,10 @@ def _peek(
     return replace(explaining.peek(job_id, spec, pooled, now.age_s), **forecast(spec, reports, now)._asdict())
 
 
-def _waiting_for_limit(spec: Spec, name: str | None) -> str | None:
-    if name is None:
+def _waiting_for_scheduler(spec: Spec, fleet: FleetView) -> str | None:
+    if fleet.awaits_check:
+        return "It waits for a cross-check of a worker whose scores look wrong: see `clippool workers`."
+    if (name := fleet.awaited_limit) is None:
         return None
     if not name:
         return f"It runs as many rollouts as its max_running of {spec.max_running:,} allows."
@@ -267,7 +269,7 @@ def with_progress(entry: Entry, states: list[JobState], fleet: FleetView = NO_FL
         if failed
         else ShardSet(),
         waiting_for=max((one.job_error for one in states), default="")
-        or _waiting_for_limit(spec, fleet.awaited_limit)
+        or _waiting_for_scheduler(spec, fleet)
         or explaining.waiting_for(spec, count, shares, note.map_ended, fleet.workers),
     )
     return replace(running(entry), progress=progress)

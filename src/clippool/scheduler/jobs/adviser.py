@@ -82,6 +82,10 @@ class Adviser:
             self._rest_until = now + max(MIN_REST_S, REST_S_PER_VALUE * rows["values"].size / 3)
         return self._unless_left_open(self.advice, now)
 
+    def put_off_closing(self, now: float) -> None:
+        """The replicas lack the last reports, so they cannot have found the goal met."""
+        self._closes_by = max(self._closes_by, now + waiting.CLOSING_S)
+
     def _unless_left_open(self, advice: Advice, now: float) -> Advice:
         """Replicas of another release may not find the goal met. Then only more shards can end the job."""
         if not advice.is_met or self._rule.spec.close == "hold" or self._at_least == self._rule.spec.shards:

@@ -19,6 +19,7 @@ from clippool.scheduler import tickets
 from clippool.scheduler.identities import id_of, subject_of
 from clippool.scheduler.jobs import hangs
 from clippool.scheduler.jobs.attempts import OPEN_END
+from clippool.scheduler.jobs.closing import MAX_SHIFT
 from clippool.scheduler.jobs.dealing import Dealer, Dealt
 from clippool.scheduler.jobs.outbox import ShardReport
 from clippool.scheduler.jobs.reserves import Reserves
@@ -165,6 +166,17 @@ class TaskJob(JobState):
         has_ended = is_settled and bool(shards.spent) and spec.close != "hold"
         if has_ended != self._has_ended:
             self._has_ended = self.outbox.must_end_map = has_ended
+
+    def await_checks(self, likely_broken: Sequence[str], now: float) -> None:
+        """A result cannot be changed, so the last save waits for the verdicts that are likely to move it."""
+        own = [
+            id
+            for id in (likely_broken if self.shards.is_settled and now < self.hold_until else ())
+            if not self.contributors.isdisjoint([who := subject_of(id), (who[0], ANY_TEAM)])
+        ]
+        self.outbox.awaits_check = bool(own) and self.screening.effect_of(own) >= MAX_SHIFT
+        if self.outbox.awaits_check and self.adviser:
+            self.adviser.put_off_closing(now)
 
     def _can_retry(self, index: int, workers: set[str], fleet: Census, now: float) -> bool:
         """Whether a failed shard runs again, or one of these workers may take it."""

@@ -60,6 +60,7 @@ def load(job: TaskJob, saved: Saved, clock: Callable[[], float]) -> Work:
     if is_first:
         shards.saves_singly = saved.takes_rollouts
         shards.note_earlier_redos(saved.generation, saved.redone_shards)
+        job.screening.lacks_draws = bool(len(saved.shards) or saved.rollouts)
         _learn_range(job, saved)
     yield from each_in_slices(
         range(len(saved.shards)), lambda at: _learn_from(job, saved, at, is_first, clock())

@@ -75,6 +75,7 @@ class JobOutbox:
         """`run_id` tells this scheduler's count of rollouts from those of earlier ones."""
         self.rollouts = 0  # begun in this scheduler's time, whether or not they count
         self.may_close = False  # the next save may be the job's last
+        self.awaits_check = False  # so nothing that could close the job is sent
         self.unsaved: dict[int, ShardReport] = {}  # by shard, until the replicas have answered
         self.unsaved_rollouts: dict[int, dict[int, ReportedRollout]] = {}  # likewise, and by rollout
         self.checkpoints = Checkpointer(job_key, run_id)
@@ -171,6 +172,8 @@ class JobOutbox:
         if self.must_read:
             self.must_read = False
             return Read()
+        if self.awaits_check:
+            return self._take_note() if note else None
         due = (
             one for one in self.unsaved.values() if now >= self._plain_until or not affects_result(one.source)
         )

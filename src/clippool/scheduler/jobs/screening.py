@@ -95,6 +95,18 @@ class _Scores:
     def forget(self, worker: str) -> None:
         self._sums[self._rows.get(worker, [])] = 0
 
+    def effect_of(self, workers: Iterable[str]) -> tuple[float, float]:
+        """The number of scores, and how many standard errors these workers' scores add to their mean."""
+        count, total, squares = self._sums.sum(0)[:3].tolist()
+        own, own_total = (
+            self._sums[[self._rows[id] for id in workers if id in self._rows], :2].sum(0).tolist()
+        )
+        if 0 < own == count:
+            return count, math.inf
+        if not own or (variance := squares / count - (total / count) ** 2) <= 0:
+            return count, 0.0
+        return count, (total / count - (total - own_total) / (count - own)) / math.sqrt(variance / count)
+
     def prune(self, done: Container[int]) -> None:
         if len(self._runs) > self._most_runs:
             self._runs = {run: sums for run, sums in self._runs.items() if run[1] not in done}
@@ -160,6 +172,7 @@ class Screening:
     """One job's. `columns` has the place in a draw's scores of each metric to test on."""
 
     def __init__(self, columns: Mapping[str, int]) -> None:
+        self.lacks_draws = False  # an earlier scheduler counted some, or they were saved as a whole shard
         self._columns = columns
         self._new: list[_Held] = []
         self._groups = defaultdict[int, _Group](_Group)
@@ -181,6 +194,21 @@ class Screening:
             held[:] = sorted(each for each in held if each[2] != worker)
         for scores in self._scores.values():
             scores.forget(worker)
+
+    def effect_of(self, workers: Sequence[str]) -> float:
+        """The most that their draws move a mean of any group, or of the job, in standard errors.
+
+        It is infinite if some of the job's scores have not been weighed here.
+        """
+        if self._has_held or self.lacks_draws or not self._scores:
+            return math.inf
+        most = 0.0
+        for metric in self._columns:
+            own = [one.effect_of(workers) for (_, name), one in self._scores.items() if name == metric]
+            draws = sum(count for count, _ in own)
+            of_job = sum(effect * math.sqrt(count / draws) for count, effect in own if count)
+            most = max(most, abs(of_job), *(abs(effect) for _, effect in own))
+        return most
 
     def is_due(self, running: int, is_settled: bool, now: float) -> bool:
         """Call it after any change to the number of running attempts."""

@@ -234,7 +234,7 @@ class JobState:
         generation = min(
             (each.generation for each in counted if not each.is_recalled), default=self.generation
         )
-        shard.is_saved_whole = True
+        shard.is_saved_whole = self.screening.lacks_draws = True
         self.closing.lengths.note_shard(shard.index, folded.provenance.seconds)
         self.shared.pop(shard.index, None)
         if folded.provenance.others:

@@ -72,6 +72,7 @@ class CrossCheck:
     rollouts: int  # in one replay
     moved_at: float  # when a replay was last dealt or heard of
     may_hand_on: bool = True  # to a check of one of its controls. Such a check may not
+    suspicion: float = 0  # the log odds against the suspect from its counted draws. They never convict
     odds: float = 1  # what the decided pairs have won
     odd_control: Worker | None = None  # the pairs with this one have won it all, so it is the likelier fault
     pairs: list[Pair] = field(default_factory=list)
@@ -79,8 +80,17 @@ class CrossCheck:
     unpaired: list[Pair] = field(default_factory=list)
     controls: Counter[Worker] = field(default_factory=Counter)
 
-    def deal_own(self) -> Pair | None:
-        if len(self.pairs) >= MAX_PAIRS or len(self.open) >= MAX_OPEN or len(self.unpaired) >= MAX_UNPAIRED:
+    @property
+    def decided(self) -> int:
+        return len(self.pairs) - len(self.open)
+
+    @property
+    def net_odds(self) -> float:
+        """Less the least that a real fault would have won, so that pairs which all tie clear the suspect."""
+        return self.odds * math.exp(-LEAST_GAIN * self.decided)
+
+    def deal_own(self, most_open: int = MAX_OPEN) -> Pair | None:
+        if len(self.pairs) >= MAX_PAIRS or len(self.open) >= most_open or len(self.unpaired) >= MAX_UNPAIRED:
             return None
         lap, place = divmod(len(self.pairs), len(self.shards))
         self.pairs.append(pair := Pair(self.shards[place], lap))
@@ -132,8 +142,13 @@ class CrossCheck:
             elif pair.control in numbers:
                 yield *pair.leads, numbers[pair.control]
 
-    def finding(self, is_trusted: Callable[[Worker], bool], needed: float = ODDS) -> tuple[bool, int | None]:
-        """Whether it is over, and the bet that convicts the suspect, if one does."""
+    def finding(
+        self, is_trusted: Callable[[Worker], bool], needed: float = ODDS, prior: float = 1
+    ) -> tuple[bool, int | None]:
+        """Whether it is over, and the bet that convicts the suspect, if one does.
+
+        The `prior` odds against the suspect bear only on how soon it is cleared.
+        """
         table = np.array([(0, 0, 1), *self._leads(is_trusted)])
         logs = math.log(2) - np.logaddexp(0, -2 * table[:, :2, None] * BETS)  # of 1 + tanh
         by_control = np.zeros((len(self.controls) + 2, *logs.shape[1:]))
@@ -150,5 +165,4 @@ class CrossCheck:
                 self.odd_control = best
                 return True, None
         is_spent = len(self.pairs) >= MAX_PAIRS and not self.open
-        least = CLEARED_AT * math.exp(LEAST_GAIN * (len(self.pairs) - len(self.open)))
-        return is_spent or self.odds < least, None
+        return is_spent or prior * self.net_odds < CLEARED_AT, None

@@ -3,6 +3,9 @@
 A worker's *suspicion* is a CUSUM of the screenings' log likelihood ratios, for each metric and shift. The
 screening is only approximate, so the level that starts a check rises with the replays spent on workers that
 were not convicted. Those therefore cost at most `BUDGET` in the long run, whatever the scores are like.
+
+A suspect is *likely broken* once its suspicion and its check together have odds that hardly any sound fleet
+of this size would show. Jobs then wait for the check. Until then it runs few pairs at once, to waste few.
 """
 
 import math
@@ -22,13 +25,19 @@ from clippool.scheduler.jobs.hearing import declared_scores
 from clippool.scheduler.jobs.job import TaskJob
 from clippool.scheduler.messages import FIRST_REPLAY, MIN_WORKERS, SHIFTS, Screened
 from clippool.scheduler.tickets import order_for
-from clippool.scheduler.workers.crosschecks import ODDS, CrossCheck, Pair, Scores
+from clippool.scheduler.workers.crosschecks import MAX_OPEN, ODDS, CrossCheck, Pair, Scores
 from clippool.scheduler.workers.fleet import Fleet, Worker
 from clippool.scheduler.workers.reputation import LIMIT, TILTS
 from clippool.scheduler.workers.standing import MAX_EVIDENCE_SHARDS, Standings
 from clippool.wire.work import MAX_BEAT_S, Assignment, News, Order, WorkerInfo
 
 LEVEL = 11.0
+LIKELY_ABOVE, USUAL_WORKERS = 2.0, 100  # above `LEVEL`, in a fleet of up to this size
+MAX_PRIOR = 20.0  # the most odds from a suspicion that pairs must outweigh to clear a worker
+MAX_LOG_ODDS = 100.0
+TELLING_PAIRS = 100  # a real fault has shown by then, so a high suspicion counts no more
+FIRST_OPEN = 24  # pairs at once, until the suspect is likely broken
+VERDICT_S = 10.0  # by then a stored verdict has reached every host
 BUDGET = 0.005  # replayed draws for each that was screened
 DRAWS_PER_LEVEL, DRAWS_PER_WORKER = 60, 1  # replays raise the level by 1 for each so many
 USUAL_DRAWS = 400  # what a check is taken to waste while it runs, over the odds that it has won
@@ -64,6 +73,8 @@ class Suspicions:
         random: Random,
     ) -> None:
         self.checks: dict[str, CrossCheck] = {}  # by suspect
+        self.likely_broken: list[str] = []  # as of the last review
+        self._convicted_at: dict[str, float] = {}  # those of them whose verdicts are on their way
         self._fleet, self._standings, self._jobs = fleet, standings, jobs
         self._secret, self._random = secret, random
         self._alarms: dict[str, _Alarm] = {}  # of the workers that await a check
@@ -74,18 +85,34 @@ class Suspicions:
     def jobs_in_use(self) -> set[str]:
         return {each.job for each in self._alarms.values()} | {each.job for each in self.checks.values()}
 
+    def _level_after(self, wasted_draws: float) -> float:
+        return LEVEL + wasted_draws / (DRAWS_PER_LEVEL + DRAWS_PER_WORKER * len(self._fleet.live))
+
     @property
     def _level(self) -> float:
-        step = DRAWS_PER_LEVEL + DRAWS_PER_WORKER * len(self._fleet.live)
-        return (
-            LEVEL
-            + (self._debt + sum(USUAL_DRAWS / max(each.odds, 1) for each in self.checks.values())) / step
-        )
+        unsure = (each for each in self.checks.values() if not self._is_likely(each))
+        return self._level_after(self._debt + sum(USUAL_DRAWS / max(each.odds, 1) for each in unsure))
+
+    @property
+    def _by_chance(self) -> float:
+        """How much higher the highest suspicion is in a sound fleet of this size."""
+        return math.log(max(len(self._fleet.live) / USUAL_WORKERS, 1))
+
+    def _prior(self, check: CrossCheck) -> float:
+        """The odds that its suspicion has won, beyond those that start a check."""
+        most = MAX_LOG_ODDS if check.decided < TELLING_PAIRS else self._by_chance
+        return math.exp(min(check.suspicion - self._level_after(self._debt), most))
+
+    def _is_likely(self, check: CrossCheck) -> bool:
+        return self._prior(check) * check.net_odds > math.exp(LIKELY_ABOVE + self._by_chance)
 
     def add(self, job: str, screened: Screened) -> None:
         self._debt = max(self._debt - BUDGET * screened.draws, 0)
         logs = np.frombuffer(screened.logs, np.float32).reshape(-1, len(SHIFTS)).astype(float)
         sums = self._standings.reputation.suspect(screened.metric, screened.workers, logs)
+        for at, worker in enumerate(screened.workers) if self.checks else ():
+            if (check := self.checks.get(worker)) and check.metric == screened.metric and check.may_hand_on:
+                check.suspicion = float(sums[at, np.multiply(SHIFTS, check.sign) > 0].max())
         for at in np.flatnonzero(sums.max(1) > self._level).tolist():
             shift = int(sums[at].argmax())
             if logs[at, shift] > 0 and (worker := screened.workers[at]) not in self.checks:
@@ -102,6 +129,20 @@ class Suspicions:
         for id, alarm in sorted(self._alarms.items(), key=lambda item: -item[1].level):
             if alarm.job in self._jobs:
                 self._begin(id, self._alarms.pop(id), now)
+        self._list_likely_broken(now)
+
+    def _list_likely_broken(self, now: float) -> None:
+        """No job waits for a check that stands still, as one does that has too few controls."""
+        self._convicted_at = {
+            id: now if id in self._standings.to_store else at
+            for id, at in self._convicted_at.items()
+            if now - at < VERDICT_S
+        }
+        moved_since = now - QUIET_BEAT_S - self._fleet.lease_s
+        likely = (
+            id for id, one in self.checks.items() if one.moved_at > moved_since and self._is_likely(one)
+        )
+        self.likely_broken = sorted({*likely, *self._convicted_at})
 
     def _begin(self, id: str, alarm: _Alarm, now: float) -> None:
         """At most a third of a job's workers are suspects, so that the rest can be their controls."""
@@ -124,6 +165,7 @@ class Suspicions:
                 rollouts,
                 now,
                 alarm.level < math.inf,
+                alarm.level,
             )
 
     def _is_trusted(self, worker: Worker) -> bool:
@@ -134,7 +176,7 @@ class Suspicions:
         check.settle(self._fleet.live.__contains__)
         # The bets on ranks are fair too, so what they have won may be staked on the check.
         needed = min(ODDS, LIMIT / max(reputation.evidence(worker.id), 1))
-        is_over, bet = check.finding(self._is_trusted, needed)
+        is_over, bet = check.finding(self._is_trusted, needed, min(self._prior(check), MAX_PRIOR))
         self._standings.checked[worker.id] = check.odds
         if job and bet is not None and not worker.verdict:
             tilt = TILTS.tolist().index(check.sign * PROBATION_TILTS[bet])
@@ -147,18 +189,23 @@ class Suspicions:
             self._wanting.pop(check, None)
             self._replays = {key: one for key, one in self._replays.items() if one.check is not check}
             reputation.lift_suspicion(worker.id)
-            if not worker.verdict:
+            if worker.verdict:
+                self._convicted_at[worker.id] = now
+            else:
                 self._debt += 2 * len(check.pairs) * check.rollouts
             if (odd := check.odd_control) and odd.id not in self.checks:
                 self._alarms[odd.id] = _Alarm(math.inf, -check.sign, check.job, check.group, check.metric)
+
+    def may_have_replay_for(self, worker: Worker) -> bool:
+        return bool(self._wanting) or worker.id in self.checks
 
     def deal(self, worker: Worker, info: WorkerInfo, now: float) -> Assignment | None:
         """A suspect's own replay, or a trusted worker's control of another's."""
         if info.form == "record":
             return None
         if check := self.checks.get(worker.id):
-            job = self._jobs[check.job]
-            if job and job.invited.admits(info) and (pair := check.deal_own()):
+            job, most_open = self._jobs[check.job], MAX_OPEN if self._is_likely(check) else FIRST_OPEN
+            if job and job.invited.admits(info) and (pair := check.deal_own(most_open)):
                 self._wanting[check] = None
                 return self._assign(check, pair, job, worker.id, info, now)
         elif self._wanting and worker.is_sound and self._is_trusted(worker):
