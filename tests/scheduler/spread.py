@@ -7,7 +7,6 @@ import pytest
 
 from clippool.model.provenance import EVERY_ROLLOUT, unpack_scores
 from clippool.scheduler.limits import GATHER_S, Keeper
-from clippool.scheduler.messages import FIRST_TRIAL
 from tests.scheduler.agents import AgentFleet
 
 
@@ -22,13 +21,8 @@ class SpreadFleet(AgentFleet):
     def __init__(self, slots, draw, seed=0, loss=0.0):
         self.loss, self.sent, self.limits = loss, [], {}
         self._network, self._arrivals, self._keepers, self._keepers_open_at = Random(seed), {}, {}, 0
-        self.first_attempts, self.queue_s, self._has_lost_a_host = {}, {}, False
+        self.queue_s = {}
         super().__init__(slots, "rollout", draw, seed)
-
-    def _draw(self, worker, given, rollout):
-        if given.attempt < FIRST_TRIAL:
-            self.first_attempts.setdefault((given.job, given.shard, rollout), (worker, given.attempt))
-        return super()._draw(worker, given, rollout)
 
     def delay_s(self, sender, to, letter):
         self.sent.append((to, letter))
@@ -50,7 +44,6 @@ class SpreadFleet(AgentFleet):
         if self.scheduler.matcher_at in names:
             self._keepers, self._keepers_open_at = {}, self.now + GATHER_S
         self.scheduler.kill(*names)
-        self._has_lost_a_host = True
         for job in self.jobs.values():
             if job.closed_at is None:
                 self.announce(job)
@@ -66,20 +59,13 @@ class SpreadFleet(AgentFleet):
         return Counter(each.given.job for worker in live for each in worker.machine._on_slots.values())
 
     def check_first_draws(self):
-        """Every job has closed, and counts each rollout's first draw or lists it as lost.
-
-        A dead worker's draws that follow a listed one of the same attempt are dropped whatever their
-        outcomes, and need not be listed.
-        """
+        """Every job has closed, and counts each rollout's first draw or lists it as lost."""
         for job in self.jobs.values():
             assert job.closed_at is not None
             for shard, report in job.reports.items():
                 lost = {loss.rollout for loss in report.source.lost}
                 scores = unpack_scores(report.source.scores)
                 assert len(scores) == job.spec.rollouts_per_shard
-                dropped = {self.first_attempts.get((job.id, shard, rollout)): rollout for rollout in lost}
                 for rollout, score in enumerate(scores):
-                    worker, _ = attempt = self.first_attempts[job.id, shard, rollout]
-                    is_dropped = worker in self.dead and dropped.get(attempt, rollout) < rollout
-                    if not ({rollout, EVERY_ROLLOUT} & lost or (is_dropped and self._has_lost_a_host)):
+                    if not {rollout, EVERY_ROLLOUT} & lost:
                         assert score == pytest.approx(self.first_draws[job.id][shard, rollout][0], abs=1e-6)

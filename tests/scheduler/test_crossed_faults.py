@@ -94,6 +94,11 @@ def test_a_first_draw_counts_while_its_copy_is_quiet(monkeypatch):
     assert fleet.run() and job.closed_at < 25
 
 
+def run_on_uncleared(monkeypatch):
+    """As workers before 0.12 do."""
+    monkeypatch.setattr("clippool.scheduler.jobs.clearance.window_for", lambda *_: 0)
+
+
 @pytest.mark.parametrize("read_s", [0, 9], ids=["news after the checkpoint", "news before it"])
 def test_a_copy_that_no_checkpoint_lists_hides_no_earlier_crash(monkeypatch, read_s):
     """The copy is taken never to have arrived. Its news comes only once the scheduler has moved."""
@@ -117,6 +122,7 @@ def test_a_copy_that_no_checkpoint_lists_hides_no_earlier_crash(monkeypatch, rea
             monkeypatch.setattr(saving, "read", lambda *given: fleet.spawn(read_late(*given)) or ())
         fleet.move_scheduler()
 
+    run_on_uncleared(monkeypatch)
     fleet = Deaf([], draw)
     job = fleet.submit(shards=1, rollouts_per_shard=2, redundancy="replicate:2", max_attempts=9)
     fleet.at(3, lambda: (fleet.join(1), fleet.join(1)))
@@ -159,6 +165,7 @@ def test_an_attempt_that_is_stopped_between_two_draws_lists_the_one_that_it_then
 
     stopped = []
     monkeypatch.setattr(host, "hear", hear)
+    run_on_uncleared(monkeypatch)
     fleet = SpreadFleet([1], lambda _worker, given, _rollout: (float(given.attempt == 0), 5))
     job = fleet.submit(shards=1, rollouts_per_shard=2)
     source = fleet.run() and job.reports[0].source

@@ -224,10 +224,14 @@ def test_a_lazy_worker_tells_of_each_start_within_a_moment():
     submit(fleet, 8, 200, rollouts_per_shard=20)
     for until in range(4, 20):
         jobs = fleet.run(until=until).scheduler.jobs
-        known = {(id, each.shard): each.started for id, job in jobs.items() for each in job.shards.live}
+        known = {
+            (id, each.shard, each.number): each.started
+            for id, job in jobs.items()
+            for each in job.shards.live
+        }
         running = [each for worker in fleet.workers for each in worker.machine._on_slots.values()]
         assert all(each.lazy_s for each in running)
-        assert all(known[each.key[:2]] == each.started for each in running if each.stepped_at < until - 0.35)
+        assert all(known[each.key] == each.started for each in running if each.stepped_at < until - 0.35)
 
 
 def test_one_hosts_jobs_do_not_take_a_whole_large_fleet(monkeypatch):

@@ -36,7 +36,8 @@ def test_a_job_that_resumes_a_killed_run_and_adds_rollouts_runs_no_saved_one_aga
         gate.touch()
         crew.hire("b")
         job = crew.client.submit(f"{old.id}-more", from_job=old.id, rollouts_per_shard=7)
-        assert job.result(TIMEOUT_S).redrawn == {"retried": 1}
+        # If the first three were brief, the killed slot had been cleared for its last rollout too.
+        assert job.result(TIMEOUT_S).redrawn in ({"retried": 1}, {"retried": 1, "preempted": 1})
         assert [at for _, at, who in crew.attempts() if who == "b"] == [3, 4, 5, 6]
         rollouts = list(job.rollouts())
         assert [one.scores for one in rollouts] == scores_of(crew, "aaabbbb")

@@ -110,7 +110,7 @@ def test_a_stuck_rollout_costs_its_neighbours_nothing_and_its_slot_comes_back(tm
 
 
 def test_the_two_forms_are_not_mixed_up():
-    with pytest.raises(clippool.Invalid, match="--slots"):
+    with pytest.raises(clippool.Invalid, match="--processes"):
         with_slot("tests.worker.tasks:run", lambda slot, run: run(None), concurrency=2)
     with pytest.raises(TypeError, match="does not yield"):
         clippool.rollout(lambda rollout: (yield 1))

@@ -19,7 +19,7 @@ import msgspec
 from clippool.dispatch.places import MAX_CACHED
 from clippool.dispatch.port import SchedulingPort
 from clippool.model.spec import key_of
-from clippool.scheduler.letters import CALL_S, Grant, Letter, Told, Want
+from clippool.scheduler.letters import CALL_S, SKIPPED_S, Grant, Letter, Told, Want
 
 TURN_S = 0.003
 MIN_PAUSE_S, MAX_PAUSE_S = 0.002, 0.01
@@ -124,7 +124,7 @@ def _is_worth_delivering(letter: Letter, waited_s: float) -> bool:
     """A reducer that is far behind starts no new work, and skips the calls that have been given up."""
     if isinstance(letter, Grant):
         letter.slots = 0
-    return waited_s < 2 * CALL_S or not isinstance(letter, Told | Want)
+    return waited_s < SKIPPED_S or not isinstance(letter, Told | Want)
 
 
 async def _stop_with(error: Exception) -> None:

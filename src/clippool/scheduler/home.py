@@ -152,7 +152,9 @@ class Home:
         host_of, by_host = self._post.host_of, dict[str | None, Told]()
 
         def told_to(host: str | None) -> Told:
-            return by_host.get(host) or by_host.setdefault(host, Told(0, tell.worker, [], [], tell.clock_s))
+            return by_host.get(host) or by_host.setdefault(
+                host, Told(0, tell.worker, [], [], tell.clock_s, tell.round_trip_s)
+            )
 
         replays = []
         for news in tell.news:

@@ -14,6 +14,7 @@ from clippool.model.spec import Spec
 from clippool.model.tokens import may_report
 from clippool.record.doubts import Doubts
 from clippool.scheduler import letters, quiet
+from clippool.scheduler.answers import HOLD_S, Answer, HeldAnswers
 from clippool.scheduler.identities import id_of
 from clippool.scheduler.jobs.hearing import RESEND_S, Reply, hear
 from clippool.scheduler.jobs.job import TaskJob
@@ -59,7 +60,7 @@ class Host:
         self._random, self._run_id = random, run_id
         self._offering = Offering(post, run_id // 2)
         self._quiet, self._load = quiet.QuietAttempts(), quiet.Load(now)
-        self._assemblies = Assemblies(secret)
+        self._assemblies, self._held = Assemblies(secret), HeldAnswers(post)
         self._view, self._viewed_at = View(-1, [], {}, LEASE_S), now
         self._missing = frozenset[str]()  # as in the view
         self._censuses: dict[Eligibility, Census] = {}
@@ -74,12 +75,13 @@ class Host:
         self._recheck: dict[str, tuple[float, float]] = {}  # by settled job: since, and when next
         self._stops: dict[str, Stops] = {}  # of the jobs that must know when a stopped attempt has ended
         self._running = 0  # attempts, at the last tick
+        self._repeated_by = -math.inf  # when workers will have sent again all news that was skipped
         self._ticked_at = self._review_at = self._flush_at = now
 
     @property
     def is_idle(self) -> bool:
         """Nothing will happen until a letter or a job comes, so ticks may be rare."""
-        return not (self._active or self._owing)
+        return not (self._active or self._owing or self._held)
 
     # Jobs
 
@@ -132,6 +134,7 @@ class Host:
     def _remove(self, job: TaskJob, *, is_closed: bool) -> None:
         job.outbox.checkpoints.abandon()
         self._lazy.pop(job.id, None)
+        self._held.forget(job.id)
         self._offering.remove(job.id, is_closed=is_closed)
         for by_job in (
             self.jobs,
@@ -210,7 +213,7 @@ class Host:
     def receive(self, sender: str, letter: ToHost, now: float) -> None:
         self._notice_stall(now)
         if isinstance(letter, Told):
-            self._post.send(sender, letters.Orders(letter.call, self._told(letter, now)))
+            self._told(sender, letter, now)
         elif isinstance(letter, letters.LotGrant):
             letter.worker = letter.worker._replace(slowness=self._view.slow.get(letter.worker.id, 1))
             self._grant(letter, partial(self._answer_home, sender, letter.grant), now)
@@ -223,6 +226,8 @@ class Host:
             if job := self.jobs.get(letter.job):
                 for fate in (each._replace(watched_until=now + each.watched_until) for each in letter.fates):
                     self._offering.answered(job.id, fate.worker)
+                    if fate.watched_until < self._repeated_by:  # so its draws may have ended unheard
+                        fate = fate._replace(watched_until=-math.inf)
                     if fate.kind != "alive":
                         self._quiet.note_death(job, fate)
                     job.lose(fate, now)
@@ -278,14 +283,11 @@ class Host:
 
     def _lazy_s(self, job: TaskJob) -> float:
         """For the attempts that get an order now."""
-        if (
-            not (self._offering.is_busy and self._view.has_backlog and self._load.is_high)
-            or job.id in self._stops
-        ):
-            return 0
-        if lazy_s := quiet.lazy_s_of(job):
+        is_short_of_time = self._offering.is_busy and self._view.has_backlog and self._load.is_high
+        job.lazy_s = quiet.lazy_s_of(job) if is_short_of_time and job.id not in self._stops else 0
+        if job.lazy_s:
             self._lazy[job.id] = job
-        return lazy_s
+        return job.lazy_s
 
     def _count(self, job: TaskJob) -> int:
         """What counts toward the job's limits."""
@@ -313,17 +315,34 @@ class Host:
     def _profile(self, info: WorkerInfo) -> Profile:
         return Profile(id := id_of(info.name, info.team), info, self._view.slow.get(id, 1))
 
-    def _told(self, told: Told, now: float) -> list[Order]:
+    def _told(self, home: str, told: Told, now: float) -> None:
         worker = self._profile(told.worker)
         self._load.note(sum([len(news.draws) for news in told.news]), self._post.lag_s(), now)
-        speaker = quiet.Speaker(quiet.key_of_run(worker.id, worker.info), told.clock_s)
-        orders = [order for news in told.news if (order := self._hear(worker, speaker, news, now))]
+        speaker = quiet.Speaker(quiet.key_of_run(worker.id, worker.info), told.clock_s, told.round_trip_s)
+        answer = Answer(
+            home, letters.Orders(told.call, []), partial(self._hear, worker, speaker), {}, now + HOLD_S
+        )
+        for news in told.news:
+            if not (order := self._hear(worker, speaker, news, now)):
+                continue
+            if self._awaits_save(news, order):
+                self._held.hold(answer, news, order)
+            else:
+                answer.letter.orders.append(order)
         for job in filter(None, map(self.jobs.get, {news.job: None for news in told.news})):
             if job.mail or job.shards.wanting or job.id not in self._owing or job.id in self._stops:
                 self._changed(job, now, worker.id)
         for fragment in told.fragments:
             self._assemble(fragment, now)
-        return orders
+        self._held.send(answer)
+
+    def _awaits_save(self, news: News, order: Order) -> bool:
+        if not order.reach or order.reach > order.have:
+            return False
+        job = self.jobs[news.job]
+        if not job.lazy_s:
+            self._urgent[job.id] = job
+        return job.outbox.holds(news.shard) and not job.outbox.is_failing
 
     def _hear(self, worker: Profile, speaker: quiet.Speaker | None, news: News, now: float) -> Order | None:
         """There is no `speaker` if the news came through parity peers."""
@@ -347,7 +366,7 @@ class Host:
                 lazy_s = self._lazy_s(job)
                 is_calm = reply.beat_s == (job.beat_s if lazy_s else MAX_BEAT_S)
                 if is_calm and self._quiet.add(speaker, job, info.name, news, lazy_s, now):
-                    return order_for(news, quiet.QUIET_S, reply.have, lazy_s=lazy_s)
+                    return order_for(news, quiet.QUIET_S, reply.have, None, reply.reach, lazy_s)
         return order_for(news, *reply) if is_running or reply.beat_s else None
 
     def _assemble(self, fragment: Fragment, now: float) -> None:
@@ -379,9 +398,12 @@ class Host:
     def tick(self, now: float, has_time: Callable[[], bool] = lambda: True) -> None:
         """Call it often, and within every `STALL_S` while idle. Jobs with no time go first next time."""
         self._notice_stall(now)
+        self._held.expire(now)
         if now >= self._review_at:
             self._review(now)
-        for worker, order in self._quiet.vouch(self._running, self.jobs):
+        if self._post.lag_s() >= letters.SKIPPED_S:
+            self._repeated_by = now + CALL_S + MAX_BEAT_S
+        for worker, order in self._quiet.vouch(self._running, self.jobs, self._repeated_by):
             self._offering.poke(worker, order)
         self._running = sum(len(job.shards.live) for job in self._active.values())
         self._offering.is_busy = self._running >= quiet.MIN_ATTEMPTS
@@ -432,6 +454,8 @@ class Host:
     def stepped(self, job: TaskJob, now: float) -> None:
         """The job has been told how its step ended."""
         if self.jobs.get(job.id) is job:
+            if not job.is_superseded and self._held.release(job, now) and not job.lazy_s:
+                self._urgent[job.id] = job
             (self._reload if job.is_superseded else self._changed)(job, now)
 
     def flush(self, now: float) -> None:

@@ -15,6 +15,7 @@ from clippool.wire.work import Assignment, Fragment, News, Order, WorkerInfo
 
 CALL_S = 2.0  # after this, a request or its answer is taken for lost
 GRANT_S = 0.75 * CALL_S
+SKIPPED_S = 2 * CALL_S  # a worker's news or request that has waited so long is not read
 
 
 class _Letter(Struct, tag=True, array_like=True, gc=False):
@@ -32,6 +33,7 @@ class Told(_Letter):
     news: list[News]
     fragments: list[Fragment]
     clock_s: float = 0  # as in the `Tell`
+    round_trip_s: float = 0
 
 
 class ToldReplays(Told):

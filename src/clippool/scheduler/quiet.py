@@ -84,6 +84,7 @@ class Speaker(NamedTuple):
 
     run: int  # its `key_of_run`
     clock_s: float
+    round_trip_s: float
 
 
 class _Quiet(NamedTuple):
@@ -121,7 +122,8 @@ class QuietAttempts:
             return False
         if not self._by_worker:
             self._last_pass_at = self._pass_at = now
-        quiet = _Quiet(*speaker, job, attempt, now, attempt.elapsed_s, attempt.age_s, lazy_s)
+        clock_s = speaker.clock_s + min(speaker.round_trip_s, MAX_BEAT_S) * attempt.starts_on_answer
+        quiet = _Quiet(speaker.run, clock_s, job, attempt, now, attempt.elapsed_s, attempt.age_s, lazy_s)
         self._by_worker.setdefault(attempt.worker.id, {})[news.ticket] = quiet
         return True
 
@@ -148,10 +150,10 @@ class QuietAttempts:
                 self._to_visit = list(self._by_worker)
                 self._last_pass_at, self._pass_at = self._pass_at, now
 
-    def vouch(self, running: int, jobs: Mapping[str, TaskJob]) -> Iterator[tuple[str, Order]]:
-        """Move some attempts on to when their workers were last heard. `running` is the host's number.
+    def vouch(self, running: int, jobs: Mapping[str, TaskJob], since: float) -> Iterator[tuple[str, Order]]:
+        """Move some attempts on to when their workers were last heard, if that was after `since`.
 
-        Yields each order that is waiting for one of them, with its worker.
+        `running` is the host's number. Yields each order that is waiting for one of them, with its worker.
         """
         left = max(running // SLICES, MIN_SLICE)
         while self._to_visit and left > 0:
@@ -165,8 +167,10 @@ class QuietAttempts:
                 if not is_running or self._listed_at > told_at + QUIET_S + LEASE_S:
                     attempt.elapsed_s = elapsed_s
                     del attempts[ticket]
-                elif heard_at > attempt.heard_at and lazy_s < passed_s < QUIET_S + LEASE_S:
-                    attempt.heard_at = heard_at
+                elif (
+                    heard_at > attempt.heard_at and heard_at > since and lazy_s < passed_s < QUIET_S + LEASE_S
+                ):
+                    attempt.heard_at, attempt.starts_on_answer = heard_at, False
                     attempt.elapsed_s, attempt.age_s = elapsed_s + passed_s, age_s + passed_s
                     job.shards.live.move_to_end(attempt)
                     # Only its own news can show that it is too late to start another attempt's draw first.

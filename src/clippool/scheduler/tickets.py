@@ -39,8 +39,13 @@ def is_genuine(
 
 
 def order_for(
-    news: News, beat_s: float | None, have: int = 0, end: int | None = None, lazy_s: float = 0
+    news: News,
+    beat_s: float | None,
+    have: int = 0,
+    end: int | None = None,
+    reach: int | None = None,
+    lazy_s: float = 0,
 ) -> Order:
     """After a redo attempts' numbers repeat, so the order for one that was dealt since has its ticket."""
     ticket = news.ticket if "." in news.ticket else None
-    return Order(news.job, news.shard, news.attempt, beat_s, None, ticket, have, end, lazy_s)
+    return Order(news.job, news.shard, news.attempt, beat_s, None, ticket, have, end, lazy_s, reach=reach)

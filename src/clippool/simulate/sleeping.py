@@ -6,7 +6,18 @@ from dataclasses import dataclass
 from typing import Any, Literal, Protocol
 
 from clippool.wire.work import Assignment
-from clippool.worker.commands import Command, Event, Form, Freed, Loaded, Outcome, Progress, Start, Trim
+from clippool.worker.commands import (
+    Clear,
+    Command,
+    Event,
+    Form,
+    Freed,
+    Loaded,
+    Outcome,
+    Progress,
+    Start,
+    Trim,
+)
 from clippool.worker.cursor import Cursor
 
 # A `@clippool.rollout` function, a shard function that yields each score, or one that returns them all.
@@ -61,7 +72,14 @@ class SleepingRunner:
             self._begin_rollout(new)
         elif sleeper := self.running.get(command.id):
             if isinstance(command, Trim):
+                was_waiting = sleeper.cursor.is_waiting
                 self._hear(sleeper.cursor.trim(command.end))
+                if was_waiting and sleeper.cursor.is_done:
+                    self._end(sleeper.cursor.finish())
+            elif isinstance(command, Clear):
+                if progress := sleeper.cursor.clear(command.reach, self._clock.time()):
+                    self._hear(progress)
+                    self._begin_rollout(sleeper)
             else:
                 self._end(sleeper.cursor.progress(outcome=Outcome(error="stopped")))
 
@@ -83,7 +101,7 @@ class SleepingRunner:
             self._hear(progress)
         if cursor.is_done or cursor.position == given.rollouts:
             self._end(cursor.finish())
-        else:
+        elif not cursor.is_waiting:
             self._begin_rollout(sleeper)
 
     def _end(self, last: Progress) -> None:

@@ -88,6 +88,7 @@ class Assignment(Struct, omit_defaults=True, gc=False):
     # only this long.
     lazy_s: float = 0
     needs_draws: bool = False  # the shard has scores already, so one record of it all would replace them
+    reach: int | None = None  # as in an `Order`
 
 
 class Draw(Struct, frozen=True, omit_defaults=True, gc=False):
@@ -130,7 +131,7 @@ class News(Struct, omit_defaults=True, gc=False):
     A failure with `retry_s` is the task's `RetryLater`. Any failure ends the attempt.
 
     The rollouts from `steps` up to `started` are running, or were when the attempt ended. Both count from the
-    shard's first rollout.
+    shard's first rollout. An attempt that has come to its `reach` has none running, and waits for an order.
     """
 
     job: Name
@@ -203,6 +204,7 @@ class Order(Struct, omit_defaults=True, gc=False):
     confirm: bool = (
         False  # with a stop: go on telling of the attempt, until it has cleaned up and is released
     )
+    reach: int | None = None  # the rollouts before this one may start. A scheduler before 0.12 sets no limit
 
     @classmethod
     def retell(cls, job: str) -> "Order":

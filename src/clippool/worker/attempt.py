@@ -7,7 +7,7 @@ from typing import Literal
 import msgspec
 
 from clippool.wire.work import Assignment, Draw, News
-from clippool.worker.commands import Form, Outcome, Progress, end_of
+from clippool.worker.commands import Form, Outcome, Progress, end_of, reach_of
 
 # "stopping" is cleaning up, and its outcome is told afterwards. Of "dropped", nothing more is told.
 State = Literal["running", "stopping", "ended", "dropped"]
@@ -49,6 +49,8 @@ class Attempt:
         self.steps = given.first if form == "rollout" else 0
         self.started = given.first + 1 if form == "rollout" else None
         self.end = self.wanted_end = end_of(given)
+        self.reach = reach_of(given)
+        self.is_followed = given.reach is not None  # its scheduler clears each start, and so knows of it
         self.draws: list[Draw] = []  # from `given.first` on
         self.have = given.first  # the scheduler has the draws before this rollout
         self.is_heard = False  # the scheduler has its outcome and all of its draws, though maybe not on disk
@@ -63,13 +65,18 @@ class Attempt:
         self.state, self.stopped_at = state, min(self.stopped_at, now)
 
     def advance(self, progress: Progress, now: float) -> None:
-        if progress.steps != self.steps:
+        if progress.steps != self.steps or self.is_waiting:
             self.stepped_at = now
         self.steps, self.started, self.end = progress.steps, progress.started, progress.end
         if progress.draw:
             self.draws.append(progress.draw)
         if progress.outcome and progress.outcome.is_one_draw:
             self.draws = list(progress.outcome.batch)
+
+    @property
+    def is_waiting(self) -> bool:
+        """For its next rollout to be cleared."""
+        return self.started == self.steps < self.end
 
     @property
     def drawn(self) -> int:
@@ -79,7 +86,7 @@ class Attempt:
     @property
     def times_out_at(self) -> float:
         """Rollouts that started together may really run one after another, so their limits add up."""
-        if self.given.timeout_s is None or self.state != "running":
+        if self.given.timeout_s is None or self.state != "running" or self.is_waiting:
             return math.inf
         started = self.given.rollouts if self.started is None else self.started
         return self.stepped_at + self.given.timeout_s * max(started - self.steps, 1)
@@ -95,7 +102,7 @@ class Attempt:
             round(until - self.began_at, 6),
             draws=_first_of(self.draws[have - given.first : have - given.first + room], room),
             started=self.started,
-            age_s=round(until - self.stepped_at, 6),
+            age_s=0 if self.is_waiting else round(until - self.stepped_at, 6),
             first=given.first,
             end=None if self.end == given.rollouts else self.end,
         )

@@ -36,13 +36,20 @@ class Trim(Struct, tag=True, gc=False):
     end: int
 
 
+class Clear(Struct, tag=True, gc=False):
+    """Let the rollouts before `reach` start."""
+
+    id: int
+    reach: int
+
+
 class Stop(Struct, tag=True, gc=False):
     """Interrupt an attempt. Its last `Progress` comes once it has cleaned up, or has run out of time to."""
 
     id: int
 
 
-Command = Start | Trim | Stop
+Command = Start | Trim | Clear | Stop
 
 
 class Loaded(Struct, tag=True, gc=False):
@@ -87,6 +94,10 @@ class Signalled(Struct, tag=True, gc=False):
 
 
 Event = Loaded | Freed | Progress | Signalled
+
+
+def reach_of(assignment: Assignment) -> int:
+    return assignment.rollouts if assignment.reach is None else assignment.reach
 
 
 def end_of(assignment: Assignment) -> int:

@@ -7,7 +7,7 @@ from random import Random
 
 from clippool.model.errors import Invalid
 from clippool.wire.work import Draw
-from clippool.worker.commands import Form, Outcome, Progress, Start, end_of
+from clippool.worker.commands import Form, Outcome, Progress, Start, end_of, reach_of
 from clippool.worker.scoring import Scores, record_of
 from clippool.worker.seeds import MAX_ROLLOUTS
 
@@ -22,7 +22,7 @@ class Cursor:
     def __init__(self, start: Start, form: Form, now: float) -> None:
         self._id, self._given, self._form = start.id, start.assignment, form
         self.position = self._given.first if form == "rollout" else 0  # of the next score
-        self._end = end_of(self._given)
+        self._end, self._reach = end_of(self._given), reach_of(self._given)
         self._is_lazy = self._tells_draws = form == "rollout"
         self._is_in_step, self._has_too_many = True, False
         self._seeds_read = 0
@@ -40,9 +40,14 @@ class Cursor:
         return self.position >= self._end and (self._form == "rollout" or self._end < self._given.rollouts)
 
     @property
+    def is_waiting(self) -> bool:
+        """Whether the next rollout must not start until it is cleared."""
+        return self._reach <= self.position < self._end and self._started is not None
+
+    @property
     def _started(self) -> int | None:
         if self._form == "rollout" or (self._is_lazy and self._is_in_step and self._seeds_read):
-            return min(self.position + 1, self._end)
+            return min(self.position + 1, self._end, self._reach)
         return None
 
     def progress(self, draw: Draw | None = None, outcome: Outcome | None = None) -> Progress:
@@ -61,7 +66,7 @@ class Cursor:
         return None if self._started == before else self.progress()
 
     def add(self, scores: Scores, now: float, uri: str = "") -> Progress | None:
-        """Take the next rollout's scores. Unless `is_done`, that starts the one after it."""
+        """Take the next rollout's scores. Unless `is_done` or `is_waiting`, that starts the one after it."""
         if self.position >= MAX_ROLLOUTS:
             raise Invalid(f"a shard may have at most {MAX_ROLLOUTS:,} scores")
         if self._given.needs_draws and self._tells_draws and self.position == self._given.rollouts:
@@ -81,6 +86,14 @@ class Cursor:
             self._last = draw
             return None
         return self.progress(draw if counts else None) if self._is_lazy else None
+
+    def clear(self, reach: int, now: float) -> Progress | None:
+        """The time that it waited is no part of the next draw."""
+        was_waiting, self._reach = self.is_waiting, max(self._reach, reach)
+        if not was_waiting or self.is_waiting:
+            return None
+        self._since = now
+        return self.progress()
 
     def trim(self, end: int) -> Progress:
         if (started := self._started) is not None:

@@ -27,6 +27,7 @@ from clippool.wire.work import (
 )
 from clippool.worker.attempt import PREEMPTED, STOPPED, UNSTARTED, Attempt
 from clippool.worker.commands import (
+    Clear,
     Command,
     Event,
     Form,
@@ -44,6 +45,7 @@ from clippool.worker.uplink import GATHER_S, RESEND_S, Uplink
 MAX_WANTS = 512  # in one request
 LAZY_SHARE = 1 / 16  # of its slots may wait for its next message, once lazy attempts have left them
 PAUSE_S = 0.25  # a timer that fires this late shows that the worker itself was paused
+LATE_ANSWER_S = 1.0  # a start that waited longer is told of, or the scheduler would have its age wrong
 LINGER_S = 30.0  # how long a leaving worker holds draws that the scheduler has, but has not saved
 HURRIED_LINGER_S = 1.0  # after a second signal
 SIGNALLED = Outcome(error="the task's process got a SIGTERM", cause="preempted")
@@ -282,6 +284,7 @@ class WorkerMachine:
         if attempt.state != "running":
             return
         is_trimmed, was_unknown = progress.end < attempt.end, attempt.started is None
+        was_waiting = attempt.is_waiting
         attempt.advance(progress, now)
         if outcome:
             self._end(attempt, outcome, now)
@@ -292,7 +295,13 @@ class WorkerMachine:
             self._watch(attempt)
             if was_unknown:
                 self._trim(attempt, attempt.wanted_end)
-            if is_trimmed or progress.draw or (attempt.started is None and not was_unknown):
+            if attempt.is_waiting and attempt.steps >= attempt.reach:
+                uplink.tell_by(attempt, now + GATHER_S)
+                uplink.beat_by(now + (DRAW_GAP_S if attempt.lazy_s else GATHER_S))
+            elif was_waiting and not (is_trimmed or progress.draw):
+                if not attempt.is_followed or now - attempt.told_at > LATE_ANSWER_S:
+                    uplink.tell_now(attempt, now + GATHER_S)
+            elif is_trimmed or progress.draw or (attempt.started is None and not was_unknown):
                 gap_s = 0 if is_trimmed or self._is_leaving else attempt.lazy_s or DRAW_GAP_S
                 attempt.share_at = now
                 uplink.tell_by(attempt, max(now + GATHER_S, attempt.told_at + gap_s))
@@ -330,6 +339,8 @@ class WorkerMachine:
                     attempt, now
                 )  # a new scheduler lacks draws, or one message could not hold all
             self._trim(attempt, attempt.end if order.end is None else order.end)
+            if news:
+                self._clear(attempt, news, order)
         if news:
             attempt.is_heard = was_last and attempt.have >= attempt.drawn
         if self._is_leaving:  # nobody vouches for its quiet attempts any more, and it wants to exit soon
@@ -338,7 +349,20 @@ class WorkerMachine:
             if attempt.is_heard and not attempt.outcome.error:  # it only waits to be let go
                 attempt.lazy_s = DRAW_GAP_S
             wait_s = max(attempt.beat_s, MAX_BEAT_S if was_last else GATHER_S)
+        if attempt.state == "running" and attempt.is_waiting and attempt.steps >= attempt.reach:
+            wait_s = min(wait_s, MAX_BEAT_S)
+            uplink.beat_by(now + max(wait_s, DRAW_GAP_S))
         uplink.tell_by(attempt, max(attempt.told_at + wait_s, now + GATHER_S))
+
+    def _clear(self, attempt: Attempt, news: News, order: Order) -> None:
+        """An order with no `reach` comes from a scheduler that sets no limit, or else from no scheduler."""
+        if order.reach is None and not 0 < news.steps <= order.have:
+            return
+        attempt.is_followed = order.reach is not None
+        reach = attempt.end if order.reach is None else min(order.reach, attempt.end)
+        if attempt.state == "running" and reach > attempt.reach:
+            attempt.reach = reach
+            self._out.append(Clear(attempt.id, reach))
 
     def _trim(self, attempt: Attempt, end: int) -> None:
         attempt.wanted_end = end

@@ -11,7 +11,7 @@ import threading
 import time
 import traceback
 from collections.abc import AsyncIterable, Callable, Coroutine, Iterable, Iterator, Mapping
-from functools import lru_cache
+from functools import lru_cache, partial
 from typing import Any
 
 from clippool.model.errors import Invalid
@@ -52,6 +52,7 @@ class Run:
         self.lock = threading.RLock()
         self.is_stopped = self._has_ended = False
         self.interrupt: Callable[[], object] | None = None  # set while the team's code runs
+        self._resume: Callable[[], object] | None = None  # set while it waits for its next rollout
 
     def rollouts(self) -> Iterator[Rollout]:
         given = self._given
@@ -76,12 +77,41 @@ class Run:
 
     def trim(self, end: int) -> None:
         self._tell(self.cursor.trim, end)
+        self._wake()
+
+    def clear(self, reach: int) -> None:
+        self._tell(self.cursor.clear, reach, time.monotonic())
+        self._wake()
+
+    def wait(self) -> None:
+        """Call it after each score. It returns once the next rollout may start, or never will."""
+        with self.lock:
+            if self.is_stopped or not self.cursor.is_waiting:
+                return
+            (turn := threading.Lock()).acquire()
+            self._resume = turn.release
+        turn.acquire()
+
+    async def wait_async(self) -> None:
+        with self.lock:
+            if self.is_stopped or not self.cursor.is_waiting:
+                return
+            turn = asyncio.Event()
+            self._resume = partial(asyncio.get_running_loop().call_soon_threadsafe, turn.set)
+        await turn.wait()
+
+    def _wake(self) -> None:
+        with self.lock:
+            if self._resume and (self.is_stopped or not self.cursor.is_waiting):
+                self._resume()
+                self._resume = None
 
     def stop(self) -> None:
         with self.lock:
             was_stopped, self.is_stopped = self.is_stopped, True
-            if self.interrupt and not was_stopped:
+            if self.interrupt and not (was_stopped or self._resume):
                 self.interrupt()
+            self._wake()
 
     def end(self, error: BaseException | None = None, stopped: Outcome = STOPPED) -> None:
         with self.lock:
@@ -173,6 +203,7 @@ class OneAtATime:
         if run.form == "rollout":
             for rollout in run.rollouts():
                 run.add(self._result(run.function(rollout)))
+                run.wait()
             return
         output = self._result(run.function(run.shard()))
         if isinstance(output, AsyncIterable):
@@ -207,6 +238,7 @@ def _follow(run: Run, scores: Iterator[Any]) -> None:
     try:
         for score in scores:
             run.add(score)
+            run.wait()
             if run.cursor.is_done or run.is_stopped:
                 break
     finally:
@@ -220,6 +252,7 @@ async def _follow_async(run: Run, scores: AsyncIterable[Any]) -> None:
     try:
         async for score in scores:
             run.add(score)
+            await run.wait_async()
             if run.cursor.is_done or run.is_stopped:
                 break
     finally:
@@ -254,6 +287,7 @@ class ManyAtOnce:
             try:
                 for rollout in run.rollouts():
                     run.add(await run.function(rollout))
+                    await run.wait_async()
                     await asyncio.sleep(0)  # a function that never waits must not starve the others
             except BaseException as error:
                 run.end(error)
@@ -274,6 +308,7 @@ class ManyAtOnce:
                     if inspect.iscoroutine(score):  # a plain wrapper around an `async` function
                         score = asyncio.run_coroutine_threadsafe(score, self._loop).result()
                     run.add(score)
+                    run.wait()
             finally:
                 with run.lock:
                     run.interrupt = None

@@ -21,7 +21,7 @@ from typing import Any
 import msgspec
 
 from clippool.wire.work import encode
-from clippool.worker.commands import Command, Loaded, Progress, Signalled, Start, Trim
+from clippool.worker.commands import Clear, Command, Loaded, Progress, Signalled, Start, Trim
 from clippool.worker.notice import Notices
 from clippool.worker.running import ManyAtOnce, OneAtATime, Run, form_of
 from clippool.worker.scoring import describe
@@ -52,7 +52,7 @@ def _way_to_run(functions: Mapping[str, Callable[[Any], Any]], concurrency: int)
     if of_shards and concurrency > 1:
         raise TypeError(
             f"--concurrency needs a function marked @clippool.rollout, and {of_shards[0]} is a shard "
-            "function. Use --slots to run several shards at once"
+            "function. Use --processes to run several shards at once"
         )
     are_async = not of_shards and all(map(inspect.iscoroutinefunction, functions.values()))
     return ManyAtOnce() if are_async or concurrency > 1 else OneAtATime()
@@ -74,6 +74,8 @@ class _Process:
         elif run := self._runs.get(command.id):
             if isinstance(command, Trim):
                 run.trim(command.end)
+            elif isinstance(command, Clear):
+                run.clear(command.reach)
             else:
                 run.stop()
 

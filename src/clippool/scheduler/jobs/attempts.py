@@ -38,6 +38,11 @@ TRANSITIONS: dict[State, dict[Event, State]] = {
 LIVE: frozenset[State] = frozenset({"dealt", "running"})
 
 
+def most_unsaved(window: int) -> int:
+    """How many rollouts an attempt is cleared for at most, beyond its saved scores."""
+    return 2 * window - 1
+
+
 class Listed(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """An attempt as a checkpoint lists it. It may have drawn the rollouts from `first` up to `end`."""
 
@@ -52,6 +57,7 @@ class Listed(msgspec.Struct, frozen=True, array_like=True, gc=False):
     lost: tuple[LostDraw, ...]
     began_s: float  # the job's age when it began
     is_live: bool
+    window: int = 0
 
 
 @lru_cache(maxsize=16_384)
@@ -80,6 +86,7 @@ class Attempt:
     lost: list[tuple[float, LostDraw]] = field(default_factory=list)  # each with its start
     record: Record | None = None  # the whole shard as one draw, in place of `draws`
     drawn_s: float = 0  # the total length of `draws`
+    waited_s: float = 0  # between them, to be cleared
     elapsed_s: float = 0
     age_s: float = 0  # of the running draw
     told_age_s: float = 0  # as its own news last had it. Its worker's clock may overtake later news
@@ -95,12 +102,17 @@ class Attempt:
     stopped_for: LossCause | None = None  # even if no draw was known to be running then
     returned: tuple[int, float] | None = None  # after it was given up: its first unstarted rollout, and when
     is_recalled: bool = False  # it only stands for one saved rollout
+    reach: int = 0  # it is cleared to start the rollouts before this one
+    window: int = 0  # the largest that it has had, as `clearance` defines it
+    saved_window: int = 0  # the least that a later scheduler would find in its checkpoint
+    starts_on_answer: bool = False  # its running draw began only once its last news had been answered
 
     @classmethod
     def restored(cls, shard: int, listed: Listed, now: float) -> "Attempt":
         worker, first = _unheard(listed.worker, listed.run_id), listed.first
         attempt = cls(shard, listed.number, listed.generation, worker, first, listed.end, now, now, first)
         attempt.inherited, attempt.listed, attempt.began_s = OPEN_END, listed, listed.began_s
+        attempt.window = attempt.saved_window = listed.window
         return attempt
 
     @classmethod
@@ -146,7 +158,7 @@ class Attempt:
         dealt_at = self.dealt_at + 1e-6 * self.number  # copies may be dealt at one instant
         if self.is_batch:
             return dealt_at
-        start = dealt_at + (self.drawn_s if rollout <= self.steps else self.drawn_s + self.told_age_s)
+        start = dealt_at + self.drawn_s + self.waited_s + self.told_age_s * (rollout > self.steps)
         if self.returned and rollout >= self.returned[0]:
             # Others were dealt these meanwhile. Their quick draws have counted, so their slow ones must too.
             return max(start, self.returned[1])
@@ -154,9 +166,11 @@ class Attempt:
 
     def note_beginning(self, began_s: float) -> None:
         """Its checkpoint was read only after its worker had told of it."""
+        own_starts = self.starts[max(self.inherited - self.first, 0) :]
         draws, self.draws, self.starts, self.drawn_s, self.began_s = self.draws, [], [], 0, began_s
         for draw in draws:
             self.add(draw)
+        self.starts[len(draws) - len(own_starts) :] = own_starts
 
     def add(self, draw: Draw) -> None:
         self.starts.append(self.start_of(draw.rollout))
@@ -165,7 +179,7 @@ class Attempt:
 
     def hear(self, news: News, size: int, metrics: int, now: float, is_batch_likely: bool) -> None:
         """Take in its progress. News may be repeated, or arrive out of order."""
-        self.heard_at = now
+        self.heard_at, self.starts_on_answer = now, False
         if news.end is not None:
             self.end = max(min(self.end, news.end), self.steps)
         started = news.steps if news.state == "finished" and not news.record else news.started

@@ -3,6 +3,7 @@
 from itertools import islice
 from typing import Literal, NamedTuple
 
+from clippool.scheduler.jobs import clearance
 from clippool.scheduler.jobs.attempts import OPEN_END, Attempt
 from clippool.scheduler.jobs.draws import OpenShard, Range
 from clippool.scheduler.jobs.members import Member
@@ -24,6 +25,7 @@ class Dealt(NamedTuple):
     first: int = 0
     end: int = OPEN_END
     needs_draws: bool = False
+    reach: int | None = None
 
 
 class Dealer:
@@ -170,6 +172,8 @@ class Dealer:
         if worker.info.form == "record" or (worker.info.form == "shard" and job.starts_in_batches):
             attempt.is_batch, attempt.started = True, job.shards.rollouts
         attempt.may_be_batch = attempt.is_batch or (worker.info.form == "shard" and not job.has_heard_draws)
+        attempt.window = attempt.saved_window = clearance.window_for(job, worker)
+        attempt.reach = first + attempt.window if attempt.window else 0
         job.outbox.rollouts += 1
         if member.first_dealt_at is None:
             member.first_dealt_at = now
@@ -178,7 +182,7 @@ class Dealer:
         job.shares.note_change(member, now)
         job.shards.start(shard, attempt)
         needs_draws = bool(shard.counted) and worker.info.form == "shard"
-        return Dealt(shard.index, attempt.number, first, end, needs_draws)
+        return Dealt(shard.index, attempt.number, first, end, needs_draws, attempt.reach or None)
 
     def _list_if_unvouched(self, worker: Profile, member: Member, fleet: Census, now: float) -> None:
         shares = self._job.shares

@@ -19,7 +19,7 @@ from clippool.model.provenance import (
 )
 from clippool.model.rollouts import ReportedRollout
 from clippool.scheduler.identities import subject_of
-from clippool.scheduler.jobs.attempts import OPEN_END, Attempt, AttemptId, Listed
+from clippool.scheduler.jobs.attempts import OPEN_END, Attempt, AttemptId, Listed, most_unsaved
 from clippool.wire.work import Draw
 
 Range = tuple[int, int]
@@ -36,6 +36,15 @@ def without(ranges: Sequence[Range], first: int, end: int) -> list[Range]:
         return list(ranges)
     parts = (part for low, high in ranges for part in ((low, min(high, first)), (max(low, end), high)))
     return [(low, high) for low, high in parts if low < high]
+
+
+def _unheard(rollout: int, cause: LossCause) -> LostDraw:
+    """A draw that was given up before it was known to have begun. Its age must say nothing."""
+    return LostDraw(rollout, cause if cause in CENSORING_CAUSES else "preempted", MIN_AGE_S)
+
+
+def _may_not_have_begun(attempt: Attempt, loss: LostDraw) -> bool:
+    return loss.rollout >= attempt.started and loss.age_s == MIN_AGE_S
 
 
 class Earliest(NamedTuple):
@@ -154,20 +163,54 @@ class OpenShard:
             and each.steps == loss.rollout < each.started
             and each.age_at(now) >= max(loss.age_s, shortest_s)
             for _, loss in attempt.lost
-            if loss.cause in CENSORING_CAUSES
+            if loss.cause in CENSORING_CAUSES and not _may_not_have_begun(attempt, loss)
             for each in self.live
         )
 
     def lose_late_starts(self, attempt: Attempt, started: int, cause: LossCause) -> None:
-        """A stopped attempt went on to the rollout before `started`, while the order was on its way.
-
-        Those draws were given up before they began, so their ages must say nothing.
-        """
+        """A stopped attempt went on to the rollout before `started`, while the order was on its way."""
         start = attempt.lost[-1][0] if attempt.lost else attempt.start_of(attempt.steps)
-        cause = cause if cause in CENSORING_CAUSES else "preempted"
         late = range(attempt.started, min(started, attempt.end, self.size))
-        attempt.lost += [(start, LostDraw(rollout, cause, MIN_AGE_S)) for rollout in late]
+        attempt.lost = [each for each in attempt.lost if each[1].rollout not in late]
+        attempt.lost += [(start, _unheard(rollout, cause)) for rollout in late]
         attempt.started += len(late)
+
+    def lose_cleared(self, attempt: Attempt) -> None:
+        """Add to an attempt's losses the draws that it was cleared for, and may have begun unheard."""
+        if not (cause := attempt.loss_cause):
+            return
+        lost = [loss for _, loss in attempt.lost]
+        if attempt.listed:
+            cleared = self.cleared_after(attempt.listed, lost)
+        else:
+            end = min(attempt.reach, attempt.end)
+            cleared = self._not_among(lost, range(attempt.started, end), cause)
+        attempt.lost[:0] = [(attempt.start_of(loss.rollout), loss) for loss in cleared]
+
+    def cleared_after(self, listed: Listed, lost: Sequence[LostDraw]) -> list[LostDraw]:
+        """The draws that an earlier scheduler's attempt may have begun after these, its `unseen` ones."""
+        if not (unseen := [loss.rollout for loss in lost if loss not in listed.lost]):
+            return []
+        end = min(max(unseen) + most_unsaved(listed.window), listed.end)
+        return self._not_among(lost, range(min(unseen), end), "preempted")
+
+    def _not_among(self, lost: Sequence[LostDraw], rollouts: range, cause: LossCause) -> list[LostDraw]:
+        known = {loss.rollout for loss in lost} | self.counted.keys()
+        if EVERY_ROLLOUT in known:
+            return []
+        return [_unheard(each, cause) for each in rollouts if each < self.size and each not in known]
+
+    def keep_overtaken_losses(self, attempt: Attempt, started: int) -> None:
+        """A silent attempt is back. The draws that it began unheard give way to those that others began."""
+        others = [each for each in self.valid() if each.number > attempt.number]
+        self.earlier_losses += [
+            loss
+            for _, loss in attempt.lost
+            if _may_not_have_begun(attempt, loss)
+            and max(attempt.started, attempt.inherited) <= loss.rollout < started
+            and loss.rollout not in self.counted
+            and any(each.first <= loss.rollout < each.started for each in others)
+        ]
 
     def running_as_lost(self, attempt: Attempt, cause: LossCause, age_s: float) -> list[LostDraw]:
         if attempt.may_be_batch and self.counted:  # a batch's age says nothing of one rollout's

@@ -5,7 +5,7 @@ from typing import NamedTuple
 from clippool.model.provenance import LossCause
 from clippool.model.spec import Spec
 from clippool.scheduler import tickets
-from clippool.scheduler.jobs import hangs, retries
+from clippool.scheduler.jobs import clearance, hangs, retries
 from clippool.scheduler.jobs.attempts import OPEN_END, TRANSITIONS, Attempt
 from clippool.scheduler.jobs.closing import PASS_FAIL
 from clippool.scheduler.jobs.draws import OpenShard
@@ -27,6 +27,7 @@ class Reply(NamedTuple):
     beat_s: float | None = None
     have: int = 0
     end: int | None = None
+    reach: int | None = None
 
 
 def hear(job: JobState, worker: Profile, news: News, now: float) -> Reply:
@@ -38,7 +39,7 @@ def hear(job: JobState, worker: Profile, news: News, now: float) -> Reply:
         job.outbox.rollouts += max(_begun(job, news) - counted, 0)
     if news.shard in job.shards.done or generation < job.shards.void_before.get(news.shard, 0):
         return _reply_once_done(job, news)
-    shard = job.shards.opened(news.shard)
+    shard, reach = job.shards.opened(news.shard), None
     attempt = shard.attempts.get((news.attempt, generation, worker.info.name))
     if not attempt or (attempt.listed and "hear" in TRANSITIONS[attempt.state]):
         attempt = _inherit(job, shard, attempt, worker, news, now)
@@ -51,6 +52,10 @@ def hear(job: JobState, worker: Profile, news: News, now: float) -> Reply:
         if news.state != "running" and not _has_more_draws(attempt, news):
             _hear_end(job, shard, attempt, news, now)
         job.count(shard)
+        if news.state == "running":
+            reach = clearance.clear(job, shard, attempt, now)
+            if shard.uncounted:  # another attempt may now be known to have started first
+                job.count(shard)
         job.settle(now)
     elif (
         attempt.state == "stopped" and attempt.loss_cause and news.started and news.started > attempt.started
@@ -61,7 +66,10 @@ def hear(job: JobState, worker: Profile, news: News, now: float) -> Reply:
         return _reply_once_done(job, news)
     if attempt.state == "running":
         is_urgent = attempt.asked_end is not None or news.state != "running"
-        return Reply(MIN_BEAT_S if is_urgent else job.beat_s, attempt.steps, attempt.asked_end)
+        beat_s = MIN_BEAT_S if is_urgent else job.beat_s
+        if reach is not None and reach <= attempt.steps == attempt.started:  # it has to ask again
+            beat_s = MAX_BEAT_S if job.outbox.is_failing else RESEND_S if job.lazy_s else MIN_BEAT_S
+        return Reply(beat_s, attempt.steps, attempt.asked_end, reach)
     return _reply_once_ended(job, shard, attempt, news)
 
 
@@ -96,9 +104,9 @@ def _reply_once_done(job: JobState, news: News) -> Reply:
 
 def _reply_while_saving(job: JobState, have: int) -> Reply:
     if job.outbox.is_failing:
-        return Reply(MAX_BEAT_S, have)
+        return Reply(MAX_BEAT_S, have, reach=0)
     # Parity peers pass scores on unless they soon hear that those are saved.
-    return Reply(MIN_BEAT_S if job.policy.kind == "parity" else RESEND_S, have)
+    return Reply(MIN_BEAT_S if job.policy.kind == "parity" else RESEND_S, have, reach=0)
 
 
 def _inherit(
@@ -114,7 +122,7 @@ def _inherit(
     attempt.worker, attempt.listed = worker._replace(id=attempt.worker.id), None
     attempt.dealt_at, attempt.end, attempt.asked_end = dealt_at, OPEN_END, None
     attempt.inherited = OPEN_END if news.started is None else max(news.started, news.steps, first + 1)
-    attempt.begun = _begun(job, news)
+    attempt.begun, attempt.reach = _begun(job, news), max(news.steps, first) + attempt.window
     shard.date_unlisted()
     job.shards.touch(shard)
     if member.first_dealt_at is None:
@@ -134,6 +142,7 @@ def _begun(job: JobState, news: News) -> int:
 def _hear_progress(job: JobState, shard: OpenShard, attempt: Attempt, news: News, now: float) -> None:
     worker, had, end = attempt.worker.id, len(attempt.draws), attempt.end
     if attempt.state == "silent":
+        shard.keep_overtaken_losses(attempt, news.started or 0)
         attempt.lost, attempt.returned = [], (max(attempt.started, attempt.inherited), now)
         if worker in shard.died_on:
             shard.died_on.remove(worker)

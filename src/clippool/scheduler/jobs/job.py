@@ -127,6 +127,7 @@ class TaskJob(JobState):
             timeout_s=hangs.declared_limit_s(spec, self.group_names[self.shards.group_of[dealt.shard]]),
             cleanup_s=spec.cleanup_s,
             needs_draws=dealt.needs_draws,
+            reach=dealt.reach,
         )
 
     def tick(self, fleet: Census, has_backlog: bool, missing: Set[str], now: float) -> None:

@@ -272,7 +272,8 @@ def _take_up(job: TaskJob, index: int, checkpoint: checkpoints.Checkpoint, now: 
     if checkpoint.job_key != job.key:  # its attempts ended with their job
         for each in checkpoint.attempts:
             if not job.eligibility.excludes(*subject_of(each.worker)):
-                shard.earlier_losses += [*each.lost, *shard.unseen(each, "retried", shards.saves_singly)]
+                lost = [*each.lost, *shard.unseen(each, "retried", shards.saves_singly)]
+                shard.earlier_losses += [*lost, *shard.cleared_after(each, lost)]
         return
     shard.next_attempt = max(shard.next_attempt, checkpoint.next_attempt)
     for rollout, saved in shard.counted.items():

@@ -165,6 +165,7 @@ class Shards:
         if cause:
             attempt.stopped_for = cause
             self.lose(shard, attempt, cause, attempt.age_at(now) if age_s is None else age_s)
+            shard.lose_cleared(attempt)
         self.move(shard, attempt, "stop")
         if self._runs_once:
             self.delay(shard, EVERY_ROLLOUT, now + LEASE_S + (self._spec.cleanup_s or DEFAULT_CLEANUP_S))

@@ -72,6 +72,7 @@ class JobState:
         self.contributors: set[tuple[str, str | None]] = set()  # the name and team of each that a report has
         self.deadline_at = float("inf")
         self.beat_s = MAX_BEAT_S / 4
+        self.lazy_s = 0.0  # as its attempts were last ordered
         self.longest_attempt_s = 0.0
         self.starts_in_batches = False  # as the task's function has been seen to
         self.has_heard_draws = False  # so the task's function tells of them singly

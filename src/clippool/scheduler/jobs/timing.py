@@ -162,6 +162,7 @@ class Timer:
         for attempt in attempts:
             if attempt.listed:
                 self._lose_unheard(attempt, attempt.listed, fate)
+                live[attempt].lose_cleared(attempt)
                 job.shards.move(live[attempt], attempt, "fall_silent")
         attempts = [each for each in attempts if not each.listed]
         blamed = self._blamed(attempts) if fate.kind == "died" else None
@@ -173,8 +174,10 @@ class Timer:
             shard = live[attempt]
             if fate.kind != "alive" or attempt.state != "dealt":  # or else the assignment never arrived
                 cause: LossCause = "crashed" if attempt is blamed or fate.kind == "alive" else "preempted"
-                age_s = attempt.age_at(fate.watched_until - fate.round_trip_s * (attempt.state == "dealt"))
+                began_late = attempt.state == "dealt" or attempt.starts_on_answer
+                age_s = attempt.age_at(fate.watched_until - fate.round_trip_s * began_late)
                 job.shards.lose(shard, attempt, cause, age_s / job.members[fate.worker].slowness)
+                shard.lose_cleared(attempt)
                 job.note_failure(attempt, f"the worker was not heard from for {LEASE_S:.0f} s")
                 if fate.kind == "alive":
                     job.retries.note_death(shard, fate.worker)

@@ -1,0 +1,125 @@
+"""No draw starts that its job's host, or a later one, could not list if its worker were lost."""
+
+import math
+from random import Random
+
+import pytest
+
+from clippool.scheduler import letters, quiet
+from clippool.scheduler.host import ToHost
+from clippool.scheduler.jobs import clearance
+from clippool.scheduler.jobs.outbox import Save
+from tests.scheduler.agents import losses_of, result_of
+from tests.scheduler.spread import SpreadFleet
+
+pytestmark = pytest.mark.slow
+
+WORKERS, SLOTS, LOST_WORKERS = 8, 4, (0, 1, 2)
+
+
+class Lab(SpreadFleet):
+    """One job, whose host can fall behind."""
+
+    CHECK_COST = 100
+
+    def __init__(self, draw_s, function="rollout", **spec):
+        random, self.behind_s, self.saves_again_at = Random(1), 0, -math.inf
+        super().__init__([SLOTS] * WORKERS, lambda *_: (random.random(), draw_s * random.uniform(0.5, 1.5)))
+        self.function = function
+        self.job = self.submit(shards=round(96 / draw_s) + 32, value_range=(0, 1), **spec)
+        self.host = self.scheduler.pinned[self.job.id] = "5"
+
+    def delay_s(self, sender, to, letter):
+        if to == "5" and self.behind_s and isinstance(letter, ToHost):
+            return [] if isinstance(letter, letters.Told) else [self.behind_s]  # as its post office does
+        return super().delay_s(sender, to, letter)
+
+    def fall_behind(self, by_s):
+        self.behind_s = by_s
+        self.scheduler.reducers[self.host].lag_s = lambda: by_s
+
+    def _take_step(self, scheduler, job, step):
+        if isinstance(step, Save) and self.now < self.saves_again_at:
+            yield math.inf
+        yield from super()._take_step(scheduler, job, step)
+
+    def lose_workers(self):
+        for worker in LOST_WORKERS:
+            self.kill(worker)
+
+
+@pytest.fixture(params=["beating", "lazy"])
+def host_load(request, monkeypatch):
+    if request.param == "lazy":
+        monkeypatch.setattr(quiet, "MIN_ATTEMPTS", 0)
+        monkeypatch.setattr(quiet, "MIN_LAZY_RATE", 0)
+        monkeypatch.setattr("clippool.scheduler.matcher.BACKLOG_JOBS", -1)
+
+
+def host_falls_behind(lab):
+    lab.fall_behind(5)
+    lab.run(until=30).lose_workers()
+    lab.run(until=35).fall_behind(0)
+
+
+def workers_are_cut_off(lab):
+    lab.cut_off = set(LOST_WORKERS)
+    lab.run(until=30).lose_workers()
+
+
+def workers_are_cut_off_and_return(lab):
+    lab.cut_off = set(LOST_WORKERS)
+    lab.run(until=22).cut_off = set()
+
+
+def host_saves_nothing_and_dies_with_workers(lab):
+    lab.saves_again_at = 30
+    lab.run(until=30).lose_workers()
+    del lab.scheduler.pinned[lab.job.id]
+    lab.saves_again_at = -math.inf
+    lab.kill_reducers(lab.host)
+
+
+@pytest.mark.usefixtures("host_load")
+@pytest.mark.parametrize(("draw_s", "function"), [(0.2, "rollout"), (4, "rollout"), (4, "generator")])
+@pytest.mark.parametrize(
+    "fault",
+    [
+        host_falls_behind,
+        workers_are_cut_off,
+        workers_are_cut_off_and_return,
+        host_saves_nothing_and_dies_with_workers,
+    ],
+)
+def test_every_rerun_is_listed_however_long_its_worker_went_unheard(fault, draw_s, function):
+    fault(lab := Lab(draw_s, function, redundancy="none").run(until=10))
+    lab.run().check_first_draws()
+
+
+@pytest.mark.usefixtures("host_load")
+def test_of_long_draws_only_those_that_began_are_listed():
+    (lab := Lab(4).run(until=30)).lose_workers()
+    assert 0 < losses_of(lab.run().job)["preempted"] <= lab.interrupted
+
+
+@pytest.mark.usefixtures("host_load")
+def test_brief_draws_that_may_have_begun_are_not_unknown():
+    (lab := Lab(0.2).run(until=10)).lose_workers()
+    result = result_of(lab.run().job)
+    assert result.redrawn["preempted"] > lab.interrupted > result.unknown_draws
+
+
+@pytest.mark.usefixtures("host_load")
+def test_a_draw_does_not_age_while_its_host_skips_news():
+    host_falls_behind(lab := Lab(4).run(until=10))
+    ages_s = [loss.age_s for report in lab.run().job.reports.values() for loss in report.source.lost]
+    assert 0 < max(ages_s) <= 1.5 * 4
+
+
+@pytest.mark.usefixtures("host_load")
+@pytest.mark.parametrize("draw_s", [0.25, 4])
+def test_waiting_to_be_cleared_costs_little_time(draw_s, monkeypatch):
+    cleared = Lab(draw_s).run(until=40).rollouts
+    monkeypatch.setattr(clearance, "window_for", lambda *_: 0)
+    free = Lab(draw_s).run(until=40).rollouts
+    assert cleared > 0.93 * free
