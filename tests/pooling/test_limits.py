@@ -123,23 +123,32 @@ def test_a_cut_worker_does_not_widen_the_interval_of_a_job_with_a_task(rng):
     assert high < 2 * low
 
 
-def wave_on_two_rollouts(passing):
+def after_a_wave(rollouts, tasks, passing):
     """The chance of each report, and the pass rate, if a wave preempts each task's first long draw.
 
-    Of 45 tasks, 32 run long a quarter of the time, 12 half of the time and one always. Short draws fail, and
-    long ones pass on the kinds of task in `passing`.
+    `tasks` has the share of the tasks with each chance of running long. Short draws fail, and long ones pass
+    on the kinds of task in `passing`.
     """
     reports, rate = Counter(), 0
-    for kind, (tasks, long) in enumerate([(32, Fraction(1, 4)), (12, Fraction(1, 2)), (1, Fraction(1))]):
-        rate += Fraction(tasks, 45) * long * (kind in passing)
-        for *draws, stand_in in product((False, True), repeat=3):
-            chance = Fraction(tasks, 45) * np.prod([long if one else 1 - long for one in (*draws, stand_in)])
+    for long, share in tasks.items():
+        rate += share * long * (long in passing)
+        for *draws, stand_in in product((False, True), repeat=rollouts + 1):
+            chance = share * np.prod([long if one else 1 - long for one in (*draws, stand_in)])
             if (lost := draws.index(True) if any(draws) else None) is not None:
                 draws[lost] = stand_in
-            reports[lost, *((is_long, is_long and kind in passing) for is_long in draws)] += chance
+            reports[lost, *((is_long, is_long and long in passing) for is_long in draws)] += chance
     return +reports, rate
 
 
-def test_two_models_that_differ_send_the_same_reports_after_a_wave():
-    (first, high), (second, low) = wave_on_two_rollouts({0, 2}), wave_on_two_rollouts({1})
-    assert first == second and (high, low) == (Fraction(9, 45), Fraction(6, 45))
+@pytest.mark.parametrize(
+    ("twentieths", "rates"), [((5, 10, 20), (0.2, 0.1333)), ((2, 6, 12, 18, 20), (0.1285, 0.0993))]
+)
+def test_two_models_that_differ_send_the_same_reports_after_a_wave(twentieths, rates):
+    """The weights of a divided difference cancel every power of the chance that reports can show."""
+    kinds = [Fraction(each, 20) for each in twentieths]
+    weights = {
+        one: abs(1 / (one**2 * np.prod([one - other for other in kinds if other != one]))) for one in kinds
+    }
+    tasks = {one: weight / sum(weights.values()) for one, weight in weights.items()}
+    (first, high), (second, low) = (after_a_wave(len(kinds) - 1, tasks, kinds[at::2]) for at in (0, 1))
+    assert first == second and (round(float(high), 4), round(float(low), 4)) == rates

@@ -238,6 +238,17 @@ def test_uneven_waves_leave_little_bias_in_many_small_shards(world):
     assert abs(measure(world, trials=8, seed=0)[1]) < 0.25
 
 
+@pytest.mark.slow
+def test_the_room_for_a_wave_on_the_whole_fleet_makes_up_for_the_bias_in_costs():
+    biases, rooms = [], []
+    for seed in range(16):
+        job = Job.run(World("cost", "waves", shards=10_000, rollouts=4), np.random.default_rng(seed))
+        result, sound = job.pool(), job.fault_free()
+        biases.append((sound.estimate - result.estimate) / sound.stderr)
+        rooms += [doubt.above / sound.stderr for doubt in result.doubts if doubt.cause == "redrawn"]
+    assert np.mean(rooms) > 0.75 * np.mean(biases) > 0
+
+
 def test_a_rollouts_distance_from_its_only_sibling_is_believed_as_far_as_three_reports_show():
     scores = np.tile([1.0, 1], (200, 1))
     scores[:3, 1], scores[3, 1] = 11, 21

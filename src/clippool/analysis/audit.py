@@ -55,6 +55,7 @@ _RELEASES: dict[int | None, str] = {
     7: "clippool 0.8",
     8: "clippool 0.9",
     9: "clippool 0.10",
+    10: "clippool 0.11",
 }
 
 

@@ -15,7 +15,7 @@ from clippool.pooling.kaplan_meier import (
     in_order,
 )
 from clippool.pooling.own_task import Tasks
-from clippool.pooling.reports import TINY, Floats, total
+from clippool.pooling.reports import TINY, Floats, count, total
 from clippool.pooling.stand_ins import BY_ROLLOUT, KINDS, WHOLE, StandIns
 from clippool.pooling.survey import fade
 from clippool.pooling.trust import Judge
@@ -26,6 +26,7 @@ CROWD, LEAST_CROWD = 1 / 64, 8.0  # the claims that show how heirs grow: for eac
 UNLIKE_ERRORS = 2.5  # from so many standard errors, to twice that, heirs are taken to be of other tasks
 LIKENESS = 0.6  # the deviations that their values then differ by, for each that their tasks do
 SLOWER_HEIRS = 0.05  # the deviations allowed for in U, whose heirs are of slower tasks than the censored
+SLOWER_GRADED_HEIRS = 0.1  # in its place for scores such as costs, which go on growing with length
 MAX_INHERITED = 15.0  # times an heir's own weight. The interval takes any more as unknown
 
 
@@ -52,6 +53,7 @@ class Found:
             tasks.last,
         )
         self.tasks, self._survey, self._sum = tasks, survey, stand_ins.rollouts.sum
+        self._rollouts = stand_ins.rollouts
         self._kind = kind = 1 * stand_ins.is_kind[BY_ROLLOUT]
         self._limits_at = [WHOLE, BY_ROLLOUT + bool(flow)]
         is_whole, limit, is_censored = (
@@ -172,8 +174,11 @@ class Found:
 
     def doubt(self) -> Floats:
         """By group: the bias if the censored rollouts' values differ from their heirs' as their tasks do."""
-        effect = SLOWER_HEIRS
-        if not self.tasks.favours_rollouts:
+        if self.tasks.favours_rollouts:
+            scores, has_score = self._rollouts.by_slot
+            is_graded = has_score & ~np.isin(scores, self._survey.reports.value_range or (0, 1))
+            effect = SLOWER_GRADED_HEIRS if count(is_graded) else SLOWER_HEIRS
+        else:
             effect = LIKENESS * max((1 - alike) * apart for alike, apart in self.unlike[:2])
         if not effect:
             return 0.0
