@@ -94,8 +94,8 @@ class Fleet:
         values = {name: (scores.random(), scores.uniform(20, 200), given.rollouts) for name in names}
         record = Record(*values[first], others={name: values[name] for name in others} or None)
         report = Report(story, given.shard, given.attempt, 0, 0, values, info.name)
-        # The generation is the scheduler's to add.
-        story.sent[given.shard] += [report._replace(generation=one) for one in range(MAX_GENERATIONS)]
+        if given.attempt < FIRST_TRIAL:  # the generation is the scheduler's to add
+            story.sent[given.shard] += [report._replace(generation=one) for one in range(MAX_GENERATIONS)]
         if given.parity:
             world.spawn(self._share(info, given, record))
         if mishap == "dies":

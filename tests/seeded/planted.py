@@ -27,6 +27,9 @@ from clippool.reducer import driver, process, rejoin
 from clippool.reducer.listing import JobLister
 from clippool.reducer.quorum import Quorum
 from clippool.reducer.rejoin import Rejoin
+from clippool.scheduler import host
+from clippool.scheduler.jobs.job import TaskJob
+from clippool.scheduler.messages import FIRST_TRIAL
 from clippool.scheduler.workers import fleet
 from clippool.storage.log_end import LogWitness
 from clippool.storage.repair import Repair
@@ -246,6 +249,26 @@ def drops_late_reports(real, state, late):
 
 
 BUGS["never_gives_up_on_a_dead_worker"] = Bug(partial(patch.object, fleet, "LEASE_S", math.inf), "stuck")
+
+
+@contextmanager
+def counts_a_trial():
+    """Workers are told that each rerun is a trial, and yet it is heard as a rerun."""
+    assignment, hear = TaskJob.assignment, host.hear
+
+    def as_trial(job, dealt, *rest):
+        is_rerun = 0 < dealt.attempt < 100
+        return assignment(job, dealt._replace(attempt=dealt.attempt + FIRST_TRIAL * is_rerun), *rest)
+
+    def as_rerun(job, worker, news, *rest):
+        is_rerun = 0 < news.attempt - FIRST_TRIAL < 100
+        return hear(job, worker, replace(news, attempt=news.attempt - FIRST_TRIAL * is_rerun), *rest)
+
+    with patch.object(TaskJob, "assignment", as_trial), patch.object(host, "hear", as_rerun):
+        yield
+
+
+BUGS["counts_a_trial"] = Bug(counts_a_trial, "wrong report.*was not sent")
 
 
 @planted(process, "replay", "sound disk distrusted")

@@ -22,6 +22,7 @@ from clippool.model.spec import key_of
 from clippool.model.submission import Submission
 from clippool.protocol.job.outcome import redone
 from clippool.protocol.reports.values import Closed
+from clippool.scheduler.messages import FIRST_TRIAL
 from clippool.stopping import order_of
 from clippool.wire.work import Draw, News, Order, Tell
 from tests.seeded.faults import Faults
@@ -45,6 +46,7 @@ class SinglesStory(Story):
 
     voided: list = field(default_factory=list)  # by generation, from 1: (places, shards, when)
     sent_whole: set = field(default_factory=set)  # shards
+    trials: set = field(default_factory=set)  # their scores, which no other draw has
 
     @property
     def places(self):
@@ -103,6 +105,7 @@ class SinglesOracle(Oracle):
         asked_at, stories = self._world.now, [self.stories[key_of(one.job)] for one in batch]
         for story, one in zip(stories, batch, strict=True):
             scores = one.scores or (None,) * (len(story.spec.metric_names) or 1)
+            require(scores not in story.trials, "trial counts", story, one)
             story.sent[place_of(one)].append(replace(one, scores=scores))
         receipt = await save(batch, assigned=assigned)
         codes = {one.index: one.code for one in receipt.refused}
@@ -254,6 +257,8 @@ class DrawingFleet(Fleet):
                 return
             scores = tuple(random.random() for _ in given.metrics or [""])
             news.draws.append(Draw(news.steps, 0.25, scores, random.choice(("", f"s3://{scores}"))))
+            if given.attempt >= FIRST_TRIAL:
+                story.trials.add(scores)
             news.steps += 1
             news.started, news.elapsed_s = min(news.steps + 1, news.end), self._world.now - began_at
             news.state = "running" if news.steps < news.end else "finished"
