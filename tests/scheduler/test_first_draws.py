@@ -312,3 +312,13 @@ def test_a_draw_that_the_deadline_cuts_off_is_lost_if_its_shards_other_scores_co
     job = fleet.submit(shards=4, rollouts_per_shard=2, deadline_s=100, min_coverage=0.5, redundancy="none")
     fleet.run(until=99.9)
     assert list(job.rollouts[1]) == [0] and [loss.cause for loss in job.pending[1][1].lost] == ["overdue"]
+
+
+def test_a_lone_death_is_not_blamed_on_a_rollout_that_is_unknown_already():
+    fleet = AgentFleet([1, 2], "rollout", lambda *_: (1.0, 100))
+    job = fleet.submit(shards=2, rollouts_per_shard=1, redundancy="none")
+    fleet.at(40, lambda: fleet.kill(0, is_replaced=False))
+    fleet.at(60, lambda: fleet.kill(1))
+    fleet.run()
+    causes = sorted([loss.cause for loss in report.source.lost] for report in job.reports.values())
+    assert causes == [["crashed"], ["crashed", "preempted"]]

@@ -331,6 +331,11 @@ class OpenShard:
         lost = [replace(each, rollout=rollout) for each in lost if each.rollout in (rollout, EVERY_ROLLOUT)]
         return lost if len(lost) <= limits.MAX_LOST_DRAWS else [LostDraw(rollout, "retried")]
 
+    def has_say(self, rollout: int, age_s: float) -> bool:
+        """Whether a crash at this age would make the rollout's score unknown, where it was not before."""
+        lost = self._lost_before(rollout, math.inf)
+        return all(each.cause in CENSORING_CAUSES and each.age_s <= age_s for each in lost)
+
     def losses(self) -> list[LostDraw]:
         """The lost draws that started before the draws that count. Each rollout's are in order."""
         lost, found = self._attempts_losses(), [*self.earlier_losses]

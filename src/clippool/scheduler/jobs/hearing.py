@@ -103,7 +103,7 @@ def _reply_once_done(job: JobState, news: News) -> Reply:
 
 
 def _reply_while_saving(job: JobState, have: int) -> Reply:
-    if job.outbox.is_failing:
+    if job.outbox.is_failing or job.outbox.awaits_check:
         return Reply(MAX_BEAT_S, have, reach=0)
     # Parity peers pass scores on unless they soon hear that those are saved.
     return Reply(MIN_BEAT_S if job.policy.kind == "parity" else RESEND_S, have, reach=0)

@@ -190,14 +190,17 @@ class Timer:
     def _blamed(self, attempts: Sequence[Attempt]) -> Attempt | None:
         """A draw may have killed a worker that died alone, so one of its draws keeps the full allowance.
 
-        That is as wide for any of them, so it goes to the youngest, whose age would have said least. If all
-        were replays, one is taken to have reached a rollout that counts before its worker could say so.
+        That is as wide for any that has a say, so it goes to the youngest, whose age would have said least.
+        If all were replays, one is taken to have reached a rollout that counts before its worker could tell.
         """
         live = self._job.shards.live
         reach = {each: at + 1 for each in attempts for at in islice(live[each].awaited(each), 1)}
-        if blamed := min(
-            reach, key=lambda each: (max(reach[each] - each.started, 0), each.age_s), default=None
-        ):
+
+        def rank(one: Attempt) -> tuple[int, bool, float]:
+            has_say = live[one].has_say(reach[one] - 1, one.age_s)
+            return max(reach[one] - one.started, 0), not has_say, one.age_s
+
+        if blamed := min(reach, key=rank, default=None):
             blamed.started = max(blamed.started, reach[blamed])
         return blamed
 
