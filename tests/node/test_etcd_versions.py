@@ -57,7 +57,7 @@ def test_an_unusable_etcd_on_path_is_passed_over_for_a_fetched_one(
         etcd_program.find(for_production=True)
 
 
-@pytest.mark.parametrize("version", ["3.4.23", "3.5.6", "3.5.30"])
+@pytest.mark.parametrize("version", ["3.4.23", "3.5.6", "3.5.30", "3.6.18", "3.7.5"])
 def test_a_sound_etcd_on_path_comes_first(version, put_on_path):
     assert put_on_path(version) == etcd_program.find()[0].path
 
@@ -73,19 +73,36 @@ def test_the_first_that_is_not_older_than_the_data_runs():
     assert "put a fitting etcd on PATH" in etcd_program.choose([older], (3, 5))
 
 
-def test_an_untested_etcd_opens_only_a_ledger_that_is_at_its_version(put_on_path, offline):
+@pytest.mark.parametrize(
+    ("version", "served", "needs"),
+    [
+        ((3, 7, 5), None, None),
+        ((3, 6, 18), (3, 5, 26), None),
+        ((3, 7, 5), (3, 6, 11), None),
+        ((3, 6, 18), (3, 5, 16), "3.5.26"),
+        ((3, 6, 18), (3, 4, 23), "3.5.26"),
+        ((3, 7, 5), (3, 5, 30), "3.6.11"),
+        ((3, 7, 3), (3, 6, 18), "3.7.4"),
+    ],
+)
+def test_a_ledger_moves_up_one_series_at_a_time_between_fixed_releases(version, served, needs):
+    chosen = etcd_program.choose([etcd := Etcd("etcd", version)], served and served[:2], served)
+    assert needs in chosen if needs else chosen == etcd
+
+
+def test_an_early_3_6_opens_only_a_ledger_that_is_at_its_version(put_on_path, offline):
     put_on_path("3.6.4")
-    [untested] = etcd_program.find()
-    assert etcd_program.choose([untested], (3, 6)) == untested
-    assert all("untested" in etcd_program.choose([untested], ledger) for ledger in (None, (3, 5)))
+    [early] = etcd_program.find()
+    assert etcd_program.choose([early], (3, 6)) == early
+    assert all("3.6.11" in etcd_program.choose([early], ledger) for ledger in (None, (3, 5)))
 
 
-def test_a_tested_etcd_is_fetched_and_comes_before_an_untested_one(put_on_path, monkeypatch):
+def test_another_etcd_is_fetched_and_runs_in_place_of_an_early_3_6(put_on_path, monkeypatch):
     real, fetched = etcd_program.find()[0], []
     monkeypatch.setattr(etcd_install, "installed", lambda: fetched)
     monkeypatch.setattr(etcd_install, "from_apt", lambda: fetched.append(real.path))
     put_on_path("3.6.4")
-    assert [one.version for one in etcd_program.find()] == [real.version, (3, 6, 4)]
+    assert etcd_program.choose(etcd_program.find(), None) == real
 
 
 def claim_a_later_version(cluster, name):

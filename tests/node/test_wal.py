@@ -11,9 +11,9 @@ POSITION, MEMBER_IDS = (3, 20), {4: 16875844805681097046, 5: 1027665774393297543
 COMMITTED = {4: 18, 5: 20}  # etcd writes a commit index out only with its next entry, or when it stops
 
 
-@pytest.fixture(params=range(etcd_versions.OLDEST[1], etcd_versions.NEWEST_MINOR[1] + 1))
+@pytest.fixture(params=range(etcd_versions.OLDEST[1], etcd_versions.NEWEST_RUN[1] + 1))
 def minor(request):
-    """Every release that is accepted needs a fixture."""
+    """Every series that has been run needs a fixture."""
     return request.param
 
 

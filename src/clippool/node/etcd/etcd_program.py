@@ -34,15 +34,11 @@ class Etcd(NamedTuple):
 
 
 def usable() -> list[Etcd]:
-    """The etcd programs that can run: the one on PATH, then those in our cache, newest first.
-
-    Untested ones come last.
-    """
+    """The etcd programs that can run: the one on PATH, then those in our cache, newest first."""
     on_path = _examine(shutil.which("etcd"))
     cached = filter(None, map(_examine, etcd_install.installed()))
     found = [*filter(None, [on_path]), *sorted(cached, key=lambda etcd: etcd.version, reverse=True)]
-    found.sort(key=lambda etcd: not etcd_versions.is_for_production(etcd.version))
-    return sorted(found, key=lambda etcd: not etcd_versions.is_tested(etcd.version))
+    return sorted(found, key=lambda etcd: not etcd_versions.is_for_production(etcd.version))
 
 
 def find(for_production: bool = False) -> list[Etcd]:
@@ -52,7 +48,7 @@ def find(for_production: bool = False) -> list[Etcd]:
     while True:
         found = usable()
         fitting = [one for one in found if not for_production or etcd_versions.is_for_production(one.version)]
-        if fitting and (etcd_versions.is_tested(fitting[0].version) or not sources):
+        if fitting and (isinstance(choose(fitting, None), Etcd) or not sources):
             return fitting if for_production else found
         if not sources:
             kind = "etcd that is fit for production" if for_production else "usable etcd"
@@ -102,9 +98,9 @@ def ledger_version(folder: Path) -> Version | None:
     return max((one for one in found if one >= etcd_versions.OLDEST[:2]), default=None)
 
 
-def choose(programs: list[Etcd], ledger: Version | None) -> Etcd | str:
+def choose(programs: list[Etcd], ledger: Version | None, served: Version | None = None) -> Etcd | str:
     """The first etcd that can open the ledger, or the reason why none can."""
-    reasons = [etcd_versions.why_unfit(etcd.version, ledger) for etcd in programs]
+    reasons = [etcd_versions.why_unfit(etcd.version, ledger, served) for etcd in programs]
     if None in reasons:
         return programs[reasons.index(None)]
     return f"{reasons[0]}: put a fitting etcd on PATH, and restart this node"

@@ -5,6 +5,7 @@ import contextlib
 import logging
 import math
 import random
+import re
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 from functools import partial
@@ -213,13 +214,14 @@ class LedgerProcess:
         self._is_unreadable = await asyncio.to_thread(etcd_program.has_unreadable_page, self._folder.ledger)
 
     async def _choose_etcd(self, others: Version | None) -> Wait | None:
-        """`others` is the oldest minor version among the members that run without this one."""
+        """`others` is the oldest release among the members that run without this one."""
         own = await asyncio.to_thread(etcd_program.ledger_version, self._folder.ledger)
         # The ledger is never ahead of a member, so the stored version is corrupt.
-        if own and others and own > others:
+        if own and others and own > others[:2]:
             self._folder.set_ledger_aside("they give a version that the ledger has not reached")
             own = None
-        chosen = etcd_program.choose(self._programs, own or others)
+        served = min(filter(None, (own and self._folder.known.etcd, others)), default=None)
+        chosen = etcd_program.choose(self._programs, own or (others and others[:2]), served)
         self._is_unfit = isinstance(chosen, str)
         if isinstance(chosen, str):
             return Wait(chosen)
@@ -269,7 +271,7 @@ class LedgerProcess:
                 await self._read_nodes(ledger)
             leader = await ledger.leader()
             running_at = [
-                tuple(map(int, s.version.split(".")[:2])) for s in (leader.status, *leader.followers)
+                tuple(map(int, re.findall(r"\d+", s.version)[:3])) for s in (leader.status, *leader.followers)
             ]
             if unfit := await self._choose_etcd(min(running_at)):
                 return unfit
