@@ -148,3 +148,13 @@ def test_the_light_client_needs_no_compiler_and_nothing_of_the_server(source, tm
     use_the_clients_verbs(tmp_path, cluster, name)
     for verb in ("up", "demo"):
         assert "needs the server" in run(tmp_path / "venv/bin/clippool", verb, cwd=tmp_path, code=1)
+
+
+@pytest.mark.parametrize("name", ["aiohttp", "inspect-ai"])
+def test_a_library_whose_private_names_are_used_has_an_upper_bound(name):
+    wanted = []
+    for folder in ROOT, ROOT / "client":
+        project = tomllib.loads((folder / "pyproject.toml").read_text())["project"]
+        for some in project["dependencies"], *project.get("optional-dependencies", {}).values():
+            wanted += [one for one in some if one.startswith(name)]
+    assert wanted and all(",<" in one for one in wanted)

@@ -11,7 +11,7 @@ from tests.reducer.test_blobs import spy_on
 from tests.reducer.test_large_jobs import ROW_BYTES, SHARDS, report
 from tests.reducer.test_late_reads import late_reports
 from tests.seeded import fakes
-from tests.storage.test_late_parts import archive_with, copy
+from tests.storage.test_late_parts import archive_with, copy, lose_some
 
 
 def known(reason):
@@ -42,10 +42,11 @@ def test_a_result_with_very_many_ranges_travels_a_slice_at_a_time(monkeypatch):
     run(scenario)
 
 
-@known("a job's late reports are rewritten, mended, restored and backed up as one record")
-def test_a_replica_that_had_one_late_report_only_from_a_resend_does_not_rewrite_all():
-    donor, behind = (archive_with([late_reports(range(10_000), [1] * 9_999 + [last])]) for last in (1, 2))
+@known("a job's late reports are mended and restored as one record")
+def test_a_replica_that_lost_one_late_report_does_not_rewrite_all():
+    donor, behind = (archive_with([late_reports(range(count), [1] * count)]) for count in (10_000, 9_999))
     store = behind._late.store
     before = store.end
+    asyncio.run(lose_some(behind))
     copy(donor, behind)
     assert store.end - before < before / 2

@@ -7,7 +7,9 @@ import pytest
 from clippool.model.errors import ClippoolError
 from clippool.node.etcd import etcd_install, etcd_program
 from clippool.node.etcd.etcd_program import Etcd
+from tests.deploy.mounts import steady_jobs
 from tests.node.harness import eventually, waiting
+from tests.security.lab import Lab
 
 pytestmark = pytest.mark.integration
 
@@ -135,3 +137,24 @@ def test_one_member_whose_version_has_rotted_is_copied_from_the_others(own, writ
     own.start(*own.names)
     own.wait_healthy()
     writer.check()
+
+
+def test_a_node_with_tls_skips_no_series_and_says_what_must_come_first(tmp_path, put_on_path, monkeypatch):
+    real, cached = etcd_program.find()[0], tmp_path / "cache/clippool/etcd"
+    if real.version >= (3, 6):
+        pytest.skip("no series lies between this etcd and 3.7")
+    with Lab(tmp_path / "lab") as lab, steady_jobs(lab.client) as advance:
+        eventually(lambda: etcd_program.ledger_version(lab.data_dir("n3") / "ledger"))
+        lab.stop("n3")
+        put_on_path("3.7.5")
+        monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+        lab.start("n3")
+        eventually(lambda: "every member must run etcd 3.6.11" in waiting(lab, "n3"))
+        advance()
+        lab.stop("n3")
+        (cached / "bin").mkdir(parents=True)
+        (cached / "bin/etcd").symlink_to(real.path)
+        (cached / "finished").touch()
+        lab.start("n3")
+        lab.wait_healthy()
+        advance()

@@ -14,11 +14,13 @@ from clippool.protocol.reports.late import LateRows, ranked
 from clippool.protocol.reports.values import Unreadable
 from clippool.storage import archive as stored_archive
 from clippool.storage import late as stored
-from clippool.storage import late_parts
+from clippool.storage import late_parts, segment
 from clippool.storage.archive import DiskArchive
+from clippool.storage.late_packed import tag_in, union
 from clippool.storage.late_seen import RecentlySeen
 from clippool.storage.late_tags import tag_of
 from clippool.storage.repair import FetchItems, FetchParts, Repair, Request, seal, unseal
+from clippool.storage.store import file_name
 from tests.reducer.test_late_reads import late_reports, peak_bytes
 from tests.seeded.archive import MemoryArchive
 from tests.storage.jobs import job
@@ -140,8 +142,53 @@ def test_a_restored_jobs_late_reports_arrive_all_at_once(small_parts):
     assert copy(donor, receiver) == 0 and held(receiver) == held(donor)
 
 
+def with_one_resend():
+    return [archive_with([*BATCHES, late_reports([400], [stamp])]) for stamp in (500, 600)]
+
+
+def test_a_replica_that_had_one_late_report_only_from_a_resend_does_not_rewrite_all():
+    donor, behind = (archive_with([late_reports(range(10_000), [1] * 9_999 + [last])]) for last in (1, 2))
+    store = behind._late.store
+    before = store.end
+    copy(donor, behind)
+    assert store.end - before < before / 2
+    assert held(behind) == held(donor)
+
+
+@pytest.mark.parametrize("record", [0, 10, 11])
+def test_the_rows_of_a_copy_mend_damage_from_before_a_resend(small_parts, record):
+    donor, behind = with_one_resend()
+    copy(donor, behind)
+    store = behind._late.store
+    at = int(store.table(store.active)["offset"][record]) + segment.HEADER_BYTES
+    store.folder.write(file_name(store.active), at, b"rot", sync=True)
+    with pytest.raises(Unreadable):
+        asyncio.run(behind.late(KEY))
+    asyncio.run(behind.restore_late([(KEY, CLOSED.closed_ms, exported(donor))], {}))
+    assert held(behind) == held(donor)
+
+
+def exported(archive):
+    return asyncio.run(archive.export_jobs([KEY], 1))[0].late
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_a_backup_merges_two_replicas_slices_as_a_repair_would(small_parts, seed):
+    draw = np.random.default_rng(seed)
+    batches = [
+        late_reports(draw.integers(0, 300, n), draw.integers(1, 9, n), draw.integers(0, 2, n))
+        for n in draw.integers(1, 80, 12)
+    ]
+    both, new = (
+        union(*(exported(archive_with(some)) for some in (batches[:8], batches[4:]))),
+        archive_with([]),
+    )
+    asyncio.run(new.restore_late([(KEY, CLOSED.closed_ms, both)], {}))
+    assert held(new) == (ranked(batches), tag_in(both))
+
+
 @pytest.mark.slow
-def test_neither_a_repair_nor_a_new_report_after_a_restart_holds_all_rows(tmp_path, monkeypatch):
+def test_no_repair_backup_or_new_report_after_a_restart_holds_all_rows(tmp_path, monkeypatch):
     monkeypatch.setattr(stored, "MAX_READ_AHEAD_BYTES", 2**16)
     *batches, last = [late_reports(some, some + 1, metrics=16) for some in np.arange(80_000).reshape(80, -1)]
     donor, behind = (DiskArchive(tmp_path / name, lambda: None) for name in "ab")
@@ -151,5 +198,7 @@ def test_neither_a_repair_nor_a_new_report_after_a_restart_holds_all_rows(tmp_pa
             archive._late._seen = RecentlySeen()
         size_bytes = 80 * len(last.rows)
         assert peak_bytes(lambda: asyncio.run(add(donor, last))) < size_bytes / 2
+        assert peak_bytes(lambda: exported(donor)) < size_bytes / 2
+        assert peak_bytes(lambda: tag_in(union(exported(behind), exported(donor)))) < size_bytes
         assert peak_bytes(lambda: copy(donor, behind)) < size_bytes / 2
         assert behind.index("late").get(KEY) == donor.index("late").get(KEY)

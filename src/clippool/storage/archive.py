@@ -707,10 +707,10 @@ class Archive:
         A job of `only_late` that has both kinds of reports here gets empty bytes for its counted ones.
         """
 
-        def late() -> Iterator[Record | None]:
+        def late() -> Iterator[bytes | None]:
             for at in range(0, len(keys), CHECKED_CHAINS):
                 kept = [key for key in keys[at : at + CHECKED_CHAINS] if not self._is_deleted(key)]
-                found, is_kept = self._packed_late(kept, []), set(kept)
+                found, is_kept = self._late.packed_many(kept), set(kept)
                 yield from (next(found) if key in is_kept else None for key in keys[at : at + CHECKED_CHAINS])
 
         def export() -> list[PackedJob | None]:
@@ -729,16 +729,16 @@ class Archive:
         return await self._read(export)
 
     def _packed(
-        self, key: int, result: Record | None, counted: Record | None, late: Record | None, only_late: bool
+        self, key: int, result: Record | None, counted: Record | None, late: bytes | None, only_late: bool
     ) -> PackedJob | None:
         if result and self._is_deleted(key):
             return PackedJob(pack_closed(tombstone(unpack_closed(result.payload))), None, None)
         if not result or result.closed_ms < self._expired_before_ms:
             return PackedJob(result.payload, None, None) if result else None
         if only_late and late and not self.needs("counted", key):
-            return PackedJob(result.payload, b"", late.payload)
+            return PackedJob(result.payload, b"", late)
         counted = counted or self._counted.record(key)
-        return PackedJob(result.payload, counted.payload if counted else None, late.payload if late else None)
+        return PackedJob(result.payload, counted.payload if counted else None, late)
 
     def _readable_result(self, key: int) -> Record | None:
         with suppress(Unreadable):

@@ -27,6 +27,7 @@ REPORTS_LEVEL = -5  # the fastest that still finds the repeats
 
 _encode = msgspec.msgpack.encode
 _decode_closed = msgspec.msgpack.Decoder(Closed).decode
+_decode_slices = msgspec.msgpack.Decoder(tuple[int, list[memoryview]]).decode
 
 
 class _Compressors(threading.local):
@@ -70,6 +71,10 @@ def unpack_closed(packed: bytes) -> Closed:
 
 def pack_reports(reports: Reports, *, with_stamps: bool = False) -> bytes:
     """A large set is a list of slices, since one long copy would hold the GIL."""
+    return join_slices(len(reports.rows), pack_slices(reports, with_stamps=with_stamps))
+
+
+def pack_slices(reports: Reports, *, with_stamps: bool) -> list[bytes]:
     size = row_dtype(reports.metrics).itemsize
     step, slices, names = reports.rows_in(SLICE_BYTES), [], Introductions(reports.names)
     for at in range(0, len(reports.rows) // size or 1, step):
@@ -79,7 +84,15 @@ def pack_reports(reports: Reports, *, with_stamps: bool = False) -> bytes:
         named = names.rest() if is_last else names.for_next(reports.array["worker"][at : at + step])
         part = Reports(rows, named, reports.metrics, stamps)
         slices.append(pack_slice(part, lambda data: _compress(data, REPORTS_LEVEL)))
-    return slices[0] if len(slices) == 1 else _encode((len(reports.rows), slices))
+    return slices
+
+
+def join_slices(rows_bytes: int, slices: list[bytes]) -> bytes:
+    return slices[0] if len(slices) == 1 else _encode((rows_bytes, slices))
+
+
+def split_slices(packed: bytes) -> list[memoryview]:
+    return [memoryview(packed)] if is_one_slice(packed) else _decode_slices(packed)[1]
 
 
 def is_one_slice(packed: bytes) -> bool:
@@ -89,7 +102,7 @@ def is_one_slice(packed: bytes) -> bool:
 def unpack_reports(packed: bytes) -> Reports:
     if is_one_slice(packed):
         return unpack_slice(packed)
-    size, slices = msgspec.msgpack.decode(packed, type=tuple[int, list[memoryview]])
+    size, slices = _decode_slices(packed)
     rows, names, stamps = io.BytesIO(bytes(size)), dict[int, Source](), []
     for part in map(unpack_slice, slices):
         rows.write(part.rows)

@@ -31,6 +31,7 @@ from clippool.protocol.reports.late import Grouped, LateGaps, LateOfJob, LateRow
 from clippool.protocol.reports.values import Reports
 from clippool.storage.index import MASK, Index, row_hashes
 from clippool.storage.late_owed import Debt, Owed, table_of
+from clippool.storage.late_packed import pack_pieces
 from clippool.storage.late_parts import Digests, Outline, digests_of, is_large, of_parts
 from clippool.storage.late_seen import RecentlySeen, Seen
 from clippool.storage.late_tags import UNKNOWN_TAG, hashes, newest_tags, stamped, tag_for_all, tag_of, unfound
@@ -90,6 +91,11 @@ class Skimmed(NamedTuple):
     tag: int
     seen: Seen
     row_bytes: int  # the mean, with their sources
+    repeats: int
+
+    @property
+    def tag_without_repeats(self) -> int:
+        return int(stamped(self.seen.hashes, self.seen.stamps).sum())
 
     def outline(self) -> Outline:
         return Outline.of(self.closed_ms, self.tag, self.seen, self.row_bytes)
@@ -334,8 +340,21 @@ class LateReports:
             if newest and hashed:
                 rows = Seen(*map(np.concatenate, zip(*hashed, strict=True)))
                 hashed.clear()
-                return Skimmed(*newest, Seen().plus(rows)[0], size_bytes // len(rows.shards))
+                seen, count = Seen().plus(rows)[0], len(rows.shards)
+                return Skimmed(*newest, seen, size_bytes // count, count - len(seen.shards))
         return None
+
+    def packed_many(self, keys: Sequence[int]) -> Iterator[bytes | None]:
+        """For a backup, as in `late_packed`. None for a job that has none, or whose chain is broken."""
+        ahead = self._read_ahead(keys)
+        for key in keys:
+            try:
+                pieces = (link.reports for _, link in self._walk(key, ahead))
+                yield pack_pieces(pieces) if self.digests.get(key) else None
+            except _NotPlain:
+                found = self._read(key, ahead)
+                is_given = found and found.is_whole and (found.reports.rows or found.is_restored)
+                yield pack_pieces([found.reports]) if found and is_given else None
 
     def read_parts(self, key: int, tag: int, parts: Collection[int]) -> Reports | None:
         """These parts, `ranked`, as they were when the chain had this tag. None if that cannot be told."""
@@ -367,10 +386,13 @@ class LateReports:
             return None
         place, closed_ms, parts, unsorted_bytes = head, None, list[Reports](), 0
         oldest, is_restored, sorted_bytes = None, False, 0
+        renewed: list[int] = []  # the newest tag from `_with_new_tag`. No copy may give an earlier one
         while place and (found := ahead.get(place) or self._link(key, place)):
             closed_ms, link = found[0].closed_ms, found[1]
             parts.append(of_shards(link.reports, shards))
             oldest, is_restored = found, link.is_restored
+            if not link.rows and link.previous > NOWHERE:
+                renewed = renewed or [found[0].tag]
             if (
                 unsorted_bytes := unsorted_bytes + len(parts[-1].rows)
             ) > MAX_UNSORTED_BYTES + sorted_bytes // 4 and link.previous:
@@ -387,6 +409,7 @@ class LateReports:
         if (has_expired := closed_ms < self.expired_before_ms) and not expired_too:
             return None
         lost = [] if not place else _lost_before(*oldest) if oldest else [self.digests.get(key) or 0]
+        lost = lost and (renewed or lost)
         if not (lost := lost and unfound(lost, parts[::-1])):  # the log may have given the rows again
             self._broken.pop(key, None)
         elif has_expired:
@@ -520,7 +543,7 @@ class LateReports:
 
         def is_old(key: int, one: Skimmed | Chain) -> bool:
             if isinstance(one, Skimmed):
-                return int(stamped(one.seen.hashes, one.seen.stamps).sum()) != one.tag
+                return one.tag_without_repeats != one.tag
             return one.is_whole and tag_of(one.reports, is_restored=one.is_restored) != self.digests.get(key)
 
         chains = zip(keys, self.skim_many(keys, expired_too=True), strict=True)
@@ -528,12 +551,22 @@ class LateReports:
 
     def renew_tags(self, keys: Sequence[int]) -> None:
         """A chain that has expired is not stored again, but a backup still lists its tag."""
-        records = [_rewritten(one) for one in self.read_many(keys, expired_too=True) if one and one.is_whole]
+        chains = zip(keys, self.skim_many(keys, expired_too=True), strict=True)
+        records = [record for key, found in chains if (record := self._with_new_tag(key, found))]
         before_ms = self.expired_before_ms
         self._store([one for one in records if one.closed_ms >= before_ms])
         if expired := [one for one in records if one.closed_ms < before_ms]:
             table = table_of(one[:3] for one in expired)
             self.digests.set_many(table["key"], table["tag"])
+
+    def _with_new_tag(self, key: int, found: Skimmed | Chain | None) -> Record | None:
+        """A large chain with few repeats keeps them, and gets a record with no rows."""
+        if isinstance(found, Skimmed):
+            if found.repeats <= len(found.seen.shards):
+                link = ChainLink(self.store.index.get(key) or NOWHERE, b"", {}, 1)
+                return Record(key, found.closed_ms, found.tag_without_repeats, _encode(link))
+            found = self._read(key, {}, expired_too=True)
+        return _rewritten(found) if found and found.is_whole else None
 
     def make_whole(self, job: LateOfJob) -> None:
         """`job` has every late report that was saved, which may be none."""

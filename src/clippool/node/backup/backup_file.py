@@ -21,7 +21,6 @@ from clippool.model.errors import Conflict, Invalid
 from clippool.model.files import sync_folder
 from clippool.model.rows import Rows
 from clippool.model.spec import key_of
-from clippool.protocol.reports.late import ranked
 from clippool.protocol.reports.values import Closed, Reports
 from clippool.storage.encoding import (
     CheckedJob,
@@ -33,6 +32,7 @@ from clippool.storage.encoding import (
     unpack_reports,
 )
 from clippool.storage.folder import either_copy, twice, verified, with_checksum
+from clippool.storage.late_packed import tag_in, union
 from clippool.storage.witness import checked_rows, sound_rows
 
 FORMAT = 2
@@ -124,6 +124,9 @@ class Writer:
     def late(self, number: int) -> Reports:
         return unpack_reports(late) if (late := self._read_back(number, "late")) else Reports()
 
+    def late_tag(self, number: int) -> int:
+        return tag_in(self._read_back(number, "late"))
+
     def _read_back(self, number: int, column: str) -> bytes:
         [[stored]] = self._db.execute(f"SELECT {column} FROM jobs WHERE number = ?", [number])
         if (data := verified(stored)) is None:
@@ -133,8 +136,7 @@ class Writer:
     def add_late(self, number: int, late: bytes) -> None:
         """Merge these late reports into those of the job that was added as that row."""
         if (held := self._read_back(number, "late")) != late:
-            both = ranked([unpack_reports(one) for one in (held, late) if one])
-            stored = _row(number, PackedJob(b"", None, pack_reports(both, with_stamps=True)))[-1]
+            stored = _row(number, PackedJob(b"", None, union(held, late)))[-1]
             self._db.execute("UPDATE jobs SET late = ? WHERE number = ?", [stored, number])
 
     def add_digests(self, table: Rows) -> None:

@@ -13,9 +13,10 @@ from numpy.typing import NDArray
 from clippool.model.rows import Rows
 from clippool.protocol.placement.partitions import PARTITIONS, PartitionMap
 from clippool.server.supervised import Listing
-from clippool.storage.encoding import unpack_reports
+from clippool.storage.encoding import is_one_slice, unpack_reports
 from clippool.storage.index import Keys, mixed, partitions_of
 from clippool.storage.late_owed import table_of
+from clippool.storage.late_packed import tag_in
 from clippool.storage.late_tags import tags_of
 from clippool.storage.segment import TABLE
 
@@ -85,9 +86,10 @@ class LateCopies:
         keys, marks = listed.keys.take(places), listed.marks.take(places)
         self._copied.frombytes(marks.tobytes())
         digests = zip(keys.tolist(), (marks ^ mixed(keys)).tolist(), strict=True) if listed.is_exact else ()
-        copies = [(key, digest, unpack_reports(late)) for key, digest in digests if (late := lates[key])]
-        for (key, digest, _), tag in zip(copies, tags_of([one for _, _, one in copies]), strict=True):
-            if digest != tag:
+        copies = [(key, digest, late) for key, digest in digests if (late := lates[key])]
+        of_small = iter(tags_of([unpack_reports(late) for _, _, late in copies if is_one_slice(late)]))
+        for key, digest, late in copies:
+            if digest != (next(of_small) if is_one_slice(late) else tag_in(late)):
                 self.unproven.setdefault(key, []).append(digest)
 
     def wanted_from(self, reducer: str, jobs: Keys) -> Keys:

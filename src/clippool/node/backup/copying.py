@@ -40,7 +40,6 @@ from clippool.server.supervised import Export, LateTags, Listing, ListJobs, Lost
 from clippool.storage.encoding import CheckedJob, PackedJob, checked, pack_closed, unpack_reports
 from clippool.storage.index import Keys
 from clippool.storage.late_owed import Debt, debts_in, table_of
-from clippool.storage.late_tags import tag_of
 
 PAGE_JOBS = 1000
 PAGE_DEBTS = 30_000
@@ -280,7 +279,7 @@ class _Backup:
         unproven = np.array(list(self._late.unproven), np.uint64)
         differs = (np.bincount(jobs).take(jobs) > 1) | np.isin(digests["key"], unproven)
         for at in np.flatnonzero(differs & ~is_short.take(jobs)).tolist():
-            digests["tag"][at] = tag_of(self._writer.late(int(order[jobs[at]]) + 1)) or digests["tag"][at]
+            digests["tag"][at] = self._writer.late_tag(int(order[jobs[at]]) + 1) or digests["tag"][at]
         self._writer.add_digests(digests)
         tags = self._late.unproven | lacked
         if self._only is not None:

@@ -23,9 +23,10 @@ from clippool.protocol.job.amendments import Amendments, tombstone
 from clippool.protocol.reports.late import ranked
 from clippool.protocol.reports.values import NO_REPORTS
 from clippool.storage.archive import Kind
-from clippool.storage.encoding import CheckedJob, PackedJob, pack_closed, pack_reports, unpack_reports
+from clippool.storage.encoding import CheckedJob, PackedJob, pack_closed, unpack_reports
 from clippool.storage.folder import verified, with_checksum
 from clippool.storage.index import mixed
+from clippool.storage.late_packed import union
 from clippool.storage.late_tags import unfound
 from clippool.storage.segment import TABLE
 
@@ -157,15 +158,12 @@ def _merged(one: CheckedJob, other: CheckedJob) -> CheckedJob:
         return one if one.closed.is_deleted else other
     if one.closed.body != other.closed.body:  # it closed again after `accept-loss`, and the first stands
         return min(one, other, key=lambda job: job.closed.closed_ms)
-    lates = [unpack_reports(job.packed.late) for job in (one, other) if job.packed.late]
-    late = ranked(lates)
-    packed = one.packed._replace(
-        counted=one.packed.counted or other.packed.counted,
-        late=pack_reports(late, with_stamps=True) if lates else None,
-    )
+    late = union(one.packed.late, other.packed.late)
+    packed = one.packed._replace(counted=one.packed.counted or other.packed.counted, late=late)
     lacked = sorted({tag for job in (one, other) if job.lacks_late for tag in job.late_tags})
-    for rows in late, *lates:  # a replica that missed some has a tag which only its own copy gives
-        lacked = lacked and unfound(lacked, [rows])
+    # A replica that missed some has a tag which only its own copy gives.
+    for rows in late, one.packed.late, other.packed.late:
+        lacked = lacked and unfound(lacked, [ranked([unpack_reports(rows)])] if rows else [])
     if lacked or (one.lacks_late and other.lacks_late):
         return CheckedJob(one.closed, packed, True, tuple(lacked))
     return CheckedJob(one.closed, packed, False, tuple({*one.late_tags, *other.late_tags}))
