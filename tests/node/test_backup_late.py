@@ -51,7 +51,8 @@ def operator_of(world, monkeypatch, keep_s=1e10):
     monkeypatch.setattr(copying.backup_ledger, "restore", nothing)
     monkeypatch.setattr(copying, "_cluster", cluster)
     monkeypatch.setattr(asyncio, "to_thread", at_once)
-    return types.SimpleNamespace(link=types.SimpleNamespace(call=call), config=config, ledger=None)
+    ledger = types.SimpleNamespace(scan=lambda *_: asyncio.sleep(0, []))
+    return types.SimpleNamespace(link=types.SimpleNamespace(call=call), config=config, ledger=ledger)
 
 
 async def back_up(world, path, monkeypatch, keep_s=1e10):
