@@ -12,8 +12,9 @@ from clippool.scheduler.messages import SHIFTS
 from clippool.scheduler.workers import crosschecks, suspicions
 from clippool.scheduler.workers.crosschecks import CrossCheck
 from clippool.scheduler.workers.fleet import Worker
+from clippool.scheduler.workers.standing import Standings
 from clippool.wire.work import Draw
-from tests.scheduler.agents import AgentFleet, mean_of
+from tests.scheduler.agents import AgentFleet, mean_of, result_of
 from tests.scheduler.faulty import Faulty
 
 
@@ -50,6 +51,15 @@ def test_evidence_adds_up_over_jobs_whose_few_shards_are_shared_out():
     assert run.convicted == [0] and run.delays[0] < 300
 
 
+@pytest.mark.parametrize(("function", "rollouts"), [("rollout", 1), ("generator", 1), ("generator", 3)])
+def test_replays_that_are_whole_shards_convict(function, rollouts, monkeypatch):
+    monkeypatch.setattr(Standings, "score", lambda *_: None)  # the test on ranks
+    jobs = ((600 // rollouts, rollouts),)
+    assert Faulty(
+        "alike", function, jobs, (4,) * 6, lost_passes=1, draw_s=1, preempted=0
+    ).run().convicted == [0]
+
+
 @pytest.mark.slow
 def test_false_alarms_convict_nobody_and_keep_to_their_budget(monkeypatch):
     monkeypatch.setattr(suspicions, "LEVEL", 0)
@@ -73,38 +83,46 @@ def test_a_check_holds_only_the_jobs_that_its_worker_has_moved(monkeypatch):
     assert run.convicted == [0] and held == {True: {True}, False: {False}}
 
 
-def one_of_three_scores_zeros(shards, until=math.inf, **spec):
+def one_of_three_scores_zeros(shards, heals_at=math.inf, **spec):
     def draw(worker, given, rollout):
         score = Random(9 * given.shard + rollout + given.seed).random()
-        return (score * (fleet.now > until), 0.04) if worker == 2 else (score, 0.15)
+        return (score * (fleet.now > heals_at), 0.04) if worker == 2 else (score, 0.15)
 
     fleet = AgentFleet([1] * 3, "generator", draw)
     spec |= {"rollouts_per_shard": 5, "value_range": (0, 1), "redundancy": "replicate:2"}
     return fleet, fleet.submit(shards=shards, **spec)
 
 
-@pytest.mark.parametrize("shards", [40, 100])
+@pytest.mark.parametrize("shards", [60, 100])
 def test_a_fleets_only_job_does_not_close_while_its_cross_check_is_winning(shards):
     fleet, job = one_of_three_scores_zeros(shards)
     fleet.run()
     assert job.convicted == {"2"} and not job.wins[2] and mean_of(job) == pytest.approx(0.5, abs=0.06)
 
 
+def test_a_job_too_short_to_be_sure_of_a_check_names_the_broken_worker_and_allows_for_it():
+    fleet, job = one_of_three_scores_zeros(40)
+    result = fleet.run() and result_of(job)
+    assert {*job.convicted, *result.suspect_workers} == {"2"} and result.interval[0] < 0.5 < result.interval[
+        1
+    ]
+
+
 def test_a_job_that_waits_for_a_check_closes_once_the_suspect_is_cleared():
-    fleet, job = one_of_three_scores_zeros(40, until=9)
-    assert fleet.run(until=11).scheduler.jobs[job.id].outbox.awaits_check
-    assert not fleet.run().convictions and len(job.reports) == 40 and job.closed_at < 300
+    fleet, job = one_of_three_scores_zeros(80, heals_at=16)
+    assert fleet.run(until=21).scheduler.jobs[job.id].outbox.awaits_check
+    assert not fleet.run().convictions and len(job.reports) == 80 and job.closed_at < 900
 
 
 def test_a_job_waits_for_no_check_past_half_of_its_deadline():
-    fleet, job = one_of_three_scores_zeros(40, deadline_s=24)
-    assert fleet.run() and 12 <= job.closed_at < 13 and len(job.reports) == 40
+    fleet, job = one_of_three_scores_zeros(80, deadline_s=44)
+    assert fleet.run() and 22 <= job.closed_at < 23 and len(job.reports) == 80
 
 
 def test_a_job_waits_for_no_check_that_has_lost_its_controls():
-    fleet, job = one_of_three_scores_zeros(40)
-    fleet.at(11, lambda: [fleet.kill(each, is_replaced=False) for each in (1, 2)])
-    assert fleet.run() and 11 < job.closed_at < 90 and len(job.reports) == 40
+    fleet, job = one_of_three_scores_zeros(80)
+    fleet.at(21, lambda: [fleet.kill(each, is_replaced=False) for each in (1, 2)])
+    assert fleet.run() and 21 < job.closed_at < 100 and len(job.reports) == 80
 
 
 def test_the_effect_of_a_workers_draws_is_the_change_in_the_mean_without_them():

@@ -245,7 +245,7 @@ class Suspicions:
 
 def _scores_of(news: News, job: TaskJob, check: CrossCheck) -> Scores | None:
     """One for each rollout of a replay that has ended, or None if it was lost."""
-    if news.state == "released" or news.cause == "preempted" or news.record:
+    if news.state == "released" or news.cause == "preempted" or (news.record and not news.draws):
         return None
     column, width = job.screened[check.metric], max(len(job.metrics), 1)
     rows = {draw.rollout: draw.scores for draw in news.draws if len(draw.scores) == width}
