@@ -13,6 +13,8 @@ from clippool.server.listener import Listener
 from clippool.server.opening import ClientPort
 from clippool.wire.sockets import reset_at_close
 
+pytestmark = pytest.mark.integration
+
 CLIENTS = 64
 
 
