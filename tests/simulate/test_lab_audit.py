@@ -102,10 +102,11 @@ def test_a_rerun_that_passes_for_a_first_draw_is_caught(fate):
         audited(draws, [replace(first, lost=()), *rest])
 
 
-def test_a_draw_that_began_just_before_its_worker_died_is_counted_apart():
+def test_a_draw_that_began_just_before_its_worker_died_must_be_listed_too():
     first, *rest = reports_of(draws := logged())
     draws["starts_at"][0] = LAB.zone_lost_at - 0.01
-    assert audited(draws, [replace(first, lost=()), *rest]).draws["untold"] == 1
+    with pytest.raises(Wrong, match="1 reruns count as first draws"):
+        audited(draws, [replace(first, lost=()), *rest])
 
 
 def test_a_result_must_be_the_pool_of_its_reports_and_each_of_those_the_mean_of_its_scores():

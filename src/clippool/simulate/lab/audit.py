@@ -28,7 +28,6 @@ from clippool.simulate.rollouts import summarize_each
 from clippool.simulate.team import digest_of
 
 INTERVALS = "interval", "interval_these_tasks"
-UNTOLD_S = 1.0  # a worker that dies this soon after it starts a draw may not have told anyone of it
 
 
 class Wrong(Exception):
@@ -114,7 +113,7 @@ def check(lab: Lab, audit: Audit, read: Job, reports: list[CountedReport], draws
     audit.latency_s = max(audit.seen.at - map_end(job, draws, draws[counted]), 0)
     audit.redrawn, audit.convicted = result.redrawn, result.convicted_workers
     _compare(audit, result, draws[is_first], draws[counted])
-    _check_losses(lab, audit, reports, replaced[~is_redone])
+    _check_losses(audit, reports, replaced[~is_redone])
 
 
 def map_end(job: Planned, draws: Draws, counted: Draws) -> float:
@@ -178,26 +177,22 @@ def _are_void(lab: Lab, result: Result, draws: Draws) -> NDArray[np.bool_]:
     return is_void
 
 
-def _check_losses(lab: Lab, audit: Audit, reports: list[CountedReport], replaced: Draws) -> None:
+def _check_losses(audit: Audit, reports: list[CountedReport], replaced: Draws) -> None:
     """The result must own up to each of these first draws, in whose place a rerun counts."""
     job = audit.seen.job
     is_declared = np.zeros((job.shards, job.rollouts), bool)
     for report in reports:
         for lost in report.lost or ():
             is_declared[report.shard, slice(None) if lost.rollout == EVERY_ROLLOUT else lost.rollout] = True
-    undeclared, machines = replaced[~is_declared[replaced["shard"], replaced["rollout"]]], machines_of(lab)
-    deaths = [
-        machines[machine].lives[life].dies_at for machine, life in undeclared[["machine", "life"]].tolist()
-    ]
-    hidden = undeclared[undeclared["starts_at"] + UNTOLD_S < np.array(deaths)]
-    audit.draws.update(untold=len(undeclared) - len(hidden), hidden=len(hidden))
+    hidden = replaced[~is_declared[replaced["shard"], replaced["rollout"]]]
+    audit.draws.update(hidden=len(hidden))
     if len(hidden):
         raise Wrong(
             f"{len(hidden)} reruns count as first draws, such as {_named(job, _places(job, hidden)[0])}, "
             f"whose first draw ran from {hidden[0]['starts_at']:.3f} to {hidden[0]['ends_at']:.3f} s"
         )
-    if (redrawn := sum(audit.redrawn.values())) < (declared := len(replaced) - len(undeclared)):
-        raise Wrong(f"{declared} reruns count, but redrawn has only {redrawn}")
+    if (redrawn := sum(audit.redrawn.values())) < len(replaced):
+        raise Wrong(f"{len(replaced)} reruns count, but redrawn has only {redrawn}")
 
 
 def _compare(audit: Audit, result: Result, firsts: Draws, counted: Draws) -> None:
