@@ -9,6 +9,7 @@ from clippool.scheduler import letters, listings, quiet
 from clippool.simulate.lab.tasks import overdue_after_s
 from tests.scheduler.agents import losses_of
 from tests.scheduler.spread import SpreadFleet
+from tests.scheduler.test_crossed_faults import run_on_uncleared
 
 pytestmark = pytest.mark.slow
 
@@ -253,7 +254,7 @@ def test_workers_that_every_job_refuses_cost_a_bounded_number_of_grants():
     assert grants - (fleet.rollouts - rollouts) < 5_000
 
 
-def test_a_clock_that_overtakes_its_news_lets_no_later_copy_count():
+def test_a_clock_that_overtakes_its_news_lets_no_later_copy_count(monkeypatch):
     """The first attempt starts its second rollout at 10 s. Its host hears of that only 3 s later."""
 
     def draw(_worker, given, rollout):
@@ -264,6 +265,7 @@ def test_a_clock_that_overtakes_its_news_lets_no_later_copy_count():
             is_first = isinstance(letter, letters.Told) and any(not each.attempt for each in letter.news)
             return [] if is_first and 9 < self.now < 13 else super().delay_s(sender, to, letter)
 
+    run_on_uncleared(monkeypatch)
     fleet = Deaf([], draw)
     fleet.function = "generator"
     fleet.join(1), fleet.join(1)
