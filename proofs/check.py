@@ -18,6 +18,7 @@ OTHER_MODELS = {
     "DELETION": "deletion.pml",
     "DELETION_LEASE": "deletion_lease.pml",
     "DRAIN": "drain.pml",
+    "DELIVERY": "delivery.pml",
 }
 ENTRY = "LAST_STEP=0"  # only the first register
 RESULT = "FIRST_STEP=1"  # the job starts out accepted
@@ -59,6 +60,7 @@ SMALL = {
     "longer deadline, close, empty disk": "DEADLINE",
     "delete, three faults": "DELETION",
     "delete, leases": "DELETION_LEASE",
+    "lost assignment": "DELIVERY",
     "confirmed close": "DRAIN",
     "confirmed close, old SDK": "DRAIN OLD_SDK",
     "confirmed close, plain HTTP": "DRAIN PLAIN_HTTP",
@@ -220,6 +222,10 @@ BUGS = {
     "ONE_REPLICA_IS_TOLD": ("DELETION_LEASE", "returned_deletion_holds"),
     "NO_WAIT_FOR_LEASES": ("DELETION_LEASE", "returned_deletion_holds"),
     "LEASE_FROM_THE_ANSWER": ("DELETION_LEASE", "returned_deletion_holds"),
+    "SILENCE_DENIES": ("DELIVERY", "started_draw_is_listed"),
+    "DENIED_STARTS": ("DELIVERY", "started_draw_is_listed"),
+    "DROPPED_IS_DENIED": ("DELIVERY", "started_draw_is_listed"),
+    "ANY_RUN_DENIES": ("DELIVERY", "started_draw_is_listed"),
     "CLEAR_ONCE_SENT": ("DRAIN", "confirmed_close_has_held_reports"),
     "SHARES_AN_EARLIER_CHECK": ("DRAIN", "confirmed_close_has_held_reports"),
     "LEAVING_IS_NO_DOUBT": ("DRAIN", "confirmed_close_has_held_reports"),

@@ -3,7 +3,6 @@
 import pytest
 
 from tests.scheduler.agents import AgentFleet
-from tests.scheduler.test_crossed_faults import losses_if_questions_are_lost
 
 
 @pytest.mark.xfail(
@@ -15,8 +14,3 @@ def test_a_shard_of_brief_rollouts_costs_its_replicas_few_rows():
     save = job.save
     job.save = lambda reports, rollouts: rows.extend([*reports, *rollouts]) or save(reports, rollouts)
     assert fleet.run() and len(rows) < 4 * 6
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a worker never says that it lacks an attempt")
-def test_a_draw_that_began_just_before_its_host_died_is_listed_though_every_question_is_lost(monkeypatch):
-    assert losses_if_questions_are_lost(monkeypatch, host_dies_at=1.5) == ["unaccounted"]

@@ -13,7 +13,7 @@ from clippool.scheduler.home import Home
 from clippool.scheduler.host import Host
 from clippool.scheduler.jobs.checkpoints import WriteCheckpoints
 from clippool.scheduler.matcher import Matcher, ToMatcher
-from clippool.wire.work import Take, Tell
+from clippool.wire.work import Take, Tell, taken
 
 
 class Reducer:
@@ -146,7 +146,7 @@ class TaskScheduler:
         if isinstance(message, Tell):
             home.tell(message, answer, now)
         else:
-            home.take(message, lambda orders: answer(orders[0].start if orders else None), now)
+            home.take(message, lambda orders: answer(taken(orders or [])), now)
         self._settle(now)
 
     def _write_checkpoints_now(self, now):

@@ -150,8 +150,9 @@ def losses_if_questions_are_lost(monkeypatch, host_dies_at):
     return [each.cause for each in source.lost]
 
 
-def test_a_quiet_draw_is_listed_though_its_worker_never_gets_the_new_hosts_question(monkeypatch):
-    assert losses_if_questions_are_lost(monkeypatch, host_dies_at=3) == ["unaccounted"]
+@pytest.mark.parametrize("dies_at", [1.5, 3])
+def test_a_quiet_draw_is_listed_though_its_worker_never_gets_the_new_hosts_question(monkeypatch, dies_at):
+    assert losses_if_questions_are_lost(monkeypatch, dies_at) == ["unaccounted"]
 
 
 def test_an_attempt_that_is_stopped_between_two_draws_lists_the_one_that_it_then_began(monkeypatch):

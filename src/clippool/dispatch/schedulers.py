@@ -16,7 +16,7 @@ from clippool.scheduler import letters, tickets
 from clippool.scheduler.home import Home
 from clippool.scheduler.letters import Letter
 from clippool.scheduler.matcher import ToMatcher
-from clippool.wire.work import Assignment, Order, Take, Tell
+from clippool.wire.work import Order, Take, Taken, Tell, taken
 
 TICK_S, UPKEEP_S = 0.025, 0.2
 MAX_WAITERS = 100_000
@@ -72,12 +72,12 @@ class Schedulers:
         self._home(tell.worker.task, now).tell(tell, partial(resolve, answer), now)
         return await self._wait_for(answer)
 
-    async def take(self, take: Take) -> Assignment | None:
+    async def take(self, take: Take) -> Taken:
         answer, now = self._loop.create_future(), self._port.now()
         home = self._home(take.worker.task, now)
         number = home.take(take, partial(resolve, answer), now)
         try:
-            return next((order.start for order in await self._wait_for(answer)), None)
+            return taken(await self._wait_for(answer))
         finally:
             home.withdraw(number)
 

@@ -94,7 +94,7 @@ class Home:
         if guest.pokes and tell.clock_s:  # the answer to an express message is ignored
             told = {news.ticket for news in tell.news}  # their hosts will give newer orders
             call.orders, guest.pokes = [order for order in guest.pokes if order.ticket not in told], []
-        if tell.news or tell.fragments:
+        if tell.news or tell.fragments or tell.lacks:
             self._pass_on(call, tell, now + CALL_S + self._grace_s)
         self._unreported[id] = guest
         if wants or tell.leaving:
@@ -121,7 +121,7 @@ class Home:
         return MAX_POLL_S + CALL_S / 2 if want.may_wait else CALL_S + self._grace_s
 
     def take(self, take: Take, answer: Answer, now: float) -> int:
-        """`answer` gets one start or none. Returns a number for `withdraw`."""
+        """`answer` gets one start, none, or questions. Returns a number for `withdraw`."""
         id = id_of(take.worker.name, take.worker.team)
         beat = Beat(take.worker, 1, 0, 0)
         if (known := self._guests.get(id)) and known.beat.worker.run_id == take.worker.run_id:
@@ -129,6 +129,11 @@ class Home:
             beat.since_tell_s = now - known.told_at
         guest = self._greet(id, beat, now)
         call = _Call(answer, on_answer=partial(self._heartbeats.note_answer, id, False, False))
+        if take.takes_questions and (questions := [order for order in guest.pokes if order.asks]):
+            # An idle worker sends no `Tell`, whose answer could carry them.
+            guest.pokes, self._unreported[id] = [order for order in guest.pokes if not order.asks], guest
+            answer(questions)
+            return -1
         self._want(call, id, guest, want := Want(0, guest.beat, take.number, 1, True), now)
         return want.call
 
@@ -164,6 +169,8 @@ class Home:
                 replays.append(news)
         for fragment in tell.fragments:
             told_to(host_of(fragment.job)).fragments.append(fragment)
+        for denied in tell.lacks:
+            told_to(host_of(denied.job)).lacks.append(denied)
         for host, told in by_host.items():
             self._ask(call, host, told, ends_at)
         if replays:

@@ -16,6 +16,7 @@ from clippool.record.doubts import Doubts
 from clippool.scheduler import letters, quiet
 from clippool.scheduler.answers import HOLD_S, Answer, HeldAnswers
 from clippool.scheduler.identities import id_of
+from clippool.scheduler.jobs import delivery
 from clippool.scheduler.jobs.hearing import RESEND_S, Reply, hear
 from clippool.scheduler.jobs.job import TaskJob
 from clippool.scheduler.jobs.outbox import Step
@@ -58,7 +59,7 @@ class Host:
         self.unknown_jobs: dict[str, float] = {}  # that workers speak of, with when one last did
         self._secret, self._post, self._doubts = secret, post, doubts
         self._random, self._run_id = random, run_id
-        self._offering = Offering(post, run_id // 2)
+        self._offering = Offering(post, run_id // 2, partial(delivery.question, secret))
         self._quiet, self._load = quiet.QuietAttempts(), quiet.Load(now)
         self._assemblies, self._held = Assemblies(secret), HeldAnswers(post)
         self._view, self._viewed_at = View(-1, [], {}, LEASE_S), now
@@ -334,6 +335,10 @@ class Host:
                 self._changed(job, now, worker.id)
         for fragment in told.fragments:
             self._assemble(fragment, now)
+        for denied in told.lacks:
+            if denied.job in self.jobs:
+                delivery.hear_denial(self._secret, job := self.jobs[denied.job], worker, denied, now)
+                self._changed(job, now, worker.id)
         self._held.send(answer)
 
     def _awaits_save(self, news: News, order: Order) -> bool:

@@ -11,7 +11,7 @@ from msgspec import Raw, Struct
 
 from clippool.model.fleet import Subject
 from clippool.scheduler.messages import Census, Eligibility, Fate, Observation, Profile, Silent
-from clippool.wire.work import Assignment, Fragment, News, Order, WorkerInfo
+from clippool.wire.work import Assignment, AttemptRef, Fragment, News, Order, WorkerInfo
 
 CALL_S = 2.0  # after this, a request or its answer is taken for lost
 GRANT_S = 0.75 * CALL_S
@@ -34,6 +34,7 @@ class Told(_Letter):
     fragments: list[Fragment]
     clock_s: float = 0  # as in the `Tell`
     round_trip_s: float = 0
+    lacks: list[AttemptRef] = []
 
 
 class ToldReplays(Told):

@@ -52,12 +52,15 @@ def terms_of(job: TaskJob, tenure: int) -> Terms:
 
 
 class Offering:
-    def __init__(self, post: Post, first_number: int) -> None:
+    def __init__(
+        self, post: Post, first_number: int, question: Callable[[TaskJob, str], Order | None]
+    ) -> None:
+        """`question` gives what a job has to ask of a silent worker itself."""
         self.is_busy, self.workers = False, 0  # of this host, and of the fleet
         self._granted: list[Granted] = []
         self._due: dict[str, None] = {}  # the jobs whose changes go in the next letter
         self._gathered_at = -math.inf
-        self._post = post
+        self._post, self._question = post, question
         self._jobs: dict[str, _Offered] = {}
         self._changes: dict[str, Offer] = {}
         self._unjudged: dict[
@@ -150,6 +153,8 @@ class Offering:
             silent = self._questions.pop(key)
             if (job := key[0]) in self._jobs:
                 self._change(job).silent.append(silent._replace(heard_at=silent.heard_at - now))
+                if order := self._question(self._jobs[job].job, silent.worker):
+                    self.poke(silent.worker, order)
                 self._due[job] = None
         self._asked, self._asked_until = self._number, now + CALL_S / 2
         return True

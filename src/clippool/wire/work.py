@@ -59,6 +59,14 @@ class Take(Struct, gc=False):
 
     worker: WorkerInfo
     number: Serial = 0
+    takes_questions: bool = False  # the answer may be a list of orders with `asks`, in place of a shard
+
+
+class AttemptRef(Struct, frozen=True, gc=False):
+    job: Name
+    shard: Count
+    attempt: Count
+    ticket: Name
 
 
 class Assignment(Struct, omit_defaults=True, gc=False):
@@ -182,6 +190,8 @@ class Tell(Struct, omit_defaults=True, gc=False):
     free: Count = 0  # its idle slots. One that still cleans up after a stopped attempt is not idle
     round_trip_s: Seconds = 0  # of its last `Tell`, with the retries. Meanwhile it could send no other
     clock_s: float = 0  # when it was sent, by a clock of the worker's own that never jumps
+    # Of the attempts in an order's `asks`, those that this process never had and will never start.
+    lacks: Annotated[list[AttemptRef], Meta(max_length=MAX_ITEMS)] = []
 
 
 class Order(Struct, omit_defaults=True, gc=False):
@@ -205,11 +215,19 @@ class Order(Struct, omit_defaults=True, gc=False):
         False  # with a stop: go on telling of the attempt, until it has cleaned up and is released
     )
     reach: int | None = None  # the rollouts before this one may start. A scheduler before 0.12 sets no limit
+    asks: tuple[AttemptRef, ...] = ()
 
     @classmethod
-    def retell(cls, job: str) -> "Order":
-        """Send the status of every attempt at this job now."""
-        return cls(job, EVERY_SHARD, 0, 0)
+    def retell(cls, job: str, asks: tuple[AttemptRef, ...] = ()) -> "Order":
+        """Send the status of every attempt at this job now, and say which of `asks` never arrived."""
+        return cls(job, EVERY_SHARD, 0, 0, asks=asks)
+
+
+Taken = Assignment | list[Order] | None  # the answer to a `Take`
+
+
+def taken(orders: list[Order]) -> Taken:
+    return (orders[0].start or orders) if orders else None
 
 
 encode = msgspec.json.Encoder().encode

@@ -12,7 +12,7 @@ import msgspec
 from clippool.client.errors import body_of
 from clippool.model.errors import ClippoolError, Forbidden, Unauthorized, Unavailable
 from clippool.wire.stream import Answer
-from clippool.wire.work import MAX_POLL_S, Assignment, Mailbox, Order, Take, Tell, WorkerInfo, encode
+from clippool.wire.work import MAX_POLL_S, Mailbox, Order, Take, Taken, Tell, WorkerInfo, encode
 from clippool.worker.commands import Command, Event
 from clippool.worker.machine import Call, Share, WorkerMachine
 from clippool.worker.parity_peers import ParityPeers
@@ -25,7 +25,7 @@ log = logging.getLogger(__name__)
 # For each kind of message: its path, how long the scheduler may hold it, and the decoder of its answer.
 ROUTES: dict[type, tuple[str, float, Callable[[bytes], Any]]] = {
     Tell: ("/v1/work/tell", 0, msgspec.json.Decoder(list[Order]).decode),
-    Take: ("/v1/work/take", MAX_POLL_S, msgspec.json.Decoder(Assignment | None).decode),
+    Take: ("/v1/work/take", MAX_POLL_S, msgspec.json.Decoder(Taken).decode),
     WorkerInfo: ("/v1/work/mates", 0, msgspec.json.Decoder(list[Mailbox]).decode),
 }
 

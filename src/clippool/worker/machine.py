@@ -96,7 +96,7 @@ class WorkerMachine:
                 self._out.append(Call(task, uplink.tell_express(now, self._is_leaving)))
             if self._take_at(uplink) <= now:
                 uplink.note_take(now)
-                self._out.append(Call(task, Take(uplink.info, next(uplink.numbers))))
+                self._out.append(Call(task, Take(uplink.info, next(uplink.numbers), True)))
             if uplink.group.ask_at <= now:
                 uplink.group.note_asked()
                 self._out.append(Call(task, uplink.info))
@@ -172,7 +172,7 @@ class WorkerMachine:
             self._progress(self._on_slots[event.id], event, now)
 
     def answered(self, call: Call, answer: Any, now: float) -> None:
-        """`answer` is a `Tell`'s orders, a `Take`'s assignment or None, or the peers' mailboxes."""
+        """`answer` is a `Tell`'s orders, what a `Take` has `Taken`, or the peers' mailboxes."""
         uplink, message = self._uplinks[call.task], call.message
         if isinstance(message, WorkerInfo):
             uplink.group.answered(answer, now)
@@ -180,7 +180,9 @@ class WorkerMachine:
             uplink.express = None
         elif isinstance(message, Take):
             uplink.take_at = now
-            if answer:
+            if isinstance(answer, list):
+                self._answer_questions(uplink, answer, now)
+            elif answer:
                 uplink.has_work = True
                 self._begin(uplink, answer, now)
         else:
@@ -190,6 +192,12 @@ class WorkerMachine:
                 self._obey(uplink, attempt, news, order, now)
             for assignment in starts:
                 self._begin(uplink, assignment, now)
+            self._answer_questions(uplink, answer, now)
+
+    def _answer_questions(self, uplink: Uplink, orders: list[Order], now: float) -> None:
+        for order in orders:
+            for asked in order.asks:
+                uplink.deny_if_lacking(asked, now)
 
     def unanswered(self, call: Call, now: float) -> None:
         """The call failed or timed out. It may have arrived."""
@@ -257,7 +265,7 @@ class WorkerMachine:
             self._unaware.discard(uplink.info.task)
 
     def _begin(self, uplink: Uplink, given: Assignment, now: float) -> None:
-        if uplink.has(given):  # two runs of one attempt would race, and the quicker outcome would count
+        if not uplink.may_start(given):
             return
         form: Form = "rollout" if uplink.info.form == "rollout" else "shard"
         uplink.add(attempt := Attempt(next(self._ids), uplink.info.task, given, form, now))

@@ -3,12 +3,14 @@
 import heapq
 import itertools
 import math
+from collections import OrderedDict
 from collections.abc import Iterator
 
 from clippool.wire.work import (
     EVERY_SHARD,
     MAX_BEAT_S,
     Assignment,
+    AttemptRef,
     Fragment,
     Mailbox,
     News,
@@ -26,6 +28,7 @@ HELD_UP_S = 0.03  # a `Tell` that takes longer may be waiting for a busy host
 MAX_ROUND_TRIP_S = 60.0
 MAX_NEWS, MAX_DRAWS, MAX_FRAGMENT_BYTES = 1024, 4096, 2**19  # in one message
 MAX_EXPRESS = 32
+DROPPED_PER_SLOT = 64  # unfinished attempts that are remembered
 
 
 class Uplink:
@@ -50,12 +53,27 @@ class Uplink:
         self._by_key: dict[tuple[str, int, int], list[Attempt]] = {}
         self._due: list[tuple[float, int]] = []  # a heap of (due_at, id), with stale entries
         self._lazy: list[tuple[float, int]] = []  # and another, of news that waits for a message to carry it
+        self._dropped: OrderedDict[str, None] = OrderedDict()  # tickets of attempts that ended unfinished
+        self._lacks: dict[AttemptRef, None] = {}  # for the next `Tell`. If that is lost, it is asked again
+        self._denied: set[str] = set()  # tickets that the `Take` in flight must not start
         self._fragments: list[Fragment] = []
         self._fragment_bytes = 0
         self._beat_at, self._quiet_until = math.inf, -math.inf
         self._round_trip_s = 0.0
 
-    def has(self, given: Assignment) -> bool:
+    def may_start(self, given: Assignment) -> bool:
+        """Two runs of one attempt would race, and the quicker outcome would count."""
+        return not self._has(given) and given.ticket not in self._denied
+
+    def deny_if_lacking(self, asked: AttemptRef, now: float) -> None:
+        """Only a request from before the question can bring the assignment, and only a `Take` is open."""
+        if not self._has(asked) and asked.ticket not in self._dropped:
+            self._lacks[asked] = None
+            if self.take_at == math.inf:
+                self._denied.add(asked.ticket)
+            self.beat_by(now)
+
+    def _has(self, given: Assignment | AttemptRef) -> bool:
         namesakes = self._by_key.get((given.job, given.shard, given.attempt), ())
         return any(each.given.ticket == given.ticket for each in namesakes)
 
@@ -67,6 +85,10 @@ class Uplink:
 
     def remove(self, attempt: Attempt) -> None:
         del self.attempts[attempt.id]
+        if attempt.drawn < attempt.end:
+            self._dropped[attempt.given.ticket] = None
+            if len(self._dropped) > DROPPED_PER_SLOT * self.info.slots:
+                self._dropped.popitem(last=False)
         self.group.attempts.pop(attempt.id, None)
         self._by_key[attempt.key].remove(attempt)
         if not self._by_key[attempt.key]:
@@ -129,7 +151,8 @@ class Uplink:
     def note_take(self, now: float) -> None:
         """A `Take` shows that an idle worker lives, as a heartbeat would."""
         self.take_at = math.inf
-        if not (self.attempts or self._fragments):
+        self._denied.clear()
+        if not (self.attempts or self._fragments or self._lacks):
             self._beat_at = now + 2 * MAX_BEAT_S + RESEND_S
 
     def tell(self, now: float, wants: int, free: int, is_leaving: bool) -> Tell:
@@ -142,13 +165,18 @@ class Uplink:
                 room -= sum(map(room_for, news.draws))
         fragments, self._fragments, self._fragment_bytes = self._fragments, [], 0
         self._beat_at = now + MAX_BEAT_S * (1 if self.attempts or wants else 2)
-        if self._next_due(self._lazy) <= now:  # this message is full
+        lacks = list(itertools.islice(self._lacks, MAX_NEWS))
+        for each in lacks:
+            del self._lacks[each]
+        if self._lacks or self._next_due(self._lazy) <= now:  # this message is full
             self._beat_at = now
         self.unanswered_since = min(self.unanswered_since, now)
         number = next(self.numbers) if wants else 0
         told = [news for _, news in self.told]
         round_trip_s = self._round_trip_by(now)
-        return Tell(self.info, told, fragments, is_leaving, wants, number, free, round_trip_s, round(now, 4))
+        return Tell(
+            self.info, told, fragments, is_leaving, wants, number, free, round_trip_s, round(now, 4), lacks
+        )
 
     def unanswered(self, now: float) -> None:
         told, self.told, self._quiet_until = self.told or [], None, now + RESEND_S

@@ -98,6 +98,7 @@ class Attempt:
     may_be_batch: bool = False  # so all of its rollouts may have started, for all that a checkpoint can say
     listed: Listed | None = None  # an earlier scheduler dealt it, and its worker has yet to tell of it
     began_s: float | None = None  # as an earlier scheduler's checkpoint has it
+    is_delivered: bool = False  # some scheduler has had news of it
     is_trimmed: bool = False
     stopped_for: LossCause | None = None  # even if no draw was known to be running then
     returned: tuple[int, float] | None = None  # after it was given up: its first unstarted rollout, and when
@@ -112,6 +113,7 @@ class Attempt:
         worker, first = _unheard(listed.worker, listed.run_id), listed.first
         attempt = cls(shard, listed.number, listed.generation, worker, first, listed.end, now, now, first)
         attempt.inherited, attempt.listed, attempt.began_s = OPEN_END, listed, listed.began_s
+        attempt.is_delivered = listed.has_started
         attempt.window = attempt.saved_window = listed.window
         return attempt
 
@@ -179,6 +181,7 @@ class Attempt:
 
     def hear(self, news: News, size: int, metrics: int, now: float, is_batch_likely: bool) -> None:
         """Take in its progress. News may be repeated, or arrive out of order."""
+        self.is_delivered = True
         self.heard_at, self.starts_on_answer = now, False
         if news.end is not None:
             self.end = max(min(self.end, news.end), self.steps)

@@ -29,7 +29,7 @@ FEW_DRAWS = 256  # among no more, even the longest draw is weak evidence
 MAX_SWEEP_S = 5.0
 ASK_AGAIN_S = 0.4  # of a silent worker. The matcher forgets a question that is not repeated in a second
 TAKE_OVER_S = 0.3  # from the end of the last draw that a dying scheduler saves to its successor's start
-DELIVERY_S = 2.0  # from dealing an assignment until its worker has it, at most
+DENIAL_S = LEASE_S  # how long a living worker is asked whether it ever got an attempt
 MIN_LAST_CALL_S, LAST_CALL_S = 1.0, 2 * MAX_SWEEP_S
 
 
@@ -158,7 +158,11 @@ class Timer:
         job, live = self._job, self._job.shards.live
         attempts = [each for each in self._silent.pop(fate.worker, ()) if each in live]
         if fate.kind == "alive":
-            attempts = [each for each in attempts if now - each.heard_at > self._lease_s]
+            attempts = [
+                each
+                for each in attempts
+                if now - each.heard_at > self._lease_s + DENIAL_S * (not each.is_delivered)
+            ]
         for attempt in attempts:
             if attempt.listed:
                 self._lose_unheard(attempt, attempt.listed, fate)
@@ -172,7 +176,9 @@ class Timer:
             job.blame(blamed, f"the worker was not heard from for {LEASE_S:.0f} s", now)
         for attempt in attempts:
             shard = live[attempt]
-            if fate.kind != "alive" or attempt.state != "dealt":  # or else the assignment never arrived
+            if fate.kind == "alive" and not attempt.is_delivered:
+                job.shards.lose(shard, attempt, "unaccounted", 0)
+            else:
                 cause: LossCause = "crashed" if attempt is blamed or fate.kind == "alive" else "preempted"
                 began_late = attempt.state == "dealt" or attempt.starts_on_answer
                 age_s = attempt.age_at(fate.watched_until - fate.round_trip_s * began_late)
@@ -208,13 +214,10 @@ class Timer:
         """An earlier scheduler's attempt, of which this one never heard.
 
         If its worker was preempted, the draw after its saved ones ran until then, or for as long as that
-        scheduler would have saved its score. Otherwise nothing is known of that draw. A living worker may
-        have missed our question, so only an assignment that could still have been on its way never began.
+        scheduler would have saved its score. Otherwise nothing is known of that draw.
         """
         job, shard = self._job, self._job.shards.live[attempt]
         dealt_at = job.outbox.checkpoints.accepted_at + listed.began_s
-        if fate.kind == "alive" and not listed.has_started and self._unwatched_from - dealt_at < DELIVERY_S:
-            return
         job.shards.lose(shard, attempt, "unaccounted", 0)
         if fate.kind != "preempted" or not listed.is_live or len(attempt.lost) != 1:
             return
