@@ -163,6 +163,8 @@ class Timer:
                 for each in attempts
                 if now - each.heard_at > self._lease_s + DENIAL_S * (not each.is_delivered)
             ]
+        elif self._has_outlived(fate, attempts, now):
+            return
         for attempt in attempts:
             if attempt.listed:
                 self._lose_unheard(attempt, attempt.listed, fate)
@@ -192,6 +194,11 @@ class Timer:
             member.first_dealt_at = None  # it will vouch for nobody
         if any(each.worker.info.form == "record" for each in attempts):
             job.outbox.must_read = True  # it may have reported with its ticket, past the scheduler
+
+    def _has_outlived(self, fate: Fate, attempts: Sequence[Attempt], now: float) -> bool:
+        """Whether fresh news came well after the supposed death, as when the matcher's letters are lost."""
+        since = max(fate.watched_until + 2 * MAX_BEAT_S, now - self._lease_s)
+        return any(each.state == "running" and each.heard_at > since for each in attempts)
 
     def _blamed(self, attempts: Sequence[Attempt]) -> Attempt | None:
         """A draw may have killed a worker that died alone, so one of its draws keeps the full allowance.
