@@ -15,7 +15,10 @@ The deleter now tells every reducer, again and again, and answers 503 unless a q
 It takes the ledger's answer to be under 0.9 s old. A poll needs a majority of members to agree, so that fails only if all of those are seconds behind in applying their logs.
 
 **What is a true limit.** A node that reaches nobody sees the same whether the others are down or have deleted the job. In the first case its results must stay readable, and in the second it should say 410.
-No protocol gives both. It asks for 2 s, which is longer than a dial and its pause, and then serves the job. So such reads, which were instant, now take 2 s.
+No protocol gives both. It asks for 2 s, which is longer than a dial and its pause, and then serves the job.
+
+At first every such read waited. A test that reads 300 results from the last node alive then ran for minutes, as an operator's rescue would. So a node waits once for each outage.
+After that it serves at once until it hears a replica or the ledger again. That can be a second after the cable is mended, since it takes a dial to find out.
 
 ## Two smaller bugs
 

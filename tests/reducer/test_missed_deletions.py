@@ -11,7 +11,7 @@ from clippool.model.spec import Spec
 from clippool.model.submission import Submission
 from clippool.protocol.reports.values import Search
 from clippool.reducer.jobs import place_of
-from tests.reducer.staging import finish, links_of, run, submit
+from tests.reducer.staging import finish, links_of, run, submit, until
 from tests.seeded import fakes
 
 pytestmark = pytest.mark.slow
@@ -92,14 +92,21 @@ def test_a_deletion_that_reaches_no_quorum_of_replicas_is_not_confirmed():
     run(scenario)
 
 
-def test_results_are_read_at_once_with_no_ledger_and_after_a_wait_with_nobody(without_ledger):
+def test_results_are_read_at_once_with_no_ledger_and_after_one_wait_with_nobody(without_ledger):
     async def scenario(world):
         closed = await finish_and_cut_off(world, "n2")
         without_ledger.update(world.processes)
         await asyncio.sleep(9)
         began = world.now
         assert await read(world, "n0/0") == closed and world.now < began + 0.1
-        assert await read(world, "n2/0") == closed
+        for _ in range(20):
+            assert await read(world, "n2/0") == closed
+        assert world.now < began + 3
+        without_ledger.remove("n0/0")
+        assert await delete(world, closed, "n0/0") is None
+        world.cuts.clear()
+        await until(lambda: world.processes["n2/0"].reducer.peers.is_live("n1/0"))
+        assert await is_gone_from_reads(world, "n2/0")
 
     run(scenario)
 

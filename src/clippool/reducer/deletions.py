@@ -35,7 +35,7 @@ class Deletions:
         self.number = 0  # it has all the ledger's amendments up to this one
         self.followed_at = -math.inf  # when it asked for those
         self._numbers: dict[JobPlace, int] = {}  # of the deletions
-        self._highest = 0
+        self._highest, self._gave_up_at = 0, -math.inf
         self._asked_at: dict[str, float] = {}  # by reducer: when the last question went
         self._answered_at: dict[str, float] = {}  # and the last one that it answered
         peers.handle_extension(TELL, self._on_told)
@@ -82,13 +82,20 @@ class Deletions:
         began, tries = self._now(), 0
         since, keys = began - LEASE_S, list(keys)
         while self.followed_at <= since and self._now() < began + CALL_TIMEOUT_S:
-            if not (unheard := {name for key in keys for name in self._unheard(key, since)}):
+            unheard = {name for key in keys for name in self._unheard(key, since)}
+            if all(map(self._is_given_up, unheard)):
                 return
             for name in sorted(unheard):
                 if (now := self._now()) > self._asked_at.get(name, -math.inf) + FAILURE_TIMEOUT_S - RETRY_S:
                     self._asked_at[name], question = now, Extension(_ASK, encode(self.number))
                     self._peers.ask(name, question, partial(self._on_answer, name, now))
             await asyncio.sleep(backoff_s(tries := tries + 1))
+        if self.followed_at <= since:
+            self._gave_up_at = self._now()
+
+    def _is_given_up(self, name: str) -> bool:
+        """Whether it has been away ever since a wait was in vain, so that an outage slows only one read."""
+        return self._peers.silent_for_s(name) > self._now() - self._gave_up_at
 
     def _unheard(self, key: int, since: float) -> list[str]:
         """The job's replicas that have answered no question since then, unless a quorum has."""
