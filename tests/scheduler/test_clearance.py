@@ -58,30 +58,32 @@ def host_load(request, monkeypatch):
 
 def host_falls_behind(lab):
     lab.fall_behind(5)
-    lab.run(until=30).lose_workers()
-    lab.run(until=35).fall_behind(0)
+    lab.run(until=lab.now + 20).lose_workers()
+    lab.run(until=lab.now + 5).fall_behind(0)
 
 
 def workers_are_cut_off(lab):
     lab.cut_off = set(LOST_WORKERS)
-    lab.run(until=30).lose_workers()
+    lab.run(until=lab.now + 20).lose_workers()
 
 
 def workers_are_cut_off_and_return(lab):
     lab.cut_off = set(LOST_WORKERS)
-    lab.run(until=22).cut_off = set()
+    lab.run(until=lab.now + 12).cut_off = set()
 
 
 def host_saves_nothing_and_dies_with_workers(lab):
-    lab.saves_again_at = 30
-    lab.run(until=30).lose_workers()
+    lab.saves_again_at = lab.now + 20
+    lab.run(until=lab.saves_again_at).lose_workers()
     del lab.scheduler.pinned[lab.job.id]
     lab.saves_again_at = -math.inf
     lab.kill_reducers(lab.host)
 
 
 @pytest.mark.usefixtures("host_load")
-@pytest.mark.parametrize(("draw_s", "function"), [(0.2, "rollout"), (4, "rollout"), (4, "generator")])
+@pytest.mark.parametrize(
+    ("draw_s", "function"), [(0.2, "rollout"), (4, "rollout"), (4, "generator"), (12, "rollout")]
+)
 @pytest.mark.parametrize(
     "fault",
     [
@@ -92,7 +94,7 @@ def host_saves_nothing_and_dies_with_workers(lab):
     ],
 )
 def test_every_rerun_is_listed_however_long_its_worker_went_unheard(fault, draw_s, function):
-    fault(lab := Lab(draw_s, function, redundancy="none").run(until=10))
+    fault(lab := Lab(draw_s, function, redundancy="none").run(until=max(10, 4 * draw_s - 6)))
     lab.run().check_first_draws()
 
 
@@ -123,3 +125,12 @@ def test_waiting_to_be_cleared_costs_little_time(draw_s, monkeypatch):
     monkeypatch.setattr(clearance, "window_for", lambda *_: 0)
     free = Lab(draw_s).run(until=40).rollouts
     assert cleared > 0.93 * free
+
+
+@pytest.mark.parametrize("host_load", ["lazy"], indirect=True)
+@pytest.mark.usefixtures("host_load")
+def test_a_busy_host_hears_once_that_an_attempt_has_finished():
+    lab = Lab(1, rollouts_per_shard=4).run(until=8)
+    told = [news for _, letter in lab.sent if isinstance(letter, letters.Told) for news in letter.news]
+    finished = [news.ticket for news in told if news.state == "finished"]
+    assert len(finished) == len(set(finished)) >= WORKERS * SLOTS

@@ -342,10 +342,13 @@ class Host:
         self._held.send(answer)
 
     def _awaits_save(self, news: News, order: Order) -> bool:
-        if not order.reach or order.reach > order.have:
+        """Whether a save would clear its next start, or let a busy host's worker forget it."""
+        if order.reach is None or order.reach > order.have:
             return False
         job = self.jobs[news.job]
         if not job.lazy_s:
+            if not order.reach:
+                return False
             self._urgent[job.id] = job
         return job.outbox.holds(news.shard) and not job.outbox.is_failing
 

@@ -6,9 +6,8 @@ has said nothing of such an attempt, was still running the same draw then. The h
 takes the moment from the worker's own clock, or a letter's wait in a queue would add to the draw's age.
 
 While other jobs wait for slots and the host is short of time, most quiet attempts are also *lazy*: their news
-waits for the worker's next message. A job's last attempts are never lazy. Nor does the start of a further
-rollout wait long, unless the job's draws are brief: it could not be listed as lost if its worker died
-meanwhile.
+waits for the worker's next message. A job's last attempts are never lazy. A slot that waits to be cleared
+for a further rollout asks soon, unless the job's draws are long.
 """
 
 import math
@@ -29,6 +28,7 @@ QUIET_S = 60.0  # even a quiet attempt is told of this often
 MIN_ATTEMPTS = 256  # a host with fewer lets them all beat, since that gives their ages sooner
 BRIEF_S, BRIEF_GAP_S = 0.5, 2.0  # a job's draws that are briefer on average are told only so often
 BRIEF_WAVES = 2  # draws for each slot, before their mean is believed. The first to end are the briefest
+LONG_S = 10.0  # after draws that are longer on average, a slot can wait for its worker's next heartbeat
 SHORT_S = 3.0  # a job with shorter draws may soon close, once all are dealt
 SLICES, MIN_SLICE = 32, 500  # a pass over all quiet attempts takes at most so many ticks
 VOUCH_S = 2.5 * MAX_BEAT_S  # from the start of one pass to the end of the next, at most, if we keep up
@@ -50,6 +50,8 @@ def is_ending(job: TaskJob) -> bool:
 def lazy_s_of(job: TaskJob) -> float:
     if job.policy.kind == "parity" or is_ending(job):
         return 0
+    if job.lengths.mean_s >= LONG_S:
+        return MAX_BEAT_S
     if not 0 < job.lengths.mean_s < BRIEF_S:
         return DRAW_GAP_S
     ended = sum(usual.draws for usual in job.lengths.usual.values())

@@ -305,7 +305,8 @@ class WorkerMachine:
                 self._trim(attempt, attempt.wanted_end)
             if attempt.is_waiting and attempt.steps >= attempt.reach:
                 uplink.tell_by(attempt, now + GATHER_S)
-                uplink.beat_by(now + (DRAW_GAP_S if attempt.lazy_s else GATHER_S))
+                is_brief = attempt.lazy_s > MAX_BEAT_S
+                uplink.beat_by(now + (DRAW_GAP_S if is_brief else attempt.lazy_s or GATHER_S))
             elif was_waiting and not (is_trimmed or progress.draw):
                 if not attempt.is_followed or now - attempt.told_at > LATE_ANSWER_S:
                     uplink.tell_now(attempt, now + GATHER_S)
