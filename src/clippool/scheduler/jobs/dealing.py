@@ -175,6 +175,7 @@ class Dealer:
         attempt.window = attempt.saved_window = clearance.window_for(job, worker)
         attempt.reach = first + attempt.window if attempt.window else 0
         job.outbox.rollouts += 1
+        member.attempts += 1
         if member.first_dealt_at is None:
             member.first_dealt_at = now
         if may_kill(shard):

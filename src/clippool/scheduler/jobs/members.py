@@ -10,7 +10,9 @@ FIRST_REST_S, MAX_REST_S = 0.1, 60.0
 class Member:
     taken: int = 0  # shards that it was dealt from the deck
     copies: int = 0  # that it was dealt since it last took a shard from the deck, in rollouts
+    attempts: int = 0  # that it was dealt
     first_dealt_at: float | None = None
+    first_score_s: float = 0  # from then until its first score was heard
     draws: int = 0
     draw_s: float = 0  # the mean length of its recent draws
     slowness: float = 1

@@ -128,6 +128,8 @@ class JobState:
     def note_speed(self, shard: int, worker: str, seconds: list[float], width: int, now: float) -> None:
         """Learn from finished draws of `width` rollouts each, unless they are instant and all score alike."""
         member = self.members[worker]
+        if not member.draws and member.first_dealt_at is not None:
+            member.first_score_s = max(now - member.first_dealt_at, seconds[0])
         member.note_draws(width * len(seconds), sum(seconds), self.shards.rollouts)
         self.shares.note_change(member, now)
         if member.has_varied or not self.shares.is_instant(member):

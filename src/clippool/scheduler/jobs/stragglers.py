@@ -15,6 +15,7 @@ from clippool.model.spec import Spec
 from clippool.scheduler.jobs.attempts import LIVE, OPEN_END, Attempt
 from clippool.scheduler.jobs.closing import MIN_OVERDUE_S, OVERDUE, Closing
 from clippool.scheduler.jobs.draws import OpenShard
+from clippool.scheduler.jobs.first_scores import late_workers
 from clippool.scheduler.jobs.lengths import MIN_DRAW_S, MIN_SLOW_S, SLOW, Lengths
 from clippool.scheduler.jobs.members import Member
 from clippool.scheduler.jobs.shards import Shards
@@ -90,10 +91,22 @@ class Stragglers:
         self._max_backups = MAX_BACKUPS - (self._policy == "replicate")
         self._copied: set[Attempt] = set()
         self.overdue_at = math.inf  # when `give_up_overdue` may next find more, if nothing else happens
-        self._scan_at = -math.inf
+        self._scan_at = self._late_at = -math.inf
         self._unspared = 0, 0  # the done shards and unknown draws with which it last found too many
         self._shown: dict[str, float] = {}  # the slowness of the workers that their shards show to be slow
         self._unfinished: dict[str, int] = {}  # the attempts of some workers that have finished no draw
+
+    def copy_late_workers(self, now: float) -> None:
+        """Ask for copies of the running draws of workers whose first scores are late, ahead of any sweep."""
+        if now < self._late_at or self._policy == "replicate":
+            return
+        self._late_at = now + SCAN_S_PER_ATTEMPT * len(self._members)
+        for worker in late_workers(self._members, now):
+            for shard in list(self._shards.of_worker[worker]):
+                for each in shard.live:
+                    is_own = each.worker.id == worker and each.worker.info.form == "rollout"
+                    if is_own and each.steps < each.started:
+                        self._copy(shard, each, (each.steps, each.started), 1)
 
     def begin_review(self) -> None:
         self._shown, self._unfinished = {}, {}

@@ -56,6 +56,9 @@ class Timer:
         self._job.shards.release_retries(now)
         self._now, self._fleet, self._lease_s = now, fleet, fleet.lease_s
         self._find_silent(now)
+        if not has_backlog and len(self._job.shards.live) > SWEPT and self._job.shards.is_last_wave:
+            self._stragglers.copy_late_workers(now)
+            self._job.settle(now)
         if not self.sweep and now >= self._sweep_at and self._job.shards.is_loaded:
             self.sweep = self._sweep(has_backlog)
         if self.sweep and next(self.sweep, True):
