@@ -1,6 +1,7 @@
 """A result that no replica can read costs that job alone, and is never taken for an unknown job."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -8,7 +9,10 @@ from msgspec.structs import replace
 from clippool.model.errors import Unavailable
 from clippool.model.spec import key_of
 from clippool.node.backup import backup_file, copying
+from clippool.protocol.reports.values import Entry
 from clippool.storage.encoding import PackedJob, pack_closed
+from clippool.storage.repair import Repair
+from clippool.storage.results import Results
 from clippool.storage.segment import HEADER_BYTES, MARK_BYTES
 from tests.node.test_backup_late import back_up, operator_of
 from tests.reducer.staging import finish, report, restart, run, submit
@@ -61,18 +65,17 @@ async def recovered(world):
         await asyncio.sleep(0.1)
 
 
-async def vote_for_another(reducer, closed):
+async def vote_for_another(reducer, closed, changes):
     job = reducer.state.jobs[key_of("rotten")]
-    job.register.accepted = replace(
-        job.register.accepted, value=replace(closed, closed_ms=closed.closed_ms - 1)
-    )
+    another = replace(closed, **changes or {"closed_ms": closed.closed_ms - 1})
+    job.register.accepted = replace(job.register.accepted, value=another)
     job.register.accepted_in = job.register.promised = job.register.promised[0] + 1, 0, 0
     reducer.replica.out.records += reducer.archiver._copies(job)
     await reducer.driver.durable()
 
 
 async def leave_open_on_n2(
-    world, tmp_path, monkeypatch, *, has_voted=False, is_outbid=False, with_header=False
+    world, tmp_path, monkeypatch, *, has_voted=False, is_outbid=False, with_header=False, rival=None
 ):
     """Returns the job's result, which then rots on the other two."""
     await submit(world, "rotten", shards=1)
@@ -87,7 +90,7 @@ async def leave_open_on_n2(
         if has_voted:
             await asyncio.sleep(0.1)
             if is_outbid:
-                await world.call(lambda reducer: vote_for_another(reducer, closed), "n2/0")
+                await world.call(lambda reducer: vote_for_another(reducer, closed, rival), "n2/0")
             world.shut_down(world.machines["n2"])
     await asyncio.sleep(5)
     for node in NODES[:2]:
@@ -134,5 +137,92 @@ def test_a_vote_mends_the_lost_result_if_it_was_for_that_one(tmp_path, monkeypat
         for node in NODES:
             answer = await found(world, "rotten", node)
             assert isinstance(answer, Unavailable) if is_outbid else answer == closed
+
+    run(scenario)
+
+
+@pytest.mark.parametrize("empty", [None, "n0", "n1"])
+@pytest.mark.parametrize(("is_outbid", "with_header"), [(False, True), (True, True), (True, False)])
+def test_a_vote_that_nothing_proves_costs_only_its_job(tmp_path, monkeypatch, empty, is_outbid, with_header):
+    """The outbid vote has the result's time, so without a checksum the two look alike."""
+
+    async def scenario(world):
+        damage = {"is_outbid": is_outbid, "with_header": with_header, "rival": {"is_restored": True}}
+        closed = await leave_open_on_n2(world, tmp_path, monkeypatch, has_voted=True, **damage)
+        if empty:
+            restart(world, empty, empty=True)
+        await recovered(world)
+        await healthy(world)
+        sound = await finish(world, "sound")
+        assert isinstance(await submit(world, "rotten", shards=1), Unavailable)
+        await asyncio.sleep(15)
+        for node in NODES:
+            assert isinstance(await found(world, "rotten", node), Unavailable)
+            assert await found(world, "sound", node) == sound
+        await copying.restore(operator_of(world, monkeypatch), tmp_path / "backup.db")
+        await asyncio.sleep(5)
+        for node in NODES:
+            assert await found(world, "rotten", node) == closed
+            assert not world.processes[f"{node}/0"].reducer.state.aside
+
+    run(scenario)
+
+
+def test_an_unproven_vote_pins_no_log_and_mends_the_result_once_a_checksum_turns_up(tmp_path, monkeypatch):
+    remains_of = Results.remains_of
+
+    def without_checksums(results, keys):
+        return [remains._replace(checksum=None) for remains in remains_of(results, keys)]
+
+    async def scenario(world):
+        with monkeypatch.context() as patch:
+            patch.setattr(Results, "remains_of", without_checksums)
+            closed = await leave_open_on_n2(world, tmp_path, monkeypatch, has_voted=True)
+            for _ in range(2):
+                await recovered(world)
+                await drop_logs(world)
+                log = world.processes["n2/0"].reducer.ports.log
+                assert log.oldest_segment == log.segment
+                assert isinstance(await found(world, "rotten", "n2"), Unavailable)
+                restart(world, "n2")
+            await recovered(world)
+        await asyncio.sleep(25)
+        for node in NODES:
+            assert await found(world, "rotten", node) == closed
+
+    run(scenario)
+
+
+@pytest.mark.parametrize(("has_n2_voted", "restarted"), [(True, ["n1"]), (True, NODES), (False, NODES)])
+def test_the_others_decide_again_a_result_that_only_one_disk_had(monkeypatch, has_n2_voted, restarted):
+    """They cannot reach each other at first, which gives that disk time to ask both in vain."""
+
+    async def scenario(world):
+        await submit(world, "rotten", shards=1)
+        await asyncio.sleep(1)
+        proposer = world.processes["n1/0"].reducer
+        assert world.map.placement_of(key_of("rotten")).reducers[0] == "n1/0"
+        with monkeypatch.context() as patch:
+            for name in "n0/0", "n2/0":
+                patch.setattr(world.processes[name].reducer.state, "can_decide", lambda _: False)
+            patch.setattr(Repair, "copy_results", mock.AsyncMock())
+            if not has_n2_voted:
+                world.shut_down(world.machines["n2"])
+            assert await report(world, "rotten", 0) == []
+            closed = await world.call(lambda reducer: reducer.jobs.wait("rotten", 10), "n1/0")
+            world.cuts.update([("n0", "n2"), ("n2", "n0")])
+            await world.call(lambda reducer: reducer.archiver.archive(), "n1/0")
+            proposer.ports.archive._results.store.seal()
+            rot(world, "n1", with_header=True)
+            for node in restarted:
+                restart(world, node)
+            await asyncio.sleep(1)
+        await asyncio.sleep(15)
+        assert isinstance(await found(world, "rotten", "n1"), Unavailable | Entry)
+        world.cuts.clear()
+        await recovered(world)
+        await asyncio.sleep(15)
+        for node in NODES:
+            assert await found(world, "rotten", node) == closed
 
     run(scenario)

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import math
 from collections.abc import Awaitable, Callable, Iterable, Iterator
+from itertools import takewhile
 
 from clippool.model.errors import Unavailable
 from clippool.model.files import why_unwritable
@@ -172,6 +173,14 @@ class Archiver:
                 job.segment = segment
             yield job.copy(self._state.names, self._now(), part=part, whole=is_last, with_outranked=True)
 
+    def _copies_aside(self, key: int) -> Iterator[Copy]:
+        """The same for a job that is set aside. It may never be mended, so it must not pin the log."""
+        self._driver.flush()
+        segment = self._log.segment
+        if kept := self._state.aside.get(key):
+            yield from takewhile(lambda _: self._state.aside.get(key) is kept, kept.copies)
+            kept.segment = segment
+
     def _needed_bytes(self) -> int:
         """What a rewrite of every open job would take.
 
@@ -180,7 +189,9 @@ class Archiver:
         """
         state = self._state
         self._rewritten_bytes = {
-            key: size for key, size in self._rewritten_bytes.items() if key in state.jobs
+            key: size
+            for key, size in self._rewritten_bytes.items()
+            if key in state.jobs or key in state.aside
         }
         scores = sum(int(tables.count.sum()) * tables.metrics for tables in state.tables.values())
         return max(scores * CELL_BYTES, state.blobs.logged_bytes, sum(self._rewritten_bytes.values()))
@@ -195,11 +206,13 @@ class Archiver:
         kept = SPARE_SEGMENTS + 3 * self._needed_bytes() // SEGMENT_BYTES
         keep_from = max(log.segment - kept, self.first_sound_segment, self._first_clean_segment)
         size = 0
-        for job in [job for job in state.jobs.values() if job.segment < keep_from]:
-            self._rewritten_bytes[job.key] = 0
-            for copy in self._copies(job):
+        due = [(key, self._copies(job)) for key, job in state.jobs.items() if job.segment < keep_from]
+        due += [(key, self._copies_aside(key)) for key, one in state.aside.items() if one.segment < keep_from]
+        for key, copies in due:
+            self._rewritten_bytes[key] = 0
+            for copy in copies:
                 self._driver.replica.out.records.append(copy)
-                self._rewritten_bytes[job.key] += (copy_bytes := len(encode(copy)))
+                self._rewritten_bytes[key] += (copy_bytes := len(encode(copy)))
                 if (size := size + copy_bytes + COPY_OVERHEAD_BYTES) > values.SLICE_BYTES:
                     size = 0
                     await self._driver.durable()

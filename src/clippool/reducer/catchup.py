@@ -19,6 +19,7 @@ from clippool.model.errors import Unavailable
 from clippool.protocol.messages import Decide
 from clippool.protocol.placement.health import has_lost_quorum
 from clippool.protocol.placement.partitions import Placement, partition_of
+from clippool.protocol.placement.recovery import can_decide_without
 from clippool.protocol.reports.values import Closed
 from clippool.protocol.timing import CALL_TIMEOUT_S, SLOW_TICK_S
 from clippool.reducer.archiver import Archiver
@@ -73,7 +74,10 @@ class CatchUp:
         self.repair = Repair(
             ports.archive, self._ask, self._is_on_its_way, archiver.archive_unless_stuck, self.pacer.rest
         )
-        self.repair.vote_on, self.repair.on_proven_vote = self._vote_on, self._on_proven_vote
+        self.repair.vote_on, self.repair.on_proven_vote = self._state.vote_on, self._on_proven_vote
+        self.repair.can_decide_without = lambda key, others: can_decide_without(
+            self._replica.map, key, [peers.name, *others]
+        )
         self._slow_repair = Repair(ports.archive, self._ask, rest=self.pacer.rest_long)
         self.repair.is_busy = self._slow_repair.is_busy = self.pacer.is_busy
         self._followed: dict[str, Followed] = {}
@@ -357,12 +361,9 @@ class CatchUp:
             self._driver.flush_soon()
         return key in self._state.jobs or key in self._state.unarchived
 
-    def _vote_on(self, key: int) -> Closed | None:
-        accepted = job.register.accepted if (job := self._state.jobs.get(key)) else None
-        return accepted.value if accepted and isinstance(accepted.value, Closed) else None
-
     def _on_proven_vote(self, key: int, closed: Closed) -> None:
         """Another replica has archived this very result, so it was decided."""
+        self._state.take_up_proven(key, closed)
         self._replica.on_decide(Decide(key, 0, closed), self._now())
         self._driver.flush_soon()
 

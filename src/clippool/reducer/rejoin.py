@@ -31,6 +31,7 @@ from clippool.reducer.maps import Maps
 from clippool.reducer.peers import Peers
 from clippool.reducer.ports import Ports
 from clippool.reducer.tasks import PAUSE_S, Pauses, Tasks, sweep
+from clippool.storage.repair import OnlyVotesLeft
 
 DONATION_TIMEOUT_S = 5 * CALL_TIMEOUT_S
 PAGE_S = 0.01  # roughly the processor time that a page of open jobs takes a donor
@@ -284,6 +285,10 @@ class Rejoin:
                 break
             try:
                 await copy(name, partitions)
+            except OnlyVotesLeft as error:  # the donor's disk counts as lost, and the others decide again
+                disks = zip(partitions, probed[name].disks, strict=True)
+                probed[name].disks = [Disk.INCOMPLETE if p in error.partitions else disk for p, disk in disks]
+                copied[name] = probed[name]
             except Unavailable:
                 self._failed_at[name] = self._ports.clock.now()
             else:

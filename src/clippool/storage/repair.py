@@ -10,7 +10,8 @@ import asyncio
 import logging
 import math
 from bisect import bisect_left, bisect_right
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
+from collections import defaultdict
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from itertools import accumulate
 from typing import Any, NamedTuple
@@ -80,6 +81,7 @@ class FetchItems(msgspec.Struct, tag=2):
     debts_of: list[tuple[int, int]] = []  # jobs, by key and closing time. Likewise
     granted_bytes: int | None = None  # the page ends with the value that passes this. Likewise
     takes_outlines: bool = False  # likewise
+    takes_unproven: bool = False  # likewise
 
 
 class FetchParts(msgspec.Struct, tag=5):
@@ -122,6 +124,11 @@ class FetchedItems(msgspec.Struct):
     gone: list[int] = []  # keys of counted reports that it lacks, as did every other holder when it asked
     work_s: float = 0  # the processor time that the donor took to read the page
     outlines: dict[int, Outline] = {}  # by key, of late reports to fetch in parts
+    # Keys of the request's `remains`: the jobs that are open here with a vote that those resemble, and the
+    # jobs whose votes this disk has lost.
+    unproven: list[int] = []
+    forgotten: list[int] = []
+    remains: list[Remains] = []  # of the results that the donor cannot read
 
 
 class AskNews(msgspec.Struct):
@@ -137,6 +144,14 @@ class News(msgspec.Struct):
     position: int
     keys: list[int] | None  # of the results archived since the position asked for, if that is known
     unarchived: list[int]
+
+
+class OnlyVotesLeft(Unavailable):
+    """A donor gave all but some damaged results, each of which resembles a vote of this replica."""
+
+    def __init__(self, reason: str, partitions: set[int]) -> None:
+        super().__init__(reason)
+        self.partitions = partitions
 
 
 Holders = Callable[[int], Sequence[str]]  # of a partition
@@ -208,13 +223,18 @@ class Repair:
         self.is_recovering: Callable[[], bool] = lambda: False
         self.is_being_rebuilt: Callable[[int], bool] = lambda partition: False
         self.is_left_behind: Callable[[int], bool] = lambda key: False
-        self.vote_on: Callable[[int], Closed | None] = lambda key: None  # for a job that is open here
+        self.vote_on: Callable[[int], Closed | None] = lambda key: None  # for a job that is open or set aside
         self.on_proven_vote: Callable[[int, Closed], None] = lambda key, closed: None
         self.on_lost_result: Callable[[int], None] = lambda key: None
+        self.can_decide_without: Callable[[int, Collection[str]], bool] = lambda key, holders: True
         self.learn_deletions: Callable[[], Awaitable[None]] = _nothing  # all that the ledger has by now
         # By key, as in `FetchedItems.broken`: chains that a donor cannot read, and that are not here.
         self.told_broken: dict[int, list[tuple[int, int, int]]] = {}
         self._lost_results: set[int] = set()  # the keys of those that no holder could read
+        # By key, the holders whose last answer had it in `FetchedItems.unproven`, or in `forgotten`.
+        self._unproven_at = defaultdict[int, set[str]](set)
+        self._forgotten_at = defaultdict[int, set[str]](set)
+        self._told_remains: dict[tuple[str, int], Remains] = {}  # by donor and key
         self.lost = 0  # jobs of which no holder had a copy, in the last `copy_reports`
         self.awaited: str | None = None  # a silent holder, if that left some waiting
 
@@ -264,9 +284,11 @@ class Repair:
         items = [item for item in items if len(item[2]) <= most]
         broken = self._archive.broken_late() if request.kind == "late" and lacking else {}
         told = [(key, broken[key], held.get(key) or 0) for key in sorted(lacking & broken.keys())]
+        voted = [one for one in request.remains if one.key in coming and self.vote_on(one.key)]
+        unproven = [one.key for one in voted if self._resemble_a_vote(one)]
         if request.kind == "results":
-            times = {remains.key: remains.closed_ms for remains in request.remains}
-            coming = {key for key in coming if not self._cannot_give(key, times.get(key))}
+            coming -= {*filter(self.is_left_behind, coming), *(one.key for one in voted)}
+            coming.update(() if request.takes_unproven else unproven)
         has_more_later = not coming.isdisjoint(lacking)
         lost = list[LostResult]()
         if request.kind == "results" and (keys := sorted(lacking & self._lost_results)):
@@ -274,11 +296,19 @@ class Repair:
                 lost = await self._archive.times_of(keys)
         reply = FetchedItems(items, done, has_more_later, large, told, blobs, unsure, restored, lost)
         reply.work_s, reply.outlines = sum(timings), outlines
+        reply.unproven = unproven
+        reply.forgotten = [
+            key
+            for key, *_ in request.remains
+            if key in self._archive or self.is_being_rebuilt(key >> PARTITION_SHIFT)
+        ]
         if request.kind == "counted":
             reply.gone = sorted(filter(self._archive.is_gone, lacking))
         with _unless_disk_fails():
             if request.kind == "results" and (jobs := [item[:2] for item in items] + request.debts_of):
                 reply.debts = await self._archive.late_debts(jobs)
+            if request.kind == "results":
+                reply.remains = await self._archive.remains_of(sorted(lacking))
             if told:
                 reply.losses = await self._archive.late_losses([key for key, _, _ in told])
         return seal(reply)
@@ -288,10 +318,20 @@ class Repair:
         """Then most of its late reports differ from any holder's, and a routine copy would bring nothing."""
         return bool(self.late_donors) or self.is_recovering()
 
-    def _cannot_give(self, key: int, closed_ms: int | None) -> bool:
-        """Whether a job that closed elsewhere is open here, with no vote for a result of that time."""
-        vote = self.vote_on(key)
-        return self.is_left_behind(key) or bool(vote and closed_ms not in (None, vote.closed_ms))
+    def _resemble_a_vote(self, remains: Remains | None) -> bool:
+        return bool(remains and (vote := self.vote_on(remains.key)) and remains.resemble(vote))
+
+    def _note_damage(self, donor: str, request: FetchItems, reply: FetchedItems) -> None:
+        self._told_remains |= {(donor, one.key): one for one in reply.remains if self.vote_on(one.key)}
+        for holders, keys in (self._unproven_at, reply.unproven), (self._forgotten_at, reply.forgotten):
+            for remains in request.remains:
+                holders.get(remains.key, set()).discard(donor)
+            for key in keys:
+                holders[key].add(donor)
+
+    def _may_be_decided_again(self, key: int) -> bool:
+        """A vote that nothing proves is still the result, if a quorum with all its votes chooses it."""
+        return bool(self._unproven_at.get(key)) and self.can_decide_without(key, self._forgotten_at[key])
 
     def _compare(self, request: Compare) -> Differing:
         starts, index = _numbers(request.starts), self._archive.index(request.kind)
@@ -347,7 +387,7 @@ class Repair:
             request.granted_bytes = grant.of(MAX_FETCHED_BYTES)
             if kind == "results":
                 with _unless_disk_fails():
-                    request.remains = await self._archive.remains_of(page)
+                    request.remains, request.takes_unproven = await self._archive.remains_of(page), True
             body, stored = await asyncio.gather(
                 self._ask(donor, seal(request)),
                 self._absorb(kind, items, restored),
@@ -359,6 +399,7 @@ class Repair:
                 raise body
             reply = unseal(body, FetchedItems)
             items, restored = reply.items, reply.restored
+            self._note_damage(donor, request, reply)
             await self._note_lost_results(reply.lost)
             self._archive.note_gone(reply.gone)
             broken = {
@@ -406,7 +447,7 @@ class Repair:
             job
             for job in told
             if job[0] not in self._archive
-            and (self._cannot_give(*job[:2]) or not self._is_on_its_way(job[0]))
+            and (self.is_left_behind(job[0]) or self.vote_on(job[0]) or not self._is_on_its_way(job[0]))
         ]
         if not lost:
             return
@@ -439,7 +480,7 @@ class Repair:
     async def copy_jobs(self, donor: str, partitions: Sequence[int]) -> None:
         """On return, every job that the donor held in these partitions at the start is durably ours too."""
         waiting: list[tuple[Keys, Keys]] = []
-        refused = 0
+        refused: list[int] = []
         async for found in self._missing(donor, "results", partitions):
             waiting.append(found)
             if sum(len(keys) for keys, _ in waiting) >= MAX_SORTED_KEYS:
@@ -451,7 +492,10 @@ class Repair:
             donor, "results", [k for k in self._archive.corrupt_keys() if k >> PARTITION_SHIFT in wanted]
         )
         if refused:
-            raise Unavailable(f"{donor} cannot read {refused} of its closed jobs")
+            reason = f"{donor} cannot read {len(refused)} of its closed jobs"
+            if all(self._resemble_a_vote(self._told_remains.get((donor, key))) for key in refused):
+                raise OnlyVotesLeft(reason, {key >> PARTITION_SHIFT for key in refused})
+            raise Unavailable(reason)
 
     async def missing_jobs(self, donor: str, partitions: Sequence[int]) -> AsyncIterator[list[int]]:
         """The keys of the donor's jobs that we lack, in pages."""
@@ -462,15 +506,15 @@ class Repair:
         if refused := sum(key not in self._archive for key in await self._copy(donor, "results", keys)):
             raise Unavailable(f"{donor} cannot read {refused} of its closed jobs")
 
-    async def _copy_in_order(self, donor: str, found: list[tuple[Keys, Keys]]) -> int:
+    async def _copy_in_order(self, donor: str, found: list[tuple[Keys, Keys]]) -> list[int]:
         """Copy in the donor's order, so that its disk reads ahead and our segments span short times."""
         if not found:
-            return 0
+            return []
         keys, places = (np.concatenate(column) for column in zip(*found, strict=True))
-        keys, refused = keys[places.argsort()], 0
+        keys, refused = keys[places.argsort()], []
         for at in range(0, len(keys), MAX_COMPARED_KEYS):
             page = keys[at : at + MAX_COMPARED_KEYS].tolist()
-            refused += sum(key not in self._archive for key in await self._copy(donor, "results", page))
+            refused += [key for key in await self._copy(donor, "results", page) if key not in self._archive]
         return refused
 
     async def copy_late(self, donor: str, partitions: Sequence[int], *, inherits: bool = False) -> None:
@@ -585,7 +629,8 @@ class Repair:
         """
         silent: set[str] = set()
         rest, lost = await self._copy_from_any("results", self._archive.corrupt_keys(), holders_of, silent)
-        self._lost_results, gone = set(lost), list[int]()
+        rest += filter(self._may_be_decided_again, lost)
+        self._lost_results, gone = set(lost).difference(rest), list[int]()
         waiting = len(rest) + await self.mend_late(holders_of)
         with _unless_disk_fails():
             async for keys in self._archive.lacking(expired_before_ms):
@@ -595,7 +640,7 @@ class Repair:
                 self._archive.note_gone(lacking)
             waiting += await self._mend_debts(holders_of, silent)
             with suppress(Unavailable):  # the next call finds the same jobs
-                await self._count_losses(len(lost), gone)
+                await self._count_losses(len(self._lost_results), gone)
         self.awaited = min(silent, default=None) if waiting else None
         return waiting
 

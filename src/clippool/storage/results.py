@@ -41,6 +41,10 @@ class Remains(NamedTuple):
     def are_of(self, closed: Closed) -> bool:
         return any((closed.closed_ms, len(one), crc32c(one)) == self[1:] for one in packings(closed))
 
+    def resemble(self, closed: Closed) -> bool:
+        """Whether they neither prove nor rule out that this was the result."""
+        return any((closed.closed_ms, len(one), None) == self[1:] for one in packings(closed))
+
 
 class Matches(NamedTuple):
     jobs: list[Listed]

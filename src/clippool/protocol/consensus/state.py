@@ -4,6 +4,7 @@ import math
 from collections import Counter, OrderedDict
 from collections.abc import Callable, Iterator
 from contextlib import suppress
+from dataclasses import dataclass
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -21,11 +22,12 @@ from clippool.protocol.job.closed_facts import FactsCache
 from clippool.protocol.job.job import Disturbance, JobReplica, headline_column
 from clippool.protocol.job.work import LARGE_CELLS, OPENING_WORK, cells_in_use, cells_of, work_of
 from clippool.protocol.messages import Accept, Copy, Decide, Prepare
+from clippool.protocol.placement.partitions import partition_of
 from clippool.protocol.register import Proposal, Register
 from clippool.protocol.reports import values
 from clippool.protocol.reports.late import LateRows
 from clippool.protocol.reports.names import Names
-from clippool.protocol.reports.tables import Table, Tables, gate_dtype
+from clippool.protocol.reports.tables import WHOLE, Table, Tables, gate_dtype
 from clippool.protocol.reports.values import NO_REPORTS, Closed, Entry, RedoDecision, Reports, Unreadable
 from clippool.record.doubts import Doubts
 
@@ -68,11 +70,17 @@ class Unarchived:
         self.size_bytes = reports.size_bytes if reports else 0
 
 
-class SetAside(NamedTuple):
-    """What the log has of a closed job whose archived result cannot be read. That will say which count."""
+@dataclass
+class SetAside:
+    """What the log has of a closed job whose archived result cannot be read. It may be the last copy."""
 
-    candidates: list[Reports]
+    candidates: list[Reports]  # the result will say which count
+    vote: Closed | None  # never served unless it is proven, since it may have been outbid
+    copies: list[Copy]  # the whole job, to be logged again
     segment: float
+
+    def counted_in(self, closed: Closed) -> Reports | None:
+        return next((reports for reports in self.candidates if reports.digest() == closed.digest), None)
 
 
 class Filling(NamedTuple):
@@ -116,7 +124,7 @@ class State:
         self.doubts = Doubts()
         self.amendments = Amendments()
         self.unarchived: dict[int, Unarchived] = {}
-        self._set_aside: dict[int, SetAside] = {}
+        self.aside: dict[int, SetAside] = {}
         self.late: list[LateRows] = []  # also not archived yet
         self.late_segment: float = math.inf
         self.segment = 0  # of the log: where a record appended now lands, or before that
@@ -325,28 +333,46 @@ class State:
         candidates = [one.reports for one in (job.register.accepted, job.register.submitted) if one]
         if job.entry:
             candidates.append(job.table.snapshot(self.names)[0])
-        self._set_aside[job.key] = SetAside(candidates, job.segment)
+        parts, at = (job.table.slices_to_copy(), job.opened_at) if job.entry else ([WHOLE], 0)
+        copies = [
+            job.copy(self.names, at, part=part, whole=part is parts[-1], with_outranked=True)
+            for part in parts
+        ]
+        self.aside[job.key] = SetAside(candidates, self.vote_on(job.key), copies, job.segment)
         self.drop(job)
 
     def take_up_mended(self) -> None:
         """Queue for the archive the reports that were set aside, of the results that it can now read."""
-        for key, (candidates, segment) in list(self._set_aside.items()):
+        for key, kept in list(self.aside.items()):
+            if (entry := kept.copies[0].entry) and self.amendments.is_deleted(key, entry):
+                del self.aside[key]
+                continue
             with suppress(Unreadable):
                 closed = self._lookup(key)
-                del self._set_aside[key]
-                for reports in candidates:
-                    if closed and reports.digest() == closed.digest:
-                        self.unarchived[key] = Unarchived(closed, reports, segment)
+                del self.aside[key]
+                if closed and (reports := kept.counted_in(closed)):
+                    self.unarchived[key] = Unarchived(closed, reports, kept.segment)
+
+    def take_up_proven(self, key: int, closed: Closed) -> None:
+        """Queue for the archive a vote that was set aside, now that it is known to be the result."""
+        if kept := self.aside.pop(key, None):
+            self.unarchived[key] = Unarchived(closed, kept.counted_in(closed), kept.segment)
+
+    def vote_on(self, key: int) -> Closed | None:
+        """The result that this replica has voted for, if the job is open here or set aside."""
+        if kept := self.aside.get(key):
+            return kept.vote
+        accepted = job.register.accepted if (job := self.jobs.get(key)) else None
+        return accepted.value if accepted and isinstance(accepted.value, Closed) else None
 
     def is_left_behind(self, key: int) -> bool:
         """Whether a job that has closed elsewhere is open here, with no vote for a result."""
-        job = self.jobs.get(key)
-        return bool(job and not (job.register.accepted and isinstance(job.register.accepted.value, Closed)))
+        return key in self.jobs and not self.vote_on(key)
 
     def drop_open_copy(self, key: int) -> None:
         """Of a job whose result is lost. With it, this replica could vote for a second one."""
         if job := self.jobs.get(key):
-            self.drop(job)
+            self.set_aside(job)
 
     def drop(self, job: JobReplica) -> None:
         del self.jobs[job.key]
@@ -428,11 +454,10 @@ class State:
     def forget(self, partitions: set[int]) -> None:
         for job in [job for job in self.jobs.values() if job.partition in partitions]:
             self.drop(job)
+        self.aside = {key: kept for key, kept in self.aside.items() if partition_of(key) not in partitions}
         self._cached, self._cached_bytes = OrderedDict(), 0
         self.facts_cache = FactsCache(self.closed, _closed_gate)
 
     def oldest_needed_segment(self) -> float:
-        held = (
-            one.segment for some in (self.jobs, self.unarchived, self._set_aside) for one in some.values()
-        )
+        held = (one.segment for some in (self.jobs, self.unarchived, self.aside) for one in some.values())
         return min(self.segment, self.late_segment, *held, *(one.segment for one in self.blobs.values()))

@@ -15,7 +15,7 @@ Three slots can become five in one step. Any majority of the five has all three 
 has recovered. When five become three, a replica must pass the test both among the three and among the five.
 """
 
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from enum import IntEnum
 from types import MappingProxyType
 from typing import NamedTuple
@@ -23,7 +23,7 @@ from typing import NamedTuple
 import msgspec
 
 from clippool.model.cluster import Tuning
-from clippool.protocol.placement.partitions import ADDED, PartitionMap, Placement, Run, Slot
+from clippool.protocol.placement.partitions import ADDED, PartitionMap, Placement, Run, Slot, majority
 
 MAX_REMEMBERED_RUNS = 100
 FENCE_FORMAT = 8  # an earlier release would vote in spite of its fence
@@ -172,6 +172,17 @@ def judge(
     if whole >= placement.quorum + skipped_a_holder or is_loss_accepted:
         return Readiness.VOTE
     return Readiness.ASK_OPERATOR
+
+
+def can_decide_without(partition_map: PartitionMap, key: int, reducers: Collection[str]) -> bool:
+    """Whether most slots still have their votes on a job, once these reducers have lost theirs."""
+    gone = {*reducers, *partition_map.given_up}
+    sets = (
+        [slot for slot in one.slots if not slot.is_added] for one in partition_map.placement_of(key).joint
+    )
+    return all(
+        sum(not gone.issuperset(slot.keepers) for slot in some) >= majority(len(some)) for some in sets
+    )
 
 
 class DiskHistory(msgspec.Struct):
