@@ -43,6 +43,55 @@ def test_nodes_restart_on_their_witnesses_word_while_another_is_down(own, writer
     assert voters(own, first) == {first, second, down}
 
 
+def await_acquaintance(cluster, *names):
+    """Until the witnesses of these members of a large ledger count."""
+
+    def have_met():
+        reports = asyncio.run(Link(cluster.config.tls()).reports(map(cluster.config.node, names)))
+        return len(reports) == len(names) and all(
+            one.holding_posts == sorted(cluster.names) and one.starts.keys() >= set(names)
+            for one in reports.values()
+        )
+
+    await_witnesses(cluster, *names)
+    eventually(have_met, "the members' acquaintance")
+
+
+def test_nodes_restart_while_two_of_five_are_down(tmp_path):
+    with LocalCluster(tmp_path, nodes=5, reducers=1, ledger_members=5) as own, Writer(own) as writer:
+        settle(own)
+        *left, fourth, fifth = by_rank(own)
+        await_acquaintance(own, *left)
+        own.power_off(fourth, fifth)
+        for end, names in (own.kill, left[:1]), (own.stop, left[1:2]), (own.kill, left):
+            end(*names)
+            own.start(*names)
+            own.wait_healthy()
+            writer.advance()
+        writer.check(*left)
+
+
+def test_an_old_disk_waits_for_the_two_of_five_that_have_its_writes(tmp_path):
+    with LocalCluster(tmp_path, nodes=5, reducers=1, ledger_members=5) as own, Writer(own) as writer:
+        settle(own)
+        victim, *others = by_rank(own)
+        lagging, holders = others[:2], sorted(others[2:])
+        await_acquaintance(own, *own.names)
+        roll_back = copy_disk(own, victim)
+        own.kill(*lagging)
+        writer.advance(100)
+        own.kill(victim, *holders)
+        roll_back()
+        own.start(victim, *lagging)
+        eventually(lambda: f"{', '.join(holders)} must answer" in waiting(own, victim))
+        eventually(lambda: all(map(own.ledger_pid, lagging)))
+        assert own.ledger_pid(victim) is None
+        own.start(*holders)
+        settle(own)
+        writer.advance()
+        writer.check()
+
+
 @pytest.mark.parametrize("fault", ["old", "empty"])
 def test_a_lagging_member_that_carries_on_does_not_lead_a_bad_disk(own, writer, fault):
     holder, victim, lagging = by_rank(own)

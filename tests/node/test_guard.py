@@ -15,6 +15,7 @@ from clippool.node.guard import (
     Wait,
     decide,
     has_spare_voter,
+    is_announced,
     is_in_the_way,
     may_be_promoted,
 )
@@ -222,3 +223,35 @@ def test_no_witness_counts_beside_a_member_of_an_earlier_release():
     mine = {"starts": {"n0": 7}}
     heard = changed(reports((2, 5), (2, 9), (2, 3), witnessed="n0", claimed="n2"), n0=mine, n1=mine)
     assert "a quorum with n1 must form first" in decide("n0", heard).reason
+
+
+def test_a_member_restarts_while_two_of_five_are_down():
+    heard = reports(*[(2, 9)] * 5, witnessed="n0", claimed="n1 n2")
+    del heard["n3"], heard["n4"]
+    heard = changed(heard, **{name: {"starts": {"n0": 7}} for name in heard})
+    assert decide("n0", heard) is Start.CARRY_ON
+    for doubt in {"n2": {"starts": {"n0": 8}}}, {"n2": {"starts": {}}}, {"n0": {"witnessed": False}}:
+        assert "n3, n4 must answer" in decide("n0", changed(heard, **doubt)).reason
+    assert isinstance(decide("n0", changed(heard, n0={"roster": roster(3, 4)})), Wait)
+
+
+def test_among_five_a_stopped_member_confirms_a_start_only_if_its_own_is_confirmed():
+    heard = reports(*[(2, 9)] * 5, witnessed="n0 n1", claimed="n1 n2", waiting="n0 n1")
+    del heard["n3"], heard["n4"]
+    heard = changed(heard, **{name: {"starts": {"n0": 7, "n1": 3}} for name in heard})
+    assert decide("n0", heard) is decide("n1", heard) is Start.CARRY_ON
+    heard = changed(heard, n2={"starts": {"n0": 7, "n1": 4}})
+    assert all(isinstance(decide(name, heard), Wait) for name in ("n0", "n1"))
+
+
+def test_among_five_three_running_members_must_hear_of_a_join():
+    logs = [(2, 9)] * 5
+    assert is_announced("n0", reports(*logs, claimed="n0 n1 n2 n3", waiting="n0"))
+    assert not is_announced("n0", reports(*logs, claimed="n0 n1 n2 n3", waiting="n3"))
+
+
+def test_a_fifth_voter_is_promoted_only_once_all_four_hold_posts():
+    told = {"roster": replace(roster(4, 10), joining=["n4"]), "starts": {}}
+    heard = changed(reports(*[BLANK] * 4), n0=told, n1=told, n2=told)
+    assert may_be_promoted("n4", heard)
+    assert not may_be_promoted("n4", changed(heard, n3={"roster": roster(3, 4)}))

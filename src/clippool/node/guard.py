@@ -9,14 +9,14 @@ only in one of these ways:
 - Resume. Every voter has said how far its log goes. Some good disk has each committed entry, so the furthest
   log has them all, and a member that holds it votes only for another that does. Such holders may start.
   Others may start while they number less than a quorum, so that every quorum includes a holder.
-- Carry on. Its witness shows that it has forgotten nothing, and another member confirms that it has not
-  started anywhere else since. This is as if it had only been paused.
+- Carry on. Its witness shows that it has forgotten nothing, and enough members to make a quorum with it
+  confirm that it has not started anywhere else since. This is as if it had only been paused.
 - Found. Every node has answered, no founder has ever seen a leader, and no node has any data. An operator
   may waive the last, and the voters that anyone last knew of then found a new *generation* of the ledger.
 
 A member that was removed is *fenced*, and need not answer a member whose log goes past its removal. An older
 log still takes it for a voter, and the two could form a quorum of their own. A learner must answer, since it
-may have become a voter unnoticed. `proofs/ledger.pml` models these rules.
+may have become a voter unnoticed. `proofs/ledger.pml` and `proofs/members.pml` model these rules.
 
 A supervisor reports `claimed` from before it gathers the reports that it acts on until its etcd has ended.
 Of two that race, at least one therefore counts the other as running. Nothing here outlives a supervisor.
@@ -31,8 +31,9 @@ import msgspec
 from clippool.model.cluster import Node
 
 FOUNDING_TERM = 1  # of the entries that a founder writes by itself; leaders have later ones
-# A confirmed write has passed two members' witnesses. Among more voters, a quorum could lack them both.
-MAX_WITNESSED_VOTERS = 3
+# A confirmed write has passed two members' witnesses. Among more voters, a quorum could lack them both, so
+# their gates hold `direct_posts`.
+FEW_VOTERS = 3
 
 
 class Roster(msgspec.Struct, frozen=True):
@@ -47,6 +48,10 @@ class Roster(msgspec.Struct, frozen=True):
     @property
     def order(self) -> tuple[int, int]:
         return self.generation, self.index
+
+    @property
+    def is_large(self) -> bool:
+        return len(self.voters) > FEW_VOTERS
 
     def founded_again(self, now_s: int) -> "Roster":
         """The first roster of a new ledger. The time puts it after any that a silent node may remember."""
@@ -67,6 +72,7 @@ class Announcement(msgspec.Struct, frozen=True):
     name: str
     start: int  # a random id
     resumes: bool  # so no quorum is known to hold what it may have forgotten
+    is_large: bool = False  # the ledger is, with this member
 
 
 class MemberReport(msgspec.Struct, frozen=True, kw_only=True):
@@ -83,6 +89,11 @@ class MemberReport(msgspec.Struct, frozen=True, kw_only=True):
     witnessed: bool = False  # its log still ends where its witness last saw it end
     starts: dict[str, int] | None = None  # each member's latest, as it has heard. None before release 0.10
     has_data: bool = False  # a reducer of its node has run, so there has been a ledger
+    holding_posts: list[str] = []  # as its witness has it
+
+    @property
+    def runs(self) -> bool:
+        return self.claimed and not self.waiting
 
     @property
     def sound(self) -> bool:
@@ -142,11 +153,22 @@ def decide(
 def _is_witnessed(me: str, reports: Mapping[str, MemberReport], voters: list[str]) -> bool:
     if any(reports[name].starts is None for name in voters if name in reports):
         return False  # an earlier release resumes with no announcement
-    heard = {name: (reports[name].starts or {}).get(me) for name in voters if name in reports}
-    start = heard.pop(me, None)
-    return bool(
-        reports[me].witnessed and start and start in heard.values() and len(voters) <= MAX_WITNESSED_VOTERS
-    )
+    if not reports[me].witnessed or me not in voters:
+        return False
+    heard = {name: reports[name].starts or {} for name in voters if name in reports}
+
+    def confirming(name: str) -> list[str]:
+        start = heard[name].get(name)
+        return [
+            other for other, starts in heard.items() if start and other != name and starts.get(name) == start
+        ]
+
+    if len(voters) <= FEW_VOTERS:
+        return bool(confirming(me))
+    # Two may be back on machines that they had left, so a stopped member must itself be confirmed.
+    enough = len(voters) // 2
+    current = sum(reports[name].runs or len(confirming(name)) >= enough for name in confirming(me))
+    return current >= enough and reports[me].roster.is_large
 
 
 def unfenced_by(log: MemberReport, roster: Roster, nodes: Collection[str]) -> list[str]:
@@ -165,15 +187,22 @@ def is_unborn(reports: Mapping[str, MemberReport]) -> bool:
 
 
 def is_announced(me: str, reports: Mapping[str, MemberReport]) -> bool:
-    """Whether each member that could later confirm an earlier start of this one has answered."""
+    """Whether so many have answered that the rest could not confirm an earlier start of this one."""
     voters = [node.name for node in newest_roster(reports).voters]
-    return me not in voters or len(voters) > MAX_WITNESSED_VOTERS or reports.keys() >= set(voters)
+    if me in voters and len(voters) > FEW_VOTERS:
+        return sum(reports[name].runs for name in reports.keys() & voters if name != me) > len(voters) // 2
+    return me not in voters or reports.keys() >= set(voters)
 
 
 def may_be_promoted(me: str, reports: Mapping[str, MemberReport]) -> bool:
-    """Whether a quorum knows of this learner, and so would wait for it. Releases before 0.10 cannot say."""
+    """Whether a quorum knows of this learner, and so would wait for it. Releases before 0.10 cannot say.
+
+    Before there is a fifth voter, all four must know that the ledger is large, so that they hold posts.
+    """
     voters = newest_roster(reports).voters
     heard = [reports[node.name] for node in voters if node.name in reports]
+    if len(voters) == FEW_VOTERS + 1 and sum(one.roster.is_large for one in heard) < len(voters):
+        return False
     return sum(me in one.roster.joining or one.starts is None for one in heard) > len(voters) // 2
 
 

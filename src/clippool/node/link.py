@@ -6,6 +6,7 @@ An answer that is a string says why the request failed.
 import asyncio
 import contextlib
 import logging
+import math
 import ssl
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable
@@ -34,9 +35,16 @@ Streams = tuple[asyncio.StreamReader, asyncio.StreamWriter]
 
 
 class Ask(msgspec.Struct, tag="ask"):
-    """Answered with a `MemberReport`."""
+    """Answered with a `MemberReport`, or with `Noted`."""
 
     announcement: Announcement | None = None
+    only_to_note: bool = False
+
+
+class Noted(msgspec.Struct):
+    """The member's witness has noted its log's end. The report of a release before 0.12 reads as this too."""
+
+    running_s: float = math.inf  # for how long its etcd has run, or 0
 
 
 class ForceStart(msgspec.Struct, tag="waive"):

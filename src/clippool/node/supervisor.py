@@ -136,6 +136,8 @@ async def _answer(
         return msgspec.Raw(await reducers[request.reducer].call(request))
     if isinstance(request, link.ForceStart):
         member.force_start(request.gone)
+    elif request.only_to_note:
+        return member.note_log_end()
     elif request.announcement:
         member.witness.hear(request.announcement)
     return await member.report()

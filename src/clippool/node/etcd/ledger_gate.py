@@ -11,11 +11,13 @@ import os
 import shutil
 import ssl
 import tempfile
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from functools import partial
 from pathlib import Path
 
 from clippool.model.cluster import Node, Tls
+from clippool.model.errors import Unavailable
+from clippool.node.etcd.direct_posts import DirectPosts
 from clippool.node.link import HANDSHAKE_TIMEOUT_S
 from clippool.wire.peer_names import PeerNames
 from clippool.wire.sockets import probe_when_idle
@@ -27,19 +29,29 @@ RETRY_LISTEN_S = 0.5
 READ_BYTES = 2**18
 LISTEN_BACKLOG = 1024
 
+Hold = Callable[[bytes], Awaitable[None]]
+
 log = logging.getLogger(__name__)
 
 
 class LedgerGate:
     """For one run of etcd, which must start in `folder`. `close` shuts the ports again.
 
-    `before_telling` is called before anything that etcd says is passed on.
+    `before_telling` is called before anything that etcd says is passed on. `new_posts` is called for each
+    connection to the peer port.
     """
 
     def __init__(
-        self, node: Node, tls: Tls, names: PeerNames, data_dir: Path, before_telling: Callable[[], None]
+        self,
+        node: Node,
+        tls: Tls,
+        names: PeerNames,
+        data_dir: Path,
+        before_telling: Callable[[], None],
+        new_posts: Callable[[], DirectPosts],
     ) -> None:
         self._node, self._tls, self._names, self._before_telling = node, tls, names, before_telling
+        self._new_posts = new_posts
         try:
             self.folder = Path(tempfile.mkdtemp(prefix="clippool-ledger-"))
         except OSError:  # as in a container whose only writable folder is the node's
@@ -69,11 +81,15 @@ class LedgerGate:
         shutil.rmtree(self.folder, ignore_errors=True)
 
     async def _listen(self, port: int, name: str, protocol: str) -> None:
+        def accept() -> asyncio.Protocol:
+            hold = self._new_posts().hold if name == PEER_SOCKET else None
+            return asyncio.StreamReaderProtocol(asyncio.StreamReader(), partial(self._pass_on, name, hold))
+
         while True:
             try:
                 context = tls_context(self._tls, ssl.PROTOCOL_TLS_SERVER, alpn=protocol)
-                server = await asyncio.start_server(
-                    partial(self._pass_on, name),
+                server = await asyncio.get_running_loop().create_server(
+                    accept,
                     self._node.listen_host,
                     port,
                     ssl=context,
@@ -90,7 +106,12 @@ class LedgerGate:
                 log.warning("cannot open the ledger's port %s: %s", port, error)
                 await asyncio.sleep(RETRY_LISTEN_S)
 
-    async def _pass_on(self, name: str, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+    async def _note(self, _said: bytes) -> None:
+        self._before_telling()
+
+    async def _pass_on(
+        self, name: str, hold: Hold | None, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> None:
         writers = [writer]
         try:
             if name in self._handles and not writer.is_closing() and self._names.admits(writer.transport):
@@ -99,7 +120,7 @@ class LedgerGate:
                 )
                 writers.append(to_etcd)
                 self._transports.update(one.transport for one in writers)
-                await asyncio.gather(_copy(reader, to_etcd), _copy(from_etcd, writer, self._before_telling))
+                await asyncio.gather(_copy(reader, to_etcd, hold), _copy(from_etcd, writer, self._note))
         except (OSError, asyncio.CancelledError):
             pass
         finally:
@@ -109,11 +130,10 @@ class LedgerGate:
                     one.transport.abort()
 
 
-async def _copy(
-    reader: asyncio.StreamReader, writer: asyncio.StreamWriter, before: Callable[[], None] = lambda: None
-) -> None:
-    with contextlib.suppress(OSError), contextlib.closing(writer):
+async def _copy(reader: asyncio.StreamReader, writer: asyncio.StreamWriter, before: Hold | None) -> None:
+    with contextlib.suppress(OSError, Unavailable), contextlib.closing(writer):
         while (data := await reader.read(READ_BYTES)) and not writer.is_closing():
-            before()
+            if before:
+                await before(data)
             writer.write(data)
             await writer.drain()

@@ -23,6 +23,7 @@ from clippool.node import guard
 from clippool.node.children import Backoff, relay, running
 from clippool.node.config import Config
 from clippool.node.etcd import etcd_program, etcd_versions, scrub, wal
+from clippool.node.etcd.direct_posts import DirectPosts
 from clippool.node.etcd.disk_probe import DiskProbe
 from clippool.node.etcd.etcd_program import Etcd
 from clippool.node.etcd.etcd_versions import Version
@@ -31,7 +32,7 @@ from clippool.node.etcd.seats import Seats
 from clippool.node.etcd.witness import MemberWitness
 from clippool.node.folder import DataFolder
 from clippool.node.guard import Announcement, MemberReport, Start, Wait
-from clippool.node.link import Ask, Link
+from clippool.node.link import Ask, Link, Noted
 from clippool.wire.peer_names import PeerNames
 from clippool.wire.tls import READ_EVERY_S, Certificates
 
@@ -50,6 +51,7 @@ GIVE_WAY_AFTER_ELECTIONS = 10  # time-outs with no lasting leader
 GIVE_WAY_FOR_S, MIN_PATIENCE_S = 2, 5.0
 FIRST_LOG_S = 8.0
 WITNESS_FORMAT = 8  # an earlier release would start a member without announcing it
+HELD_POSTS_FORMAT = 10  # an earlier release would not hold them, and might tell too few of a start
 AWAIT_FORMAT_S = 5
 RESTARTS_APART_S = 3  # of members that all get a new authority at once
 MIN_FREE_BYTES = 160 * 2**20  # etcd sets aside two log segments of 64 MB
@@ -75,6 +77,7 @@ class LedgerProcess:
         self._failed_runs = 0
         self._turns = 0  # given up in a row. Each is longer, so that a slow start gets to its end
         self._child: asyncio.subprocess.Process | None = None
+        self._started_at = math.inf  # of that etcd
         self._disk, self._was_hung = DiskProbe(folder.path / "probe"), False
         self._has_rotted = self._gives_way = False
         self._is_unreadable = False
@@ -94,7 +97,11 @@ class LedgerProcess:
             status = await self._serving.status()
             if status is None or status.leader:
                 return MemberReport(
-                    roster=self._folder.known.roster, claimed=True, led=True, starts=self.witness.starts
+                    roster=self._folder.known.roster,
+                    claimed=True,
+                    led=True,
+                    starts=self.witness.starts,
+                    holding_posts=self.witness.holding_posts,
                 )
         own = await self._read_log()
         return MemberReport(
@@ -108,10 +115,23 @@ class LedgerProcess:
             or bool(own.unknown_type),
             waiting=self._is_waiting,
             committed=own.committed,
-            witnessed=self._is_waiting and self.witness.vouches_for(own),
+            witnessed=self._is_waiting and self._has_exact_witness() and self.witness.vouches_for(own),
             starts=self.witness.starts,
             has_data=self._folder.has_data(),
+            holding_posts=self.witness.holding_posts,
         )
+
+    def _has_exact_witness(self) -> bool:
+        roster = self._folder.known.roster
+        return not roster.is_large or all(node.name in self.witness.holding_posts for node in roster.voters)
+
+    def note_log_end(self) -> Noted:
+        self.witness.follow()
+        return Noted(time.monotonic() - self._started_at if self._child else 0)
+
+    def _announce(self, *, resumes: bool) -> Announcement:
+        members = {self._node.name, *(node.name for node in self._folder.known.roster.voters)}
+        return self.witness.announce(resumes=resumes, is_large=len(members) > guard.FEW_VOTERS)
 
     def _stop_if_disk_hangs(self) -> None:
         """Such a member commits nothing, yet while it runs, a stopped one must wait for it to."""
@@ -171,16 +191,17 @@ class LedgerProcess:
         ):
             self._folder.set_ledger_aside("they are damaged, and the other member holds everything")
             self._is_unreadable, self._failed_runs = False, 0
-        may_carry_on = len(known.roster.voters) <= guard.MAX_WITNESSED_VOTERS  # which takes only one poll
-        self._claimed = may_carry_on and self.witness.vouches_for(await self._read_log())
+        # An early claim saves a poll, but in a large ledger it would hold back the members that resume.
+        self._claimed = not known.roster.is_large and self.witness.vouches_for(await self._read_log())
         start = await self._decide()
+        if start is Start.CARRY_ON and not self._claimed:
+            self._claimed = True
+            start = await self._decide()
         if self._is_unreadable and start is not Start.JOIN and len(known.roster.voters) > 1:
             return Wait("the ledger's database has an unreadable page, so the other members must start first")
-        if start is Start.CARRY_ON and not self._claimed:
-            return Wait("the ledger's log or members changed while they were read")
         self._claimed = isinstance(start, Start)
         if start in (Start.RESUME, Start.FOUND):
-            start = await self._decide(self.witness.announce(resumes=True))
+            start = await self._decide(self._announce(resumes=True))
         if unknown := start is not Start.JOIN and (await self._read_log()).unknown_type:
             return Wait(
                 f"the ledger's log has a record of type {unknown}, from a later etcd or from damage: "
@@ -194,7 +215,7 @@ class LedgerProcess:
         if not isinstance(launch, Launch):
             return launch
         if start is Start.JOIN and not guard.is_announced(
-            self._node.name, await self._reports(self.witness.announce(resumes=False))
+            self._node.name, await self._reports(self._announce(resumes=False))
         ):
             return Wait("the ledger's other members must hear that this one starts")
         own = await self._read_log()
@@ -251,6 +272,8 @@ class LedgerProcess:
         for name, report in reports.items():
             if report.led and (start := (report.starts or {}).get(name)):
                 self.witness.hear(Announcement(name, start, resumes=False))
+        holding = set(self.witness.holding_posts).union(*(one.holding_posts for one in reports.values()))
+        self.witness.set_holding_posts(holding & {me, *peers})
         return reports
 
     def _see_members(self, earliest: int, latest: int, infos: list[MemberInfo]) -> None:
@@ -337,7 +360,9 @@ class LedgerProcess:
         member, started_at = Member(self._node, self._tls), time.monotonic()
         env, lock_fd = etcd_program.environment(), self._folder.lock_fd
         follow_authorities = partial(self._follow_authorities, Certificates.of(self._tls).latest().ca)
-        gate = LedgerGate(self._node, self._tls, self._names, self._folder.path, self.witness.follow)
+        self._started_at, folder, link = started_at, self._folder, Link(self._tls, keeps=True)
+        new_posts = partial(DirectPosts, link, folder.possible_nodes, lambda: folder.known.roster.is_large)
+        gate = LedgerGate(self._node, self._tls, self._names, folder.path, self.witness.follow, new_posts)
         async with (
             self._witnessed_to_its_end(),
             running(command, env, lock_fd, STOP_TIMEOUT_S, asyncio.subprocess.PIPE, cwd=gate.folder) as child,
@@ -347,6 +372,7 @@ class LedgerProcess:
             work: tuple[Callable[[], Awaitable[None]], ...] = (
                 partial(self._watch, member),
                 self._prepare_for_restarts,
+                self._meet_large_ledger,
                 self._keep_seats,
                 *(partial(one, child) for one in stoppers),
             )
@@ -359,6 +385,7 @@ class LedgerProcess:
                 for task in tasks:
                     task.cancel()
                 gate.close()
+                link.close()
                 self._child = self._serving = self.applied_index = None
                 await member.close()
         if self._was_hung:
@@ -418,6 +445,24 @@ class LedgerProcess:
                 elif partition_map and not self.witness.is_following:
                     await self.witness.begin(withdrawals)
                     await self._reports()  # which tell it of the others' starts
+
+    async def _meet_large_ledger(self) -> None:
+        """Learn each voter's start, and that its gate holds posts. A witness counts there only after that."""
+        me, witness, wait_s = self._node.name, self.witness, WATCH_EVERY_S
+        while True:
+            await asyncio.sleep(wait_s)
+            roster, met = self._folder.known.roster, witness.starts.keys() & witness.holding_posts
+            if self.applied_index is None or not roster.is_large or all(n.name in met for n in roster.voters):
+                wait_s = WATCH_EVERY_S
+                continue
+            wait_s = min(2 * wait_s, AWAIT_FORMAT_S)
+            with contextlib.suppress(Unavailable):
+                if me not in witness.holding_posts:
+                    async with admin.connect(roster.voters, self._tls) as ledger:
+                        partition_map = await read_map(ledger, fresh=False)
+                    if partition_map and partition_map.known_format >= HELD_POSTS_FORMAT:
+                        witness.set_holding_posts([me, *witness.holding_posts])
+                await self._reports()
 
     async def _scrub(self, child: asyncio.subprocess.Process) -> None:
         """Stop this member if its data differs from the others'. It then rejoins with a copy of theirs."""

@@ -4,12 +4,13 @@ etcd writes the log, so the supervisor reads how far it goes before passing on a
 member whose log still has that end has forgotten nothing, and may start as if it had never stopped.
 
 A node may also have run on another machine since, where this witness could not see it. So each start that no
-witness vouches for gets a random id, and is announced to the other members. A witness counts only if another
-member confirms that its start is the latest.
+witness vouches for gets a random id, and is announced to the other members. A witness counts only if other
+members confirm that its start is the latest.
 """
 
 import asyncio
 import secrets
+from collections.abc import Iterable
 from pathlib import Path
 
 import msgspec
@@ -28,6 +29,11 @@ class MemberWitness:
         self._end = msgspec.msgpack.decode(noted_end, type=wal.End) if noted_end else None
         # The id of each member's latest start, this one's included.
         self.starts = msgspec.msgpack.decode(noted_starts, type=dict[str, int]) if noted_starts else {}
+        self._holding_note = OffDiskNote(data_dir, "ledger-holding-posts")
+        noted = self._holding_note.read()
+        start, names = msgspec.msgpack.decode(noted, type=tuple[int | None, list[str]]) if noted else (0, [])
+        # The members whose gates hold `direct_posts`, and can no longer go back to a release that does not.
+        self.holding_posts = names if start == self.starts.get(name) else []  # or such a release ran here
         self.withdrawals = 0
 
     @property
@@ -41,16 +47,27 @@ class MemberWitness:
         self._end, self.withdrawals = None, self.withdrawals + 1
         self._end_note.write(b"")
 
-    def announce(self, *, resumes: bool) -> Announcement:
-        """Begin a start of this member that the witness does not vouch for."""
+    def set_holding_posts(self, names: Iterable[str]) -> None:
+        self.holding_posts = sorted(set(names))
+        self._holding_note.write(msgspec.msgpack.encode((self.starts.get(self._name), self.holding_posts)))
+
+    def announce(self, *, resumes: bool, is_large: bool) -> Announcement:
+        """Begin a start of this member that the witness does not vouch for.
+
+        A large ledger's members start without telling everyone, so this one learns their starts anew.
+        """
         self.withdraw()
-        self.hear(announcement := Announcement(self._name, secrets.randbits(62) + 1, resumes))
+        self.starts = {} if is_large else self.starts
+        self.hear(announcement := Announcement(self._name, secrets.randbits(62) + 1, resumes, is_large))
+        self.set_holding_posts(self.holding_posts)
         return announcement
 
     def hear(self, announcement: Announcement) -> None:
         """A member that resumes may have forgotten entries, and counts on this one not to start unasked."""
         if announcement.resumes:
             self.withdraw()
+            if announcement.is_large:  # a third may have left a witness on another machine. Confirm none
+                self.starts = {name: start for name, start in self.starts.items() if name == self._name}
         if self.starts.get(announcement.name) != announcement.start:
             self.starts = self.starts | {announcement.name: announcement.start}
             self._starts_note.write(msgspec.msgpack.encode(self.starts))
