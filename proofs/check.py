@@ -19,6 +19,8 @@ OTHER_MODELS = {
     "DELETION_LEASE": "deletion_lease.pml",
     "DRAIN": "drain.pml",
     "DELIVERY": "delivery.pml",
+    "LOST": "lost.pml",
+    "MEMBERS": "members.pml",
 }
 ENTRY = "LAST_STEP=0"  # only the first register
 RESULT = "FIRST_STEP=1"  # the job starts out accepted
@@ -61,6 +63,9 @@ SMALL = {
     "delete, three faults": "DELETION",
     "delete, leases": "DELETION_LEASE",
     "lost assignment": "DELIVERY",
+    "lost result, empty disk": "LOST",
+    "five members": "MEMBERS",
+    "five members, two stops": "MEMBERS MACHINES STOPS=2",
     "confirmed close": "DRAIN",
     "confirmed close, old SDK": "DRAIN OLD_SDK",
     "confirmed close, plain HTTP": "DRAIN PLAIN_HTTP",
@@ -123,6 +128,7 @@ LARGE = {
     "ledger, a member returns": "LEDGER",
     "ledger, two machines": "LEDGER ENTRIES=2 STOPS=3 MACHINES",
     "ledger, the fenced disk is bad": "LEDGER BAD=2",
+    "five members, two move": "MEMBERS MACHINES STOPS=4",
 }
 
 # Each planted bug, an instance that shows it, and the property that it breaks there.
@@ -234,6 +240,20 @@ BUGS = {
     "OLD_SDK_IS_FORGOTTEN": ("DRAIN OLD_SDK", "confirmed_close_has_held_reports"),
     "PLAIN_HTTP_IS_NO_DOUBT": ("DRAIN PLAIN_HTTP", "confirmed_close_has_held_reports"),
     "NO_TOMBSTONE": ("DELETION", "id_stays_taken"),
+    "TIME_PROVES_A_VOTE": ("LOST", "result_never_changes"),
+    "VOTER_STAYS_OPEN": ("LOST", "result_never_changes"),
+    "DAMAGED_DONOR_IS_WHOLE": ("LOST", "result_never_changes"),
+    "UNPROVEN_VOTE_IS_AWAITED": ("LOST", "lost_result_stops_nobody"),
+    "DAMAGED_DONOR_IS_AWAITED": ("LOST", "lost_result_stops_nobody"),
+    "UNPROVEN_VOTE_IS_DROPPED": ("LOST", "votes_mend_the_result"),
+    "LOST_BESIDE_AN_OPEN_QUORUM": ("LOST", "votes_mend_the_result"),
+    "DIRECT_POSTS_PASS": ("MEMBERS", "commits_last"),
+    "NO_WITNESS_AMONG_FIVE": ("MEMBERS", "restart_needs_nobody"),
+    "RESUME_SPARES_STARTS": (SMALL["five members, two stops"], "commits_last"),
+    "JOIN_UNANNOUNCED": (LARGE["five members, two move"], "commits_last"),
+    "ONE_CONFIRMS": (LARGE["five members, two move"], "commits_last"),
+    "ANYONE_CONFIRMS": (LARGE["five members, two move"], "commits_last"),
+    "OLD_STARTS_KEPT": (LARGE["five members, two move"], "commits_last"),
     "RESUME_SPARES_WITNESSES": ("LEDGER", "commits_last"),
     "WITNESS_NEEDS_NO_PEER": ("LEDGER MACHINES", "commits_last"),
 }
@@ -251,6 +271,10 @@ SLOW_BUGS = (
     "BAN_ACROSS_EPOCHS",
     "LEARNER_NOT_AWAITED",
     "PROMOTED_UNANNOUNCED",
+    "JOIN_UNANNOUNCED",
+    "ONE_CONFIRMS",
+    "ANYONE_CONFIRMS",
+    "OLD_STARTS_KEPT",
 )
 
 
