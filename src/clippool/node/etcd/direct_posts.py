@@ -13,9 +13,10 @@ from collections.abc import Callable, Iterable
 from clippool.ledger.admin import peer_url
 from clippool.model.cluster import Node
 from clippool.model.errors import Unavailable
-from clippool.node.link import REPORT_TIMEOUT_S, Ask, Link, Noted
+from clippool.node.link import Ask, Link, Noted
 
 MAX_HEAD_BYTES = 4096
+HOLD_AT_MOST_S = 20  # a dropped post costs two more handshakes, which would slow a slow sender further
 _POST = re.compile(rb"POST /raft\S* HTTP/1\.1\r\n((?:[^\r]+\r\n)*)\r\n")
 _SENDER = re.compile(rb"^X-PeerURLs: (\S+)", re.IGNORECASE | re.MULTILINE)
 
@@ -43,6 +44,6 @@ class DirectPosts:
         sender = next((node for node in self._nodes() if peer_url(node).lower() == self._sender_url), None)
         if not sender:
             raise Unavailable("a post names no known member")
-        noted = await self._link.call(sender, Ask(only_to_note=True), Noted, REPORT_TIMEOUT_S)
+        noted = await self._link.call(sender, Ask(only_to_note=True), Noted, HOLD_AT_MOST_S)
         if noted.running_s < time.monotonic() - self._accepted_at:
             raise Unavailable(f"{sender.name} has restarted since it posted, perhaps on another disk")
