@@ -12,6 +12,6 @@ The voter then learns it as from a `Decide`, and the others copy it. A vote with
 **Still open.** If the checksum is lost too, past what parity rebuilds, a vote with the same time waits as before.
 Two proposers can close a job in one millisecond with different reports, so time and size prove nothing, and the vote is probably the last copy.
 
-**Tests:** the last in `tests/reducer/test_lost_results.py`, and a strict xfail in `tests/known_issues/test_lost_results.py`.
+**Tests:** in `tests/reducer/test_lost_results.py`. [3170](3170-a-vote-that-nothing-proves.md) has since closed the open case.
 
 **Later.** An independent test of the core, run by a model, noted that 0.8.0 packs a result with one field fewer, so its remains proved no vote. Each earlier packing is now tried too (`tests/storage/test_remains.py`).

@@ -28,6 +28,10 @@ It then holds, in 94,316 states with old disks and 4.8 million with machines. Th
 **Measured** on five nodes with two off, sharing two cores with other tests. After each of three kills and three stops, the ledger committed 3.8 to 6.2 s after the node was launched, and all were healthy in 8.3 to 11.0 s.
 The gates asked 106 times in that run, and got no answer 24 times.
 
+**Under starvation.** `test_five_members_outlast_two_bad_disks` failed once, on two cores that another test's cluster shared. The running members' supervisors stopped answering in time.
+A post was then dropped after 1.5 s, which costs two more handshakes, so it is now held for up to 20 s. That this was the cause is not shown. With two such clusters on two cores, none of four
+runs finished, against one of four before this work. Alone, that cold start took 14.2 and 15.6 s, against 12.3 s.
+
 **The cost.** A stopping supervisor no longer answers, so a leader's last handover by post is dropped, and the others elect one after a time-out. A link on which only one side can dial now counts as cut one way. A ledger of three is unchanged.
 
 **A reboot still waits, and is now in `docs/limits.md`.** D and E are down, and A reboots. In one history D and E never returned. In the other they returned while B and C were cut off, committed an entry with A,
