@@ -1,15 +1,17 @@
 """What makes comparisons and rankings quick changes none of their answers."""
 
 import os
+import pickle
 
 import numpy as np
 import pytest
 
 import clippool
 from benchmarks.sweeps import evaluation, groups_of, sweep
+from clippool.analysis import evaluation as judging
 from clippool.cli import evaluations
 from clippool.model import spare_cores
-from clippool.pooling import counted, doubts, pairs, skew
+from clippool.pooling import counted, doubts, paired_workers, pairs, skew
 from clippool.pooling.reports import Workers
 from tests.commands import run
 from tests.pooling.hostile import brittle_case, hostile_case
@@ -49,6 +51,35 @@ def test_the_readings_for_groups_alone_change_no_doubt_of_the_job(monkeypatch):
     for kind in (hostile_case, brittle_case) * 200:
         kind(rng).pool()
     assert sum(widened) > 20
+
+
+def test_workers_are_said_to_be_in_doubt_just_where_pooling_their_pairs_doubts_them():
+    rng, said = np.random.default_rng(0), []
+    for _ in range(300):
+        tasks, fleet = int(rng.choice([6, 40, 600])), rng.choice([2, 8, 30, 600])
+        keys, group = rng.integers(fleet, size=tasks), rng.choice([[0], [1, 3, 4]][rng.integers(2)], tasks)
+        for shift in 0, 0.3, 3:  # the later ones use the layout that the first left
+            shifts = rng.normal(0, shift, fleet) * (rng.random(fleet) < rng.choice([0.1, 1]))
+            x = (rng.standard_t(4, tasks) + shifts[keys]).round(rng.choice([0, 6]))
+            result = counted.pool_counted(
+                np.arange(tasks),
+                np.stack([x, x + np.inf, np.ones(tasks)], axis=1)[:, None],
+                keys.astype(np.uint64),
+                str,
+                total_shards=tasks,
+                group=group,
+                group_names="abcdef",
+                weighting="shards",
+            )
+            said.append(paired_workers.PairedWorkers.of(keys.astype(np.uint64), group).are_in_doubt(x))
+            assert said[-1] == any(one.cause in paired_workers.OF_WORKERS for one in result.doubts)
+    assert 0.1 < np.mean(said) < 0.8
+
+
+def test_jobs_that_another_process_judged_are_ranked_without_judging_them_again(monkeypatch):
+    ranking = clippool.rank(jobs := sweep(np.random.default_rng(0), [0, 0.1, 0.2], 200, "liars"))
+    monkeypatch.delattr(judging, "pool_sides")
+    assert clippool.rank(pickle.loads(pickle.dumps(jobs))) == ranking
 
 
 @pytest.mark.parametrize("shift", [0, 60])

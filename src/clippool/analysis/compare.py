@@ -130,6 +130,13 @@ def compare(
     x: Evaluation, y: Evaluation, /, *, paired: bool = True, metrics: Sequence[str] | None = None
 ) -> Comparison:
     """The second less the first. The first of `metrics` leads, and by default they are all that both have."""
+    return comparison(x, y, paired, metrics, with_tasks=True)
+
+
+def comparison(
+    x: Evaluation, y: Evaluation, paired: bool, metrics: Sequence[str] | None, *, with_tasks: bool
+) -> Comparison:
+    """As `compare`. Unless `with_tasks`, it has every difference, but says nothing of single tasks."""
     a, b, first, second = x.job, y.job, x.result, y.result
     for own_name in metrics or ():
         x.place_of(own_name), y.place_of(own_name)
@@ -146,7 +153,7 @@ def compare(
     unmet = 0.0
     if paired and x.has_reports and y.has_reports:
         counted, in_a, in_b = (x, y), x.doubts_from(y), y.doubts_from(x)
-        doubted = {*x.judged(in_a).result.doubted_workers, *y.judged(in_b).result.doubted_workers}
+        doubted = {*x.doubted_workers(in_a), *y.doubted_workers(in_b)}
         matched = match(x.tasks, y.tasks)
         if not (why := _why_unpaired(x, y, matched)):
             why = "too few tasks have a score in both jobs"
@@ -159,7 +166,7 @@ def compare(
                     pairs = Pairs(before, after, at, strata, by_shard)
                     found[name] = _paired(unpaired, pairs, groups)
                     if not name:
-                        pairing = _pairing(a, b, matched, pairs)
+                        pairing = _pairing(a, b, matched, pairs) if with_tasks else {}
                         unmet = _unmet_share(x, y, pairs, by_shard)
     if not (headline := found.pop(None)):
         raise Conflict(f"job {b.id} has no score for the first metric of job {a.id}")
@@ -169,7 +176,7 @@ def compare(
     return Comparison(
         **asdict(headline),
         **({"paired_by": "shard"} | pairing if headline.paired else _apart(a, b, why)),
-        **_absent(x, y, lead),
+        **(_absent(x, y, lead) if with_tasks else {}),
         stopped=[sentence for job in (a, b) if (sentence := _how_it_stopped(job))],
         doubted_workers=sorted(doubted),
         uncompared_groups=[name for name in first.by_group if name not in headline.by_group],

@@ -1,7 +1,7 @@
 """A final job with its counted reports, which are judged once however many questions are asked of it."""
 
 from collections.abc import Callable, Sequence
-from functools import cache, cached_property
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -15,12 +15,15 @@ from clippool.model.job import Job
 from clippool.model.no_result import Incomplete
 from clippool.model.report import CountedReport
 from clippool.model.result import Result
+from clippool.model.spare_cores import map_on_spare_cores
 from clippool.model.spec import Spec
 from clippool.pooling import arguments_of
 from clippool.pooling.interval import Interval
 from clippool.pooling.reports import Floats, Ints
 from clippool.pooling.sides import Side, pool_sides
 from clippool.stopping import Scores
+
+JUDGING_S, REPORT_S = 2e-3, 5e-7  # about what it takes to judge a job, and what each report adds
 
 
 class Counted(NamedTuple):
@@ -54,6 +57,7 @@ class Evaluation:
     def __init__(self, job: Job, counted: Counted | None) -> None:
         self.job, self.result, self.has_reports = job, final_result(job), counted is not None
         self._counted, self._judged = counted, dict[frozenset[str], Judged]()
+        self._sides: dict[tuple[frozenset[str], int], Side | None] = {}
         self.later_doubts = frozenset[str]()  # its workers that were not yet in doubt when it closed
         self.singles: Singles | None = None
         self.has_clusters = False  # whether some shard is known to hold several tasks
@@ -89,7 +93,9 @@ class Evaluation:
         return found
 
     def __getstate__(self) -> dict[str, object]:
-        """A copy in another process judges its reports again."""
+        """A copy in another process has the first metric's sides. For more, it judges its reports again."""
+        for doubted in list(self._judged):
+            self.side(None, doubted)
         return self.__dict__ | {"_judged": {}}
 
     def __repr__(self) -> str:
@@ -102,11 +108,16 @@ class Evaluation:
         return self._counted
 
     @cached_property
+    def group(self) -> Ints:
+        """By shard."""
+        return self.job.spec.group_index()
+
+    @cached_property
     def tasks(self) -> Tasks:
         past = np.zeros(self.job.spec.shards, bool)
         past[[*self.result.skipped, *self.result.unused]] = True
         spec, (scores, _, samples) = self.job.spec, self.counted
-        return Tasks(spec, scores.shard, samples.view(np.int64), past, spec.group_index())
+        return Tasks(spec, scores.shard, samples.view(np.int64), past, self.group)
 
     @cached_property
     def is_counted(self) -> NDArray[np.bool_]:
@@ -119,11 +130,17 @@ class Evaluation:
         shared = () if scores.provenance is None else (one.others for one in scores.provenance if one)
         return set(map(name_of, np.unique(scores.worker).tolist())).union(*shared)
 
+    def _with_own(self, doubted: frozenset[str]) -> frozenset[str]:
+        doubted = doubted.union(self.result.doubted_workers, self.later_doubts)
+        return doubted and doubted & self._workers
+
+    def doubted_workers(self, doubted: frozenset[str]) -> list[str]:
+        """Those that the interval allows for, if these are doubted as well as the job's own."""
+        return self.judged(doubted).result.doubted_workers if self._with_own(doubted) else []
+
     def judged(self, doubted: frozenset[str] = frozenset()) -> Judged:
         """The reports as they are judged if these workers are doubted, as well as the job's own."""
-        if doubted := doubted.union(self.result.doubted_workers, self.later_doubts):
-            doubted &= self._workers
-        if doubted not in self._judged:
+        if (doubted := self._with_own(doubted)) not in self._judged:
             self._judged[doubted] = _judge(self.job.spec, self.counted, doubted)
         return self._judged[doubted]
 
@@ -135,7 +152,9 @@ class Evaluation:
         return names.index(metric) if metric else 0
 
     def side(self, metric: str | None, doubted: frozenset[str] = frozenset()) -> Side | None:
-        return self.judged(doubted).side_at(self.place_of(metric))
+        if (key := (self._with_own(doubted), self.place_of(metric))) not in self._sides:
+            self._sides[key] = self.judged(doubted).side_at(key[1])
+        return self._sides[key]
 
     def scored_side(self, metric: str | None, doubted: frozenset[str] = frozenset()) -> Side:
         if not (side := self.side(metric, doubted)):
@@ -149,12 +168,21 @@ class Evaluation:
         return frozenset(other.result.doubted_workers if self.job.owner == other.job.owner else ())
 
 
+def judge_on_spare_cores(jobs: Sequence[Evaluation], metric: str | None) -> None:
+    """Work out each job's `side` now. Threads would only contend for the GIL."""
+    keys = {one: (one._with_own(frozenset()), one.place_of(metric)) for one in jobs if one.has_reports}
+    new = [one for one, key in keys.items() if key not in one._sides and key[0] not in one._judged]
+    about_s = sum(JUDGING_S + REPORT_S * one.job.spec.shards for one in new)
+    for one, side in zip(new, map_on_spare_cores(lambda job: job.side(metric), new, about_s), strict=True):
+        one._sides[keys[one]] = side
+
+
 def _judge(spec: Spec, counted: Counted, doubted: frozenset[str]) -> Judged:
     intervals: dict[int, Interval] = {}
     result, side_at = pool_sides(
         *counted.scores, counted.name_of, arguments_of(spec) | {"doubted": doubted}, intervals
     )
-    return Judged(result, cache(side_at), intervals)
+    return Judged(result, side_at, intervals)
 
 
 def final_result(job: Job) -> Result:

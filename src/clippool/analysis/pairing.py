@@ -142,7 +142,7 @@ def _keys(a: Tasks, b: Tasks) -> Iterator[tuple[Ints, Ints]]:
 
 def strata_of(a: Tasks, b: Tasks, matched: Match) -> tuple[tuple[Ints, Ints], Strata, list[str]]:
     """The tasks that both jobs planned and neither stopped before, their groups, and the groups' names."""
-    lead = int(_grouping(b) > _grouping(a))
+    lead = 0 if _are_grouped_alike(a, b, matched) else int(_grouping(b) > _grouping(a))
     spec, other = (a, b)[lead].spec, (b, a)[lead]
     names, index = list(spec.groups or ()), (a, b)[lead].group
     size, is_due = len(names) or 1, ~a.past[matched.at[0]] & ~b.past[matched.at[1]]
@@ -178,6 +178,12 @@ def strata_of(a: Tasks, b: Tasks, matched: Match) -> tuple[tuple[Ints, Ints], St
     whole = gaps_of((np.zeros_like(a.past), np.zeros_like(b.past)))
     planned = np.bincount(index[matched.at[lead]], minlength=size) + whole.counts(size)
     return at, Strata(index[at[lead]], gaps_of((a.past, b.past)), planned, spec.equal_groups), names
+
+
+def _are_grouped_alike(a: Tasks, b: Tasks, matched: Match) -> bool:
+    """Then either job may lend its groups."""
+    first, second = ((one.spec.equal_groups, list((one.spec.groups or {}).items())) for one in (a, b))
+    return matched.at[0] is matched.at[1] and first == second
 
 
 def _grouping(tasks: Tasks) -> tuple[bool, int, list[str], list[bytes]]:

@@ -8,8 +8,8 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from clippool.analysis.compare import compare, figures_of
-from clippool.analysis.evaluation import Evaluation
+from clippool.analysis.compare import comparison, figures_of
+from clippool.analysis.evaluation import Evaluation, judge_on_spare_cores
 from clippool.analysis.pairing import check_same_scale
 from clippool.analysis.screen import screen
 from clippool.analysis.significance import LEVEL, Evidence, holm, overall_last
@@ -122,14 +122,15 @@ def _ranking(jobs: Sequence[Evaluation], metric: str | None, way: int, paired: b
     for one in jobs:
         one.place_of(metric)
         check_same_scale(jobs[0].job, one.job, (metric, metric))
+    if paired:
+        judge_on_spare_cores(jobs, metric)
     results = [figures_of(one.result, metric) for one in jobs]
     groups = list(dict.fromkeys(name for one in results for name in one.by_group))
     higher = _Tests(jobs, metric, groups, paired).higher(level)
     wins = higher if way > 0 else higher.swapaxes(1, 2)
 
-    specs = [one.job.spec for one in jobs]
     sizes = [
-        dict(zip(one.groups or (), np.bincount(one.group_index()).tolist(), strict=False)) for one in specs
+        dict(zip(one.job.spec.groups or (), np.bincount(one.group).tolist(), strict=False)) for one in jobs
     ]
 
     def table(at: int, figures: Sequence[Any]) -> list[Standing]:
@@ -209,7 +210,7 @@ class _Tests:
 
     def _compare(self, pair: int) -> Any:
         a, b = self._pairs[pair]
-        whole = compare(self._jobs[a], self._jobs[b], metrics=self._metrics, paired=self._paired)
+        whole = comparison(self._jobs[a], self._jobs[b], self._paired, self._metrics, with_tasks=False)
         parts = [*map(whole.by_group.get, self._groups), whole]
         own = np.full(self._known[:, pair].shape, np.nan)
         own[:, [one is not None for one in parts]] = Evidence.of([one for one in parts if one])

@@ -70,6 +70,8 @@ class _Table:
         self._weight = self._size * [one.trusted for one in sides]
         self._low = np.array([np.where(one.trusted, one.low, one.extremes[0]) for one in sides])
         self._high = np.array([np.where(one.trusted, one.high, one.extremes[1]) for one in sides])
+        is_open = (self._weight > 0) & ((self._low != self._x) | (self._high != self._x))
+        self._is_exact = ~(self._is_gap | is_open).any(axis=1)  # by job: no score is missing or unknown
         # By way, job and other job: how far that job's readings move the ends of the other less it.
         self._by_readings = np.stack([self._moves(at, one.others) for at, one in enumerate(sides)], axis=1)
 
@@ -106,11 +108,16 @@ class _Table:
             ends.append(np.where(stderr > 0, t_975(freedom) * stderr + np.array([-mean, mean]), np.nan))
         return np.nan_to_num(np.fmax.reduce(ends) - ends[0])
 
+    def _of_readings(self, job: int) -> Any:
+        return self._by_readings[:, job, job + 1 :] + self._by_readings[::-1, job + 1 :, job]
+
     def against_later(self, job: int) -> Any:
         """The fields of `Evidence`, for each later job less this one."""
         later = slice(job + 1, None)
         weights = np.minimum(self._weight[job], self._weight[later])
         found = self._read(weights, self._x[later] - self._x[job])
+        if self._is_exact[job:].all():
+            return np.concatenate([found, self._of_readings(job), np.zeros_like(found[:2])])
         largest = np.maximum.reduceat(weights, self._starts, axis=1)
         weights = np.where(
             self._is_gap[job] | self._is_gap[later], largest.repeat(self._planned, axis=1), weights
@@ -118,5 +125,5 @@ class _Table:
         least = self._read(weights, self._low[later] - self._high[job])
         most = self._read(weights, self._high[later] - self._low[job])
         rooms = np.maximum([found[0] - least[0], most[0] - found[0]], 0)
-        rooms += self._by_readings[:, job, later] + self._by_readings[::-1, later, job]
+        rooms += self._of_readings(job)
         return np.concatenate([found, rooms, np.maximum([least[1] - found[1], most[1] - found[1]], 0)])

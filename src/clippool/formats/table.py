@@ -3,10 +3,11 @@
 import re
 import unicodedata
 from bisect import bisect_left, bisect_right
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field, replace
 from functools import cached_property, lru_cache
-from itertools import accumulate, chain
+from itertools import accumulate, chain, count
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -145,7 +146,7 @@ def labels_of(cells: list[Any]) -> Labels:
     """Cells as names. An accent is the same however it is composed, and a data frame's 7.0 is the id 7."""
     if not set(map(type, cells)) <= {str, int, type(None)}:
         cells = [None if cell is None else str(cell) for cell in cells]
-    index = {cell: at for at, cell in enumerate(dict.fromkeys(cells))}
+    index: dict[Any, int] = defaultdict(count().__next__)  # numbers each new cell as it is met
     code = np.fromiter(map(index.__getitem__, cells), np.int64, len(cells))
     texts = ["" if cell is None else str(cell).strip() for cell in index]
     known = set(texts)

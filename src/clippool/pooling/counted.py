@@ -207,7 +207,7 @@ def _ranges(plan: Plan) -> list[Range | None]:
     return [first or plan.value_range, *others]
 
 
-def _by_group_order(group: Ints, groups: int) -> Ints:
+def by_group_order(group: Ints, groups: int) -> Ints:
     return group.astype(np.min_scalar_type(groups)).argsort(kind="stable")  # short keys get a radix sort
 
 
@@ -226,7 +226,7 @@ def _pool_metrics(
         values.transpose(1, 2, 0)
     )  # by metric and column, for the processor's cache
     k, n = len(shard), values[:, 2]
-    order = slice(None) if group is None else _by_group_order(group, len(plan.group_shards))
+    order = slice(None) if group is None else by_group_order(group, len(plan.group_shards))
     groups = Groups(None if group is None else group[order], plan.group_shards, k)
     lacking = unscored[None] if len(n) == 1 else unscored_by_metric(n.T, unscored).T
     is_tested = [at == 0 or name in plan.judged for at, name in enumerate(plan.metrics or [""])]

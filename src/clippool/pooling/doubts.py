@@ -15,11 +15,11 @@ from itertools import product
 import numpy as np
 
 from clippool.pooling.estimator import Fit
-from clippool.pooling.interval import ALONE, Interval
+from clippool.pooling.interval import ALONE, Interval, LazyInterval
 from clippool.pooling.proof import EXPLAINED_ERRORS
 from clippool.pooling.reports import TINY, WITNESSES, Z_975, Floats, Ints, Mask, count, most, total
 from clippool.pooling.rollout_doubts import add_rollout_readings
-from clippool.pooling.sampling_error import Reading
+from clippool.pooling.sampling_error import Errors, Reading
 from clippool.pooling.shifts import LYING_SHARE, Shifts
 from clippool.pooling.suites import ENOUGH_WITNESSES
 from clippool.pooling.survey import ABSURD_N, HERE, Survey, median, ordered
@@ -40,7 +40,8 @@ MAX_FAR_SHARE = 0.2
 
 def interval_of(fit: Fit, with_groups: bool = True) -> Interval:
     """Unless `with_groups`, it lacks the readings that can only widen a group's interval."""
-    interval, settings, reports = Interval(fit), fit.judge.survey.settings, fit.judge.reports
+    interval = Interval(fit) if with_groups else LazyInterval(fit)
+    settings, reports = fit.judge.survey.settings, fit.judge.reports
     if fit.precision_share:  # no test rules out a bias in P about as large as N's error
         estimates = interval.groups.with_job(fit.corrected_means, fit.estimate)
         interval.hold("precision", estimates, estimates)
@@ -131,9 +132,9 @@ def _if_cut_are_honest(interval: Interval) -> None:
 
 def _if_size_follows_score(interval: Interval) -> None:
     """Where quick passes earn a shard more rollouts, the mean by rollout is not the mean by task."""
-    fit, survey, primary = interval.fit, interval.fit.judge.survey, interval.primary
+    fit, survey = interval.fit, interval.fit.judge.survey
     if survey.settings.weighting == "auto" and count((survey.size != survey.size[0]) & (fit.kept > 0)):
-        alike = interval.read(fit.kept, 1.0)
+        primary, alike = interval.primary, interval.read(fit.kept, 1.0)
         terms = survey.reports.groups.each(primary.planned) * (alike.terms - primary.terms)
         error = CLEAR_DEVIATIONS * math.sqrt(total(terms * terms)) + 1e-12 * abs(fit.estimate)
         if abs(interval.groups.of_job(alike.mean - primary.mean)) > error:
@@ -191,9 +192,9 @@ def _if_sole_sources_are_broken(interval: Interval) -> None:
     reports = interval.fit.judge.reports
     if not reports.groups.several or reports.senders < WITNESSES or reports.most_sent < WITNESSES:
         return
-    sizes = reports.groups.each(reports.groups.counts)
     if not count(interval.alone):
         return
+    sizes = reports.groups.each(reports.groups.counts)
     share = interval.alone * interval.primary.parts * reports.groups.each(interval.primary.planned)
     apart = _stand_out(reports.worker_sum(share * reports.x), reports.worker_sum(share))
     interval.consider("workers_counted", reports.each(apart), 0.0)
@@ -217,9 +218,10 @@ def _if_workers_differ(interval: Interval) -> None:
         return
     # A suite that shard ids show is known to differ, and has a reading of its own.
     kept = fit.kept_by_group
-    rest = interval.primary if fit.kept is kept else interval.read(kept, fit.full)
-    if (margin := _margin_by_worker(fit.judge.survey, rest)) is None:
+    other = None if fit.kept is kept else interval.read(kept, fit.full)
+    if not (shifts := _clear_shifts(fit.judge.survey, other or interval.errors)):
         return
+    rest = other or interval.primary
     # Workers that stand out from the rest's differences, or one that ran much of the job, may be broken.
     share = reports.groups.each(rest.planned)
     is_apart = _stand_out(*(reports.worker_sum(share * own) for own in (rest.terms, rest.parts)))
@@ -231,25 +233,24 @@ def _if_workers_differ(interval: Interval) -> None:
         interval.consider("outvoted" if count(is_busy) else "workers_counted", suspects, 0.0)
         if not count(is_busy):
             rest = interval.read(kept := kept * ~suspects, fit.full)
-            margin = _margin_by_worker(fit.judge.survey, rest)
-    if margin is not None:
+            shifts = _clear_shifts(fit.judge.survey, rest)
+    if shifts:
+        margin = shifts.margin(rest.stderr, reports.groups.of_job(rest.stderr))
+        margin = np.maximum(margin + shifts.bias, rest.margin)
         interval.differing = kept >= 1
         below, above = (margin + np.maximum(own - rest.margin, 0.0) for own in (rest.below, rest.above))
         interval.hold("workers_differ", rest.mean - below, rest.mean + above)
 
 
-def _margin_by_worker(survey: Survey, reading: Reading) -> Floats | None:
-    """A margin that allows for differences between workers. None if they differ only by chance."""
+def _clear_shifts(survey: Survey, reading: Reading | Errors) -> Shifts | None:
+    """The differences between workers. None if they differ only by chance."""
     reports = survey.reports
     share = reports.groups.each(reading.planned)
     found = Shifts.of(
         reports.worker, len(reports.sent), reports.senders, share * reading.terms, share * reading.parts
     )
     by_chance = max(found.squares - found.fourths, 0.0)
-    if found.excess <= CLEAR_DEVIATIONS * math.sqrt(by_chance) + 1e-9:
-        return None
-    margin = found.margin(reading.stderr, reports.groups.of_job(reading.stderr))
-    return np.maximum(margin + found.bias, reading.margin)
+    return None if found.excess <= CLEAR_DEVIATIONS * math.sqrt(by_chance) + 1e-9 else found
 
 
 def _if_workers_differ_in_a_group(interval: Interval, with_groups: bool) -> None:
@@ -258,27 +259,27 @@ def _if_workers_differ_in_a_group(interval: Interval, with_groups: bool) -> None
     Its part of a group is tested as a random draw from that group. Bernstein's form allows for a long tail.
     """
     fit, survey, groups = interval.fit, interval.fit.judge.survey, interval.groups
-    cell, parts, terms = survey.reports.cell, interval.primary.parts, interval.primary.terms
-
-    def of_cell(values: Floats) -> Floats:
-        return np.bincount(cell, values)[cell]
-
+    cell, parts, terms = survey.reports.cell, interval.errors.parts, interval.errors.terms
     error = np.sqrt(groups.sum(terms * terms))
     is_rounding = error <= 1e-12 * groups.max(np.abs(survey.reports.x) * (parts > 0)) + survey.noise[HERE]
     terms = terms * groups.each(~is_rounding / (error + TINY))
-    pull, sent = of_cell(terms), of_cell(fit.kept)
-    if not count(is_tested := (sent >= WITNESSES) & (pull != 0) & (fit.kept > 0)):
+    pull, sent = np.bincount(cell, terms), np.bincount(cell, fit.kept)
+    if not (tests := count(is_tested := (sent >= WITNESSES) & (pull != 0))):
         return
-    shares = (of_cell(own) / groups.each(groups.sum(own) + TINY) for own in (fit.kept, parts * parts))
-    variance = np.maximum(*(share * (1 - share) for share in shares))
-    tails = (groups.each(groups.sum(np.maximum(way * terms * terms * terms, 0.0))) for way in (1, -1))
+    group = np.empty(len(sent), np.int64)  # of each cell
+    group[cell] = groups.each(np.arange(len(error)))
+    shares = (np.bincount(cell, own) / (groups.sum(own) + TINY)[group] for own in (fit.kept, parts * parts))
+    variance, cubes = np.maximum(*(share * (1 - share) for share in shares)), terms * terms * terms
+    tails = (groups.sum(np.maximum(own, 0.0))[group] for own in (cubes, -cubes))
     squares = is_tested * pull * pull / (variance + np.abs(pull) * np.where(pull > 0, *tails) / 3 + 1e-9)
-    by_cell = np.full(cell.max() + 1, -1.0)
-    by_cell[cell[is_tested]] = squares[is_tested]
-    usual = float(median(by_cell := by_cell[by_cell >= 0]))
-    limit = 2 * (CELL_ODDS + 0.7 * len(by_cell).bit_length())
+    limit = 2 * (CELL_ODDS + 0.7 * tests.bit_length())
+    if not with_groups and most(squares) <= limit:
+        return
+    usual = float(median(squares[is_tested]))
     if survey.settings.assignment != "random":  # where all workers differ, they were dealt other tasks
         limit = max(limit, CELL_MEDIANS * CELL_MEDIANS * usual)
+    is_tested = is_tested[cell] & (fit.kept > 0)  # from here on by report, and not by cell
+    pull, squares = pull[cell], squares[cell] * is_tested
     # One that is far off makes the group's others look off the other way.
     is_farthest = 2 * squares > groups.each(groups.max(squares))
     for side in pull > 0, pull < 0:
@@ -286,7 +287,7 @@ def _if_workers_differ_in_a_group(interval: Interval, with_groups: bool) -> None
     if not with_groups:
         return
     # A group's own interval need not allow for the many chances that all the other groups' parts have.
-    cells = groups.each(groups.sum(is_tested / of_cell(np.ones(len(cell)))))
+    cells = groups.each(groups.sum(is_tested / np.bincount(cell)[cell]))
     own_limit = 2 * (IN_GROUP_ODDS + 0.7 * np.frexp(cells + 0.5)[1])
     if survey.settings.assignment != "random":
         own_limit = np.maximum(own_limit, IN_GROUP_MEDIANS * IN_GROUP_MEDIANS * usual)

@@ -8,7 +8,7 @@ have. Nothing here moves the estimate. As in a `Reading`, the ends are for every
 """
 
 from functools import cached_property
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -16,9 +16,9 @@ from clippool.model.result import Doubt, DoubtCause, RangeBasis
 from clippool.pooling.bound import Limits
 from clippool.pooling.correction import Unknown
 from clippool.pooling.estimator import Fit
-from clippool.pooling.mean import mean_size
+from clippool.pooling.mean import mean_of, mean_size
 from clippool.pooling.reports import TINY, WITNESSES, Z_975, Floats, Ints, Mask, Range, count, most
-from clippool.pooling.sampling_error import Reading, SamplingError
+from clippool.pooling.sampling_error import Errors, Reading, SamplingError
 from clippool.pooling.skew import skewed_ends
 from clippool.pooling.trust import Judge
 
@@ -52,11 +52,8 @@ class Interval:
     """One metric's interval. It starts as that of the sampling error alone, and only ever widens."""
 
     def __init__(self, fit: Fit) -> None:
-        self.fit, self.groups, shared = fit, fit.judge.reports.groups, SamplingError(fit)
-        self.read, self.is_bounded = shared.read, bool(shared.ends)
-        self.primary = primary = self.read(fit.kept, fit.full)
-        self.low, self.high = primary.mean - primary.below, primary.mean + primary.above
-        self._primary_ends = self.groups.of_job(self.low), self.groups.of_job(self.high)
+        self.fit, self.groups = fit, fit.judge.reports.groups
+        self.errors = self._begin()
         self.doubts: dict[DoubtCause, Doubt] = {}
         self.other_reading: float | None = None
         self.undecided = np.zeros(len(fit.kept), bool)
@@ -71,10 +68,19 @@ class Interval:
         self.clock_shift: Floats = 0.0 * self.groups.counts  # by group, if all lengths and losses are true
         # By group: how far down and up the readings of single rollouts move the scores.
         self.disputed: tuple[Floats, Floats] = self.clock_shift, self.clock_shift
+        self.has_fixed_tasks = False  # so that rollouts are the sample, and not shards
+
+    def _begin(self) -> Reading | Errors:
+        """Take the primary reading."""
+        shared, groups = SamplingError(self.fit), self.groups
+        self.read, self.is_bounded = shared.read, bool(shared.ends)
+        self.primary = primary = self.read(self.fit.kept, self.fit.full)
+        self.low, self.high = primary.mean - primary.below, primary.mean + primary.above
+        self._primary_ends = groups.of_job(self.low), groups.of_job(self.high)
         # Below and above: the reported scores' margins, and what missing and unknown scores add to those.
         self.margins: tuple[Floats, Floats] = primary.below, primary.above
         self.scatter: tuple[Floats, Floats] = 0.0 * primary.mean, 0.0 * primary.mean
-        self.has_fixed_tasks = False  # so that rollouts are the sample, and not shards
+        return primary
 
     def _hull(self, low: Floats, high: Floats) -> tuple[Floats, Floats]:
         return self.groups.ops.minimum(self.low, low), self.groups.ops.maximum(self.high, high)
@@ -172,7 +178,7 @@ class Interval:
     @cached_property
     def alone(self) -> Mask:
         """The reports of a worker that has over three quarters of its group's weight."""
-        return np.bincount(cell := self.fit.judge.reports.cell, self.primary.parts)[cell] > ALONE
+        return np.bincount(cell := self.fit.judge.reports.cell, self.errors.parts)[cell] > ALONE
 
     @cached_property
     def possible(self) -> tuple[Range, RangeBasis]:
@@ -352,3 +358,17 @@ class Interval:
             return reached + absent * (end - reached), (1 - absent) * growth
 
         return list(map(toward, self.possible[0], ends, self.margins, self.scatter))
+
+
+class LazyInterval(Interval):
+    """For a caller that may want only the `doubts`. The primary reading waits until something reads it."""
+
+    def _begin(self) -> Errors:
+        fit, survey = self.fit, self.fit.judge.survey
+        offset = survey.offset + fit.influence if fit.correction else survey.offset
+        return Errors.of(mean_of(survey, fit.kept, fit.full, None, offset), self.groups, offset)
+
+    def __getattr__(self, name: str) -> Any:
+        if "fit" in vars(self) and "primary" not in vars(self):
+            super()._begin()
+        return object.__getattribute__(self, name)

@@ -9,12 +9,11 @@ job, and the farthest of both together. An array of figures has a value for ever
 
 import math
 from collections.abc import Iterator
-from functools import lru_cache, partial
+from functools import reduce
 from itertools import product, starmap
 from typing import Any, NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from clippool.model.result import Result
 from clippool.pooling import unseen
@@ -22,7 +21,8 @@ from clippool.pooling.counted import pool_counted
 from clippool.pooling.doubts import CLEAR_DEVIATIONS
 from clippool.pooling.gaps import Gaps, highest, limits_of
 from clippool.pooling.interval import Interval
-from clippool.pooling.reports import TINY, Z_975, Floats, Ints, Mask, Workers, count, numbered, total
+from clippool.pooling.paired_workers import PairedWorkers
+from clippool.pooling.reports import TINY, Z_975, Floats, Ints, Mask, count, numbered, total
 from clippool.pooling.sampling_error import error_of_shares, t_975
 from clippool.pooling.shifts import SHOWN_DEVIATIONS, Shifts, bias_of, shared_shifts
 from clippool.pooling.sides import Side
@@ -37,9 +37,6 @@ COSTLIEST, FEW_PAIRS = 50.0, 10  # an unseen task's cost over its group's mean, 
 MORE_OPEN = 2.0  # times the most that open scores move any pair: what they may move an unseen task
 IN_PAIRS, IN_OTHER_JOB = 0.5, 0.85  # of a job's shifts: with less, or with more, they are its tasks' own
 LEAST_STEP = 1e-30  # of the largest score, so that no difference is too many steps to square
-REMEMBERED_JOBS, REMEMBERED_PAIRS = 64, 8192
-
-_OF_WORKERS = ("workers_cut", "workers_counted", "workers_differ", "outvoted")
 
 Belief = tuple[Mask, Floats]  # one of `Side.readings`
 
@@ -165,6 +162,8 @@ class Pairs:
         spans = np.diff([one[1] - one[0] for one in (by_chance, ends, with_sizes, whole)], axis=0)
 
         def width_of(first: Floats, second: Floats) -> Floats:
+            if not (count(first != 0) or count(second != 0)):
+                return np.zeros(len(mean))
             by_group = self._sum(likelier.parts * (first[self.at[0]] + second[self.at[1]]))
             return np.append(by_group, total(by_group * likelier.shares))
 
@@ -266,8 +265,8 @@ class Pairs:
         Workers that only ran other tasks differ too, but so do the other job's scores, and not the pairs.
         """
         differing = [side.differing[at] for side, at in zip(self.sides, self.at, strict=True)]
-        doubted = [job for job in (0, 1) if differing[job].any()]
-        kept = np.all([self.trusted, *(differing[job] for job in doubted)], axis=0)
+        doubted = [job for job in (0, 1) if count(differing[job])]
+        kept = reduce(np.logical_and, [differing[job] for job in doubted], self.trusted)
         if not doubted or total(kept) < MIN_PAIRS:
             return np.array([self._likelier.difference] * 2)
         reading = self._read(kept, self.weights)
@@ -288,16 +287,22 @@ class Pairs:
         reading, margin, biases = self._likelier, self._likelier.margin, []
         if not any(count(side.worker) for side in self.sides):
             return np.array([reading.difference] * 2)
-        found = [self._shifts(job, self.trusted, reading) for job in (0, 1)]
-        shared = [shared_shifts(*shifts) for shifts in found]
-        # Where the layouts differ, each job's workers show only their own half of it.
-        signs = [own / (by_chance + TINY) for own, by_chance in shared]
-        in_both = min(signs) > 1 and sum(signs) > CLEAR_DEVIATIONS
         is_doubted = any(side.differing[at].any() for side, at in zip(self.sides, self.at, strict=True))
-        for (in_job, _, in_pairs), (own, _) in zip(found, shared, strict=True):
+        found, signs = [], []
+        for job in (0, 1):
+            in_job, in_other, in_pairs = self._shifts(job, self.trusted, reading)
+            own, by_chance = shared_shifts(in_job, in_other, in_pairs)
             is_likely = is_doubted and own > (1 - IN_OTHER_JOB) * in_job.between
             needed = SHOWN_DEVIATIONS if is_likely else CLEAR_DEVIATIONS / math.sqrt(2)  # a job's own test
-            if in_both or (in_pairs.between > needed * in_pairs.by_chance and own > 0):
+            is_shown = in_pairs.between > needed * in_pairs.by_chance and own > 0
+            found.append((in_pairs, own, is_shown))
+            signs.append(own / (by_chance + TINY))
+            if not (is_doubted or is_shown or signs[-1] > 1):  # so at most one fleet differs
+                return np.array([reading.difference] * 2)
+        # Where the layouts differ, each job's workers show only their own half of it.
+        in_both = min(signs) > 1 and sum(signs) > CLEAR_DEVIATIONS
+        for in_pairs, own, is_shown in found:
+            if in_both or is_shown:
                 margin = np.maximum(margin, in_pairs.margin(reading.stderr, reading.stderr[-1]))
                 biases.append(bias_of(min(own + in_pairs.by_chance, max(in_pairs.between, own * in_both))))
         bias = sum(biases) * (is_doubted or len(biases) > 1)  # one job's alone are for `_judge_workers`
@@ -308,7 +313,7 @@ class Pairs:
         """By one job's workers: of its scores, of the other job's, and of the pairs."""
         scores = ((side.estimate + side.correction)[at] for side, at in zip(self.sides, self.at, strict=True))
         terms = [reading.parts * (x - self._sum(reading.parts * x)[self.group]) for x in scores]
-        worker = _workers_of(self.sides[job].worker[self.at[job]]).of_report
+        worker = PairedWorkers.of(self.sides[job].worker[self.at[job]], self.group).workers.of_report
         senders, share = count(np.bincount(worker[kept])), reading.shares[self.group]
         return [
             Shifts.of(worker, 0, senders, share * own, share * reading.parts)
@@ -327,24 +332,22 @@ class Pairs:
             return None
         if not self.differences[kept].any():  # all agree, and no sign tells the jobs apart
             return None
-        pool = partial(
-            self._pooled, self.differences[kept], kept, 1.0, worker=_workers_of(workers), weighting="shards"
-        )
-        found: dict[int, Interval] = {}
-        pool(on_interval=found.__setitem__, has_figures=False)
-        if not any(cause in _OF_WORKERS for interval in found.values() for cause in interval.doubts):
+        values = self.differences[kept]
+        if not PairedWorkers.of(workers, self.group[kept]).are_in_doubt(values / self._unit(values)):
             return None
-        unit, pooled = pool()
+        unit, pooled = self._pooled(values, kept, 1.0, worker=workers, weighting="shards")
         parts: list[Any] = [*pooled.by_group.values(), pooled]
         ends = unit * np.array([part.interval or (None, None) for part in parts], np.float64).T
         estimates = [part.estimate if pooled.suspect_workers else None for part in parts]
         return np.array([*np.sort(ends, axis=0), unit * np.array(estimates, np.float64)])
 
+    def _unit(self, values: Floats) -> float:
+        """Pooling knows scales that start at 0, so it gets the same values whichever job is first."""
+        return math.copysign(self._step, total(values) or values[(values != 0).argmax()])
+
     def _pooled(self, values: Floats, kept: Ints, n: Floats, **settings: Any) -> tuple[float, Result]:
         """A unit, and these pairs' values in it, pooled as a job's scores are."""
-        # Pooling knows scales that start at 0, so it gets the same values whichever job is first.
-        first = values[(values != 0).argmax()]
-        unit = math.copysign(self._step, total(values) or first)
+        unit = self._unit(values)
         columns = np.empty((3, len(kept)))
         columns[0], columns[1], columns[2] = values / unit, math.inf, n
         return unit, pool_counted(
@@ -375,8 +378,10 @@ class Pairs:
         """The groups' ends. Noise hides the skew of a small change in skewed scores, but not their own."""
         (a, b), (i, j), likelier = self.sides, self.at, self._likelier
         level = (a.estimate[i] + b.estimate[j]) / 2
+        if not (room := self._room_for_skew(kept, level[kept])).any():
+            return likelier.difference + room
         apart = self.trusted * (level - self._sum(likelier.parts * level)[self.group]) / self._step
-        room = np.sort(np.append(self._slopes(apart), 0.0) * self._room_for_skew(kept, level[kept]), axis=0)
+        room = np.sort(np.append(self._slopes(apart), 0.0) * room, axis=0)
         margin = np.sqrt(room * room + likelier.margin * likelier.margin)
         return likelier.difference + np.sign(room) * margin
 
@@ -493,6 +498,8 @@ class Pairs:
         self, reading: _Reading, beliefs: tuple[Belief, Belief], gaps: Gaps
     ) -> tuple[tuple[Floats, Floats], Floats]:
         """How far each gap's difference can lie below 0 and above it, and the most that it can weigh."""
+        if not len(gaps.group):
+            return (none := np.zeros(0), none), none
         (a_low, a_high, a_size), (b_low, b_high, b_size) = (
             limits_of(side, at, *belief)
             for side, at, belief in zip(self.sides, gaps.at, beliefs, strict=True)
@@ -533,16 +540,6 @@ class Pairs:
             centre = np.where(reading.pairs > 0, reading.difference, ends[0])
             room.append(way * np.maximum(np.append(found, of_job) - way * centre, 0.0))
         return np.array(room)
-
-
-def _workers_of(keys: NDArray[np.uint64]) -> Workers:
-    """Most of a job's comparisons have the same pairs, so they share this."""
-    return _recent_workers(keys.tobytes()) if len(keys) <= REMEMBERED_PAIRS else Workers(keys)
-
-
-@lru_cache(REMEMBERED_JOBS)
-def _recent_workers(keys: bytes) -> Workers:
-    return Workers(np.frombuffer(keys, np.uint64))
 
 
 def _hull(ends: Floats, others: Floats) -> Floats:

@@ -16,7 +16,18 @@ import numpy as np
 from clippool.pooling.estimator import Fit
 from clippool.pooling.mean import Mean, mean_of
 from clippool.pooling.precision import precision_cap
-from clippool.pooling.reports import TINY, WITNESSES, Z_975, Floats, Range, Reports, count, most, total
+from clippool.pooling.reports import (
+    TINY,
+    WITNESSES,
+    Z_975,
+    Floats,
+    Groups,
+    Range,
+    Reports,
+    count,
+    most,
+    total,
+)
 from clippool.pooling.survey import HERE
 from clippool.pooling.unseen import room
 
@@ -46,6 +57,20 @@ def error_of_shares(
     rollouts = sum_of(size * kept) + TINY
     moved = kept * (size - each(rollouts / (sum_of(kept) + TINY))) * each(apart / rollouts)
     return np.maximum(sum_of(moved * (moved + 2 * terms)), 0.0)
+
+
+class Errors(NamedTuple):
+    """The fields of a `Reading` that the tests of workers need."""
+
+    planned: Floats
+    parts: Floats
+    terms: Floats
+
+    @classmethod
+    def of(cls, mean: Mean, groups: Groups, offset: Floats) -> "Errors":
+        parts = mean.weights / groups.each(mean.weight)
+        terms = parts * (offset - groups.each(mean.of_group))
+        return cls(mean.planned / groups.total(mean.planned), parts, terms)
 
 
 class Reading(NamedTuple):
@@ -156,8 +181,7 @@ class SamplingError:
             groups.ops.maximum,
             groups.ops.sqrt,
         )
-        parts = mean.weights / groups.each(mean.weight)
-        terms = parts * (offset - groups.each(mean.of_group))
+        planned, parts, terms = Errors.of(mean, groups, offset)
         squares, shards = terms * terms, 1 / maximum(groups.sum(parts * parts), 1e-12)  # Kish's number
         seen = groups.sum(squares) * shards / maximum(shards - 1, 0.5)
         claimed = groups.sum(np.square(parts * self.error))
@@ -173,7 +197,7 @@ class SamplingError:
         if self.is_fixed:  # the fixed-effect model, as asked for
             seen, claimed, tails = 0 * seen, (mean.known > 0) / mean.weight, 0 * seen
         freedom, rollout_freedom = maximum(shards - 1, 1), self.rollout_freedom
-        planned, means, unknown = mean.planned / groups.total(mean.planned), mean.of_group, 1 - mean.known
+        means, unknown = mean.of_group, 1 - mean.known
         if groups.several:
             own_freedom, is_single = freedom, (shards < 1.01) & (mean.known > 0)
             if count(is_single) and not self.is_fixed:

@@ -84,6 +84,7 @@ class Stored(NamedTuple):
         counted = with_reruns(spec, without_unused(closed, whole), closed.failed)
         found = Evaluation.of(job, list(counted_reports(spec, counted, 0, len(counted.array))))
         found.doubt(self.doubted)
+        found.judged()  # here, where spare cores share the work
         return found
 
 

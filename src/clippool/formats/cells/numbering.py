@@ -113,7 +113,7 @@ def groups_of(labels: Labels, shard: Ints, total: int, notes: list[str]) -> Grou
 
 def short_name(name: str) -> str:
     """A task may be named by its whole text, or by a long hash."""
-    return _cut(_LONG_HASH.sub(r"\1", name), _MAX_NAME_CHARS)
+    return _cut(_LONG_HASH.sub(r"\1", name) if ":" in name else name, _MAX_NAME_CHARS)
 
 
 def group_name(text: str) -> str:
@@ -122,5 +122,5 @@ def group_name(text: str) -> str:
 
 def _cut(name: str, most: int) -> str:
     """Names that differ stay different."""
-    name = name.encode(errors="backslashreplace").decode()
+    name = name if name.isascii() else name.encode(errors="backslashreplace").decode()
     return name if len(name) <= most else f"{name[: most - 20]}... {key_of(name):016x}"

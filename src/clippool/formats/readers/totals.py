@@ -15,6 +15,7 @@ _PLAIN = re.compile(r"(grand )?totals?|average")  # as a closing row, it needs n
 _TOTAL = re.compile(r"(\S+ )?(sub-?)?totals?( \S+)?|sum")
 _LABEL = re.compile(rf"{_TOTAL.pattern}|(overall )?(average|avg|mean)( score| accuracy)?|overall|all")
 _BESIDE = re.compile(r"median|count|n|min(imum)?|max(imum)?|std|st(d\.? ?)?dev|stderr|se|sd|variance")
+_EITHER = re.compile(f"{_LABEL.pattern}|{_BESIDE.pattern}")
 _MAX_LABEL_CHARS = 40
 _MAX_CHECKED_ROWS = 2000
 _MIN_OTHER_ROWS = 3
@@ -74,7 +75,7 @@ def _labels(table: Table, known: dict[str | None, list[Any]], rules: Rules) -> d
 
     def find(cells: list[Any]) -> dict[int, str]:
         texts = {cell for cell in cells if type(cell) is str}.difference(rules.numbers)
-        found = {text for text in texts if _LABEL.fullmatch(word := _word(text)) or _BESIDE.fullmatch(word)}
+        found = {text for text in texts if _EITHER.fullmatch(_word(text))}
         return (
             {row: cell for row, cell in enumerate(cells) if type(cell) is str and cell in found}
             if found
