@@ -43,7 +43,7 @@ from clippool.server.health import Health
 from clippool.server.reports import Batch, Report, Unsaved
 from clippool.server.rollouts import RolloutBatch, RolloutRequest
 from clippool.server.routing import Problem, Request, Response, Route, Router
-from clippool.wire.work import Assignment, Mailbox, Order, Take, Tell, WorkerInfo
+from clippool.wire.work import Mailbox, Order, Take, Taken, Tell, WorkerInfo
 
 Json = dict[str, Any]
 
@@ -177,7 +177,7 @@ OPERATIONS = {
         "saveRecords", "For the SDK: save packed reports", {200: "application/msgpack"}, "application/msgpack"
     ),
     "POST /v1/work/take": Operation(
-        "takeShard", "For `clippool worker`: wait briefly for a shard", {200: Assignment | None}, Take
+        "takeShard", "For `clippool worker`: wait briefly for a shard", {200: Taken}, Take
     ),
     "POST /v1/work/tell": Operation(
         "tellProgress", "For `clippool worker`: say how its attempts stand", {200: list[Order]}, Tell
