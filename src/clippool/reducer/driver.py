@@ -50,6 +50,7 @@ from clippool.reducer.fillings import REST_S, Fillings
 from clippool.reducer.peers import Peers, Reply
 from clippool.reducer.pooler import Pooler
 from clippool.reducer.ports import Ports
+from clippool.reducer.resends import Resends
 from clippool.reducer.snapshots import Snapshots
 from clippool.reducer.tasks import Tasks, resolve
 
@@ -74,6 +75,7 @@ class Driver:
         self.pooler = Pooler(self._on_pooled, ports, tasks)
         self._blob_transfer = BlobTransfer(replica, peers, ports, tasks, self.flush, self.durable)
         self._fillings = Fillings(replica.state, tasks, ports.clock.now)
+        self._resends = Resends(replica.state, tasks, ports.clock.now)
         self._snapshots, self.fences = Snapshots(replica.state, tasks), Fences(replica)
         self.refused_ids = RefusedIds(replica, peers.clock)
         self.on_withdrawn: Callable[[Fenced], None] = lambda fenced: None
@@ -229,6 +231,10 @@ class Driver:
                 self.flush_soon()
 
     def _on_append(self, _sender: str, frame: Append, reply: Reply) -> None:
+        if not self._resends.hold(frame, partial(self._queue_frame, frame, reply)):
+            self._queue_frame(frame, reply)
+
+    def _queue_frame(self, frame: Append, reply: Reply) -> None:
         if self._log.backlog_bytes > MAX_LOG_BACKLOG_BYTES:
             reply(Nothing())
         elif fenced := self.fences.answer_to(frame):
