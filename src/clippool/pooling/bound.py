@@ -19,6 +19,7 @@ from clippool.pooling import precision
 from clippool.pooling.correction import Sensitivity
 from clippool.pooling.estimator import Fit
 from clippool.pooling.mean import mean_of, mean_size
+from clippool.pooling.passes import dot
 from clippool.pooling.reports import WITNESSES, Floats, Mask, count, most, total
 from clippool.pooling.survey import LENIENT, STRICT, Survey
 from clippool.pooling.trust import FENCE_END, Judge
@@ -71,6 +72,8 @@ def _limits(judge: Judge, reports: int) -> Limits:
     def allowed(side: int) -> Floats:
         if (found := judge.absurd[side]) is None:
             return 1.0
+        if isinstance(judge.reports.rows, slice):
+            return 1.0 - found
         of_job = np.ones(reports)
         of_job[judge.reports.rows] = ~found
         return of_job
@@ -240,7 +243,7 @@ def _span(
         np.abs(offset) + sensitivity.of_report if sensitivity else np.abs(offset - groups.each(mean.of_group))
     )
     residual = residual * groups.each(leverage)
-    by_all = total(np.maximum(high - mean.weights, mean.weights - low) * residual)
+    by_all = dot(np.maximum(high - mean.weights, mean.weights - low), residual)
     if sensitivity:
         by_all += groups.total(leverage * sensitivity.of_values)
     residual = top * residual

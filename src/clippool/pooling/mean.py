@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from clippool.pooling.passes import weighed
 from clippool.pooling.reports import TINY, Floats
 from clippool.pooling.survey import Survey
 
@@ -44,9 +45,10 @@ def mean_of(
     A group's share is its planned shards times their mean `size`, which by default is the survey's,
     as is `offset`.
     """
-    groups, weights = survey.reports.groups, full * kept
-    weight = groups.ops.maximum(groups.sum(weights), 1e-300)
-    means = groups.sum(weights * (survey.offset if offset is None else offset)) / weight
+    groups = survey.reports.groups
+    weights, weight, weighted = weighed(groups, full, kept, survey.offset if offset is None else offset)
+    weight = groups.ops.maximum(weight, 1e-300)
+    means = weighted / weight
     if not groups.several:
         return Mean(means, means, weights, weight, 1.0, float(groups.planned))
     known, planned = np.minimum(groups.sum(_spread(kept, len(weights))), 1.0), np.ones(len(means))

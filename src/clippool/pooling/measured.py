@@ -35,9 +35,10 @@ def borne_out(survey: Survey, vast: Mask, is_measured: Mask, limits: list[float]
             found |= reports.groups.each(_quiet_groups(reports, sharp, side))
         found &= is_measured
     # Whole numbers that are not all equal can claim n squared, and no more.
-    totals, n = reports.x[at] * reports.n[at], reports.n[at]
-    is_whole = np.abs(totals - np.rint(totals)) < 1e-6
-    found[at] |= is_whole & (reports.precision[at] <= 1.01 * n * n) & (n <= survey.cap)
+    n = reports.n[at]
+    if count(is_modest := reports.precision[at] <= 1.01 * n * n):
+        totals = reports.x[at] * n
+        found[at] |= (np.abs(totals - np.rint(totals)) < 1e-6) & is_modest & (n <= survey.cap)
     return found
 
 
@@ -75,14 +76,16 @@ def look_measured(survey: Survey, claims: Mask) -> Mask:
     is at fault, unless it may have had a suite.
     """
     reports, precision = survey.reports, survey.reports.precision[claims]
+    made = reports.worker_sum(claims)
+    may_be_honest = reports.each((made == 1) | (2 * made <= reports.sent))
+    if len(precision) <= SUITE_SHARE * reports.count and not count(nobody := claims & may_be_honest):
+        return nobody
     ascending = ordered(precision)
     copies = ascending.searchsorted(precision, "right") - ascending.searchsorted(precision)
     is_made_up = _are_round(precision, 2 if len(precision) > 1 else 4)
     is_made_up |= copies > max(len(precision) / 2, 1)
     measured = claims.copy()
     measured[claims] = ~is_made_up | _of_rounded_scores(reports.x[claims], precision, reports.n[claims])
-    made = reports.worker_sum(claims)
-    may_be_honest = reports.each((made == 1) | (2 * made <= reports.sent))
     if survey.may_have_suites and count(measured) > SUITE_SHARE * reports.count:
         may_be_honest |= 1 + count(ascending[1:] != ascending[:-1]) > min(count(made), len(precision) / 2)
     found: Mask = measured & may_be_honest

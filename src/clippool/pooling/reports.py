@@ -10,9 +10,13 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from clippool.model.spec import Assignment, Weighting, key_of
+from clippool.pooling.passes import Floats as Floats
+from clippool.pooling.passes import Ints as Ints
+from clippool.pooling.passes import count as count
+from clippool.pooling.passes import max_by, picked, ranked, sum_by
+from clippool.pooling.passes import most as most
+from clippool.pooling.passes import total as total
 
-Floats = Any  # an array of float64, or one number that stands for every element
-Ints = NDArray[np.int64]
 Mask = NDArray[np.bool_]
 Range = tuple[float, float]
 
@@ -24,17 +28,6 @@ MAX_N = 2.0**40
 Z_975 = 1.959963984540054
 PASS_SCORES = 1.0, 100.0  # what a pass may be worth, where no range says
 TINY, HUGE = 1e-150, 1e70  # HUGE is past every valid score, and unlike infinity safe to multiply by 0
-
-# `np.sum` and `any` cost microseconds to set up. `@` would add in another order on another processor.
-total = np.add.reduce
-
-
-def count(values: Any) -> int:
-    return int(np.count_nonzero(values))
-
-
-def most(values: Floats) -> float:
-    return float(values[values.argmax()] if isinstance(values, np.ndarray) else values)
 
 
 class Settings(Struct, frozen=True):
@@ -59,31 +52,11 @@ def numbered(keys: Ints) -> Ints:
     return ((np.bincount(keys) > 0).cumsum() - 1)[keys]
 
 
-def _in_order(keys: NDArray[np.uint64]) -> tuple[Ints, NDArray[np.uint64]]:
-    """The keys' stable order, and the keys in it.
-
-    Hashes differ in their high bits. So the low bits can carry their places through a sort, which is
-    quicker than `argsort`.
-    """
-    low = 2 ** len(keys).bit_length() - 1
-    packed = keys & np.uint64(2**64 - 1 - low) | np.arange(len(keys), dtype=np.uint64)
-    packed.sort()
-    ascending = keys[order := packed.view(np.int64) & low]
-    if count(ascending[1:] < ascending[:-1]):
-        ascending = keys[order := keys.argsort(kind="stable")]
-    return order, ascending
-
-
 class Workers:
     """Numbered from 0. Each anonymous report has a worker of its own, with key 0."""
 
     def __init__(self, keys: NDArray[np.uint64]) -> None:
-        (order, ascending), anonymous = _in_order(keys), len(keys) - count(keys)
-        is_first = np.empty(len(keys), bool)
-        is_first[: anonymous + 1] = True
-        np.not_equal(ascending[anonymous + 1 :], ascending[anonymous:-1], out=is_first[anonymous + 1 :])
-        self.keys, self.of_report = ascending.compress(is_first), np.empty(len(keys), np.int64)
-        self.of_report[order] = is_first.cumsum() - 1
+        self.keys, self.of_report = ranked(keys)
         self.named = self.keys != 0
 
     def among(self, names: frozenset[str]) -> tuple[Ints, list[str]]:
@@ -166,17 +139,14 @@ class Reports:
         self.most_sent, self.senders, self.several = int(most(self.sent)), count(self.sent), self.sent > 1
 
     def worker_sum(self, values: Floats) -> Floats:
-        return np.bincount(self.worker, values, len(self.sent))
+        return sum_by(self.worker, values, len(self.sent))
 
     def worker_max(self, values: Floats, if_none: float = 0.0) -> Floats:
-        largest = np.empty(len(self.sent))
-        largest.fill(if_none)
-        np.maximum.at(largest, self.worker, values)
-        return largest
+        return max_by(self.worker, values, len(self.sent), if_none)
 
     def each(self, by_worker: Any) -> Any:
         """Each report's worker's value."""
-        return by_worker.take(self.worker) if isinstance(by_worker, np.ndarray) else by_worker
+        return picked(by_worker, self.worker) if isinstance(by_worker, np.ndarray) else by_worker
 
     @property
     def cell(self) -> Ints:

@@ -15,6 +15,7 @@ import numpy as np
 
 from clippool.pooling.estimator import Fit
 from clippool.pooling.mean import Mean, mean_of
+from clippool.pooling.passes import moments
 from clippool.pooling.precision import precision_cap
 from clippool.pooling.reports import (
     TINY,
@@ -182,11 +183,11 @@ class SamplingError:
             groups.ops.sqrt,
         )
         planned, parts, terms = Errors.of(mean, groups, offset)
-        squares, shards = terms * terms, 1 / maximum(groups.sum(parts * parts), 1e-12)  # Kish's number
-        seen = groups.sum(squares) * shards / maximum(shards - 1, 0.5)
-        claimed = groups.sum(np.square(parts * self.error))
+        evenness, claimed, squares, cubes, largest = moments(groups, parts, terms, self.error)
+        shards = 1 / maximum(evenness, 1e-12)  # Kish's number
+        seen = squares * shards / maximum(shards - 1, 0.5)
         # A sum that one shard dominates is skewed, and one of rare events may have missed them all.
-        tails, unseen, unmet = 2 * maximum(groups.max(squares) - 9 * seen / shards, 0.0), 0 * seen, 0 * seen
+        tails, unseen, unmet = 2 * maximum(largest - 9 * seen / shards, 0.0), 0 * seen, 0 * seen
         if self.may_tie and not self.is_fixed:
             rollouts = groups.sum(survey.size * kept)
             unseen, unmet = (
@@ -237,9 +238,7 @@ class SamplingError:
                 0 * means + own for own in _sides_of_trials(self.ends, groups.of_job(means), self.trials)
             )
         elif ends := self._ends_with(kept):
-            below, above = self._sides(
-                ends, means, variance, groups.sum(squares * terms), shards, planned * mean.known
-            )
+            below, above = self._sides(ends, means, variance, cubes, shards, planned * mean.known)
         return Reading(
             means,
             stderr,

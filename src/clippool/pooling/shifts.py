@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from clippool.pooling.passes import dot, sum_by
 from clippool.pooling.reports import TINY, Z_975, Floats, Ints, total
 
 LYING_SHARE = 0.1  # of the workers
@@ -36,12 +37,12 @@ class Shifts(NamedTuple):
     @classmethod
     def of(cls, worker: Ints, slots: int, senders: int, terms: Floats, parts: Floats) -> "Shifts":
         """`worker` is under `slots`. `terms` and `parts` are each report's error and weight in the mean."""
-        terms = terms / (unit := math.sqrt(total(terms * terms)) + TINY)
-        sums, squares, weights = (np.bincount(worker, own, slots) for own in (terms, terms * terms, parts))
-        excess, own = total(sums * sums) - total(squares), total(parts * parts)
-        pairs = max(total(np.square(weights)) - own, own, TINY)
-        spread = Z_975 * math.sqrt(total(sums * sums) * senders / max(senders - 1, 1))
-        return cls(unit, excess, total(squares * squares), total(np.square(terms * terms)), pairs, spread)
+        terms = terms / (unit := math.sqrt(dot(terms, terms)) + TINY)
+        sums, squares, weights = (sum_by(worker, own, slots) for own in (terms, terms * terms, parts))
+        excess, own = dot(sums, sums) - total(squares), dot(parts, parts)
+        pairs = max(dot(weights, weights) - own, own, TINY)
+        spread = Z_975 * math.sqrt(dot(sums, sums) * senders / max(senders - 1, 1))
+        return cls(unit, excess, dot(squares, squares), total(np.square(terms * terms)), pairs, spread)
 
     @property
     def between(self) -> float:

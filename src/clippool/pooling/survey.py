@@ -16,6 +16,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from clippool.pooling.passes import fade as fade
 from clippool.pooling.reports import HUGE, MAX_N, TINY, WITNESSES, Floats, Reports, Settings, count, most
 from clippool.pooling.scramble import scrambled
 
@@ -48,11 +49,6 @@ def upper_quartile(values: int) -> int:
     return max(values // 4 + 1, 2)
 
 
-def fade(value: Floats, start: Floats, end: float) -> Floats:
-    """1 up to `start`, 0 from `end` times `start`, and linear between."""
-    return np.maximum(1 - np.maximum(value - start, 0.0) / ((end - 1) * start), 0.0)
-
-
 class Layout(NamedTuple):
     """Choices that take few values, so that the bound can try each one that a neighbour might make."""
 
@@ -82,7 +78,7 @@ def _caps(reports: Reports, settings: Settings) -> list[float]:
     if settings.weighting == "shards":
         return [1.0]
     n, declared = reports.rollouts, settings.rollouts_per_shard or math.inf
-    ascending, k = ordered(n), reports.count
+    ascending, k = ordered(n) if count(n != n[0]) else n, reports.count
     if k < WITNESSES:  # too few to say, and there is no bound
         return [min(_powers_of_two(*[1.25 * ascending[0]] * 3)[0], declared)]
     believed = [largest(ascending, upper_quartile(k) - side, 1.0) for side in SIDES]

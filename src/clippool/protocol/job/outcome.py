@@ -1,6 +1,7 @@
 """A job's result, as a pure function of its sealed reports."""
 
 from datetime import UTC, datetime, timedelta
+from functools import lru_cache
 from typing import NamedTuple
 
 import msgspec
@@ -48,7 +49,12 @@ Pooled = Closed | Exception  # a result, or why there is none
 
 
 def iso_time(at_ms: int) -> str:
-    return (_EPOCH + timedelta(milliseconds=at_ms)).isoformat(timespec="milliseconds").replace("+00:00", "Z")
+    return f"{_iso_second(at_ms // 1000)}.{at_ms % 1000:03}Z"
+
+
+@lru_cache(maxsize=256)
+def _iso_second(at_s: int) -> str:
+    return (_EPOCH + timedelta(seconds=at_s)).isoformat().removesuffix("+00:00")
 
 
 def redone(redos: list[RedoDecision]) -> list[Redone]:

@@ -1,0 +1,330 @@
+/* The passes of `passes.py`, which says what each does. They decide nothing, and give numpy's bits.
+
+   Each takes its numpy version first, and calls that for any arguments but the usual ones. */
+
+#define PY_SSIZE_T_CLEAN
+#include <Python.h>
+#include <stdint.h>
+#include <string.h>
+
+#define MAX_LENGTH 8192 /* numpy may sum more in another order, and lets other threads run meanwhile */
+#define MAX_ARGUMENTS 8
+#define MAX_BUCKET 16
+#define EACH(at, count) for (Py_ssize_t at = 0, end = (count); at < end; at++)
+
+static PyObject *empty, *float64, *int64, *uint64, *boolean, *ndarray, *several;
+
+typedef struct {
+    Py_ssize_t length; /* of every array, but for a table */
+    struct {
+        union { double *floats; int64_t *ints; uint64_t *keys; uint8_t *flags; void *items; };
+        char kind;
+        double number;
+        Py_ssize_t size;
+    } in[MAX_ARGUMENTS];
+    void *scratch[2 * MAX_ARGUMENTS];
+    PyObject *out[MAX_ARGUMENTS];
+    int scratches, outs;
+} Call;
+
+static void *scratch(Call *call, size_t bytes) {
+    void *block = PyMem_Malloc(bytes);
+    return block ? call->scratch[call->scratches++] = block : PyErr_NoMemory();
+}
+
+/* The items of a new array, which goes into `call->out`. */
+static void *made(Call *call, Py_ssize_t size, PyObject *type) {
+    PyObject *arguments[] = {PyLong_FromSsize_t(size), type};
+    PyObject *array = arguments[0] ? PyObject_Vectorcall(empty, arguments, 2, NULL) : NULL;
+    Py_XDECREF(arguments[0]);
+    Py_buffer view;
+    if (!array || PyObject_GetBuffer(call->out[call->outs++] = array, &view, PyBUF_WRITABLE))
+        return NULL;
+    PyBuffer_Release(&view);
+    return view.buf;
+}
+
+static int read_array(Call *call, int at, PyObject *given) {
+    Py_buffer view;
+    if ((PyObject *)Py_TYPE(given) != ndarray)
+        return 0;
+    if (PyObject_GetBuffer(given, &view, PyBUF_STRIDES | PyBUF_FORMAT)) {
+        PyErr_Clear();
+        return 0;
+    }
+    int fits = view.ndim == 1 && view.strides[0] == view.itemsize && view.len && view.shape[0] <= MAX_LENGTH &&
+               !view.format[1] && view.itemsize == (*view.format == '?' ? 1 : 8);
+    if (fits)
+        call->in[at].items = view.buf, call->in[at].kind = *view.format, call->in[at].size = view.shape[0];
+    PyBuffer_Release(&view);
+    return fits;
+}
+
+/* `wanted` has a letter for each argument. Arrays: d float64, l int64, L uint64, * any, and t a table of float64 or
+   bool. x is float64, bool or one float, and is read as d. f is a float, n a size, and g a single group. */
+static int read_arguments(Call *call, const char *wanted, PyObject *const *given, Py_ssize_t count) {
+    if (count != (Py_ssize_t)strlen(wanted))
+        return 0;
+    EACH(at, count) {
+        __auto_type in = call->in + at;
+        const char want = wanted[at];
+        in->kind = 0;
+        if (want == 'g') {
+            PyObject *found = PyObject_GetAttr(given[at], several);
+            Py_XDECREF(found);
+            if (found != Py_False)
+                return 0;
+        } else if (want == 'n') {
+            if (!PyLong_CheckExact(given[at]) || (in->size = PyLong_AsSsize_t(given[at])) < 0)
+                return 0;
+        } else if ((want == 'f' || want == 'x') && PyFloat_Check(given[at]))
+            in->number = PyFloat_AS_DOUBLE(given[at]);
+        else if (want == 'f' || !read_array(call, at, given[at]))
+            return 0;
+        else if (want == 'x' || want == 't' ? in->kind != 'd' && in->kind != '?' : want != '*' && in->kind != want)
+            return 0;
+        else if (want != 't') {
+            if (call->length && call->length != in->size)
+                return 0;
+            call->length = in->size;
+        }
+    }
+    EACH(at, count) {
+        __auto_type in = call->in + at;
+        if (wanted[at] == 'x' && in->kind != 'd') {
+            double *restrict floats = call->length ? scratch(call, call->length * sizeof *floats) : NULL;
+            if (!floats)
+                return 0;
+            if (in->kind)
+                EACH(place, call->length) floats[place] = in->flags[place] != 0;
+            else
+                EACH(place, call->length) floats[place] = in->number;
+            in->floats = floats;
+        }
+    }
+    return 1;
+}
+
+/* A pass returns NULL with no error to leave its arguments to numpy. */
+static PyObject *run(PyObject *(*pass)(Call *), const char *wanted, PyObject *const *given, Py_ssize_t count, PyObject *names) {
+    if (count < 1)
+        return PyErr_Format(PyExc_TypeError, "a pass takes its numpy version first");
+    Call call;
+    call.length = call.scratches = call.outs = 0;
+    PyObject *found = !names && read_arguments(&call, wanted, given + 1, count - 1) ? pass(&call) : NULL;
+    EACH(at, call.scratches) PyMem_Free(call.scratch[at]);
+    EACH(at, call.outs) Py_DECREF(call.out[at]);
+    return found || PyErr_Occurred() ? found : PyObject_Vectorcall(given[0], given + 1, count - 1, names);
+}
+
+#define PASS(name, wanted) \
+    static PyObject *name##_pass(Call *); \
+    static PyObject *name(PyObject *module, PyObject *const *given, Py_ssize_t count, PyObject *names) { \
+        return run(name##_pass, wanted, given, count, names); \
+    } \
+    static PyObject *name##_pass(Call *call)
+
+/* In the order of numpy's pairwise sum. */
+static double pairwise(const double *values, Py_ssize_t count) {
+    if (count > 128) {
+        Py_ssize_t half = count / 16 * 8;
+        return pairwise(values, half) + pairwise(values + half, count - half);
+    }
+    double sum = -0.0, lanes[8];
+    Py_ssize_t at = 0;
+    if (count >= 8) {
+        memcpy(lanes, values, sizeof lanes);
+        for (at = 8; at + 8 <= count; at += 8)
+            EACH(lane, 8) lanes[lane] += values[at + lane];
+        sum = ((lanes[0] + lanes[1]) + (lanes[2] + lanes[3])) + ((lanes[4] + lanes[5]) + (lanes[6] + lanes[7]));
+    }
+    for (; at < count; at++)
+        sum += values[at];
+    return sum;
+}
+
+static double sum_of(const double *values, Py_ssize_t count) { return 0.0 + pairwise(values, count); }
+static double larger(double one, double other) { return one != one ? one : one > other ? one : other; }
+
+static PyObject *as_float64(double number) {
+    PyObject *found = ((PyTypeObject *)float64)->tp_alloc((PyTypeObject *)float64, 0); /* a subclass of float */
+    if (found)
+        ((PyFloatObject *)found)->ob_fval = number;
+    return found;
+}
+
+PASS(count, "*") {
+    const __auto_type in = call->in[0];
+    uint16_t found = 0;
+    if (in.kind == '?')
+        EACH(at, in.size) found += in.flags[at] != 0;
+    else if (in.kind == 'd')
+        EACH(at, in.size) found += in.floats[at] != 0;
+    else if (in.kind == 'l' || in.kind == 'L')
+        EACH(at, in.size) found += in.ints[at] != 0;
+    else
+        return NULL;
+    return PyLong_FromLong(found);
+}
+
+PASS(most, "d") {
+    const double *values = call->in[0].floats;
+    double lanes[4] = {values[0], values[0], values[0], values[0]}, found = values[0];
+    EACH(block, call->length / 4)
+        EACH(lane, 4) lanes[lane] = values[4 * block + lane] > lanes[lane] ? values[4 * block + lane] : lanes[lane];
+    EACH(lane, 4) found = larger(lanes[lane], found);
+    EACH(at, call->length % 4) found = larger(values[call->length - 1 - at], found);
+    if (isnan(sum_of(values, call->length)))
+        return NULL;
+    while (!found && *values) /* the first zero has the sign */
+        values++;
+    return PyFloat_FromDouble(found ? found : *values);
+}
+
+PASS(total, "d") { return as_float64(sum_of(call->in[0].floats, call->length)); }
+
+PASS(dot, "dd") {
+    const double *one = call->in[0].floats, *other = call->in[1].floats;
+    double *restrict products = scratch(call, call->length * sizeof *products);
+    if (!products)
+        return NULL;
+    EACH(at, call->length) products[at] = one[at] * other[at];
+    return as_float64(sum_of(products, call->length));
+}
+
+#define BY_OWNER(start, joined) \
+    const uint64_t *owner = call->in[0].keys, owners = call->in[2].size; \
+    const double *values = call->in[1].floats; \
+    double *restrict found = made(call, owners, float64); \
+    if (!found) \
+        return NULL; \
+    EACH(at, owners) found[at] = start; \
+    EACH(at, call->length) { \
+        if (owner[at] >= owners) \
+            return NULL; \
+        const double so_far = found[owner[at]], value = values[at]; \
+        found[owner[at]] = joined; \
+    } \
+    return Py_NewRef(call->out[0])
+
+PASS(sum_by, "lxn") { BY_OWNER(0.0, so_far + value); }
+PASS(product_by, "lxn") { BY_OWNER(1.0, so_far * value); }
+PASS(max_by, "lxnf") { BY_OWNER(call->in[3].number, larger(so_far, value)); }
+
+PASS(picked, "tl") {
+    const __auto_type table = call->in[0];
+    const uint64_t *places = call->in[1].keys;
+    void *found = made(call, call->length, table.kind == 'd' ? float64 : boolean);
+    if (!found)
+        return NULL;
+    EACH(at, call->length) {
+        if (places[at] >= (uint64_t)table.size)
+            return NULL;
+        if (table.kind == 'd')
+            ((double *)found)[at] = table.floats[places[at]];
+        else
+            ((uint8_t *)found)[at] = table.flags[places[at]];
+    }
+    return Py_NewRef(call->out[0]);
+}
+
+PASS(fade, "dxf") {
+    const double *value = call->in[0].floats, *start = call->in[1].floats, span = call->in[2].number - 1;
+    double *restrict found = made(call, call->length, float64);
+    if (!found)
+        return NULL;
+    EACH(at, call->length) {
+        const double past = value[at] - start[at], width = span * start[at];
+        found[at] = past <= 0 && width > 0 ? 1.0 : larger(1 - larger(past, 0.0) / width, 0.0);
+    }
+    return Py_NewRef(call->out[0]);
+}
+
+/* Keys are hashes, so their high bits nearly sort them: a table with linear probing is kept in order. */
+PASS(ranked, "L") {
+    const uint64_t *keys = call->in[0].keys;
+    const int bits = 65 - __builtin_clzll(call->length);
+    const size_t slots = ((size_t)1 << bits) + MAX_BUCKET;
+    uint64_t *table = scratch(call, slots * sizeof *table);
+    uint16_t *ranks = table ? scratch(call, slots * sizeof *ranks) : NULL;
+    uint64_t *ascending = ranks ? scratch(call, (call->length + 1) * sizeof *ascending) : NULL;
+    if (!ascending)
+        return NULL;
+    memset(table, 0, slots * sizeof *table);
+    Py_ssize_t size = 0, zeros = 0;
+    EACH(at, call->length) {
+        uint64_t key = keys[at];
+        if (!key)
+            ascending[size++] = 0;
+        for (size_t slot = key >> (64 - bits), last = slot + MAX_BUCKET; key && table[slot] != key; slot++) {
+            if (slot + 1 == last)
+                return NULL;
+            if (!table[slot] || table[slot] > key) {
+                const uint64_t moved = table[slot];
+                table[slot] = key, key = moved;
+            }
+        }
+    }
+    EACH(slot, slots) {
+        ranks[slot] = size, ascending[size] = table[slot];
+        size += table[slot] != 0;
+    }
+    uint64_t *distinct = made(call, size, uint64);
+    int64_t *places = distinct ? made(call, call->length, int64) : NULL;
+    if (!places)
+        return NULL;
+    memcpy(distinct, ascending, size * sizeof *distinct);
+    EACH(at, call->length) {
+        size_t slot = keys[at] >> (64 - bits);
+        while (keys[at] && table[slot] != keys[at])
+            slot++;
+        places[at] = keys[at] ? ranks[slot] : zeros++;
+    }
+    return PyTuple_Pack(2, call->out[0], call->out[1]);
+}
+
+PASS(weighed, "gxxd") {
+    const Py_ssize_t length = call->length;
+    const double *full = call->in[1].floats, *kept = call->in[2].floats, *values = call->in[3].floats;
+    double *restrict weights = call->in[1].kind == 'd' || call->in[2].kind == 'd' ? made(call, length, float64) : NULL;
+    double *restrict products = weights ? scratch(call, length * sizeof *products) : NULL;
+    if (!products)
+        return NULL;
+    EACH(at, length) products[at] = (weights[at] = full[at] * kept[at]) * values[at];
+    return Py_BuildValue("Odd", call->out[0], sum_of(weights, length), sum_of(products, length));
+}
+
+PASS(moments, "gddd") {
+    const Py_ssize_t length = call->length;
+    const double *parts = call->in[1].floats, *terms = call->in[2].floats, *errors = call->in[3].floats;
+    double *restrict own = scratch(call, length * sizeof *own), sums[4], largest = 0;
+    if (!own)
+        return NULL;
+    EACH(at, length) own[at] = parts[at] * parts[at];
+    sums[0] = sum_of(own, length);
+    EACH(at, length) own[at] = (parts[at] * errors[at]) * (parts[at] * errors[at]);
+    sums[1] = sum_of(own, length);
+    EACH(at, length) own[at] = terms[at] * terms[at];
+    sums[2] = sum_of(own, length);
+    EACH(at, length) largest = own[at] > largest ? own[at] : largest;
+    EACH(at, length) own[at] *= terms[at];
+    sums[3] = sum_of(own, length);
+    largest = sums[2] != sums[2] ? sums[2] : largest;
+    return Py_BuildValue("ddddd", sums[0], sums[1], sums[2], sums[3], largest);
+}
+
+#define METHOD(name) {#name, (PyCFunction)(void *)name, METH_FASTCALL | METH_KEYWORDS, NULL}
+static PyMethodDef methods[] = {
+    METHOD(count), METHOD(most), METHOD(total), METHOD(dot), METHOD(sum_by), METHOD(product_by), METHOD(max_by),
+    METHOD(picked), METHOD(fade), METHOD(ranked), METHOD(weighed), METHOD(moments), {NULL},
+};
+static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_passes", NULL, 0, methods};
+
+PyMODINIT_FUNC PyInit__passes(void) {
+    PyObject *numpy = PyImport_ImportModule("numpy");
+    PyObject **objects[] = {&empty, &float64, &int64, &uint64, &boolean, &ndarray};
+    const char *names[] = {"empty", "float64", "int64", "uint64", "bool_", "ndarray"};
+    EACH(at, 6) if (!numpy || !(*objects[at] = PyObject_GetAttrString(numpy, names[at]))) return NULL;
+    Py_DECREF(numpy);
+    return (several = PyUnicode_InternFromString("several")) ? PyModule_Create(&definition) : NULL;
+}

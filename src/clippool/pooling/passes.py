@@ -1,0 +1,125 @@
+"""The estimator's commonest passes over a job's reports. They are arithmetic, and decide nothing.
+
+For a few thousand reports, a call of numpy costs more than its loop. So the server runs these in
+`_passes.c`, which gives the same bits. The client lacks that module. See journal/3162.
+"""
+
+from collections.abc import Callable
+from functools import partial
+from typing import Any, Protocol, TypeVar, cast
+
+import numpy as np
+from numpy.typing import NDArray
+
+try:
+    from clippool.pooling import _passes
+except ImportError:
+    _passes = None  # type: ignore[assignment]
+
+Floats = Any  # an array of float64, or one number that stands for every element
+Ints = NDArray[np.int64]
+Keys = NDArray[np.uint64]
+F = TypeVar("F", bound=Callable[..., Any])
+
+
+class _Groups(Protocol):
+    several: bool
+
+    def each(self, by_group: Floats) -> Floats: ...
+    def sum(self, values: Floats) -> Floats: ...
+    def max(self, values: Floats) -> Floats: ...
+
+
+def _native(in_numpy: F) -> F:
+    return cast(F, partial(getattr(_passes, in_numpy.__name__), in_numpy)) if _passes else in_numpy
+
+
+@_native
+def count(values: Any) -> int:
+    return int(np.count_nonzero(values))
+
+
+@_native
+def most(values: Floats) -> float:
+    return float(values[values.argmax()] if isinstance(values, np.ndarray) else values)
+
+
+@_native
+def total(values: Any, axis: int = 0) -> Floats:
+    """`np.sum` costs microseconds more to set up."""
+    return np.add.reduce(values, axis)
+
+
+@_native
+def dot(one: Floats, other: Floats) -> Floats:
+    """`@` would add in another order on another processor."""
+    return np.add.reduce(one * other)
+
+
+@_native
+def sum_by(owner: Ints, values: Floats, owners: int) -> Floats:
+    return np.bincount(owner, values, owners)
+
+
+@_native
+def product_by(owner: Ints, values: Floats, owners: int) -> Floats:
+    np.multiply.at(found := np.ones(owners), owner, values)
+    return found
+
+
+@_native
+def max_by(owner: Ints, values: Floats, owners: int, if_none: float) -> Floats:
+    np.maximum.at(found := np.full(owners, if_none, float), owner, values)
+    return found
+
+
+@_native
+def picked(table: Any, places: Ints) -> Any:
+    return table.take(places)
+
+
+@_native
+def fade(value: Floats, start: Floats, end: float) -> Floats:
+    """1 up to `start`, 0 from `end` times `start`, and linear between."""
+    return np.maximum(1 - np.maximum(value - start, 0.0) / ((end - 1) * start), 0.0)
+
+
+@_native
+def ranked(keys: Keys) -> tuple[Keys, Ints]:
+    """The distinct keys in order, and each key's place among them. Each 0 has a place of its own."""
+    (order, ascending), zeros = _in_order(keys), len(keys) - count(keys)
+    is_first, places = np.empty(len(keys), bool), np.empty(len(keys), np.int64)
+    is_first[: zeros + 1] = True
+    np.not_equal(ascending[zeros + 1 :], ascending[zeros:-1], out=is_first[zeros + 1 :])
+    places[order] = is_first.cumsum() - 1
+    return ascending.compress(is_first), places
+
+
+def _in_order(keys: NDArray[np.uint64]) -> tuple[Ints, NDArray[np.uint64]]:
+    """The keys' stable order, and the keys in it.
+
+    Hashes differ in their high bits. So the low bits can carry their places through a sort, which is
+    quicker than `argsort`.
+    """
+    low = 2 ** len(keys).bit_length() - 1
+    packed = keys & np.uint64(2**64 - 1 - low) | np.arange(len(keys), dtype=np.uint64)
+    packed.sort()
+    ascending = keys[order := packed.view(np.int64) & low]
+    if count(ascending[1:] < ascending[:-1]):
+        ascending = keys[order := keys.argsort(kind="stable")]
+    return order, ascending
+
+
+@_native
+def weighed(groups: _Groups, full: Floats, kept: Floats, values: Floats) -> tuple[Floats, Floats, Floats]:
+    """The weights `full` times `kept`, and each group's sums of them and of the weighted values."""
+    weights = full * kept
+    return weights, groups.sum(weights), groups.sum(weights * values)
+
+
+@_native
+def moments(groups: _Groups, parts: Floats, terms: Floats, errors: Floats) -> tuple[Floats, ...]:
+    """Each group's sums of p ** 2, (p * e) ** 2, t ** 2 and t ** 3, and its largest t ** 2."""
+    squares = terms * terms
+    sums = map(groups.sum, (parts * parts, np.square(parts * errors), squares, squares * terms))
+    return *sums, groups.max(squares)
