@@ -9,6 +9,8 @@ from clippool.protocol.consensus.rounds import Round
 from clippool.protocol.job import costs
 from clippool.protocol.job.outcome import Pooled, Sealed, conclude
 from clippool.protocol.reports.fold import for_folding
+from clippool.reducer.lending import Lending
+from clippool.reducer.peers import Peers
 from clippool.reducer.ports import Ports
 from clippool.reducer.tasks import Tasks
 
@@ -18,6 +20,7 @@ from clippool.reducer.tasks import Tasks
 SHARE, MIN_TURN_S, MAX_TURN_S = 1 / 2, 0.005, 0.015
 MIN_LONG_S = 0.5  # longer jobs queue apart, so that the others need not wait for them
 MAX_PASSED_SOURCES = 20_000
+OFFER_AT_JOBS, MAX_LENT_JOBS = 4, 4  # a busy sibling answers an offer in about the time that so many take
 
 
 def _weight(sealed: Sealed) -> int:
@@ -27,7 +30,12 @@ def _weight(sealed: Sealed) -> int:
 class Pooler:
     """Light jobs are pooled on the event loop. The others run off it, from a short queue and a long one."""
 
-    def __init__(self, on_pooled: Callable[[int, Sealed, Pooled], None], ports: Ports, tasks: Tasks) -> None:
+    def __init__(
+        self, on_pooled: Callable[[int, Sealed, Pooled], None], peers: Peers, ports: Ports, tasks: Tasks
+    ) -> None:
+        self._lending = Lending(peers, self._lend, self._conclude_borrowed)
+        self._lent: set[Round] = set()  # of those that wait
+        self._has_backlog = False  # since its last offer
         self._on_pooled, self._ports, self._tasks = on_pooled, ports, tasks
         self._loop, self._now = asyncio.get_running_loop(), ports.clock.now
         self._waiting: deque[tuple[float, Round, Sealed]] = deque()
@@ -60,11 +68,40 @@ class Pooler:
         until = now + min(max(SHARE * others_s, MIN_TURN_S), MAX_TURN_S)
         while self._waiting and self._now() < until:
             _, asker, sealed = self._waiting.popleft()
+            self._lent.discard(asker)
             if asker.needs(sealed):
                 self._on_pooled(asker.job.key, sealed, self._conclude(sealed))
         self._turn_ended_at = self._now()
         if self._waiting:
             self._loop.call_soon(self._take_turn)
+        had_backlog, self._has_backlog = self._has_backlog, len(self._waiting) > OFFER_AT_JOBS
+        if had_backlog and not self._has_backlog and not self._lent:
+            self._lending.offer()
+
+    def _conclude_borrowed(self, sealed: Sealed) -> Pooled:
+        self._tasks.once("offering to pool", self._offer_again)
+        return self._conclude(sealed)
+
+    async def _offer_again(self) -> None:
+        if not self._has_backlog:
+            self._lending.offer()
+
+    def _lend(self, sibling: str) -> None:
+        """Only the last third of the queue, since other siblings may offer too."""
+        own = [
+            (asker, sealed)
+            for _, asker, sealed in self._waiting
+            if asker not in self._lent and asker.needs(sealed)
+        ]
+        for _ in range(min(len(own) // 3, MAX_LENT_JOBS)):
+            asker, sealed = own.pop()
+            self._lent.add(asker)
+            self._tasks.spawn(self._pool_at(sibling, asker, sealed))
+
+    async def _pool_at(self, sibling: str, asker: Round, sealed: Sealed) -> None:
+        closed = await self._lending.pooled_by(sibling, sealed)
+        if asker.needs(sealed):
+            self._on_pooled(asker.job.key, sealed, closed)
 
     async def _lean(self, sealed: Sealed) -> Sealed:
         """Without its rollouts' uris, which take longer to pass to a process than the job takes to pool."""

@@ -1,0 +1,52 @@
+"""In a burst, a reducer that is running out of jobs to pool takes some from its siblings.
+
+A result is a pure function of its `Sealed` job, so any reducer of the same release may compute it. The lender
+keeps the job in its own queue too, and so never waits for the other. See journal/3163.
+"""
+
+from collections.abc import Callable
+
+import msgspec
+
+from clippool import __version__
+from clippool.model.errors import Unavailable
+from clippool.protocol.job.outcome import Pooled, Sealed
+from clippool.protocol.messages import Extension, encode
+from clippool.protocol.reports.values import Closed
+from clippool.reducer.peers import Peers
+
+# No other release knows these names, so none takes part.
+OFFER, POOL = f"offer to pool {__version__}", f"pool {__version__}"
+
+_decode_sealed = msgspec.msgpack.Decoder(Sealed).decode
+
+
+class Lending:
+    """`on_offer` gets a sibling that would pool some jobs."""
+
+    def __init__(
+        self, peers: Peers, on_offer: Callable[[str], None], conclude: Callable[[Sealed], Pooled]
+    ) -> None:
+        self._peers, self._on_offer, self._conclude = peers, on_offer, conclude
+        peers.handle_extension(OFFER, self._take_offer)
+        peers.handle_extension(POOL, self._pool)
+
+    def offer(self) -> None:
+        peers = self._peers
+        offer = Extension(OFFER, peers.name.encode())
+        if not peers.is_slow(peers.name):
+            peers.tell_each((name, offer) for name in sorted(peers.siblings) if peers.is_live(name))
+
+    async def _take_offer(self, body: bytes) -> bytes:
+        self._on_offer(body.decode())
+        return b""
+
+    async def pooled_by(self, sibling: str, sealed: Sealed) -> Closed:
+        """Raises `Unavailable`."""
+        body = await self._peers.call_extension(sibling, POOL, encode(sealed))
+        return msgspec.msgpack.decode(body, type=Closed)
+
+    async def _pool(self, body: bytes) -> bytes:
+        if not isinstance(pooled := self._conclude(_decode_sealed(body)), Closed):
+            raise Unavailable("its lender must pool this job, and learn of its error")
+        return encode(pooled)
