@@ -34,7 +34,7 @@ class Pooler:
         self, on_pooled: Callable[[int, Sealed, Pooled], None], peers: Peers, ports: Ports, tasks: Tasks
     ) -> None:
         self._lending = Lending(peers, self._lend, self._conclude_borrowed)
-        self._lent: set[Round] = set()  # of those that wait
+        self._lent: set[int] = set()  # the keys of some that wait
         self._has_backlog = False  # since its last offer
         self._on_pooled, self._ports, self._tasks = on_pooled, ports, tasks
         self._loop, self._now = asyncio.get_running_loop(), ports.clock.now
@@ -68,7 +68,7 @@ class Pooler:
         until = now + min(max(SHARE * others_s, MIN_TURN_S), MAX_TURN_S)
         while self._waiting and self._now() < until:
             _, asker, sealed = self._waiting.popleft()
-            self._lent.discard(asker)
+            self._lent.discard(asker.job.key)
             if asker.needs(sealed):
                 self._on_pooled(asker.job.key, sealed, self._conclude(sealed))
         self._turn_ended_at = self._now()
@@ -91,11 +91,11 @@ class Pooler:
         own = [
             (asker, sealed)
             for _, asker, sealed in self._waiting
-            if asker not in self._lent and asker.needs(sealed)
+            if asker.job.key not in self._lent and asker.needs(sealed)
         ]
         for _ in range(min(len(own) // 3, MAX_LENT_JOBS)):
             asker, sealed = own.pop()
-            self._lent.add(asker)
+            self._lent.add(asker.job.key)
             self._tasks.spawn(self._pool_at(sibling, asker, sealed))
 
     async def _pool_at(self, sibling: str, asker: Round, sealed: Sealed) -> None:

@@ -1,0 +1,72 @@
+"""Each native pass gives the bits and the types of its numpy version."""
+
+from unittest import mock
+
+import numpy as np
+import pytest
+
+from clippool.pooling import _passes, passes
+from clippool.pooling.reports import Groups
+
+NAMES = [name for name in dir(_passes) if not name.startswith("_")]
+ODD = [0.0, -0.0, np.inf, -np.inf, np.nan, 1e300, 5e-324]
+
+
+def arguments(rng, name, size, odd_share):
+    def floats(size=size):
+        usual = rng.standard_normal(size) * 10.0 ** rng.integers(-8, 8, size)
+        return np.where(rng.random(size) < odd_share, rng.choice(ODD[: rng.integers(2, 8)], size), usual)
+
+    def any_kind():
+        return [floats(), rng.random(size) < 0.5, float(floats(1)[0])][rng.integers(3)]
+
+    owners, groups = size // 3 + 1, Groups(None, np.array([size]), size)
+    owner, array = rng.integers(owners, size=size), floats() if rng.random() < 0.5 else rng.random(size) < 0.5
+    keys = rng.integers(2**64, size=owners, dtype=np.uint64) * (rng.random(owners) < 0.9)
+    if odd_share:
+        keys = [keys >> np.uint64(50), ~(keys >> np.uint64(60)), keys >> np.uint64(2)][rng.integers(3)]
+    return {
+        "count": [[array, owner, keys][rng.integers(3)]],
+        "most": [-np.abs(floats()) * rng.choice([1, -1], size) ** rng.integers(2)],
+        "total": [floats()],
+        "dot": [floats(), floats()],
+        "sum_by": [owner, array, owners],
+        "product_by": [owner, any_kind(), owners],
+        "max_by": [owner, floats() + 0.0, owners, 0.0],  # which zero is the larger depends on the processor
+        "picked": [array, owner],
+        "fade": [floats(), any_kind(), 1.3],
+        "ranked": [keys[owner]],
+        "weighed": [groups, floats(), any_kind(), floats()],
+        "moments": [groups, floats(), 3.0, floats(), 0.1, floats()],
+    }[name]
+
+
+def bits(found):
+    if isinstance(found, tuple):
+        return list(map(bits, found))
+    array = np.asarray(found)
+    return type(found), array.dtype, np.where(array != array, array.dtype.type(7), array).tobytes()
+
+
+@pytest.mark.parametrize("odd_share", [0, 0.01, 1])
+@pytest.mark.parametrize("name", NAMES)
+def test_a_native_pass_equals_its_numpy_version(name, odd_share):
+    rng, (in_numpy,) = np.random.default_rng(0), getattr(passes, name).args
+    for size in [*range(1, 40), *range(120, 140), *rng.integers(140, 8192, 30).tolist(), 8192, 8193]:
+        given, spy = arguments(rng, name, size, odd_share), mock.Mock(wraps=in_numpy)
+        with np.errstate(all="ignore"):
+            assert bits(getattr(_passes, name)(spy, *given)) == bits(in_numpy(*given))
+        assert odd_share or size > 8192 or not spy.called
+
+
+def test_unusual_arguments_are_left_to_numpy():
+    values = np.arange(12.0)
+    assert passes.total(values[::2]) == 30 and passes.total(values.astype(">f8")) == 66
+    assert passes.total(values.reshape(2, 6), axis=1).tolist() == [15, 51]
+    assert passes.count(values[:0]) == 0 and passes.most(3) == 3
+    assert passes.picked(values, np.array([-1])).tolist() == [11]
+    assert passes.sum_by(np.array([2]), values[5:6], 1).tolist() == [0, 0, 5]
+    with pytest.raises(IndexError):
+        passes.max_by(np.array([2]), values[:1], 1, 0.0)
+    with pytest.raises(ValueError):
+        passes.dot(values, values[1:])

@@ -1,0 +1,117 @@
+"""Many jobs end at once: resends wait for them, and reducers share their pooling."""
+
+import asyncio
+from collections import Counter
+from itertools import count, islice
+
+import msgspec
+import pytest
+
+from clippool.model.report import packed
+from clippool.model.spec import key_of
+from clippool.protocol.ingest.validation import Judge
+from clippool.protocol.job.outcome import conclude
+from clippool.reducer import pooler, resends
+from clippool.reducer.lending import Lending
+from tests.reducer.staging import report, run, submit, until
+from tests.reducer.test_blobs import acceptors_of, hold_votes, spy_on
+
+SHARDS = 20
+
+
+def send(world, jobs, shards=range(SHARDS)):
+    rows = (
+        packed().pack(key_of(job), at, 0, 0, 0, 0, (key_of(job) + at) % 7, 4, 9)
+        for job in jobs
+        for at in shards
+    )
+    return world.call(lambda reducer: reducer.ingest.save("w", b"".join(rows), ()), "n1/0")
+
+
+async def jobs_led_by(world, name, jobs):
+    ids = (f"job{at}" for at in count())
+    ids = list(islice((one for one in ids if world.map.placement_of(key_of(one)).reducers[0] == name), jobs))
+    for one in ids:
+        await submit(world, one, shards=SHARDS)
+    return ids
+
+
+async def sealed_jobs(world, monkeypatch):
+    jobs, is_held = await jobs_led_by(world, "n0/0", 4), hold_votes(monkeypatch)
+    for process in world.processes.values():
+        process.reducer.driver.listen()
+    await send(world, jobs)
+    await until(lambda: all(len(acceptors_of(world, one)) == 3 for one in jobs))
+    return jobs, is_held
+
+
+def test_a_resend_to_sealed_jobs_is_seldom_judged_and_is_saved_once_they_close(monkeypatch):
+    async def scenario(world):
+        jobs, is_held = await sealed_jobs(world, monkeypatch)
+        judged, resending = spy_on(monkeypatch, Judge, "verdicts"), asyncio.ensure_future(send(world, jobs))
+        await asyncio.sleep(1.5 * resends.MAX_HELD_S)
+        assert len(judged) == 3 and not resending.done()
+        is_held.clear()
+        receipt = await resending
+        assert not receipt.refused and not receipt.conflicting
+
+    run(scenario)
+
+
+def test_an_open_jobs_reports_do_not_wait_beside_a_resend(monkeypatch):
+    async def scenario(world):
+        await submit(world, "open", shards=SHARDS + 2)
+        await report(world, "open", SHARDS)
+        jobs, _ = await sealed_jobs(world, monkeypatch)
+        world.spawn(send(world, [*jobs, "open"]))
+        await asyncio.sleep(resends.MAX_HELD_S / 2)
+        assert {one.reducer.state.jobs[key_of("open")].table.count for one in world.processes.values()} == {
+            SHARDS + 1
+        }
+
+    run(scenario)
+
+
+async def burst(world, monkeypatch):
+    """How many jobs each reducer pooled. Every result must be that of its proposer's own reports."""
+
+    def slowly(sealed, closed_ms):
+        name = next(name for name, one in world.processes.items() if one.loop is asyncio.get_running_loop())
+        world.processes[name].loop.spend(0.004)
+        pooled[name] += 1
+        return conclude(sealed, closed_ms)
+
+    jobs = await jobs_led_by(world, "n0/0", 50) + await jobs_led_by(world, "n2/0", 10)
+    pooled, queued = Counter(), spy_on(monkeypatch, pooler.Pooler, "add")
+    monkeypatch.setattr(pooler, "conclude", slowly)
+    for one in world.processes.values():  # virtual time stands still within a turn
+        one.reducer.driver.pooler._now = lambda loop=one.loop: max(
+            loop.time(), loop._busy_until + loop.origin_s
+        )
+    await send(world, jobs)
+    for job in jobs:
+        closed = await world.call(lambda reducer, job=job: reducer.jobs.wait(job, 1), "n1/0")
+        sealed = next(one for one in reversed(queued) if one.entry.id == job)
+        assert msgspec.structs.replace(closed, fence_ns=0) == conclude(sealed, closed.closed_ms)
+    return pooled
+
+
+def test_a_reducer_with_few_jobs_pools_some_of_its_siblings(monkeypatch):
+    async def scenario(world):
+        pooled = await burst(world, monkeypatch)
+        assert pooled["n0/0"] <= 46 and pooled.total() <= 64
+
+    run(scenario)
+
+
+@pytest.mark.parametrize("fault", ["silence", "error"])
+def test_a_lender_does_not_depend_on_its_sibling(fault, monkeypatch):
+    async def scenario(world):
+        lent = spy_on(monkeypatch, Lending, "pooled_by")
+        assert (await burst(world, monkeypatch))["n0/0"] == 50 and lent
+
+    if fault == "silence":
+        monkeypatch.setattr(Lending, "_pool", lambda *_: asyncio.sleep(100))
+    else:
+        monkeypatch.setattr(pooler.Pooler, "_conclude_borrowed", lambda *_: MemoryError())
+    run(scenario)
