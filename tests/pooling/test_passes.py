@@ -37,7 +37,7 @@ def arguments(rng, name, size, odd_share):
         "fade": [floats(), any_kind(), 1.3],
         "ranked": [keys[owner]],
         "weighed": [groups, floats(), any_kind(), floats()],
-        "moments": [groups, floats(), 3.0, floats(), 0.1, floats()],
+        "moments": [groups, floats(), floats(), floats()],
     }[name]
 
 

@@ -16,6 +16,7 @@ import numpy as np
 
 from clippool.pooling.estimator import Fit
 from clippool.pooling.interval import ALONE, Interval, LazyInterval
+from clippool.pooling.passes import product_by, sum_by
 from clippool.pooling.proof import EXPLAINED_ERRORS
 from clippool.pooling.reports import TINY, WITNESSES, Z_975, Floats, Ints, Mask, count, most, total
 from clippool.pooling.rollout_doubts import add_rollout_readings
@@ -352,10 +353,10 @@ def _if_workers_are_stuck(interval: Interval, owner: Ints) -> None:
         if end != following:
             continue
         is_end = reports.x == end
-        if not count(is_stuck := (sent > 1) & (np.bincount(owner, is_end) == sent)):
+        if not count(is_stuck := (sent > 1) & (sum_by(owner, is_end, len(sent)) == sent)):
             continue
-        probability = 1.0 * (sent > 1)
-        np.multiply.at(probability, owner, groups.each(groups.sum(1.0 * is_end) / groups.counts))
+        chance = groups.each(groups.sum(1.0 * is_end) / groups.counts)
+        probability = product_by(owner, chance, len(sent)) * (sent > 1)
         # For each, how many workers that are at most as likely to be stuck would be so by chance.
         ranked, own = ordered(probability), ordered(probability[is_stuck])
         expected = ranked.cumsum()[ranked.searchsorted(own, "right") - 1]
