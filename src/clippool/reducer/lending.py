@@ -8,15 +8,11 @@ from collections.abc import Callable
 
 import msgspec
 
-from clippool import __version__
 from clippool.model.errors import Unavailable
 from clippool.protocol.job.outcome import Pooled, Sealed
 from clippool.protocol.messages import Extension, encode
 from clippool.protocol.reports.values import Closed
 from clippool.reducer.peers import Peers
-
-# No other release knows these names, so none takes part.
-OFFER, POOL = f"offer to pool {__version__}", f"pool {__version__}"
 
 _decode_sealed = msgspec.msgpack.Decoder(Sealed).decode
 
@@ -25,15 +21,21 @@ class Lending:
     """`on_offer` gets a sibling that would pool some jobs."""
 
     def __init__(
-        self, peers: Peers, on_offer: Callable[[str], None], conclude: Callable[[Sealed], Pooled]
+        self,
+        peers: Peers,
+        release: str,
+        on_offer: Callable[[str], None],
+        conclude: Callable[[Sealed], Pooled],
     ) -> None:
         self._peers, self._on_offer, self._conclude = peers, on_offer, conclude
-        peers.handle_extension(OFFER, self._take_offer)
-        peers.handle_extension(POOL, self._pool)
+        # No other release knows these names, so none takes part.
+        self._offer_name, self._pool_name = f"offer to pool {release}", f"pool {release}"
+        peers.handle_extension(self._offer_name, self._take_offer)
+        peers.handle_extension(self._pool_name, self._pool)
 
     def offer(self) -> None:
         peers = self._peers
-        offer = Extension(OFFER, peers.name.encode())
+        offer = Extension(self._offer_name, peers.name.encode())
         if not peers.is_slow(peers.name):
             peers.tell_each((name, offer) for name in sorted(peers.siblings) if peers.is_live(name))
 
@@ -43,7 +45,7 @@ class Lending:
 
     async def pooled_by(self, sibling: str, sealed: Sealed) -> Closed:
         """Raises `Unavailable`."""
-        body = await self._peers.call_extension(sibling, POOL, encode(sealed))
+        body = await self._peers.call_extension(sibling, self._pool_name, encode(sealed))
         return msgspec.msgpack.decode(body, type=Closed)
 
     async def _pool(self, body: bytes) -> bytes:

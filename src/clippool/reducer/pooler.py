@@ -33,7 +33,7 @@ class Pooler:
     def __init__(
         self, on_pooled: Callable[[int, Sealed, Pooled], None], peers: Peers, ports: Ports, tasks: Tasks
     ) -> None:
-        self._lending = Lending(peers, self._lend, self._conclude_borrowed)
+        self._lending = Lending(peers, ports.release, self._lend, self._conclude_borrowed)
         self._lent: set[int] = set()  # the keys of some that wait
         self._has_backlog = False  # since its last offer
         self._on_pooled, self._ports, self._tasks = on_pooled, ports, tasks
