@@ -23,7 +23,7 @@ A node that was given up may return on an earlier release, so the format alone i
 - The model broke the first design, which had only those. B answers a resume from a new machine, and returns to the old one, whose witness nobody could withdraw.
   So a resume makes everyone forget the others' starts too (`RESUME_SPARES_STARTS`).
 
-It then holds, in 94,316 states with old disks and 4.8 million with machines. The model has one entry, and no change of members. The rule that all four voters know of a large ledger before a fifth is promoted is argued, not modelled.
+It then holds, in 99,125 states with old disks and 5.6 million with machines. At first it missed `ANYONE_CONFIRMS`, since no member could join before the commit. The model has one entry, and no change of members. The rule that all four voters know of a large ledger before a fifth is promoted is argued, not modelled.
 
 **Measured** on five nodes with two off, sharing two cores with other tests. After each of three kills and three stops, the ledger committed 3.8 to 6.2 s after the node was launched, and all were healthy in 8.3 to 11.0 s.
 The gates asked 106 times in that run, and got no answer 24 times.

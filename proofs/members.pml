@@ -61,10 +61,11 @@ inline commit(set) {
 #endif
 #define IS_WITNESSED HAS(following & (logged | ~noted), n)
 #define RESUMES (heard == ALL && (!logged || HAS(logged, n) || COUNT(running & ~logged) < 2))
+#define QUORUM_HAS_ALL (COUNT(running & (committed -> logged : ALL)) >= 3)
 #ifdef BUG_JOIN_UNANNOUNCED
-#define JOINS (COUNT(running & logged) >= 3)
+#define JOINS QUORUM_HAS_ALL
 #else
-#define JOINS (COUNT(running & logged) >= 3 && COUNT(running & heard) >= 3)
+#define JOINS (QUORUM_HAS_ALL && COUNT(running & heard) >= 3)
 #endif
 
 /* A start that is not on a witness's word is announced. The member learns the running ones' starts anew. */
@@ -107,7 +108,7 @@ end:
     WITH(15) WITH(23) WITH(27) WITH(29) WITH(30) WITH(31)
 
     /* Its witness begins once a quorum has everything. */
-    :: d_step { HAS(running & ~following, n) && COUNT(running & logged) >= 3 ->
+    :: d_step { HAS(running & ~following, n) && QUORUM_HAS_ALL ->
         following = following | BIT(n); PUT(noted, n, HAS(logged, n)) }
 
     :: d_step { n < 2 && HAS(running & ~away, n) -> confirming[n] = ALL } /* the others poll it */
