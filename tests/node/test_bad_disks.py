@@ -95,7 +95,7 @@ def test_a_restore_puts_what_skips_the_register_on_a_quorum(returns, monkeypatch
 
 
 def ledger_process(path, monkeypatch):
-    monkeypatch.setattr(ledger_process_module, "Link", lambda tls, keeps=False: mock.AsyncMock())
+    monkeypatch.setattr(ledger_process_module, "Link", lambda tls, keeps=False: mock.Mock())
     monkeypatch.setattr(ledger_process_module, "Certificates", mock.Mock())
     config = types.SimpleNamespace(tls=lambda name: None)
     return ledger_process_module.LedgerProcess(config, NODES[0], known_in(path), [None])
