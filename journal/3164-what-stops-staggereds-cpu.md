@@ -29,4 +29,4 @@ A sampled profile on three busy cores had the reads and writes of sockets at 28%
 | Ask only the senders that have reported to the job | A sender's first report for a job may be the one in flight |
 | Longer rounds, or one reducer a node | Measured in 2891. One delays every receipt, and the other wastes cores in a burst |
 
-**Capacity is still not established.** A hold takes over five minutes of a quiet machine, a search takes several for each release, and none was run. Pooling is about a tenth of a busy reducer's time, so [3162](3162-native-passes-for-pooling.md) should add only about 2%.
+**Capacity is still not established.** A hold takes over five minutes of a quiet machine, a search takes several for each release, and none was run. Pooling is about an eighth of a busy reducer's time, so [3162](3162-native-passes-for-pooling.md) should add only about 2%.
