@@ -39,3 +39,15 @@ So with one rollout a shard, or up to four from a generator, no check could conv
 
 Four of 32 jobs of 2,500 single rollouts had a false check, from seed 3130, and none waited for it. Their extra rollouts went from 12.6, 19.9, 8.7 and 11.2% to 7.6, 17.8, 7.2 and 5.6%.
 In the second, the suspicion reached 18, so the check ran at full speed. We did not slow such checks, since every true conviction would be later.
+
+## How much a job must be moved
+
+On fresh seeds a quarter left too little margin, since workers that are yet to be found add to it. The level is now a sixth. One run in four still missed the limit on bias.
+
+| Level, and seeds | 6 of 64: bias | Mean job | Ten jobs with one broken worker: bias | Mean job |
+|---|---|---|---|---|
+| A quarter, 3130 to 3133 | -0.13, -0.22, -0.18, **-0.26** | 1.24 to 1.31 | -0.18 to +0.04 | 1.00 to 1.72 |
+| An eighth, likewise | -0.13, -0.18, -0.15, -0.09 | 1.32 to 1.46 | -0.12 to +0.15 | 1.20 to 1.83 |
+| **A sixth,** 3134 to 3137 | **-0.28**, -0.18, -0.13, -0.08 | 1.29 to 1.41 | -0.10 to +0.06 | 1.72 to 1.81 |
+
+On real nodes, `simulate agents --broken 0.1` had a bias of -0.14 and a time of 1.38 with a quarter, and -0.21 and 1.41 with a sixth. An eighth would have brought that time to about its limit of 1.5.

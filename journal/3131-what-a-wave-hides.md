@@ -42,3 +42,6 @@ We took none, since those that are narrower use up most of the limit on bias.
 
 The count showed a hole on the other side. A death was blamed on the youngest draw, which was a stand-in two times in three. One that is younger than the draw it replaces has no say, and one that follows a crash is unknown already.
 Such a death widened nothing. The blame now goes to the youngest draw that has a say.
+
+That is dear here. The draws with a say are older, and have inherited more weight. The median width of the 128 jobs went from 1.56 to **1.88**, with a bias of -0.10. With the old blame, the first 48 still gave 1.49.
+We kept it, since a draw that killed its worker must be allowed for. `simulate agents`, whose zones are large enough to be waves, still has widths of 1.04 at most.

@@ -75,7 +75,7 @@ def test_a_check_holds_only_the_jobs_that_its_worker_has_moved(monkeypatch):
     def watched(job, likely_broken, now):
         await_checks(job, likely_broken, now)
         if likely_broken == ["0"] and job.shards.is_settled:
-            has_moved = ("0", None) in job.contributors and job.screening.effect_of(["0"]) >= 0.25
+            has_moved = ("0", None) in job.contributors and job.screening.effect_of(["0"]) >= 1 / 6
             held[has_moved].add(job.outbox.awaits_check)
 
     monkeypatch.setattr(TaskJob, "await_checks", watched)

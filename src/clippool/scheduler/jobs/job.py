@@ -19,7 +19,6 @@ from clippool.scheduler import tickets
 from clippool.scheduler.identities import id_of, subject_of
 from clippool.scheduler.jobs import hangs
 from clippool.scheduler.jobs.attempts import OPEN_END
-from clippool.scheduler.jobs.closing import MAX_SHIFT
 from clippool.scheduler.jobs.dealing import Dealer, Dealt
 from clippool.scheduler.jobs.outbox import ShardReport
 from clippool.scheduler.jobs.reserves import Reserves
@@ -37,6 +36,7 @@ from clippool.stopping import Advice, waiting
 from clippool.wire.work import Assignment
 
 MAX_TICK_S = 0.25
+AWAITED_SHIFT = 1 / 6  # standard errors. Workers that are yet to be found add to it, so it is under a quarter
 ANY_TEAM = " "  # of a worker whose report does not say. No token has this name
 
 
@@ -175,7 +175,7 @@ class TaskJob(JobState):
             for id in (likely_broken if self.shards.is_settled and now < self.hold_until else ())
             if not self.contributors.isdisjoint([who := subject_of(id), (who[0], ANY_TEAM)])
         ]
-        self.outbox.awaits_check = bool(own) and self.screening.effect_of(own) >= MAX_SHIFT
+        self.outbox.awaits_check = bool(own) and self.screening.effect_of(own) >= AWAITED_SHIFT
         if self.outbox.awaits_check and self.adviser:
             self.adviser.put_off_closing(now)
 
