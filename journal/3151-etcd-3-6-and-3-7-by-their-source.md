@@ -25,4 +25,8 @@ So nothing had to be replaced. The upgrade notes and changelogs gave these rules
 | Accept them behind a setting | Putting one on `PATH` is already the operator's choice |
 | **Accept them, and say in the manual what was not run** | Chosen. A record of an unknown type still stops a member, and is never cut off as torn |
 
+**Run on 3.5.30:** `tests/ledger`, `tests/node`, `tests/promises/test_ledger.py` and `tests/security/test_certificates.py`, three at a time on three overloaded cores. 286 passed, one was skipped and 8 failed.
+Four met a stand-in operator that had no ledger, whatever the etcd. The other four ran out of time, or took a slow node for dead. All 8 passed one at a time, with the stand-in mended.
+A cluster with TLS also rolled from 3.4.23 to 3.5.16 and 3.5.30 under load, with a disk wiped in each round, and then lost power. All 116 jobs were final.
+
 **Tests:** `tests/node/test_etcd_versions.py`, in which stand-ins give the later versions.
