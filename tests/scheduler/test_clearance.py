@@ -24,8 +24,10 @@ class Lab(SpreadFleet):
 
     def __init__(self, draw_s, function="rollout", **spec):
         random, self.behind_s, self.saves_again_at = Random(1), 0, -math.inf
-        super().__init__([SLOTS] * WORKERS, lambda *_: (random.random(), draw_s * random.uniform(0.5, 1.5)))
+        super().__init__([], lambda *_: (random.random(), draw_s * random.uniform(0.5, 1.5)))
         self.function = function
+        for _ in range(WORKERS):
+            self.join(SLOTS)
         self.job = self.submit(shards=round(96 / draw_s) + 32, value_range=(0, 1), **spec)
         self.host = self.scheduler.pinned[self.job.id] = "5"
 
@@ -134,3 +136,53 @@ def test_a_busy_host_hears_once_that_an_attempt_has_finished():
     told = [news for _, letter in lab.sent if isinstance(letter, letters.Told) for news in letter.news]
     finished = [news.ticket for news in told if news.state == "finished"]
     assert len(finished) == len(set(finished)) >= WORKERS * SLOTS
+
+
+class Unheard(SpreadFleet):
+    """The first attempt at its one shard is cleared for every rollout, and goes unheard until `heard_at`."""
+
+    def __init__(self, monkeypatch, returns_after_s):
+        def draw(_worker, given, _rollout):
+            if given.attempt:
+                self.heard_at = min(self.heard_at, self.now + returns_after_s)
+            return float(given.attempt == 0), 0.1
+
+        monkeypatch.setattr(clearance, "window_for", lambda *_: 5)
+        self.heard_at, self.returns = math.inf, returns_after_s < math.inf
+        super().__init__([1, 1], draw)
+        self.cut_off = {1}
+        self.at(3, self.cut_off.clear)
+        self.job = self.submit(shards=1, rollouts_per_shard=5, redundancy="none")
+
+    def delay_s(self, sender, to, letter):
+        for news in letter.news if isinstance(letter, letters.Told) else ():
+            if self.now < self.heard_at + 2 * bool(news.attempt) and (self.returns or not news.attempt):
+                return []
+        return super().delay_s(sender, to, letter)
+
+
+@pytest.mark.parametrize("returns_after_s", [math.inf, 1], ids=["never", "ahead of the reruns' news"])
+def test_all_cleared_draws_of_a_living_worker_are_listed_if_it_is_heard_too_late(
+    monkeypatch, returns_after_s
+):
+    (fleet := Unheard(monkeypatch, returns_after_s).run()).check_first_draws()
+    assert fleet.job.reports[0].values[0] < 1
+
+
+@pytest.mark.usefixtures("host_load")
+@pytest.mark.parametrize(("first_s", "copy_s"), [(10, 0.2), (0.2, 10)])
+def test_a_copy_that_starts_while_the_first_attempt_waits_counts_however_long_it_takes(first_s, copy_s):
+    def draw(_worker, given, rollout):
+        return [[(1.0, 10), (0.0, first_s)], [(1.0, 10.5), (1.0, copy_s)]][given.attempt][rollout]
+
+    class Deaf(SpreadFleet):
+        def delay_s(self, sender, to, letter):
+            is_first = isinstance(letter, letters.Told) and any(not each.attempt for each in letter.news)
+            return [] if is_first and 9 < self.now < 13 else super().delay_s(sender, to, letter)
+
+    fleet = Deaf([], draw)
+    fleet.function = "generator"
+    fleet.join(1), fleet.join(1)
+    job = fleet.submit(shards=1, rollouts_per_shard=2, value_range=(0, 1), redundancy="replicate:2")
+    fleet.run(until=60).check_first_draws()
+    assert job.reports[0].values[0] == 1 and not losses_of(job)

@@ -95,8 +95,9 @@ def test_a_first_draw_counts_while_its_copy_is_quiet(monkeypatch):
 
 
 def run_on_uncleared(monkeypatch):
-    """As workers before 0.12 do."""
-    monkeypatch.setattr("clippool.scheduler.jobs.clearance.window_for", lambda *_: 0)
+    """As workers of 0.10 and 0.11 do, whose hosts cannot tell that they ignore a `reach`."""
+    for module in "attempt", "cursor":
+        monkeypatch.setattr(f"clippool.worker.{module}.reach_of", lambda given: given.rollouts)
 
 
 @pytest.mark.parametrize("read_s", [0, 9], ids=["news after the checkpoint", "news before it"])

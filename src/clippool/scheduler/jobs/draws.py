@@ -201,7 +201,7 @@ class OpenShard:
         return [_unheard(each, cause) for each in rollouts if each < self.size and each not in known]
 
     def keep_overtaken_losses(self, attempt: Attempt, started: int) -> None:
-        """A silent attempt is back. The draws that it began unheard give way to those that others began."""
+        """A silent attempt is back. Its unheard draws give way to those that others may have begun."""
         others = [each for each in self.valid() if each.number > attempt.number]
         self.earlier_losses += [
             loss
@@ -209,7 +209,9 @@ class OpenShard:
             if _may_not_have_begun(attempt, loss)
             and max(attempt.started, attempt.inherited) <= loss.rollout < started
             and loss.rollout not in self.counted
-            and any(each.first <= loss.rollout < each.started for each in others)
+            and any(
+                each.first <= loss.rollout < max(each.started, min(each.reach, each.end)) for each in others
+            )
         ]
 
     def running_as_lost(self, attempt: Attempt, cause: LossCause, age_s: float) -> list[LostDraw]:

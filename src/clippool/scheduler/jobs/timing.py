@@ -188,10 +188,10 @@ class Timer:
                 began_late = attempt.state == "dealt" or attempt.starts_on_answer
                 age_s = attempt.age_at(fate.watched_until - fate.round_trip_s * began_late)
                 job.shards.lose(shard, attempt, cause, age_s / job.members[fate.worker].slowness)
-                shard.lose_cleared(attempt)
                 job.note_failure(attempt, f"the worker was not heard from for {LEASE_S:.0f} s")
                 if fate.kind == "alive":
                     job.retries.note_death(shard, fate.worker)
+            shard.lose_cleared(attempt)
             job.shards.move(shard, attempt, "fall_silent")
         if fate.kind != "alive" and not (member := job.members[fate.worker]).draws:
             member.first_dealt_at = None  # it will vouch for nobody
