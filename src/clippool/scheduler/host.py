@@ -15,6 +15,7 @@ from clippool.model.tokens import may_report
 from clippool.record.doubts import Doubts
 from clippool.scheduler import letters, quiet
 from clippool.scheduler.answers import HOLD_S, Answer, HeldAnswers
+from clippool.scheduler.handover import Handover
 from clippool.scheduler.identities import id_of
 from clippool.scheduler.jobs import delivery
 from clippool.scheduler.jobs.hearing import RESEND_S, Reply, hear
@@ -63,6 +64,7 @@ class Host:
         self._quiet, self._load = quiet.QuietAttempts(), quiet.Load(now)
         self._assemblies, self._held = Assemblies(secret), HeldAnswers(post)
         self._view, self._viewed_at = View(-1, [], {}, LEASE_S), now
+        self._handover = Handover()
         self._missing = frozenset[str]()  # as in the view
         self._censuses: dict[Eligibility, Census] = {}
         self._verdicts: list[Subject] = []
@@ -251,6 +253,7 @@ class Host:
     def _see(self, view: View, now: float) -> None:
         if view.run_id != self._view.run_id:
             self._offering.start_again()
+        self._handover.see(self._view, view, now)
         self._view, self._viewed_at, self._censuses = view, now, dict(view.censuses)
         self._missing = frozenset(view.missing)
         self._offering.workers = self._censuses.get(Eligibility(), NOBODY).workers
@@ -429,6 +432,10 @@ class Host:
 
     def _review(self, now: float) -> None:
         self._review_at = now + REVIEW_S
+        for id, screened in self._handover.grounds():
+            if id in self.jobs:
+                self.jobs[id].mail.append(screened)
+                self._changed(self.jobs[id], now)
         for job in self.jobs.values() if self._doubts.edition else ():
             if job.id not in self._unread and (adviser := job.adviser):
                 adviser.doubt(self._doubts.in_job(job.owner, adviser.sources, adviser.inherited))
@@ -454,7 +461,7 @@ class Host:
             job for job in owing if job.shards.undealt or not self._offering.awaits_verdicts(job.id, now)
         ]
         for job in owing:
-            job.await_checks(self._view.likely_broken, now)
+            job.await_checks(self._handover.likely_broken(self._view), now)
             if not job.outbox.awaits_check:
                 del self._owing[job.id]
         return [(job, step) for job in owing for step in iter(partial(job.outbox.next_step, now), None)]

@@ -10,7 +10,7 @@ import msgspec
 from msgspec import Raw, Struct
 
 from clippool.model.fleet import Subject
-from clippool.scheduler.messages import Census, Eligibility, Fate, Observation, Profile, Silent
+from clippool.scheduler.messages import Census, Eligibility, Fate, Observation, Profile, Screened, Silent
 from clippool.wire.work import Assignment, AttemptRef, Fragment, News, Order, WorkerInfo
 
 CALL_S = 2.0  # after this, a request or its answer is taken for lost
@@ -221,6 +221,9 @@ class View(_Letter):
     unusual: list[str] | None = None  # the workers that may get no lots. None while there are no lots
     missing: list[str] = []  # the busy workers that have missed a heartbeat
     likely_broken: list[str] = []  # the workers whose cross-checks a job waits for before it closes
+    grounds: dict[
+        str, tuple[str, Screened]
+    ] = {}  # for each of those: a job, and what would begin its check again
 
 
 class Alive(_Letter):

@@ -308,6 +308,7 @@ class Matcher:
         slow, missing = dict(fleet.slow), list(fleet.missing)
         view = View(self._run_id, censuses, slow, fleet.lease_s, has_backlog, full, unusual, missing)
         view.likely_broken = self.replays.suspicions.likely_broken
+        view.grounds = self.replays.suspicions.grounds
         if view != self._view or now - self._view_sent_at >= VIEW_S:
             self._view, self._view_sent_at = view, now
             for reducer in self._post.reducers():

@@ -74,6 +74,7 @@ class Suspicions:
     ) -> None:
         self.checks: dict[str, CrossCheck] = {}  # by suspect
         self.likely_broken: list[str] = []  # as of the last review
+        self.grounds: dict[str, tuple[str, Screened]] = {}  # as in a `View`
         self._convicted_at: dict[str, float] = {}  # those of them whose verdicts are on their way
         self._fleet, self._standings, self._jobs = fleet, standings, jobs
         self._secret, self._random = secret, random
@@ -143,6 +144,17 @@ class Suspicions:
             id for id, one in self.checks.items() if one.moved_at > moved_since and self._is_likely(one)
         )
         self.likely_broken = sorted({*likely, *self._convicted_at})
+        self.grounds = {
+            id: self.grounds.get(id) or self._grounds_of(self.checks[id])
+            for id in self.likely_broken
+            if id in self.grounds or id in self.checks
+        }
+
+    def _grounds_of(self, check: CrossCheck) -> tuple[str, Screened]:
+        """A screening that would make a new matcher take the suspect for likely broken."""
+        logs = (np.multiply(SHIFTS, check.sign) > 0) * (2 * LEVEL + self._by_chance)
+        packed = logs.astype(np.float32).tobytes()
+        return check.job, Screened(check.group, check.metric, 0, [check.suspect.id], packed)
 
     def _begin(self, id: str, alarm: _Alarm, now: float) -> None:
         """At most a third of a job's workers are suspects, so that the rest can be their controls."""
