@@ -9,7 +9,7 @@ import pytest
 from clippool.model.cluster import Tuning
 from clippool.model.spec import Metric, Spec, StoredSpec
 from clippool.protocol.admission.capacity import FIRST_SPEED_PER_CORE, WORK_PER_SYSTEM_CALL, Capacity, Usage
-from clippool.protocol.admission.pacing import Admission, Led
+from clippool.protocol.admission.pacing import RECOVERY_SHARE, Admission, Led
 from clippool.protocol.consensus.state import State
 from clippool.protocol.job.work import work_of
 from clippool.protocol.messages import Decide, Pace
@@ -83,6 +83,12 @@ def test_a_surge_is_paced_on_slow_and_fast_machines(machine, times, maps_s):
     assert longest_s < 1
     reducer.run(0.8 * capacity, 5)
     assert reducer.run(0.8 * capacity, 30)[1] == 0
+
+
+def test_a_surge_gets_no_idle_burst_while_the_work_of_earlier_jobs_is_still_to_come():
+    reducer = Reducer(maps_s=(90,))
+    assert reducer.run(0.8 * USUAL_CAPACITY, 6)[1] == 0
+    assert sum(reducer.submit() for _ in range(1000)) < USUAL_CAPACITY
 
 
 def test_a_load_that_it_can_hold_is_never_refused():
@@ -203,4 +209,4 @@ def test_a_surge_leaves_room_for_the_return_of_a_replica_that_is_down():
         reducer.run(2 * USUAL_CAPACITY, 60)
         return reducer.run(2 * USUAL_CAPACITY, 60)[0]
 
-    assert 0.9 < accepted(True) / accepted(False) < 0.97
+    assert 0.93 < accepted(True) / accepted(False) / (1 - RECOVERY_SHARE) < 1

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Callable
 
+from clippool.protocol.admission.pacing import RECOVERY_SHARE
 from clippool.protocol.consensus.replica import Replica
 from clippool.protocol.messages import Heartbeat
 from clippool.protocol.reports.tables import NEVER
@@ -10,8 +11,8 @@ from clippool.protocol.timing import SLOW_TICK_S
 from clippool.reducer.peers import Peers
 
 BUSY_SHARE = 0.75  # of a reducer's time. Below it, copies go at full speed
-# How much of a busy reducer's time the copies for all its siblings may take.
-RECOVERY_SHARE = 0.15  # until the sibling votes again, one more failure would stop jobs
+# How much of a busy reducer's time the copies for all its siblings may take. A recovery gets more than a
+# repair: until the sibling votes again, one more failure would stop jobs.
 MIN_RECOVERY_SHARE = 0.1  # however long the donor's queue is
 REPAIR_SHARE = 0.05
 IDLE_WORK_SHARE = 0.02  # for what nobody waits for, even of an idle reducer

@@ -206,7 +206,9 @@ class Call:
                 self.is_split |= not self._in_turn
             elif self.unasked and self.poll.awaited and self.is_queued_at(self.poll.awaited):
                 continue
-            if self.unasked:
+            if self.unasked and not self.poll.awaited and self._has_new_epoch():
+                await self._try_again()  # the others would decline the old epoch's request too
+            elif self.unasked:
                 self.poll.ask(self.unasked.pop(0), self._message)
             elif not is_answered and (self._is_stuck() or self._must_give_up() or self._has_new_epoch()):
                 await self._try_again()

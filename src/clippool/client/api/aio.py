@@ -419,7 +419,10 @@ class AsyncJobHandle:
     async def _read(self, began: float, held_until: float, deadline: float) -> Job:
         request = HeldRequest(self._path, self._client._waits.hold_until(began, held_until), deadline)
         try:
-            return from_json(body_of(await self._client._ask(request)), Job)
+            job = from_json(body_of(await self._client._ask(request)), Job)
+            if job.result:
+                self._client._channel.note_result(self._path)
+            return job
         except asyncio.CancelledError:
             self._client._waits.note_cancelled(request)
             raise

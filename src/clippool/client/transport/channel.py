@@ -13,6 +13,7 @@ import asyncio
 import math
 import random
 import time
+from collections import deque
 from collections.abc import Callable
 
 from clippool.client.errors import error_of
@@ -53,6 +54,7 @@ UNFENCED = (
     "/quota",
 )
 LAST_TRY_S = 0.25  # a refused submit is tried again only if this much of its time would be left
+REMEMBERED_RESULTS = 1000
 
 Outcome = Saved | Answer | ClippoolError
 
@@ -154,6 +156,7 @@ class Channel:
         self._slow_ping_s, self._slow_ping_at = 0.0, 0.0
         self._usual_s = self._granted_s = self._granted_at = 0.0
         self._tries = OpenTries()
+        self._results = deque[tuple[str, int]](maxlen=REMEMBERED_RESULTS)  # a job's path, and `_last_id` then
         self.due = 0.0
         self.closed = False
         self.holders: list[Callable[[list[bytes]], bool]] = []  # each reporter's `Sender.holds`
@@ -208,13 +211,24 @@ class Channel:
         if self._requests.pop(request.message.id, None):
             self._hang_up_on([request])
 
+    def note_result(self, job_path: str) -> None:
+        """Call on seeing that a job has its result."""
+        self._results.append((job_path, self._last_id))
+
+    def _may_act(self, call: Call) -> bool:
+        """A read changes nothing, and nor does a `close` whose job has got its result since it was sent."""
+        return call.method != "GET" and not any(
+            call.id <= last_id and call.target == f"{path}/close" for path, last_id in self._results
+        )
+
     def _hang_up_on(self, given_up: list[Request]) -> None:
         """A node acts while its caller seems to wait, so such a change could undo the caller's next call.
 
         A submit undoes nothing but a 429 for the same id, so one that has arrived is left to that repeat.
+        A hang-up is costly: every other call on the connection is sent again, and no submit as a first try.
         """
         for request in given_up:
-            if isinstance(request.message, Call) and request.message.method != "GET":
+            if isinstance(request.message, Call) and self._may_act(request.message):
                 for link in filter(None, (*request.left_on, request.link)):
                     is_open = link.transport and self._loop and not self._loop.is_closed()
                     if request.is_submit:

@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 from clippool.model.cluster import Tuning
 from clippool.model.spec import Spec, StoredSpec
-from clippool.protocol.admission.capacity import Capacity, Usage
+from clippool.protocol.admission.capacity import AVERAGE_S, Capacity, Usage
 from clippool.protocol.consensus.state import State
 from clippool.protocol.job.work import LARGE_CELLS, cells_of, work_of
 from clippool.protocol.messages import Busy, Pace
@@ -31,9 +31,10 @@ REFUSAL_HOLDS_S = DEPTH_S / 2  # so the bucket does not overflow while nobody as
 LED_PART = 0.3
 TOO_FAST = "jobs are arriving faster than the reducers can finish them"
 RECENT_S = 4.0  # for how long an owner's admissions count against it
-# Kept free while a replica is down, for the copies that it will want. A cut at its return would be too late.
-# From then on the copies lower the measured speed, so nothing more is taken off.
-RETURN_SHARE = 0.05
+# How much of a busy reducer's time the copies for a returned replica may take. It is kept free while that
+# replica is down, since a cut at its return would be too late. From then on the copies lower the measured
+# speed, so nothing more is taken off.
+RECOVERY_SHARE = 0.15
 
 
 class Led(NamedTuple):
@@ -62,6 +63,7 @@ class Admission:
         self._state, self._tuning, self.capacity = state, tuning, Capacity(cores, quickness)
         state.most_cells = (1 + 2 * RESERVE) * tuning.max_open_shards_per_reducer
         self._share = self._led_share = self._cost_after_loss = 1.0
+        self._let_in = 0.0  # the work of new jobs, which fades as `capacity.done` does
         self._peak_tokens, self._own_tokens, self._own_rate, self._owed = self._depth, 0.0, 0.0, 0.0
         self._is_outrun = self._are_others_outrun = False
         self._recent: dict[str | None, float] = {}  # the instalments that each owner has lately paid
@@ -74,7 +76,8 @@ class Admission:
     @property
     def _depth(self) -> float:
         speed, done = self.capacity.speed, self.capacity.done
-        return DEPTH_S * speed + IDLE_BURST * self._share * max(1 - done / speed / IDLE_SHARE, 0)
+        coming = max(self._let_in - done * AVERAGE_S, 0)  # a reducer that awaits much work only looks idle
+        return DEPTH_S * speed + max(IDLE_BURST * self._share * (1 - done / speed / IDLE_SHARE) - coming, 0)
 
     def observe(self, usage: Usage, held: float, led: Iterable[Led], inherited: float = 0) -> None:
         """Refill the buckets. `held` is the share of the cluster's jobs that this reducer replicates.
@@ -84,12 +87,13 @@ class Admission:
         """
         self.capacity.observe(usage)
         self._cost_after_loss = 1 + LED_PART * inherited
+        self._let_in *= math.exp(-usage.elapsed_s / AVERAGE_S)
         kept = math.exp(-usage.elapsed_s / RECENT_S)
         self._recent = {owner: work * kept for owner, work in self._recent.items() if work > 1}
         self._share, self._led_share, self._own_rate = held or 1, 0, 0
         self._is_outrun, self._are_others_outrun = self._peak_tokens < 0, False
         for share, others, has_replica_down in led:
-            self._own_rate += share * _agreed([self.pace, *others]) * (1 - RETURN_SHARE * has_replica_down)
+            self._own_rate += share * _agreed([self.pace, *others]) * (1 - RECOVERY_SHARE * has_replica_down)
             self._led_share += share
             self._are_others_outrun |= any(pace.is_outrun for pace in others)
         self._peak_tokens = min(self._peak_tokens + self.capacity.peak_rate * usage.elapsed_s, self._depth)
@@ -107,6 +111,7 @@ class Admission:
 
     def count(self, spec: Spec) -> None:
         """Charge the peak bucket for a new job that this reducer replicates. `refusal` does for its own."""
+        self._let_in += self._instalment(spec)
         self._count(self._instalment(spec))
 
     def count_refused(self, work: float) -> None:
