@@ -36,3 +36,21 @@ None was timed by itself.
 | By reading: a submit that was declined for its old epoch was offered to the other replicas unchanged | It is made again for the new epoch at once |
 
 A submit still takes as many turns. No message, vote or record changed, so the model in `proofs/` did not.
+
+## The goal
+
+**It is met in two runs of three.** `experiments/overload/side_by_side.py` ran on 32 quiet cores, with three reducers on three cores in each trial.
+Four holds of 300 s ran at once. At 64, 72 and 80 jobs a second, p99 was 0.71, 0.79 and 1.20 s. At 90, 17% were refused. So capacity is 72, to within a ninth.
+Three surges then ran at once, and all 36,716 results were exact.
+
+| Finished | p99, s | Unanswered, of 46,656 | Normal after, s |
+|---|---|---|---|
+| 104% | 0.81 | 0 | 3.4 |
+| 106% | 1.12 | 0 | **13.4** |
+| 100% | 0.80 | 0 | 4.1 |
+
+- The slowest jobs took 2.9, 2.4 and 1.9 s.
+- More finished than in 3010, but that is no gain of these changes. Pooling became faster in between, and the machine was another. It also ran three trials during the surges, and four during the holds, so their capacity may have been over 72.
+- The second run refused jobs for 10 s after the surge, and then one more. We kept only the first run's timeline. There, the returned node began to vote about 35 s after its start, just as the surge ended.
+  It was still copying, its measured speed was a quarter under its siblings', and the slowest replica sets the pace. That is the likely cause, and it is not fixed.
+- The lost zone and the crowd were not run again.
