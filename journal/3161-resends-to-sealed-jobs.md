@@ -41,3 +41,10 @@ These are `burst_with_a_kill.py --pairs 2 --cluster-cpus 0-11`, in turns on a qu
 **The goal of 1.3 times is missed,** at 1.4, 1.4 and 2.6. Each survivor pools 1.5 times as many jobs. Peers saw the dead node's sockets close at 40 to 92 ms, for a kill that was due at 20.
 The median is now steady, but some kills still leave a tail of about 0.5 s, which we did not trace after the change. One guess is the hold's limit, after which resends again compete with the last closes.
 Once jobs have closed, a resend that includes a losing duplicate also still goes through `take_rivals` job by job, which delays receipts.
+
+The final runs took turns with 0.11.0, and none failed a gate. With five times the jobs, the burst's gain is smaller than above, at about 9%. `staggered` shows no change.
+
+| p99 in ms; CPU seconds per million reports | 0.11.0 | 0.12 |
+|---|---|---|
+| `burst --rounds 10` | 209, 202, 204; 5.5, 5.3, 5.4 | 197, 185, 176; 5.5, 5.1, 4.6 |
+| `staggered --duration 10` | 151, 57, 50; 140, 106, 109 | 57, 48, 74; 103, 107, 108 |
