@@ -38,4 +38,5 @@ The earlier code was not run for 385 s. Side by side for 230 s at 10 jobs a seco
 In a profile of the shipper, checking each job's digest is 27%, open jobs are 10%, and writing is 10%. Much of the rest is TLS and sockets.
 Dropping the digest would save about one point, but a wrong copy would then be found only when the cluster might be gone. Letting open jobs wait two rounds would spare `tenfold`'s jobs of 10 s, and no longer ones. We did neither.
 
-**Tests:** `tests/backup/test_tails.py`.
+**Not adopted.** It adds a stored format that every later release would have to read, and its gain over the earlier code is not shown. `experiments/backup_tails.patch` has it, with its tests.
+Three long runs of each would decide.

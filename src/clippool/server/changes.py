@@ -24,7 +24,6 @@ from clippool.storage.archive import Kind
 
 SLICE_CELLS = 8192  # are read between two turns of the event loop
 MAX_ANSWER_BYTES = 2 * 2**20  # an answer ends with the slice that passes this
-MAX_LATE_BYTES = 32 * 2**20
 MAX_RECORDS = 65_536  # of each kind, in one answer
 _RUN = secrets.randbits(63)  # a cursor holds for one run of the process, since a disk may be swapped between
 
@@ -54,7 +53,6 @@ class ListRecords(msgspec.Struct, tag="records"):
     reducer: int
     run: int = 0
     read: Read = {}
-    takes_late: bool = False
 
 
 class Records(msgspec.Struct):
@@ -62,7 +60,6 @@ class Records(msgspec.Struct):
     run: int
     read: Read
     has_more: bool
-    late: bytes = b""  # those records as stored, oldest first, if they are wanted, few, and in no doubt
 
 
 class Cursor(msgspec.Struct, array_like=True):
@@ -119,8 +116,6 @@ async def list_records(reducer: Reducer, asked: ListRecords) -> Records:
         rows, answer.read[kind] = await reducer.ports.archive.records_after(kind, read, MAX_RECORDS)
         answer.tables[kind] = rows.tobytes()
         answer.has_more |= len(rows) >= MAX_RECORDS
-        if kind == "late" and asked.takes_late and asked.run == _RUN:
-            answer.late = await reducer.ports.archive.stored_late(read, rows, MAX_LATE_BYTES)
     return answer
 
 

@@ -42,7 +42,7 @@ from clippool.storage.late_owed import Debt
 from clippool.storage.late_parts import Digests, Outline, digests_in
 from clippool.storage.old_rows import have_digest
 from clippool.storage.results import LostResult, Matches, Remains, Results
-from clippool.storage.segment import HEADER_BYTES, MARK_BYTES, TABLE, Record, Slice
+from clippool.storage.segment import MARK_BYTES, TABLE, Record, Slice
 from clippool.storage.store import MAX_SEGMENT_RECORDS, SegmentStore
 from clippool.storage.witness import Witness
 
@@ -590,26 +590,6 @@ class Archive:
             return np.concatenate(found), counts
 
         return await self._read(find)
-
-    async def stored_late(self, read: Mapping[int, int], rows: Rows, max_bytes: int) -> bytes:
-        """The records that `records_after` gave for `read`, oldest first and unverified. Empty if they pass
-        `max_bytes`, or if any may stand for a loss."""
-        store, size = self._late.store, int(rows["size"].sum(dtype=np.int64)) + HEADER_BYTES * len(rows)
-
-        def find() -> bytes:
-            found, left = list[bytes](), rows[::-1]
-            for number in sorted(store.spans.copy()):
-                if (count := read.get(number, 0)) >= 0 and len(
-                    own := store.table(number)[count:][: len(left)]
-                ):
-                    if own.tobytes() != left[: len(own)].tobytes():
-                        return b""
-                    found.append(store.stored(number, own))
-                    left = left[len(own) :]
-            return b"".join(found) if sum(map(len, found)) == size else b""
-
-        is_fit = 0 < size <= max_bytes and not self.doubts_late and not self.broken_late()
-        return await self._read(find) if is_fit else b""
 
     async def lacking_among(self, keys: Sequence[int]) -> list[int]:
         """Those of these jobs whose counted reports should be here and are not."""

@@ -325,11 +325,6 @@ class SegmentStore:
     def read_slice(self, key: int, place: int, start: int, size: int) -> Slice | None:
         return segment.read_slice(self.folder, file_name(place >> 32), place & 0xFFFFFFFF, key, start, size)
 
-    def stored(self, number: int, rows: Rows) -> bytes:
-        """These neighbouring records of a segment, with their headers. They are not verified."""
-        start, end = int(rows["offset"][0]), int(rows["offset"][-1]) + int(rows["size"][-1])
-        return self.folder.read(file_name(number), start, end + segment.HEADER_BYTES - start)
-
     def read_many(self, keys: Iterable[int]) -> Iterator[Record | None]:
         """Quick for keys in the order of their places, since one read then serves many records."""
         start, data = 0, b""

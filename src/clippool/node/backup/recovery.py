@@ -12,7 +12,7 @@ from clippool.model.errors import NotFound, Unavailable
 from clippool.model.rows import Rows
 from clippool.model.spec import key_of
 from clippool.node.admin.operations import Operator
-from clippool.node.backup import backup_ledger, copying, interrupted, parts, tails
+from clippool.node.backup import backup_ledger, copying, interrupted, parts
 from clippool.node.backup.copying import Summary
 from clippool.node.backup.packs import Piece
 from clippool.node.backup.reach import reach
@@ -65,9 +65,8 @@ async def restore(
     jobs.clear()
     say("The open jobs are restored. Closed jobs follow, from the newest back")
 
-    digests, newest = list[Rows](), await asyncio.to_thread(tails.read, series)
-    closed = tails.added_to(parts.read(series.each(CLOSED), marks, digests), newest)
-    await copying.load(operator, closed, digests, summary)
+    digests = list[Rows]()
+    await copying.load(operator, parts.read(series.each(CLOSED), marks, digests), digests, summary)
     return summary
 
 

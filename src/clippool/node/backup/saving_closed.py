@@ -1,7 +1,7 @@
 """Keeps a series' parts up to date with the cluster's archives.
 
 Each reducer lists its new records. A job is copied if one of its records has a mark that the series lacks.
-New late reports go to `tails` first. A copy that is made only for them leaves the counted reports out.
+Late reports trickle in for minutes, so a copy that is made only for them leaves the counted reports out.
 """
 
 import asyncio
@@ -15,7 +15,7 @@ from clippool.model.errors import Unavailable
 from clippool.model.rows import Rows
 from clippool.model.spec import key_of
 from clippool.node.admin.operations import Operator
-from clippool.node.backup import backup_file, copying, parts, tails
+from clippool.node.backup import backup_file, copying, parts
 from clippool.node.backup.reach import Reach
 from clippool.node.backup.series import CLOSED, MARKS, Series
 from clippool.protocol.job.amendments import Amendments
@@ -54,7 +54,6 @@ class ClosedSaver:
         self.damaged_parts: set[str] = set()
         self.amended = Amendments()
         self._clean = 0, set[str]()  # the parts that have none of the first so many deleted jobs
-        self._tails, self._has_caught_up = tails.TailSaver(series, every_s), False
         self._forget()
 
     def _forget(self) -> None:
@@ -62,6 +61,7 @@ class ClosedSaver:
         self._marks, self._keys = _Numbers(), _Numbers()
         self._cursors: dict[str, ListRecords] = {}
         self._unsaved = parts.no_marks()
+        self._waited: Keys | None = None  # the jobs left from the last round, or None if none may wait now
         # By key, the jobs that could not be saved whole: when to try again, and the last pause.
         self.troubled: dict[int, tuple[float, float]] = {}
         self._ids: dict[int, str] = {}  # of those, where known
@@ -74,44 +74,41 @@ class ClosedSaver:
         keys = self.troubled.keys() - self.amended.deleted.keys()
         return sorted(self._ids.get(key) or f"key {key:016x}" for key in keys)
 
+    def has_waiting(self) -> bool:
+        """Whether `save` left any late reports for the next round."""
+        return bool(self._are_waiting().any())
+
+    def _are_waiting(self) -> NDArray[np.bool_]:
+        if self._waited is None:
+            return np.zeros(len(self._unsaved), bool)
+        return self._lack_only_late(self._unsaved) & ~np.isin(self._unsaved["key"], self._waited)
+
     def _lack_only_late(self, jobs: Rows) -> NDArray[np.bool_]:
         has = self._marks.has
         return has(parts.marks_of("results", jobs)["mark"]) & has(parts.marks_of("counted", jobs)["mark"])
 
-    async def save(self, reach: Reach) -> bool:
+    async def save(self, reach: Reach, *, may_wait: bool) -> bool:
         """Work for about one interval, newest jobs first. Returns whether it has caught up.
 
-        A reducer that fails is dropped from `reach`.
+        A reducer that fails is dropped from `reach`. With `may_wait`, a saved job that has got late reports
+        since the last round is left for the next, by when it often has more.
         """
         await asyncio.to_thread(self._read_marks)
-        until, unlisted = time.monotonic() + self._every_s, list(reach.answers)
+        self._waited = self._unsaved["key"] if may_wait and self._cursors else None
+        until = time.monotonic() + self._every_s
+        unlisted = list(reach.answers)
         while True:
-            found = list[tails.Tail]()
-            have_more = await asyncio.gather(*(self._list(reach, name, found) for name in unlisted))
+            have_more = await asyncio.gather(*(self._list(reach, name) for name in unlisted))
             unlisted = [name for name, has_more in zip(unlisted, have_more, strict=True) if has_more]
-            await asyncio.to_thread(self._save_tail, found, is_listed=not unlisted)
             if len(keys := self._due()):
                 await self._save_part(reach, keys)
             if (is_done := not unlisted and not len(self._due())) or time.monotonic() > until:
-                self._has_caught_up = is_done and not reach.short()
                 return is_done
-
-    def _save_tail(self, found: list[tails.Tail], *, is_listed: bool) -> None:
-        """A later writer takes a tail's record to mean that the series has all the job's earlier ones."""
-        self._note_unsaved(self._tails.take_due())
-        marks = parts.marks_of("late", np.concatenate([tails.Tail().table, *(one.table for one in found)]))
-        behind = marks.compress(np.isin(marks["key"], self._unsaved["key"])) if is_listed else marks
-        self._note_unsaved(behind)
-        self._tails.add(tails.joined(found, behind["key"]))
-
-    def _note_unsaved(self, marks: Rows) -> None:
-        if len(new := marks.compress(~self._marks.has(marks["mark"]))):
-            self._unsaved = parts.distinct([self._unsaved, new])
 
     def _read_marks(self) -> None:
         names = self._series.sizes(CLOSED).keys()
         self.damaged_parts.intersection_update(names)
-        if self._tails.survey() or self._parts - names:
+        if self._parts - names:
             self._forget()
         found = parts.read_marks(self._series, names - self._parts)
         self._parts.update(found)
@@ -123,7 +120,7 @@ class ClosedSaver:
             self._keys.add(marks["key"])
             self._unsaved = self._unsaved[~self._marks.has(self._unsaved["mark"])]
 
-    async def _list(self, reach: Reach, name: str, found: list[tails.Tail]) -> bool:
+    async def _list(self, reach: Reach, name: str) -> bool:
         node, index = reducers_of(reach.nodes)[name]
         try:
             listed = await self._operator.link.call(
@@ -132,22 +129,17 @@ class ClosedSaver:
         except Unavailable:
             reach.answers.pop(name, None)
             return False
-        takes_late = reach.map.known_format >= tails.TAILS_FORMAT and not listed.has_more
-        self._cursors[name] = ListRecords(index, listed.run, listed.read, takes_late)
+        self._cursors[name] = ListRecords(index, listed.run, listed.read)
         for kind, table in listed.tables.items():
             records = np.frombuffer(table, TABLE)
-            if kind == "late" and listed.late:
-                found.append(tails.Tail(records[::-1], listed.late))
-                continue
             latest = records.take(np.unique(records["key"], return_index=True)[1])
             marks = parts.marks_of(kind, latest)
-            if kind == "late" and len(marks):
-                marks = marks.compress(~np.isin(marks["mark"], self._tails.needed()["mark"]))
-            self._note_unsaved(marks)
+            if len(new := marks[~self._marks.has(marks["mark"])]):
+                self._unsaved = parts.distinct([self._unsaved, new])
         return listed.has_more
 
     def _due(self) -> Keys:
-        now, rows = time.monotonic(), self._unsaved
+        now, rows = time.monotonic(), self._unsaved[~self._are_waiting()]
         if resting := [key for key, (retry_at, _) in self.troubled.items() if now < retry_at]:
             rows = rows[~np.isin(rows["key"], np.array(resting, np.uint64))]
         if len(rows) > PART_JOBS:
@@ -172,7 +164,6 @@ class ClosedSaver:
         if len(marks):
             self._parts.add(await asyncio.to_thread(parts.add, self._series, data, marks, writer.has_reports))
         self._note_saved(marks)
-        self._tails.note_copied(keys[is_whole])
         self._unsaved = self._unsaved[~np.isin(self._unsaved["key"], keys[is_gone])]
         self._ids |= ids
         for key in self.troubled.keys() & keys[is_whole | is_gone].tolist():
@@ -187,8 +178,6 @@ class ClosedSaver:
 
     def tidy(self, expired_before_ms: float) -> None:
         """One step of compaction. A damaged part stays as it is, and the cluster's copies are saved anew."""
-        deleted = np.fromiter(self.amended.deleted, np.uint64, len(self.amended.deleted))
-        self._tails.tidy(expired_before_ms, deleted, has_caught_up=self._has_caught_up)
         sizes = self._series.sizes(CLOSED)
         sizes = {name: sizes[name] for name in sorted(sizes.keys() & self._parts - self.damaged_parts)}
         if names := parts.next_to_compact(sizes, expired_before_ms):

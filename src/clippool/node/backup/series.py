@@ -1,8 +1,7 @@
 """A *series* is the continuous backup of one cluster's life: a folder of a store, with these folders in it.
 
 `closed/` has closed jobs, `marks/` says what each of those objects holds, and `open/` has open jobs.
-`tails/` has the newest late reports, and `ledger/` the ledger's keys. `rounds/` says when the backup was last
-brought up to date.
+`ledger/` has the ledger's keys, and `rounds/` says when the backup was last brought up to date.
 
 No object ever changes, each has a name of its own, and they merge in any order. One is deleted only after all
 that matters in it is in another. So two writers at once, or one that is killed, do no harm.
@@ -20,9 +19,9 @@ from clippool.node.backup.stores import Store
 from clippool.protocol.job.outcome import iso_time
 from clippool.storage.folder import either_copy, twice
 
-FORMAT = 2  # it adds tails. The objects themselves are all as in format 1
-CLOSED, MARKS, OPEN, TAILS, LEDGER, ROUNDS = FOLDERS = "closed", "marks", "open", "tails", "ledger", "rounds"
-_END = ".v1"
+FORMAT = 1
+CLOSED, MARKS, OPEN, LEDGER, ROUNDS = FOLDERS = "closed", "marks", "open", "ledger", "rounds"
+_END = f".v{FORMAT}"
 
 T = TypeVar("T")
 
@@ -37,13 +36,6 @@ class Series:
     def __init__(self, store: Store, name: str) -> None:
         self._store, self._prefix = store, f"{name}/" if name else ""
         self.name, self.location = name, f"{store.location}/{name}".rstrip("/")
-        self._has_format = False
-
-    def shut_out_earlier_releases(self) -> None:
-        """They would overlook its tails, but refuse a series with an object of a later format."""
-        if not self._has_format:
-            self._store.put(f"{self._prefix}{ROUNDS}/format.v{FORMAT}", b"\n")
-            self._has_format = True
 
     def sizes(self, folder: str) -> dict[str, int]:
         """By name, in the order of the numbers that `add` was given."""
@@ -52,7 +44,7 @@ class Series:
             name, _, version = path.rpartition("/")[2].rpartition(".v")
             if version.isdigit() and int(version) > FORMAT:
                 raise Invalid(f"{self.location} is in format {version}, which needs a later release")
-            if path.endswith(_END):
+            if version.isdigit():
                 found[name] = size
         return found
 

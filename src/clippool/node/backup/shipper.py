@@ -52,13 +52,14 @@ class Shipper:
         self._closed = ClosedSaver(series, operator, self._every_s)
         self._ledger: tuple[list[str], dict[bytes, bytes]] = [], {}  # its object's name, and its contents
         self._last = series.last_round()
+        self._caught_up_at: float | None = None  # when the last round began, if it caught up with a quorum
         self._scrubber = Scrubber(series, {OPEN: self._open.check, CLOSED: self._closed.check})
 
     async def save(self) -> Progress:
         """Open jobs go first, so that one which closes meanwhile is found in the archive.
 
         A job that is younger than one interval waits for the next round, by when a short one has closed.
-        The backup's age counts that wait.
+        So may new late reports. The backup's age counts both waits.
         """
         began, before = time.monotonic(), self._reach
         at_ms = max(time.time_ns() // 10**6, self._last.at_ms + 1)  # the last writer's clock may be ahead
@@ -70,8 +71,10 @@ class Shipper:
         unlisted_s = max((answer.unlisted_s for answer in now.answers.values()), default=0)
         lacks = [] if (has_ledger := await self._save_ledger()) else [copying.WITHOUT_LEDGER]
         await self._open.save(now, at_ms)
-        if not (is_whole := await self._closed.save(now)):
+        if not (is_whole := await self._closed.save(now, may_wait=self._caught_up_at is not None)):
             lacks.append("closed jobs that it has yet to copy")
+        if self._caught_up_at is not None and self._closed.has_waiting():
+            unlisted_s = max(unlisted_s, began - self._caught_up_at)
         if short := now.short():
             lacks.append(about_short(short, now.map, now.answers))
         if has_ledger and self._closed.troubled_ids():
@@ -82,6 +85,7 @@ class Shipper:
         if damaged := sorted(self._closed.damaged_parts):
             lacks.append(f"any jobs that only its damaged parts hold, such as {path_of(CLOSED, damaged[0])}")
         is_whole &= not short
+        self._caught_up_at = began if is_whole else None
         whole_at_ms = at_ms - round(unlisted_s * 1000) if is_whole else self._last.whole_at_ms
         self._last = Round(at_ms, whole_at_ms, lacks)
         self._series.replace(ROUNDS, list(self._series.sizes(ROUNDS)), self._last)
