@@ -122,11 +122,17 @@ def _telling_keys(logs: list[Log], rules: Rules) -> set[str]:
         same = {key for key in ("task_id", "run_id", "eval_set_id") if _share(one, other, key)}
         if "task_id" in same or _arguments(one) != _arguments(other):
             continue
-        if "run_id" in same or rules.repeats == "apart":
+        if ("run_id" in same and not _is_part(one)) or rules.repeats == "apart":
             keys.update(differing([own, theirs]) or ["task_id"])
-        elif "eval_set_id" in same:
+        elif same:
             keys.update(differing([own, theirs]))
     return keys
+
+
+def _is_part(log: Log) -> bool:
+    """A worker may write several logs of one task at once, and Inspect then gives them one `run_id`."""
+    stamp = (log["eval"].get("metadata") or {}).get(STAMP)
+    return type(stamp) is dict and "part" in stamp
 
 
 def _share(one: Log, other: Log, key: str) -> bool:
