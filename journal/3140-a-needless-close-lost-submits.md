@@ -53,4 +53,5 @@ Three surges then ran at once, and all 36,716 results were exact.
 - More finished than in 3010, but that is no gain of these changes. Pooling became faster in between, and the machine was another. It also ran three trials during the surges, and four during the holds, so their capacity may have been over 72.
 - The second run refused jobs for 10 s after the surge, and then one more. We kept only the first run's timeline. There, the returned node began to vote about 35 s after its start, just as the surge ended.
   It was still copying, its measured speed was a quarter under its siblings', and the slowest replica sets the pace. That is the likely cause, and it is not fixed.
-- The lost zone and the crowd were not run again.
+
+`benchmarks/slow_node.py`, on four cores of a busy machine, had a p99 of 0.053, 0.058 and 0.047 s. The lost zone and the crowd were not run again.
