@@ -20,6 +20,8 @@ from inspect_ai.scorer import (
 )
 
 import clippool.inspect
+from clippool.formats.readers.inspect_tasks import name_tasks
+from clippool.formats.rules import Rules
 from clippool.model.shard import Shard
 from tests.commands import as_json, run
 from tests.formats.inspect_tasks import MODEL, quiz
@@ -197,3 +199,10 @@ def test_a_run_from_a_held_job_is_held_too(options, client, name):
     for _ in ("submits", "resumes"):
         job = clippool.inspect.run(quiz(rights(1, 0, 1)), f"{name}-more", spec={"from_job": name}, **options)
         assert (job.status().status, job.status().spec.close) == ("running", "hold")
+
+
+@pytest.mark.parametrize(("stamp", "tasks"), [({"job": "j", "part": "p"}, 1), ({"job": "j"}, 2)])
+def test_a_workers_logs_are_one_task_though_they_share_a_run(stamp, tasks):
+    own = {"task": "t", "run_id": "run", "metadata": {"clippool": stamp}}
+    logs = {id: {"eval": own | {"task_id": id}} for id in "ab"}
+    assert len(set(name_tasks(logs, Rules()).values())) == tasks
