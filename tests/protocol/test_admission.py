@@ -9,7 +9,7 @@ import pytest
 from clippool.model.cluster import Tuning
 from clippool.model.spec import Metric, Spec, StoredSpec
 from clippool.protocol.admission.capacity import FIRST_SPEED_PER_CORE, WORK_PER_SYSTEM_CALL, Capacity, Usage
-from clippool.protocol.admission.pacing import RECOVERY_SHARE, Admission, Led
+from clippool.protocol.admission.pacing import Admission, Led
 from clippool.protocol.consensus.state import State
 from clippool.protocol.job.work import work_of
 from clippool.protocol.messages import Decide, Pace
@@ -209,4 +209,4 @@ def test_a_surge_leaves_room_for_the_return_of_a_replica_that_is_down():
         reducer.run(2 * USUAL_CAPACITY, 60)
         return reducer.run(2 * USUAL_CAPACITY, 60)[0]
 
-    assert 0.93 < accepted(True) / accepted(False) / (1 - RECOVERY_SHARE) < 1
+    assert 0.93 < accepted(True) / accepted(False) / 0.85 < 1

@@ -111,7 +111,7 @@ def test_a_job_too_short_to_be_sure_of_a_check_names_the_broken_worker_and_allow
 def test_a_job_that_waits_for_a_check_closes_once_the_suspect_is_cleared():
     fleet, job = one_of_three_scores_zeros(80, heals_at=16)
     assert fleet.run(until=21).scheduler.jobs[job.id].outbox.awaits_check
-    assert not fleet.run().convictions and len(job.reports) == 80 and job.closed_at < 900
+    assert not fleet.run().convictions and len(job.reports) == 80 and job.closed_at < 300
 
 
 def test_a_job_waits_for_no_check_past_half_of_its_deadline():
