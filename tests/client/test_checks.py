@@ -66,6 +66,23 @@ async def test_a_report_that_moves_to_another_node_is_announced_there_first(node
 
 
 @on_fakes(1)
+async def test_a_client_can_be_asked_before_it_opens_a_reporter(nodes):
+    async with AsyncClient((node := nodes[0]).url, TOKEN) as client:
+        await client.connect()
+        assert node.signals == [("Reporting", 0)]
+
+
+@on_fakes(2)
+async def test_an_idle_reporter_whose_node_dies_can_be_asked_at_another(nodes):
+    async with AsyncClient([node.url for node in nodes], TOKEN) as client:
+        (reporter := client.reporter("w")).report("j", 0, 0.5, 10, 20)
+        await until(lambda: reporter.saved == 1)
+        first, second = nodes if nodes[0].batches else nodes[::-1]
+        first.kill()
+        await until(lambda: second.signals)
+
+
+@on_fakes(1)
 async def test_a_node_of_an_earlier_release_hears_nothing_new(nodes, monkeypatch):
     monkeypatch.setattr(stream, "SWITCHED", stream.SWITCHED.replace(b": 3\r", b": 2\r"))
     async with AsyncClient(nodes[0].url, TOKEN) as client, client.reporter("w") as reporter:

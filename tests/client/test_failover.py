@@ -507,3 +507,20 @@ async def test_a_client_returns_to_its_first_node_once_that_serves_again(nodes, 
         first.status = 200
         while await serving(client, nodes) is not first:
             pass
+
+
+@pytest.mark.parametrize(
+    ("method", "path", "status"),
+    [("POST", "/v1/jobs/j/share", 200), ("DELETE", "/v1/jobs/j", 403), ("PUT", "/v1/jobs/j", 403)],
+)
+@on_fakes(2)
+async def test_a_change_that_another_node_has_answered_is_hung_up_on_at_the_silent_one(
+    nodes, method, path, status
+):
+    async with client_of(nodes) as client:
+        pause(await serving(client, nodes))
+        link = client._channel._current.link
+        for node in nodes:
+            node.status = status
+        await asyncio.gather(client.call(method, path), return_exceptions=True)
+        assert any(call.target == path for node in nodes for call in node.calls) and not link.transport

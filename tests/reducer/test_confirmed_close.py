@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from types import SimpleNamespace
 
 import pytest
 
@@ -126,6 +127,18 @@ async def test_a_restarted_reducer_cannot_vouch_for_a_job_from_before(world):
 async def test_reports_that_keep_coming_quickly_after_the_close_count(world):
     Client(world)
     team = await begin(world)
+    coming = world.spawn(world.call(lambda one: send(one, range(600, 630), 0.02), "n1/0"))
+    await asyncio.sleep(0.1)
+    assert len((await close(team))[1].counted) == 630
+    await coming
+
+
+@scenario
+async def test_they_count_too_if_the_clock_of_the_node_that_takes_them_is_behind(world):
+    Client(world)
+    team = await begin(world)
+    ingest = world.processes["n1/0"].reducer.ingest
+    ingest._clock = SimpleNamespace(wall_ns=lambda clock=ingest._clock: clock.wall_ns() - 600 * 10**9)
     coming = world.spawn(world.call(lambda one: send(one, range(600, 630), 0.02), "n1/0"))
     await asyncio.sleep(0.1)
     assert len((await close(team))[1].counted) == 630

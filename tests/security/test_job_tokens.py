@@ -210,3 +210,37 @@ def test_a_limited_fleets_worker_runs_jobs_whose_reports_name_its_token(lab, tok
                     assert [one.token for one in job.reports()] == ["both"] * 3
         finally:
             worker.kill()
+
+
+def by_rollouts(lab, token, shards, **fields):
+    body = {
+        "rollouts": [
+            {"job": job, "shard": shard, "rollout": 0, "scores": 1} | fields for job, shard in shards
+        ]
+    }
+    return [
+        (one["index"], one["code"]) for one in lab.call(token, "POST", "/v1/rollouts", body).json["refused"]
+    ]
+
+
+@pytest.mark.parametrize("send", [by_json, by_rollouts])
+def test_a_redo_of_its_worker_ends_a_token_and_no_later_one(lab, tokens, send):
+    job = submit(lab, owner := tokens["red"], rollouts_per_shard=1)
+
+    def post(verb, body, token=owner):
+        return lab.call(token, "POST", f"/v1/jobs/{job}/{verb}", body)
+
+    def token_for(worker):
+        return post("tokens", {"tokens": [{"shards": [[0, 9]], "worker": worker, "ttl_s": 600}]}).json[
+            "tokens"
+        ][0]
+
+    liar, other = token_for("liar"), token_for("other")
+    assert send(lab, liar, [(job, 0)]) == []
+    assert post("redo", {"workers": ["liar"]}).json["generation"] == 1
+    for generation in 0, 1:
+        assert send(lab, liar, [(job, 0), (job, 1)], generation=generation) == [(0, "void"), (1, "void")]
+    assert_problem(post("failures", {"shard": 2, "error": "x"}, liar), 403, "forbidden", "was redone")
+    assert send(lab, token_for("liar"), [(job, 0)], generation=1) == send(lab, other, [(job, 3)]) == []
+    assert post("cancel", {}).json["result"]["counted"] == [[0, 0], [3, 3]]
+    assert send(lab, liar, [(job, 1)], generation=1) == [(0, "void")]  # or a `from_job` would take it

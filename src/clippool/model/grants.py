@@ -2,11 +2,16 @@
 
 A token is `job~ID~CLAIMS~SIGNATURE`. Any reducer can check it, so it is stored nowhere. Its key comes from
 the cluster's secret and the hash of the token that made it, so it ends when that one is revoked.
+
+It also ends with a redo that names its worker. Replicas see only its id, which is in the provenance of each
+of its reports, so the id has the generation that began with the worker's last redo before the token was made.
 """
 
 import base64
 import hashlib
 import hmac
+import secrets
+from collections.abc import Mapping
 from functools import cached_property
 from textwrap import shorten
 from typing import Annotated
@@ -43,7 +48,7 @@ class JobTokens(msgspec.Struct, frozen=True):
 class Grant(msgspec.Struct, frozen=True, array_like=True, dict=True):
     """What a job token allows."""
 
-    id: str  # random, and not secret
+    id: str  # from `new_id`, and not secret
     maker: bytes  # the `fingerprint` of the token that made it
     job: str
     shards: Ranges
@@ -63,6 +68,21 @@ class Grant(msgspec.Struct, frozen=True, array_like=True, dict=True):
     @cached_property
     def why_not(self) -> str:
         return f"this token can report only shards {shorten(str(self.shards), 80)} of job {self.job}"
+
+
+def new_id(generation: int) -> str:
+    return secrets.token_hex(ID_BYTES) + (f".{generation}" if generation else "")
+
+
+def why_ended(token_id: str, worker: str, redone: Mapping[int, int]) -> str:
+    """Empty unless a redo has ended the token. `redone` has the generation that each worker's redo began.
+
+    >>> [bool(why_ended(new_id(generation), "w", {key_of("w"): 2})) for generation in range(4)]
+    [True, True, False, False]
+    """
+    if redone.get(key_of(worker), 0) <= int(token_id.partition(".")[2] or 0):
+        return ""
+    return f"worker {worker} was redone after this job token was made, so it needs a new one"
 
 
 def fingerprint(token_hash: bytes) -> bytes:

@@ -28,7 +28,7 @@ BURST_S, MAX_DEBT_S = 0.5, 1
 class Drainer:
     def __init__(self, driver: Driver, senders: Senders, peers: Peers, tasks: Tasks, clock: Clock) -> None:
         self._driver, self._replica, self._senders = driver, driver.replica, senders
-        self._peers, self._tasks, self._now, self._wall_ns = peers, tasks, clock.now, clock.wall_ns
+        self._peers, self._tasks, self._now = peers, tasks, clock.now
         self._sender_count = 0  # in the whole cluster, at the last confirmation
         self._paid_until = -math.inf
         driver.replica.on_map_ended = self._on_map_ended
@@ -46,14 +46,14 @@ class Drainer:
             self._tasks.once(("drain", job.key), self._drain, job)
 
     async def _drain(self, job: JobReplica) -> None:
-        ending, since_ns = job.ending, self._wall_ns() - round(DRAIN_QUIET_S * 1e9)
+        ending, before = job.ending, job.table.least_count_since(self._now() - DRAIN_QUIET_S)
 
         def may_hasten() -> bool:
             """Reports that come quickly may go on after the `close`, and the usual wait would count them."""
             is_same = self._replica.state.jobs.get(job.key) is job and job.ending is ending
             if not is_same or ending.ended_at is None or job.is_sealed or not job.table.has_quick_snapshot:
                 return False
-            return job.table.count_since(since_ns) <= TRICKLE_SHARE * job.table.cells
+            return job.table.count - before <= TRICKLE_SHARE * job.table.cells
 
         await asyncio.sleep(GRACE_S)
         if may_hasten() and self._can_afford() and await self._all_confirm(job) and may_hasten():

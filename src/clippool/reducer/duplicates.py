@@ -69,7 +69,9 @@ class Rivals:
             if read and not read.done() and self._now() < until:
                 await asyncio.wait([read], timeout=until - self._now())
             facts = facts_to_vote_by(replica, frame, key)
-            if not (read and read.done() and before and facts and facts.closed_ms == before.closed_ms):
+            # A deleted job's tombstone has its `closed_ms`, but not the spec that these rows were judged by.
+            is_same = before and facts and facts.closed_ms == before.closed_ms and not facts.is_deleted
+            if not (read and read.done() and facts and is_same):
                 for at in repeats.numbers.tolist():
                     ack.votes[at] = Vote.RETRY
             elif not are_resends(frame, repeats, facts, read.result()):

@@ -38,7 +38,7 @@ class Senders:
         return len(self._askable)
 
     def join(self, sender: Send, *, is_new: bool = True) -> None:
-        """One that is not new has moved. Its last reducer still asks it, or has seen it leave."""
+        """One that is not new has no reporter yet, or has moved from a reducer that asks or misses it."""
         self._askable[sender] = None
         if is_new:
             self._joined_at = self._now()
@@ -50,7 +50,7 @@ class Senders:
         if sender in self._mute:
             self._mute.remove(sender)
             self.note_unaskable()
-        elif sender in self._askable:
+        if sender in self._askable:
             del self._askable[sender]
             self._left_at = self._now()
             self.on_clear(sender)

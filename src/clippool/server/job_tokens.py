@@ -1,7 +1,6 @@
-"""Making job tokens. It reads the job's spec, and writes nothing."""
+"""Making job tokens. It reads the job, and writes nothing."""
 
 import asyncio
-import secrets
 import time
 
 from clippool.model import grants
@@ -9,12 +8,21 @@ from clippool.model.codec import from_json, to_json
 from clippool.model.errors import Invalid, Unavailable
 from clippool.model.grants import Grant, JobTokens, TokenRequests
 from clippool.model.ranges import checked_triples
-from clippool.reducer.jobs import owner_of
+from clippool.model.spec import key_of
+from clippool.protocol.reports.duplicates import Outdated
+from clippool.protocol.reports.values import Closed
+from clippool.reducer.jobs import Jobs, owner_of
 from clippool.reducer.process import Reducer
 from clippool.server.routing import Request, Response, Route
 
 JOB_TOKENS_FORMAT = 8  # an earlier release would answer 401, which ends a reporter
 MAX_TURN_S = 0.002
+
+
+async def redone_workers(jobs: Jobs, job_id: str) -> dict[int, int]:
+    """As `Outdated.generations`, with every redo that has returned."""
+    found = await jobs.look(key_of(job_id), "count")
+    return found.outdated if isinstance(found, Closed) else Outdated.by(found[0].redos).generations
 
 
 def routes(reducer: Reducer, secret: str) -> list[Route]:
@@ -26,10 +34,14 @@ def routes(reducer: Reducer, secret: str) -> list[Route]:
         if reducer.maps.current.known_format < JOB_TOKENS_FORMAT:
             raise Unavailable("job tokens need every node to be upgraded", 10)
         key, maker = grants.signing_key(secret, caller.sha256), grants.fingerprint(caller.sha256)
+        redone = await redone_workers(reducer.jobs, job_id)
         made, turn_ends_at = [], time.monotonic() + MAX_TURN_S
         for one in from_json(request.body, TokenRequests).tokens:
             checked_triples(one.shards, job.spec.shards, "shards")
-            token_id, expires_ms = secrets.token_hex(grants.ID_BYTES), int((time.time() + one.ttl_s) * 1000)
+            token_id, expires_ms = (
+                grants.new_id(redone.get(key_of(one.worker), 0)),
+                int((time.time() + one.ttl_s) * 1000),
+            )
             made.append(grants.sign(key, Grant(token_id, maker, job_id, one.shards, one.worker, expires_ms)))
             if len(made[-1]) > grants.MAX_TOKEN_CHARS:
                 raise Invalid(

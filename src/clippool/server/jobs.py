@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from clippool.model import labels_filter, limits
 from clippool.model.codec import from_json, to_json
 from clippool.model.errors import Conflict, Forbidden, Invalid, Overloaded, Unavailable
+from clippool.model.grants import why_ended
 from clippool.model.job import Failure, Job, Status
 from clippool.model.spec import Spec, key_of
 from clippool.model.submission import Submission
@@ -30,6 +31,7 @@ from clippool.server import rendering, rollout_reads
 from clippool.server.access import Access
 from clippool.server.auth import REPORTERS
 from clippool.server.bodies import Body, LargeBody, Turns
+from clippool.server.job_tokens import redone_workers
 from clippool.server.offload import work_on
 from clippool.server.questions import Questions
 from clippool.server.reading import JobReader, with_progress
@@ -185,6 +187,10 @@ def routes(reducer: Reducer, reading: JobReader, access: Access) -> list[Route]:
         if grant := request.caller.grant:
             if not grant.covers(key_of(job_id), one.shard):
                 raise Forbidden(grant.why_not)
+            if not one.dry_run and (
+                why := why_ended(grant.id, grant.worker, await redone_workers(jobs, job_id))
+            ):
+                raise Forbidden(why)
             one = replace(one, worker=grant.worker)
         if team and not may_report(team, owner_of(await jobs.find(job_id))):
             raise Forbidden(why_not_theirs(job_id))

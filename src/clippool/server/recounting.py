@@ -95,7 +95,7 @@ def _for_job(source: Source, metrics: tuple[str, ...], spec: Spec) -> Source:
         return source
     check_provenance(source, len(metrics) or 1)
     if spec.seeded and not spec.task:  # any draw gives the same score, so none was lost
-        source = Provenance(source.worker, source.others, lost=() if source.lost == () else None)
+        source = replace(source, lost=None if source.lost else source.lost)
     if source == Provenance(source.worker):
         return source.worker
     if source.scores and metrics and set(metrics) < set(names := spec.metric_names):

@@ -11,7 +11,7 @@ from typing import Any
 import msgspec
 
 from clippool.model import limits
-from clippool.model.errors import ClippoolError, Unavailable
+from clippool.model.errors import ClippoolError, Overloaded, Unavailable
 from clippool.model.report import Refusal
 from clippool.model.tokens import Caller
 from clippool.reducer.process import Reducer
@@ -73,7 +73,7 @@ class Stream(Framed):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
         self.transport.set_write_buffer_limits(SLICE_BYTES)
-        self._room.streams[self._abort] = self._is_idle
+        self._room.streams[self._evict] = self._is_idle
         self._room.close_idle_streams()
 
     def _is_idle(self) -> bool:
@@ -82,7 +82,7 @@ class Stream(Framed):
     def connection_lost(self, exc: Exception | None) -> None:
         self._set_polled(False)
         self._senders.leave(self.send_frame)
-        self._room.streams.pop(self._abort, None)
+        self._room.streams.pop(self._evict, None)
         self._router.arriving.release(self._abort)
         self._router.unread.release(self._abort)
         self._unsent.clear()
@@ -94,6 +94,12 @@ class Stream(Framed):
     def _abort(self) -> None:
         self.transport.abort()
         self.connection_lost(None)
+
+    def _evict(self) -> None:
+        """The client then stays away until its next call, so until then it cannot be asked for reports."""
+        self._answer(0, problem(Overloaded("this node is short of connections", 1)))
+        self._senders.note_unaskable()
+        self._abort()
 
     def _set_polled(self, is_polled: bool) -> None:
         """A stream is polled while it sends only small batches of reports, and reads its answers."""
@@ -183,14 +189,13 @@ class Stream(Framed):
         if isinstance(request, Clear):
             self._senders.on_clear(self.send_frame)
             return
-        if not self._is_sender and isinstance(request, Reporting | Records):
-            self._is_sender = True
-            if isinstance(request, Reporting):
-                self._senders.join(self.send_frame, is_new=request.is_new)
-            else:
-                self._senders.join_mute(self.send_frame)
         if isinstance(request, Reporting):
+            self._is_sender = True
+            self._senders.join(self.send_frame, is_new=request.is_new)
             return
+        if not self._is_sender and isinstance(request, Records):
+            self._is_sender = True
+            self._senders.join_mute(self.send_frame)
         try:
             if self._router.is_finishing:
                 raise Unavailable("this node is stopping")

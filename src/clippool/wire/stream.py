@@ -97,9 +97,9 @@ class Ping(msgspec.Struct, array_like=True, tag=3, gc=False):
 
 
 class Reporting(msgspec.Struct, array_like=True, tag=490, gc=False):
-    """The client has reporters, and will answer each `Check`. This comes before their first reports."""
+    """The client will answer each `Check`. It begins a stream, and comes again when it first `is_new`."""
 
-    is_new: bool = True  # it has said so on no other connection
+    is_new: bool = True  # it has a reporter, and has said so on no connection before
 
 
 class Check(msgspec.Struct, array_like=True, tag=491, gc=False):

@@ -15,6 +15,7 @@ import random
 import time
 from collections import deque
 from collections.abc import Callable
+from http import HTTPStatus
 
 from clippool.client.errors import error_of
 from clippool.client.transport.address import Address
@@ -22,7 +23,7 @@ from clippool.client.transport.link import PING_ID, Link, Transport
 from clippool.client.transport.plain import SLOWEST_BYTES_PER_S, USUAL_BYTES_PER_S
 from clippool.client.transport.ticker import Ticker, ticker_of
 from clippool.client.transport.tries import OpenTries
-from clippool.model.errors import ClippoolError, Invalid, NotFound, Overloaded, Unauthorized, Unavailable
+from clippool.model.errors import ClippoolError, Invalid, Overloaded, Unauthorized, Unavailable
 from clippool.model.provenance import extra_bytes
 from clippool.wire.stream import Answer, Call, Ping, Records, Saved
 
@@ -52,6 +53,7 @@ UNFENCED = (
     "/limits/remove",
     "/labels",
     "/quota",
+    "/deadline",
 )
 LAST_TRY_S = 0.25  # a refused submit is tried again only if this much of its time would be left
 REMEMBERED_RESULTS = 1000
@@ -111,7 +113,9 @@ class Request:
     def is_unfenced(self) -> bool:
         """Then only a hang-up keeps a try that was given up on from undoing a later call."""
         call = self.message
-        return isinstance(call, Call) and call.method == "POST" and call.target.endswith(UNFENCED)
+        return isinstance(call, Call) and (
+            call.method == "DELETE" or (call.method == "POST" and call.target.endswith(UNFENCED))
+        )
 
     def write_to(self, transport: Transport) -> None:
         transport.send(self.message)
@@ -124,10 +128,11 @@ class Request:
         return self.link.unfit is not None or self.link.silent_s(now) > ping_timeout_s
 
 
-def _may_change(answer: Saved | Answer) -> bool:
-    """Whether the same request could do more after a later submit, redo or close."""
+def _may_change(request: Request, answer: Saved | Answer) -> bool:
+    """Whether another try of this request could do more after some later call."""
     if isinstance(answer, Answer):
-        return answer.status in (NotFound.status, Invalid.status)
+        is_read = isinstance(request.message, Call) and request.message.method == "GET"
+        return request.is_unfenced or (answer.status >= HTTPStatus.BAD_REQUEST and not is_read)
     return bool(answer.conflicting) or any(one.code in ("unknown_job", "invalid") for one in answer.refused)
 
 
@@ -162,6 +167,7 @@ class Channel:
         self.holders: list[Callable[[list[bytes]], bool]] = []  # each reporter's `Sender.holds`
         self.checks: dict[Link, list[bytes]] = {}  # the marks of each `Check` that is yet to be answered
         self._is_known = False  # as a sender, to some node
+        self._rejoining: Request | None = None
         self._aside: Channel | None = None
         self._beside: list[_Node] = []  # the nodes of its aside, or of the channel whose aside it is
         self.on_new_loop: Callable[[], None] = lambda: None
@@ -312,8 +318,8 @@ class Channel:
 
     def _write(self, request: Request, transport: Transport) -> None:
         try:
-            if self.holders and request.link and isinstance(request.message, Records):
-                self._is_known |= request.link.announce(not self._is_known)
+            if self.holders and not self._is_known and request.link:
+                self._announce(request.link)
             if request.is_submit and request.link and isinstance(request.message, Call):
                 transport.send(self._tries.begin(request.message))
                 request.ends += ((request.link, request.link.sent_bytes),)
@@ -367,11 +373,21 @@ class Channel:
     def link_ready(self, link: Link) -> None:
         self.reached = True
         self._node_of(link).error = None
-        if self.holders and link is self._current.link:
-            self._is_known |= link.announce(not self._is_known)
+        self._announce(link)
         for request in self._requests.values():
             if request.link is link and link.transport:
                 self._write(request, link.transport)
+
+    def _announce(self, link: Link) -> None:
+        """A client with no reporter asks to be checked too: it may open one and report at any moment."""
+        is_new = bool(self.holders) and not self._is_known
+        self._is_known |= link.announce(is_new) and is_new
+
+    def _rejoin(self) -> None:
+        """An idle client with a reporter connects again at once, or no node could ask it."""
+        if not (self._rejoining and self._rejoining.message.id in self._requests):
+            self._rejoining = Request(Ping(0), math.inf)
+            self.send(self._rejoining, lambda _: None)
 
     def link_checked(self, link: Link, marks: list[bytes]) -> None:
         self.checks[link] = marks
@@ -395,6 +411,9 @@ class Channel:
                 self._finish(request, error)
             else:
                 self._retry(request, error)
+        # A node that is short of connections says so before it closes an idle one.
+        if self.holders and link.is_announced and not (self.closed or isinstance(link.unfit, Overloaded)):
+            self._rejoin()
 
     def link_answered(self, link: Link, answer: Saved | Answer) -> None:
         request = self._requests.get(answer.id)
@@ -416,7 +435,7 @@ class Channel:
             # A paused node would take a saved report for a new one, and keep it as late had it lost since.
             now, is_saved = self._ticker.now, isinstance(answer, Saved)
             is_paused = is_saved and any(one.silent_s(now) > PING_TIMEOUT_S for one in request.left_on)
-            if request.left_on and (is_paused or _may_change(answer)):
+            if request.left_on and (is_paused or _may_change(request, answer)):
                 self._hang_up_on_other_tries(request, link)
             request.link = link
             request.done(answer)
@@ -484,6 +503,8 @@ class Channel:
         elif real_now - self._home_at > RETURN_S and not self.closed:
             self._home_at, self._returning = real_now, True
             self._link_to(self._nodes[0]).ping(now)
+        if self._rejoining and not self.holders:
+            self.abandon(self._rejoining)
         if not self._requests:
             self._ticker.watched.discard(self)
             return

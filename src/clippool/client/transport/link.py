@@ -73,10 +73,9 @@ class _Stream(Framed):
         transport.set_protocol(self)
 
     def announce(self, is_new: bool) -> bool:
-        if may_announce := self._may_announce:
-            self._may_announce = False
+        if self._may_announce:
             self.send(Reporting(is_new))
-        return may_announce
+        return self._may_announce
 
     def send(self, message: Records | Call | Ping | Reporting | Clear) -> None:
         """A TLS transport notices a dead peer only in a later turn, and logs each write until then."""
@@ -140,6 +139,7 @@ class Link:
         self.unfit: ClippoolError | None = None  # the node's answer to the last ping, if that was an error
         self.stranded: dict[int, str] = {}  # the targets of submits that were given up on, by their ids
         self.heard = False  # a byte has come since `silent_s` last looked
+        self.is_announced = False
         self.pinged_at = -math.inf
         self._owner: Owner | None = owner
         self._pinging = False
@@ -186,8 +186,9 @@ class Link:
         )
 
     def announce(self, is_new: bool) -> bool:
-        """Tell the node that this client has reporters. False if it knows, or cannot ask them."""
-        return isinstance(self.transport, _Stream) and self.transport.announce(is_new)
+        """Tell the node that this client answers checks. False if the node cannot send any."""
+        self.is_announced = isinstance(self.transport, _Stream) and self.transport.announce(is_new)
+        return self.is_announced
 
     def checked(self, marks: list[bytes]) -> None:
         if self._owner is not None:

@@ -14,10 +14,10 @@ from numpy.typing import NDArray
 
 from clippool.model.rollouts import Layout
 from clippool.model.rows import Rows, report_dtype
-from clippool.protocol._place import without
 from clippool.protocol.consensus.replica import Replica
 from clippool.protocol.consensus.state import State, kind_of
 from clippool.protocol.ingest import memory
+from clippool.protocol.ingest.ended_tokens import refusals_in, with_refusals, without_rows
 from clippool.protocol.ingest.validation import (
     ABSTAIN,
     FEW_ROWS,
@@ -75,10 +75,19 @@ def _take_within_memory(replica: Replica, frame: Append, now: float) -> Ack | No
 def _take_frame(replica: Replica, frame: Append, now: float) -> Ack | Nothing:
     if not replica.earliest_epoch <= frame.version <= replica.map.version:
         return Nothing()
+    if not (refusals := refusals_in(replica, frame)):
+        return _take_rows(replica, frame, now)
+    rest = without_rows(frame, list(refusals))
+    ack = _take_rows(replica, rest, now) if rest.rows else _ALL_SAVED
+    return with_refusals(ack, frame, refusals) if isinstance(ack, Ack) else ack
+
+
+def _take_rows(replica: Replica, frame: Append, now: float) -> Ack | Nothing:
+    """Only accepted rows are logged, so a replay rebuilds the same tables."""
     left, conflicting = merge_frame(replica.state, frame, now, replaying=False)
     if has_taken := len(left) < len(frame.workers) // 8:
         taken = replace(frame, teams=b"") if frame.teams else frame  # a replay checks no owners
-        replica.out.records.append(_without(taken, left) if left else taken)
+        replica.out.records.append(without_rows(taken, left) if left else taken)
     if not left:
         return Ack([], [], [], conflicting) if conflicting else _ALL_SAVED
     details, late = _take_late(replica, frame, left)
@@ -143,14 +152,6 @@ def _carry_out(
     if numbers is None:
         return votes, details
     return np.array(votes).take(numbers).tolist(), np.array(details, object).take(numbers).tolist()
-
-
-def _without(frame: Append, places: list[int]) -> Append:
-    """The frame less those rows. Only accepted rows are logged, so a replay rebuilds the same tables."""
-    count = len(frame.workers) // 8
-    return replace(
-        frame, rows=without(frame.rows, count, places), workers=without(frame.workers, count, places)
-    )
 
 
 def _kept(jobs: list[Job | None]) -> dict[tuple[tuple[str, ...], bool], list[int]]:

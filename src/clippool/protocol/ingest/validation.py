@@ -143,6 +143,12 @@ class Judge:
             and not malformed(row, len(frame.metrics) or 1, False, True)
         )
 
+    def redone_workers(self, key: int) -> dict[int, int]:
+        """As `Outdated.generations`. Empty if this replica cannot vote on the job."""
+        if isinstance(job := self._job(key), RowVotes):
+            return {}
+        return job.outdated if isinstance(job, ClosedFacts) else job.table.outdated.generations
+
     def _job(self, key: int) -> Job | RowVotes:
         """The job, or else the verdict on any row of it."""
         if (job := self._jobs.get(key)) is None:

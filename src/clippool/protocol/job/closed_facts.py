@@ -22,7 +22,7 @@ from clippool.protocol.reports.redone import paint
 from clippool.protocol.reports.singles import shards_of_cells
 from clippool.protocol.reports.values import Closed
 
-MAX_BYTES, BYTES_EACH = 48 * 2**20, 600
+MAX_BYTES, BYTES_EACH, REDONE_WORKER_BYTES = 48 * 2**20, 600, 100
 MAX_SPECS = 1000
 
 _GATE_HEAD = struct.Struct("<QQ")  # its key, and its closing time in place of its table's base
@@ -119,6 +119,7 @@ class ClosedFacts(msgspec.Struct, frozen=True, gc=False):
     format: int
     fence_ns: int
     is_deleted: bool
+    outdated: dict[int, int]  # as in `Closed`
 
     def is_past(self, frame: Append) -> bool:
         """Whether the frame's sender may have had its answer before the job closed. See `fences`."""
@@ -161,7 +162,7 @@ class ClosedFacts(msgspec.Struct, frozen=True, gc=False):
     @property
     def size_bytes(self) -> int:
         parts = self.gate, self.redone, self.redone_rollouts, self.reopened, self.partial
-        return BYTES_EACH + sum(map(len, parts))
+        return BYTES_EACH + sum(map(len, parts)) + REDONE_WORKER_BYTES * len(self.outdated)
 
 
 class FactsCache:
@@ -198,6 +199,7 @@ class FactsCache:
             closed.format,
             closed.fence_ns,
             closed.is_deleted,
+            closed.outdated,
         )
         self.highest_fence_ns = max(self.highest_fence_ns, closed.fence_ns)
         if not facts.redone and not facts.is_deleted:

@@ -30,6 +30,7 @@ from clippool.protocol.reports.duplicates import Cells, Outdated, resolve
 from clippool.protocol.reports.many_sources import Sources, with_room
 from clippool.protocol.reports.names import Names, distinct, distinct_in_parts, names_of
 from clippool.protocol.reports.outranked import Outranked, Step
+from clippool.protocol.reports.recent_counts import RecentCounts
 from clippool.protocol.reports.redone import paint
 from clippool.protocol.reports.shortfall import Shortfall
 from clippool.protocol.reports.singles import by_rollout, starts_with_rollout
@@ -117,7 +118,7 @@ class Tables:
         self.by_handle: dict[int, Table] = {}
         self.count, self.edits = np.zeros(FIRST_JOBS, np.int64), np.zeros(FIRST_JOBS, np.int64)
         self.wake_at_count = np.full(FIRST_JOBS, NEVER)
-        self.changed_at = np.zeros(FIRST_JOBS)
+        self.changed_at, self.recent = np.zeros(FIRST_JOBS), RecentCounts()
         self._asleep_at = np.zeros(FIRST_JOBS, np.int64)  # the edit at which `wake_at_count` was set
         self._swept = np.zeros(FIRST_JOBS, np.int64)  # the edit that `paused` last gave
 
@@ -173,6 +174,7 @@ class Tables:
         self._shift(at + 1, len(self.keys), at)
         del self.keys[at]
         self.count[handle], self.wake_at_count[handle], self.edits[handle] = 0, NEVER, 0
+        self.recent.forget(handle)
         del self.by_handle[handle]
         self._large.pop(table.key, None)
         self.to_thin.discard(table.key)
@@ -290,6 +292,7 @@ class Tables:
         `wanted` is the gate's kind, the bits of that which do not matter, and the frame's map version.
         """
         self._edit += 1
+        self.recent.before_change(self.count, now)
         arrays = (
             self._cells.array,
             self._seen.array,
@@ -531,9 +534,9 @@ class Table:
             self.has_singles and tables._filled.array.item(at) % MAY_BE_SHORT == self.layout.per_shard
         )
 
-    def count_since(self, stamp: int) -> int:
-        stamps = self._own(self.tables._cells).view(self.tables.cell_dtype)["stamp"]
-        return int(np.count_nonzero((stamps >= stamp) & self._own(self.tables._seen)))
+    def least_count_since(self, at: float) -> int:
+        """For a time in the last 0.16 s. Reports' stamps cannot tell, since other nodes' clocks made them."""
+        return min([self.count, *self.tables.recent.since(self.handle, at)])
 
     def count_unstamped(self) -> int:
         stamps = self._own(self.tables._cells).view(self.tables.cell_dtype)["stamp"]
@@ -638,6 +641,7 @@ class Table:
         ):  # few cells differ, if any
             self._resolve(duplicates)
         tables._edit += 1
+        tables.recent.before_change(tables.count, now)
         tables.count[self.handle] += np.count_nonzero(is_new)
         tables.edits[self.handle], tables.changed_at[self.handle] = tables._edit, now
 
