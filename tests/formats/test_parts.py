@@ -178,7 +178,11 @@ def test_a_metric_is_sent_as_the_one_that_the_job_spells_otherwise(client, name,
 def test_a_token_that_cannot_read_the_job_sends_one_metric(cluster, client, name, fields):
     job = client.submit(name, shards=1, deadline_s=600, **fields)
     env = cluster.env() | {"CLIPPOOL_TOKEN": cluster.tokens["report"]}
-    assert run("report", "--job", name, "--metric", "pass", stdin="shard,pass\n0,1\n", env=env)[0] == 0
+    command = "report", "--job", name, "--metric", "pass"
+    for part in "shard,epoch,pass\n0,1,0\n0,2,0\n", "shard,pass\n0,0\n":
+        code, _, error = run(*command, stdin=part, env=env)
+        assert (code, "--whole-shards" in error) == (1, True)
+    assert run(*command, "--whole-shards", stdin="shard,pass\n0,1\n", env=env)[0] == 0
     assert job.result(timeout=60).estimate == 1
 
 

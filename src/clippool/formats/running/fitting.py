@@ -185,13 +185,8 @@ def fit(
     if start + reports.shards > limits.MAX_SHARDS:
         raise Invalid(f"--first-shard {first_shard} puts shards past the limit of {limits.MAX_SHARDS:,}")
     if spec is None:
-        if (
-            not whole_shards
-            and _may_be_part(reports)
-            and len(ids := reports.rollouts.rollout.texts) == 1
-            and ids[0]
-        ):
-            raise Invalid(f"every row is of rollout {shown(ids[0])}, and the job cannot be read. {_ONCE}")
+        if not whole_shards and _may_be_part(reports):
+            raise Invalid(f"the job cannot be read, so nothing shows that these shards are whole. {_ONCE}")
         return reports
     params, shards = _params(spec), reports.rows["shard"].astype(np.int64) + start
     if (
