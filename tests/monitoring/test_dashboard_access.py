@@ -45,6 +45,28 @@ def test_another_teams_job_is_refused_and_the_reader_stays_signed_in(page, clust
     expect(region(page, "Jobs")).not_to_contain_text("board-theirs")
 
 
+def test_nothing_of_a_sign_in_reaches_the_next_reader(page, cluster, name):
+    red, blue = make_token(cluster, "board-first"), make_token(cluster, "board-next")
+    with clippool.Client(cluster.urls, red) as client:
+        finish(client, name, 100)
+    sign_in(page, cluster, f"?search={name}", red)
+    held = []
+    page.route("**/labels", lambda route: route.continue_() if held else held.append(route))
+    with page.expect_response(f"**/v1/jobs/{name}"):
+        region(page, "Jobs").get_by_role("link", name=name).click()
+    page.get_by_role("button", name="Sign out").click()
+    with page.expect_request_finished(lambda request: request.url.endswith("/labels")):
+        held[0].continue_()
+    assert name not in page.url + page.title() + page.get_by_label("Part of an id").input_value()
+    page.get_by_label("Read token").fill(blue)
+    page.get_by_role("button", name="Sign in").click()
+    page.go_back()
+    expect(page).to_have_url(f"{cluster.urls[0]}/#/")
+    page.goto(f"{cluster.urls[0]}/#/jobs/{name}")
+    expect(page.locator("#problem")).to_contain_text("has not shared it")
+    expect(region(page, "Shards")).to_have_count(0)
+
+
 @needs_nginx
 @pytest.mark.parametrize("prefix", ["", "/tools/clippool"])
 def test_behind_a_proxy(browser, cluster, tmp_path, prefix):

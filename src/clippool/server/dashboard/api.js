@@ -1,6 +1,7 @@
 // The HTTP API. The token lives in this tab's session storage and travels only in a header.
 
 const TOKEN_KEY = "clippool-token";
+const SIGN_IN_KEY = "clippool-sign-in";
 const TIMEOUT_MS = 10_000;
 const POST_TIMEOUT_MS = 120_000;
 const MAX_CACHED_JOBS = 100;
@@ -34,18 +35,34 @@ export class Problem extends Error {
   }
 }
 
+// Whether what was asked for is deleted, or is not this reader's to see.
+export const isGone = (problem) => [403, 410].includes(problem.status);
+
 export const hasToken = () => sessionStorage.getItem(TOKEN_KEY) !== null;
-export const setToken = (token) => sessionStorage.setItem(TOKEN_KEY, token);
+// Differs for each sign-in, and is null between them.
+export const signInId = () => sessionStorage.getItem(SIGN_IN_KEY);
+
+export function setToken(token) {
+  sessionStorage.setItem(TOKEN_KEY, token);
+  sessionStorage.setItem(SIGN_IN_KEY, Math.random());
+}
 
 export function forgetToken() {
   sessionStorage.removeItem(TOKEN_KEY);
+  sessionStorage.removeItem(SIGN_IN_KEY);
   closedJobs.clear();
 }
 
 export const get = (path, timeoutMs = TIMEOUT_MS, parse = JSON.parse) => call(path, {}, timeoutMs, parse);
 export const post = (path, body) => call(path, { method: "POST", body: JSON.stringify(body) }, POST_TIMEOUT_MS, JSON.parse);
 
-async function call(path, request, timeoutMs, parse) {
+// A call that outlasts its sign-in never ends, so that nothing can keep its answer for the next reader.
+function call(...given) {
+  const askedBy = signInId();
+  return ask(...given).finally(() => askedBy === signInId() || new Promise(() => {}));
+}
+
+async function ask(path, request, timeoutMs, parse) {
   const token = sessionStorage.getItem(TOKEN_KEY) ?? "";
   if (!/^[!-~]+$/.test(token)) throw new Problem(401, "a token has only printable ASCII characters");
   let answer, body;
@@ -72,10 +89,10 @@ function parseJob(text) {
   return job;
 }
 
-// A closed job is fetched once. Its labels may change, and asking for them also shows whether it was deleted.
+// A closed job is fetched once. Its labels may change, and asking for them also shows whether it is gone.
 export async function getJob(id) {
   const path = `jobs/${encodeURIComponent(id)}`;
-  const labelled = get(`${path}/labels`).catch((problem) => (problem.status === 410 ? Promise.reject(problem) : {}));
+  const labelled = get(`${path}/labels`).catch((problem) => (isGone(problem) ? Promise.reject(problem) : {}));
   const [job, { labels }] = await Promise.all([closedJobs.get(id) ?? get(path, TIMEOUT_MS, parseJob), labelled]);
   job.labels = labels ?? job.labels ?? job.spec.labels;
   if (job.result) closedJobs.set(id, job);

@@ -3,7 +3,7 @@
 // A page is {load, draw}. `load` fetches into the page's own state, and `draw` makes elements of it, which are
 // patched into the document. Both get a `view`: the cluster as last seen, and what the reader has opened.
 
-import { Problem, forgetToken, get, hasToken, setToken } from "./api.js";
+import { Problem, forgetToken, get, hasToken, setToken, signInId } from "./api.js";
 import { comparisonPage } from "./comparison.js";
 import { html, present } from "./dom.js";
 import { jobPage } from "./job.js";
@@ -30,8 +30,17 @@ const places = new Map();
 history.scrollRestoration = "manual";
 
 function entryKey() {
-  if (!history.state) history.replaceState(Math.random(), "");
-  return history.state;
+  if (!history.state?.key) history.replaceState({ key: Math.random() }, "");
+  return history.state.key;
+}
+
+// An address may name a job or a search, so one that a reader has used ends with that reader's sign-in.
+function claimAddress() {
+  if (!history.state?.usedBy) history.replaceState({ key: entryKey(), usedBy: signInId() }, "");
+}
+
+function forgetOthersAddress() {
+  if (history.state?.usedBy && history.state.usedBy !== signInId()) history.replaceState(null, "", "#/");
 }
 
 function say(problem, ...links) {
@@ -79,6 +88,7 @@ function explain(error, view, isOfCluster = true) {
 
 function open() {
   leave();
+  forgetOthersAddress();
   say("");
   main.replaceChildren();
   byId("health").replaceChildren();
@@ -87,11 +97,15 @@ function open() {
   if (!hasToken() || !/^(#\/?(rank)?(\?.*)?)?$/.test(location.hash)) filters.hidden = true;
   if (!hasToken()) {
     places.clear();
+    filters.reset();
+    byId("find").reset();
+    document.title = "clippool";
     cluster = lostWith = null;
     return byId("token").focus();
   }
 
   const key = entryKey();
+  if (cluster) claimAddress();
   const fresh = { page: pageOf(location.hash), shown: new Map(), top: 0 };
   const { page, shown, top } = places.get(key) ?? fresh;
   let left = false;
@@ -128,6 +142,7 @@ function open() {
   async function loadCluster() {
     try {
       [cluster, lostWith] = [await get("cluster", CLUSTER_TIMEOUT_MS), null];
+      claimAddress();
     } catch (error) {
       throw (lostWith = error);
     } finally {
@@ -167,6 +182,7 @@ onSubmit("find", (id) => (location.hash = `#/jobs/${id}`));
 filters.addEventListener("submit", search);
 for (const select of filters.querySelectorAll("select")) select.addEventListener("change", search);
 byId("sign-out").addEventListener("click", () => {
+  claimAddress();
   forgetToken();
   open();
 });
