@@ -321,8 +321,7 @@ async def test_a_process_flushes_at_exit_though_the_hook_of_multiprocessing_fail
 FAILED = """
 from clippool.client.reporting.sender import Sender
 def work():
-    changed = Sender._failure_changed
-    Sender._failure_changed = lambda *given: changed(*given) if given[3] else os._exit(0)
+    Sender._settle_failure = lambda *_: os._exit(0)
     client.reporter().fail("j", 0, "why")
     time.sleep(600)
 (child := forking.Process(target=work)).start()

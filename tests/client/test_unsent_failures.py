@@ -20,9 +20,10 @@ import os, socket, sys, clippool
 client = clippool.Client(f"http://127.0.0.1:{closed.getsockname()[1]}", timeout=0.2)
 client.reporter().fail(sys.argv[1], 0, "boom")
 """
+CLOSE = "try: client.close()\nexcept clippool.Undelivered: sys.exit()\nsys.exit(1)"
 
 
-@pytest.mark.parametrize("end", ["os._exit(0)", "client.close()", ""])
+@pytest.mark.parametrize("end", ["os._exit(0)", CLOSE, ""])
 @pytest.mark.parametrize("is_redone", [False, True])
 def test_resend_records_the_failures_that_a_program_left(cluster, client, name, spools, end, is_redone):
     job, env = client.submit(name, shards=1, deadline_s=600, value_range=(0, 1)), os.environ | cluster.env()
@@ -50,7 +51,7 @@ def dead_url():
         yield f"http://127.0.0.1:{closed.getsockname()[1]}"
 
 
-@pytest.mark.parametrize("end", ["os._exit(0)", "client.close()", ""])
+@pytest.mark.parametrize("end", ["os._exit(0)", CLOSE, ""])
 def test_the_next_reporter_on_a_named_spool_knows_of_a_failure_at_once(client, name, tmp_path, end):
     job = client.submit(name, shards=1, deadline_s=600, value_range=(0, 1))
     leave_failure(name, folder := tmp_path / "named", end)

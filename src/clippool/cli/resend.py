@@ -2,13 +2,12 @@
 
 import math
 from contextlib import suppress
-from functools import partial
+from dataclasses import dataclass, field
 from http import HTTPStatus
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
-from msgspec.structs import asdict
 
 import clippool
 from clippool import program
@@ -20,7 +19,14 @@ from clippool.model.spec import check_job_id
 
 if TYPE_CHECKING:
     from clippool.client import Unsaved
-    from clippool.client.spool.report_log import Failed
+
+
+@dataclass
+class _Sent:
+    saved: int = 0
+    failures: int = 0  # that were saved
+    refused: "list[Unsaved]" = field(default_factory=list)
+    left: list[str] = field(default_factory=list)  # why anything else stays
 
 
 def register(app: typer.Typer) -> None:
@@ -54,32 +60,55 @@ def resend(
     import logging
 
     from clippool.client.spool import leftovers
+    from clippool.client.spool.origins import Origin
 
     if folder is None:
         _list_leftovers(as_json)
         return
     logging.getLogger("clippool.reporter").setLevel(logging.CRITICAL)  # the summary says it once
     with clippool.Client() as client:
-        access = None if any_cluster else client._access
-        left = leftovers.make_sendable(folder, access, partial(_record, client))
-        with _open(client, folder, _moving(client, folder, job, to)) as reporter:
-            # Unsent ones go first, so that any of them that is refused now is sent on with the rest.
-            _flush(reporter)
-            _take_late(reporter)
-            reporter.resend(job, to=to, generation=generation)
-            refused = _flush(reporter) + _take_late(reporter)
-            spool = reporter._sender.outbox.spool
-    assert spool
-    left += spool.left
-    if folder.name.startswith(program.FOLDER_PREFIX):
-        with suppress(OSError):  # it is not empty
-            folder.rmdir()
+        parts, left = leftovers.make_sendable(folder, None if any_cluster else Origin.of(client._access))
+        sent = _Sent(left=left)
+        try:
+            for part in parts:
+                _send(client, part, sent, job, to, generation)
+        finally:
+            leftovers.remove_if_sent(folder)
+    _summarize(sent, as_json)
+
+
+def _send(
+    client: "clippool.Client",
+    folder: Path,
+    sent: _Sent,
+    job: str | None,
+    to: str | None,
+    generation: int | None,
+) -> None:
+    reporter = _open(client, folder, _moving(client, folder, job, to))
+    try:
+        # Unsent ones go first, so that any of them that is refused now is sent on with the rest.
+        _flush(reporter)
+        reporter.resend(job, to=to, generation=generation)
+        sent.refused += _flush(reporter)
+    except clippool.Undelivered as error:
+        sent.refused += error.refused + reporter.late
+        sent.left.insert(0, str(error))
+    with suppress(clippool.Undelivered):  # for the same reports
+        reporter.close(0)
+    assert reporter._sender.outbox.spool
+    sent.left += reporter._sender.outbox.spool.left
+    sent.saved += reporter.saved
+    sent.failures += reporter._sender.saved_failures
+
+
+def _summarize(sent: _Sent, as_json: bool) -> None:
+    refused, left = sent.refused, sent.left
     if as_json:
-        render.print_json(
-            {"saved": reporter.saved, "refused": [one._asdict() for one in refused], "left": left}
-        )
+        render.print_json(vars(sent) | {"refused": [one._asdict() for one in refused]})
     else:
-        print(f"Saved {render.count(reporter.saved, 'report')}.")
+        failures = f" and {render.count(sent.failures, 'failure')}" if sent.failures else ""
+        print(f"Saved {render.count(sent.saved, 'report')}{failures}.")
     for why in left[: render.MAX_SHOWN_FAILURES]:
         render.say(why)
     if len(left) > render.MAX_SHOWN_FAILURES:
@@ -92,20 +121,6 @@ def resend(
             render.say("Void reports stay in the folder. If they are reruns, give their --generation.")
     if refused or left:
         raise typer.Exit(EXIT_ERROR)
-
-
-def _record(client: "clippool.Client", failed: "Failed") -> None:
-    """A failure goes before any report, since it makes its shard's report a rerun."""
-    from clippool.client.errors import error_of
-    from clippool.model.views import FailedAttempt
-
-    assert failed.failure
-    body = to_json(FailedAttempt(**asdict(failed.failure), generation=failed.generation or 0))
-    answer = client.call("POST", f"/v1/jobs/{check_job_id(failed.job)}/failures", body)
-    if answer.status >= HTTPStatus.MULTIPLE_CHOICES:
-        if isinstance(error := error_of(answer), clippool.Unauthorized | clippool.Unavailable):
-            raise error  # the file stays, for a later try
-        render.say(f"Did not record that {failed.job} shard {failed.failure.shard} failed: {error}")
 
 
 def _list_leftovers(as_json: bool) -> None:
@@ -127,7 +142,7 @@ def _moving(client: "clippool.Client", folder: Path, job: str | None, to: str | 
     """The key of the closed job that `to` replaces."""
     from clippool.client.names import job_key
 
-    if to is None or not any(folder.iterdir()):
+    if to is None or not any(map(Path.is_file, folder.iterdir())):
         return None
     old = job or _replaced_by(client, folder, to)
     return job_key(old) if old and old != to and not _is_open(client, old) else None
@@ -162,27 +177,25 @@ def _replaced_by(client: "clippool.Client", folder: Path, to: str) -> str | None
 
 
 def _open(client: "clippool.Client", folder: Path, key: int | None) -> "clippool.Reporter":
-    """A closed job calls a rival saved, though it never counts there. So those of job `key` go on too."""
+    """All that the spool has for the closed job `key` is to go on, whatever that job answers."""
 
     async def before_it_sends() -> "clippool.Reporter":
         reporter = client.reporter(spool=folder, wait_for_job_s=0)
-        reporter._sender.keeps_rivals_of = key
+        reporter._sender.replaced_job = key
         return reporter
 
     return client._run(before_it_sends(), math.inf)
 
 
-def _take_late(reporter: "clippool.Reporter") -> list["Unsaved"]:
-    late = reporter.late
-    reporter._sender.late.clear()
-    return late
-
-
 def _flush(reporter: "clippool.Reporter") -> list["Unsaved"]:
+    """What was refused or late since the last call."""
+    refused = []
     try:
         reporter.flush()
     except clippool.Undelivered as error:
         if error.unsent:
             raise
-        return error.refused
-    return []
+        refused = error.refused
+    refused += reporter.late
+    reporter._sender.late.clear()
+    return refused

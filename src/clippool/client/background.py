@@ -61,6 +61,8 @@ def as_the_program() -> Iterator[None]:
     try:
         thread.called_back_at = time.monotonic()
         yield
+    except (SystemExit, KeyboardInterrupt) as error:  # which would end the thread's event loop for good
+        raise ClippoolError("a callback runs on the client's thread, and cannot end the program") from error
     finally:
         thread.called_back_at = math.inf
         signal.pthread_sigmask(signal.SIG_SETMASK, own)

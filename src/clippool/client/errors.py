@@ -35,6 +35,7 @@ class Unsaved(NamedTuple):
 
     `metrics` has each metric's (estimate, precision, n). The first also fills the fields of those names.
     A single rollout has its `rollout` and `scores`, and an `n` of 1. Its `estimate` and `precision` are NaN.
+    A call of `fail` has its `error`, and an `n` of 0.
     """
 
     job: str
@@ -50,17 +51,21 @@ class Unsaved(NamedTuple):
     metrics: dict[str, tuple[float, ...]] | None = None
     rollout: int | None = None
     scores: Any = None
+    error: str | None = None
 
     @property
     def place(self) -> str:
-        return f"{self.job} shard {self.shard}" + ("" if self.rollout is None else f" rollout {self.rollout}")
+        shard = f"{self.job} shard {self.shard}"
+        if self.error is not None:
+            return f"the failure of {shard}"
+        return shard if self.rollout is None else f"{shard} rollout {self.rollout}"
 
     def __str__(self) -> str:
         return f"{self.place} ({self.code}: {self.detail})"
 
 
 class Undelivered(ClippoolError):
-    """Some reports are not saved: the service refused those in `refused`, and never answered for `unsent`."""
+    """Reports or failures are not saved: the service has `refused` some, or not answered for the `unsent`."""
 
     code = "undelivered"
 

@@ -44,6 +44,7 @@ from clippool.client.spool import leftovers
 from clippool.client.spool.default_spool import ReporterLog
 from clippool.client.spool.locks import HAS_LOCKS
 from clippool.client.spool.report_log import Identity, Opened, new_number
+from clippool.client.spool.synced import Spool
 from clippool.client.transport.address import Access
 from clippool.client.transport.channel import Channel, Outcome, Request
 from clippool.client.transport.waits import HeldRequest, Waits
@@ -357,7 +358,7 @@ class AsyncClient(AsyncClosesOnExit):
         same for the rows of `report_rows`. Single rollouts go only to `on_rollouts(rollouts, refused)`.
         """
         sender = self._new_sender(worker, spool, wait_for_job_s, on_receipt, on_records, on_rollouts)
-        if sender.outbox.pending:
+        if sender.has_unsettled:
             sender.send_next()
         return AsyncReporter(sender)
 
@@ -378,7 +379,7 @@ class AsyncClient(AsyncClosesOnExit):
             raise Invalid("give on_receipt or on_records, not both")
         sender = Sender(
             self._channel,
-            Outbox(worker_name(worker), None if spool is False else spool),
+            Outbox(worker_name(worker), None if spool is None or spool is False else Spool(spool)),
             _as_rows(on_receipt) if on_receipt else on_records,
             self.timeout,
             self.timeout / 2 if wait_for_job_s is None else wait_for_job_s,
@@ -390,9 +391,10 @@ class AsyncClient(AsyncClosesOnExit):
         # Beside a named spool, the default one only lets an ancestor answer for this process.
         if HAS_LOCKS and spool is not False and (spool is None or program.has_living_ancestor()):
             identity = identity or Identity(new_number())
-            sender.outbox.log = ReporterLog(
-                Opened.of(identity, self._access, sender.wait_for_job_s, self.timeout)
-            )
+            opened = Opened.of(identity, self._access, sender.wait_for_job_s, self.timeout)
+            if named := sender.outbox.spool:
+                opened.spool = os.fsencode(named.folder), named.author
+            sender.outbox.log = ReporterLog(opened)
         self._senders.add(sender)
         sender.on_close = self._senders.discard
         return sender

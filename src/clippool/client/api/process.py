@@ -2,7 +2,6 @@
 
 import asyncio
 import atexit
-import math
 import os
 import sys
 import threading
@@ -16,7 +15,7 @@ from clippool.client.api.aio import DEFAULT_TIMEOUT_S, AsyncClient
 from clippool.client.background import Stuck, background, keep_untouched
 from clippool.client.errors import raise_together
 from clippool.client.reporting import children
-from clippool.client.reporting.sender import Sender
+from clippool.client.reporting.sender import Position, Sender
 from clippool.client.spool import default_spool, leftovers
 from clippool.client.spool.report_log import Identity, Opened, new_number
 from clippool.client.transport.address import Access
@@ -73,14 +72,16 @@ class ClientInProcess:
         if len(self._claims) > 2 * MAX_KNOWN_JOBS:
             self._claims = dict(list(self._claims.items())[MAX_KNOWN_JOBS:])
 
-    async def _close(self, timeout_s: float) -> None:
+    def _close(self, timeout_s: float) -> None:
         """Close, and answer for children's reporters that came from this client, or have its cluster.
 
         Other open clients may share the latter. Their unsent reports are then left to the last that closes,
         and a refusal to the one with the best claim to its job.
         """
-        was_open, self._is_closed = not self._is_closed, True
-        others = [one for one in list(clients.values()) if one._started and not one._is_closed]
+        started, was_open = self._start(), not self._is_closed
+        others = [
+            one for one in list(clients.values()) if one._started and not one._is_closed and one is not self
+        ]
 
         def origin(opened: Opened) -> "ClientInProcess | None":
             reporter = _counterpart(opened)
@@ -99,8 +100,16 @@ class ClientInProcess:
             claims = (one._claims.get(job, 0) for one in sharers(opened) if not one._is_closed)
             return max(claims, default=0) > self._claims.get(job, 0)
 
-        theirs = children.children().flush(timeout_s, covers, lambda one: not sharers(one), is_anothers)
-        raise_together(await asyncio.gather(self._start().close(timeout_s), theirs, return_exceptions=True))
+        async def close_all() -> None:
+            self._is_closed = True
+            theirs = children.children().flush(timeout_s, covers, lambda one: not sharers(one), is_anothers)
+            raise_together(await asyncio.gather(started.close(timeout_s), theirs, return_exceptions=True))
+
+        try:
+            self._run(close_all(), timeout_s)
+        except Stuck as error:
+            self._is_closed = not was_open
+            raise_undelivered(list(started._senders), covers, error)
 
 
 class ReporterInProcess:
@@ -127,7 +136,7 @@ class ReporterInProcess:
                 sender = self._client._start()._new_sender(*self._arguments, identity=identity)
                 reporters[self._number] = self
                 self._started = sender
-                if sender.outbox.pending:
+                if sender.has_unsettled:
                     self._wake()
             return self._started
 
@@ -143,14 +152,21 @@ class ReporterInProcess:
         """Flush or close, and answer for the same reporter in child processes."""
         timeout_s = self._client._timeout if timeout_s is None else timeout_s
         own = self._sender.close(timeout_s) if is_closing else self._sender.flush(timeout_s)
-        theirs = children.children().flush(
-            timeout_s, lambda one: _counterpart(one) is self, lambda _: is_closing
-        )
+        theirs = children.children().flush(timeout_s, self._covers, lambda _: is_closing)
         raise_together(await asyncio.gather(own, theirs, return_exceptions=True))
+
+    def _covers(self, opened: Opened) -> bool:
+        return _counterpart(opened) is self
 
     def _forget_if_closed(self) -> None:
         if self._started and self._started.outbox.closed:
             reporters.pop(self._number, None)
+
+
+def raise_undelivered(senders: list[Sender], covers: children.Covers, held_up: Stuck) -> None:
+    """Stand in for a flush that the client's thread cannot run. It raises unless all is surely saved."""
+    errors = [sender.undelivered(Position(), str(held_up)) for sender in senders]
+    raise_together([*errors, children.children().undelivered(covers, str(held_up))])
 
 
 async def after_children(coroutine: Coroutine[Any, Any, T], timeout_s: float) -> T:
@@ -218,7 +234,7 @@ def at_exit() -> None:
         except Stuck as error:
             _is_stuck = True
             for reporter in list(reporters.values()):
-                reporter._sender.undelivered(math.inf, str(error))  # which logs them
+                reporter._sender.undelivered(Position(), str(error))  # which logs them
     leftovers.warn_of_own()
 
 

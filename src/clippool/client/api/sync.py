@@ -14,8 +14,6 @@ from clippool.client.api import process
 from clippool.client.api.aio import DEFAULT_TIMEOUT_S, AsyncClient, AsyncJobHandle, OnReceipt, SpoolOption
 from clippool.client.api.sync_reporter import Reporter
 from clippool.client.api.wanted import Batch
-from clippool.client.background import Stuck
-from clippool.client.errors import raise_together
 from clippool.client.reporting.blocks import ClosesOnExit
 from clippool.client.reporting.sender import OnRecords, OnRollouts
 from clippool.client.transport.address import Access
@@ -133,11 +131,8 @@ class Client(process.ClientInProcess, ClosesOnExit):
         return Reporter(self, worker, spool, wait_for_job_s, on_receipt, on_records, on_rollouts)
 
     def close(self, timeout: float | None = None) -> None:
-        client = self._start()
         try:
-            self._run(self._close(self._timeout if timeout is None else timeout), timeout)
-        except Stuck as error:
-            raise_together([one.undelivered(math.inf, str(error)) for one in list(client._senders)])
+            self._close(self._timeout if timeout is None else timeout)
         finally:
             for reporter in list(process.reporters.values()):
                 if reporter._client is self:

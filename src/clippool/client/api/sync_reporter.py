@@ -1,6 +1,5 @@
 """The blocking reporter. A forked child starts with it empty, and its parent answers for it too."""
 
-import math
 import os
 import threading
 from collections.abc import Coroutine
@@ -42,8 +41,10 @@ class Reporter(process.ReporterInProcess, Reporting, ClosesOnExit):  # type: ign
             self._see_through(sender.outbox.is_logged)
 
     def _queue_failure(self, job: str, failure: Failure) -> None:
-        tag, is_logged = (sender := self._sender).log_failure(job, failure)
-        self._loop.call_soon_threadsafe(sender.failures.add, job, failure, tag)
+        try:
+            is_logged = self._sender.take_failure(job, failure)
+        finally:
+            self._wake()
         self._see_through(is_logged)
 
     def _see_through(self, is_logged: bool) -> None:
@@ -73,14 +74,14 @@ class Reporter(process.ReporterInProcess, Reporting, ClosesOnExit):  # type: ign
         if (overdue := _overdue.get(cluster)) and overdue.locked():
             return
         (answered := threading.Lock()).acquire()
-        self._loop.call_soon_threadsafe(self._sender.release_when_answered, answered)
+        self._loop.call_soon_threadsafe(self._sender.call_when_answered, answered.release)
         if not background().wait_for(answered, min(process.CHILDS_WAIT_S, self._client._timeout)):
             _overdue[cluster] = answered
 
     async def _wait_for_answers(self) -> None:
         """As `flush`, but refusals are left for that."""
         sender = self._sender
-        if not sender.outbox.is_settled_to(position := await sender.wait_for_answers(None)):
+        if not sender.is_settled_to(position := await sender.wait_for_answers(None)):
             raise_together([sender.undelivered(position)])
 
     def flush(self, timeout: float | None = None) -> None:
@@ -98,4 +99,4 @@ class Reporter(process.ReporterInProcess, Reporting, ClosesOnExit):  # type: ign
         try:
             self._client._run(coroutine, timeout)
         except Stuck as error:
-            raise_together([self._sender.undelivered(math.inf, str(error))])
+            process.raise_undelivered([self._sender], self._covers, error)

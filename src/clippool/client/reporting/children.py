@@ -3,49 +3,37 @@
 A child sends its own reports, and logs each, and then its outcome, in the program's default spool. Each
 ancestor reads those logs on a timer, and whenever it flushes. Once a child has ended, the ancestor sends what
 is unsettled, and logs the outcomes in the child's place. For a living child that makes no progress it only
-sends copies, and leaves the log to the child. A repeat is harmless.
+sends copies, and leaves the log to the child. A repeat is harmless. Failures go the same way as reports.
 
 All of this runs on the event loop of the blocking clients.
 """
 
 import asyncio
-import logging
-import math
 import os
 import time
-from collections.abc import Callable, Iterator
-from contextlib import suppress
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import closing, suppress
 from functools import partial
 from io import FileIO
+from itertools import islice
 from pathlib import Path
-
-import msgspec
 
 from clippool import program
 from clippool.client.background import background, keep_untouched
-from clippool.client.errors import Undelivered, Unsaved, error_of, name_some
-from clippool.client.records import Source, each_record
-from clippool.client.reporting.failures import Failures
-from clippool.client.reporting.outbox import MAX_BATCH_BYTES, Batch
+from clippool.client.errors import Undelivered, Unsaved, error_of
+from clippool.client.names import job_key
+from clippool.client.records import by_job
+from clippool.client.reporting.child_logs import ChildsLog, ChildsReporter, names_of_logs
+from clippool.client.reporting.outbox import Batch, Outbox
 from clippool.client.reporting.sender import Sender, request_for, without
-from clippool.client.reporting.unsent import Unsent, refused_in
-from clippool.client.spool.default_spool import append_to, is_private, lock_in_folder, remove, remove_log
-from clippool.client.spool.locks import is_locked, unlock
-from clippool.client.spool.report_log import (
-    START_BYTES,
-    SUFFIX,
-    Account,
-    Contents,
-    Entry,
-    Failed,
-    Opened,
-    Settled,
-    pack,
-)
+from clippool.client.reporting.unsent import Unsent, refused_in, undelivered, unsaved_failure
+from clippool.client.spool.default_spool import lock_in_folder, remove, remove_log
+from clippool.client.spool.locks import unlock
+from clippool.client.spool.report_log import Contents, Opened, Settled
+from clippool.client.spool.synced import Spool
 from clippool.client.transport.address import Access
-from clippool.client.transport.channel import Channel, Outcome, Request
-from clippool.model.errors import ClippoolError, Invalid, Unauthorized, Unavailable
-from clippool.model.result import Failure
+from clippool.client.transport.channel import Channel, Outcome
+from clippool.model.errors import ClippoolError, Invalid, Unavailable
 from clippool.wire.stream import Answer, Saved
 
 READ_GAP_S = 0.25
@@ -56,143 +44,19 @@ BRIEF_WAIT_S = 2  # before a call on a job, so that children's reports arrive fi
 KEEP_S = 5  # a finished log stays this long for a nearer ancestor, which may have yet to read it
 MAX_IN_FLIGHT = 256  # batches. A pool may have opened a reporter for each of its tasks
 
-log = logging.getLogger("clippool.reporter")
-
+Covers = Callable[[Opened], bool]  # whether a caller answers for that reporter
 
 # Finds this process's own copy of a child's reporter. `process` sets it.
 counterpart: Callable[[Opened], Sender | None] = lambda _: None  # noqa: E731
 
 
-class _Log:
-    """One descendant's file, as far as it has been read."""
-
-    def __init__(self, path: Path) -> None:
-        self.path = path
-        self.contents = Contents()
-        self.reporters: dict[int, ChildsReporter] = {}
-        self.ended_at: float | None = None  # when its process was seen to have ended
-        self._start, self._read_to = b"", 0
-
-    def read(self) -> None:
-        if self.ended_at is None and not is_locked(self.path.with_suffix(".lock")):
-            self.ended_at = time.monotonic()
-        with FileIO(self.path) as file:
-            if (start := file.read(START_BYTES)) != self._start:
-                self.contents, self._start, self._read_to = Contents(), start, 0
-            file.seek(self._read_to)
-            self._read_to += self.contents.read(file.readall())
-
-    def append(self, entry: Entry) -> None:
-        self.contents.apply(entry)
-        with suppress(OSError):  # other ancestors then find out for themselves
-            append_to(os.fsencode(self.path), pack(entry))
-
-    def catch_up(self) -> None:
-        accounts = self.contents.accounts
-        for number in accounts.keys() - self.reporters.keys():
-            self.reporters[number] = ChildsReporter(self, accounts[number])
-        for number, reporter in list(self.reporters.items()):
-            reporter.catch_up(accounts.get(number) or Account(reporter.account.opened))
-            if number not in accounts and not reporter.refused:
-                del self.reporters[number]
-
-
-class ChildsReporter(msgspec.Struct, eq=False):
-    """What this process has done about one reporter of a descendant."""
-
-    file: _Log
-    account: Account
-    saved: int = 0  # as far as the counterpart has been told
-    noted: int = 0  # how many of the account's refusals have been looked at
-    # Refusals that are yet to be raised here, each with its place among the account's, if it has one.
-    refused: dict[tuple[Source, bytes], tuple[float, Unsaved]] = {}
-    # Reports of a living child whose copies have had an answer here, and whether that was "saved".
-    copied: dict[tuple[Source, bytes], bool] = {}
-    requests: dict[Source, tuple[Channel, Request]] = {}
-    failures: Failures | None = None
-    error: ClippoolError | None = None  # why the last try failed
-    is_given_up: bool = False  # this and the next hold until the child reports more
-    was_waited_for: bool = False
-    additions: int = 0
-    removals: int = -1
-    progress_at: float = 0
-    retry_at: float = 0
-    unknown_since: float | None = None
-
-    def unanswered(self) -> list[Batch]:
-        batches = []
-        for source, held in () if self.is_given_up else self.account.unsettled.items():
-            records = bytes(held)
-            if self.copied and self.file.ended_at is None:
-                each = each_record(records, source)
-                records = b"".join(one for one in each if (source, one) not in self.copied)
-            if records:
-                batches.append(Batch(source, records, 0))
-        return batches
-
-    @property
-    def is_worth_waiting_for(self) -> bool:
-        is_hopeless = self.is_given_up or isinstance(self.error, Unauthorized | Invalid)
-        return not is_hopeless and bool(self.account.failures or self.unanswered())
-
-    def recall(self) -> None:
-        while self.requests:
-            channel, request = self.requests.popitem()[1]
-            channel.abandon(request)
-
-    def give_up(self) -> None:
-        self.is_given_up = True
-        self.recall()
-        if self.failures:
-            self.failures.log_unsent()
-            self.failures.stop()
-
-    def catch_up(self, account: Account) -> None:
-        """Take in what the log now says."""
-        if account is not self.account or account.removals != self.removals:
-            self.recall()  # they may have reports that the child has given up
-            self.progress_at, self.error = time.monotonic(), None
-        if account is not self.account or account.additions != self.additions:
-            self.is_given_up = self.was_waited_for = False
-        self.account, self.additions, self.removals = account, account.additions, account.removals
-        for place in range(self.noted, len(account.refused)):
-            self.note_refusals(account.refused[place], place)
-        self.noted, saved = len(account.refused), account.saved
-        if self.copied:
-            held = account.unsettled.items()
-            reports = ((source, one) for source, many in held for one in each_record(bytes(many), source))
-            self.copied = {report: self.copied[report] for report in reports if report in self.copied}
-            saved += sum(self.copied.values())
-        if saved > self.saved and (sender := counterpart(account.opened)):
-            sender.saved, self.saved = sender.saved + saved - self.saved, saved
-
-    def note_refusals(self, entry: Settled, place: float) -> None:
-        records, batch = (
-            each_record(entry.records, entry.source),
-            Batch(entry.source, entry.records, 0),
-        )
-        for refusal, unsaved in zip(entry.refusals, refused_in(batch, entry.refusals), strict=True):
-            report = entry.source, records[refusal.index]
-            if report in self.copied and report not in self.refused:  # its copy's refusal has been passed on
-                continue
-            if unsaved.code != "closed":
-                self.refused[report] = place, unsaved
-            elif sender := counterpart(self.account.opened):
-                sender.late.append(unsaved)
-
-    def take_refused(self, is_anothers: Callable[[str], bool]) -> list[Unsaved]:
-        """The refusals that neither the child nor this process has raised."""
-        taken = [
-            self.refused.pop(key) for key, one in list(self.refused.items()) if not is_anothers(one[1].job)
-        ]
-        return [unsaved for place, unsaved in taken if place >= self.account.raised]
-
-
 class Children:
     def __init__(self) -> None:
-        self._logs: dict[str, _Log] = {}
+        self._logs: dict[str, ChildsLog] = {}
         self._finished: set[str] = set()  # the names of logs that another ancestor will delete
         self._unraised: list[ChildsReporter] = []  # of finished logs
+        self._unread: OSError | None = None  # why the last look may have missed something
+        self._sweeps: dict[asyncio.Task[None], Opened] = {}
         self._channels: dict[Access, Channel] = {}
         self._lock: FileIO | None = None  # tells other programs that the logs are no leftovers
         self._lock_name = f"reader-{program.lineage[-1]}.lock"
@@ -218,6 +82,7 @@ class Children:
     def read(self) -> None:
         """Read what descendants have logged, and send what is due. From now on, a timer does so too."""
         self._read_in(READ_GAP_S)
+        self._unread = None
         self._find_logs()
         for name, file in list(self._logs.items()):
             try:
@@ -226,31 +91,45 @@ class Children:
                 file.contents = Contents()
                 file.catch_up()
                 self._forget(name)
-            except OSError:
-                continue
+            except OSError as error:
+                self._unread = error
             else:
                 file.catch_up()
+                if file.ended_at is not None:
+                    self._sweep_after(file)
                 self._end_if_finished(name, file)
-        room = MAX_IN_FLIGHT - sum(len(one.requests) for one in self._reporters())
-        for reporter in self._reporters():
-            room -= self._send(reporter, room)
+        self._send_all()
         self._release_idle()
 
     def _find_logs(self) -> None:
-        with suppress(OSError):
-            own = f"{program.lineage[-1]}-"
-            names = {name for name in os.listdir(program.folder) if name.endswith(SUFFIX) and own in name}
-            self._finished &= names
-            if (new := names - self._logs.keys() - self._finished) and is_private(program.folder):
-                self._logs |= {name: _Log(Path(program.folder, name)) for name in new}
+        try:
+            names = names_of_logs()
+        except OSError as error:
+            self._unread = error
+            return
+        self._finished &= names
+        if new := names - self._logs.keys() - self._finished:
+            self._logs |= {name: ChildsLog(name, lambda one: counterpart(one.opened)) for name in new}
+            with suppress(OSError):
                 self._lock = self._lock or lock_in_folder(self._lock_name)
 
-    def _end_if_finished(self, name: str, file: _Log) -> None:
+    def _sweep_after(self, file: ChildsLog) -> None:
+        """Clear the named spools of an ended child's reporters, once all that they took has an answer."""
+        alike: dict[tuple[bytes, Access], tuple[Opened, set[str]]] = {}
+        for number, opened in list(file.contents.spooling.items()):
+            if opened.spool and (
+                (account := file.contents.accounts.get(number)) is None or account.is_settled
+            ):
+                del file.contents.spooling[number]
+                folder, author = opened.spool
+                alike.setdefault((folder, opened.access()), (opened, set()))[1].add(author)
+        for (folder, _), (opened, authors) in alike.items():
+            self._sweeps[task := asyncio.create_task(_sweep(opened, os.fsdecode(folder), authors))] = opened
+            task.add_done_callback(self._sweeps.pop)
+
+    def _end_if_finished(self, name: str, file: ChildsLog) -> None:
         """The eldest living ancestor deletes a log, once the nearer ones have had time to read it."""
-        reporters = file.reporters.values()
-        if file.ended_at is None or any(
-            one.account.unsettled or one.is_worth_waiting_for for one in reporters
-        ):
+        if file.ended_at is None or not all(one.is_settled for one in file.contents.accounts.values()):
             return
         nearer = file.path.stem.split("-")[len(program.lineage) : -1]
         is_recent = not self._is_exiting and time.monotonic() < file.ended_at + KEEP_S
@@ -280,39 +159,40 @@ class Children:
             self._channels[access] = Channel(access.addresses())
         return self._channels[access]
 
-    def _send(self, reporter: ChildsReporter, room: int) -> int:
-        """Send up to `room` batches of one reporter's, if they are due. Returns how many."""
-        account, has_ended = reporter.account, reporter.file.ended_at is not None
-        due = max(reporter.retry_at, 0 if has_ended else reporter.progress_at + STALLED_S)
-        if room <= 0 or reporter.is_given_up or time.monotonic() < due:
+    def _send_all(self) -> None:
+        busy = [one for one in self._reporters() if not one.account.is_settled]
+        room = MAX_IN_FLIGHT - sum(len(one.requests) + bool(one.failures) for one in busy)
+        failing = {failed.job for one in busy if one.has_ended for failed in one.unanswered_failures()}
+        for reporter in busy:
+            room -= self._send(reporter, room, failing)
+
+    def _send(self, reporter: ChildsReporter, room: int, failing: set[str]) -> int:
+        """Send up to `room` batches of one reporter's, if they are due. Returns how many.
+
+        A failure makes its shard's report a rerun, so the reports of a job that is `failing` wait.
+        """
+        if (sending := reporter.failures) and not sending.pending:
+            reporter.failures = None
+        elif sending and reporter.has_ended:
+            sending.wait_for_job_s = reporter.account.opened.wait_for_job_s
+        due = max(reporter.retry_at, 0 if reporter.has_ended else reporter.progress_at + STALLED_S)
+        if room <= 0 or time.monotonic() < due:
             return 0
-        batches = [one for one in reporter.unanswered() if one.source not in reporter.requests][:room]
-        has_failures = has_ended and account.failures and not reporter.failures
-        if not (batches or has_failures):
+        batches = list(islice(_other_jobs(reporter.unanswered(is_first_only=True), failing), room))
+        failures = [] if reporter.failures else reporter.unanswered_failures()
+        if not (batches or failures):
             return 0
         try:
-            channel = self._channel_for(account.opened)
+            channel = self._channel_for(reporter.account.opened)
         except Invalid as error:  # as when the file of its CA is gone
             reporter.error, reporter.retry_at = error, time.monotonic() + RETRY_S
             return 0
-        if has_failures:
-            self._send_failures(reporter, channel)
+        if failures:
+            reporter.send_failures(channel, failures)
         for batch in batches:
-            batch.records = batch.records[: MAX_BATCH_BYTES - MAX_BATCH_BYTES % batch.source.record_bytes]
             reporter.requests[batch.source] = channel, (request := request_for(batch))
             channel.send(request, partial(self._answered, reporter, batch))
-        return len(batches)
-
-    def _send_failures(self, reporter: ChildsReporter, channel: Channel) -> None:
-        opened = reporter.account.opened
-
-        def update(number: int, job: str, failure: Failure | None, generation: int | None) -> None:
-            reporter.file.append(Failed(opened.reporter, number, job, failure, generation))
-
-        reporter.failures = Failures(channel, opened.timeout_s, opened.wait_for_job_s, update)
-        for one in list(reporter.account.failures.values()):
-            assert one.failure
-            reporter.failures.add(one.job, one.failure, one.number, one.generation)
+        return len(batches) + bool(failures)
 
     def _answered(self, reporter: ChildsReporter, batch: Batch, outcome: Outcome) -> None:
         (channel, request), now = reporter.requests.pop(batch.source), time.monotonic()
@@ -323,7 +203,7 @@ class Children:
             return
         codes, opened = {one.code for one in outcome.refused}, reporter.account.opened
         passing = {"unavailable", "unknown_job"}
-        if "unknown_job" in codes and reporter.file.ended_at is not None:  # a living child decides for itself
+        if "unknown_job" in codes and reporter.has_ended:  # a living child decides for itself
             reporter.unknown_since = reporter.unknown_since or now
             if now - reporter.unknown_since >= opened.wait_for_job_s:
                 passing.remove("unknown_job")
@@ -335,7 +215,7 @@ class Children:
                 channel.turn_from(request, reporter.error)
         records, refusals = without(batch, outcome.refused, {one.index for one in again})
         if records:
-            _settle(reporter, Settled(opened.reporter, batch.source, records, refusals, is_by_ancestor=True))
+            reporter.settle(Settled(opened.reporter, batch.source, records, refusals, is_by_ancestor=True))
 
     async def wait(self, timeout_s: float) -> None:
         """Wait for the answers to what has been logged since the last such wait: in an outage, only once."""
@@ -346,18 +226,21 @@ class Children:
         """Returns those that still lack answers. A child that goes on reporting does not prolong the wait."""
         self.read()
         deadline = time.monotonic() + timeout_s
-        awaited = {one: owed for one in self._reporters() if (owed := _owed(one)) and covers(one)}
-        while any(one.is_worth_waiting_for for one in awaited) and time.monotonic() < deadline:
+        awaited = {one: owed for one in self._reporters() if (owed := one.owed()) and covers(one)}
+        while not all(one.is_hopeless for one in awaited) and time.monotonic() < deadline:
             await asyncio.sleep(EAGER_READ_GAP_S)
             self.read()
-            awaited = {one: still for one, owed in awaited.items() if (still := owed & _owed(one))}
+            for one, owed in awaited.items():
+                while owed and not one.lacks_answer(owed[-1]):
+                    owed.pop()
+            awaited = {one: owed for one, owed in awaited.items() if owed}
         return list(awaited)
 
     async def flush(
         self,
         timeout_s: float,
-        covers: Callable[[Opened], bool],
-        gives_up: Callable[[Opened], bool] = lambda _: False,
+        covers: Covers,
+        gives_up: Covers = lambda _: False,
         is_anothers: Callable[[Opened, str], bool] = lambda *_: False,
     ) -> None:
         """Wait, and raise `Undelivered` as a reporter's flush does.
@@ -365,61 +248,83 @@ class Children:
         The refusals of a job that `is_anothers` stay for a later flush. The unsent reports of a reporter that
         it `gives_up` are sent no more, and stay in the folder.
         """
+        deadline = time.monotonic() + timeout_s
         awaited = await self._wait(timeout_s, lambda one: covers(one.account.opened))
-        lacking = [one for one in awaited if one.unanswered()]
-        batches = [batch for one in lacking for batch in one.unanswered()]
-        why, refused = _why_unanswered(lacking[0]) if lacking else "", list[Unsaved]()
+        if sweeps := [task for task, opened in self._sweeps.items() if covers(opened)]:
+            await asyncio.wait(sweeps, timeout=max(deadline - time.monotonic(), 0))
+        refused = list[Unsaved]()
         for one in self._reporters():
             if covers(opened := one.account.opened):
                 refused += one.take_refused(partial(is_anothers, opened))
+        error = _undelivered(refused, awaited, awaited[0].why_unanswered() if awaited else "", self._unread)
         for one in awaited:
             if gives_up(one.account.opened):
                 one.give_up()
         self._unraised = [one for one in self._unraised if one.refused]
-        lines = [f"{len(refused):,} report(s) were refused: {name_some(refused)}"] if refused else []
-        if unsent := Unsent(batches, why):
-            lines.append(unsent.summary(f"; they are kept in {program.folder}"))
-            log.error("%s", lines[-1])
-        if lines:
-            raise Undelivered(". ".join(lines), refused, unsent)
+        if error:
+            raise error
+
+    def undelivered(self, covers: Covers, held_up: str) -> Undelivered | None:
+        """What `flush` would raise, for another thread while the event loop stands still."""
+        lacking, known, unread = list[ChildsReporter](), list(self._reporters()), None
+        try:
+            for name in names_of_logs() - self._finished:
+                seen = self._logs[name].reporters if name in self._logs else {}
+                with suppress(FileNotFoundError):
+                    (file := ChildsLog(name)).read()
+                for number, account in file.contents.accounts.items():
+                    if covers(account.opened):
+                        lacking.append(one := ChildsReporter(file, account))
+                        if earlier := seen.get(number):
+                            one.noted, one.copied = earlier.noted, earlier.copied.copy()
+                        one.catch_up(account)
+        except OSError as error:
+            unread = error
+        reporters = (one for one in known + lacking if covers(one.account.opened))
+        refused = [unsaved for one in reporters for unsaved in one.take_refused(lambda _: False)]
+        return _undelivered(refused, lacking, held_up, unread)
 
     async def flush_for_exit(self) -> None:
         """Flush all of them, for as long as their own clients would."""
         self._is_exiting = True
         self.read()
-        timeout_s = max((one.account.opened.timeout_s for one in self._reporters()), default=0)
+        settings = [*(one.account.opened for one in self._reporters()), *self._sweeps.values()]
+        timeout_s = max((opened.timeout_s for opened in settings), default=0)
         try:
             await self.flush(timeout_s, lambda _: True, lambda _: True)
         finally:
             self.read()
 
 
-def _owed(reporter: ChildsReporter) -> set[bytes | int]:
-    """Its reports that have no answer, and the numbers of its failures that have none."""
-    records = (one for batch in reporter.unanswered() for one in each_record(batch.records, batch.source))
-    return set() if reporter.is_given_up else {*records, *reporter.account.failures}
+def _other_jobs(batches: Iterable[Batch], jobs: set[str]) -> Iterator[Batch]:
+    """The batches, without the reports of these jobs."""
+    for batch in batches:
+        if keys := set(map(job_key, jobs)):
+            split = by_job(batch.records, batch.source)
+            batch.records = b"".join(records for key, records in split.items() if key not in keys)
+        if batch.records:
+            yield batch
 
 
-def _why_unanswered(reporter: ChildsReporter) -> str:
-    reasons = (channel.why_unanswered(request) for channel, request in reporter.requests.values())
-    return str(reporter.error or next(reasons, "no answer yet"))
+def _undelivered(
+    refused: list[Unsaved], lacking: list[ChildsReporter], why: str, unread: OSError | None
+) -> Undelivered | None:
+    batches = [batch for one in lacking for batch in one.unanswered()]
+    entries = (entry for one in lacking for entry in one.unanswered_failures())
+    failures = [unsaved_failure(one.job, one.failure, "unsent", why) for one in entries if one.failure]
+    error = undelivered(refused, Unsent(batches, failures, why), f"; they are kept in {program.folder}")
+    if unread and not error:
+        return Undelivered(
+            f"child processes may have unsaved reports, and their logs cannot be read: {unread}"
+        )
+    return error
 
 
-def _settle(reporter: ChildsReporter, entry: Settled) -> None:
-    """Take in the answer for reports that this process has sent."""
-    if entry.refusals:
-        refused = refused_in(Batch(entry.source, entry.records, 0), entry.refusals)
-        log.warning("%d report(s) of a child process were refused: %s", len(refused), name_some(refused))
-    if reporter.file.ended_at is None:
-        reporter.note_refusals(entry, math.inf)
-        indexes = {one.index for one in entry.refusals}
-        for index, record in enumerate(each_record(entry.records, entry.source)):
-            reporter.copied[entry.source, record] = index not in indexes
-        return
-    reporter.file.append(entry)
-    reporter.removals = reporter.account.removals  # its other batches stay in flight
-    if sender := counterpart(reporter.account.opened):
-        sender.give_receipt(entry.source, entry.records, entry.refusals)
+async def _sweep(opened: Opened, folder: str, authors: set[str]) -> None:
+    """Send these authors' files again, as the next reporter would. That leaves only what is refused."""
+    if os.path.isdir(folder):
+        with suppress(ClippoolError), closing(Channel(opened.access().addresses())) as channel:
+            await Sender(channel, Outbox("", Spool(folder, authors)), None, opened.timeout_s, 0).close(None)
 
 
 _current: Children | None = None

@@ -1,62 +1,62 @@
-"""Sends the reasons for failed attempts. Each is repeated as a report is, or else logged."""
+"""Sends the reasons for failed attempts. As with a report, each is repeated until it is saved or refused."""
 
-import logging
 import time
 from collections import OrderedDict, deque
 from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
 
+import msgspec
 from msgspec.structs import asdict
 
-from clippool.client.errors import error_of
+from clippool.client.errors import Unsaved, error_of
+from clippool.client.reporting.unsent import unsaved_failure
 from clippool.client.transport.channel import Channel, Outcome, Request
 from clippool.model import limits
 from clippool.model.codec import from_json, to_json
-from clippool.model.errors import ClippoolError, NotFound, Overloaded, Unauthorized, Unavailable
+from clippool.model.errors import ClippoolError, Forbidden, NotFound, Overloaded
 from clippool.model.result import Failure
 from clippool.model.views import FailedAttempt, Noted
-from clippool.wire.stream import Answer, Call
+from clippool.wire.stream import Answer, Call, Records, Saved
 
 MAX_IN_FLIGHT = 256
-MAX_WAITING = 100_000
+MAX_PENDING = 100_000
 RETRY_S = 0.25
 
-log = logging.getLogger("clippool.reporter")
+# The errors that are the cluster's last word on a failure, each with the code that a report would get.
+_REFUSALS = {"invalid": "invalid", "not_found": "unknown_job", "deleted": "closed"}
 
 
-class _Queued(NamedTuple):
-    number: int
+class Queued(msgspec.Struct, eq=False):
     job: str
     failure: Failure
-    added_at: float
     tag: int  # by which the spools know it
     # A dry run learns it. Every later try names it, so that none can act after a redo.
     generation: int | None = None
+    added_at: float = msgspec.field(default_factory=time.monotonic)
+
+
+class Listener(NamedTuple):
+    on_generation: Callable[[Queued], None]  # once that is known
+    on_settled: Callable[[Queued, Unsaved | None], None]  # with its refusal, if it has one
+    on_error: Callable[[], None] = lambda: None  # after a try that will be repeated
 
 
 class Failures:
-    def __init__(
-        self,
-        channel: Channel,
-        timeout_s: float,
-        wait_for_job_s: float,
-        on_change: Callable[[int, str, Failure | None, int | None], None],
-        on_answered: Callable[[int], None] = lambda _: None,
-    ) -> None:
-        """`on_change` gets a failure with its tag, job and generation, and None in its place at the end.
+    """Any thread may `add`, and ask what is `unsent`. A position counts the failures gathered so far."""
 
-        Just before that end, `on_answered` gets the tag, unless a later try could still record the failure.
-        """
-        self.added = 0
+    def __init__(self, channel: Channel, timeout_s: float, wait_for_job_s: float, listener: Listener) -> None:
         self.next_attempts = OrderedDict[tuple[int, int], int]()  # by job key and shard
+        self.error: ClippoolError | None = None  # why the latest try must be repeated
+        self.wait_for_job_s = wait_for_job_s
         self._channel = channel
         self._timeout_s = timeout_s
-        self.wait_for_job_s = wait_for_job_s
-        self._on_change, self._on_answered = on_change, on_answered
-        self._waiting: deque[_Queued] = deque()
-        self._in_flight: dict[int, tuple[_Queued, Request]] = {}
-        self._stopped = False
+        self._listener = listener
+        self._arrivals = deque[Queued]()
+        self._gathered = 0
+        self._unsettled = OrderedDict[Queued, int]()  # each with the position before it
+        self._waiting = deque[Queued]()
+        self._in_flight: dict[Queued, Request] = {}
 
     def remember(self, key: int, failure: Failure) -> None:
         """A later report may close the job before the failure arrives, so its attempt must show it a rerun.
@@ -66,68 +66,92 @@ class Failures:
         shard = key, failure.shard
         attempt = max(failure.attempt + 1, self.next_attempts.get(shard, 0))
         self.next_attempts[shard] = min(attempt, limits.MAX_ATTEMPT)
-        if len(self.next_attempts) > MAX_WAITING + MAX_IN_FLIGHT:
+        if len(self.next_attempts) > MAX_PENDING:
             self.next_attempts.popitem(last=False)
 
-    def add(self, job: str, failure: Failure, tag: int, generation: int | None = None) -> None:
-        if self._stopped or len(self._waiting) >= MAX_WAITING:
-            log.warning("did not record that %s shard %d failed: %s", job, failure.shard, failure.error)
-            self._on_change(tag, job, None, None)
-            return
-        self._waiting.append(_Queued(self.added, job, failure, time.monotonic(), tag, generation))
-        self.added += 1
-        self._send_next()
+    def check_room(self) -> None:
+        if self.pending >= MAX_PENDING:
+            raise Overloaded(
+                f"a reporter holds at most {MAX_PENDING:,} unsaved failures, and did not take this one: "
+                "call flush() first"
+            )
 
-    def are_done_to(self, position: int) -> bool:
-        return min(self._in_flight, default=position) >= position and not (
-            self._waiting and self._waiting[0].number < position
-        )
+    def add(self, queued: Queued) -> None:
+        """A call of `send_next` must follow."""
+        self._arrivals.append(queued)
 
-    def log_unsent(self) -> None:
-        if left := [*(queued for queued, _ in self._in_flight.values()), *self._waiting]:
-            _, job, failure, *_ = left[0]
-            text = "did not record %d failure(s) before the reporter ended, such as %s shard %d: %s"
-            log.warning(text, len(left), job, failure.shard, failure.error)
+    @property
+    def pending(self) -> int:
+        return len(self._arrivals) + len(self._unsettled)
+
+    def position(self) -> int:
+        for _ in range(len(self._arrivals)):
+            self._unsettled[self._arrivals[0]] = self._gathered
+            self._waiting.append(self._arrivals.popleft())  # only now, so that `unsent` never misses it
+            self._gathered += 1
+        return self._gathered
+
+    def is_settled_to(self, position: float) -> bool:
+        return next(iter(self._unsettled.values()), position) >= position
+
+    def unsent(self, position: float, why: str) -> list[Unsaved]:
+        places = dict.fromkeys(list(self._arrivals), self._gathered) | dict(list(self._unsettled.items()))
+        early = (one for one, place in places.items() if place < position)
+        return [unsaved_failure(one.job, one.failure, "unsent", why) for one in early]
+
+    def why_unanswered(self) -> ClippoolError | None:
+        return self.error or next(map(self._channel.why_unanswered, list(self._in_flight.values())), None)
 
     def stop(self) -> None:
-        self._stopped = True
-        for _, request in self._in_flight.values():
-            self._channel.abandon(request)
-        self._in_flight.clear()
+        while self._in_flight:
+            self._channel.abandon(self._in_flight.popitem()[1])
         self._waiting.clear()
 
-    def _send_next(self) -> None:
-        if self._waiting and len(self._in_flight) < MAX_IN_FLIGHT:
-            self._send(self._waiting.popleft())
+    def send_next(self, after_s: float = 0) -> None:
+        self.position()
+        while self._waiting and len(self._in_flight) < MAX_IN_FLIGHT and not self._channel.closed:
+            queued = self._waiting.popleft()
+            generation, dry_run = queued.generation or 0, queued.generation is None
+            body = to_json(FailedAttempt(**asdict(queued.failure), generation=generation, dry_run=dry_run))
+            self._ask(queued, Call(0, "POST", f"/v1/jobs/{queued.job}/failures", body), None, after_s)
 
-    def _send(self, queued: _Queued, after_s: float = 0) -> None:
-        generation, dry_run = queued.generation or 0, queued.generation is None
-        body = to_json(FailedAttempt(**asdict(queued.failure), generation=generation, dry_run=dry_run))
-        call = Call(0, "POST", f"/v1/jobs/{queued.job}/failures", body)
-        request = Request(call, time.monotonic() + after_s + self._timeout_s)
-        self._in_flight[queued.number] = queued, request
-        self._channel.send(request, partial(self._answered, queued), after_s)
+    def _ask(self, queued: Queued, message: Call | Records, denial: Forbidden | None, after_s: float) -> None:
+        self._in_flight[queued] = request = Request(message, time.monotonic() + after_s + self._timeout_s)
+        self._channel.send(request, partial(self._answered, queued, denial), after_s)
 
-    def _answered(self, queued: _Queued, outcome: Outcome) -> None:
-        number, job, failure, added_at, tag, generation = queued
-        if generation is None and isinstance(outcome, Answer) and outcome.status == 202:
-            generation = from_json(outcome.body, Noted).later_generation or 0
-            self._on_change(tag, job, failure, generation)
-            self._send(queued._replace(generation=generation))
-            return
-        is_answer = isinstance(outcome, Answer)
+    def _answered(self, queued: Queued, denial: Forbidden | None, outcome: Outcome) -> None:
+        """A 403 is a refusal only if the token may report at all. So an empty batch follows that `denial`."""
+        del self._in_flight[queued]
         if isinstance(outcome, Answer) and outcome.status >= 300:
             outcome = error_of(outcome)
-        if isinstance(outcome, Unavailable) or (
-            isinstance(outcome, NotFound) and time.monotonic() - added_at < self.wait_for_job_s
+        if isinstance(outcome, Saved):
+            self._settle(queued, "not_assigned", str(denial))
+        elif isinstance(outcome, Answer):
+            self._noted(queued, outcome)
+        elif isinstance(outcome, Forbidden) and not denial:
+            self._ask(queued, Records(0, queued.failure.worker, b""), outcome, 0)
+        elif outcome.code in _REFUSALS and not (
+            isinstance(outcome, NotFound) and time.monotonic() - queued.added_at < self.wait_for_job_s
         ):
-            self._send(queued, outcome.retry_after_s if isinstance(outcome, Overloaded) else RETRY_S)
-            return
-        if isinstance(outcome, ClippoolError):
-            log.warning("did not record that %s shard %d failed: %s", job, failure.shard, outcome)
-        if is_answer and not isinstance(outcome, Unauthorized):
-            self._on_answered(tag)
-        del self._in_flight[number]
-        if not self._channel.closed:
-            self._send_next()
-        self._on_change(tag, job, None, None)
+            self._settle(queued, _REFUSALS[outcome.code], str(outcome))
+        else:
+            self.error = outcome
+            self._waiting.append(queued)  # last, so that it holds up no other job's
+            self.send_next(outcome.retry_after_s if isinstance(outcome, Overloaded) else RETRY_S)
+            self._listener.on_error()
+
+    def _noted(self, queued: Queued, answer: Answer) -> None:
+        if queued.generation is None and answer.status == 202:
+            queued.generation = from_json(answer.body, Noted).later_generation or 0
+            self._listener.on_generation(queued)
+            self._waiting.appendleft(queued)
+            self.send_next()
+        else:
+            self._settle(queued)
+
+    def _settle(self, queued: Queued, code: str = "", detail: str = "") -> None:
+        self.error = None
+        self.send_next()
+        del self._unsettled[queued]
+        refusal = unsaved_failure(queued.job, queued.failure, code, detail) if code else None
+        self._listener.on_settled(queued, refusal)

@@ -1,6 +1,5 @@
 """The reports that a reporter has taken and the service has not yet saved or refused for good."""
 
-import os
 import threading
 from collections import Counter, deque
 from pathlib import Path
@@ -12,9 +11,8 @@ from clippool.client.names import job_id_of, job_key, plain
 from clippool.client.records import Source, by_job, record_bytes, take_one
 from clippool.client.spool.default_spool import ReporterLog
 from clippool.client.spool.failed import Failed
-from clippool.client.spool.locks import HAS_LOCKS
 from clippool.client.spool.synced import Spool
-from clippool.model.errors import ClippoolError, Invalid, Overloaded
+from clippool.model.errors import ClippoolError, Overloaded
 
 MAX_PENDING_REPORTS = 2_000_000  # of one metric: 112 MB
 MAX_BATCH_BYTES = 1_000_000  # nginx refuses a body over 1 MiB by default
@@ -34,6 +32,10 @@ class Batch(msgspec.Struct, eq=False):
 
     def __len__(self) -> int:
         return len(self.records) // self.source.record_bytes
+
+
+def records_per_batch(source: Source) -> int:
+    return max(MAX_BATCH_BYTES // source.record_bytes, 1)
 
 
 class Batcher:
@@ -60,7 +62,7 @@ class Batcher:
             start, records = self._open.pop(source)
             if len(records) <= MAX_BATCH_BYTES:
                 return Batch(source, bytes(records), start)
-            step = MAX_BATCH_BYTES - MAX_BATCH_BYTES % source.record_bytes
+            step = records_per_batch(source) * source.record_bytes
             parts = (bytes(records[at : at + step]) for at in range(0, len(records), step))
             self._cut.extend(Batch(source, part, start) for part in parts)
         return self._cut.popleft() if self._cut else None
@@ -78,7 +80,9 @@ class Batcher:
 class _Arrival(NamedTuple):
     source: Source
     records: bytes
-    added: int  # the totals of the arrivals up to this one
+    follows_failures: bool
+    # The totals of the arrivals up to this one. They lack those of a signal's handler that interrupted it.
+    added: int
     added_bytes: int
 
 
@@ -90,11 +94,11 @@ class Outbox:
     interrupted anywhere, as by Ctrl-C or a signal's handler, and the sender never waits for one.
     """
 
-    def __init__(self, worker: str, spool: str | os.PathLike[str] | None) -> None:
+    def __init__(self, worker: str, spool: Spool | None) -> None:
         self.worker = worker
         self.settled = 0
         self.closed = False
-        self.spool: Spool | None = None
+        self.spool = spool
         self.log: ReporterLog | None = None  # in the default spool
         self.is_logged = False  # whether that has the latest report
         self.fresh = Batcher()
@@ -103,27 +107,32 @@ class Outbox:
         self.earlier_failures: list[tuple[Path, Failed]] = []  # that other reporters left in the spool
         # A failure makes its shard's report a rerun. So reports left with it must not close its job first.
         self._failing = Counter[int]()  # how many of those each job's key has unanswered
+        self._expected = deque[int]()  # the keys of further ones, which arrive as reports do
         self._held: dict[int, list[Batch]] = {}
         self._plain = Source(worker, ())
         self._arrivals: deque[_Arrival] = deque()
         self._arriving = threading.RLock()  # among callers only
         self._added = self._added_bytes = self._settled_bytes = 0
         self._gathered = 0, 0  # the totals of the last arrival that was gathered
-        self._adopted = self._adopted_bytes = 0  # from ended reporters, which do not arrive
+        self._uncounted = self._uncounted_bytes = (
+            0  # what those totals lack, such as ended reporters' reports
+        )
         self._is_idle = True
         if spool is not None:
-            self._open_spool(spool)
+            self.earlier_failures += spool.earlier_failures()
+            self._failing.update(job_key(one.job) for _, one in self.earlier_failures)
+            self.tend_spool()
 
     def _totals(self) -> tuple[int, int]:
         try:
-            return self._arrivals[-1][2:]
+            return self._arrivals[-1][3:]
         except IndexError:
             return self._gathered
 
     @property
     def pending(self) -> int:
         settled = self.settled
-        return self._totals()[0] + self._adopted - settled
+        return self._totals()[0] + self._uncounted - settled
 
     @property
     def _bytes(self) -> int:
@@ -133,14 +142,6 @@ class Outbox:
     def has_backlog(self) -> bool:
         """Whether ended reporters left more in the spool than fits in memory so far."""
         return bool(self.spool and self.spool.backlog)
-
-    def _open_spool(self, folder: str | os.PathLike[str]) -> None:
-        if not HAS_LOCKS:
-            raise Invalid("a spool needs the file locks of Linux or macOS")
-        self.spool = Spool(folder)
-        self.earlier_failures += self.spool.earlier_failures()
-        self._failing.update(job_key(one.job) for _, one in self.earlier_failures)
-        self.tend_spool()
 
     def tend_spool(self) -> None:
         """Take over what ended reporters left, as far as it fits, and trim what is settled."""
@@ -155,7 +156,7 @@ class Outbox:
                 spool.hand_over(taken[0])
                 self.position()
         position = self.position()
-        spool.release(self._settled_before(), lambda: not self.pending)
+        spool.release(self._settled_before(), lambda: not self._arrivals and self.settled == self._added)
         if spool.is_mostly_settled(self._bytes):
             batches = self.unsettled(position)
             if any(batch.source.are_moved for batch in batches):  # a segment cannot say so
@@ -167,17 +168,21 @@ class Outbox:
             )
             spool.copy_out(entries, position)
 
-    def add(self, job: str, records: bytes, source: Source | None = None) -> bool:
-        """True if the caller must wake the sender. No `source` is this worker's one unnamed metric."""
-        source, job = source or self._plain, plain(job)
+    def check_room(self, size: int, source: Source) -> None:
+        """Raises unless it would take this many bytes of records."""
         if self.closed:
             raise ClippoolError("the reporter is closed, and did not take this report")
-        if self._totals()[1] + self._adopted_bytes - self._settled_bytes + len(records) > _MAX_PENDING_BYTES:
+        if self._totals()[1] + self._uncounted_bytes - self._settled_bytes + size > _MAX_PENDING_BYTES:
             most = _MAX_PENDING_BYTES // source.record_bytes
             raise Overloaded(
                 f"a reporter holds at most {most:,} unsaved reports, and did not take these: "
                 "call flush() first"
             )
+
+    def add(self, job: str, records: bytes, source: Source | None = None) -> bool:
+        """True if the caller must wake the sender. No `source` is this worker's one unnamed metric."""
+        source, job = source or self._plain, plain(job)
+        self.check_room(len(records), source)
         if not records:
             return False
         if self.log:  # before the sender can settle them
@@ -188,12 +193,13 @@ class Outbox:
             return True
         return len(self._arrivals) % WAKE_EVERY == WAKE_EVERY - 1
 
-    def arrive(self, job: str, records: bytes, source: Source) -> bool:
+    def arrive(self, job: str, records: bytes, source: Source, follows_failures: bool = False) -> bool:
         """Add reports, whatever the limit. True if the spool has them. The caller wakes the sender."""
         count = len(records) // source.record_bytes
         with self._arriving:
             added, added_bytes = self._totals()
-            self._arrivals.append(_Arrival(source, records, added + count, added_bytes + len(records)))
+            totals = added + count, added_bytes + len(records)
+            self._arrivals.append(_Arrival(source, records, follows_failures, *totals))
         is_spooled = (
             self.spool is not None and not source.are_moved and self.spool.append(source, job, records)
         )
@@ -203,8 +209,11 @@ class Outbox:
 
     def take_over(self, source: Source, records: bytes) -> None:
         """Add reports that an ended reporter has left in the spool."""
-        self._adopted += len(records) // source.record_bytes
-        self._adopted_bytes += len(records)
+        self._uncounted += len(records) // source.record_bytes
+        self._uncounted_bytes += len(records)
+        self._follow_failures(source, records)
+
+    def _follow_failures(self, source: Source, records: bytes) -> None:
         if not self._failing:
             self._make_fresh(source, records)
             return
@@ -215,8 +224,13 @@ class Outbox:
             else:
                 self._make_fresh(source, bytes(own))
 
+    def expect_earlier_failure(self, job: str) -> None:
+        """Any thread may call this. The job's reports that `follow_failures` then wait for it."""
+        self._expected.append(job_key(job))
+
     def end_earlier_failure(self, job: str) -> bool:
         """True if that was the last that some reports waited for. They are then in `to_retry`."""
+        self.position()
         take_one(self._failing, key := job_key(job))
         batches = [] if key in self._failing else self._held.pop(key, [])
         for batch in batches:
@@ -233,9 +247,14 @@ class Outbox:
         self._added_bytes += size
 
     def _gather(self) -> int:
-        for _ in range(len(self._arrivals)):
-            self._make_fresh(*self._arrivals[0][:2])
-            self._gathered = self._arrivals[0][2:]
+        count = len(self._arrivals)
+        while self._expected:
+            self._failing[self._expected.popleft()] += 1
+        for _ in range(count):
+            source, records, follows_failures, added, added_bytes = self._arrivals[0]
+            (self._follow_failures if follows_failures else self._make_fresh)(source, records)
+            self._uncounted, self._uncounted_bytes = self._added - added, self._added_bytes - added_bytes
+            self._gathered = added, added_bytes
             self._arrivals.popleft()  # only now, so that `pending` never misses it
         return self._added
 

@@ -326,7 +326,9 @@ class Reporting:
         columns = [by_metric[name] for name in names] or [by_metric[None]]
         ids = job_key(job), shards, attempts, generation, self._sender.failures.next_attempts
         source = Source(self.worker, names, are_rollouts=True)
-        for alike, records in pack_rollouts(ids, rollouts, columns, seconds, uris, lost, source).items():
+        by_source = pack_rollouts(ids, rollouts, columns, seconds, uris, lost, source)
+        self._sender.outbox.check_room(sum(map(len, by_source.values())), source)  # for all, or for none
+        for alike, records in by_source.items():
             self._queue(job, records, alike)
 
     def report_many(
@@ -399,7 +401,7 @@ class Reporting:
         self._queue("", records, source)
 
     def resend(self, job: str | None = None, *, to: str | None = None, generation: int | None = None) -> int:
-        """Queue the refused reports that the spool kept, or only one job's, and return how many.
+        """Queue the refused reports and failures that the spool kept, or only one job's, and return how many.
 
         With `to`, they go to that job in place of their own, as those of a closed or misspelt job must.
         `generation` replaces their own. Without it, void reports stay void: they go to no other job.
@@ -416,6 +418,8 @@ class Reporting:
         jobs = len({refused.key_in(path) for path in paths})
         if (to is not None or generation is not None) and jobs > 1:
             raise Invalid(f"{spool.folder} has refused reports of {jobs} jobs: say which to send")
+        if outbox.closed:
+            raise ClippoolError("the reporter is closed")
         try:
             for path in paths:
                 code, given = refused.code_in(path), generation
@@ -427,16 +431,29 @@ class Reporting:
                     # A misspelt id had the right job's generations. Those of a real job end with it.
                     given = None if code == "unknown_job" else 0
                     are_moved |= code != "unknown_job"
-                count += self._resend_file(path, to and plain(to), given, are_moved)
+                if path.suffix == refused.FAILURE_SUFFIX:
+                    count += self._resend_failure(path, to and plain(to), given)
+                else:
+                    count += self._resend_file(path, to and plain(to), given, are_moved)
         finally:
             self._wake()
         return count
 
+    def _resend_failure(self, path: Path, to: str | None, generation: int | None) -> int:
+        outbox = self._sender.outbox
+        assert outbox.spool
+        if (one := outbox.spool.read_failure(path)) is None:
+            return 0
+        one.job, one.generation = to or one.job, one.generation if generation is None else generation
+        if copy := outbox.spool.keep_failure(one):
+            outbox.spool.settle_failure(path, one.job, "")
+        outbox.expect_earlier_failure(one.job)
+        self._sender.adopt_failure(copy or path, one)
+        return 1
+
     def _resend_file(self, path: Path, to: str | None, generation: int | None, are_moved: bool) -> int:
         outbox, count = self._sender.outbox, 0
         assert outbox.spool
-        if outbox.closed:
-            raise ClippoolError("the reporter is closed")
         if (taken := outbox.spool.take(path)) is None:
             return 0
         segment, entries = taken
@@ -447,7 +464,8 @@ class Reporting:
                 key = job_key(name) if name else None  # which also lets an error name the job
                 if to or generation is not None:
                     records = readdressed(records, entry.source, key, generation)
-                is_copied &= outbox.arrive(name, records, entry.source._replace(are_moved=are_moved))
+                source = entry.source._replace(are_moved=are_moved)
+                is_copied &= outbox.arrive(name, records, source, follows_failures=True)
                 count += len(records) // entry.source.record_bytes
         except BaseException:
             segment.unlock()
@@ -500,10 +518,12 @@ class AsyncReporter(Reporting, AsyncClosesOnExit):
         self._sender.send_next()
 
     def _queue_failure(self, job: str, failure: Failure) -> None:
-        self._sender.failures.add(job, failure, self._sender.log_failure(job, failure)[0])
+        get_running_loop()
+        self._sender.take_failure(job, failure)
+        self._wake()
 
     async def flush(self, timeout: float | None = None) -> None:
-        """Wait until the service has answered for every report so far, or for the client's `timeout`.
+        """Wait until the service has answered for every report and failure so far, or for `timeout`.
 
         Raises `Undelivered` for those refused since the last flush, and for those unsent, which stay queued.
         """

@@ -9,22 +9,24 @@ import asyncio
 import itertools
 import logging
 import math
-import threading
 import time
-from collections.abc import Callable, Container, Sequence
+from collections import deque
+from collections.abc import Callable, Container
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
+from typing import NamedTuple
 
 from clippool import program
 from clippool.client.background import as_the_program
-from clippool.client.errors import Undelivered, Unsaved, error_of, name_some
+from clippool.client.errors import Undelivered, Unsaved, error_of
 from clippool.client.names import job_key
 from clippool.client.records import Metrics, Source, by_job, message_of, pick, rollouts_in, without_provenance
-from clippool.client.reporting.failures import Failures
+from clippool.client.reporting.failures import Failures, Listener, Queued
 from clippool.client.reporting.outbox import Batch, Outbox
-from clippool.client.reporting.unsent import Unsent, refused_in, unsaved_at
+from clippool.client.reporting.unsent import Unsent, refused_in, summary_of_refused, undelivered, unsaved_at
 from clippool.client.spool import default_spool
+from clippool.client.spool.failed import Failed
 from clippool.client.transport.channel import Channel, Outcome, Request
 from clippool.client.transport.plain import SLOWEST_BYTES_PER_S
 from clippool.model.errors import ClippoolError, Invalid, Unauthorized, Unavailable
@@ -47,6 +49,13 @@ OnRecords = Callable[[bytes, Metrics, list[Refusal]], object]
 OnRollouts = Callable[[list[ReportedRollout], list[Refusal]], object]
 
 log = logging.getLogger("clippool.reporter")
+
+
+class Position(NamedTuple):
+    """How many of each a reporter had taken at some moment. By default, all that it ever takes."""
+
+    reports: float = math.inf
+    failures: float = math.inf
 
 
 def request_for(batch: Batch) -> Request:
@@ -77,9 +86,10 @@ class Sender:
         on_rollouts: OnRollouts | None = None,
     ) -> None:
         self.outbox = outbox
-        self.saved = self.conflicting = 0
+        self.saved = self.conflicting = self.saved_failures = 0
         self.late: list[Unsaved] = []
-        self.keeps_rivals_of: int | None = None  # a job's key. The spool keeps them as it does late reports
+        # The key of a closed job that another replaces. The spool keeps all that it answers for, as if late.
+        self.replaced_job: int | None = None
         self.on_close: Callable[[Sender], object] = lambda _: None
         self._channel = channel
         self._on_records, self._on_rollouts = on_records, on_rollouts
@@ -95,17 +105,16 @@ class Sender:
         self._logged_at = -math.inf
         self._refused: list[Unsaved] = []
         self._tags = itertools.count()
-        self.failures = Failures(channel, timeout_s, wait_for_job_s, self._failure_changed, self._unspool)
+        listener = Listener(self._log_generation, self._settle_failure, self._wake)
+        self.failures = Failures(channel, timeout_s, wait_for_job_s, listener)
         self._failure_files: dict[int, Path] = {}  # in the named spool, by tag
-        # Other reporters' failures have negative tags, and are not in this one's default spool.
-        for at, (path, one) in enumerate(outbox.earlier_failures):
-            self._failure_files[~at] = path
-            self.failures.remember(job_key(one.job), one.failure)
+        for path, one in outbox.earlier_failures:
+            self.adopt_failure(path, one)
         self._loop: asyncio.AbstractEventLoop | None = None
         self._changed: asyncio.Event | None = None
-        self._waiters: list[tuple[int, int, threading.Lock]] = []  # with the counts that each waits for
+        self._waiters: deque[tuple[Position, Callable[[], object]]] = deque()
         self._closers = 0
-        self._left_at: tuple[int, int] | None = None  # the counts of reports and failures
+        self._left_at: Position | None = None
         self._stopped = False
         channel.holders.append(self.holds)
 
@@ -113,7 +122,7 @@ class Sender:
         """Whether it may have an unsaved report with one of these bytes. It sends such reports at once."""
         outbox = self.outbox
         outbox.position()
-        if not (outbox.is_quick_to_search and self.failures.are_done_to(self.failures.added)):
+        if self.failures.pending or not outbox.is_quick_to_search:
             return True
         if not outbox.pending or not _has_any(outbox.unsettled(math.inf), marks):
             return False
@@ -128,15 +137,13 @@ class Sender:
         self._loop, self._linger, self._changed = loop, None, None
         if self._retry_timer:
             self._retry_timer = loop.call_later(0, self._retry)
-        earlier, self.outbox.earlier_failures = self.outbox.earlier_failures, []
-        for at, (_, one) in enumerate(earlier):
-            self.failures.add(one.job, one.failure, ~at, generation=0)  # it may be from before any redo
 
     def send_next(self) -> None:
         if self._stopped:
             return
         if (loop := asyncio.get_running_loop()) is not self._loop:
             self._follow(loop)
+        self.failures.send_next()
         self.outbox.position()
         if self._newest is None:
             now = time.monotonic()
@@ -186,6 +193,8 @@ class Sender:
         records, refused = batch.records, outcome.refused
         if outcome.conflicting:
             self._note_conflicts(batch, outcome)
+        if self.replaced_job is not None:
+            self._keep_replaced(batch, refused, self.replaced_job)
         if refused:
             records, refused = self._settle_in_part(batch, request, refused)
         else:
@@ -222,25 +231,44 @@ class Sender:
         self._error, self._retry_s = None, 0
         self._unknown_since.clear()
 
-    def log_failure(self, job: str, failure: Failure) -> tuple[int, bool]:
-        """Any thread may call this. Returns the failure's tag, and whether the default spool has it."""
-        tag = next(self._tags)
-        if self.outbox.spool and (path := self.outbox.spool.keep_failure(job, failure)):
+    def take_failure(self, job: str, failure: Failure) -> bool:
+        """Any thread may call this, and then wakes the sender. Returns whether the default spool has it."""
+        outbox, tag = self.outbox, next(self._tags)
+        if outbox.closed:
+            raise ClippoolError("the reporter is closed, and did not take this failure")
+        self.failures.check_room()
+        if outbox.spool and (path := outbox.spool.keep_failure(Failed(1, job, failure))):
             self._failure_files[tag] = path
-        return tag, bool(self.outbox.log and self.outbox.log.fail(tag, job, failure))
+        outbox.is_logged = is_logged = bool(outbox.log and outbox.log.fail(tag, job, failure))
+        self.failures.add(Queued(job, failure, tag))
+        if outbox.closed:  # so its last flush may have missed it
+            raise ClippoolError("the reporter was closed during this failure, which may not be saved")
+        return is_logged
 
-    def _failure_changed(self, tag: int, job: str, failure: Failure | None, generation: int | None) -> None:
-        if tag < 0:
-            if failure is None and self.outbox.end_earlier_failure(job) and not self._channel.closed:
+    def adopt_failure(self, path: Path, one: Failed) -> None:
+        """Add one from the named spool. It gets a negative tag, and is not in the default spool."""
+        self._failure_files[tag := ~next(self._tags)] = path
+        self.failures.remember(job_key(one.job), one.failure)
+        self.failures.add(Queued(one.job, one.failure, tag, one.generation))
+
+    def _log_generation(self, one: Queued) -> None:
+        if self.outbox.log:
+            self.outbox.log.note_generation(one.tag, one.generation)
+
+    def _settle_failure(self, one: Queued, refusal: Unsaved | None) -> None:
+        outbox, path = self.outbox, self._failure_files.pop(one.tag, None)
+        code = refusal.code if refusal else "closed" if job_key(one.job) == self.replaced_job else ""
+        self.saved_failures += not code
+        if refusal:
+            self._note_refused([refusal])
+        if outbox.spool and path:
+            outbox.spool.settle_failure(path, one.job, code)
+        if one.tag < 0:
+            if outbox.end_earlier_failure(one.job):
                 self._send_retries()
-        elif self.outbox.log:
-            self.outbox.log.update_failure(tag, job, failure, generation)
+        elif outbox.log:
+            outbox.log.settle_failure(one.tag, (refusal.code, refusal.detail) if refusal else None)
         self._wake()
-
-    def _unspool(self, tag: int) -> None:
-        if path := self._failure_files.pop(tag, None):
-            with suppress(OSError):  # it is then sent again, which does no harm
-                path.unlink()
 
     def _settle_in_part(
         self, batch: Batch, request: Request, refusals: list[Refusal]
@@ -293,31 +321,32 @@ class Sender:
             first = unsaved_at(batch, min(indexes), "", "")
             log.warning("%s already had another report, and only one counts", first.place)
         self.conflicting += len(indexes)
-        if (key := self.keeps_rivals_of) is not None and self.outbox.spool:
-            conflicting = pick(batch.records, batch.source, sorted(indexes))
-            if rivals := by_job(conflicting, batch.source).get(key):
-                self.outbox.spool.keep_refused(batch.source, key, "closed", bytes(rivals))
-                self.saved -= len(rivals) // batch.source.record_bytes  # they count once they are sent on
+
+    def _keep_replaced(self, batch: Batch, refusals: list[Refusal], key: int) -> None:
+        """A closed job calls a report saved though it counted another, which its successor may leave out."""
+        saved, _ = without(batch, [], {one.index for one in refusals})
+        if self.outbox.spool and (records := by_job(saved, batch.source).get(key)):
+            self.outbox.spool.keep_refused(batch.source, key, "closed", bytes(records))
+            self.saved -= len(records) // batch.source.record_bytes  # they count once they are sent on
 
     def _note_refusals(self, batch: Batch, refusals: list[Refusal]) -> None:
-        unsaved = refused_in(batch, refusals)
-        kept = self._keep(batch, refusals)
-        if late := [one for one in unsaved if one.code == "closed"]:
-            self.late += late
-            log.warning("%d report(s) came after the job closed: %s%s", len(late), name_some(late), kept)
-        if refused := [one for one in unsaved if one.code != "closed"]:
-            self._refused += refused
-            log.error("%d report(s) were refused: %s%s", len(refused), name_some(refused), kept)
-
-    def _keep(self, batch: Batch, refusals: list[Refusal]) -> str:
-        """Put refused reports where the team can send them again, and say where that is."""
-        if not (self.outbox.spool and refusals):
-            return ""
-        for code in dict.fromkeys(one.code for one in refusals):
+        """Also puts the reports where the team can send them again."""
+        for code in dict.fromkeys(one.code for one in refusals) if self.outbox.spool else ():
             refused = pick(batch.records, batch.source, [one.index for one in refusals if one.code == code])
             for key, records in by_job(refused, batch.source).items():
+                assert self.outbox.spool
                 self.outbox.spool.keep_refused(batch.source, key, code, bytes(records))
-        return f". To send them again: clippool resend {self.outbox.spool.folder}"
+        self._note_refused(refused_in(batch, refusals))
+
+    def _note_refused(self, unsaved: list[Unsaved]) -> None:
+        spool = self.outbox.spool
+        kept = f". To send them again: clippool resend {spool.folder}" if spool else ""
+        self.late += (late := [one for one in unsaved if one.code == "closed"])
+        self._refused += (refused := [one for one in unsaved if one.code != "closed"])
+        if late:
+            log.warning("%s%s", summary_of_refused(late, "came after the job closed"), kept)
+        if refused:
+            log.error("%s%s", summary_of_refused(refused), kept)
 
     def _wake(self) -> None:
         if self._channel.checks:
@@ -325,15 +354,22 @@ class Sender:
         if self._changed:
             self._changed.set()
             self._changed = None
-        while self._waiters and (self._stopped or self._is_answered_to(*self._waiters[0][:2])):
-            self._waiters.pop(0)[2].release()
+        while self._waiters and (self._stopped or self.is_settled_to(self._waiters[0][0])):
+            self._waiters.popleft()[1]()
 
-    def _is_answered_to(self, position: int, failures: int) -> bool:
-        return self.outbox.is_settled_to(position) and self.failures.are_done_to(failures)
+    def position(self) -> Position:
+        return Position(self.outbox.position(), self.failures.position())
 
-    def release_when_answered(self, lock: "threading.Lock") -> None:
-        """For a thread that waits for all so far. It goes on before their receipts, which may wait for it."""
-        self._waiters.append((self.outbox.position(), self.failures.added, lock))
+    def is_settled_to(self, position: Position) -> bool:
+        return self.outbox.is_settled_to(position.reports) and self.failures.is_settled_to(position.failures)
+
+    @property
+    def has_unsettled(self) -> bool:
+        return bool(self.outbox.pending or self.failures.pending)
+
+    def call_when_answered(self, callback: Callable[[], object]) -> None:
+        """Once all so far is settled. That is before its receipts, which may wait for the same thread."""
+        self._waiters.append((self.position(), callback))
         self.send_next()
         self._send_now()
         self._wake()
@@ -341,28 +377,28 @@ class Sender:
     async def flush(self, timeout_s: float | None, is_heard: bool = True) -> None:
         """An ancestor process raises the refusals too, unless the error `is_heard` by the program."""
         position = await self.wait_for_answers(timeout_s)
-        if self.outbox.spool and not self.outbox.is_settled_to(position):
+        if self.outbox.spool and not self.is_settled_to(position):
             self.outbox.spool.syncer.catch_up()
         if error := self.undelivered(position):
             if error.refused and is_heard and self.outbox.log:
                 self.outbox.log.note_raised()
             raise error
 
-    async def wait_for_answers(self, timeout_s: float | None) -> int:
-        """Returns the outbox's position that it waited for, which a time-out leaves unsettled."""
+    async def wait_for_answers(self, timeout_s: float | None) -> Position:
+        """Returns the position that it waited for, which a time-out leaves unsettled."""
         self.send_next()
-        position, failures = self.outbox.position(), self.failures.added
-        has_backlog = self.outbox.has_backlog
+        position, has_backlog = self.position(), self.outbox.has_backlog
         with suppress(TimeoutError):
             async with asyncio.timeout(self.timeout_s if timeout_s is None else timeout_s):
-                while not self._is_answered_to(position, failures):
-                    if self._stopped or isinstance(self._error, Unauthorized | Invalid):
+                while not self.is_settled_to(position):
+                    errors = self._error, self.failures.error
+                    if self._stopped or any(isinstance(one, Unauthorized | Invalid) for one in errors):
                         break  # waiting will not help
                     self._changed = self._changed or asyncio.Event()
                     self._send_now()
                     await self._changed.wait()
                     if has_backlog:
-                        position, has_backlog = self.outbox.position(), self.outbox.has_backlog
+                        position, has_backlog = self.position(), self.outbox.has_backlog
         return position
 
     async def close(self, timeout_s: float | None) -> None:
@@ -374,7 +410,7 @@ class Sender:
         try:
             await self.flush(timeout_s)
         except asyncio.CancelledError:
-            self.undelivered(math.inf)  # which logs them
+            self.undelivered(Position())  # which logs them
             raise
         finally:
             self._closers -= 1
@@ -395,12 +431,11 @@ class Sender:
     @property
     def has_news(self) -> bool:
         """False if it has taken nothing since `leave`."""
-        return self._left_at != (self.outbox.position(), self.failures.added)
+        return self._left_at != self.position()
 
     def leave(self) -> None:
         """Do what must be done before the process ends."""
-        self._left_at = self.outbox.position(), self.failures.added
-        self.failures.log_unsent()
+        self._left_at = self.position()
         if self.outbox.spool:
             paths = list(self._failure_files.values())
             self.outbox.spool.left += (f"{path} has a failure that is left unsent" for path in paths)
@@ -408,23 +443,24 @@ class Sender:
             self.outbox.tend_spool()
             self.outbox.spool.close()
         if reports := self.outbox.log:
-            is_done = not self.outbox.pending and self.failures.are_done_to(self.failures.added)
+            is_done = not self.has_unsettled
             unsent = [(one.source, one.records) for one in self.outbox.unsettled(math.inf)]
             # What a close has raised as unsent is given up. After an exit, an ancestor goes on sending.
-            if is_done or (self._stopped and (self.outbox.spool or reports.set_aside(unsent) or not unsent)):
+            if is_done or (self._stopped and (self.outbox.spool or reports.set_aside(unsent))):
                 reports.close()
             default_spool.remove_if_spent()
 
-    def undelivered(self, position: float, held_up: str = "") -> Undelivered | None:
+    def undelivered(self, position: Position, held_up: str = "") -> Undelivered | None:
         """The error for what is unsent, or newly refused. `held_up` is why the event loop stands still."""
         refused, self._refused = self._refused, []
-        lines = [f"{len(refused):,} report(s) were refused: {name_some(refused)}"] if refused else []
-        unsent: Sequence[Unsaved] = ()
-        if batches := self.outbox.unsettled(position):
-            unsent = self._unsent(batches, held_up)
-            lines.append(unsent.summary(self._where_kept()))
-            log.error("%s", lines[-1])
-        return Undelivered(". ".join(lines), refused, unsent) if lines else None
+        unanswered = map(self._channel.why_unanswered, list(self._requests.values()))
+        why = str(
+            held_up or self._error or next(unanswered, self.failures.why_unanswered()) or "no answer yet"
+        )
+        unsent = Unsent(
+            self.outbox.unsettled(position.reports), self.failures.unsent(position.failures, why), why
+        )
+        return undelivered(refused, unsent, self._where_kept())
 
     def _where_kept(self) -> str:
         if (spool := self.outbox.spool) is None:
@@ -432,8 +468,3 @@ class Sender:
         if spool.is_failing:
             return f"; {spool.folder} cannot be written, and may lack them"
         return f"; they are kept in {spool.folder}"
-
-    def _unsent(self, batches: list[Batch], held_up: str) -> Unsent:
-        unanswered = (self._channel.why_unanswered(request) for request in list(self._requests.values()))
-        why = str(held_up or self._error or next(unanswered, "no answer yet"))
-        return Unsent(batches, why)

@@ -18,6 +18,8 @@ from functools import cache
 from io import FileIO
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from clippool import program
 from clippool.client.records import Source
 from clippool.client.spool.locks import lock, unlock
@@ -242,11 +244,13 @@ class ReporterLog:
         count = len(records) // source.record_bytes
         self._note(Settled(self._number, source, records, refusals), count)
 
-    def update_failure(self, number: int, job: str, failure: Failure | None, generation: int | None) -> None:
-        entry = self._failures[number] = Failed(self._number, number, job, failure, generation)
-        if failure is None:
-            del self._failures[number]
-        self._note(entry, settled=int(failure is None))
+    def note_generation(self, number: int, generation: int | None) -> None:
+        self._failures[number].generation = generation
+        self._note(self._failures[number])
+
+    def settle_failure(self, number: int, refusal: tuple[str, str] | None) -> None:
+        entry, is_told = self._failures.pop(number), refusal and program.has_living_ancestor()
+        self._note(replace(entry, refusal=refusal) if is_told else replace(entry, failure=None), settled=1)
 
     def note_raised(self) -> None:
         self._note(Raised(self._number))

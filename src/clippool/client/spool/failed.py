@@ -1,11 +1,10 @@
 """A spool's files of failed attempts, named *.failed. Each has one call of `fail`, as JSON.
 
-A file is deleted once the service has answered for it. None is locked: a repeated failure counts once, and a
-new reporter may rerun the shard of one that is still running.
+A file is deleted once its failure is saved, and renamed if it is refused. None is locked: a repeated failure
+counts once, and a new reporter may rerun the shard of one that is still running.
 """
 
 import os
-import time
 from io import FileIO
 from pathlib import Path
 from typing import Literal
@@ -24,15 +23,15 @@ class Failed(msgspec.Struct):
     version: Literal[1]
     job: str
     failure: Failure
+    generation: int = 0  # that its job had surely reached. A later redo of the shard undoes it
 
 
-def add(folder: Path, job: str, failure: Failure) -> Path:
-    """Write and sync a new file, but not its name. Raises `OSError`."""
-    folder.mkdir(parents=True, exist_ok=True)
-    unlisted = folder / f"{time.time_ns()}-{os.urandom(4).hex()}.new"
+def add(unlisted: Path, failed: Failed) -> Path:
+    """Write and sync a new file under this passing name, and give it its suffix. Raises `OSError`."""
+    unlisted.parent.mkdir(parents=True, exist_ok=True)
     try:
         with FileIO(os.open(unlisted, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "w") as file:
-            write_all(file, to_json(Failed(1, job, failure)))
+            write_all(file, to_json(failed))
             os.fsync(file.fileno())
         return unlisted.rename(unlisted.with_suffix(SUFFIX))
     except BaseException:

@@ -7,7 +7,7 @@ import logging
 import os
 import shlex
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import suppress
 from functools import cache
 from pathlib import Path
@@ -16,14 +16,17 @@ from typing import NamedTuple
 from clippool import program
 from clippool.client.names import job_id_of, job_name
 from clippool.client.records import Source, by_job
+from clippool.client.spool import failed, origins, refused
 from clippool.client.spool.default_spool import is_private, remove, remove_log, write_log
 from clippool.client.spool.locks import HAS_LOCKS, is_locked
-from clippool.client.spool.report_log import MAGIC, SUFFIX, Account, Contents, Failed
+from clippool.client.spool.origins import Origin
+from clippool.client.spool.report_log import MAGIC, SUFFIX, Account, Contents
+from clippool.client.spool.segments import read_entries
 from clippool.client.spool.synced import Spool
-from clippool.client.transport.address import Access
 from clippool.model.errors import Invalid
 
 MAX_NAMED = 3  # folders in a warning, and jobs for each
+PARTS = "resend-" + 8 * "[0-9a-f]"  # a named spool inside a default one, with one cluster's reports
 
 log = logging.getLogger("clippool.reporter")
 
@@ -32,6 +35,18 @@ def _by_job(account: Account) -> Iterator[tuple[Source, int, bytes]]:
     for source, held in account.unsettled.items():
         for key, records in by_job(bytes(held), source).items():
             yield source, key, bytes(records)
+
+
+def _jobs_in(path: Path) -> Counter[str]:
+    """For a file of a named spool."""
+    counts = Counter[str]()
+    if path.suffix in (failed.SUFFIX, refused.FAILURE_SUFFIX):
+        counts[failed.read(path).job] = 1
+    elif path.suffix in (".spool", refused.SUFFIX):
+        for entry in read_entries(path.read_bytes(), path):
+            for key, records in by_job(entry.records, entry.source).items():
+                counts[entry.job or job_name(key)] += len(records) // entry.source.record_bytes
+    return counts
 
 
 class Leftover(NamedTuple):
@@ -46,6 +61,9 @@ class Leftover(NamedTuple):
         for account in self.accounts:
             for source, key, records in _by_job(account):
                 counts[job_name(key)] += len(records) // source.record_bytes
+        for path in self.folder.glob(f"{PARTS}/*"):
+            with suppress(OSError, Invalid):  # `resend` says what is wrong with it
+                counts.update(_jobs_in(path))
         return counts
 
     def __str__(self) -> str:
@@ -111,44 +129,79 @@ def _warn_once(text: str) -> None:
     log.warning("%s", text)
 
 
-def make_sendable(folder: Path, access: Access | None, record: Callable[[Failed], None]) -> list[str]:
-    """Turn a default spool into a named one, as far as its reports are for that cluster, or for any.
+def make_sendable(folder: Path, cluster: Origin | None) -> tuple[list[Path], list[str]]:
+    """The named spools that have this folder's reports for that cluster, or for any, and why some are left.
 
-    `record` gets each failure first. Returns why some were left out.
+    A default spool's logs are first moved into such a spool.
     """
-    if not (paths := sorted(folder.glob(f"*{SUFFIX}"))):
-        return []
-    spool, left = Spool(folder), list[str]()
+    parts, left = list[Path](), list[str]()
+    for part in folder, *sorted(folder.glob(PARTS)):
+        try:
+            others = [one for one in origins.read(part) if cluster and not one.is_like(cluster)]
+        except (OSError, Invalid) as error:
+            left.append(f"{part} is left unsent, since it cannot say which cluster it is for: {error}")
+        else:
+            left += [_for_another(part, one) for one in others[:1]]
+            parts += [] if others else [part]
+    if not (logs := sorted(folder.glob(f"*{SUFFIX}"))):
+        return parts, left
+    if parts in ([], [folder]):
+        parts.append(folder / f"resend-{os.urandom(4).hex()}")
+    spool = Spool(parts[-1])
     try:
-        for path in paths:
+        for path in logs:
             try:
-                left += _move(path, spool, access, record)
+                left += _move(path, spool, cluster)
             except FileNotFoundError:
                 pass
             except OSError as error:
                 left.append(f"{path} is left unsent: {error.strerror or error}")
     finally:
         spool.close()
-    return left
+    return parts, left
 
 
-def _move(path: Path, spool: Spool, access: Access | None, record: Callable[[Failed], None]) -> list[str]:
+def _for_another(path: Path, origin: Origin) -> str:
+    urls = ",".join(origin.urls)
+    return f"{path} has reports for another cluster, {urls}. To send them to this one, add --any-cluster"
+
+
+def _move(path: Path, spool: Spool, cluster: Origin | None) -> list[str]:
     if is_locked(path.with_suffix(".lock")):
         return [f"{path} is left to the running process that has locked it"] if _unsent_in(path) else []
     others = []
     for account in _unsent_in(path):
-        if access and not account.opened.is_for(access):
+        if cluster and not account.opened.origin.is_like(cluster):
             others.append(account)
-            continue
-        for failed in account.failures.values():
-            record(failed)
-        for source, key, records in _by_job(account):
-            if not spool.append(source, job_id_of(key) or "", records):
-                raise Invalid(f"{spool.folder} cannot be written: copy it to a disk with room, and send that")
+        elif not _copy(account, spool):
+            raise Invalid(f"{path.parent} cannot be written: copy it to a disk with room, and send that")
     spool.sync()
     if not others:
         remove_log(path)
         return []
     write_log(path, others)
-    urls = ",".join(others[0].opened.urls)
-    return [f"{path} has reports for another cluster, {urls}. To send them to this one, add --any-cluster"]
+    return [_for_another(path, others[0].opened.origin)]
+
+
+def _copy(account: Account, spool: Spool) -> bool:
+    try:
+        origins.add(spool.folder, account.opened.origin)
+    except OSError:
+        return False
+    return all(
+        one.failure and spool.keep_failure(failed.Failed(1, one.job, one.failure, one.generation or 0))
+        for one in account.failures.values()
+    ) and all(
+        spool.append(source, job_id_of(key) or "", records) for source, key, records in _by_job(account)
+    )
+
+
+def remove_if_sent(folder: Path) -> None:
+    """Delete a default spool, or a part of one, as far as it has nothing left."""
+    with suppress(OSError):
+        for part in folder.glob(PARTS):
+            remove_if_sent(part)
+        paths = list(folder.iterdir())
+        is_spent = all(one.suffix in (origins.SUFFIX, ".lock") and not is_locked(one) for one in paths)
+        if is_spent and (folder.name.startswith(program.FOLDER_PREFIX) or folder.match(PARTS)):
+            remove(*paths) if paths else folder.rmdir()

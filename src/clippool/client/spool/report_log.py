@@ -17,7 +17,9 @@ import msgspec
 
 from clippool import program
 from clippool.client.names import job_id_of, job_key
-from clippool.client.records import Source, each_record, pick
+from clippool.client.records import Source, pick
+from clippool.client.spool.backlog import Backlog
+from clippool.client.spool.origins import Origin
 from clippool.client.transport.address import Access
 from clippool.model.report import Refusal
 from clippool.model.result import Failure
@@ -34,11 +36,6 @@ _NONCE_BYTES = 12
 def _masked(text: bytes, nonce: bytes) -> bytes:
     mask = hashlib.shake_256(program.key.encode() + nonce).digest(len(text))
     return (int.from_bytes(text) ^ int.from_bytes(mask)).to_bytes(len(text))
-
-
-def _fingerprint(token: str) -> bytes:
-    """Enough to tell two tokens apart, and too little to recover one."""
-    return hashlib.sha256(token.encode()).digest()[:3]
 
 
 def new_number() -> int:
@@ -68,11 +65,12 @@ class Opened(_Entry):
     urls: tuple[str, ...]
     fingerprint: bytes
     secrets: bytes
+    spool: tuple[bytes, str] | None = None  # the folder of its named spool, and its `Spool.author` there
 
     @classmethod
     def of(cls, identity: Identity, access: Access, wait_for_job_s: float, timeout_s: float) -> "Opened":
         nonce, text = os.urandom(_NONCE_BYTES), json.dumps([access.token, access.ca]).encode()
-        cluster = tuple(sorted(access.urls)), _fingerprint(access.token), nonce + _masked(text, nonce)
+        cluster = *Origin.of(access), nonce + _masked(text, nonce)
         return cls(identity.reporter, identity, float(wait_for_job_s), float(timeout_s), *cluster)
 
     @property
@@ -85,9 +83,13 @@ class Opened(_Entry):
         nonce, text = self.secrets[:_NONCE_BYTES], self.secrets[_NONCE_BYTES:]
         return Access(self.urls, *json.loads(_masked(text, nonce)))
 
+    @property
+    def origin(self) -> Origin:
+        return Origin(self.urls, self.fingerprint)
+
     def is_for(self, access: Access) -> bool:
         """Whether its cluster seems to be that one."""
-        return self.fingerprint == _fingerprint(access.token) or not set(self.urls).isdisjoint(access.urls)
+        return self.origin.is_like(Origin.of(access))
 
 
 class Taken(_Entry):
@@ -108,12 +110,13 @@ class Settled(_Entry):
 
 
 class Failed(_Entry):
-    """A failed attempt. It is logged again with its generation, and with None once it is recorded."""
+    """A failed attempt. It is logged again with its generation, and then with its refusal or with None."""
 
     number: int
     job: str
     failure: Failure | None
     generation: int | None = None
+    refusal: tuple[str, str] | None = None  # its code and detail
 
 
 class Raised(_Entry):
@@ -145,33 +148,13 @@ def pack(entry: Entry) -> bytes:
     return _HEAD.pack(_MARK, len(payload), zlib.crc32(payload)) + payload
 
 
-def _remove(held: bytearray, records: bytes, source: Source) -> int:
-    """Take one copy of each of `records` out of `held`. Returns how many were there."""
-    size = source.record_bytes
-    if held.startswith(records):
-        del held[: len(records)]
-        return len(records) // size
-    found, last = set[int](), 0
-    for record in each_record(records, source):
-        for start in last, 0:  # they are nearly always in order
-            at = held.find(record, start)
-            while at >= 0 and (at % size or at in found):
-                at = held.find(record, at + 1)
-            if at >= 0:
-                found.add(last := at)
-                break
-    cuts = sorted(found)
-    held[:] = b"".join(held[a + size : b] for a, b in zip([-size, *cuts], [*cuts, len(held)], strict=True))
-    return len(found)
-
-
 class Account(msgspec.Struct, eq=False):
     """What a log says of one reporter."""
 
     opened: Opened
-    unsettled: dict[Source, bytearray] = {}
+    unsettled: dict[Source, Backlog] = {}
     failures: dict[int, Failed] = {}
-    refused: list[Settled] = []  # each has only refused reports
+    refused: list[Settled | Failed] = []  # each has only what was refused
     raised: int = 0  # how many of `refused` the reporter's caller has heard of
     saved: int = 0
     additions: int = 0  # counts of entries, by which a reader sees a change
@@ -179,24 +162,34 @@ class Account(msgspec.Struct, eq=False):
 
     @property
     def pending(self) -> int:
-        return sum(len(held) // source.record_bytes for source, held in self.unsettled.items())
+        return sum(map(len, self.unsettled.values()))
+
+    @property
+    def is_settled(self) -> bool:
+        return not (self.unsettled or self.failures)
 
     @property
     def is_empty(self) -> bool:
-        return not (self.unsettled or self.failures or self.refused or (self.saved and self.opened.is_shared))
+        return self.is_settled and not (self.refused or (self.saved and self.opened.is_shared))
 
     def apply(self, entry: Entry) -> None:
         if isinstance(entry, Taken):
             if entry.job:
                 job_key(entry.job)  # so that an error can name it
-            self.unsettled.setdefault(entry.source, bytearray()).extend(entry.records)
+            if entry.source not in self.unsettled:
+                self.unsettled[entry.source] = Backlog(entry.source)
+            self.unsettled[entry.source].add(entry.records)
             self.additions += 1
         elif isinstance(entry, Settled):
             self._settle(entry)
-        elif isinstance(entry, Failed) and entry.failure:
+        elif isinstance(entry, Failed) and entry.failure and not entry.refusal:
+            self.additions += entry.number not in self.failures
             self.failures[entry.number] = entry
-        elif isinstance(entry, Failed):
-            self.failures.pop(entry.number, None)
+        elif isinstance(entry, Failed) and entry.number in self.failures:
+            del self.failures[entry.number]
+            self.removals += 1
+            if entry.refusal and self._is_of_use(entry.refusal[0]):
+                self.refused.append(entry)
         elif isinstance(entry, Raised):
             self.raised = len(self.refused)
         elif isinstance(entry, Closed):
@@ -206,29 +199,35 @@ class Account(msgspec.Struct, eq=False):
 
     def _settle(self, entry: Settled) -> None:
         source, held = entry.source, self.unsettled.get(entry.source)
-        found = _remove(held, entry.records, source) if held else 0
+        found = held.remove(entry.records) if held else 0
         if not held:
             self.unsettled.pop(source, None)
         if entry.is_by_ancestor and not found:  # it has been applied, or another ancestor came first
             return
         self.removals += 1
         self.saved += len(entry.records) // source.record_bytes - len(entry.refusals)
-        # A late report is no error, so only an ancestor with the same reporter has a use for it.
-        if kept := [one for one in entry.refusals if one.code != "closed" or self.opened.is_shared]:
+        if kept := [one for one in entry.refusals if self._is_of_use(one.code)]:
             records = pick(entry.records, source, (one.index for one in kept))
             refusals = [Refusal(at, one.code, one.detail) for at, one in enumerate(kept)]
             self.refused.append(Settled(entry.reporter, source, records, refusals))
+
+    def _is_of_use(self, code: str) -> bool:
+        """A late report is no error, so only an ancestor with the same reporter has a use for its refusal."""
+        return code != "closed" or self.opened.is_shared
 
     def entries(self) -> Iterator[Entry]:
         """The fewest entries that say the same."""
         number = self.opened.reporter
         yield self.opened
-        yield from self.refused
+        for entry in self.refused:
+            if isinstance(entry, Failed):
+                yield msgspec.structs.replace(entry, refusal=None)
+            yield entry
         yield Totals(number, self.saved, self.raised)
         yield from self.failures.values()
         for source, held in self.unsettled.items():
-            yield Taken(number, source, "", bytes(held))
-            for (key,) in set(struct.iter_unpack(f"<Q{source.record_bytes - 8}x", held)):
+            yield Taken(number, source, "", records := bytes(held))
+            for (key,) in set(struct.iter_unpack(f"<Q{source.record_bytes - 8}x", records)):
                 if job := job_id_of(key):
                     yield Taken(number, source, job, b"")
 
@@ -238,6 +237,7 @@ class Contents:
 
     def __init__(self, data: bytes = b"") -> None:
         self.accounts: dict[int, Account] = {}
+        self.spooling: dict[int, Opened] = {}  # reporters that have used a named spool, and not closed it
         self._opened: dict[int, Opened] = {}
         self.read(data)
 
@@ -260,5 +260,9 @@ class Contents:
         elif opened := self._opened.get(number := entry.reporter):
             account = self.accounts.get(number) or self.accounts.setdefault(number, Account(opened))
             account.apply(entry)
+            if isinstance(entry, Closed):
+                self.spooling.pop(number, None)
+            elif opened.spool and not account.is_settled:
+                self.spooling[number] = opened
             if account.is_empty:
                 del self.accounts[number]

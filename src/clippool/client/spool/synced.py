@@ -13,7 +13,7 @@ import os
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Container, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from io import FileIO
 from pathlib import Path
@@ -23,12 +23,11 @@ import msgspec
 
 from clippool.client.records import Source
 from clippool.client.spool import failed, refused
-from clippool.client.spool.locks import count_held, lock, unlock
+from clippool.client.spool.locks import HAS_LOCKS, count_held, lock, unlock
 from clippool.client.spool.segments import MAGIC, Entry, is_readable, pack_entry, read_entries, write_all
 from clippool.client.spool.syncing import Syncer
 from clippool.model.errors import Invalid
 from clippool.model.files import sync_folder
-from clippool.model.result import Failure
 
 MAX_SEGMENT_BYTES = 4 * 2**20
 MAX_SPARE_SEGMENTS = 4  # of settled reports, before the unsettled ones among them are copied out
@@ -68,7 +67,11 @@ class Spool:
     that the outbox has yet to get.
     """
 
-    def __init__(self, folder: str | os.PathLike[str]) -> None:
+    def __init__(self, folder: str | os.PathLike[str], authors: Container[str] | None = None) -> None:
+        """With `authors`, it takes over only the files that those wrote."""
+        if not HAS_LOCKS:
+            raise Invalid("a spool needs the file locks of Linux or macOS")
+        self.author = os.urandom(6).hex()  # ends the names of its files
         self.folder = Path(folder).absolute()
         self.left: list[str] = []  # why files, or parts of them, could not be sent
         self._writing = threading.RLock()  # a signal's handler may report
@@ -91,7 +94,8 @@ class Spool:
         self.backlog: deque[Path] = deque()
         self._failed: list[Path] = []
         try:
-            paths = sorted(self.folder.iterdir())
+            listed = self.folder.iterdir()
+            paths = sorted(one for one in listed if authors is None or one.stem.rpartition("-")[2] in authors)
             self.backlog += (one for one in paths if one.suffix == ".spool" and one != own)
             self._failed += (one for one in paths if one.suffix == failed.SUFFIX)
         except FileNotFoundError:
@@ -99,10 +103,13 @@ class Spool:
         except OSError as error:
             self.leave(f"{self.folder} cannot be listed, so it is left unsent: {error.strerror}")
 
+    def _new_path(self) -> Path:
+        return self.folder / f"{time.time_ns()}-{os.urandom(2).hex()}-{self.author}.new"
+
     def _create(self) -> Segment:
         self.folder.mkdir(parents=True, exist_ok=True)
-        path = self.folder / f"{time.time_ns()}-{os.urandom(4).hex()}.spool"
-        unlisted = path.with_suffix(".new")  # until it is locked, another reporter could take it
+        unlisted = self._new_path()  # until it is locked, another reporter could take it
+        path = unlisted.with_suffix(".spool")
         if (file := lock(unlisted, os.O_CREAT | os.O_EXCL)) is None:
             raise OSError(f"{unlisted} is in use")
         try:
@@ -281,25 +288,33 @@ class Spool:
             )
             self._keeps_all = True
 
-    def keep_failure(self, job: str, failure: Failure) -> Path | None:
+    def keep_failure(self, one: failed.Failed) -> Path | None:
         """Its synced file. A disk error is logged, not raised: the failure will be sent from memory."""
         path = None
         try:
-            path = failed.add(self.folder, job, failure)
+            path = failed.add(self._new_path(), one)
             self._sync_names()
         except OSError as error:
             self._note_failing(error)
         return path
 
+    def settle_failure(self, path: Path, job: str, code: str) -> None:
+        """Delete a failure's file, or keep it for `resend` if it was refused with this code."""
+        with suppress(OSError):  # it is then sent again, which does no harm
+            refused.add_failure(path, job, code) if code else path.unlink()
+
     def earlier_failures(self) -> Iterator[tuple[Path, failed.Failed]]:
         """Those that other reporters had not sent when this one began, oldest first."""
-        for path in self._failed:
-            try:
-                yield path, failed.read(path)
-            except FileNotFoundError:
-                pass
-            except (OSError, Invalid) as error:
-                self.leave(f"{path} cannot be read, so it is left unsent: {error}")
+        return ((path, one) for path in self._failed if (one := self.read_failure(path)))
+
+    def read_failure(self, path: Path) -> failed.Failed | None:
+        try:
+            return failed.read(path)
+        except FileNotFoundError:
+            pass
+        except (OSError, Invalid) as error:
+            self.leave(f"{path} cannot be read, so it is left unsent: {error}")
+        return None
 
     def sync(self) -> None:
         """Raises `OSError` unless every report that was appended is on disk."""
