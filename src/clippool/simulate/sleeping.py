@@ -85,7 +85,7 @@ class SleepingRunner:
 
     def _begin_rollout(self, sleeper: _Sleeper) -> None:
         cursor = sleeper.cursor
-        if self._form == "shard" and (progress := cursor.note_read(cursor.position + 1)):
+        if self._form == "shard" and (progress := cursor.note_read(cursor.position + 1, self._clock.time())):
             self._hear(progress)
         score, seconds = self._draw(sleeper.start.assignment, cursor.position)
         self._clock.call_at(self._clock.time() + seconds, lambda: self._end_rollout(sleeper, score))

@@ -7,7 +7,7 @@ from typing import Literal
 import msgspec
 
 from clippool.wire.work import Assignment, Draw, News
-from clippool.worker.commands import Form, Outcome, Progress, end_of, reach_of
+from clippool.worker.commands import Form, Outcome, Progress, cleanup_s_of, end_of, reach_of
 
 # "stopping" is cleaning up, and its outcome is told afterwards. Of "dropped", nothing more is told.
 State = Literal["running", "stopping", "ended", "dropped"]
@@ -56,6 +56,9 @@ class Attempt:
         self.is_heard = False  # the scheduler has its outcome and all of its draws, though maybe not on disk
         self.beat_s, self.lazy_s = given.beat_s, given.lazy_s
         self.began_at = self.stepped_at = self.told_at = now
+        self.timed_from = now  # the start of what its time limit is for
+        self.is_between = False
+        self.if_cut_short: Progress | None = None
         self.stopped_at = self.due_at = math.inf
         self.share_at, self.shared = now, given.first  # when parity peers next get news, and from which draw
 
@@ -65,13 +68,25 @@ class Attempt:
         self.state, self.stopped_at = state, min(self.stopped_at, now)
 
     def advance(self, progress: Progress, now: float) -> None:
-        if progress.steps != self.steps or self.is_waiting:
-            self.stepped_at = now
+        is_set_up = self.started is None and progress.started is not None
+        if progress.steps != self.steps or self.is_waiting or is_set_up:
+            self.stepped_at = self.timed_from = now
+        elif self.is_between and not progress.is_between:
+            self.timed_from = now
+        self.is_between, self.if_cut_short = progress.is_between, progress.if_cut_short
         self.steps, self.started, self.end = progress.steps, progress.started, progress.end
         if progress.draw:
             self.draws.append(progress.draw)
         if progress.outcome and progress.outcome.is_one_draw:
             self.draws = list(progress.outcome.batch)
+
+    def is_only_retimed_by(self, progress: Progress) -> bool:
+        """Whether it only enters or leaves a generator's clean-up, of which the scheduler is not told."""
+        is_same = (progress.steps, progress.started, progress.end) == (self.steps, self.started, self.end)
+        return is_same and (progress.is_between, progress.if_cut_short) != (
+            self.is_between,
+            self.if_cut_short,
+        )
 
     @property
     def is_waiting(self) -> bool:
@@ -89,7 +104,8 @@ class Attempt:
         if self.given.timeout_s is None or self.state != "running" or self.is_waiting:
             return math.inf
         started = self.given.rollouts if self.started is None else self.started
-        return self.stepped_at + self.given.timeout_s * max(started - self.steps, 1)
+        cleanup_s = cleanup_s_of(self.given) if self.is_between or self.if_cut_short else 0
+        return self.timed_from + self.given.timeout_s * max(started - self.steps, 1) + cleanup_s
 
     def news(self, now: float, have: int, room: int) -> News:
         """The attempt's status, with its draws from rollout `have` on, as far as there is `room`."""

@@ -25,8 +25,7 @@ class Start(Struct, tag=True, gc=False):
 
     @property
     def cleanup_s(self) -> float:
-        declared_s = self.assignment.cleanup_s
-        return DEFAULT_CLEANUP_S if declared_s is None else declared_s
+        return cleanup_s_of(self.assignment)
 
 
 class Trim(Struct, tag=True, gc=False):
@@ -85,6 +84,8 @@ class Progress(Struct, tag=True, omit_defaults=True, gc=False):
     end: int
     draw: Draw | None = None
     outcome: Outcome | None = None
+    is_between: bool = False  # a generator has given a score, and has yet to read the next seed
+    if_cut_short: "Progress | None" = None  # the last one, if its clean-up fails after its last score
 
 
 class Signalled(Struct, tag=True, gc=False):
@@ -94,6 +95,10 @@ class Signalled(Struct, tag=True, gc=False):
 
 
 Event = Loaded | Freed | Progress | Signalled
+
+
+def cleanup_s_of(assignment: Assignment) -> float:
+    return DEFAULT_CLEANUP_S if assignment.cleanup_s is None else assignment.cleanup_s
 
 
 def reach_of(assignment: Assignment) -> int:

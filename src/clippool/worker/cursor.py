@@ -6,7 +6,7 @@ One object both starts the next rollout and gives up the tail, so the two cannot
 from random import Random
 
 from clippool.model.errors import Invalid
-from clippool.wire.work import Draw
+from clippool.wire.work import Draw, Record
 from clippool.worker.commands import Form, Outcome, Progress, Start, end_of, reach_of
 from clippool.worker.scoring import Scores, record_of
 from clippool.worker.seeds import MAX_ROLLOUTS
@@ -52,18 +52,31 @@ class Cursor:
 
     def progress(self, draw: Draw | None = None, outcome: Outcome | None = None) -> Progress:
         steps = self.position - (self._last is not None) if self._is_lazy else min(self.position, 1)
-        return Progress(self._id, steps, self._started, self._end, draw, outcome)
+        progress = Progress(self._id, steps, self._started, self._end, draw, outcome)
+        if self._form == "shard":
+            progress.is_between = self._started is not None and self._seeds_read == self.position
+            if self._last:
+                ended = Outcome(self._record())
+                progress.if_cut_short = Progress(
+                    self._id, self.position, self._started, self._end, self._last, ended
+                )
+        return progress
 
     def note_generator(self) -> None:
         """The shard function gives its scores one at a time."""
         self._is_lazy = True
 
-    def note_read(self, seeds: int) -> Progress | None:
-        """The shard function has read as far as this many seeds."""
-        before = self._started
-        self._seeds_read = max(self._seeds_read, seeds)
-        self._is_in_step &= self._seeds_read <= self.position + 1
-        return None if self._started == before else self.progress()
+    def note_read(self, seeds: int, now: float) -> Progress | None:
+        """The shard function has read as far as this many seeds. Its set-up is no part of a draw."""
+        if seeds <= self._seeds_read:
+            return None
+        before, self._seeds_read = self._started, seeds
+        self._is_in_step &= seeds <= self.position + 1
+        if before is None:
+            if self._started is None:
+                return None
+            self._since = now
+        return self.progress()
 
     def add(self, scores: Scores, now: float, uri: str = "") -> Progress | None:
         """Take the next rollout's scores. Unless `is_done` or `is_waiting`, that starts the one after it."""
@@ -84,7 +97,7 @@ class Cursor:
         counts = self._tells_draws and draw.rollout >= self._given.first
         if counts and self.position == self._end:
             self._last = draw
-            return None
+            return self.progress() if self._form == "shard" else None
         return self.progress(draw if counts else None) if self._is_lazy else None
 
     def clear(self, reach: int, now: float) -> Progress | None:
@@ -102,14 +115,17 @@ class Cursor:
 
     def finish(self) -> Progress:
         """The function has ended, or `is_done`. Raises `Invalid` if it gave nothing to report."""
-        is_whole = self._given.first == 0 and self._end == self._given.rollouts
-        record = record_of(self._scores, self._given.metrics) if is_whole or not self._tells_draws else None
+        record = self._record()
         if not (record or self._tells_draws):
             raise Invalid(f"none of the shard's {len(self._scores)} rollouts gave a score")
         if self._given.needs_draws and not self._tells_draws:
             return self._as_batch()
         last, self._last = self._last, None
         return self.progress(last, Outcome(record, is_one_draw=not self._tells_draws))
+
+    def _record(self) -> Record | None:
+        is_whole = self._given.first == 0 and self._end == self._given.rollouts
+        return record_of(self._scores, self._given.metrics) if is_whole or not self._tells_draws else None
 
     def _as_batch(self) -> Progress:
         """Deal the scores to the rollouts at random, since only those of the unsaved rollouts will count.

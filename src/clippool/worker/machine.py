@@ -293,9 +293,12 @@ class WorkerMachine:
             return
         is_trimmed, was_unknown = progress.end < attempt.end, attempt.started is None
         was_waiting = attempt.is_waiting
+        is_no_news = attempt.is_only_retimed_by(progress)
         attempt.advance(progress, now)
         if outcome:
             self._end(attempt, outcome, now)
+        elif is_no_news:
+            self._watch(attempt)
         elif attempt.end <= attempt.given.first:  # a replay that has nothing left to reach
             self._out.append(Stop(attempt.id))
             self._end(attempt, Outcome(), now)
@@ -384,9 +387,16 @@ class WorkerMachine:
         attempt.move("stopping", now)
         attempt.outcome = outcome
         self._out.append(Stop(attempt.id))
+        if attempt.if_cut_short:  # nothing is left to start
+            self._end(attempt, outcome, now)
 
     def _end(self, attempt: Attempt, outcome: Outcome, now: float) -> None:
-        if outcome.cause == "preempted" and not self._is_leaving:  # the signal was for that process alone
+        if (last := attempt.if_cut_short) and last.outcome:  # a score that was given stands
+            attempt.advance(last, now)
+            outcome = last.outcome
+        # A signal may be for one process alone. And only a rollout that has begun earns a declared score.
+        is_crash = not self._is_leaving if outcome.cause == "preempted" else attempt.is_between
+        if outcome.cause and is_crash:
             outcome = msgspec.structs.replace(outcome, cause="crashed")
         attempt.move("ended", now)
         attempt.outcome, attempt.share_at = outcome, now

@@ -67,7 +67,7 @@ class Run:
     def shard(self) -> Shard:
         given = self._given
         seeds = NotedSeeds(rollout_seeds(given.seed, given.shard, given.rollouts))
-        seeds.note = lambda count: self._tell(self.cursor.note_read, count)
+        seeds.note = lambda count: self._tell(self.cursor.note_read, count, time.monotonic())
         return Shard(given.job, given.shard, given.attempt, self._params, seeds)
 
     def add(self, score: Any) -> None:
@@ -297,6 +297,27 @@ class ManyAtOnce:
         self._tasks.add(task := self._loop.create_task(attempt()))
         task.add_done_callback(self._tasks.remove)
 
+    def _on_loop(self, run: Run, work: Coroutine[Any, Any, Any]) -> Any:
+        """Wait in a rollout's thread for its coroutine, which a stop cancels meanwhile."""
+        started: list[asyncio.Task[Any]] = []
+        ended = threading.Event()
+
+        def start() -> None:
+            started.append(self._loop.create_task(work))
+            started[0].add_done_callback(lambda _: ended.set())
+
+        with run.lock:
+            if run.is_stopped:
+                work.close()
+                raise _Stopped
+            self._loop.call_soon_threadsafe(start)
+            of_thread = run.interrupt
+            run.interrupt = lambda: self._loop.call_soon_threadsafe(lambda: started[0].cancel())
+        ended.wait()
+        with run.lock:
+            run.interrupt = of_thread
+        return started[0].result()
+
     def _in_thread(self, run: Run) -> None:
         """Python can interrupt a thread only between its calls, so a blocked call first has to return."""
         thread, stop = ctypes.c_ulong(threading.get_ident()), ctypes.py_object(_Stopped)
@@ -306,7 +327,7 @@ class ManyAtOnce:
                 for rollout in run.rollouts():
                     score = run.function(rollout)
                     if inspect.iscoroutine(score):  # a plain wrapper around an `async` function
-                        score = asyncio.run_coroutine_threadsafe(score, self._loop).result()
+                        score = self._on_loop(run, score)
                     run.add(score)
                     run.wait()
             finally:

@@ -259,7 +259,7 @@ class ProcessRunner:
                 child.kill()
 
     def _pass_on(self, event: Event) -> None:
-        if isinstance(event, Progress) and (event.draw or event.outcome):
+        if isinstance(event, Progress) and (event.draw or event.outcome or event.if_cut_short):
             self._ask_witness()
             if event.outcome:
                 del self._child_of[event.id]
