@@ -2,21 +2,24 @@
 
 import math
 from collections.abc import Callable, Sequence
-from functools import cached_property
+from functools import cached_property, partial
 from typing import Any
 
 import lm_eval
 from lm_eval.api.metrics import mean
+from lm_eval.evaluator_utils import get_sample_size
 from lm_eval.tasks import TaskManager
 
 from clippool.model.errors import Invalid
-from clippool.model.shard import Shard
+from clippool.model.shard import Preparing, Shard
 
 DEFAULT_DEADLINE_S = 7 * 86_400
 FEWSHOT_SEED = 1234
+# None of these changes a score. The harness's cache of prompts ignores which documents they were made for.
+_FIXED = {"cache_requests": False, "rewrite_requests_cache": False, "log_samples": True, "bootstrap_iters": 0}
 
 
-class ShardFunction:
+class ShardFunction(Preparing):
     """Runs a task, or a group whose tasks become the job's groups. Each document is a rollout.
 
     `load_model` makes an `lm_eval.api.model.LM` from the name that a job gives. `metrics` are by default all
@@ -39,7 +42,13 @@ class ShardFunction:
             raise Invalid(f"documents_per_shard must be at least 1, not {documents_per_shard}")
         self._name, self._load_model, self._per_shard = task, load_model, documents_per_shard
         self._asked, self._filter, self._fewshot = list(metrics), filter_name, num_fewshot
-        self._manager, self._options = task_manager, options
+        if options.pop("samples", None):
+            raise Invalid(
+                "the job's shards choose the samples. Use limit to run only a task's first documents"
+            )
+        self._manager, self._limit = task_manager, options.pop("limit", None)
+        # As on the harness's command line and in `simple_evaluate`, though not in `evaluate`.
+        self._options = {"fewshot_as_multiturn": bool(options.get("apply_chat_template"))} | options | _FIXED
         self._loaded: dict[str, Any] = {}
 
     @cached_property
@@ -48,6 +57,8 @@ class ShardFunction:
         for task in tasks.values():
             if self._fewshot is not None and task.config.num_fewshot != 0:  # as in the harness, 0 stays
                 task.set_config("num_fewshot", self._fewshot)
+            for name in _own_metrics(task) & task._metric_fn_list.keys():
+                task._metric_fn_list[name] = partial(_under_its_name, name, task._metric_fn_list[name])
         return tasks
 
     @cached_property
@@ -55,7 +66,8 @@ class ShardFunction:
         """Each one's task and documents. They are dealt in turn, since neighbours are often alike."""
         shards = []
         for name, task in self._tasks.items():
-            count = math.ceil((size := len(task.eval_docs)) / self._per_shard)
+            size = min(len(task.eval_docs), get_sample_size(task, self._limit) or len(task.eval_docs))
+            count = math.ceil(size / self._per_shard)
             shards += [(name, range(first, size, count)) for first in range(count)]
         return shards
 
@@ -63,7 +75,10 @@ class ShardFunction:
     def _metrics(self) -> list[str]:
         ways = [task.aggregation() for task in self._tasks.values()]
         means = [name for name in ways[0] if all(own.get(name) is mean for own in ways)]
-        if not means or not set(self._asked) <= set(means):
+        # Only running a task's own function shows the keys that it returns.
+        may_be_keys = all(_own_metrics(task) & set(means) for task in self._tasks.values())
+        others = set(self._asked) - set(means)
+        if not means or any(not may_be_keys or name in own for name in others for own in ways):
             raise Invalid(f"a job pools only metrics that are means of documents' scores: here, {means}")
         return self._asked or means
 
@@ -94,20 +109,41 @@ class ShardFunction:
         }
         return fields | ({"groups": groups} if len(groups) > 1 else {})
 
-    def __call__(self, shard: Shard) -> list[dict[str, float]]:
-        if others := {key: own for key, own in self._setup.items() if shard.params.get(key) != own}:
+    def is_ready(self, params: dict[str, Any]) -> bool:
+        return params["model"] in self._loaded
+
+    def prepare(self, params: dict[str, Any]) -> None:
+        if others := {key: own for key, own in self._setup.items() if params.get(key) != own}:
             raise RuntimeError(f"this worker differs from the job: it has {others}")
-        if (model := shard.params["model"]) not in self._loaded:
+        if (model := params["model"]) not in self._loaded:
             self._loaded.clear()  # first, since two may not fit in memory
             self._loaded[model] = self._load_model(model)
-        name, documents = self._shards[shard.index]
+
+    def __call__(self, shard: Shard) -> list[dict[str, float]]:
+        self.prepare(shard.params)
+        (name, documents), metrics = self._shards[shard.index], self._metrics
         (task := self._tasks[name]).set_fewshot_seed(FEWSHOT_SEED + shard.index)
         loaded: Any = {"tasks": {name: task}}
         results: Any = lm_eval.evaluate(
-            self._loaded[model], loaded, samples={name: list(documents)}, bootstrap_iters=0, **self._options
+            self._loaded[shard.params["model"]], loaded, samples={name: list(documents)}, **self._options
         )
+        if others := [metric for metric in metrics if task.aggregation().get(metric) is not mean]:
+            raise Invalid(
+                f"{name} has the metrics {list(task.aggregation())}, and no mean named {others[0]!r}"
+            )
         filters = list(dict.fromkeys(one["filter"] for one in results["samples"][name]))
         if (chosen := self._filter or filters[0]) not in filters:
             raise Invalid(f"{name} has the filters {filters}, and no {chosen!r}")
         scored = (one for one in results["samples"][name] if one["filter"] == chosen)
-        return [{metric: float(one[metric]) for metric in self._metrics if metric in one} for one in scored]
+        return [{metric: float(one[metric]) for metric in metrics if metric in one} for one in scored]
+
+
+def _own_metrics(task: Any) -> set[str]:
+    """Those that are functions of the task's, as HumanEval's `pass_at_k` is."""
+    return {one["metric"].__name__ for one in task.config.metric_list or () if callable(one["metric"])}
+
+
+def _under_its_name(name: str, metric: Callable[..., Any], /, *arguments: Any, **keywords: Any) -> Any:
+    """The harness names a dict's scores by their keys alone, which a job cannot know when it is submitted."""
+    scores = metric(*arguments, **keywords)
+    return {name: next(iter(scores.values()))} | scores if isinstance(scores, dict) and scores else scores

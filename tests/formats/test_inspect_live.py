@@ -184,7 +184,7 @@ def with_examples(examples, is_chain, folder=None, max_messages=None):
 @pytest.mark.parametrize("is_chain", [False, True])
 def test_the_ids_of_a_solvers_messages_do_not_make_another_run(options, client, name, is_chain):
     for call in 1, 2:
-        more = {"folder": f"/scratch/{call}", "max_messages": call} if is_chain else {}
+        more = {"folder": f"/scratch/{call}", "max_messages": 9} if is_chain else {}
         task = task_with(
             pictures(), solver=with_examples([ChatMessageUser(content="1 + 1")], is_chain, **more)
         )

@@ -19,12 +19,17 @@ metric_list: [{{metric: exact_match, aggregation: mean, higher_is_better: true}}
 """
 
 
-def test_a_job_gives_the_harnesss_own_figures(client, name, start, tmp_path):
+@pytest.fixture
+def offline(tmp_path):
+    folders = {"HF_HOME": str(tmp_path / "hf"), "LM_HARNESS_CACHE_PATH": str(tmp_path / "prompts")}
+    return {"HF_HUB_OFFLINE": "1", "HF_DATASETS_OFFLINE": "1"} | folders
+
+
+def test_a_job_gives_the_harnesss_own_figures(client, name, start, tmp_path, offline):
     for task, size, step in ("easy", 10, 2), ("hard", 13, 5):
         rows = ({"question": f"q{at}", "answer": "no" if at % step else "lol"} for at in range(size))
         (tmp_path / f"{task}.jsonl").write_text("\n".join(map(json.dumps, rows)))
         (tmp_path / f"{task}.yaml").write_text(TASK.format(task))
-    offline = {"HF_HUB_OFFLINE": "1", "HF_DATASETS_OFFLINE": "1", "HF_HOME": str(tmp_path / "hf")}
     tasks = {way: f"tests.harnesses.quiz:{way}" for way in ("singly", "in_fours")}
     start("clippool", "worker", *(f"--task={task}" for task in tasks.values()), **offline)
     assert start("tests.harnesses.quiz", **offline).wait() == 0
@@ -35,3 +40,20 @@ def test_a_job_gives_the_harnesss_own_figures(client, name, start, tmp_path):
         result = client.submit(f"{name}-{way}", task=task, **found[way]).result(90)
         assert {task: group.estimate for task, group in result.by_group.items()} == pytest.approx(own)
         assert (result.estimate, result.rollouts) == (pytest.approx(8 / 23), 23)
+
+
+@pytest.mark.parametrize("way", ["cached", "chatting", "keyed", "by_key", "slow"])
+def test_a_model_that_is_always_right_scores_one(client, name, start, tmp_path, offline, way):
+    rows = "\n".join(json.dumps({"question": f"q{at}", "answer": f"a{at}"}) for at in range(8))
+    for task, metric in ("echo", "exact_match"), ("keyed", "!function utils.pass_at_k"):
+        (tmp_path / f"{task}.jsonl").write_text(rows)
+        (tmp_path / f"{task}.yaml").write_text(TASK.format(task).replace("exact_match", metric))
+    (tmp_path / "utils.py").write_text(
+        "def pass_at_k(references, predictions): return {'pass@1': float(references == predictions)}"
+    )
+    start("clippool", "worker", "--task", task := f"tests.harnesses.quiz:{way}", "--name", name, **offline)
+    assert start("tests.harnesses.quiz", way, **offline).wait() == 0
+    spec = json.loads((tmp_path / "found.json").read_text())[way]
+    declared = {"rollout_timeout_s": 5, "score_on_timeout": 0} if way == "slow" else {}
+    result = client.submit(name, task=task, **spec, **declared).result(120)
+    assert (result.plain_mean, result.rollouts, result.redrawn) == (1, 4 if way == "chatting" else 8, {})

@@ -36,6 +36,10 @@ class Epoch(NamedTuple):
         return has_fault({"scores": reasons, "error": self.error}, scorer) or not self.numbers
 
 
+def first_error(epochs: list[Epoch]) -> str | None:
+    return next((one.error for one in epochs if one.error), None)
+
+
 def _numbers(scores: dict[str, Score]) -> Scores:
     return scores_of({scorer: {"value": score.value} for scorer, score in scores.items()})
 

@@ -1,15 +1,17 @@
 """Runs chosen epochs of a task, stamps each one's log, and tells of each as it starts and ends."""
 
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from contextvars import ContextVar
 from typing import Any
 
+import anyio.lowlevel
 import inspect_ai
 from inspect_ai.dataset import Sample
 from inspect_ai.hooks import Hooks, SampleEnd, SampleInit, hooks
-from inspect_ai.log import EvalLog, EvalSpec
+from inspect_ai.log import EvalLog, EvalSample, EvalSpec
 from inspect_ai.log._samples import ActiveSample, sample_active
 from inspect_ai.scorer import SampleScore
+from inspect_ai.solver import Generate, Solver, TaskState, solver
 from inspect_ai.solver._task_state import sample_state
 from inspect_ai.util import EarlyStop, EarlyStopping
 
@@ -20,15 +22,43 @@ from clippool.inspect.plan import NO_SELECTION
 Stamp = dict[str, Any]
 # It is awaited before each run of a sample, and gives the stamp for that run's metadata, or None to skip it.
 Admit = Callable[[Run, ActiveSample], Awaitable[Stamp | None]]
+OnEnd = Callable[[Run, Epoch], None]
 
 _stamp: ContextVar[Stamp | None] = ContextVar("stamp", default=None)  # until the sample's state exists
 
 
 class _Gate:
-    """Early stopping is the one point at which Inspect asks before it starts an epoch."""
+    """Early stopping is the one point at which Inspect asks before it starts an epoch.
 
-    def __init__(self, admit: Admit, own: EarlyStopping | None) -> None:
-        self._admit, self._own = admit, own
+    With `log_samples=False` it does not ask. A hook then does, and cancels an epoch before its solver runs.
+    """
+
+    def __init__(self, admit: Admit, on_end: OnEnd, own: EarlyStopping | None) -> None:
+        self._admit, self._on_end, self._own = admit, on_end, own
+        self._running: set[Run] = set()
+        self.error: Exception | None = None  # Inspect would only log a hook's
+
+    async def admit(self) -> Stamp | None:
+        active = sample_active()
+        assert active
+        run = str(active.sample.id), active.epoch
+        try:
+            if not self.error and (stamp := await self._admit(run, active)):
+                self._running.add(run)
+                return stamp
+        except Exception as error:
+            self.error = self.error or error
+        return None
+
+    def end(self, sample: EvalSample) -> None:
+        try:
+            if (run := (str(sample.id), sample.epoch)) in self._running:
+                self._running.remove(run)
+                self._on_end(run, Epoch.of(sample))
+            elif sample.scores:
+                raise RuntimeError(f"Inspect scored epoch {run[1]} of sample {run[0]} with no recorded start")
+        except Exception as error:
+            self.error = self.error or error
 
     async def start_task(self, task: EvalSpec, samples: list[Sample], epochs: int) -> str:
         return await self._own.start_task(task, samples, epochs) if self._own else STAMP
@@ -36,9 +66,7 @@ class _Gate:
     async def schedule_sample(self, id: str | int, epoch: int) -> EarlyStop | None:
         if self._own and (stop := await self._own.schedule_sample(id, epoch)):
             return stop
-        active = sample_active()
-        assert active
-        if (stamp := await self._admit((str(id), epoch), active)) is None:
+        if (stamp := await self.admit()) is None:
             return EarlyStop(id=id, epoch=epoch, reason="the job does not want it")
         _stamp.set(stamp)
         return None
@@ -51,34 +79,53 @@ class _Gate:
         return await self._own.complete_task() if self._own else {}
 
 
-def add_gate(task: inspect_ai.Task, admit: Admit, stamp: Stamp) -> None:
-    """`stamp` goes in the metadata of the task's log."""
-    task.early_stopping = _Gate(admit, task.early_stopping)
-    task.metadata = (task.metadata or {}) | {STAMP: stamp}
-
-
-_listeners: list[Callable[[Run, Epoch], None]] = []  # Inspect runs one evaluation at a time in a process
+_gates: list[_Gate] = []  # Inspect runs one evaluation at a time in a process
 
 
 @hooks(name="clippool", description="Reports samples to a clippool job")
 class _Hooks(Hooks):
     def enabled(self) -> bool:
-        return bool(_listeners or _stamp.get())
+        return bool(_gates)
 
     async def on_sample_init(self, data: SampleInit) -> None:
-        if (stamp := _stamp.get()) and (state := sample_state()):
-            state.metadata[STAMP] = stamp
+        stamp = _stamp.get() or await _gates[-1].admit()
         _stamp.set(None)
+        if stamp and (state := sample_state()):
+            state.metadata[STAMP] = stamp
+        elif active := sample_active():
+            active.interrupt("cancel")
 
     async def on_sample_end(self, data: SampleEnd) -> None:
-        for listen in _listeners[-1:]:
-            listen((str(data.sample.id), data.sample.epoch), Epoch.of(data.sample))
+        _gates[-1].end(data.sample)
 
 
-def evaluate(task: inspect_ai.Task, options: dict[str, Any], on_end: Callable[[Run, Epoch], None]) -> EvalLog:
-    _listeners.append(on_end)
+@solver
+def clippool_gate() -> Solver:
+    """A cancelled epoch would otherwise run until its solver first waits."""
+
+    async def solve(state: TaskState, generate: Generate) -> TaskState:
+        await anyio.lowlevel.checkpoint()
+        return state
+
+    return solve
+
+
+def evaluate(
+    task: inspect_ai.Task, options: dict[str, Any], stamp: Stamp, admit: Admit, on_end: OnEnd
+) -> EvalLog:
+    """`stamp` goes in the log's metadata. Once a callback has raised, no more starts, and this raises too."""
+    task.early_stopping = gate = _Gate(admit, on_end, task.early_stopping)
+    task.metadata = (task.metadata or {}) | {STAMP: stamp}
+    if options.get("log_samples") is False:
+        own = task.setup if isinstance(task.setup, Sequence) else [task.setup]
+        task.setup = [clippool_gate(), *filter(None, own)]
+    _gates.append(gate)
     try:
-        [log] = inspect_ai.eval(task, **options | NO_SELECTION)
+        logs = inspect_ai.eval(task, **options | NO_SELECTION)
     finally:
-        _listeners.pop()
-    return log
+        _gates.pop()
+    if gate.error:
+        raise gate.error
+    if not logs:  # Inspect has swallowed it
+        raise KeyboardInterrupt
+    return logs[-1]

@@ -5,14 +5,18 @@ import contextvars
 import uuid
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import wraps
 from typing import Any
 
+import anyio
 from inspect_ai import SampleSource, Task, TaskSource, enqueue_sample, enqueue_task, eval_async
 from inspect_ai._util.file import absolute_file_path
 from inspect_ai.dataset import Sample
 from inspect_ai.hooks import Hooks, RunStart, SampleInit, TaskStart, hooks
 from inspect_ai.log import EvalLog, EvalSample
 from inspect_ai.log._samples import ActiveSample, sample_active
+from inspect_ai.scorer import Score, Scorer, Target
+from inspect_ai.solver import TaskState
 
 from clippool.formats.readers.inspect_tasks import STAMP
 from clippool.inspect.epochs import Epoch, Run
@@ -31,6 +35,7 @@ class _Request:
     ended: asyncio.Event = field(default_factory=asyncio.Event)
     results: list[Epoch] = field(default_factory=list)
     active: ActiveSample | None = None
+    scoring: anyio.CancelScope | None = None
     is_stopped: bool = False
 
     @property
@@ -52,6 +57,7 @@ class _Feed(SampleSource):
         self.task, self.job, self.id = task, one.job, uuid.uuid4().hex
         self.eval_id: str | None = None
         task.sample_source = self
+        task.scorer = task.scorer and list(map(self._stoppable, task.scorer))
         stamp = {"job": one.job, "from_job": one.from_job, "part": self.id}
         task.metadata = (task.metadata or {}) | {STAMP: stamp}
         self._running: dict[Run, _Request] = {}
@@ -59,6 +65,19 @@ class _Feed(SampleSource):
         self._context: contextvars.Context | None = None  # the task's, once it runs
         self._idle, self._written = asyncio.Event(), asyncio.Event()
         self._uri, self._why_no_result = "", "Inspect cancelled the sample"
+
+    def _stoppable(self, scorer: Scorer) -> Scorer:
+        """Inspect's own interruption reaches only a sample's solvers."""
+
+        @wraps(scorer)
+        async def score(state: TaskState, target: Target) -> Score | None:
+            request = self._running[str(state.sample_id), state.epoch]
+            with anyio.CancelScope() as request.scoring:
+                if not request.is_stopped:
+                    return await scorer(state, target)
+            raise RuntimeError("the rollout was stopped")
+
+        return score
 
     def takes(self, runs: list[Run]) -> bool:
         return not self._idle.is_set() and self._taken.isdisjoint(runs) and len(self._taken) < MAX_LOG_EPOCHS
@@ -74,6 +93,8 @@ class _Feed(SampleSource):
             request.is_stopped = True
             if request.active:
                 request.active.interrupt("cancel")
+            if request.scoring:
+                request.scoring.cancel()
             await request.ended.wait()  # for its sandbox to go
             raise
         finally:
@@ -149,7 +170,7 @@ class Feeder(TaskSource):
 
     def __init__(self, options: dict[str, Any]) -> None:
         own: dict[str, Any] = {"max_samples": UNLIMITED, "max_tasks": UNLIMITED, "fail_on_error": False}
-        self._options = options | own
+        self._options: dict[str, Any] = {"max_sandboxes": UNLIMITED} | options | own
         del self._options["display"]  # only `eval` takes it, and the one that made the plan has set it
         self.feeds: dict[str, _Feed] = {}  # by id
         self._waiting: list[_Feed] = []  # not yet given to Inspect

@@ -84,7 +84,7 @@ def _content_of(media: str) -> Any:
 
 
 def settings(header: Log, plan: Log, reducer_options: dict[str, Any]) -> list[Any]:
-    """Not the limits on a sample's time or tokens, which a run often raises to get past an error."""
+    """All but the `limits`."""
     config = {key: value for key, value in plan["config"].items() if value is not None}
     setup = inspect_tasks.setup_of(header | {"plan": plan | {"config": config}})
     return [
@@ -105,6 +105,17 @@ def arguments(value: Any) -> Any:
     if isinstance(value, str) and value.startswith("/"):  # a path, which may be a temporary one
         return None
     return list(map(arguments, value)) if isinstance(value, list) else value
+
+
+def limits(value: Any) -> list[tuple[str, Any]]:
+    """All that it holds. A sample that reaches one is scored as it stands, so they change scores."""
+    if has_registry_params(value):
+        value = registry_params(value)
+    if isinstance(value, dict):
+        given = sorted(((str(k), v) for k, v in value.items() if v is not None), key=lambda pair: pair[0])
+        own = [(key, one) for key, one in given if key.endswith((*_LIMITS, "_limit_type"))]
+        return own + limits([one for _, one in given])
+    return [limit for one in value for limit in limits(one)] if isinstance(value, list) else []
 
 
 def without_message_ids(value: Any) -> Any:

@@ -1,7 +1,7 @@
 """Inspect tasks as functions for `clippool worker`."""
 
 import asyncio
-import copy
+import json
 from collections.abc import Callable, Sequence
 from functools import cached_property, partial
 from typing import Any, ClassVar, Self
@@ -13,24 +13,24 @@ from inspect_ai.model import GenerateConfig, get_model
 
 from clippool.formats import Rules
 from clippool.formats.readers.inspect_scores import Scores
-from clippool.inspect.epochs import Epoch, Run
-from clippool.inspect.evaluating import Stamp, add_gate, evaluate
+from clippool.inspect.epochs import Epoch, Run, first_error
+from clippool.inspect.evaluating import Stamp, evaluate
 from clippool.inspect.feeding import Feeder
+from clippool.inspect.making import ANY_MODEL, Maker, MakeTask
 from clippool.inspect.plan import DIFFERENCES, NO_SELECTION, Plan
 from clippool.inspect.submitting import sweep
 from clippool.model.errors import Invalid, RetryLater
 from clippool.model.scores import Score
-from clippool.model.shard import Rollout, Shard, rollout
-
-MakeTask = Callable[[], Task]
+from clippool.model.shard import PREPARING_RETRY_S, Preparing, Rollout, Shard, rollout
 
 BUSY_RETRY_S = 5
+_HIDES_DRAWS = "would hide lost draws. The job's max_attempts retries a rollout"
 _GENERATION = frozenset(GenerateConfig.model_fields)
 # These say where a worker sends its API key and what code it loads, so a job sets them only if allowed to.
 _CONNECTION = frozenset({"model_base_url", "model_args"})
 
 
-class _Suite:
+class _Suite(Preparing):
     """A worker's tasks, and what a job may choose of them."""
 
     def __init__(
@@ -44,25 +44,35 @@ class _Suite:
     ) -> None:
         if not _CONNECTION.issuperset(job_may_set):
             raise Invalid(f"job_may_set is a list of some of {sorted(_CONNECTION)}, not {job_may_set!r}")
+        if options.get("task_retry_attempts"):
+            raise Invalid(f"task_retry_attempts {_HIDES_DRAWS}")
         self._makers = [tasks] if callable(tasks) else tasks
         self._rules = Rules(metrics=tuple(metrics), group_by=group_by)
         self._settable = _GENERATION.union(job_may_set)
         self._of_model = {key: options.pop(key) for key in options.keys() & (_GENERATION | _CONNECTION)}
         self.options: dict[str, Any] = {"display": "none", "fail_on_error": False} | options | {"model": None}
+        self._of_making = self.options.copy()
+        self.options.pop("task_args", None)
 
     @cached_property
-    def tasks(self) -> dict[str, tuple[Task, Plan]]:
+    def tasks(self) -> dict[str, tuple[Maker, Plan]]:
         """By name. No plan depends on the model."""
         found = {}
         for make in self._makers:
-            task = copy.copy(make())
+            task = (maker := Maker(make, self._of_making)).task
             if task.name in found:
                 raise Invalid(f"two of the tasks are named {task.name}")
-            task.model = None
-            found[task.name] = task, Plan(task, self._rules, self.options | {"model": "mockllm/model"})
+            found[task.name] = maker, Plan(task, self._rules, self.options | {"model": ANY_MODEL})
         return found
 
-    def _named(self, name: str | None) -> tuple[Task, Plan]:
+    def is_ready(self, params: dict[str, Any]) -> bool:
+        return "tasks" in vars(self) and self._named(params.get("task"))[0].has(_model_key(params))
+
+    def prepare(self, params: dict[str, Any]) -> None:
+        self.plan_of(params)
+        self.task_of(params)
+
+    def _named(self, name: str | None) -> tuple[Maker, Plan]:
         if name is None and len(self.tasks) == 1:
             [name] = self.tasks
         if name is None or name not in self.tasks:
@@ -112,12 +122,17 @@ class _Suite:
     def task_of(self, params: dict[str, Any], ids: Sequence[str] = ()) -> Task:
         """A copy with only these samples, and the job's model and options."""
         self._check(chosen := params.get("model_options", {}))
-        (task, plan), options = self._named(params.get("task")), self._of_model | chosen
-        task, config = plan.with_only(task, ids), _config_of(options)
+        (maker, plan), options = self._named(params.get("task")), self._of_model | chosen
+        config = _config_of(options)
         base_url, arguments = options.get("model_base_url"), options.get("model_args") or {}
-        task.model = get_model(params["model"], config=config, base_url=base_url, **arguments)
-        task.config = task.config.merge(config)
+        model = get_model(params["model"], config=config, base_url=base_url, **arguments)
+        task = plan.with_only(maker.task_for(model, _model_key(params)), ids)
+        task.model, task.config = model, task.config.merge(config)
         return task
+
+
+def _model_key(params: dict[str, Any]) -> str:
+    return json.dumps([params["model"], params.get("model_options")], sort_keys=True)
 
 
 def _config_of(options: dict[str, Any]) -> GenerateConfig:
@@ -132,9 +147,10 @@ class _Rollouts(_Suite):
     def __init__(self, tasks: MakeTask | Sequence[MakeTask], **keywords: Any) -> None:
         super().__init__(tasks, **keywords)
         if self.options.get("retry_on_error"):
-            raise Invalid("retry_on_error would hide lost draws. The job's max_attempts retries a rollout")
+            raise Invalid(f"retry_on_error {_HIDES_DRAWS}")
         self._feeder = Feeder(self.options | NO_SELECTION)
-        self._planning: asyncio.Future[Any] | None = None
+        self._preparing: asyncio.Future[None] | None = None
+        self._errors: dict[str, Exception] = {}  # of preparing, by job, until a rollout has raised it
         self._running = 0
 
     def spec(self, model: str, **keywords: Any) -> dict[str, Any]:
@@ -143,27 +159,33 @@ class _Rollouts(_Suite):
 
     @property
     def _is_busy(self) -> bool:
-        return bool(self._running or self._feeder.is_busy or (self._planning and not self._planning.done()))
+        return bool(self._running or self._feeder.is_busy or self._preparing)
 
     @rollout
     async def run(self, one: Rollout) -> Scores:
         if (other := _Rollouts._current) and other is not self and other._is_busy:
             raise RetryLater(BUSY_RETRY_S)
         _Rollouts._current = self
+        if error := self._errors.pop(one.job, None):
+            raise error
+        if not self.is_ready(one.params):  # a wait would count toward the rollout's time limit
+            self._preparing = self._preparing or asyncio.create_task(self._prepare_for(one))
+            raise RetryLater(PREPARING_RETRY_S)
         self._running += 1
         try:
-            if not self._planning or (self._planning.done() and self._planning.exception()):
-                self._planning = asyncio.ensure_future(asyncio.to_thread(self._plan))
-            await asyncio.shield(self._planning)
             return await self._run(one)
         finally:
             self._running -= 1
 
-    def _plan(self) -> None:
-        for task, plan in self.tasks.values():
-            _check_runs_singly(task, plan)
+    async def _prepare_for(self, one: Rollout) -> None:
+        try:
+            await asyncio.to_thread(self.prepare, one.params)
+        except Exception as error:
+            self._errors[one.job] = error
+        self._preparing = None
 
     async def _run(self, one: Rollout) -> Scores:
+        _check_runs_singly(*self._named(one.params.get("task")))
         plan = self.plan_of(one.params)
         runs = plan.runs_of(one.shard, one.index)  # all of one sample
         sample, numbers = plan.samples[runs[0][0]], [number for _, number in runs]
@@ -171,13 +193,16 @@ class _Rollouts(_Suite):
         sample = await materialize_sample_input(sample, capture_task_input_media([sample]))
         epochs, uri = await self._feeder.run(partial(self.task_of, one.params), sample, numbers, one)
         one.set_uri(uri)
-        if not epochs[-1].numbers:
-            raise RuntimeError(epochs[-1].error or "the sample has no score")
-        return plan.scores(epochs)
+        scores, error = plan.scores(epochs) if epochs[-1].numbers else None, first_error(epochs)
+        if scores is None or (
+            plan.is_faulty(epochs, scores) and (error or plan.rules.metrics[0] not in scores)
+        ):
+            raise RuntimeError(error or "the sample has no score")
+        return scores
 
 
-def _check_runs_singly(task: Task, plan: Plan) -> None:
-    if task.early_stopping or len(set(map(len, plan.members))) > 1:
+def _check_runs_singly(maker: Maker, plan: Plan) -> None:
+    if (task := maker.task).early_stopping or plan.is_uneven:
         why = "stops early by itself" if task.early_stopping else "has clusters of several sizes"
         raise Invalid(f"{task.name} {why}, so it needs whole shards: use ShardFunction")
 
@@ -219,8 +244,8 @@ class ShardFunction(_Suite):
             return stamp
 
         stamp = {"job": shard.job, "shard": shard.index, "attempt": shard.attempt}
-        add_gate(task := self.task_of(shard.params, plan.members[shard.index]), admit, stamp)
-        log = evaluate(task, self.options, ended.__setitem__)
+        task = self.task_of(shard.params, plan.members[shard.index])
+        log = evaluate(task, self.options, stamp, admit, ended.__setitem__)
         scores = []
         for index in range(plan.size(shard.index)):
             runs = plan.runs_of(shard.index, index)

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import math
+from collections import Counter
 from collections.abc import Sequence
 from typing import Any, overload
 
@@ -14,8 +15,8 @@ from clippool.client import Client, JobHandle
 from clippool.client.api.wanted import Batch
 from clippool.client.errors import raise_together
 from clippool.formats import Rules
-from clippool.inspect.epochs import Epoch, Run
-from clippool.inspect.evaluating import Stamp, add_gate, evaluate
+from clippool.inspect.epochs import Epoch, Run, first_error
+from clippool.inspect.evaluating import Stamp, evaluate
 from clippool.inspect.plan import Plan
 from clippool.inspect.saving import Outcome, Place, Saver, is_enough
 from clippool.inspect.submitting import submit, sweep
@@ -50,8 +51,9 @@ class _Evaluation:
         self._uri = ""
         self._failed: set[int] = set()
         self._unwanted: set[Place] = set()  # since the job closed, or had a redo
-        self._faulty: dict[Place, Outcome] = {}
-        self.error: ClippoolError | None = None  # Inspect would only log it
+        self._faulty: dict[Place, tuple[Outcome, dict[int, Epoch]]] = {}
+        self._starts = Counter[Run]()  # Inspect may retry a sample, or the whole task
+        self.error: ClippoolError | None = None  # raised once the rest is saved
 
     @property
     def cut_short(self) -> set[int]:
@@ -62,11 +64,11 @@ class _Evaluation:
         if not self._open:
             return True
         job, task = self._saver.job, self._plan.with_only(task, dict.fromkeys(id for id, _ in self._places))
-        add_gate(task, self._admit, {"job": job.id, "from_job": job.spec.from_job})
-        is_whole = evaluate(task, options, self._add).status == "success"
+        stamp = {"job": job.id, "from_job": job.spec.from_job}
+        is_whole = evaluate(task, options, stamp, self._admit, self._add).status == "success"
         for place in self._open.keys() - self._unwanted if is_whole else ():
             self._end(place)  # the task's own early stopping skipped some of its epochs
-        for place, outcome in self._faulty.items():
+        for place, (outcome, _) in self._faulty.items():
             if is_whole or outcome.scores:
                 self._saver.hold(place, outcome)
         return is_whole
@@ -74,16 +76,32 @@ class _Evaluation:
     async def _admit(self, run: Run, active: ActiveSample) -> Stamp | None:
         if (place := self._places.get(run)) is None:
             return None
-        if self.error or not await self._start(place):
+        epochs = self._faulty[place][1] if place in self._faulty else self._open.get(place)
+        if epochs is None or (run[1] in epochs and not epochs[run[1]].has_fault()):
+            return None  # it has its outcome, and Inspect is retrying the task
+        self._faulty.pop(place, None)
+        epochs.pop(run[1], None)
+        self._open[place] = epochs
+        self._starts[run] += 1
+        lost = self._lost(place, epochs)
+        if self.error or not await self._start(place, lost):
             self._unwanted.add(place)
             return None
-        self._uri, attempt = absolute_file_path(active.log_location), len(self._saver.lost.get(place, ()))
-        return {"job": self._saver.job.id, "shard": place[0], "rollout": place[1], "attempt": attempt}
+        self._uri = absolute_file_path(active.log_location)
+        return {"job": self._saver.job.id, "shard": place[0], "rollout": place[1], "attempt": len(lost)}
 
-    async def _start(self, place: Place) -> bool:
+    def _lost(self, place: Place, epochs: dict[int, Epoch]) -> tuple[LostDraw, ...]:
+        """Each start of an epoch but its latest. Inspect's own count of retries leaves out cancellations."""
+        reruns = sum(
+            max(self._starts[run] - 1, epochs[run[1]].retries if run[1] in epochs else 0)
+            for run in self._plan.runs_of(*place)
+        )
+        return self._saver.lost.get(place, ()) + (LostDraw(place[1], "retried"),) * reruns
+
+    async def _start(self, place: Place, lost: tuple[LostDraw, ...]) -> bool:
         while True:
             try:
-                return await asyncio.to_thread(self._saver.start, place)
+                return await asyncio.to_thread(self._saver.start, place, lost)
             except (Unavailable, Overloaded) as error:
                 log.warning("no rollout starts until the cluster answers: %s", error)
                 await asyncio.sleep(1)
@@ -102,15 +120,14 @@ class _Evaluation:
             self._end(place)
 
     def _end(self, place: Place) -> None:
-        epochs = [epoch for _, epoch in sorted(self._open.pop(place).items())]
-        retries = (LostDraw(place[1], "retried"),) * sum(one.retries for one in epochs)
-        outcome = Outcome({}, self._saver.lost.get(place, ()) + retries)
+        ended = self._open.pop(place)
+        epochs, outcome = [epoch for _, epoch in sorted(ended.items())], Outcome({}, self._lost(place, ended))
         if epochs:
             seconds = sum(one.seconds for one in epochs)
             outcome = Outcome(self._plan.scores(epochs), outcome.lost, self._uri, seconds)
-        if len(outcome.scores) < len(self._plan.rules.metrics) and any(one.has_fault() for one in epochs):
-            self._faulty[place] = outcome
-            self._fail(place[0], next((one.error for one in epochs if one.error), "a rollout has no score"))
+        if self._plan.is_faulty(epochs, outcome.scores):
+            self._faulty[place] = outcome, ended
+            self._fail(place[0], first_error(epochs) or "a rollout has no score")
             return
         try:
             self._saver.save(place, outcome)

@@ -30,6 +30,7 @@ DIFFERENCES = {
     "solver": "other arguments for a solver",
     "reducer": "another way to reduce a sample's epochs",
     "inputs": "other pictures under these ids, or other metadata in their prompts",
+    "limits": "other limits on a sample's messages, tokens, time or cost",
     "options": "other retries for the task, or other values for a reducer's conversion",
 }
 _PLACEHOLDER = re.compile(r"\{(\w+)")
@@ -43,6 +44,8 @@ class Plan:
             raise Invalid(
                 "a job's shards are fixed when it is submitted, and a SampleSource adds samples later"
             )
+        if off := [key for key in ("score", "run_samples") if options.get(key) is False]:
+            raise Invalid(f"with {off[0]}=False, the job would get no scores")
         if options.get("sample_shuffle") is True:  # each call would draw its own order, ids and subset
             if options.get("limit"):
                 raise Invalid(
@@ -66,9 +69,9 @@ class Plan:
         self.options = fingerprint.digest([retries, fingerprint.captured(reducer) if reducer_options else {}])
         self._in_prompts = set(_PLACEHOLDER.findall(json.dumps(plan["steps"])))
         solver = options.get("solver") or task.solver
-        self.solver = fingerprint.digest(
-            fingerprint.arguments(chain(solver) if isinstance(solver, list) else solver)
-        )
+        solver = chain(solver) if isinstance(solver, list) else solver
+        self.solver = fingerprint.digest(fingerprint.arguments(solver))
+        self.limits = fingerprint.digest(fingerprint.limits([self.header["eval"]["config"], solver]))
         self.epochs = log.eval.config.epochs or 1
         self.is_mean, self._reduce = name == "mean", reducer
         if reducer_options:
@@ -90,6 +93,7 @@ class Plan:
         self.members: list[list[str]] = [[] for _ in range(self.reports.shards)]
         for id, shard in self.shard_of.items():
             self.members[shard].append(id)
+        self.is_uneven = len(set(map(len, self.members))) > 1
 
     def fingerprints(self, known: Any = None) -> dict[str, str]:
         """Each is "SHARDS:HASH", of as many shards as `known` is. A job that carries on may have more."""
@@ -134,6 +138,10 @@ class Plan:
                 scores[asked] = found[asked if asked in found else by_key[0]]
         return scores
 
+    def is_faulty(self, epochs: list[Epoch], scores: Scores) -> bool:
+        """Whether a rollout lacks some of its `scores`, and may do so through a fault."""
+        return len(scores) < len(self.rules.metrics) and any(one.has_fault() for one in epochs)
+
     def with_only(self, task: inspect_ai.Task, ids: Iterable[str]) -> inspect_ai.Task:
         """A copy with these samples, to run with `NO_SELECTION`. Inspect reads `sample_id` as a pattern."""
         task = copy.copy(task)
@@ -155,6 +163,7 @@ class Plan:
             "solver": self.solver,
             "reducer": self.reducer,
             "options": self.options,
+            "limits": self.limits,
         }
         if type(known) is not dict or known.get("model") != self.model:
             return {"model": self.model, **self.fingerprints(), **run, "inputs": self._inputs()}
@@ -172,7 +181,7 @@ class Plan:
 def _reducer_of(task: inspect_ai.Task, options: dict[str, Any], index: int) -> Any:
     """One of its reducers of epochs. No log shows their options, such as their own `value_to_float`."""
     epochs = options.get("epochs")
-    reducers = epochs.reducer if isinstance(epochs, inspect_ai.Epochs) else task.epochs_reducer
+    reducers = (epochs.reducer if isinstance(epochs, inspect_ai.Epochs) else None) or task.epochs_reducer
     return reducers[index] if reducers else None
 
 

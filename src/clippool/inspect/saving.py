@@ -74,7 +74,7 @@ class Saver:
             scores = {name: score for name, score in given.items() if score is not None}
             self._saved.setdefault(one.shard, {})[one.rollout] = Outcome(scores, one.lost)
 
-    def start(self, place: Place) -> bool:
+    def start(self, place: Place, earlier: tuple[LostDraw, ...]) -> bool:
         """Record the coming draw as lost, until its scores say otherwise. False if the job has no use for it.
 
         This blocks until the record is saved, so whoever resumes the job knows of every draw that started.
@@ -82,7 +82,7 @@ class Saver:
         if not self.takes_singles:
             return True
         shard, rollout = place
-        lost = *self.lost.get(place, ()), LostDraw(rollout, "retried")
+        lost = *earlier, LostDraw(rollout, "retried")
         ids = {"job": self.job.id, "shard": shard, "rollout": rollout, "generation": self._generation}
         body = msgspec.json.encode({"rollouts": [ids | {"scores": None, "pending": True, "lost": lost}]})
         answer = body_of(self._client.call("POST", "/v1/rollouts", body))

@@ -14,9 +14,9 @@ from collections.abc import AsyncIterable, Callable, Coroutine, Iterable, Iterat
 from functools import lru_cache, partial
 from typing import Any
 
-from clippool.model.errors import Invalid
+from clippool.model.errors import Invalid, RetryLater
 from clippool.model.scores import check_not_a_frame
-from clippool.model.shard import Rollout, Shard, is_rollout_function
+from clippool.model.shard import PREPARING_RETRY_S, Preparing, Rollout, Shard, is_rollout_function
 from clippool.worker.commands import Form, Outcome, Progress, Start
 from clippool.worker.cursor import Cursor
 from clippool.worker.scoring import failure_of, scores_of
@@ -45,7 +45,7 @@ class Run:
     ) -> None:
         self.function, self.form, self.cleanup_s = function, form_of(function), start.cleanup_s
         self._given, self._send = start.assignment, send
-        self._params = (_shared_params if self.form == "rollout" else json.loads)(bytes(self._given.params))
+        self.params = (_shared_params if self.form == "rollout" else json.loads)(bytes(self._given.params))
         self._given.params = type(self._given.params)()
         self.cursor = Cursor(start, self.form, time.monotonic())
         self._rollout: Rollout | None = None  # that a rollout function is running
@@ -60,7 +60,7 @@ class Run:
             index = self.cursor.position
             [seed] = rollout_seeds(given.seed, given.shard, given.rollouts, [index])
             self._rollout = Rollout(
-                given.job, given.shard, index, given.name, seed, self._params, given.attempt, given.from_job
+                given.job, given.shard, index, given.name, seed, self.params, given.attempt, given.from_job
             )
             yield self._rollout
 
@@ -68,7 +68,7 @@ class Run:
         given = self._given
         seeds = NotedSeeds(rollout_seeds(given.seed, given.shard, given.rollouts))
         seeds.note = lambda count: self._tell(self.cursor.note_read, count, time.monotonic())
-        return Shard(given.job, given.shard, given.attempt, self._params, seeds)
+        return Shard(given.job, given.shard, given.attempt, self.params, seeds)
 
     def add(self, score: Any) -> None:
         if not self.is_stopped:
@@ -142,15 +142,34 @@ class OneAtATime:
         self._async = asyncio.Runner()  # one loop for all shards, as a team's shared clients expect
         self._main: asyncio.Task[Any] | None = None  # the running shard's
         self._shared_tasks: set[asyncio.Task[Any]] = set()  # that were there before it
+        self._is_preparing = self._has_just_prepared = False
         signal.signal(STOP_SIGNAL, self._on_stop)
 
     def start(self, run: Run) -> None:
-        self._queue.put(run)
+        if self._is_preparing:
+            run.end(RetryLater(PREPARING_RETRY_S))
+        else:
+            self._queue.put(run)
+
+    def _prepare_instead(self, run: Run) -> bool:
+        """Never twice in a row, or two jobs that need different models would only ever load them."""
+        function, may_prepare, self._has_just_prepared = run.function, not self._has_just_prepared, False
+        if not (may_prepare and isinstance(function, Preparing)):
+            return False
+        with _logging_errors():  # the next attempt meets it too, and tells the team
+            if not function.is_ready(run.params):
+                self._is_preparing = self._has_just_prepared = True
+                self.start(run)
+                function.prepare(run.params)
+        self._is_preparing = False
+        return self._has_just_prepared
 
     def serve(self) -> None:
         thread = threading.get_ident()
         while True:
             run, self._main = self._queue.get(), None
+            if self._prepare_instead(run):
+                continue
             try:
                 try:
                     self._stoppable = run
@@ -226,7 +245,7 @@ class OneAtATime:
 
 @contextlib.contextmanager
 def _logging_errors() -> Iterator[None]:
-    """A generator that fails as we close it has still given its scores."""
+    """For what fails no rollout, as when we close a generator that has given its scores."""
     try:
         yield
     except Exception:

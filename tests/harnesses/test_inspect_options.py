@@ -1,0 +1,210 @@
+"""Inspect's options and ways of making a task give its own figures, and hide no rerun."""
+
+import asyncio
+import threading
+import time
+from collections import Counter
+
+import pytest
+from inspect_ai import Epochs, Task
+from inspect_ai.dataset import Sample
+from inspect_ai.model import get_model
+from inspect_ai.scorer import Score, accuracy, match, scorer
+from inspect_ai.solver import solver
+from inspect_ai.util import sandboxenv
+from inspect_ai.util._sandbox.local import LocalSandboxEnvironment
+
+import clippool.inspect
+from clippool.inspect.plan import Plan
+from tests.harnesses.agent import MODEL, noted, options, run, task
+
+pytestmark = pytest.mark.integration
+
+
+@solver
+def doing(act):
+    async def solve(state, generate):
+        await act(state)
+        return state
+
+    return solve
+
+
+@scorer(metrics=[accuracy()])
+def grader(grade):
+    async def score(state, target):
+        return Score(value=await grade(state))
+
+    return score
+
+
+async def one(state):
+    return 1
+
+
+def task_with(act=one, grade=one, samples=2, **more):
+    more = {"solver": doing(act), "scorer": grader(grade), "name": "t"} | more
+    return Task([Sample(f"q{at}") for at in range(samples)], **more)
+
+
+async def once_ready(function, model=MODEL, shard=0, params=None):
+    rollout = clippool.Rollout(model, shard, 0, None, 0, params or function.spec(model)["params"])
+    async with asyncio.timeout(60):
+        while True:
+            try:
+                return await function(rollout)
+            except clippool.RetryLater:
+                await asyncio.sleep(0.02)
+
+
+def planned(make, **more):
+    function = clippool.inspect.RolloutFunction(make, **options(), **more)
+    function.spec(MODEL)
+    return function
+
+
+def test_a_task_that_takes_its_models_as_it_is_made_gets_each_jobs_own(monkeypatch):
+    def make(bonus=0):
+        model, judge = get_model(), get_model(role="judge")
+
+        async def grade(state):
+            return int(model.name) + int(judge.name) + bonus
+
+        return task_with(grade=grade)
+
+    monkeypatch.setenv("INSPECT_EVAL_MODEL", "mockllm/0")
+    more = {"model_roles": {"judge": "mockllm/10"}, "task_args": {"bonus": 100}}
+    function, of_shards = planned(make, **more), clippool.inspect.ShardFunction(make, **options(), **more)
+    for number in 1, 2, 1:
+        assert asyncio.run(once_ready(function, model := f"mockllm/{number}")) == {"grader": 110 + number}
+        assert of_shards(clippool.Shard("job", 0, 0, of_shards.spec(model)["params"], (0,))) == [110 + number]
+
+
+def test_no_rollout_waits_while_its_task_loads():
+    async def scenario():
+        loading = asyncio.create_task(function(clippool.Rollout("job", 0, 0, None, 0, params)))
+        await asyncio.wait([loading], timeout=10)
+        is_downloaded.set()
+        with pytest.raises(clippool.RetryLater):
+            await loading
+        assert await once_ready(function, params=params) == {"grader": 1}
+
+    params, is_downloaded = planned(task_with).spec(MODEL)["params"], threading.Event()
+    function = clippool.inspect.RolloutFunction(lambda: is_downloaded.wait() and task_with(), **options())
+    asyncio.run(scenario())
+
+
+def test_a_task_that_cannot_load_tells_its_job():
+    params = planned(task_with).spec(MODEL)["params"]
+    with pytest.raises(ZeroDivisionError):
+        asyncio.run(once_ready(clippool.inspect.RolloutFunction(lambda: 1 / 0), params=params))
+
+
+@pytest.mark.parametrize("metrics", [["grader"], []])
+def test_a_grader_that_raises_after_another_scorer_fails_its_rollout(metrics):
+    async def grade(state):
+        raise ConnectionError("the grader is down")
+
+    function = planned(lambda: task_with(scorer=[match(), grader(grade)]), metrics=metrics)
+    with pytest.raises(RuntimeError, match="the grader is down"):
+        asyncio.run(once_ready(function))
+
+
+def test_a_rollout_can_be_stopped_while_it_is_scored():
+    async def grade(state):
+        is_scoring.set()
+        await asyncio.sleep(30)
+        seen.append("scored")
+
+    async def cleanup(state):
+        seen.append("cleaned")
+
+    async def scenario():
+        running = asyncio.create_task(once_ready(function))
+        await is_scoring.wait()
+        running.cancel()
+        await asyncio.wait([running])
+
+    is_scoring, seen = asyncio.Event(), []
+    function = planned(lambda: task_with(grade=grade, cleanup=cleanup))
+    asyncio.run(scenario())
+    assert seen == ["cleaned"]
+
+
+@sandboxenv(name="scarce")
+class Scarce(LocalSandboxEnvironment):
+    @classmethod
+    def default_concurrency(cls):
+        return 1
+
+
+def test_no_rollout_queues_for_a_sandbox_on_its_own_time():
+    async def meet(state):
+        await asyncio.wait_for(barrier.wait(), 30)
+
+    async def both():
+        return await asyncio.gather(*(once_ready(function, shard=shard) for shard in (0, 1)))
+
+    barrier = asyncio.Barrier(2)
+    function = planned(lambda: task_with(meet, sandbox="scarce"), log_samples=False)
+    assert asyncio.run(both()) == [{"grader": 1}] * 2
+
+
+def test_with_no_logged_samples_a_resumed_run_repeats_and_lists_only_what_it_lost(client, name, monkeypatch):
+    monkeypatch.setenv("RAISES_AT", "12")
+    for _ in range(2):
+        job = run(task(), name, client=client, log_samples=False, max_samples=1)
+    result, twice = job.result(60), [each for each, count in Counter(noted("started")).items() if count > 1]
+    listed = {(each.shard + 1, each.rollout + 1) for each in job.rollouts() if each.lost}
+    assert noted("started")[11] in twice and set(twice) <= listed and len(listed) <= 2
+    assert (result.rollouts, result.plain_mean) == (32, 0.5)
+
+
+@pytest.mark.parametrize("epochs", [1, Epochs(2, "max")], ids=["mean", "max"])
+@pytest.mark.parametrize("log_samples", [True, False])
+def test_each_epoch_that_a_retry_of_the_task_runs_again_is_listed(client, name, epochs, log_samples):
+    async def act(state):
+        starts[key := (state.sample_id, state.epoch)] += 1
+        if starts[key] == 1 and key == (2, 1):
+            await asyncio.Event().wait()
+        if starts[key] == 1 and key == (3, 1):
+            give_up_at = time.monotonic() + 60
+            while not (starts[2, 1] and len(client.job(name).rollouts())) and time.monotonic() < give_up_at:
+                await asyncio.sleep(0.02)
+            raise RuntimeError("the sandbox went away")
+
+    starts, more = Counter(), {"task_retry_attempts": 1, "log_samples": log_samples, "max_samples": 9}
+    job = run(task_with(act, samples=3, epochs=epochs), name, client=client, **more)
+    assert starts[2, 1] == starts[3, 1] == 2 and starts[1, 1] == 1
+    assert job.result(20).redrawn["retried"] >= starts.total() - len(starts)
+    assert [bool(each.lost) for each in job.rollouts()] == [False, True, True]
+
+
+def test_more_epochs_keep_the_tasks_reducer(client, name):
+    job = run(task("max"), name, client=client, epochs=Epochs(3), spec={"deadline_s": 120})
+    assert (job.result(60).estimate, len(noted("started"))) == (7 / 8, 24)
+
+
+def test_an_error_in_saving_a_score_ends_the_run(client, name, monkeypatch):
+    monkeypatch.setattr(Plan, "scores", lambda *_: 1 / 0)
+    with pytest.raises(ZeroDivisionError):
+        run(task(), name, client=client, spec={"deadline_s": 120})
+    assert len(noted("started")) <= 6
+
+
+def test_options_that_give_no_true_score_are_refused_before_anything_runs(client, name):
+    with pytest.raises(clippool.Invalid, match="score=False"):
+        run(task(), name, client=client, score=False)
+    with pytest.raises(clippool.Invalid, match="task_retry_attempts"):
+        clippool.inspect.ShardFunction(task, task_retry_attempts=1)
+    assert not noted("started")
+
+
+@pytest.mark.parametrize("limit", ["message_limit", "token_limit", "time_limit"])
+def test_a_job_is_carried_on_with_other_limits_only_if_the_team_says_so(client, name, limit):
+    first = run(task(), name, client=client, epochs=1, **{limit: 100}).wait(60)
+    more, spec = {"client": client, "epochs": 2, limit: 200}, {"from_job": name}
+    with pytest.raises(clippool.Conflict, match="other limits"):
+        run(task(), f"{name}-2", spec=spec, **more)
+    spec["params"] = {"limits": first.spec.params["limits"]}
+    assert run(task(), f"{name}-2", spec=spec, **more).result(60).rollouts == 16
