@@ -27,6 +27,7 @@ COMMITS = {
     "0.9.0": "ac6baf4",
     "0.10.0": "eccf805",
     "0.11.0": "fef226d",
+    "0.12.0": "bcee228",
 }
 ROOT = Path(__file__).parents[2]
 

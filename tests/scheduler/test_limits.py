@@ -96,3 +96,14 @@ def test_tasks_share_a_limit_though_letters_are_late_and_its_keeper_moves(size, 
             else:
                 loans[task].hear(letter)
     assert min(started.values()) > 0.5 * max(started.values()) > 5 * size
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("limits", [("y",), ()])
+def test_small_and_waiting_jobs_get_their_turns_whatever_limits_they_name(limits):
+    fleet = LimitedFleet([8] * 4, drawing(1))
+    fleet.limits.update(x=1000, y=1000)
+    submit(fleet, 1, 5_000, limits=("x",))
+    [small], [large] = (submit(fleet, 1, shards, at=5, limits=limits) for shards in (10, 5_000))
+    fleet.run(until=40)
+    assert small.closed_at and large.reports

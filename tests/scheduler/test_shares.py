@@ -4,6 +4,7 @@ import math
 
 import pytest
 
+from clippool.wire.work import Record
 from tests.scheduler.fleet import Fleet, Machine, OneJob, Plan
 from tests.scheduler.test_policies import POLICIES, slowed
 
@@ -112,3 +113,14 @@ def test_it_is_named_in_each_job_that_it_runs_while_the_others_are_away_until_it
     jobs = [fleet.submit(at=at, shards=30) for at in (0, 30, 40, 60)]
     fleet.run()
     assert [len(job.unvouched) for job in jobs] == [0, instant, instant, 0]
+
+
+@pytest.mark.parametrize(("workers", "failing"), [(4, 2), (5, 3), (12, 8)])
+def test_quick_workers_do_not_wait_for_the_word_of_those_that_fail_the_job(workers, failing):
+    fleet = Fleet(
+        [Machine() for _ in range(workers)],
+        lambda worker, _, shard: Plan(0.05, None if worker < failing else Record(shard % 2, None, 1)),
+    )
+    job = fleet.submit(shards=400, rollouts_per_shard=1, deadline_s=86_400)
+    fleet.run(until=60)
+    assert job.closed_at and len(job.reports) == 400

@@ -11,6 +11,7 @@ Floats = NDArray[np.float64]
 BODY = 2.5  # standard errors from the centre, within which a worker belongs to the main body
 BODY_VARIANCE = 0.911  # of a normal variable that is cut off there
 SLACK = 1.2  # times the variance of chance, up to which the body is taken to differ by chance alone
+MEDIAN_VARIANCE = np.pi / 2  # times that of a mean
 STEPS = 12
 FEW_WORKERS = 100  # a fleet of this size may have twice the variance that its main body shows
 ALARM_RATE = 0.001  # of the tests of a sound fleet
@@ -26,6 +27,9 @@ def distances(means: Floats, noise: Floats, by_tasks: Floats, tail: Floats) -> t
     A scheduler that always gives a worker the same tasks makes all workers differ, though none is broken.
     So the errors include the variance between the workers of the main body (Efron's empirical null). A small
     fleet shows that poorly, so it gets more, up to `by_tasks`: the most that repeated tasks could explain.
+
+    The centre is a median, and so is as noisy as the typical worker makes it. That noise is small beside
+    that worker's own, but may be nearly all of the error of a far larger one.
     """
     centre, between, typical = _median(means), 0.0, _median(noise)
     for _ in range(STEPS):
@@ -42,6 +46,7 @@ def distances(means: Floats, noise: Floats, by_tasks: Floats, tail: Floats) -> t
             break
     apart, variance = means - centre, noise + between
     variance += np.clip(by_tasks - between, 0, variance * FEW_WORKERS / len(means))
+    variance += MEDIAN_VARIANCE * np.maximum(typical - noise, 0) / len(means)
     return apart / np.sqrt(variance + tail * np.abs(apart)), centre
 
 

@@ -14,7 +14,7 @@ from bisect import bisect_left, insort
 from collections import Counter, OrderedDict
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
-from itertools import islice
+from itertools import groupby, islice
 
 from clippool.model.tokens import may_report
 from clippool.scheduler.letters import Supply, Terms
@@ -65,15 +65,11 @@ class _Queue:
         self.by_age: list[_Rank] = []  # -priority, whether crowded or held, accepted, id
         self.by_size: list[_Rank] = []  # -priority, shards, accepted, id
 
-    def candidates(self, turn: int) -> Iterator[tuple[ListedJob, bool]]:
-        """Each job, and whether it may be dealt its last shard even in doubt."""
-        first = self.jobs[self.by_age[0][3]]
-        if turn % ROUND_ROBIN_EVERY == ROUND_ROBIN_EVERY - 2:
-            longest_waiting = next(iter(self.jobs))
-            self.jobs.move_to_end(longest_waiting)
-            yield self.jobs[longest_waiting], False
-        if turn % 2 and SMALLER * self.by_size[0][1] <= first.terms.shards:
-            yield self.jobs[self.by_size[0][3]], True
+    def next_in_turn(self) -> ListedJob:
+        self.jobs.move_to_end(id := next(iter(self.jobs)))
+        return self.jobs[id]
+
+    def candidates(self) -> Iterator[tuple[ListedJob, bool]]:
         busy_at = None
         for priority, place, _, id in islice(self.by_age, MAX_SCAN):
             job = self.jobs[id]
@@ -81,8 +77,20 @@ class _Queue:
                 busy_at = priority
             yield job, place == HELD and busy_at != priority
         if len(self.jobs) > MAX_SCAN:  # the first may all be failing, or unfit for this worker
-            self.jobs.move_to_end(id := next(iter(self.jobs)))
-            yield self.jobs[id], False
+            yield self.next_in_turn(), False
+
+
+def _candidates(queues: list[_Queue], turn: int) -> Iterator[tuple[ListedJob, bool]]:
+    """Each job of one owner's queues, and whether it may be dealt its last shard even in doubt."""
+    first = queues[0].jobs[queues[0].by_age[0][3]]
+    if turn % ROUND_ROBIN_EVERY == ROUND_ROBIN_EVERY - 2:
+        yield queues[turn // ROUND_ROBIN_EVERY % len(queues)].next_in_turn(), False
+    if turn % 2:
+        (_, shards, _, id), queue = min((one.by_size[0], one) for one in queues)
+        if SMALLER * shards <= first.terms.shards:
+            yield queue.jobs[id], True
+    for queue in queues:
+        yield from queue.candidates()
 
 
 class JobQueue:
@@ -152,8 +160,8 @@ class JobQueue:
             if self._loans:
                 owners = Counter(name for name, _ in {(n, one.owner) for one in queues for n in one.limits})
                 queues.sort(key=lambda one: self._has_its_share(one, owners))
-        for queue in queues:
-            yield from queue.candidates(self._turns[queue.owner])
+        for owner, own in groupby(queues, lambda one: one.owner):
+            yield from _candidates(list(own), self._turns[owner])
 
     def _has_its_share(self, queue: _Queue, owners: Mapping[str, int]) -> bool:
         """Of some limit. `owners` has the number that wait for each."""

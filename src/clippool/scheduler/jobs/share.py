@@ -29,6 +29,7 @@ class Shares:
         self._job, self._spec, self._shards, self._members = job, spec, shards, members
         self._most_slots = 0  # so that a share does not grow when others fall silent
         self._times: list[float] = []  # each worker's for a shard, ascending. With no score yet, it is inf
+        self._unable = 0  # workers that are failing, and have given no score
         self._sorted_at, self._changes = -math.inf, 0
 
     def note_change(self, member: Member, now: float) -> None:
@@ -100,10 +101,16 @@ class Shares:
             # A look is too small to expose a quick liar, so it is left to the others while they take shards.
             is_look = self._shards.deal_to < self._spec.shards and self._shards.undealt and member.draws
             return not is_look or now - self.progress_at > min(2 * self._times[len(self._times) // 2], PAIR_S)
-        return member.draws > 0 and now - self.progress_at >= self._wait_s(member, fleet)
+        return member.draws > 0 and now - self.progress_at >= self._wait_s(member, fleet, now)
 
-    def _wait_s(self, member: Member, fleet: Census) -> float:
-        if fleet.sound <= 1:
+    def _is_usual_among_the_able(self, member: Member, fleet: Census, now: float) -> bool:
+        """Workers that have only ever failed the job may never vouch for anyone."""
+        times = self._sorted(now)
+        middle = max(fleet.workers - self._unable, 2) // 2
+        return self._unable > 0 and middle < len(times) and times[middle] <= TOO_FAST * self._shard_s(member)
+
+    def _wait_s(self, member: Member, fleet: Census, now: float) -> float:
+        if fleet.sound <= 1 or (member.has_varied and self._is_usual_among_the_able(member, fleet, now)):
             return 0
         patience_s = PATIENCE * self._spec.deadline_s
         return min(PAIR_S, patience_s) if member.has_varied and fleet.workers < MIN_WORKERS else patience_s
@@ -116,5 +123,6 @@ class Shares:
         if is_stale or 4 * self._changes >= len(self._members):
             voters = (each for each in self._members.values() if each.first_dealt_at is not None)
             self._times = sorted([self._shard_s(each) for each in voters if not each.is_failing])
+            self._unable = sum(each.is_failing and not each.draws for each in self._members.values())
             self._sorted_at, self._changes = now, 0
         return self._times

@@ -68,7 +68,7 @@ class Replays:
         if replay and (job := self._jobs.get(replay.job)):
             if is_running and news.elapsed_s < job.spec.deadline_s:
                 replay.heard_at = now
-                return order_for(news, MAX_BEAT_S, news.steps)
+                return order_for(news, MAX_BEAT_S)  # a worker sends its record only if we have no draw
             values, score = news.record.values(job.metrics) if news.record else (), None
             if values and not why_unfit(job.spec, values) and replay.metric in job.judged:
                 estimate, _, n = values[3 * job.judged[replay.metric] :][:3]

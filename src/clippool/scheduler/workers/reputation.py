@@ -55,8 +55,11 @@ class Conviction(NamedTuple):
     bet: int
 
 
-def comparable(entries: Sequence[Scored], is_out: Callable[[str], bool]) -> list[Scored]:
-    """The reports of workers in good standing, thinned so that no one or two workers set the standard."""
+def comparable(entries: Sequence[Scored], is_out: Callable[[str], bool], rng: np.random.Generator) -> list[Scored]:
+    """The reports of workers in good standing, thinned so that no one or two workers set the standard.
+
+    They are thinned at random. A large worker's first shards are the same in each job of one seed.
+    """
     sound = [
         each for each in entries if each.reporter and not (is_out(each.reporter) or is_out(each.charged))
     ]
@@ -68,11 +71,11 @@ def comparable(entries: Sequence[Scored], is_out: Callable[[str], bool]) -> list
     if largest[0] <= most:
         return sound
     kept, seen = [], Counter[str]()
-    for entry in sound:
-        seen[entry.charged] += 1
-        if seen[entry.charged] <= most:
-            kept.append(entry)
-    return kept
+    for at in rng.permutation(len(sound)).tolist():
+        seen[worker := sound[at].charged] += 1
+        if seen[worker] <= most:
+            kept.append(at)
+    return [sound[at] for at in sorted(kept)]
 
 
 @lru_cache(maxsize=512)
@@ -136,6 +139,7 @@ class Reputation:
         self._tallies = np.zeros(
             (0, 3)
         )  # by row: its recent shards, those given up, and its part of all such
+        self._rng = np.random.default_rng(0)
         self._judged: set[str] = set()  # stored records may have other metrics too, and those do not count
 
     def judge_on(self, metrics: Iterable[str]) -> None:
@@ -220,7 +224,7 @@ class Reputation:
         A liar shifts the ranks of everyone else. `metrics` has the column of each metric to judge on.
         """
         self.judge_on(metrics)
-        while sound := comparable(entries, is_out):
+        while sound := comparable(entries, is_out, self._rng):
             workers = {entry.charged: None for entry in sound}
             places = {worker: place for place, worker in enumerate(workers)}
             rows = np.array([self._row(worker) for worker in workers])
