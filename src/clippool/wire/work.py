@@ -159,6 +159,9 @@ class News(Struct, omit_defaults=True, gc=False):
     end: Count | None = None  # the worker's word that no draw that counts will start from here on
     cause: Literal["error", "crashed", "timeout", "preempted"] | None = None  # of a failure or a release
     is_batch: bool = False  # its `draws` all started together
+    is_between: bool = (
+        False  # it failed in a generator's code between two rollouts, so no declared score is due
+    )
 
 
 class Fragment(Struct, frozen=True, gc=False):

@@ -136,4 +136,5 @@ class Attempt:
             news.state = "released"
         else:
             news.state, news.error, news.retry_s = "failed", outcome.error, outcome.retry_s
+            news.is_between = self.is_between
         return news

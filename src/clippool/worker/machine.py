@@ -394,9 +394,7 @@ class WorkerMachine:
         if (last := attempt.if_cut_short) and last.outcome:  # a score that was given stands
             attempt.advance(last, now)
             outcome = last.outcome
-        # A signal may be for one process alone. And only a rollout that has begun earns a declared score.
-        is_crash = not self._is_leaving if outcome.cause == "preempted" else attempt.is_between
-        if outcome.cause and is_crash:
+        if outcome.cause == "preempted" and not self._is_leaving:  # the signal was for that process alone
             outcome = msgspec.structs.replace(outcome, cause="crashed")
         attempt.move("ended", now)
         attempt.outcome, attempt.share_at = outcome, now

@@ -55,7 +55,9 @@ class Conviction(NamedTuple):
     bet: int
 
 
-def comparable(entries: Sequence[Scored], is_out: Callable[[str], bool], rng: np.random.Generator) -> list[Scored]:
+def comparable(
+    entries: Sequence[Scored], is_out: Callable[[str], bool], rng: np.random.Generator
+) -> list[Scored]:
     """The reports of workers in good standing, thinned so that no one or two workers set the standard.
 
     They are thinned at random. A large worker's first shards are the same in each job of one seed.
