@@ -12,12 +12,14 @@ LEFT_OUT_OF_QUICK = {
     "integration": "it opens a socket or starts a process",
     "slow": "its cases together take over half a second",
 }
+DOES_NOT_APPLY = "does not apply"  # in the reason for a skip that no tool would prevent
 _INTEGRATION_EVENTS = {"socket.bind", "socket.connect", "subprocess.Popen", "os.fork"}
 _guarded = []  # the quick test that is running
 
 
 def pytest_addoption(parser):
     parser.addoption("--quick", action="store_true", help="leave out the integration tests and the slow ones")
+    parser.addoption("--no-skips", action="store_true", help="fail a test that lacks a tool or a right")
 
 
 def pytest_configure(config):
@@ -40,6 +42,24 @@ def pytest_runtest_protocol(item):
         return (yield)
     finally:
         _guarded.clear()
+
+
+def _unskipped(config, report):
+    if config.option.no_skips and report.skipped and not hasattr(report, "wasxfail"):
+        reason = report.longrepr[-1]
+        if DOES_NOT_APPLY not in reason:
+            report.outcome, report.longrepr = "failed", f"{reason}, which --no-skips does not allow"
+    return report
+
+
+@pytest.hookimpl(wrapper=True, tryfirst=True)
+def pytest_runtest_makereport(item):
+    return _unskipped(item.config, (yield))
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_make_collect_report(collector):
+    return _unskipped(collector.config, (yield))
 
 
 def _is_quick(item):

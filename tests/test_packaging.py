@@ -110,7 +110,9 @@ def use_the_clients_verbs(tmp_path, cluster, name):
     assert "difference" in clippool("compare", name, f"{name}-2")
 
 
-@pytest.mark.skipif(sys.version_info >= (3, 13), reason="the lowest versions have no wheels for this Python")
+@pytest.mark.skipif(
+    sys.version_info >= (3, 13), reason="does not apply: the lowest versions have no wheels for this Python"
+)
 def test_the_lowest_versions_that_are_allowed_work(source, tmp_path, cluster, name):
     bounds = project(".")["dependencies"]
     assert all(">=" in bound for bound in bounds)

@@ -142,7 +142,7 @@ def test_one_member_whose_version_has_rotted_is_copied_from_the_others(own, writ
 def test_a_node_with_tls_skips_no_series_and_says_what_must_come_first(tmp_path, put_on_path, monkeypatch):
     real, cached = etcd_program.find()[0], tmp_path / "cache/clippool/etcd"
     if real.version >= (3, 6):
-        pytest.skip("no series lies between this etcd and 3.7")
+        pytest.skip("does not apply: no series lies between this etcd and 3.7")
     with Lab(tmp_path / "lab") as lab, steady_jobs(lab.client) as advance:
         eventually(lambda: etcd_program.ledger_version(lab.data_dir("n3") / "ledger"))
         lab.stop("n3")

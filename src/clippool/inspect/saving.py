@@ -156,5 +156,6 @@ class Saver:
             if error.unsent:
                 raise
             for report in error.refused:
-                self.fail(report.shard, report.detail)
+                if report.error is None:  # or else it is a failure already
+                    self.fail(report.shard, report.detail)
             self.errors.append(error)

@@ -8,6 +8,7 @@ import numpy as np
 from clippool.model.provenance import Provenance, Source, source_key, token_of, worker_of
 from clippool.model.rows import Rows
 from clippool.pooling.reports import Ints
+from clippool.record.censored import uncensored
 from clippool.record.shared import SharedReports
 from clippool.record.tally import as_one_job, tally_of
 
@@ -28,9 +29,10 @@ def tallies_of(
 
     `fleet_of` takes the name of a token, and `doubted_in` that of a fleet. The workers are added to `names`.
     """
-    score, _, n = rows["values"][:, column].T
     stored, source_at = np.unique(rows["worker"], return_inverse=True)
     own = list(map(sources.__getitem__, stored.tolist()))
+    score = uncensored(list(map(own.__getitem__, source_at.tolist())), rows["values"], column, group)
+    n = rows["values"][:, column, 2]
     workers = list(map(worker_of, own))
     keys = stored if workers == own else np.array(list(map(_key_of, workers)), np.uint64)
     names.update(zip(keys.tolist(), workers, strict=True))
