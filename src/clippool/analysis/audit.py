@@ -56,6 +56,7 @@ _RELEASES: dict[int | None, str] = {
     8: "clippool 0.9",
     9: "clippool 0.10",
     10: "clippool 0.11",
+    11: "clippool 0.12",
 }
 
 
@@ -126,7 +127,7 @@ def verify(job: Job, reports: Sequence[CountedReport], baseline: Counted | None 
     outdated: list[Mismatch] = []
     if job.status == "final" and version and version < ESTIMATOR_VERSION and reports:
         today = _as_of_today(job.spec, job.result, reports)
-        unchanged = _unchanged(job.result, today)
+        unchanged = _unchanged(job.result, today, any(one.ran_by for one in reports))
         for found, is_missed in _outdated(job.result, today):
             outdated.append(found)
             if is_missed and "estimate" in unchanged and found.field == "interval":
@@ -224,12 +225,14 @@ def _is_borne_out(stop: Stop, today: Stop) -> bool:
     return stop.outcome in ("unmet", today.outcome, "better" if low > 0 else "worse" if high < 0 else None)
 
 
-def _unchanged(result: Result, today: Result) -> list[str]:
+def _unchanged(result: Result, today: Result, is_shared: bool) -> list[str]:
     """The figures that every estimator since version 3 computes alike: the estimate too, if it is plain."""
     is_plain = not any(
         one.flags.get("downweighted") or one.precision_share or one.age_correction for one in (result, today)
     )
-    return ["plain_mean", "rollouts"] + ["estimate"] * is_plain
+    # These versions left a shared shard's absurd scores out of the plain mean too.
+    may_lack_scores = result.estimator_version in (9, 10, 11) and bool(result.flags.get("downweighted"))
+    return ["plain_mean", "rollouts"] * (not (may_lack_scores and is_shared)) + ["estimate"] * is_plain
 
 
 def values_of(spec: Spec, reports: Sequence[CountedReport]) -> NDArray[np.float64]:

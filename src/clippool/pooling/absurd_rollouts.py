@@ -39,8 +39,10 @@ def screened(draws: Draws, runners: Runners, metric: int, values: Floats) -> Scr
         np.bincount(report[at], minlength=len(x)),
     )
     usual = np.where(counts > 0, ascending[counts.cumsum() - counts // 2 - 1], np.abs(x) * (n > 0))
-    rank, usual = max(count(usual > 0) // 2 + 1, WITNESSES), ordered(usual[usual > 0])
-    is_absurd, surely, possibly = (size > ABSURD * _unit(largest(usual, rank - side)) for side in SIDES)
+    middle, usual = count(usual > 0) // 2 + 1, ordered(usual[usual > 0])
+    # Three reports must show a size, where the metric has so many. Fewer are all the evidence that there is.
+    ranks = (max(middle, WITNESSES * (count(n > 0) - side >= WITNESSES)) - side for side in SIDES)
+    is_absurd, surely, possibly = (size > ABSURD * _unit(largest(usual, rank)) for rank in ranks)
 
     sent, made = (
         np.bincount(runners.of_slot[own], minlength=runners.count) for own in (is_scored, is_absurd)

@@ -114,6 +114,10 @@ class Ages:
         tasks = self._tasks(np.zeros(len(self.stand_ins.timed.report), bool))
         return _Blend(self.stand_ins, tasks, judge, kept, self._limits(judge, HERE)).of_group
 
+    def if_none_is_cut(self, judge: Judge, kept: Floats) -> Floats:
+        """What the correction adds to each report's score, if every worker's rollouts count."""
+        return Ages(self.stand_ins, None, self._tests_workers).correction(judge, kept, True).influence
+
     def _are_all(self, among: Mask) -> Mask:
         """Which reports have timed rollouts, and only such as these."""
         report = self.stand_ins.timed.report

@@ -6,7 +6,7 @@ Being slow or often preempted is no fault, and nor is running other workers' sta
    median, and yet it is preempted about as often as the rest. Truly long draws are preempted far more.
 2. *Losses.* A lost draw and its stand-in are draws of one task, so about half of all rollouts at most can be
    censored. Of the worker's r rollouts, over max(2 r / 3, r / 2 + 1.5 sqrt(r)) are. They also outnumber all
-   other workers' rollouts of such ages, although those workers lost draws too.
+   other workers' rollouts of such ages, and a clearly smaller share of those workers' stand-ins are censored.
 
 One report adds at most 1 to a worker's counts in the first test, and 4 in the second. So the workers that a
 neighbour could fail are those that come within that much of failing.
@@ -66,7 +66,10 @@ def clocks_of(stand_ins: StandIns) -> Clocks:
     limit = np.maximum(limit, DEVIATIONS * DEVIATIONS)
     # A worker that joined late may have run nothing but the stand-ins of stragglers.
     are_many = (censored > limit) & (2 * ran * count(ran) >= total(ran))
-    if count(are_many) and count(timed.was_preempted & ~are_many[runner]) >= MIN_GROUP:
+    if count(are_many) and (others := count(timed.was_preempted & ~are_many[runner])) >= MIN_GROUP:
+        # After a wave that took only the longest draws, most stand-ins are censored, whoever runs them.
+        excess = censored - ran * count(timed.is_censored & ~are_many[runner]) / others
+        are_many &= 2 * excess > DEVIATIONS * np.sqrt(ran + ran * ran / others)
         is_false |= are_many & _outnumber(stand_ins, runner, are_many)
     may_be_false |= censored + MAX_SAY + 0.001 > limit
     accused = is_false & (sent >= MIN_GROUP) & (own_rate > 0)

@@ -28,6 +28,7 @@ from clippool.pooling.mean import mean_size
 from clippool.pooling.precision import precision_cap
 from clippool.pooling.reports import (
     ESTIMATOR_VERSION,
+    MAX_N,
     Groups,
     Ints,
     Mask,
@@ -231,6 +232,7 @@ def _pool_metrics(
     lacking = unscored[None] if len(n) == 1 else unscored_by_metric(n.T, unscored).T
     is_tested = [at == 0 or name in plan.judged for at, name in enumerate(plan.metrics or [""])]
 
+    reported = values
     values = listed.without_absurd(values, _ranges(plan)) if listed else values
 
     judges, weighed, tested = {}, {}, []
@@ -263,6 +265,8 @@ def _pool_metrics(
                 listed.allow_for_absurd(at, intervals[at])
     if len(intervals) > 1:
         share_suspects([one for at, one in intervals.items() if is_tested[at]], intervals.values())
+    if listed:
+        listed.allow_for_suspects(list(intervals.values()))
     for at in range(len(n)):
         found = MetricResult(
             coverage=(judges[at][0].reports.count if at in judges else 0) / plan.total_shards,
@@ -276,10 +280,25 @@ def _pool_metrics(
             if is_whole := is_whole and (not listed or listed.is_steady):
                 interval.neighbours = judges[at], limits
             bound = clip_bound(judges[at], limits, fitted, is_whole)
-            found = structs.replace(found, clip_bound=bound, **_figures(interval, plan))
+            plain_mean = _plain_mean(fitted, reported[at])
+            found = structs.replace(
+                found, clip_bound=bound, plain_mean=plain_mean, **_figures(interval, plan)
+            )
             named[reports.worker[accused(interval)]] = True
         figures.append(found)
     return figures, named, intervals
+
+
+def _plain_mean(fit: Fit, reported: Any) -> float:
+    """Of a metric's values as they were reported, with any absurd scores."""
+    survey, reports = fit.judge.survey, fit.judge.reports
+    x, n = reported[0][reports.rows], reported[2][reports.rows]
+    size = (
+        survey.size
+        if survey.settings.weighting == "shards"
+        else reports.rollouts + (np.minimum(n, MAX_N) - reports.n)
+    )
+    return float(total(size * x) / total(size))
 
 
 def _blanks(fit: Fit, is_blank: Mask, shard: Ints, ran: Any, group: Ints | None) -> Blanks | None:
@@ -319,8 +338,7 @@ def _figures(interval: Interval, plan: Plan) -> dict[str, Any]:
     def holding_estimate(least: float, highest: float) -> Range:
         return min(least, fit.estimate), max(highest, fit.estimate)
 
-    least, highest, by_shard = groups.of_job(low), groups.of_job(high), survey.settings.weighting == "shards"
-    n = survey.size if by_shard else reports.rollouts
+    least, highest = groups.of_job(low), groups.of_job(high)
     return {
         "estimate": fit.estimate,
         "stderr": groups.of_job(interval.primary.stderr),
@@ -335,7 +353,6 @@ def _figures(interval: Interval, plan: Plan) -> dict[str, Any]:
         "unbounded": is_missing and interval.possible[1] == "seen",
         "unknown_draws": min(math.ceil(round(unknown, 6)), 2**62),
         "age_correction": fit.age_correction,
-        "plain_mean": float(total(n * reports.x) / total(n)),
         "precision_share": fit.precision_share,
         "precision_cap": precision_cap(fit.judge, HERE) or None,
         "rollouts": int(min(total(survey.believed_n), 2.0**62)),

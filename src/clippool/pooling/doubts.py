@@ -97,8 +97,8 @@ def _if_doubted_are_broken(interval: Interval) -> None:
     is_sound = np.ones(len(reports.sent), bool)
     is_sound[reports.workers.among(names)[0]] = False
     kept = fit.kept * reports.each(is_sound)
-    if shared := fit.shared:
-        shift, is_emptied = shared.without(shared.rollouts.runners.among(names)[shared.shared.runner])
+    if (shared := fit.shared) and count(is_doubted := shared.rollouts.runners.among(names)):
+        shift, is_emptied = shared.without(is_doubted[shared.shared.runner])
         kept = np.where(shared.is_shared, fit.kept * ~is_emptied, kept)
         if most(kept):
             interval.consider_rollouts("workers_doubted", shift, kept)

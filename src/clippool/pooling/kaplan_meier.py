@@ -32,6 +32,7 @@ TAIL, LEAST_TAIL = 0.3, 8.0  # the longest rollouts that show a trend: as a shar
 CLEAR_TREND = 0.1  # the share of the tail's variance that length explains
 FAR_TAIL = 32  # the longest rollouts that show how soon one of their age ends
 MAX_OUTLASTING = 2.0  # times its age: the longest that a rollout with no heir is taken to run
+MAX_BEYOND = 2.0  # times the span of the values seen: how far past them a trend is followed
 ROUNDING = 1e-12
 
 
@@ -207,7 +208,7 @@ class Flow:
 
     >>> zeros, ones, seconds = np.zeros(4, int), np.ones(4), np.arange(1.0, 5)
     >>> sample = Longest(zeros, zeros, zeros, seconds, ones, ones, ones, zeros, seconds == 2)
-    >>> found = Flow(sample, Heirs(sample), 1).passed(np.array([1.0, 0, 4, 6]), 9 * ones)
+    >>> found = Flow(sample, Heirs(sample), 1).passed(np.array([1.0, 0, 4, 6]), (-9, 9), 0.0)
     >>> found.value.tolist(), found.inherited.tolist()
     ([1.0, 5.0, 4.0, 6.0], [0.0, 0.0, 0.5, 0.5])
     """
@@ -241,16 +242,17 @@ class Flow:
             by_new + np.bincount(far.part, in_stratum, strata) + by_new_growth,
         )
 
-    def passed(self, values: Floats, limit: Floats) -> Passed:
-        """With these values. No guess is larger than its rollout's `limit`."""
+    def passed(self, values: Floats, limits: tuple[Floats, Floats], if_alone: Floats) -> Passed:
+        """With these values. A guess lies within `limits`, and is `if_alone` if its stratum shows none."""
         sample, claim, left_over = self._sample._replace(value=values), self._claim, self._left_over
-        guess, at, levels = np.zeros(len(claim)), self._heirs.at, self._heirs.levels
+        guess, at, levels = if_alone * (left_over > 0), self._heirs.at, self._heirs.levels
         for stratum in np.unique(sample.stratum[left_over > 0]).tolist():
             is_own = sample.stratum == stratum
             lost = is_own & (left_over > 0)
-            guess[lost] = _guesses(sample, is_own & (claim > 0), sample.seconds[lost])
+            if count(is_own & (claim > 0) & ~sample.is_censored):
+                guess[lost] = _guesses(sample, is_own & (claim > 0), sample.seconds[lost])
         guess, value, figures = (
-            np.clip(guess, -limit, limit),
+            np.clip(guess, *limits),
             values * ~sample.is_censored,
             self._figures.copy(),
         )
@@ -259,7 +261,7 @@ class Flow:
         )
         figures[:, 0] = direct + self._unplaced * guess[at]
         value[at] = chain.onward(self._heirs.links, figures)
-        value = np.clip(value, -limit, limit)
+        value = np.clip(value, *limits)
         influence = sample.is_censored * sample.weight * value
         for level, rate, among, given in zip(levels, self._rates, self._claims, self._given, strict=True):
             mean = level.of_heirs(claim * value) / np.maximum(among, ROUNDING)
@@ -269,8 +271,7 @@ class Flow:
 
 def _guesses(sample: Longest, is_own: Mask, ages: Floats) -> Floats:
     """The value of the next longer rollout, or past the longest, the value that the tail's trend gives."""
-    if not len(at := (is_own & ~sample.is_censored).nonzero()[0]):
-        return 0.0
+    at = (is_own & ~sample.is_censored).nonzero()[0]
     at = at[in_order(sample.seconds[at])]
     seconds, value, claim = (
         sample.seconds[at].astype(float),
@@ -285,6 +286,8 @@ def _guesses(sample: Longest, is_own: Mask, ages: Floats) -> Floats:
     length, mean, far_slope, _ = _trend(tail[far], seconds[far], value[far])
     slope = min(max(far_slope, min(slope, 0.0)), max(slope, 0.0)) * min(explained / CLEAR_TREND, 1.0)
     beyond = mean + slope * (ages.astype(float) * _outlasting(sample, is_own, seconds[far[0]]) - length)
+    reach = MAX_BEYOND * np.ptp(sample.value)  # a draw that hung for hours need not have gone on spending
+    beyond = np.clip(beyond, sample.value.min() - reach, sample.value.max() + reach)
     return np.where(ages > seconds[-1], beyond, value.take(seconds.searchsorted(ages), mode="clip"))
 
 

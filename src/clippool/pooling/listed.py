@@ -9,8 +9,10 @@ from clippool.pooling.ages import Ages
 from clippool.pooling.bound import Limits
 from clippool.pooling.draws import Draws
 from clippool.pooling.estimator import Judgement, Weighed
+from clippool.pooling.flags import accused
 from clippool.pooling.interval import Interval
 from clippool.pooling.reports import WITNESSES, Floats, Range, Settings, Workers, count
+from clippool.pooling.rollout_doubts import if_named_are_broken
 from clippool.pooling.rollouts import Rollouts, Runners
 from clippool.pooling.shared_shards import SharedShards, Suspects, excused, rank_test, shared_of
 from clippool.pooling.stand_ins import StandIns
@@ -61,7 +63,11 @@ class Listed:
             if at not in self._tests:
                 self._tests[at] = rank_test(rollouts, shared_of(rollouts)[1])
             if self._shared >= WITNESSES:
-                own.excuse(excused(rollouts, self._tests[at].shared, weighed[at].judge.survey))
+                test = self._tests[at]
+                own.excuse(
+                    excused(rollouts, test.shared, weighed[at].judge.survey)
+                    | test.is_thinned[runners.of_worker]
+                )
         tests = [(self._rollouts[at], test) for at, test in self._tests.items()]
         self._suspects = suspects = Suspects.of(tests, runners.count, self._shared)
         self._accused |= suspects.is_convicted
@@ -96,6 +102,16 @@ class Listed:
             rows = interval.fit.judge.reports.rows
             interval.is_thinned = found.is_thinned[rows]
             interval.consider_rollouts("far_cut", found.unproved[rows], interval.fit.kept)
+
+    def allow_for_suspects(self, intervals: list[Interval]) -> None:
+        """Holds the reading with no rollout of a worker that the result names, whoever has its shard."""
+        if not self._shared:
+            return
+        is_named = np.zeros(self._runners.count, bool)
+        for interval in intervals:
+            is_named[self._runners.of_worker[interval.fit.judge.reports.worker[accused(interval)]]] = True
+        for interval in intervals:
+            if_named_are_broken(interval, is_named & self._runners.is_named)
 
     @property
     def is_steady(self) -> bool:

@@ -61,7 +61,15 @@ class Found:
             limits[self._limits_at][kind],
             tasks.timed.passes_on[last],
         )
-        offset = reports.x - (sum(ends) / 2 if (ends := reports.value_range) else survey.centre)
+        offset, low, high = reports.x - survey.centre, -limit, limit
+        # With a range, the limits are about its middle. Scores are not: a vast range would round them away.
+        self._middle: Floats = 0.0
+        if ends := reports.value_range:
+            is_centred = ((kind == WHOLE) | bool(flow)) & (limit > 0)
+            past = limit - (ends[1] - ends[0]) / 2
+            low = np.where(is_centred, ends[0] - past - survey.centre, low)
+            high = np.where(is_centred, ends[1] + past - survey.centre, high)
+            self._middle = (sum(ends) / 2 - survey.centre) * (is_whole | bool(flow))
         self._value = np.where(is_whole, offset[own], tasks.residual[last] - tasks.base)
         self._moved = tasks.censored / tasks.n  # the share of each report that is passed on
         self._shift = np.where(kind == WHOLE, -offset * self._moved, tasks.shift)
@@ -87,14 +95,17 @@ class Found:
             (tasks.gain[last] - tasks.weight[last]) * self._unit,
             np.minimum(claim, 1.0),
             (kept * tasks.is_used)[own],
-            np.clip(self._value, -limit[own], limit[own]),
+            np.clip(self._value, low[own], high[own]),
             is_censored,
             crowd.ravel(),
         )
         tasks.heirs = tasks.heirs or Heirs(sample)
         self.flow: Flow = flow or Flow(sample, tasks.heirs, 2 * len(groups.present))
-        self._passed: Passed = self.flow.passed(sample.value, limit[own])
-        shift = np.clip(self._shift, -limit * self._moved, limit * self._moved)
+        # With no other task to go by, a draw gets its stand-in's score, or its own task's other scores.
+        if_alone = np.where(is_whole, sample.value, self._others * bool(flow))
+        self._passed: Passed = self.flow.passed(sample.value, (low[own], high[own]), if_alone)
+        reach = np.maximum(-low, high) * self._moved
+        shift = np.clip(self._shift, -reach, reach)
         self._filled = self._of_report(is_censored * sample.weight * self._passed.value)
         self.change = shift + self._filled  # a
         self.influence = (shift + self._of_report(self._passed.influence)) * tasks.is_used
@@ -206,8 +217,9 @@ class Found:
             found = join.reduce(2 * widest * by_stratum.reshape(-1, 2), axis=1)
             return found if groups.several else float(found[0])
 
-        shift = np.minimum(np.abs(self._shift), most * self._moved)
-        clipped = np.maximum(np.minimum(np.abs(self._value), most[own]) - least[own], 0.0)
+        shift = self._shift + self._of_report(self._middle * sample.weight)
+        shift = np.minimum(np.abs(shift), most * self._moved)
+        clipped = np.maximum(np.minimum(np.abs(self._value - self._middle), most[own]) - least[own], 0.0)
         clipped = np.maximum(shift - least * self._moved, 0.0) + self._of_report(
             clipped * passed.inherited * sample.kept * ~sample.is_censored
         )

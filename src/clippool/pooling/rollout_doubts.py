@@ -7,7 +7,7 @@ sum(v).
 import numpy as np
 
 from clippool.pooling.interval import Interval
-from clippool.pooling.reports import WITNESSES, count
+from clippool.pooling.reports import WITNESSES, Mask, count
 from clippool.pooling.shared_shards import SharedShards
 from clippool.pooling.survey import ordered
 
@@ -23,9 +23,10 @@ def add_rollout_readings(interval: Interval) -> None:
         return
     if count(shared.is_thinned) and fit.judge.survey.settings.assignment != "random":
         # A worker may have been given a rollout's own variant of each task, such as another prompt.
-        interval.consider_rollouts(
-            "workers_cut", -shared.shift, np.where(fit.absurd, 0.0, np.maximum(fit.kept, fit.trust < 1))
-        )
+        kept, shift = np.where(fit.absurd, 0.0, np.maximum(fit.kept, fit.trust < 1)), -shared.shift
+        if fit.ages and fit.ages.clocks:  # its stand-ins come back with the draws that they stand for
+            shift = fit.ages.if_none_is_cut(fit.judge, kept) - fit.influence
+        interval.consider_rollouts("workers_cut", shift, kept)
     _if_suspects_are_broken(interval, shared)
     if bias := shared.faint_bias():
         own = interval.primary
@@ -33,6 +34,17 @@ def add_rollout_readings(interval: Interval) -> None:
         interval.dispute(bias, bias)
     if fit.judge.survey.is_tested and not fit.judge.reports.value_range:
         _if_far_rollouts_lie(interval, shared)
+
+
+def if_named_are_broken(interval: Interval, is_named: Mask) -> None:
+    """Steps 4 and 5 judge a worker by its own shards, but it may also have run much of the others'."""
+    fit = interval.fit
+    if not (shared := fit.shared) or not count(is_named := is_named | shared.cut_runners):
+        return
+    shift, is_emptied = shared.without(is_named[shared.shared.runner])
+    if count(shift) or count(is_emptied & (fit.kept > 0)):
+        is_out = np.where(shared.is_shared, is_emptied, is_named[shared.owner])
+        interval.consider_rollouts("workers_counted", shift, fit.kept * ~is_out)
 
 
 def _if_suspects_are_broken(interval: Interval, shared: SharedShards) -> None:

@@ -21,7 +21,7 @@ from clippool.pooling.rollouts import Rollouts
 from clippool.pooling.shifts import Shifts
 from clippool.pooling.survey import HERE, LENIENT, STRICT, Survey
 from clippool.pooling.trust import Judge
-from clippool.pooling.within_tasks import Shared, WithinTasks, across_job
+from clippool.pooling.within_tasks import Losses, Shared, WithinTasks, across_job
 
 CONFIRMED, SOME_INFORMATION = 3.0, 0.25  # deviations from the unsuspected workers, and the share that tells
 OWN_SHARE = 0.75  # of the gap between two suspects, by which the guilty one differs from the rest of the job
@@ -54,7 +54,10 @@ def rank_test(rollouts: Rollouts, shared: Shared) -> WithinTasks:
         np.append(whole, np.ones(len(shared.runner))),
         runners.count,
     )
-    return WithinTasks(shared, runners.is_named, across, count(rollouts.draws.lost.was_preempted))
+    # Draws that crashed or timed out thin a worker's scores too, so every cause counts.
+    lost = np.bincount(rollouts.report_of(rollouts.draws.lost.slot) + 1, minlength=reports.count + 1)[1:]
+    losses = Losses.of(shared, owner, 1.0 * lost, reports.rollouts, runners.count)
+    return WithinTasks(shared, runners.is_named, across, losses)
 
 
 class Suspects(NamedTuple):
@@ -73,7 +76,7 @@ class Suspects(NamedTuple):
             if count(own := test.suspects()):
                 side = np.where(side == 0, own, side)
                 if min(shared, count(test.is_tested)) >= WITNESSES:
-                    convicted |= _guilty(rollouts, test, own)
+                    convicted |= _guilty(rollouts, test, own) & ~test.may_be_thinned()
         return cls(convicted, possible, side)
 
 

@@ -21,7 +21,8 @@ from clippool.pooling.reports import TINY, WITNESSES, Floats, Ints, Mask, count,
 LOG_ODDS = 5.5  # against any suspect in an honest job, which then happens about once in 1,000
 LEAST_SUM = 6.0  # of ranks: a few rollouts convict nobody
 MEDIANS = 4.0  # times the median worker's z, so that nobody stands out when all differ
-MAX_THINNING = 0.25  # the largest effect that preemption explains
+MAX_THINNING = 0.25  # the largest effect that lost draws explain, unless a worker's shards lost very many
+LENGTH_ERRORS = 1.5  # over the root of the information: how far chance moves a worker's effect in lengths
 MIN_ACROSS = 6  # rollouts, for a worker's mean over them to say anything
 FEW_ROLLOUTS = 5  # a shard's split into runs does not show in so few
 TREND_SLACK = 1.5  # since scores follow lengths in no straight line
@@ -37,6 +38,26 @@ class Shared(NamedTuple):
 
     def only(self, chosen: Mask) -> "Shared":
         return Shared._make(column[chosen] for column in self)
+
+
+class Losses(NamedTuple):
+    """How many rollouts lost a draw. No report says whose draw it was."""
+
+    in_job: int
+    nearby: Floats = 0.0  # by worker: in the shards that it was dealt or ran some of
+    share: Floats = 0.0  # the same, over all the rollouts of those shards
+
+    @classmethod
+    def of(cls, shared: Shared, owner: Ints, lost: Floats, n: Floats, runners: int) -> "Losses":
+        """`owner`, `lost` and `n` are by report."""
+        if not count(lost):
+            return cls(0)
+        parts = np.unique(
+            np.append(np.arange(len(n)) * runners + owner, shared.report * runners + shared.runner)
+        )
+        report, runner = np.divmod(parts, runners)
+        nearby, in_shards = (np.bincount(runner, own[report], runners) for own in (lost, n))
+        return cls(int(total(lost)), nearby, nearby / np.maximum(in_shards, 1))
 
 
 def numbered(keys: Ints) -> tuple[Ints, Ints, Ints]:
@@ -73,12 +94,11 @@ def across_job(runner: Ints, apart: Floats, rollouts: Floats, runners: int) -> F
 class WithinTasks:
     """The test's sums. A *part* is one worker's rollouts in one shard.
 
-    `across` is how far each worker's mean over all its rollouts lies from its groups' means, and `preempted`
-    counts the job's preempted rollouts.
+    `across` is how far each worker's mean over all its rollouts lies from its groups' means.
     """
 
-    def __init__(self, shared: Shared, is_named: Mask, across: Floats, preempted: int) -> None:
-        self.shared, self._is_named, self._across, self._preempted = shared, is_named, across, preempted
+    def __init__(self, shared: Shared, is_named: Mask, across: Floats, losses: Losses) -> None:
+        self.shared, self._is_named, self._across, self._losses = shared, is_named, across, losses
         keys, self.part, m = numbered(shared.report * len(is_named) + shared.runner)
         report, self.runner = np.divmod(keys, len(is_named))
         self.rank = rank = ranks(shared.report, shared.score)
@@ -114,34 +134,71 @@ class WithinTasks:
         than its own task's head, and yet worse than the job. Where shards are split into runs of rollouts, an
         effect therefore counts only up to twice what the worker shows across the job.
         """
-        if not (self._preempted or count(self._is_in_runs)) or not len(self.rank):
+        return self._unexplained(2 * self._losses.share)
+
+    def _unexplained(self, most_thinning: Floats) -> Floats:
+        if not (self._losses.in_job or count(self._is_in_runs)) or not len(self.rank):
             return self._sums
         sums, information = self.of_runner(self._sums), self.of_runner(self.information) + TINY
         shown = np.clip(2 * np.sign(sums) * self._across / (np.abs(self.gaps) + TINY), 0.0, 1.0)
         moved = (1 - shown) * np.maximum(np.sign(sums) * self.of_runner(self._sums * self._is_in_runs), 0.0)
-        explained = np.sign(sums) * np.minimum(np.abs(sums), moved + self._thinned(sums, information))
+        explained = np.sign(sums) * np.minimum(
+            np.abs(sums), moved + self._thinned(sums, information, most_thinning)
+        )
         return self._sums - (explained / information)[self.runner] * self.information
 
-    def _thinned(self, sums: Floats, information: Floats) -> Floats:
-        """A worker that is often preempted finishes only its shorter draws.
+    @cached_property
+    def _lengths(self) -> tuple[Floats, float] | None:
+        """Each worker's sum of T for lengths, and the slope of scores on lengths. None if untimed."""
+        seconds = self.shared.seconds
+        if 2 * count(is_timed := ~np.isnan(seconds)) <= len(seconds):
+            return None
+        length = np.zeros(len(seconds))
+        length[is_timed] = ranks(self.shared.report[is_timed], seconds[is_timed])
+        # Scores that mostly tie vary less than lengths do, and yet the longest draws may have all the others.
+        spread = min(total(length * length), total(self.rank * self.rank * is_timed))
+        slope = TREND_SLACK * total(length * self.rank) / (spread + TINY)
+        return self.of_runner(np.bincount(self.part, length)), slope
+
+    def _thinned(self, sums: Floats, information: Floats, most: Floats) -> Floats:
+        """A worker that loses many draws finishes only the shorter ones.
 
         This is as much of each sum as the worker's lengths predict, if the job lost enough draws for that.
+        An effect d in lengths takes the loss of a share d of some worker's draws. Where its shards lost so
+        many, its effect in scores is explained up to `most`. So a worker that is merely quick gains nothing.
         """
-        if not self._preempted:
+        if not (lost := self._losses.in_job):
             return 0.0
-        explained, seconds = np.minimum(np.abs(sums), MAX_THINNING * information), self.shared.seconds
-        if 2 * count(is_timed := ~np.isnan(seconds)) > len(seconds):
-            length = np.zeros(len(seconds))
-            length[is_timed] = ranks(self.shared.report[is_timed], seconds[is_timed])
-            slope = TREND_SLACK * total(length * self.rank) / (total(length * length) + TINY)
-            predicted = np.sign(sums) * slope * self.of_runner(np.bincount(self.part, length))
-            explained = np.clip(predicted, 0.0, explained)
-        return explained * min(2 * self._preempted / (total(explained) + TINY), 1.0)
+        explained = np.abs(sums)
+        if self._lengths:
+            (lengths, slope), nearby = self._lengths, self._losses.nearby
+            share = np.maximum(nearby / (nearby + information), lost / (lost + total(information)))
+            by_chance = LENGTH_ERRORS * np.sqrt(information)
+            most = most * (np.abs(lengths) <= share * information + by_chance)
+            explained = np.clip(np.sign(sums) * slope * lengths, 0.0, explained)
+        explained = np.minimum(explained, np.maximum(most, MAX_THINNING) * information)
+        return explained * min(2 * lost / (total(explained) + TINY), 1.0)
+
+    @cached_property
+    def is_thinned(self) -> Mask:
+        """The workers whose shards lost very many draws, which explains most of how they differ."""
+        sums, information = self.of_runner(self._sums), self.of_runner(self.information) + TINY
+        explained = self._thinned(sums, information, 2 * self._losses.share)
+        found: Mask = explained > np.maximum(np.abs(sums) / 2, MAX_THINNING * information)
+        return found
+
+    def may_be_thinned(self) -> Mask:
+        """The workers that would be no suspects, had most of their shards' lost draws been one worker's."""
+        found: Mask = self._suspects(self._unexplained(1.0) if self._lengths else self.sums) == 0
+        return found
 
     def suspects(self) -> Floats:
         """For each worker, 1 if it stands out above the others, -1 if below, and else 0."""
+        return self._suspects(self.sums)
+
+    def _suspects(self, by_part: Floats) -> Floats:
         sums, variance, third, information = map(
-            self.of_runner, (self.sums, self.variances, self._thirds, self.information)
+            self.of_runner, (by_part, self.variances, self._thirds, self.information)
         )
         limit = _limit(count(self.is_tested))
 

@@ -11,11 +11,11 @@ from itertools import chain
 import numpy as np
 from numpy.typing import NDArray
 
-from clippool.model.provenance import CENSORING_CAUSES, Provenance, source_key, teams_of, workers_of
+from clippool.model.provenance import Provenance, source_key, teams_of, workers_of
 from clippool.model.rows import Rows
 from clippool.pooling.reports import Floats, Ints, Mask, count, total
 from clippool.pooling.shared_shards import MIXED
-from clippool.pooling.within_tasks import Shared, WithinTasks, across_job
+from clippool.pooling.within_tasks import Losses, Shared, WithinTasks, across_job
 from clippool.record.tally import MIN_WORKERS, TALLY, tally_from
 
 ROLLOUTS_PER_REPORT = 4.0
@@ -49,7 +49,7 @@ class SharedReports:
         )
         self._key = np.array(list(map(key_by_name.__getitem__, workers)), np.uint64)[listed]
         self._fleet = np.array(list(map(place.__getitem__, teams)))[listed]
-        self._preempted = sum(draw.cause in CENSORING_CAUSES for one in sources for draw in one.lost or ())
+        self._lost = [len({draw.rollout for draw in one.lost or ()}) for one in sources]
 
     def tally(
         self,
@@ -79,9 +79,11 @@ class SharedReports:
         means = np.bincount(group, score * weight) / np.maximum(np.bincount(group, weight), 1)
         across = across_job(number, score - means[group], weight, len(keys))
 
+        lost = np.bincount(at, self._lost, len(worker)) * 1.0
+
         def test_on(chosen: Mask) -> WithinTasks:
             shared = Shared(report, runner, self._score, self._seconds).only(chosen)
-            return WithinTasks(shared, keys != 0, across, self._preempted)
+            return WithinTasks(shared, keys != 0, across, Losses.of(shared, owner, lost, n, len(keys)))
 
         # Suspects are measured against all, and the others only against each other.
         of_all = of_sound = test_on(is_own)

@@ -1,0 +1,132 @@
+"""Jobs whose workers ran unlike parts of the same shards, as after a wave or under `replicate`."""
+
+import numpy as np
+import pytest
+
+from clippool import pool
+from clippool.model.provenance import LostDraw, Provenance, pack_ran_by, pack_seconds
+from tests.pooling.worlds import holds
+
+pytestmark = pytest.mark.filterwarnings("error", "ignore::ResourceWarning")
+
+
+def pooled(scores, names, owners=None, seconds=None, lost=None, cause="preempted", **settings):
+    """Each array is by shard and rollout. `lost` has the age of a rollout's lost draw, or 0."""
+    owners, provenance = (names[:, 0] if owners is None else owners).tolist(), []
+    for at, (owner, ran) in enumerate(zip(owners, names.tolist(), strict=True)):
+        workers, ages = list(dict.fromkeys([owner, *ran])), () if lost is None else lost[at]
+        provenance.append(
+            Provenance(
+                owner,
+                tuple(workers[1:]),
+                lost=tuple(LostDraw(one, cause, float(age)) for one, age in enumerate(ages) if age),
+                seconds=b"" if seconds is None else pack_seconds(seconds[at]),
+                scores=scores[at].tobytes(),
+                ran_by=pack_ran_by(map(workers.index, ran)),
+            )
+        )
+    n, spread = (~np.isnan(scores)).sum(axis=1), np.nanvar(scores, axis=1)
+    precision = np.divide(n - 1, spread, np.full(len(n), np.inf), where=spread > 0)
+    settings = {"value_range": (0, 1), "rollouts_per_shard": scores.shape[1]} | settings
+    return pool(np.nanmean(scores, axis=1), precision, n, workers=owners, provenance=provenance, **settings)
+
+
+def wave(seed, killed=6, rate=0.5, rollouts=10, by_shard=True, broken="", **more):
+    """Six workers start 1,000 rollouts. Some go when only the passes have ended, and new ones take over."""
+    rng, shape = np.random.default_rng(seed), (1000 // rollouts, rollouts)
+    first, again = 1.0 * (rng.random((2, *shape)) < rate)
+    worker = np.indices(shape)[0] % 6 if by_shard else rng.integers(6, size=shape)
+    is_lost, old = (worker < killed) & (first == 0), np.char.add("old", worker.astype(str))
+    names = np.where(is_lost, np.char.add("new", rng.integers(killed, size=shape).astype(str)), old)
+    scores = np.where(is_lost, again, first)
+    seconds = np.where(scores, 1, 20) * rng.uniform(0.7, 1.3, shape)
+    return pooled(scores * (names != broken), names, old[:, 0], seconds, 6 * is_lost, **more), first.mean()
+
+
+@pytest.mark.parametrize("killed", [1, 3, 6])
+@pytest.mark.parametrize(("rate", "rollouts"), [(0.5, 10), (0.2, 10), (0.2, 2), (0.7, 4)])
+def test_a_wave_cuts_neither_the_workers_that_it_took_nor_the_new_ones(killed, rate, rollouts):
+    result, truth = wave(0, killed, rate, rollouts)
+    assert not result.suspect_workers and result.estimate == pytest.approx(truth, abs=0.03)
+    assert holds(result.interval, truth) and np.ptp(result.interval) < 0.15
+
+
+@pytest.mark.parametrize("killed", [1, 3])
+def test_a_worker_that_may_have_lost_all_the_lost_draws_is_not_cut(killed):
+    result, truth = wave(0, killed, by_shard=False)
+    assert not result.suspect_workers and result.estimate == pytest.approx(truth, abs=0.03)
+
+
+def test_workers_whose_long_draws_crashed_are_not_cut_with_their_unknown_draws():
+    result, truth = wave(0, cause="crashed")
+    assert not result.suspect_workers and holds(result.interval, truth)
+
+
+def test_a_broken_worker_is_still_cut_after_a_wave():
+    result, truth = wave(0, killed=3, broken="old5")
+    assert result.suspect_workers == ["old5"] and holds(result.interval, truth)
+
+
+def test_the_reading_that_believes_a_cut_worker_is_corrected_for_age():
+    result, truth = wave(0, broken="new0")
+    assert result.suspect_workers == ["new0"] and holds(result.interval, truth)
+    assert result.plain_mean > truth + 0.15 > result.interval[1]
+
+
+def overtaken(seed, shards=60):
+    """A quick worker that scores 0 ran its own third of the shards, and most of the others' rollouts."""
+    rng, owners = np.random.default_rng(seed), np.array(["bad", "a", "bad", "b", "bad"] * (shards // 5))
+    names = np.where(rng.random((shards, 2)) < [0.0, 0.9], "bad", owners[:, None])
+    scores = rng.random(names.shape) * (names != "bad")
+    return pooled(scores, names, owners), scores[names != "bad"].mean()
+
+
+@pytest.mark.parametrize("shards", [20, 30, 60])
+def test_the_interval_holds_the_mean_without_a_named_workers_rollouts(shards):
+    named = [one for seed in range(30) if (one := overtaken(seed, shards))[0].suspect_workers == ["bad"]]
+    assert named and all(holds(result.interval, sound) for result, sound in named)
+
+
+def test_a_doubt_about_a_worker_that_took_no_part_changes_nothing():
+    rng = np.random.default_rng(1)
+    names = np.char.add("w", rng.integers(10, size=(2000, 2)).astype(str))
+    scores = 1.0 * ((rng.random(names.shape) < 0.6) & (names != "w0"))
+    scores[::30, 0] = np.nan
+    assert pooled(scores, names, doubted_workers=["idle"]) == pooled(scores, names)
+
+
+@pytest.mark.parametrize("shards", [1, 2])
+def test_large_scores_of_one_or_two_shared_shards_are_not_absurd(shards):
+    scores = np.random.default_rng(0).uniform(1e5, 3e5, (shards, 20))
+    names = np.resize(["a", "b"], scores.shape)
+    result = pooled(scores, names, value_range=None)
+    assert not result.suspect_workers and result.estimate == pytest.approx(scores.mean())
+    scores[0, 1] = 1e30
+    result = pooled(scores, names, value_range=None)
+    assert result.estimate < 3e5 and result.plain_mean == pytest.approx(scores.mean())
+
+
+def costs(lost, **settings):
+    seconds = np.random.default_rng(1).lognormal(4.5, 0.5, (500, 1))
+    names = np.full(seconds.shape, "")
+    return pooled(seconds / 200, names, None, seconds, lost[:, None], **settings), seconds[:, 0] / 200
+
+
+@pytest.mark.parametrize("age_s", [20, 900])
+@pytest.mark.parametrize("value_range", [(0, 2000), None])
+def test_a_preempted_task_that_is_alone_in_its_group_keeps_its_stand_ins_score(age_s, value_range):
+    is_last = np.arange(500) == 499
+    result, own = costs(age_s * is_last, groups=np.where(is_last, "one", "rest"), value_range=value_range)
+    assert (result.estimate, result.by_group["one"].estimate) == pytest.approx((own.mean(), own[-1]))
+
+
+@pytest.mark.parametrize("value_range", [(0, 2.0**63), (-1e40, 100)])
+def test_a_vast_range_gives_the_same_correction(value_range):
+    lost = np.resize([40, *[0] * 9], 500)
+    usual = costs(lost, value_range=(0, 100))[0].estimate
+    assert costs(lost, value_range=value_range)[0].estimate == pytest.approx(usual)
+
+
+def test_one_draw_that_hung_for_hours_does_not_carry_the_mean_cost():
+    result, own = costs(8 * 3600 * (np.arange(500) == 0), value_range=(0, 1000))
+    assert result.estimate < 1.05 * own.mean()
