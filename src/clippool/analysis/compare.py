@@ -3,6 +3,7 @@
 import math
 from collections.abc import Sequence
 from contextlib import suppress
+from itertools import product
 from typing import Any, Literal
 
 import msgspec
@@ -10,7 +11,16 @@ import numpy as np
 from msgspec.structs import asdict, replace
 
 from clippool.analysis.evaluation import Evaluation, final_result
-from clippool.analysis.pairing import Match, check_same_scale, headlines, match, strata_of
+from clippool.analysis.pairing import (
+    Match,
+    are_grouped_crosswise,
+    are_other_suites,
+    check_same_scale,
+    headlines,
+    match,
+    strata_of,
+    value_range_of,
+)
 from clippool.analysis.significance import LEVEL, Evidence, holm
 from clippool.model.errors import Conflict, Invalid
 from clippool.model.job import Job
@@ -20,7 +30,8 @@ from clippool.model.shardset import ShardSet
 from clippool.model.stop import Stop
 from clippool.pooling import ESTIMATOR_VERSION
 from clippool.pooling.pairs import MIN_PAIRS, ROUNDING, Paired, Pairs, Strata
-from clippool.pooling.reports import Ints
+from clippool.pooling.reports import Ints, Mask
+from clippool.pooling.sides import Side
 from clippool.stopping import Rule, unmet_share, widened, with_baseline
 from clippool.stopping.baseline import is_read_alike
 from clippool.stopping.look import errors_of
@@ -47,6 +58,8 @@ class Difference(msgspec.Struct, frozen=True, kw_only=True):
     scatter: tuple[float, float] = (0.0, 0.0)  # what missing and unknown scores add to each margin by chance
     other_reading: float | None = None  # the difference if undecided shards were judged the other way
     widened: dict[str, float] = {}  # the width that "undecided", "sizes", "missing" and "redrawn" each add
+    absent_rollouts: int = 0  # that a task has in one job and not in the other, though no plan says so
+    absent_effect: float = 0.0  # the most that those could move the difference. `interval` has no room for it
     by_group: dict[str, "Difference"] = {}
     by_tag: dict[str, "Difference"] = {}  # only from `compare_figures`
 
@@ -89,8 +102,8 @@ class Comparison(Difference, frozen=True, kw_only=True):
     changed: list[Change] = []  # the paired tasks that moved most
     only_in_a: int = 0  # tasks that the other job did not plan, which the difference leaves out
     only_in_b: int = 0
-    absent_rollouts: int = 0  # that a task has in one job and not in the other, though no plan says so
-    absent_effect: float = 0.0  # the most that those could move the difference. `interval` has no room for it
+    unbounded: bool = False  # scores are missing or unknown, and no range says what they may have been
+    uncompared_metric: str | None = None  # the first of `a`, if another leads only because `b` lacks it
     uncompared_groups: list[str] = []  # of `a`, which are not in `by_group`
     stopped: list[str] = []  # a sentence for each job that has a goal, on where it ended and why
     doubted_workers: list[str] = []  # the interval also holds the difference without them
@@ -137,10 +150,12 @@ def comparison(
     x: Evaluation, y: Evaluation, paired: bool, metrics: Sequence[str] | None, *, with_tasks: bool
 ) -> Comparison:
     """As `compare`. Unless `with_tasks`, it has every difference, but says nothing of single tasks."""
-    a, b, first, second = x.job, y.job, x.result, y.result
+    in_a, in_b = x.doubts_from(y), y.doubts_from(x)
+    a, b, first, second = x.job, y.job, x.today(in_a), y.today(in_b)
     for own_name in metrics or ():
         x.place_of(own_name), y.place_of(own_name)
     lead = leading(x, y, metrics[0] if metrics else None)
+    skipped = None if metrics or not x.place_of(lead[0]) else next(iter(first.metrics))
     metrics = [name for name in first.metrics if name in second.metrics] if metrics is None else metrics
     wanted = {None: lead} | {name: (name, name) for name in metrics}
     found = {
@@ -149,12 +164,10 @@ def comparison(
     why = "as asked, or because the counted reports have expired"
     pairing: dict[str, Any] = {}
     counted: Sequence[Evaluation] = ()
-    doubted = {*first.doubted_workers, *second.doubted_workers}
+    doubted = {*x.doubted_workers(in_a), *y.doubted_workers(in_b)}
     unmet = 0.0
     if paired and x.has_reports and y.has_reports:
-        counted, in_a, in_b = (x, y), x.doubts_from(y), y.doubts_from(x)
-        doubted = {*x.doubted_workers(in_a), *y.doubted_workers(in_b)}
-        matched = match(x.tasks, y.tasks)
+        counted, matched = (x, y), match(x.tasks, y.tasks)
         if not (why := _why_unpaired(x, y, matched)):
             why = "too few tasks have a score in both jobs"
             at, strata, groups = strata_of(x.tasks, y.tasks, matched)
@@ -162,8 +175,8 @@ def comparison(
             for name, own in wanted.items():
                 if not (unpaired := found[name]) or (name and own == lead):
                     continue
-                if (before := x.side(own[0], in_a)) and (after := y.side(own[1], in_b)):
-                    pairs = Pairs(before, after, at, strata, by_shard)
+                if sides := sides_of(x, y, own):
+                    pairs = Pairs(*sides, at, strata, by_shard)
                     found[name] = _paired(unpaired, pairs, groups)
                     if not name:
                         pairing = _pairing(a, b, matched, pairs) if with_tasks else {}
@@ -171,12 +184,15 @@ def comparison(
     if not (headline := found.pop(None)):
         raise Conflict(f"job {b.id} has no score for the first metric of job {a.id}")
     headline = _after_looks(headline, a, b, lead, unmet, counted)
+    if with_tasks and x.has_reports and y.has_reports:
+        headline = _with_absent(headline, x, y, lead)
     if lead[0] in found:
         found[lead[0]] = headline
     return Comparison(
         **asdict(headline),
-        **({"paired_by": "shard"} | pairing if headline.paired else _apart(a, b, why)),
-        **(_absent(x, y, lead) if with_tasks else {}),
+        **({"paired_by": "shard"} | pairing if headline.paired else _apart(x, y, why)),
+        unbounded=with_tasks and _is_unbounded(x, y, lead, headline),
+        uncompared_metric=skipped,
         stopped=[sentence for job in (a, b) if (sentence := _how_it_stopped(job))],
         doubted_workers=sorted(doubted),
         uncompared_groups=[name for name in first.by_group if name not in headline.by_group],
@@ -190,34 +206,91 @@ def leading(a: Evaluation, b: Evaluation, metric: str | None) -> tuple[str | Non
     """Each job's name for this metric, or for the first that both have. Raises if they cannot be compared."""
     a.place_of(metric), b.place_of(metric)
     check_same_scale(a.job, b.job, names := (metric, metric) if metric else headlines(a.job, b.job))
+    check_same_reducer(a, b)
     return names
 
 
-def _apart(a: Job, b: Job, why: str) -> dict[str, Any]:
-    """Without pairs, only the jobs' sizes show tasks that one lacks."""
-    more = a.spec.shards - b.spec.shards
-    return {"why_unpaired": why, "only_in_a": max(more, 0), "only_in_b": max(-more, 0)}
+def check_same_reducer(a: Evaluation, b: Evaluation) -> None:
+    """Refuse to set one job's best of four epochs, say, against the other's mean."""
+    shared = sorted(a.reducers.keys() & b.reducers.keys())
+    pairs = [(a.reducers[one], b.reducers[one]) for one in shared]
+    if not shared and set(a.reducers.values()) != set(b.reducers.values()):
+        pairs = list(product(a.reducers.values(), b.reducers.values()))
+    for first, second in pairs:
+        if first != second:
+            raise Conflict(
+                f"{a.job.id} reduces a task's epochs by {first!r}, and {b.job.id} by {second!r}. "
+                "To compare the epochs themselves, give their logs with --reducer mean"
+            )
 
 
-def _absent(a: Evaluation, b: Evaluation, lead: tuple[str | None, str | None]) -> dict[str, Any]:
+def sides_of(a: Evaluation, b: Evaluation, names: tuple[str | None, str | None]) -> tuple[Side, Side] | None:
+    """With no range, a score that one job lacks may be like any that either job has. None with no scores."""
+    in_a, in_b = a.doubts_from(b), b.doubts_from(a)
+    if not (first := a.side(names[0], in_a)) or not (second := b.side(names[1], in_b)):
+        return None
+    ends = min(first.extremes + second.extremes), max(first.extremes + second.extremes)
+    return a.side_within(names[0], in_a, ends), b.side_within(names[1], in_b, ends)
+
+
+def _is_unbounded(
+    a: Evaluation, b: Evaluation, lead: tuple[str | None, str | None], found: Difference
+) -> bool:
+    """A range that either job declares holds for both."""
+    if value_range_of(a.job.spec, lead[0]) or value_range_of(b.job.spec, lead[1]):
+        return False
+    for own, other, name in (a, b, lead[0]), (b, a, lead[1]):
+        if figures_of(own.result, name).unbounded:
+            return True
+        if own.has_reports and (side := own.side(name, doubted := own.doubts_from(other))):
+            is_open = found.absent_rollouts or not side.others.any(axis=1).all()
+            if is_open and own.judged(doubted).intervals[own.place_of(name)].possible[1] == "seen":
+                return True
+    return False
+
+
+def _apart(a: Evaluation, b: Evaluation, why: str) -> dict[str, Any]:
+    """The tasks that one job lacks. Without names, only the jobs' sizes show those."""
+    more = a.job.spec.shards - b.job.spec.shards
+    alone = [more, -more]
+    if a.has_reports and b.has_reports:
+        alone = [max(own, match(a.tasks, b.tasks).apart(side)) for side, own in enumerate(alone)]
+    elif (first := a.job.spec.shard_names) and (second := b.job.spec.shard_names):
+        alone = [max(more, len({*first} - {*second})), max(-more, len({*second} - {*first}))]
+    return {"why_unpaired": why, "only_in_a": max(alone[0], 0), "only_in_b": max(alone[1], 0)}
+
+
+def _with_absent(
+    found: Difference, a: Evaluation, b: Evaluation, lead: tuple[str | None, str | None]
+) -> Difference:
     """A file has no plan, and a rollout that crashed may leave no row.
 
     So a task may lack as many as it has in the other job, up to the most that any task has in its own.
     """
-    if not (a.has_reports and b.has_reports and (x := a.side(lead[0])) and (y := b.side(lead[1]))):
-        return {}
+    if not ((x := a.side(lead[0])) and (y := b.side(lead[1]))):
+        return found
     if not any(np.ptp(one.size[one.size > 0]) for one in (x, y)):
-        return {}
-    i, j = match(a.tasks, b.tasks).at
-    sizes = np.array([x.size[i], y.size[j]])[:, x.trusted[i] & y.trusted[j]]
-    whole = np.minimum(sizes.max(axis=0), [[x.size.max()], [y.size.max()]])
-    if not (count := int((whole - sizes).sum())):
-        return {}
-    shares = np.maximum((1 - sizes / whole).mean(axis=1), 1 - sizes.sum(axis=1) / whole.sum(axis=1))
-    return {
-        "absent_rollouts": count,
-        "absent_effect": float(shares @ np.ptp([x.extremes, y.extremes], axis=1)),
+        return found
+    (i, j), strata, groups = strata_of(a.tasks, b.tasks, match(a.tasks, b.tasks))
+    sizes, is_trusted = np.array([x.size[i], y.size[j]]), x.trusted[i] & y.trusted[j]
+    planned = np.minimum(sizes.max(axis=0), [[x.size.max()], [y.size.max()]])
+
+    def among(part: Difference, tasks: Mask) -> Difference:
+        ran, whole = sizes[:, tasks], planned[:, tasks]
+        if not (count := int((whole - ran).sum())):
+            return part
+        shares = np.maximum((1 - ran / whole).mean(axis=1), 1 - ran.sum(axis=1) / whole.sum(axis=1))
+        effect = float(shares.sum() * np.ptp(x.extremes + y.extremes))
+        return replace(part, absent_rollouts=count, absent_effect=effect)
+
+    parts = {
+        name: among(found.by_group[name], is_trusted & (strata.of_pair == at))
+        for at, name in enumerate(groups)
+        if name in found.by_group
     }
+    found = among(found, is_trusted)
+    if_equal = strata.are_equal * sum(one.absent_effect / len(parts) for one in parts.values())
+    return replace(found, absent_effect=max(found.absent_effect, if_equal), by_group=found.by_group | parts)
 
 
 def _unmet_share(a: Evaluation, b: Evaluation, pairs: Pairs, by_shard: bool) -> float:
@@ -309,10 +382,17 @@ def _why_unpaired(a: Evaluation, b: Evaluation, matched: Match) -> str:
     smaller = min(len(a.tasks.shards), len(b.tasks.shards))
     if matched.by == "shard" and a.job.spec.shards != b.job.spec.shards:
         return "the jobs differ in size"
+    if matched.by == "shard" and are_grouped_crosswise(a.tasks, b.tasks):
+        return "a job has no shard_names, and their groups have other shards"
     if all(2 * matched.apart(side) > one.job.spec.shards for side, one in enumerate((a, b))):
+        why = f"only {pairs:,} of {smaller:,} share a name"
+        if are_other_suites(a.tasks, b.tasks):
+            why = f"those of {min(a.suites)!r} and of {min(b.suites)!r}"
+        elif a.inputs is not None and b.inputs is not None:
+            why = f"only {pairs:,} of {smaller:,} samples are in both"
         raise Conflict(
-            f"jobs {a.job.id} and {b.job.id} ran different tasks: only {pairs:,} of {smaller:,} share a "
-            "name. To compare their estimates all the same, pass --unpaired, or paired=False"
+            f"jobs {a.job.id} and {b.job.id} ran different tasks: {why}. "
+            "To compare their estimates all the same, pass --unpaired, or paired=False"
         )
     return "the jobs did not count the same tasks" if pairs < max(MIN_PAIRS, smaller / 2) else ""
 

@@ -2,28 +2,31 @@
 
 from collections.abc import Callable, Sequence
 from functools import cached_property
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from clippool.analysis.audit import scores_and_names
-from clippool.analysis.pairing import Tasks
+from clippool.analysis.pairing import Tasks, value_range_of
 from clippool.model.errors import Conflict, Expired, Invalid
 from clippool.model.job import Job
 from clippool.model.no_result import Incomplete
 from clippool.model.report import CountedReport
-from clippool.model.result import Result
+from clippool.model.result import GroupResult, MetricResult, Result
+from clippool.model.samples import param_of, reducer_of
 from clippool.model.spare_cores import map_on_spare_cores
 from clippool.model.spec import Spec
 from clippool.pooling import arguments_of
 from clippool.pooling.interval import Interval
-from clippool.pooling.reports import Floats, Ints
+from clippool.pooling.reports import Floats, Ints, Range
 from clippool.pooling.sides import Side, pool_sides
 from clippool.stopping import Scores
 
 JUDGING_S, REPORT_S = 2e-3, 5e-7  # about what it takes to judge a job, and what each report adds
+
+F = TypeVar("F", bound=Result | MetricResult | GroupResult)
 
 
 class Counted(NamedTuple):
@@ -38,7 +41,7 @@ class Judged(NamedTuple):
     """What this release's estimator makes of those reports."""
 
     result: Result
-    side_at: Callable[[int], Side | None]
+    side_at: Callable[..., Side | None]
     intervals: dict[int, Interval]  # by the place of each metric that has an estimate
 
 
@@ -62,6 +65,12 @@ class Evaluation:
         self.singles: Singles | None = None
         self.has_clusters = False  # whether some shard is known to hold several tasks
         self.notes: list[str] = []  # of one that was read from files: what was left out, and why
+        # What became of each task's epochs, by suite, where that is known. "" is every suite.
+        self.reducers = {"": reducer} if (reducer := reducer_of(job.spec)) else {}
+        self.epochs: Evaluation | None = None  # the same run before its epochs were reduced
+        suites = param_of(job.spec, "suites_in_files")  # within which a harness numbered its tasks
+        self.suites = frozenset(map(str, suites if isinstance(suites, list) else ()))
+        self.inputs: Ints | None = None  # by shard: a key of what its task asked, or 0
 
     def relabel(self, labels: dict[str, str]) -> None:
         """Use the labels that the job has now, in place of those that it was submitted with."""
@@ -71,6 +80,12 @@ class Evaluation:
         """Allow for these workers too, which are in doubt today."""
         if workers:
             self.later_doubts = frozenset(workers).difference(self.result.doubted_workers) & self._workers
+
+    def today(self, doubted: frozenset[str] = frozenset()) -> Result:
+        """The result, with intervals that also allow for these workers and for those doubted since."""
+        if not self.has_reports or self._with_own(doubted) <= set(self.result.doubted_workers):
+            return self.result
+        return _holding(self.result, self.judged(doubted).result)
 
     @classmethod
     def of(cls, job: Job, reports: Sequence[CountedReport] | None) -> "Evaluation":
@@ -117,7 +132,7 @@ class Evaluation:
         past = np.zeros(self.job.spec.shards, bool)
         past[[*self.result.skipped, *self.result.unused]] = True
         spec, (scores, _, samples) = self.job.spec, self.counted
-        return Tasks(spec, scores.shard, samples.view(np.int64), past, self.group)
+        return Tasks(spec, scores.shard, samples.view(np.int64), past, self.group, self.suites, self.inputs)
 
     @cached_property
     def is_counted(self) -> NDArray[np.bool_]:
@@ -136,6 +151,8 @@ class Evaluation:
 
     def doubted_workers(self, doubted: frozenset[str]) -> list[str]:
         """Those that the interval allows for, if these are doubted as well as the job's own."""
+        if not self.has_reports:
+            return self.result.doubted_workers
         return self.judged(doubted).result.doubted_workers if self._with_own(doubted) else []
 
     def judged(self, doubted: frozenset[str] = frozenset()) -> Judged:
@@ -155,6 +172,13 @@ class Evaluation:
         if (key := (self._with_own(doubted), self.place_of(metric))) not in self._sides:
             self._sides[key] = self.judged(doubted).side_at(key[1])
         return self._sides[key]
+
+    def side_within(self, metric: str | None, doubted: frozenset[str], extremes: Range) -> Side:
+        """As `scored_side`, if the scores that it lacks may lie anywhere between these."""
+        side = self.scored_side(metric, doubted)
+        if side.extremes == extremes or not side.lacks_scores or value_range_of(self.job.spec, metric):
+            return side
+        return self.judged(doubted).side_at(self.place_of(metric), extremes) or side
 
     def scored_side(self, metric: str | None, doubted: frozenset[str] = frozenset()) -> Side:
         if not (side := self.side(metric, doubted)):
@@ -183,6 +207,19 @@ def _judge(spec: Spec, counted: Counted, doubted: frozenset[str]) -> Judged:
         *counted.scores, counted.name_of, arguments_of(spec) | {"doubted": doubted}, intervals
     )
     return Judged(result, side_at, intervals)
+
+
+def _holding(stored: F, judged: F) -> F:
+    """The stored figures, which allow for a goal's looks, with intervals that hold the judged ones too."""
+    if stored.interval and judged.interval:
+        ends = *stored.interval, *judged.interval
+        stored = replace(stored, interval=(min(ends), max(ends)))
+    parts = {
+        field: {name: _holding(one, getattr(judged, field).get(name, one)) for name, one in own.items()}
+        for field in ("by_group", "metrics")
+        if (own := getattr(stored, field, None))
+    }
+    return replace(stored, **parts)
 
 
 def final_result(job: Job) -> Result:

@@ -14,8 +14,10 @@ from clippool.analysis.columns import Found, Mean, Quantile, Ratio, Statistic, p
 from clippool.analysis.compare import Difference, leading, paired_shards
 from clippool.analysis.evaluation import Evaluation
 from clippool.analysis.outcomes import Outcomes
+from clippool.analysis.pairing import match, strata_of
 from clippool.analysis.parts import Part
 from clippool.model.errors import Invalid
+from clippool.model.samples import MEAN
 
 MAX_K = 10_000
 
@@ -84,6 +86,23 @@ def compare_figures(
     return {name: one(name) for name in names or ["mean"]}
 
 
+def in_groups_of(job: Evaluation, others: Iterable[Evaluation], metric: str | None) -> dict[str, Figure]:
+    """The mean of a job with no groups, such as a log of one suite, in each of the others' that it ran."""
+    found: dict[str, Figure] = {}
+    for other in others:
+        if not (job.has_reports and other.has_reports and job.side(metric)):
+            continue
+        matched = match(other.tasks, job.tasks)
+        if matched.by == "sample" or other.job.spec.shards == job.job.spec.shards:
+            at, strata, groups = strata_of(other.tasks, job.tasks, matched)
+            for place in np.unique(strata.of_pair).tolist():
+                if own := _figure(
+                    Mean(Outcomes(job, metric)).over(Part(at, strata).of_group(place).in_job(1))
+                ):
+                    found[groups[place]] = own
+    return found
+
+
 def _in_parts(
     name: str, over: Callable[[Part], F | None], whole: Part, groups: list[str], masks: dict[str, np.ndarray]
 ) -> F:
@@ -133,9 +152,14 @@ def _statistic(name: str, job: Evaluation, default: str | None, doubted: frozens
                 else None
             )
         job.place_of(metric)
-        outcomes = Outcomes(job, metric, doubted)
         if not sign:
-            return Mean(outcomes)
+            return Mean(Outcomes(job, metric, doubted))
+        if not job.epochs and (reducers := set(job.reducers.values()) - {MEAN}):
+            raise Invalid(
+                f"{text} needs each epoch's score, and {job.job.id} has only those of the reducer "
+                f"{min(reducers)!r}. Give the run's logs, with --reducer mean"
+            )
+        outcomes = Outcomes(job.epochs or job, metric, doubted)
         if job.has_clusters:
             raise Invalid(f"{text} needs one task a shard, and the shards of {job.job.id} hold several")
         if not outcomes.passes:

@@ -1,6 +1,7 @@
 """Whether a candidate may ship: a test of non-inferiority on a comparison."""
 
 import math
+from collections.abc import Sequence
 from typing import Literal
 
 import msgspec
@@ -45,6 +46,14 @@ def gate(
     def where(overall: bool, groups: list[str]) -> str:
         return ", ".join(["overall"] * overall + [f"in group {name!r}" for name in groups])
 
+    def unclear(why: str, groups: Sequence[str] = ()) -> Verdict:
+        return Verdict(outcome="cannot_tell", margin=margin, text=f"cannot tell: {why}", groups=list(groups))
+
+    if found.uncompared_metric:  # the margin is in that one's unit, and the next may be a cost
+        return unclear(
+            f"{found.b} lacks {found.uncompared_metric!r}, the first metric of {found.a}. "
+            "Name the one to test with --metric"
+        )
     if is_worse.any():
         groups = [name for name, own in zip(found.by_group, is_worse, strict=False) if own]
         text = f"worse: {found.b} is {claim} ({where(bool(is_worse[-1]), groups)})"
@@ -52,12 +61,17 @@ def gate(
     groups = [name for name, own in zip(found.by_group, is_clear, strict=False) if not own]
     groups = groups + found.uncompared_groups if each_group else []
     if groups or not is_clear[-1]:
-        text = f"cannot tell: {found.b} may be {claim} ({where(not is_clear[-1], groups)})"
-        return Verdict(outcome="cannot_tell", margin=margin, text=text, groups=groups)
+        return unclear(f"{found.b} may be {claim} ({where(not is_clear[-1], groups)})", groups)
     if found.only_in_a:  # a run that crashed on its hardest tasks leaves just such a file
-        text = f"cannot tell: {found.b} lacks {found.only_in_a:,} of the tasks of {found.a}"
-        return Verdict(outcome="cannot_tell", margin=margin, text=text)
-    if abs(found.interval[lower_is_better] - limit) < found.absent_effect:
-        text = f"cannot tell: {found.absent_rollouts:,} rollouts that only one has could hide a loss"
-        return Verdict(outcome="cannot_tell", margin=margin, text=text)
+        return unclear(f"{found.b} lacks {found.only_in_a:,} of the tasks of {found.a}")
+    may_hide = [abs(one.interval[lower_is_better] - limit) < one.absent_effect for one in parts]
+    groups = [name for name, own in zip(found.by_group, may_hide, strict=False) if own and each_group]
+    if groups or may_hide[-1]:
+        why = f"{found.absent_rollouts:,} rollouts that only one has could hide a loss"
+        return unclear(f"{why} ({where(may_hide[-1], groups)})", groups)
+    if found.unbounded:
+        return unclear(
+            "some scores are missing or unknown, and could hide any loss. "
+            "Declare the metric's value_range, or pass --value-range for files"
+        )
     return Verdict(outcome="pass", margin=margin, text=f"pass: {found.b} is not {claim}")

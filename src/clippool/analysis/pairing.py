@@ -26,6 +26,8 @@ class Tasks(NamedTuple):
     samples: Ints  # each report's `sample_key`, or 0
     past: Mask  # by shard: whether the job stopped before it
     group: Ints  # by shard
+    suites: frozenset[str] = frozenset()  # within which a harness numbered the tasks
+    inputs: Ints | None = None  # by shard: a key of what its task asked, or 0
 
     def keys_of_names(self, other: Spec) -> tuple[Ints, Ints] | None:
         """By shard: the name's key within its group, and as a whole. None if a counted shard has no name."""
@@ -86,18 +88,21 @@ def headlines(a: Job, b: Job) -> tuple[str | None, str | None]:
     )
 
 
+def value_range_of(spec: Spec, metric: str | None) -> tuple[float, float] | None:
+    return spec.metrics[metric or next(iter(spec.metrics))].value_range if spec.metrics else spec.value_range
+
+
 def check_same_scale(a: Job, b: Job, names: tuple[str | None, str | None]) -> None:
     """Refuse jobs whose scores seem to be on different scales, such as percent and fractions."""
-    first, second = (
-        spec.metrics[name or next(iter(spec.metrics))].value_range if spec.metrics else spec.value_range
-        for spec, name in zip((a.spec, b.spec), names, strict=True)
-    )
+    first, second = value_range_of(a.spec, names[0]), value_range_of(b.spec, names[1])
     if first and second and {first, second} == {(0, 1), (0, 100)}:
         raise Conflict(f"job {a.id} scores in {list(first)} and job {b.id} in {list(second)}")
 
 
 def match(a: Tasks, b: Tasks) -> Match:
     """The shards of each job that ran the same task: by name where both jobs name theirs."""
+    if (keys := _keys_past_names(a, b)) is not None:
+        return _matched("sample", keys)
     if _are_named_alike(a.spec, b.spec):
         shards = np.arange(a.spec.shards)
         return Match("sample", (shards, shards), (shards[:0], shards[:0]), (shards[:0], shards[:0]))
@@ -108,6 +113,36 @@ def match(a: Tasks, b: Tasks) -> Match:
         is_unique = all(len(np.unique(one)) == len(one) for one in (first, second))
         if is_unique and (shared := len(np.intersect1d(first, second))) > best:
             by, keys, best = "sample", way, shared
+    return _matched(by, keys)
+
+
+def are_other_suites(a: Tasks, b: Tasks) -> bool:
+    return bool(a.suites and b.suites and a.suites.isdisjoint(b.suites))
+
+
+def _keys_past_names(a: Tasks, b: Tasks) -> tuple[Ints, Ints] | None:
+    """Each job's keys, if one name means two tasks: after a shuffle, or if two suites each count from 1."""
+    if a.inputs is not None and b.inputs is not None:
+        i, j = _matched("sample", (a.inputs, b.inputs)).at
+        first, second = (one.keys_of_samples() for one in (a, b))
+        is_moved = first is not None and second is not None and ((first[i] ^ second[j]) >> SCOPE_BITS).any()
+        if is_moved or are_other_suites(a, b):
+            return a.inputs, b.inputs
+    if are_other_suites(a, b):
+        return np.arange(a.spec.shards) + 1, -1 - np.arange(b.spec.shards)
+    return None
+
+
+def are_grouped_crosswise(a: Tasks, b: Tasks) -> bool:
+    """Of two jobs of one size: whether a group that both have has other shards in each."""
+    shared = {name: at for at, name in enumerate(a.spec.groups or ()) if name in (b.spec.groups or ())}
+    first, second = (
+        np.array([shared.get(name, -1) for name in one.spec.groups or [""]])[one.group] for one in (a, b)
+    )
+    return bool((first != second).any())
+
+
+def _matched(by: Literal["sample", "shard"], keys: tuple[Ints, Ints]) -> Match:
     named = [np.flatnonzero(one) for one in keys]
     _, i, j = np.intersect1d(keys[0][named[0]], keys[1][named[1]], return_indices=True)
     at, alone = (named[0][i], named[1][j]), (np.delete(named[0], i), np.delete(named[1], j))

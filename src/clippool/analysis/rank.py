@@ -8,8 +8,9 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from clippool.analysis.compare import comparison, figures_of
+from clippool.analysis.compare import check_same_reducer, comparison, figures_of
 from clippool.analysis.evaluation import Evaluation, judge_on_spare_cores
+from clippool.analysis.figures import in_groups_of
 from clippool.analysis.pairing import check_same_scale
 from clippool.analysis.screen import screen
 from clippool.analysis.significance import LEVEL, Evidence, holm, overall_last
@@ -122,9 +123,11 @@ def _ranking(jobs: Sequence[Evaluation], metric: str | None, way: int, paired: b
     for one in jobs:
         one.place_of(metric)
         check_same_scale(jobs[0].job, one.job, (metric, metric))
+    for pair in combinations({str(one.reducers): one for one in jobs}.values(), 2):
+        check_same_reducer(*pair)
     if paired:
         judge_on_spare_cores(jobs, metric)
-    results = [figures_of(one.result, metric) for one in jobs]
+    results = [figures_of(one.today(), metric) for one in jobs]
     groups = list(dict.fromkeys(name for one in results for name in one.by_group))
     higher = _Tests(jobs, metric, groups, paired).higher(level)
     wins = higher if way > 0 else higher.swapaxes(1, 2)
@@ -132,6 +135,13 @@ def _ranking(jobs: Sequence[Evaluation], metric: str | None, way: int, paired: b
     sizes = [
         dict(zip(one.job.spec.groups or (), np.bincount(one.group).tolist(), strict=False)) for one in jobs
     ]
+
+    in_groups: list[dict[str, Any]] = [one.by_group for one in results]
+    lenders = list({name: one for one in jobs for name in one.job.spec.groups or ()}.values())
+    for job, one in enumerate(jobs):
+        if not one.job.spec.groups:
+            in_groups[job] = in_groups_of(one, list(dict.fromkeys(lenders)), metric)
+            sizes[job] = {name: own.tasks for name, own in in_groups[job].items()}
 
     def table(at: int, figures: Sequence[Any]) -> list[Standing]:
         known = [job for job, one in enumerate(figures) if one and one.estimate is not None]
@@ -151,9 +161,7 @@ def _ranking(jobs: Sequence[Evaluation], metric: str | None, way: int, paired: b
             for job in known
         ]
 
-    by_group = {
-        name: table(at, [one.by_group.get(name) for one in results]) for at, name in enumerate(groups)
-    }
+    by_group = {name: table(at, [one.get(name) for one in in_groups]) for at, name in enumerate(groups)}
     return Ranking(metric=metric, overall=table(-1, results), by_group=by_group)
 
 

@@ -107,7 +107,7 @@ def compare(
         )
     if margin is not None and len(names) == 1 and not baseline:  # logs come in the order that they began
         raise typer.BadParameter("give A and B, or --split-by with --baseline", param_hint="--fail-if-worse")
-    a, b = reader.read_two(names, baseline, with_reports=not unpaired, with_rollouts=bool(figure))
+    a, b = reader.read_two(names, baseline, with_rollouts=bool(figure))
     comparison, verdict, figures = (
         clippool.compare(a, b, paired=not unpaired, metrics=reader.metrics),
         None,

@@ -107,7 +107,9 @@ class Reader:
                 parts = formats.read_split(sources[at], rules, self._split_by)
             else:
                 parts = {paths[at]: formats.read(sources[at], rules)}
-            return [(str(own.plan), own.notes, evaluation_of(own, name)) for name, own in parts.items()]
+            return [
+                (str(own.plan), own.notes, evaluation_of(own, name, rules)) for name, own in parts.items()
+            ]
 
         found = map_on_spare_cores(read, range(len(sources)), _work_to_share_s(list(chain(*sources))))
         for plan, notes, one in chain(*found):

@@ -40,7 +40,7 @@ def rank(
     """Give each job's estimate and the range of its rank, overall and in each group."""
     from clippool.analysis.rank import lead_of, warning_of
 
-    jobs = reader.read(names or (), labels_in(label or []), with_reports=not unpaired)
+    jobs = reader.read(names or (), labels_in(label or []))
     found = clippool.rank(
         jobs, metric=reader.metric, lower_is_better=lower_is_better, within=within, paired=not unpaired
     )

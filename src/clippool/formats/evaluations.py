@@ -1,7 +1,9 @@
 """A team's files as evaluations, which `analysis` takes as it does a cluster's jobs."""
 
 import os
+from collections import Counter
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from dataclasses import replace
 from typing import Any
 
@@ -10,8 +12,10 @@ import numpy as np
 
 from clippool import formats
 from clippool.analysis.evaluation import Counted, Evaluation, Singles
+from clippool.formats.running.fitting import numbered_suites
 from clippool.formats.running.reports import FileReports
-from clippool.formats.table import distinct
+from clippool.formats.table import Ints, distinct
+from clippool.model.errors import Invalid
 from clippool.model.spec import Spec, key_of
 from clippool.pooling.draws import column_of
 from clippool.stopping import Scores
@@ -30,7 +34,7 @@ def counted_of(reports: FileReports, with_samples: bool = True) -> Counted:
     return Counted(scores, names.__getitem__, reports.samples() if with_samples else rows["sample"])
 
 
-def evaluation_of(reports: FileReports, name: str) -> Evaluation:
+def evaluation_of(reports: FileReports, name: str, rules: formats.Rules) -> Evaluation:
     spec = msgspec.convert(reports.spec_fields() | {"deadline_s": 1}, Spec)
     found, own, rows = Evaluation.pooled(name, spec, counted_of(reports)), reports.rollouts, reports.counted
     if reports.plan.has_scores:
@@ -38,7 +42,27 @@ def evaluation_of(reports: FileReports, name: str) -> Evaluation:
         found.has_clusters = reports.plan.by_rollout or tasks > distinct(own.shard[rows])
         links = np.array(own.uri.texts, object)[own.uri.code[rows]]
         found.singles = Singles(own.shard[rows], own.scores[rows], own.seconds[rows], links)
+    found.suites, found.reducers = frozenset(numbered_suites(reports)), own.table.reducers or found.reducers
+    if own.table.read_inputs and not found.has_clusters:
+        found.inputs = _input_keys(reports, own.table.read_inputs())
+    if own.table.read_epochs:
+        with suppress(Invalid):  # only a figure that needs the epochs is then refused
+            found.epochs = evaluation_of(formats.build(own.table.read_epochs(), rules), name, rules)
     return found
+
+
+def _input_keys(reports: FileReports, by_row: list[str]) -> Ints:
+    """By shard. Tasks that ask the same are told apart by their suites, or else by their names."""
+    own, keys = reports.rollouts, np.zeros(reports.shards, np.uint64)
+    asked = dict(
+        zip(own.shard.tolist(), zip(by_row, own.scope.at(np.arange(len(by_row))), strict=True), strict=True)
+    )
+    in_all, in_suite = Counter(text for text, _ in asked.values()), Counter(asked.values())
+    for shard, (text, suite) in asked.items():
+        if text and shard >= 0:
+            name = reports.names[shard] if reports.names and in_suite[text, suite] > 1 else ""
+            keys[shard] = key_of(ascii((text, suite * (in_all[text] > in_suite[text, suite]), name)))
+    return keys.view(np.int64)
 
 
 def read_files(
@@ -58,6 +82,6 @@ def read_files(
     )
     notes: list[str] = []
     reports = formats.read(formats.find(paths, notes), rules)
-    found = evaluation_of(reports, name or paths[0])
+    found = evaluation_of(reports, name or paths[0], rules)
     found.notes = [*notes, *reports.notes]
     return found

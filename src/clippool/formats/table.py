@@ -61,6 +61,9 @@ class Table:
     is_log: bool = False  # its reader has applied the user's options, so `declared` is the whole plan
     has_reruns: bool = False  # its reader left out files that later ones replace
     harness_mean: float | None = None
+    reducers: dict[str, str] = field(default_factory=dict)  # by suite: what became of each task's epochs
+    read_epochs: Callable[[], "Table"] | None = None  # if its rows are reduced ones
+    read_inputs: Callable[[], list[str]] | None = None  # what each row's task asked, or ""
     _labels: dict[Headings, Labels] = field(default_factory=dict, init=False)
 
     def __len__(self) -> int:

@@ -1,8 +1,12 @@
-"""The key by which `compare` finds the same sample in two jobs, whatever shard it was in each."""
+"""How `compare` finds the same sample in two jobs, whatever shard it was in each, and what its score is."""
 
-from clippool.model.spec import key_of
+import re
+
+from clippool.model.spec import Spec, key_of
 
 SCOPE_BITS = 20
+MEAN = "mean"
+_REDUCER = re.compile(r"(pass_\w+_\d+)(?: of \d+)?|.+ of (\d+)")
 
 
 def sample_key(name: str, scope: str = "") -> int:
@@ -12,3 +16,26 @@ def sample_key(name: str, scope: str = "") -> int:
     still matches the same sample under a task of another name.
     """
     return key_of(name) ^ (key_of(scope) % 2**SCOPE_BITS if scope else 0)
+
+
+def reducer_name(text: object) -> str:
+    """What becomes of a task's epochs, given a reducer and their number. Equal figures have equal names.
+
+    >>> [reducer_name(one) for one in ("max of 4", "max of 1", "pass_at_2 of 8", "mean of 4", None)]
+    ['max of 4', 'mean', 'pass_at_2', 'mean', 'mean']
+    """
+    found = _REDUCER.fullmatch(text) if isinstance(text, str) else None
+    if not found or found[2] == "1" or found[0].startswith(f"{MEAN} of "):
+        return MEAN
+    return found[1] or found[0]
+
+
+def param_of(spec: Spec, key: str) -> object:
+    return spec.params.get(key) if isinstance(spec.params, dict) else None
+
+
+def reducer_of(spec: Spec) -> str | None:
+    """None if the job does not say, and has one score for each task, which may be a reduced one."""
+    if (given := param_of(spec, "reducer")) or (spec.most_rollouts or 1) > 1:
+        return reducer_name(given)
+    return None

@@ -44,6 +44,12 @@ class Side(NamedTuple):
             found.append((self.trusted | large, self.unclipped))
         return found
 
+    @property
+    def lacks_scores(self) -> bool:
+        """Whether some scores are missing or unknown, or some reading believes none of them."""
+        is_open = np.isnan(self.estimate) | (self.high - self.low > self.disputed * (1 + 1e-6))
+        return bool(is_open.any() or not self.others.any(axis=1).all())
+
     def of_shards(self, shards: NDArray[Any]) -> "Side":
         return Side._make(part[..., shards] if isinstance(part, np.ndarray) else part for part in self)
 

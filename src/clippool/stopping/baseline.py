@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from clippool.model.errors import Invalid
 from clippool.model.job import Job
 from clippool.model.result import Result
+from clippool.model.samples import reducer_of
 from clippool.model.spec import Spec
 from clippool.model.submission import differences
 from clippool.pooling.sides import Side
@@ -46,6 +47,8 @@ def check_baseline(spec: Spec, baseline: Job) -> Result:
         why = "has equal_groups, so this job needs the same groups"
     elif old.metrics and spec.metrics and next(iter(old.metrics)) != next(iter(spec.metrics)):
         why = f"has {next(iter(old.metrics))!r} as its first metric, not {next(iter(spec.metrics))!r}"
+    elif (theirs := reducer_of(old)) and (ours := reducer_of(spec)) and theirs != ours:
+        why = f"reduces a task's epochs by {theirs!r}, not {ours!r}"
     elif old.first_range not in (None, spec.first_range):
         why = f"has the value_range {list(old.first_range or ())}, not {list(spec.first_range or ())}"
     else:

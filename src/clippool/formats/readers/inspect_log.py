@@ -4,6 +4,7 @@ import math
 from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
+from functools import partial
 from statistics import fmean
 from typing import Any
 
@@ -30,6 +31,7 @@ from clippool.formats.readers.settings import check_one_model
 from clippool.formats.rules import Rules, choose, choose_metrics
 from clippool.formats.table import Table, listed, shown
 from clippool.model.errors import Invalid
+from clippool.model.samples import MEAN, reducer_name
 
 FORMAT = "an Inspect AI log"
 _MAX_PLANNED_ROLLOUTS = 10**7
@@ -103,6 +105,10 @@ def read(logs: dict[str, Log], rules: Rules) -> Table:
     }
     columns["retried"] = [int(epoch in one.retried) for one, epoch in runs]
     table = Table(columns, place, notes=notes, is_whole=True, is_log=True)
+    table.reducers = {task: _reducer_of(log, rules) for task, log in tasks.items()}
+    if set(table.reducers.values()) != {MEAN}:
+        table.read_epochs = partial(read, logs, replace(rules, filter_name=MEAN))
+    table.read_inputs = partial(_inputs_of, [sample for sample, _ in runs], kept)
     table.has_reruns = len(samples) < count or len(kept) < len(logs)
     equal_groups = _add_ids(table, runs, rules, tasks, metrics[0][1])
     roles = {"shard": "sample", "rollout": "epoch", "attempt": "retried", "suite": "task", "group": "group"}
@@ -124,6 +130,16 @@ def read(logs: dict[str, Log], rules: Rules) -> Table:
                 "which need not be the mean of these scores"
             )
     return table
+
+
+def _reducer_of(log: Log, rules: Rules) -> str:
+    epochs = (log["eval"].get("config") or {}).get("epochs") or 1
+    return reducer_name(f"{_choose_reducer(log, rules.filter_name, [])} of {epochs}")
+
+
+def _inputs_of(samples: list[_Sample], logs: dict[str, Log]) -> list[str]:
+    inputs = {name: inspect_tasks.telling_inputs(log) for name, log in logs.items()}
+    return [inputs[one.log].get(one.id, "") for one in samples]
 
 
 def _mean_of(epochs: list[Scores]) -> Scores:

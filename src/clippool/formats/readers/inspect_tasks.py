@@ -282,10 +282,20 @@ def _reduction_of(log: Log, rules: Rules) -> str:
 
 def _inputs(log: Log) -> dict[str, str]:
     """Each sample's text. An archive's summaries cut a long one, which may leave only what all share."""
-    inputs = {str(entry["id"]): input_text(entry.get("input")) for entry in log.get("samples") or []}
+    inputs = _listed_inputs(log)
     if callable(whole := log.get(WHOLE_INPUTS)) and any(map(_may_be_cut, inputs.values())):
         inputs |= whole()
     return inputs
+
+
+def telling_inputs(log: Log) -> dict[str, str]:
+    """Enough of each sample's text to tell it from the others. Whole texts are slow to read."""
+    inputs = _listed_inputs(log)
+    return inputs if len(set(inputs.values())) == len(inputs) else _inputs(log)
+
+
+def _listed_inputs(log: Log) -> dict[str, str]:
+    return {str(entry["id"]): input_text(entry.get("input")) for entry in log.get("samples") or []}
 
 
 def _may_be_cut(text: str) -> bool:

@@ -10,7 +10,16 @@ from msgspec.structs import replace
 from clippool.formats.running.rollouts import Rollouts
 from clippool.formats.table import Ints
 from clippool.model.errors import Invalid
-from clippool.model.provenance import RETRIED, LossCause, LostDraw, Provenance, fitted, pack_seconds
+from clippool.model.provenance import (
+    RETRIED,
+    LossCause,
+    LostDraw,
+    Provenance,
+    fitted,
+    pack_ran_by,
+    pack_seconds,
+    workers_of,
+)
 from clippool.model.uri import checked_uri
 
 Losses = dict[int, list[tuple[LossCause, float]]]  # by counted row: its lost draws' causes and ages, in order
@@ -64,9 +73,19 @@ def with_draws(
         provenance = replace(provenance, uris=tuple(uris))
     if not (provenance.seconds or provenance.uris):
         return provenance
+    return fitted(replace(provenance, scores=_scores(rollouts, rows)), shards)
+
+
+def with_runners(provenance: Provenance, rollouts: Rollouts, rows: Ints) -> Provenance:
+    """The same, with who ran each row, so that the estimator can compare workers within their tasks."""
+    place = {name: at for at, name in enumerate(workers_of(provenance))}
+    ran_by = pack_ran_by(place.get(name, 0) for name in rollouts.worker.at(rows))
+    return replace(provenance, scores=_scores(rollouts, rows), ran_by=ran_by) if ran_by else provenance
+
+
+def _scores(rollouts: Rollouts, rows: Ints) -> bytes:
     values = rollouts.values[rows][:, np.argsort(list(rollouts.plan.metrics))]
-    scores = np.where(values[:, :, 2] > 0, values[:, :, 0], math.nan).astype("<f8").tobytes()
-    return fitted(replace(provenance, scores=scores), shards)
+    return np.where(values[:, :, 2] > 0, values[:, :, 0], math.nan).astype("<f8").tobytes()
 
 
 def has_uris(rollouts: Rollouts) -> bool:

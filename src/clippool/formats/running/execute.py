@@ -10,7 +10,7 @@ from clippool.formats.cells.numbering import groups_of
 from clippool.formats.plan import DRAW_ROLES
 from clippool.formats.rules import Rules
 from clippool.formats.running import ambiguity
-from clippool.formats.running.draws import Losses, has_uris, losses_of, with_draws
+from clippool.formats.running.draws import Losses, has_uris, losses_of, with_draws, with_runners
 from clippool.formats.running.reports import FileReports
 from clippool.formats.running.rollouts import Rollouts
 from clippool.formats.table import PLAIN, Floats, Ints, Mask, combined, first_rows, shown
@@ -176,6 +176,8 @@ def _provenance(
         others = tuple(name for name in dict.fromkeys(ran) if name != most)
         told = Provenance(most, others, lost=lost)
         told = with_draws(told, rollouts, rows[own], counted.losses, shards) if has_draws else told
+        if is_shared[at] and rollouts.plan.has_scores:
+            told = with_runners(told, rollouts, rows[own])
         source[at] = known.setdefault(told, len(known))
     return source, list(known)
 

@@ -22,6 +22,7 @@ from clippool.model.codec import to_json
 from clippool.model.coverage import metric_coverages
 from clippool.model.errors import Invalid
 from clippool.model.ranges import Ranges, ids_in, ranges_of
+from clippool.model.samples import MEAN
 from clippool.model.spec import DEFAULT_MIN_COVERAGE, Spec
 
 _ADVICE = "`clippool pool --print-spec` gives a spec that fits"
@@ -98,6 +99,11 @@ def _suites_of(reports: FileReports) -> tuple[str, ...]:
     return tuple(sorted({_ARGUMENTS.sub("", name) for name in suites.texts if name}))
 
 
+def numbered_suites(reports: FileReports) -> tuple[str, ...]:
+    """The harness's suites, if ids only count within them, so that any other suite's would fit."""
+    return _suites_of(reports) if any(map(str.isdecimal, reports.names or ())) else ()
+
+
 def fields_for_parts(
     reports: FileReports, spec: dict[str, Any], sources: Sequence[Source] = ()
 ) -> dict[str, Any]:
@@ -112,9 +118,10 @@ def fields_for_parts(
     params.rollouts_in_files = stored if stored != _Sizes() else None
     if reports.rollouts.table.has_reruns and len(sources) > 1:
         params.files_with_reruns = tuple(sorted({one.fingerprint() for one in sources})[:_MAX_TOGETHER])
-    if any(map(str.isdecimal, reports.names or ())):
-        params.suites_in_files = _suites_of(reports)
+    params.suites_in_files = numbered_suites(reports)
     fields: dict[str, Any] = {"params": msgspec.json.decode(to_json(params))}
+    if len(reducers := set(reports.rollouts.table.reducers.values())) == 1 and MEAN not in reducers:
+        fields["params"]["reducer"] = reducers.pop()
     mentioned = int(reports.rollouts.shard.max()) + 1
     unscored = rows["unscored"] + (spec.get("rollouts_per_shard", 0) - sizes).clip(0)
     least = min(metric_coverages(rows["values"][:, :, 2], unscored, mentioned))

@@ -1,0 +1,71 @@
+"""Questions about logs that the real Inspect AI writes here."""
+
+import inspect_ai
+import pytest
+from inspect_ai.dataset import Sample
+from inspect_ai.model import ModelOutput
+from inspect_ai.scorer import includes
+from inspect_ai.solver import solver
+
+from clippool import Conflict, Invalid, compare, figures, rank, read_files, regressed
+from tests.commands import run
+
+pytestmark = pytest.mark.integration
+
+
+@solver
+def right_in_some_epochs():
+    async def solve(state, generate):
+        is_right = state.epoch <= int(state.input_text.split()[-1]) % 5
+        state.output = ModelOutput.from_content("mockllm/a", "yes" if is_right else "no")
+        return state
+
+    return solve
+
+
+@pytest.fixture
+def log(tmp_path):
+    def write(reducer="mean", questions=range(10), name="quiz"):
+        samples = [Sample(f"question {at}", target="yes") for at in questions]
+        epochs = inspect_ai.Epochs(4, reducer)
+        task = inspect_ai.Task(
+            samples, solver=right_in_some_epochs(), scorer=includes(), name=name, epochs=epochs
+        )
+        return inspect_ai.eval(task, model="mockllm/a", log_dir=str(tmp_path), display="none")[0].location
+
+    return write
+
+
+def test_two_reducers_are_never_compared(log):
+    paths = log("mean"), log("max")
+    for question in compare, regressed, lambda *both: rank(both):
+        with pytest.raises(Conflict, match=r"'mean', and .* by 'max of 4'"):
+            question(*map(read_files, paths))
+    assert compare(*(read_files(path, filter_name="mean") for path in paths)).difference == 0
+
+
+def test_pass_at_k_comes_from_the_epochs(log):
+    found = figures(read_files(log("max")), "mean", "pass@1", "pass^4")
+    assert [one.estimate for one in found.values()] == pytest.approx([0.8, 0.5, 0.2])
+
+
+def test_a_job_keeps_the_reducer_of_its_log(log, cluster, client, name, tmp_path):
+    (spec := tmp_path / "spec").write_text(run("pool", path := log("max"), "--print-spec")[1])
+    assert run("submit", name, "--spec", spec, "--deadline-s", 600, env=cluster.env())[0] == 0
+    assert run("report", path, "--job", name, env=cluster.env())[0] == 0
+    client.job(name).result(timeout=60)
+    [job] = client.evaluations([name])
+    assert compare(job, read_files(path)).difference == 0
+    with pytest.raises(Invalid, match="max of 4"):
+        figures(job, "pass@1")
+    with pytest.raises(Conflict, match="max of 4"):
+        compare(job, read_files(log()))
+
+
+def test_samples_with_no_ids_pair_by_what_they_ask(log):
+    first = read_files(log())
+    for other in log(questions=range(9, -1, -1)), log(name="renamed"):
+        found = compare(first, read_files(other))
+        assert (found.pairs, found.changed) == (10, [])
+    with pytest.raises(Conflict, match="different tasks"):
+        compare(first, read_files(log(questions=range(10, 20), name="other")))

@@ -1,0 +1,118 @@
+"""Two evaluations that differ in more than their scores, or that lack some."""
+
+import json
+
+import numpy as np
+import pytest
+
+from benchmarks.sweeps import evaluation
+from clippool import Conflict, compare, gate, rank, read_files, regressed
+from tests.commands import as_csv
+
+
+@pytest.fixture
+def table(tmp_path):
+    def read(name, header, rows, **options):
+        (tmp_path / name).write_text(as_csv(header, rows))
+        return read_files(tmp_path / name, name=name, **options)
+
+    return read
+
+
+@pytest.mark.parametrize("paired", [True, False])
+def test_blank_scores_with_no_range_may_hide_any_loss(table, paired):
+    def compared(blank, **options):
+        rows = [(f"t{at}", 1 + at / 25) for at in range(200)]
+        after = [(task, None if at < blank else score + at % 3 / 9) for at, (task, score) in enumerate(rows)]
+        a, b = table("a", "task_id,score", rows, **options), table("b", "task_id,score", after, **options)
+        return compare(a, b, paired=paired)
+
+    assert compared(60).interval[0] < -0.2 or not paired
+    assert not gate(compared(60), 0.2)
+    assert "--value-range" in str(gate(compared(1), 1)) and not gate(compared(1), 1)
+    assert gate(compared(1, value_range=(0, 10)), 1) and gate(compared(0), 1)
+
+
+@pytest.mark.parametrize(("tasks", "paired"), [(320, True), (300, False)])
+def test_an_unpaired_comparison_allows_for_a_ban(tasks, paired):
+    luck = np.random.default_rng(0).random((320, 10))
+    a = evaluation("a", 1.0 * (luck[:300] < 0.5), np.zeros(300, int))
+    b = evaluation("b", 1.0 * (luck[:tasks] < 0.7), np.ones(tasks, int))
+    assert gate(compare(a, b, paired=paired), 0.02)
+    b.doubt([name := b.counted.name_of(int(b.counted.scores.worker[0]))])
+    assert not gate(found := compare(a, b, paired=paired), 0.02) and found.doubted_workers == [name]
+    first = rank([a, b], paired=paired).overall[0]
+    assert (first.job, first.ranks, first.interval) == ("b", "1-2", (0, 1))
+
+
+def test_a_files_workers_are_compared_within_their_tasks(table):
+    rng = np.random.default_rng(0)
+    workers = rng.integers(10, size=(300, 10))
+    passes = (rng.random(workers.shape) < 0.3) | (workers == 0)
+    rows = [(*at, f"w{workers[at]}", int(passes[at])) for at in np.ndindex(workers.shape)]
+    result = table("b", "task_id,rollout,worker,score", rows).result
+    assert result.suspect_workers == ["w0"]
+    assert result.estimate == pytest.approx(passes[workers > 0].mean(), abs=0.005)
+
+
+def test_each_group_allows_for_its_own_absent_rollouts(table):
+    rows = [("math" if task >= 20 else "web", f"t{task}", at, 1) for task, at in np.ndindex(500, 10)]
+    fewer = [row for row in rows if row[0] == "math" or row[2] < 7]
+    found = compare(
+        *(table(*own) for own in zip("ab", ["suite,task_id,epoch,score"] * 2, (rows, fewer), strict=True))
+    )
+    assert found.by_group["web"].absent_effect == pytest.approx(0.3)
+    assert gate(found, 0.2) and gate(found, 0.2, each_group=True).groups == ["web"]
+
+
+def test_the_gate_tests_no_other_metric_unless_it_is_asked_to(table):
+    a, b = (
+        table(
+            first,
+            f"task_id,{first},cost",
+            [(f"t{at}", score, at % 7) for at in range(200)],
+            metrics=[first, "cost"],
+        )
+        for first, score in (("pass", 1), ("solved", 0))
+    )
+    assert "solved lacks 'pass'" in str(gate(compare(a, b), 0.5)) and not gate(compare(a, b), 0.5)
+    assert gate(compare(a, b, metrics=["cost"]), 0.5)
+
+
+def test_named_jobs_that_are_not_paired_still_show_the_tasks_that_one_lacks(table):
+    a = table("a", "task_id,score", [(f"t{at}", int(at >= 40)) for at in range(100)])
+    b = table("b", "task_id,score", [(f"t{at}", 1) for at in range(40, 140)])
+    assert "lacks 40 of the tasks" in str(gate(compare(a, b, paired=False), 0.05))
+
+
+def test_nameless_jobs_whose_groups_lie_crosswise_are_not_paired():
+    scores = 1.0 * (np.random.default_rng(0).random((200, 20)) < np.repeat([[0.7], [0.3]], 100, axis=0))
+    a = evaluation("a", scores, groups={"math": [(0, 99)], "swe": [(100, 199)]})
+    b = evaluation("b", scores[::-1], groups={"swe": [(0, 99)], "math": [(100, 199)]})
+    assert not (found := compare(a, b)).paired and found.by_group["swe"].difference == pytest.approx(0)
+    with pytest.raises(Conflict, match="their groups have other shards"):
+        regressed(a, b)
+
+
+def test_two_domains_that_each_count_from_0_share_no_task(tmp_path):
+    def domain(name):
+        rows = [{"task_id": str(at), "trial": 0, "reward_info": {"reward": 1}} for at in range(50)]
+        info = {"num_trials": 1, "environment_info": {"domain_name": name}}
+        (tmp_path / name).write_text(json.dumps({"info": info, "simulations": rows}))
+        return read_files(tmp_path / name)
+
+    with pytest.raises(Conflict, match="'airline' and of 'retail'"):
+        compare(domain("airline"), domain("retail"))
+    assert not gate(compare(domain("airline"), domain("retail"), paired=False), 0.2)
+    assert gate(compare(domain("airline"), domain("airline")), 0.2)
+
+
+def test_a_job_of_one_suite_is_ranked_in_that_suites_table(table):
+    rows = [("sums" if at < 20 else "code", f"t{at}", int(at % 4 == 0)) for at in range(40)]
+    a, b = (
+        table("a", "suite,task_id,score", rows),
+        table("b", "task_id,score", [(f"t{at}", 1) for at in range(20)]),
+    )
+    tables = rank([a, b]).by_group
+    assert [(one.job, one.ranks, one.tasks) for one in tables["sums"]] == [("b", "1", 20), ("a", "2", 20)]
+    assert [one.job for one in tables["code"]] == ["a"]
