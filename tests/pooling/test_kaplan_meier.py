@@ -30,7 +30,7 @@ def samples(count, crowd=np.inf):
 
 
 def passed(sample):
-    found = Flow(sample, Heirs(sample), 2).passed(sample.value, np.ones(len(sample.value)))
+    found = Flow(sample, Heirs(sample), 2).passed(sample.value, (-1, 1), 0.0)
     return found, (sample.kept * sample.weight * found.value) @ sample.is_censored
 
 
