@@ -40,8 +40,8 @@ def issue(folder, stem, host=None):
 
 
 class Lab(LocalCluster):
-    def __init__(self, folder, **options):
-        super().__init__(folder, reducers=1, hosts=["127.0.0.1", "127.0.0.2", "127.0.0.3"], **options)
+    def __init__(self, folder, nodes=3, **options):
+        super().__init__(folder, reducers=1, hosts=[f"127.0.0.{n + 1}" for n in range(nodes)], **options)
         self.config.save(replace(self.config.settings, tls=True))
         issue(self.dir / "tls", "ca")
         for node in self.config.nodes:

@@ -1,10 +1,16 @@
 """`clippool cluster tls` and `clippool cluster upgrade`."""
 
-from typing import Annotated
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from clippool.cli.cluster import Folder, _run, _split
+
+if TYPE_CHECKING:
+    from clippool.node.config import Config
 
 Names = Annotated[
     str | None,
@@ -17,39 +23,49 @@ tls_verbs = typer.Typer(rich_markup_mode=None, help="Renew the certificates in D
 upgrade_verbs = typer.Typer(rich_markup_mode=None, help="Choose when an upgrade can no longer be undone.")
 
 
+@contextmanager
+def _audited_config(folder: Path) -> Iterator["Config"]:
+    from clippool.node import config
+    from clippool.node.admin.audit import audited
+
+    loaded = config.load(folder)
+    with audited(folder):
+        yield loaded
+
+
 @tls_verbs.command()
 def renew(folder: Folder, names: Names = None) -> None:
     """Give every node a new key and certificate. Without --names, they keep the names that they share."""
     from clippool.node import certificates, config
 
-    loaded = config.load(folder)
-    tls = loaded.ca.parent
-    shared = certificates.shared_names(tls, loaded.nodes) if names is None else _split(names)
-    for name in shared if names else ():
-        config.check_host(name)
-    authority = certificates.Authority(tls)
-    for node in loaded.nodes:
-        authority.issue(node, shared)
+    with _audited_config(folder) as loaded:
+        tls = loaded.ca.parent
+        shared = certificates.shared_names(tls, loaded.nodes) if names is None else _split(names)
+        for name in shared if names else ():
+            config.check_host(name)
+        authority = certificates.Authority(tls)
+        for node in loaded.nodes:
+            authority.issue(node, shared)
     print(f"Wrote new certificates to {tls}. Copy them to the nodes, which need no restart.")
 
 
 @tls_verbs.command()
 def add_authority(folder: Folder) -> None:
     """Make a new authority, which signs from now on. The old one stays trusted."""
-    from clippool.node import certificates, config
+    from clippool.node import certificates
 
-    loaded = config.load(folder)
-    certificates.create_authority(loaded.ca.parent, loaded.settings.id, trusted=loaded.ca.read_bytes())
+    with _audited_config(folder) as loaded:
+        certificates.create_authority(loaded.ca.parent, loaded.settings.id, trusted=loaded.ca.read_bytes())
     print(f"Copy {loaded.ca} to every node and client. Then run `clippool cluster tls renew`.")
 
 
 @tls_verbs.command()
 def drop_authority(folder: Folder) -> None:
     """Stop trusting every authority but the newest. Every node must have its renewed certificate first."""
-    from clippool.node import certificates, config
+    from clippool.node import certificates
 
-    loaded = config.load(folder)
-    certificates.Authority(loaded.ca.parent).drop_others(loaded.nodes)
+    with _audited_config(folder) as loaded:
+        certificates.Authority(loaded.ca.parent).drop_others(loaded.nodes)
     print(f"Copy {loaded.ca} to every node and client.")
 
 

@@ -72,6 +72,11 @@ class EtcdStore:
         self._nodes = nodes
         self._set_members(node for node in nodes if node.ledger)
 
+    def set_tls(self, tls: Tls) -> None:
+        self._tls = tls
+        self._set_members([])
+        self.set_nodes(self._nodes)
+
     def _set_members(self, nodes: Iterable[Node]) -> None:
         wanted = {node.address(node.ledger_client_port): node for node in nodes}
         kept = [member for member in self.members if wanted.pop(member.address, None)]

@@ -96,9 +96,13 @@ class Config:
     def url(self, node: Node) -> str:
         return f"{'https' if self.settings.tls else 'http'}://{node.address(node.port)}"
 
-    def tls(self, name: str | None = None) -> Tls:
-        """That node's certificate; with no name, that of the oldest node whose key this folder holds."""
-        folder, places = self.ca.parent, {f"node-{node.name}": at for at, node in enumerate(self.nodes)}
+    def tls(self, name: str | None = None, nodes: Sequence[Node] = ()) -> Tls:
+        """That node's certificate; with no name, that of the oldest node whose key this folder holds.
+
+        A draining node comes last, since its certificate ends with its removal. `nodes` is a later list.
+        """
+        ranked = sorted(nodes or self.nodes, key=lambda node: node.draining)
+        folder, places = self.ca.parent, {f"node-{node.name}": at for at, node in enumerate(ranked)}
         keys = folder.glob(f"node-{name or '*'}.key")
         for key in sorted(keys, key=lambda key: (places.get(key.stem, len(places)), key)):
             return Tls(str(self.ca), str(key.with_suffix(".pem")), str(key))

@@ -33,6 +33,7 @@ class Known(msgspec.Struct, frozen=True, kw_only=True):
     nodes: list[Node]
     roster: Roster
     etcd: tuple[int, ...] | None = None  # the version that last served from this folder
+    removed_hosts: list[str] = []  # that the config or the roster has, and the ledger was seen not to
 
 
 def _with_checksum(known: bytes) -> bytes:
@@ -69,7 +70,12 @@ class DataFolder:
 
     def possible_nodes(self) -> list[Node]:
         """The nodes of the config and those last heard of, since either list may be out of date."""
-        return [*self._configured, *self.known.nodes, *self.known.roster.voters]
+        older = *self._configured, *self.known.roster.voters
+        return [*self.known.nodes, *(node for node in older if node.host not in self.known.removed_hosts)]
+
+    def unlisted_hosts(self) -> set[str]:
+        """The hosts of `possible_nodes` that the ledger did not list when it was last read."""
+        return {node.host for node in self.possible_nodes()} - {node.host for node in self.known.nodes}
 
     def reducer(self, index: int) -> Path:
         return self.path / f"reducer-{index}"

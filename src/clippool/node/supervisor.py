@@ -163,7 +163,15 @@ async def _follow(config: Config, node: Node, folder: DataFolder, member: Ledger
                     return successor
                 if stored and stored[0].nodes != folder.known.nodes:
                     folder.remember(nodes=stored[0].nodes)
+                await _shut_out_removed(folder, ledger)
             ledger.set_nodes(_nodes_to_try(config, folder))
+
+
+async def _shut_out_removed(folder: DataFolder, ledger: admin.LedgerAdmin) -> None:
+    """A stale list would also lack a host that has just been added, so this takes a fresh one."""
+    if (unlisted := folder.unlisted_hosts()) and (stored := await read_membership(ledger, fresh=True)):
+        removed = unlisted.union(folder.known.removed_hosts) - {node.host for node in stored[0].nodes}
+        folder.remember(removed_hosts=sorted(removed))
 
 
 def _nodes_to_try(config: Config, folder: DataFolder) -> list[Node]:

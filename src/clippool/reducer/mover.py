@@ -168,6 +168,8 @@ class Mover:
         self._observe()
         nodes, before = self._maps.membership.nodes, len(latest.placements[0].target)
         replicas = min(replicas_for(nodes, before), len(nodes))
+        if room_in((node for node in nodes if not node.draining), replicas) < replicas:
+            replicas = min(replicas, before)  # or a node that is about to be dropped would get partitions
         wanted = self._roster.wanted(nodes, set(map(node_of, latest.planned_for)), replicas)
         is_planned = (sorted(reducers_of(wanted)), replicas) == (latest.planned_for, before) and all(
             node.zone == latest.zones.get(node.name, "") for node in wanted

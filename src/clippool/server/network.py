@@ -58,6 +58,10 @@ class TcpNetwork:
 
     def set_nodes(self, nodes: Sequence[Node]) -> None:
         self._nodes = nodes
+        for peer, transport in list(self._links.items()):
+            has_called = peer < self.name and not transport.is_closing()
+            if has_called and self.names and not self.names.admits(transport):  # it was removed
+                transport.abort()
         wanted = {
             (name, node.host, node.reducer_port(index))
             for name, (node, index) in reducers_of(nodes).items()

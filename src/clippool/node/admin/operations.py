@@ -43,19 +43,35 @@ Change = Callable[[list[Node]], list[Node]]
 
 
 class Operator:
-    """`say` is told what a step is waiting for. No step waits past `timeout_s` from the start."""
+    """`say` is told what a step is waiting for. No step waits past `timeout_s` from the start.
+
+    It has the certificate of the node `acts_as`, or else of some node that is not being removed.
+    """
 
     def __init__(
-        self, config: Config, ledger: admin.LedgerAdmin, say: Callable[[str], None], timeout_s: float
+        self,
+        config: Config,
+        ledger: admin.LedgerAdmin,
+        say: Callable[[str], None],
+        timeout_s: float,
+        acts_as: str | None = None,
     ) -> None:
-        self.config, self.ledger, self.link = config, ledger, Link(config.tls())
+        self._acts_as, self._tls = acts_as, config.tls(acts_as)
+        self.config, self.ledger, self.link = config, ledger, Link(self._tls)
         self._say = say
         self._give_up_at = time.monotonic() + timeout_s
 
     async def nodes(self) -> list[Node]:
         membership, _ = await self.ledger.membership(self.config.nodes)
-        self.ledger.set_nodes(membership.nodes)
-        return membership.nodes
+        return self._follow(membership.nodes)
+
+    def _follow(self, nodes: list[Node]) -> list[Node]:
+        self.ledger.set_nodes(nodes)
+        if (tls := self.config.tls(self._acts_as, nodes)) != self._tls:
+            self.link.close()
+            self._tls, self.link = tls, Link(tls)
+            self.ledger.set_tls(tls)
+        return nodes
 
     async def added_as(self, newcomer: Newcomer) -> Node | None:
         nodes = await self.nodes()
@@ -143,6 +159,7 @@ class Operator:
         async with self._client() as client:
 
             async def drained() -> str | None:
+                await self.nodes()  # another command may be removing the node whose certificate this one has
                 partition_map = await read_map(self.ledger)
                 if not partition_map:
                     return "a reducer to start"
@@ -168,10 +185,12 @@ class Operator:
         if not await self.has_removed(name):
             await self.drain(name)
             await self._until(partial(self._hand_on_membership, name, successor))
+            await asyncio.sleep(PROPAGATION_S)  # until the nodes refuse its certificate
 
     async def _hand_on_membership(self, name: str, successor: str | None) -> str | None:
         """One step of dropping a drained node. It follows from the stored nodes, and is stored only if they
         are unchanged, so commands that run at once or are repeated leave the ledger its size."""
+        await self._drop_unmarked_members()
         nodes = await self.nodes()
         if not (leaver := next((node for node in nodes if node.name == name), None)):
             return None
@@ -184,7 +203,15 @@ class Operator:
         # etcd takes no new member while it has a dead one. A live one stays until its successor votes.
         changed = nodes if name in sound else _with(nodes, [name], ledger=False)
         is_needed = len(others) < MIN_NODES or crowded_zone(others) or (len(others) % 2 == 0 and spares)
-        if leaver.ledger and is_needed:
+        if leaver.ledger and name in sound and (surplus := _surplus_member(others, sound)):
+            # Five seats would mean five replicas, so the handover that is under way ends first.
+            staying = [node for node in (leaver, *others) if node != surplus]
+            if down := _down_if_most(staying, sound):
+                return f"{down} to run, since the ledger would have no quorum without {surplus.name}"
+            if surplus.name in sound and (awaited := await self._to_vote(staying)):
+                return awaited
+            changed = _with(nodes, [surplus.name], ledger=False)
+        elif leaver.ledger and is_needed:
             ready = sorted(
                 (spare for spare in spares if spare in running), key=lambda spare: spare != successor
             )
@@ -194,9 +221,8 @@ class Operator:
         elif leaver.ledger and (down := _down_if_most(others, sound)):
             return f"{down} to run, since the ledger would have no quorum without {name}"
         else:
-            if not leaver.ledger and admin.member_of(leaver, await self.ledger.list_members()):
-                await asyncio.sleep(PROPAGATION_S)
-                await self._remove_from_etcd([leaver])
+            if (latest_map := await read_map(self.ledger)) and (left := _partitions_on(latest_map, name)):
+                return f"{left} partitions to move off {name}"
             awaited = await self._to_vote([node for node in others if node.name in running])
             if awaited and (name in sound or not leaver.ledger):
                 return awaited
@@ -204,7 +230,8 @@ class Operator:
                 _with(nodes, [name], ledger=False) if leaver.ledger else [n for n in nodes if n != leaver]
             )
         await self._change_nodes(lambda latest: changed if latest == nodes else latest)
-        return await self._hand_on_membership(name, successor)
+        is_dropped = all(node.name != name for node in self.config.nodes)
+        return None if is_dropped else await self._hand_on_membership(name, successor)
 
     async def _to_vote(self, nodes: list[Node]) -> str | None:
         voters = [info for info in await self.ledger.list_members() if not info.learner]
@@ -222,13 +249,7 @@ class Operator:
         wanted = [find(nodes, name) for name in dict.fromkeys(names)]
         if not MIN_NODES <= len(wanted) <= MAX_LEDGER_MEMBERS:
             raise Invalid(f"the ledger needs {MIN_NODES} to {MAX_LEDGER_MEMBERS} members, not {len(wanted)}")
-        if (replicas := replicas_for([replace(node, ledger=True) for node in wanted])) > sum(
-            not node.draining for node in nodes
-        ):
-            raise Conflict(
-                f"each job would have {replicas} replicas, which needs as many nodes that are not drained"
-            )
-        _check_room(nodes, replicas)
+        _check_replicas([replace(node, ledger=node in wanted) for node in nodes])
         if zone := crowded_zone(wanted):
             raise Conflict(
                 f"zone {zone} would hold most of the ledger's members, so its loss would stop the ledger"
@@ -254,6 +275,7 @@ class Operator:
             return latest
 
         def keeping(latest: list[Node], kept: Collection[str]) -> list[Node]:
+            _check_replicas([replace(node, ledger=node.name in names) for node in latest])
             return [
                 replace(node, ledger=node.name in names or (node.ledger and node.name in kept))
                 for node in latest
@@ -337,7 +359,8 @@ class Operator:
     async def accept_loss(self) -> None:
         nodes = await self.nodes()
         running = await self.link.reports(nodes)
-        gone = reducers_of(node for node in nodes if node.draining and node.name not in running)
+        gone = set(reducers_of(node for node in nodes if node.draining and node.name not in running))
+        gone |= await self._removed_holders()
         accepted = await change_map(self.ledger, lambda latest: latest.give_up(gone).accept_loss())
         # Their slots can move only now. A move starts an epoch, in which the partition would ask again.
         stuck = [
@@ -345,7 +368,7 @@ class Operator:
             for placement, partitions in accepted.grouped
             if len(set(placement.reducers).difference(gone)) < placement.quorum
             and all(slot.settled for slot in placement.slots)
-            and gone.keys().isdisjoint(placement.target)
+            and gone.isdisjoint(placement.target)
             for partition in partitions
         ]
         give_up_at = time.monotonic() + FIRST_MOVE_TIMEOUT_S
@@ -366,8 +389,8 @@ class Operator:
         elif not gone:
             raise Conflict("the ledger has a leader, and needs no recovery: use `replace` or `remove`")
         else:
-            nodes = await self.nodes()
-            leaving = [find(nodes, name) for name in gone]
+            nodes, removed = await self.nodes(), set(map(node_of, await self._removed_holders()))
+            leaving = [find(nodes, name) for name in gone if name not in removed]
             if running := await self.link.reports(leaving):
                 raise Invalid(
                     f"--without must name only nodes that are gone, and {min(running)} answers: "
@@ -402,8 +425,15 @@ class Operator:
 
     async def _give_up(self, gone: list[str]) -> None:
         """Mark these nodes as given up. Until then, a replica that restarts waits for them."""
-        reducers = reducers_of(node for node in await self.nodes() if node.name in gone)
+        known = {*reducers_of(await self.nodes()), *await self._removed_holders()}
+        reducers = [name for name in known if node_of(name) in gone]
         await change_map(self.ledger, lambda latest: latest.give_up(reducers))
+
+    async def _removed_holders(self) -> set[str]:
+        """The reducers of removed nodes that partitions still wait for, as 0.12 could leave them."""
+        latest = await read_map(self.ledger)
+        slots = (slot for one in (latest.placements if latest else ()) for slot in one.slots)
+        return {name for slot in slots for name in slot.keepers}.difference(reducers_of(await self.nodes()))
 
     async def _drop_unmarked_members(self) -> None:
         infos = await self.ledger.list_members()
@@ -428,8 +458,7 @@ class Operator:
         membership = await self.ledger.change_membership(
             self.config.nodes, lambda membership: replace(membership, nodes=change(membership.nodes)), puts
         )
-        self.ledger.set_nodes(membership.nodes)
-        return membership.nodes
+        return self._follow(membership.nodes)
 
     def _save(self, nodes: list[Node]) -> None:
         settings = load(self.config.folder).settings  # the operator may have edited them since this began
@@ -473,13 +502,18 @@ class Operator:
 
 @contextlib.asynccontextmanager
 async def operate(
-    config: Config, say: Callable[[str], None], timeout_s: float, *, calls_often: bool = False
+    config: Config,
+    say: Callable[[str], None],
+    timeout_s: float,
+    *,
+    calls_often: bool = False,
+    acts_as: str | None = None,
 ) -> AsyncIterator[Operator]:
-    async with admin.connect(config.nodes, config.tls(), searches=True) as ledger:
+    async with admin.connect(config.nodes, config.tls(acts_as), searches=True) as ledger:
         ledger.give_up_after_s = LEDGER_TIMEOUT_S
-        operator = Operator(config, ledger, say, timeout_s)
+        operator = Operator(config, ledger, say, timeout_s, acts_as)
         if calls_often:
-            operator.link = Link(config.tls(), keeps=True)
+            operator.link = Link(config.tls(acts_as), keeps=True)
         with contextlib.closing(operator.link):
             yield operator
 
@@ -499,6 +533,22 @@ def _with(nodes: list[Node], names: Collection[str], **changes: bool | str) -> l
 def _check_room(nodes: list[Node], replicas: int) -> None:
     if reason := why_no_room([node for node in nodes if not node.draining], replicas):
         raise Conflict(reason)
+
+
+def _check_replicas(nodes: list[Node]) -> None:
+    """That there is room for as many replicas as these nodes' seats in the ledger call for."""
+    if (replicas := replicas_for(nodes)) > sum(not node.draining for node in nodes):
+        raise Conflict(
+            f"each job would have {replicas} replicas, which needs as many nodes that are not drained"
+        )
+    _check_room(nodes, replicas)
+
+
+def _surplus_member(others: list[Node], sound: Collection[str]) -> Node | None:
+    """Of the members beside a leaver, the one that must go before it, as its zone has a seat too many."""
+    zone = crowded_zone(others) if len(others) == MIN_NODES else None
+    crowd = (node for node in others if node.zone == zone)
+    return min(crowd, key=lambda node: (not node.draining, node.name in sound), default=None)
 
 
 def _sound_members(reports: dict[str, guard.MemberReport]) -> set[str]:

@@ -26,6 +26,7 @@ from clippool.wire.tls import tls_context
 CLIENT_SOCKET, PEER_SOCKET = "client:0", "peer:0"  # in etcd's working folder. It insists on a port
 POLL_S = 0.01
 RETRY_LISTEN_S = 0.5
+CHECK_CALLERS_EVERY_S = 0.5
 READ_BYTES = 2**18
 LISTEN_BACKLOG = 1024
 
@@ -61,7 +62,7 @@ class LedgerGate:
         self._transports: set[asyncio.WriteTransport] = set()
 
     async def serve(self) -> None:
-        """Opens the ports once etcd has made its sockets."""
+        """Opens the ports once etcd has made its sockets. Then hangs up on each node that is removed."""
         for name in CLIENT_SOCKET, PEER_SOCKET:
             while not (self.folder / name).exists():
                 await asyncio.sleep(POLL_S)
@@ -70,6 +71,11 @@ class LedgerGate:
         shutil.rmtree(self.folder, ignore_errors=True)
         await self._listen(self._node.ledger_peer_port, PEER_SOCKET, "http/1.1")
         await self._listen(self._node.ledger_client_port, CLIENT_SOCKET, "h2")
+        while True:
+            await asyncio.sleep(CHECK_CALLERS_EVERY_S)
+            for transport in (one for one in self._transports if not one.is_closing()):
+                if transport.get_extra_info("peercert") and not self._names.admits(transport):
+                    transport.abort()
 
     def close(self) -> None:
         for server in self._servers:

@@ -32,7 +32,7 @@ def reducers_of(nodes: Iterable[Node]) -> dict[str, tuple[Node, int]]:
 def replicas_for(nodes: Sequence[Node], current: int = 3) -> int:
     """Five replicas if the ledger has five members, and else three. Four members is a change under way."""
     members = sum(node.ledger for node in nodes)
-    return current if members == 4 else 5 if members > 4 else 3
+    return 5 if members > 4 or (members == 4 and current == 5 and len(nodes) > 4) else 3
 
 
 def ring_of(nodes: Iterable[Node]) -> list[str]:
