@@ -2,6 +2,7 @@
 
 from itertools import permutations
 
+import msgspec
 import pytest
 
 from clippool.model.errors import Invalid, NotFound
@@ -111,9 +112,11 @@ def test_damage_is_counted_and_never_compacted_away(series, harm):
 
 
 def test_an_open_job_stays_until_its_result_is_saved_even_if_the_cluster_loses_it(series):
+    standing = msgspec.msgpack.encode(([], Note(convicted_workers=["w" * 999])))
+    rows = pack_reports(reports_of(0, [0]), with_stamps=True)
     for at_ms in 10, 20:
-        pieces = [Piece(key, 1, "standing", "n1/0", 0, at_ms, bytes(99)) for key in (1, 2)]
-        series.add(OPEN, at_ms, packs.pack([*pieces, Piece(1, 1, "reports", "n1/0", 0, at_ms, b"rows")]))
+        pieces = [Piece(key, 1, "standing", "n1/0", 0, at_ms, standing) for key in (1, 2)]
+        series.add(OPEN, at_ms, packs.pack([*pieces, Piece(1, 1, "reports", "n1/0", 0, at_ms, rows)]))
     OpenSaver(series, None).tidy(lambda keys: keys & {2}, lost_before_ms=15)
     kept = {(one.kind, one.at_ms) for one in interrupted.read_pieces(series)[0][1]}
     assert kept == {("reports", 10), ("reports", 20), ("standing", 20)}

@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from clippool.ledger.memory import MemoryStore
 from clippool.model.cluster import Tuning
 from clippool.model.errors import Expired, Unavailable
 from clippool.model.spec import key_of
@@ -51,7 +52,7 @@ def operator_of(world, monkeypatch, keep_s=1e10):
     monkeypatch.setattr(copying.backup_ledger, "restore", nothing)
     monkeypatch.setattr(copying, "_cluster", cluster)
     monkeypatch.setattr(asyncio, "to_thread", at_once)
-    ledger = types.SimpleNamespace(scan=lambda *_: asyncio.sleep(0, []))
+    ledger = MemoryStore({})
     return types.SimpleNamespace(link=types.SimpleNamespace(call=call), config=config, ledger=ledger)
 
 

@@ -28,6 +28,8 @@ def test_restored_tokens_stay_off_until_they_are_confirmed(lab, tmp_path):
     lab.tokens_verb("confirm", "good")
     eventually(lambda: lab.statuses(tokens["good"]) == {200})
     assert lab.statuses(tokens["leaked"]) == lab.statuses(tokens["other"]) == {401}
+    assert lab.call(tokens["good"], "GET", "/v1/jobs/baseline").status == 403
+    cli("cluster", "confirm-shares", lab.dir)
     assert lab.call(tokens["good"], "GET", "/v1/jobs/baseline").status == 200
 
     cli("cluster", "backup", lab.dir, tmp_path / "later")

@@ -213,7 +213,10 @@ def restore(
     folder: Folder,
     source: Source,
     current: Annotated[
-        bool, typer.Option("--current", help="No token was revoked since the backup, so turn its tokens on.")
+        bool,
+        typer.Option(
+            "--current", help="Nothing was revoked or unshared since, so turn tokens and shares on."
+        ),
     ] = False,
     as_json: AsJson = False,
 ) -> None:
@@ -258,6 +261,15 @@ def resume(
         print(f"Resumed {count(len(resumed.jobs), 'job')}.")
     if resumed.refused:
         raise ClippoolError(f"could not resume {count(len(resumed.refused), 'job')}")
+
+
+@verbs.command()
+def confirm_shares(folder: Folder) -> None:
+    """Turn on the shares that a restore left off, but for jobs whose owners have changed them since."""
+    from clippool.ledger import amendments
+
+    jobs = _run(folder, lambda operator: amendments.confirm_shares(operator.ledger))
+    print(f"Turned on the shares of {count(jobs, 'job')}.")
 
 
 def _series_at(source: str) -> "Series":
@@ -429,6 +441,11 @@ def _print_summary(verb: str, summary: "Summary", as_json: bool) -> None:
             print(
                 f"These tokens are off, as any may have been revoked since: {some(summary.tokens_off)}. "
                 "Turn the good ones on with `clippool cluster token confirm`."
+            )
+        if summary.shares_off:
+            print(
+                f"The shares of {count(summary.shares_off, 'job')} are off, as any may have been withdrawn. "
+                "Owners can share them again, and `clippool cluster confirm-shares` turns on the rest."
             )
     if summary.lacks:
         where = f" is in {summary.file}, and" if summary.file else ""

@@ -1,11 +1,12 @@
 """Each amended job's `Amendment`: whom it is shared with, its labels, and whether it is deleted.
 
-One index lists a job under each team that it has ever been shared with, and says whether it still is, so that
-a team's listing needs only that team's part. Another has the amendments in the order of their last changes,
+One index lists a job under each team that it or its spec is shared with, and says whether it still is, so
+that a team's listing needs only its own part. Another has the amendments in the order of their last changes,
 so that a reducer reads only what is new.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
+from functools import partial
 
 import msgspec
 from msgspec.structs import replace
@@ -16,6 +17,9 @@ from clippool.model.presence import PRESENT, Presence
 
 AMENDMENTS, _BY_TEAM, _IN_ORDER = b"amended/job/", b"amended/team/", b"amended/number/"
 _LATEST = b"amended/latest"  # the highest number
+BATCH_JOBS, BATCH_WRITES, BATCH_BYTES = 200, 600, 2**20  # a transaction ends with the job that passes one
+
+Change = Callable[[Amendment], Amendment]
 
 
 def _name(job: JobPlace) -> bytes:
@@ -47,7 +51,7 @@ async def read_amendment(store: Store, job: JobPlace) -> Amendment:
 
 
 async def read_shared(store: Store, teams: Iterable[str]) -> dict[JobPlace, bool]:
-    """The amended jobs that were ever shared with one of these teams, and whether each still is."""
+    """The amended jobs that are indexed under one of these teams, and whether each is still shared."""
     await store.read([])  # no scan is older than this
     changed: dict[JobPlace, bool] = {}
     for team in teams:
@@ -66,27 +70,87 @@ async def read_after(store: Store, number: int) -> tuple[int, dict[JobPlace, Ame
     return latest, {_place(one.key): _unpack(one) for one in await store.scan(start, _IN_ORDER + PAST_ALL)}
 
 
-async def amend(
-    store: Store, job: JobPlace, change: Callable[[Amendment], Amendment], presence: Presence = PRESENT
-) -> Amendment:
-    """It writes even if nothing changes, so that no earlier call can still take effect."""
+def _writes(job: JobPlace, before: Amendment, after: Amendment) -> tuple[dict[bytes, bytes], list[bytes]]:
+    """The keys to put, with those of withdrawn teams first, and the keys to delete."""
     name = _name(job)
-    stored, latest = await store.read(keys := [AMENDMENTS + name, _LATEST])
+
+    def under(team: str) -> bytes:
+        return b"%b%b/%b" % (_BY_TEAM, team.encode(), name)
+
+    puts = dict.fromkeys(map(under, sorted(set(after.former).difference(before.former))), b"withdrawn")
+    puts |= dict.fromkeys(map(under, after.teams or ()), b"shared")
+    puts[AMENDMENTS + name] = puts[_numbered(after.number) + name] = msgspec.json.encode(after)
+    puts[_LATEST] = b"%d" % after.number
+    dropped = set(before.teams or ()).difference(after.teams or (), after.former)
+    return puts, [_numbered(before.number) + name, *map(under, sorted(dropped))]
+
+
+def _guards(keys: list[bytes], found: Iterable[Stored | None]) -> dict[bytes, int]:
+    return {key: one.revision if one else 0 for key, one in zip(keys, found, strict=True)}
+
+
+async def amend(store: Store, job: JobPlace, change: Change, presence: Presence = PRESENT) -> Amendment:
+    """It writes even if nothing changes, so that no earlier call can still take effect."""
+    stored, latest = await store.read(keys := [AMENDMENTS + _name(job), _LATEST])
+    confirmed_for = None  # a later call on this job would change its record, so others' changes need no check
     while True:
         before = _unpack(stored)
         after = replace(change(before), number=int(latest.value if latest else 0) + 1)
-        states = dict.fromkeys(set(after.former).difference(before.former), b"withdrawn")
-        states |= dict.fromkeys(after.teams or (), b"shared")
-        puts = {b"%b%b/%b" % (_BY_TEAM, team.encode(), name): state for team, state in states.items()}
-        puts[keys[0]] = puts[_numbered(after.number) + name] = msgspec.json.encode(after)
-        puts[_LATEST] = b"%d" % after.number
-        guards = {key: one.revision if one else 0 for key, one in zip(keys, (stored, latest), strict=True)}
-        await presence.confirm()
-        stored, latest = await store.commit(Txn(guards, puts, [_numbered(before.number) + name]))
+        if confirmed_for != before:
+            await presence.confirm()
+            confirmed_for = before
+        stored, latest = await store.commit(
+            Txn(_guards(keys, (stored, latest)), *_writes(job, before, after))
+        )
         if _unpack(stored) == after:
             return after
 
 
+async def amend_all(store: Store, changes: Mapping[JobPlace, Change]) -> None:
+    """Apply each change until it changes nothing more, to many jobs in each transaction."""
+    jobs = list(changes)
+    for at in range(0, len(jobs), BATCH_JOBS):
+        batch = {job: changes[job] for job in jobs[at : at + BATCH_JOBS]}
+        found = await store.read(keys := [*(AMENDMENTS + _name(job) for job in batch), _LATEST])
+        while txns := _next_step(batch, found, _guards(keys, found)):
+            for txn in txns:
+                found = await store.commit(txn)
+
+
+def _next_step(
+    changes: Mapping[JobPlace, Change], found: list[Stored | None], guards: dict[bytes, int]
+) -> list[Txn]:
+    """Before 0.13, `former` had no bound. A long one goes into the index ahead of its amendment."""
+    number, ahead = int(found[-1].value if found[-1] else 0), list[Txn]()
+    puts, deletes = dict[bytes, bytes](), list[bytes]()
+    for (job, change), before in zip(changes.items(), map(_unpack, found), strict=False):
+        if (after := replace(change(before), number=before.number)) == before:
+            continue
+        new, old = _writes(job, before, replace(after, number=(number := number + 1)))
+        pairs = list(new.items())
+        while len(pairs) > BATCH_WRITES:
+            ahead.append(Txn(guards, dict(pairs[: BATCH_WRITES // 2])))
+            del pairs[: BATCH_WRITES // 2]
+        puts.update(pairs)
+        deletes += old
+        if len(puts) + len(deletes) > BATCH_WRITES or sum(map(len, puts.values())) > BATCH_BYTES:
+            break
+    return [*ahead, Txn(guards, puts, deletes)] if puts else []
+
+
 async def restore_amendments(store: Store, saved: dict[bytes, bytes]) -> None:
-    for job, amendment in amendments_in(saved).items():
-        await amend(store, job, amendment.merged)
+    amendments = amendments_in(saved).items()
+    await amend_all(store, {job: partial(Amendment.restored, saved=one) for job, one in amendments})
+
+
+async def read_held(store: Store) -> list[JobPlace]:
+    """The jobs whose shares a restore has left off."""
+    await store.read([])  # no scan is older than this
+    return [job for job, one in (await read_after(store, 0))[1].items() if one.held and not one.is_deleted]
+
+
+async def confirm_shares(store: Store) -> int:
+    """Turns those shares on. Returns how many jobs had any."""
+    jobs = await read_held(store)
+    await amend_all(store, dict.fromkeys(jobs, Amendment.confirmed))
+    return len(jobs)

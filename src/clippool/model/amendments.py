@@ -11,6 +11,7 @@ from clippool.model import limits
 from clippool.model.errors import Invalid
 
 AMENDMENTS_FORMAT = 8  # an earlier release would ignore them
+HELD_SHARES_FORMAT = 11  # an earlier release would drop `Amendment.held`
 MAX_LABELS_BYTES = 4096  # of a job whose labels have changed, since every reducer keeps those in memory
 
 
@@ -57,18 +58,32 @@ class Amendment(msgspec.Struct, frozen=True, omit_defaults=True):
     """What the ledger keeps of the changes to one job. Where a field is None, the job's spec holds."""
 
     teams: list[str] | None = None  # that it is shared with
-    former: list[str] = []  # those that it was shared with before
+    former: list[str] = []  # at least those of its spec that it is shared with no more
     teams_ms: int = 0
     labels: dict[str, str] | None = None
     labels_ms: int = 0
     is_deleted: bool = False
     number: int = 0  # of its latest change, among those of all jobs
+    held: list[str] = []  # teams whose shares a restore has left off, since any may have been withdrawn
 
     def shared_with(self, teams: set[str], in_spec: Sequence[str], now_ms: int) -> "Amendment":
-        former = {*(in_spec if self.teams is None else self.teams), *self.former} - teams
-        return replace(
-            self, teams=sorted(teams), former=sorted(former), teams_ms=max(now_ms, self.teams_ms + 1)
-        )
+        """An owner's change, which also settles the shares that are `held`."""
+        former, at_ms = sorted(set(in_spec) - teams), max(now_ms, self.teams_ms + 1)
+        return replace(self, teams=sorted(teams), former=former, teams_ms=at_ms, held=[])
+
+    def holding(self, in_spec: Sequence[str] = ()) -> "Amendment":
+        """With its shares off. The change is only just later, so any change by the owner outranks it."""
+        if not (teams := in_spec if self.teams is None else self.teams):
+            return self
+        former, held = sorted({*self.former, *teams}), sorted(set(teams))
+        return replace(self, teams=[], former=former, teams_ms=self.teams_ms + 1, held=held)
+
+    def confirmed(self) -> "Amendment":
+        return self.merged(Amendment(self.held, teams_ms=self.teams_ms + 1)) if self.held else self
+
+    def restored(self, saved: "Amendment") -> "Amendment":
+        """With a backup's changes. While its shares are off, so are later ones."""
+        return self.merged(saved).holding() if self.held else self.merged(saved)
 
     def labelled(self, labels: dict[str, str], now_ms: int) -> "Amendment":
         return self.merged(Amendment(labels=labels, labels_ms=max(now_ms, self.labels_ms + 1)))
@@ -80,4 +95,6 @@ class Amendment(msgspec.Struct, frozen=True, omit_defaults=True):
         ever = {team for one in (self, other) for team in (*one.former, *(one.teams or ()))}
         is_deleted = self.is_deleted or other.is_deleted
         labels, former = None if is_deleted else labelled.labels, sorted(ever.difference(shared.teams or ()))
-        return Amendment(shared.teams, former, shared.teams_ms, labels, labelled.labels_ms, is_deleted)
+        return Amendment(
+            shared.teams, former, shared.teams_ms, labels, labelled.labels_ms, is_deleted, held=shared.held
+        )

@@ -45,6 +45,7 @@ class Submission(NamedTuple):
 
     given: dict[str, Any]
     spec: Spec
+    is_typed: bool = True  # by someone who may misspell a worker's name
 
     @classmethod
     def parse(cls, body: bytes) -> "Submission":

@@ -34,7 +34,7 @@ def spec_taking_over(submission: Submission, old: Spec, old_workers: Collection[
         if before != now:
             raise Invalid(f"from_job: shard {shard} of job {old_id} is {before!r}, not {now!r}")
     # A mistyped name would quietly keep the very reports that the team meant to discard.
-    if spec.without_workers and set(spec.without_workers).isdisjoint(old_workers):
+    if submission.is_typed and spec.without_workers and set(spec.without_workers).isdisjoint(old_workers):
         raise Invalid(f"without_workers: job {old_id} has no report from {spec.without_workers[0][:200]!r}")
     return spec
 

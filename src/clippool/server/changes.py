@@ -18,6 +18,7 @@ from clippool.protocol.placement.partitions import PartitionMap
 from clippool.protocol.reports.names import Names
 from clippool.protocol.reports.tables import Table
 from clippool.protocol.reports.values import Entry, RedoDecision, Reports
+from clippool.protocol.timing import CALL_TIMEOUT_S, TICK_S
 from clippool.reducer.process import Reducer
 from clippool.reducer.tasks import sweep
 from clippool.storage.archive import Kind
@@ -36,7 +37,9 @@ class Survey(msgspec.Struct, tag="survey"):
 
     reducer: int
     map_version: int = 0  # that the caller has
-    min_age_s: float = float("inf")  # of the open jobs to list
+    min_age_s: float = float(
+        "inf"
+    )  # open jobs are listed unless it is infinite. Before 0.13, only older ones
 
 
 class Surveyed(msgspec.Struct):
@@ -44,7 +47,7 @@ class Surveyed(msgspec.Struct):
     map: PartitionMap | None  # if it is later than the caller's
     partitions: list[int]  # those in which it votes
     open: dict[int, int]  # by key, a number that changes whenever the job does
-    unlisted_s: float  # the age of the oldest open job that was too young to list
+    unlisted_s: float = 0  # a shipper of a release before 0.13 needs the field
 
 
 class ListRecords(msgspec.Struct, tag="records"):
@@ -92,20 +95,35 @@ def voting_in(reducer: Reducer) -> list[int]:
     return [partition for partition, epoch in enumerate(reducer.replica.epochs) if epoch <= version]
 
 
+async def await_decisions(reducer: Reducer) -> set[int]:
+    """Wait for what was accepted here to be decided, since a client may have been told of it already.
+
+    Returns the partitions in which something is still undecided.
+    """
+    jobs = reducer.state.jobs
+    accepted = [(job, job.step) for job in jobs.values() if job.register.accepted]
+    for _ in range(round(CALL_TIMEOUT_S / TICK_S)):
+        if accepted:
+            await asyncio.sleep(TICK_S)
+        accepted = [
+            (job, step)
+            for job, step in accepted
+            if jobs.get(job.key) is job and job.step == step and job.register.accepted
+        ]
+    return {job.partition for job, _ in accepted}
+
+
 async def survey(reducer: Reducer, asked: Survey) -> Surveyed:
-    voting, versions, unlisted_s = set(voting_in(reducer)), {}, 0.0
-    async for keys in sweep(reducer.state.jobs):
-        now = reducer.ports.clock.now()
-        for job in map(reducer.state.jobs.get, keys):
-            if not job or not job.entry:
-                continue
-            if (age_s := job.age_s(now)) < asked.min_age_s:
-                unlisted_s = max(unlisted_s, age_s)
-            else:
-                versions[job.key] = hash((_RUN, job.entry.nonce, job.step, job.table.edit, job.noted_at))
+    voting, versions = set(voting_in(reducer)), {}
+    if asked.min_age_s < float("inf"):
+        voting -= await await_decisions(reducer)
+        async for keys in sweep(reducer.state.jobs):
+            for job in map(reducer.state.jobs.get, keys):
+                if job and job.entry:
+                    versions[job.key] = hash((_RUN, job.entry.nonce, job.step, job.table.edit, job.noted_at))
     latest = reducer.replica.map if reducer.replica.map.version > asked.map_version else None
     partitions = list(voting.intersection(voting_in(reducer)))
-    return Surveyed(reducer.maps.membership.nodes, latest, partitions, versions, unlisted_s)
+    return Surveyed(reducer.maps.membership.nodes, latest, partitions, versions)
 
 
 async def list_records(reducer: Reducer, asked: ListRecords) -> Records:

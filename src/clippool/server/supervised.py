@@ -18,15 +18,18 @@ from typing import Literal, NamedTuple, TypeVar
 import msgspec
 import numpy as np
 
+from clippool.ledger.amendments import amend_all
+from clippool.model.amendments import HELD_SHARES_FORMAT, Amendment
 from clippool.model.cluster import BackupView
 from clippool.model.codec import to_json
-from clippool.model.errors import ClippoolError
+from clippool.model.errors import ClippoolError, Conflict
+from clippool.model.spec import Spec, key_of
 from clippool.model.submission import Submission
 from clippool.protocol.job.amendments import tombstone
 from clippool.protocol.placement.partitions import PARTITIONS
 from clippool.protocol.reports.late import awaiting
 from clippool.protocol.reports.values import Closed, Entry, Reports, Unreadable
-from clippool.protocol.timing import CALL_TIMEOUT_S, TICK_S
+from clippool.reducer.jobs import owner_of, place_of
 from clippool.reducer.process import Reducer
 from clippool.server import changes
 from clippool.server.changes import ExportOpen, ListRecords, Survey
@@ -49,6 +52,8 @@ MAX_EXPORTED_BYTES = 4 * 2**20  # an answer ends with the job that passes this
 RESTORED_AT_ONCE = 32  # or more, up to the next two limits, if they are small
 MAX_RESTORED_AT_ONCE, RESTORED_BYTES = 250, 2**19
 REST_PER_CPU_S = 2
+BROKEN_LATE_FORMAT = 11  # an earlier release does not know `ExportBroken`
+KEPT_OUT_FORMAT = 11  # an earlier release would ignore `Resume.kept_out`
 
 LostLate = dict[int, tuple[int, int]]  # by key: when the job closed, and its nonce
 LateTags = dict[int, tuple[int, ...]]  # by key: digests that replicas had of a job's late reports
@@ -86,6 +91,19 @@ class Export(msgspec.Struct, tag="export"):
     only_late: set[int] = set()  # as in `Archive.export_jobs`. Releases before 0.11 send all
 
 
+class ExportBroken(msgspec.Struct, tag="export_broken"):
+    """Answered with a `BrokenLate` for the first few of these jobs whose late reports have a hole."""
+
+    reducer: int
+    keys: list[int]
+
+
+class BrokenLate(NamedTuple):
+    key: int
+    rows: bytes  # packed: those that can be read, if any
+    debts: list[Debt]  # what a whole copy must prove to have
+
+
 class Restore(msgspec.Struct, tag="restore"):
     """Answered with an `Outcome` for each job."""
 
@@ -96,6 +114,7 @@ class Restore(msgspec.Struct, tag="restore"):
     takes_lacks: bool = False  # the caller knows that `Outcome`
     late_tags: LateTags = {}  # of what is lost, for a job of `lost_late`, and else of what is sent
     debts: list[Debt] = []  # late reports that the backup knows of, in jobs that it has no reports of
+    holds_shares: bool = False  # turn off those of each job that the cluster lacks
 
 
 class Resume(msgspec.Struct, tag="resume"):
@@ -107,6 +126,8 @@ class Resume(msgspec.Struct, tag="resume"):
     shared_with: list[str] | None  # if that has changed since its submit
     labels: dict[str, str] | None = None  # likewise
     deadline_s: float = 0  # if it was lengthened
+    kept_out: list[str] = []  # the workers that its team has redone
+    held: list[str] = []  # as in `Amendment`
 
 
 class ShowBackup(msgspec.Struct, tag="show_backup"):
@@ -120,7 +141,7 @@ class ShowBackup(msgspec.Struct, tag="show_backup"):
         return msgspec.structs.replace(self.view, age_s=self.view.age_s + time.monotonic() - self.at)
 
 
-Request = ListJobs | Export | Restore | Resume | ShowBackup | Survey | ListRecords | ExportOpen
+Request = ListJobs | Export | ExportBroken | Restore | Resume | ShowBackup | Survey | ListRecords | ExportOpen
 # mended: the other replicas must be sent the job too. lacks: so too, and it may have lost other late reports
 Outcome = Literal["stands", "mended", "lacks", "conflicts"]
 
@@ -165,7 +186,11 @@ async def _answer(reducer: Reducer, request: Request) -> object:
         if isinstance(request, Export):
             export = reducer.ports.archive.export_jobs(request.keys, MAX_EXPORTED_BYTES, request.only_late)
             return await _paced(reducer, export)
+        if isinstance(request, ExportBroken):
+            return await reducer.ports.archive.export_broken_late(request.keys, MAX_EXPORTED_BYTES)
         await reducer.amender.catch_up()  # with the deletions that the restore has just put in the ledger
+        if request.holds_shares and reducer.maps.current.known_format >= HELD_SHARES_FORMAT:
+            await _hold_shares(reducer, request.jobs)
         if request.debts:
             await reducer.ports.archive.owe_late(request.debts)
         await _note_lost_late(reducer, request.lost_late, request.late_tags)
@@ -187,11 +212,7 @@ async def _paced(reducer: Reducer, work: Awaitable[T]) -> T:
 async def _listing(reducer: Reducer, start: int, only: bytes | None) -> Listing:
     jobs, open_ids = reducer.state.jobs, {}
     if not start:
-        # Wait for results that were accepted here to be decided, since their teams may have seen them.
-        accepted = [key for key, job in jobs.items() if job.register.accepted]
-        for _ in range(round(CALL_TIMEOUT_S / TICK_S)):
-            if accepted := [key for key in accepted if key in jobs and jobs[key].register.accepted]:
-                await asyncio.sleep(TICK_S)
+        await changes.await_decisions(reducer)
         if only is None:
             open_ids = {key: job.entry.id for key, job in jobs.items() if job.entry}
         await reducer.archiver.archive()
@@ -212,15 +233,41 @@ async def _resume(reducer: Reducer, request: Resume) -> bool:
     old = await reducer.jobs.decoded(found) if isinstance(found, Closed) else None
     if not (old and old.result and old.result.interrupted):
         return False
-    fields = msgspec.to_builtins(found.spec) | {"without_workers": None, "without_shards": None}
-    fields["deadline_s"] = max(found.spec.deadline_s, request.deadline_s)
+    new = await reducer.jobs.with_key(key_of(request.new_id))
+    if new and reducer.state.amendments.is_deleted(key_of(request.new_id), new):
+        return False
+    if new and (owner_of(new), new.spec.from_job) != (old.owner, old.id):
+        raise Conflict(f"another job has the id {request.new_id}. Submit one with from_job under a new id")
+    new = new or (await reducer.jobs.submit(request.new_id, _resumed(found.spec, request), old.owner))[1]
+    if request.held:
+        held = Amendment().holding(request.held)
+        await amend_all(reducer.ports.store, {place_of(new): partial(Amendment.merged, other=held)})
+    return True
+
+
+def _resumed(spec: Spec, request: Resume) -> Submission:
+    """With no task, nothing is dealt, and a worker that was left out may have sent good reports since."""
+    without = sorted({*(spec.without_workers or ()), *request.kept_out}) if spec.task else None
+    fields = msgspec.to_builtins(spec) | {"without_workers": without or None, "without_shards": None}
+    fields["deadline_s"] = max(spec.deadline_s, request.deadline_s)
     if request.shared_with is not None:
         fields["shared_with"] = request.shared_with or None
     if request.labels is not None:
         fields["labels"] = {key: value for key, value in request.labels.items() if key} or None
-    asked = Submission.parse(to_json(fields | {"from_job": old.id}))
-    await reducer.jobs.submit(request.new_id, asked, old.owner)
-    return True
+    return Submission.parse(to_json(fields | {"from_job": request.old_id}))._replace(is_typed=False)
+
+
+async def _hold_shares(reducer: Reducer, jobs: list[PackedJob]) -> None:
+    """Before the jobs exist, so that no team reads one meanwhile."""
+
+    def owned() -> list[Closed]:
+        return [one for one in (unpack_closed(job.closed) for job in jobs) if one.summary.owner]
+
+    state, holds = reducer.state, {}
+    for closed in await asyncio.to_thread(owned):
+        if not ((key := closed.key) in reducer.ports.archive or key in state.unarchived or key in state.jobs):
+            holds[place_of(closed)] = partial(Amendment.holding, in_spec=closed.summary.shared_with or ())
+    await amend_all(reducer.ports.store, holds)
 
 
 async def _note_lost_late(reducer: Reducer, jobs: LostLate, tags: LateTags) -> None:

@@ -186,7 +186,7 @@ class Archive:
             counted = {
                 key: Record(key, closed.closed_ms, 0, pack_reports(reports))
                 for key, closed, reports in jobs
-                if reports and reports.rows and self._lacks_reports(key, closed.closed_ms)
+                if reports and reports.rows and self._lacks_reports(key, closed.closed_ms, closed)
             }
             self._counted.store.append(list(counted.values()))
             new = {key: closed for key, closed, _ in jobs if self._results.needs(key)}
@@ -194,8 +194,10 @@ class Archive:
 
         await self._write(put)
 
-    def _lacks_reports(self, key: int, closed_ms: int) -> bool:
-        is_kept = closed_ms >= self._expired_before_ms and not self._is_deleted(key)
+    def _lacks_reports(self, key: int, closed_ms: int, closed: Closed | None = None) -> bool:
+        """`closed` is the job's result, if that may not be stored yet."""
+        is_deleted = self.amendments.is_deleted(key, closed) if closed else self._is_deleted(key)
+        is_kept = closed_ms >= self._expired_before_ms and not is_deleted
         return is_kept and self._counted.store.index.get(key) is None
 
     def _is_deleted(self, key: int) -> bool:
@@ -727,6 +729,11 @@ class Archive:
             return jobs
 
         return await self._read(export)
+
+    async def export_broken_late(
+        self, keys: list[int], max_bytes: int
+    ) -> list[tuple[int, bytes, list[Debt]]]:
+        return await self._read(lambda: self._late.packed_broken(keys, max_bytes))
 
     def _packed(
         self, key: int, result: Record | None, counted: Record | None, late: bytes | None, only_late: bool

@@ -356,6 +356,17 @@ class LateReports:
                 is_given = found and found.is_whole and (found.reports.rows or found.is_restored)
                 yield pack_pieces([found.reports]) if found and is_given else None
 
+    def packed_broken(self, keys: Sequence[int], max_bytes: int) -> list[tuple[int, bytes, list[Debt]]]:
+        """For a backup, the first few broken chains: each one's key, its readable rows, and its debts."""
+        found = []
+        for chain in map(self.read, sorted(self.broken().keys() & keys)):
+            if chain and not chain.is_whole:
+                rows = pack_pieces([chain.reports]) if chain.reports.rows else b""
+                found.append((chain.key, rows, _debts(chain)))
+                if (max_bytes := max_bytes - len(rows)) <= 0:
+                    break
+        return found
+
     def read_parts(self, key: int, tag: int, parts: Collection[int]) -> Reports | None:
         """These parts, `ranked`, as they were when the chain had this tag. None if that cannot be told."""
         with suppress(_NotPlain):

@@ -159,7 +159,12 @@ async def restore(ledger: Store, saved: dict[bytes, bytes], is_current: bool) ->
     async def with_restored(restored: Tokens, tokens: Tokens) -> Tokens:
         shut_out = {name.decode() for key, name in (await _revocations(ledger)).items() if key not in saved}
         restored = {name: one for name, one in restored.items() if name not in shut_out}
-        return await _without_revoked(ledger, restored) | await _without_revoked(ledger, tokens)
+        rotated = {
+            name: replace(one, quota=tokens[name].quota)
+            for name, one in restored.items()
+            if name in tokens and one.previous == tokens[name].sha256
+        }
+        return await _without_revoked(ledger, restored) | await _without_revoked(ledger, tokens | rotated)
 
     on, off = (unpack_tokens(saved.get(key)) for key in (TOKENS_KEY, UNCONFIRMED_KEY))
     await _check_all_can_read(ledger, on if is_current else {})

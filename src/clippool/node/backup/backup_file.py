@@ -21,6 +21,7 @@ from clippool.model.errors import Conflict, Invalid
 from clippool.model.files import sync_folder
 from clippool.model.rows import Rows
 from clippool.model.spec import key_of
+from clippool.protocol.job.amendments import Amendments, tombstone
 from clippool.protocol.reports.values import Closed, Reports
 from clippool.storage.encoding import (
     CheckedJob,
@@ -93,6 +94,13 @@ def _fingerprint(number: int, late: bytes | None) -> tuple[int, ...]:
         return ()
     blank = _row(number, PackedJob(b"", None, bytes(size)))[-1]
     return (size << 32 | int.from_bytes(late[-4:], "little") ^ int.from_bytes(blank[-4:], "little"),)
+
+
+def screened(job: CheckedJob, amended: Amendments) -> CheckedJob:
+    """The job, or only its tombstone if it is deleted."""
+    if not amended.deleted or not amended.is_deleted(job.closed.key, job.closed):
+        return job
+    return CheckedJob(closed := tombstone(job.closed), PackedJob(pack_closed(closed), None, None))
 
 
 class Writer:

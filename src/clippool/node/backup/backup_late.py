@@ -15,7 +15,7 @@ from clippool.protocol.placement.partitions import PARTITIONS, PartitionMap
 from clippool.server.supervised import Listing
 from clippool.storage.encoding import is_one_slice, unpack_reports
 from clippool.storage.index import Keys, mixed, partitions_of
-from clippool.storage.late_owed import table_of
+from clippool.storage.late_owed import Debt, table_of
 from clippool.storage.late_packed import tag_in
 from clippool.storage.late_tags import tags_of
 from clippool.storage.segment import TABLE
@@ -91,6 +91,14 @@ class LateCopies:
         for key, digest, late in copies:
             if digest != (next(of_small) if is_one_slice(late) else tag_in(late)):
                 self.unproven.setdefault(key, []).append(digest)
+
+    def note_broken(self, reducer: str, debts: list[Debt]) -> None:
+        """Its copies of these jobs have holes. No rows give the digests that it listed, so these stand in."""
+        listed, owed = self._listed[reducer], table_of(debts)
+        are_sound = ~np.isin(listed.keys, owed["key"])
+        self._listed[reducer] = listed._replace(
+            keys=listed.keys[are_sound], marks=listed.marks[are_sound], unpaid=np.append(listed.unpaid, owed)
+        )
 
     def wanted_from(self, reducer: str, jobs: Keys) -> Keys:
         """Those of the jobs for which it has late reports that were not copied yet."""

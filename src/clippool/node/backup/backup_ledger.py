@@ -8,12 +8,19 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from clippool.ledger.amendments import AMENDMENTS, restore_amendments
+from clippool.ledger.amendments import (
+    AMENDMENTS,
+    amendments_in,
+    read_held,
+    restore_amendments,
+)
 from clippool.ledger.credentials import USERS, add_user
 from clippool.ledger.limits import LIMITS, restore_limit
+from clippool.ledger.memory import MemoryStore
 from clippool.ledger.store import PAST_ALL, Store
 from clippool.ledger.tokens import REVOKED, TOKENS_KEY
 from clippool.ledger.verdicts import CLEARED, VERDICTS, change_ruling, unpack
+from clippool.model.amendments import JobPlace
 from clippool.model.fleet import Ruling
 from clippool.node.admin import tokens
 
@@ -36,6 +43,19 @@ async def restore(ledger: Store, saved: dict[bytes, bytes], is_current: bool = F
             await add_user(ledger, key[len(USERS) :].decode(), value.decode())
     await tokens.restore(ledger, saved, is_current)
     return sorted(await tokens.unconfirmed(ledger))
+
+
+async def vouched_for(ledger: Store, saved: dict[bytes, bytes]) -> set[JobPlace]:
+    """The jobs whose shares are off now, and were not in this current backup."""
+    return set(await read_held(ledger)) - {job for job, one in amendments_in(saved).items() if one.held}
+
+
+async def merged(current: dict[bytes, bytes], saved: dict[bytes, bytes]) -> dict[bytes, bytes]:
+    """What a ledger with the `current` keys would hold after a restore of the `saved` ones."""
+    tokens_keys = TOKENS_KEY, REVOKED  # which are judged together
+    news = {key: one for key, one in saved.items() if current.get(key) != one or key.startswith(tokens_keys)}
+    await restore(ledger := MemoryStore(current), news, is_current=True)
+    return await read(ledger)
 
 
 def _restored(saved: Ruling, stored: Ruling | None) -> Ruling | None:

@@ -12,14 +12,16 @@ from array import array
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence, Set
 from contextlib import suppress
+from functools import cached_property
 from itertools import filterfalse
 from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
-from clippool.ledger.amendments import amendments_in, read_after
+from clippool.ledger.amendments import amend_all, amendments_in, read_after, read_held
 from clippool.ledger.partitions import read_map
 from clippool.model.amendments import Amendment, JobPlace
 from clippool.model.cluster import Node
@@ -32,11 +34,23 @@ from clippool.node.backup import backup_file, backup_ledger
 from clippool.node.backup.backup_file import Writer
 from clippool.node.backup.backup_late import LateCopies
 from clippool.node.backup.reach import Reach, about_short, reach
+from clippool.protocol.job.amendments import Amendments
 from clippool.protocol.placement.layout import reducers_of
 from clippool.protocol.placement.partitions import PARTITIONS, PartitionMap, majority
 from clippool.protocol.reports.late import are_awaited
 from clippool.protocol.reports.values import NO_REPORTS, Closed
-from clippool.server.supervised import Export, LateTags, Listing, ListJobs, LostLate, Outcome, Restore
+from clippool.server.supervised import (
+    BROKEN_LATE_FORMAT,
+    BrokenLate,
+    Export,
+    ExportBroken,
+    LateTags,
+    Listing,
+    ListJobs,
+    LostLate,
+    Outcome,
+    Restore,
+)
 from clippool.storage.encoding import CheckedJob, PackedJob, checked, pack_closed, unpack_reports
 from clippool.storage.index import Keys
 from clippool.storage.late_owed import Debt, debts_in, table_of
@@ -55,9 +69,11 @@ WITHOUT_LEDGER = "the latest tokens, shares, limits and bans, since the ledger h
 Home = tuple[Node, int]
 
 
-class Summary(msgspec.Struct):
+class Summary(msgspec.Struct, dict=True):
     jobs: int = 0
-    open: list[str] = []  # in a backup: left out, as they had not closed
+    open: list[
+        str
+    ] = []  # left out, as they had not closed. In a restore, the cluster has its own by these ids
     without_reports: list[str] = []  # their reports had not expired, yet no good copy was found
     conflicting: list[str] = []  # in a restore: left alone, as the cluster has another job by that id
     without_late: list[str] = []  # too few replicas could give the backup their late reports
@@ -68,12 +84,29 @@ class Summary(msgspec.Struct):
     file: str | None = None  # in a backup: where it went
     interrupted: list[str] = []  # in a restore: they were open in the backup, and are now cancelled
     whole_at: str | None = None  # a continuous backup has all that was confirmed by then
+    shares_off: int = (
+        0  # in a restore: jobs whose shares wait for their owners or an operator to confirm them
+    )
 
-    def excuse(self, amendments: Mapping[JobPlace, Amendment]) -> None:
+    @cached_property
+    def _places(self) -> dict[str, set[JobPlace]]:
+        return {}
+
+    def name(self, closed: Closed) -> str:
+        """Its id, for a list that `excuse` may shorten."""
+        self._places.setdefault(closed.summary.id, set()).add((closed.accepted_ms, closed.key))
+        return closed.summary.id
+
+    def excuse(self, amended: Amendments) -> None:
         """A deleted job lacks nothing, though its replicas may have erased it while it was being copied."""
-        deleted = {key for (_, key), one in amendments.items() if one.is_deleted}
+
+        def is_deleted(job_id: str) -> bool:
+            return all(
+                accepted_ms in amended.deleted.get(key, ()) for accepted_ms, key in self._places[job_id]
+            )
+
         for ids in self.without_reports, self.without_late:
-            ids[:] = [one for one in ids if key_of(one) not in deleted]
+            ids[:] = filterfalse(is_deleted, ids)
 
 
 class Copied(NamedTuple):
@@ -81,6 +114,13 @@ class Copied(NamedTuple):
     listed: Keys  # the jobs that some replica has
     tried: Keys  # of those, the ones that there was room for
     written: Keys
+    interrupted: list[int]  # of those, the ones whose results a restore made
+
+
+def take_all(amended: Amendments, news: Mapping[JobPlace, Amendment]) -> Amendments:
+    for job, amendment in news.items():
+        amended.take(job, amendment)
+    return amended
 
 
 async def _cluster(operator: Operator) -> tuple[dict[str, Home], PartitionMap]:
@@ -113,6 +153,11 @@ def _checked(jobs: dict[int, PackedJob | None]) -> dict[int, CheckedJob | None]:
     return {key: job and checked(job) for key, job in jobs.items()}
 
 
+def _is_interrupted(closed: Closed) -> bool:
+    result = closed.job.result if closed.is_restored and b'"interrupted"' in closed.body else None
+    return bool(result and result.interrupted)
+
+
 def _as_first_closed(job: CheckedJob) -> PackedJob:
     if not job.closed.is_from_backup:
         return job.packed
@@ -122,26 +167,40 @@ def _as_first_closed(job: CheckedJob) -> PackedJob:
 
 async def back_up(operator: Operator, path: Path) -> Summary:
     """In an outage it saves what it can, under another name."""
-    with backup_file.writing(path) as writer:
-        summary = await _Backup(operator, writer).run()
-        try:
+
+    async def read_ledger() -> bool:
+        with suppress(Unavailable):
             writer.header.ledger = await backup_ledger.read(operator.ledger)
-        except Unavailable:
+            take_all(amended, amendments_in(writer.header.ledger))
+            return True
+        return False
+
+    with backup_file.writing(path) as writer:
+        amended = Amendments()
+        knows_deletions = await read_ledger()  # of which a reducer that is cut off has not heard
+        summary = await _Backup(operator, writer, amended=amended).run(asks_ledger=knows_deletions)
+        if not await read_ledger() or not knows_deletions:
             summary.lacks.append(WITHOUT_LEDGER)
-        summary.excuse(amendments_in(writer.header.ledger))
+        summary.excuse(amended)
         writer.header.lacks = summary.lacks
         summary.file = str(backup_file.incomplete(path) if summary.lacks else path)
         return summary
 
 
 async def copy_some(
-    operator: Operator, writer: Writer, now: Reach, keys: Keys, max_bytes: int, only_late: Set[int]
+    operator: Operator,
+    writer: Writer,
+    now: Reach,
+    keys: Keys,
+    max_bytes: int,
+    only_late: Set[int],
+    amended: Amendments | None = None,
 ) -> Copied:
     """Copy these ascending jobs, and wait for no reducer. One that fails is dropped from `now`.
 
     The caller has the counted reports of the jobs of `only_late`, so those may be left out.
     """
-    return await _Backup(operator, writer, keys, max_bytes, only_late).run_once(now)
+    return await _Backup(operator, writer, keys, max_bytes, only_late, amended).run_once(now)
 
 
 class _Backup:
@@ -152,7 +211,10 @@ class _Backup:
         only: Keys | None = None,
         max_bytes: float = float("inf"),
         only_late: Set[int] = frozenset(),
+        amended: Amendments | None = None,
     ) -> None:
+        self._amended, self._summary = amended or Amendments(), Summary()
+        self._deleted, self._interrupted = list[int](), list[int]()
         self._operator, self._writer, self._only, self._max_bytes = operator, writer, only, max_bytes
         self._only_late = only_late
         self._listed: Keys = np.zeros(0, np.uint64)  # of `only`
@@ -170,7 +232,8 @@ class _Backup:
         self._late = LateCopies()
         self._nodes: list[Node] = []  # as the reducers know them
 
-    async def run(self) -> Summary:
+    async def run(self, *, asks_ledger: bool = True) -> Summary:
+        self._nodes = [] if asks_ledger else self._operator.config.nodes
         copied: dict[str, set[int]] = {}  # by reducer, the partitions that were copied from it
         give_up_at, has_given_up = None, False
         while True:
@@ -226,9 +289,14 @@ class _Backup:
                 del now.answers[name]
         summary = await self._finish([homes[name] for name in now.answers])
         summary.without_late = await self._copy_late(homes, now.map)
-        return Copied(summary, self._listed, self._seen, np.array(self._written, np.uint64))
+        return Copied(
+            summary, self._listed, self._seen, np.array(self._written, np.uint64), self._interrupted
+        )
 
     def _add(self, jobs: dict[int, CheckedJob]) -> None:
+        jobs = {key: backup_file.screened(job, self._amended) for key, job in jobs.items()}
+        self._deleted += [key for key, job in jobs.items() if job.closed.is_deleted]
+        self._interrupted += [key for key, job in jobs.items() if _is_interrupted(job.closed)]
         self._writer.add([_as_first_closed(job) for job in jobs.values()])
         self._written.extend(jobs)
         for closed, packed, *_ in jobs.values():
@@ -241,8 +309,10 @@ class _Backup:
         """Merge in what each replica has beyond the first. Returns the jobs for which too few could."""
         written = np.frombuffer(self._written, np.uint64)
         order = written.argsort()
+        order = order[~np.isin(written.take(order), np.array(self._deleted, np.uint64))]
         ascending, silent = written.take(order), set[str]()
-        for name in self._late.reducers() if len(written) else ():
+        takes_broken = self._only is not None and partition_map.known_format >= BROKEN_LATE_FORMAT
+        for name in self._late.reducers() if len(ascending) else ():
             keys = self._late.wanted_from(name, ascending)
             with suppress(Unavailable):
                 while len(keys) and name in homes:
@@ -255,6 +325,12 @@ class _Backup:
                             self._has_counted[number - 1] = False
                     self._note_late(name, _checked(page))
                     keys = keys[len(page) :]
+                if name in homes and takes_broken:
+                    keys = self._late.wanted_from(name, ascending)
+                    await self._copy_broken(
+                        name, homes[name], keys, order.take(ascending.searchsorted(keys)) + 1
+                    )
+                    keys = keys[:0]
             if len(keys):
                 silent.add(name)
         closed_ms = np.frombuffer(self._closed_ms, np.uint64).take(order)
@@ -282,6 +358,8 @@ class _Backup:
             digests["tag"][at] = self._writer.late_tag(int(order[jobs[at]]) + 1) or digests["tag"][at]
         self._writer.add_digests(digests)
         tags = self._late.unproven | lacked
+        for key in self._deleted:
+            tags.pop(key, None)
         if self._only is not None:
             # A series copies these again once a quorum answers, and no tag of this copy need fit that one.
             is_lost = self._late.show_loss(ascending, closed_ms, silent) | is_awaited
@@ -290,7 +368,8 @@ class _Backup:
         rows = order.take(ascending.searchsorted(np.fromiter(tags, np.uint64, len(tags)))) + 1
         header.late_tags = dict(zip(rows.tolist(), tags.values(), strict=True))
         return [
-            self._writer.closed(number).summary.id for number in (order[is_short & ~has_expired] + 1).tolist()
+            self._summary.name(self._writer.closed(number))
+            for number in (order[is_short & ~has_expired] + 1).tolist()
         ]
 
     def _note_late(self, name: str, jobs: dict[int, CheckedJob | None]) -> None:
@@ -351,16 +430,29 @@ class _Backup:
         answer = await self._operator.link.call(home[0], export, list[PackedJob | None])
         return dict(zip(keys, answer, strict=False))
 
+    async def _copy_broken(self, name: str, home: Home, keys: Keys, numbers: NDArray[np.integer]) -> None:
+        """What is left of late reports that have a hole. With a series' earlier copy, they may be whole."""
+        wanted = dict(zip(keys.tolist(), numbers.tolist(), strict=True))
+        while wanted and (
+            found := await self._operator.link.call(
+                home[0], ExportBroken(home[1], list(wanted)), list[BrokenLate]
+            )
+        ):
+            self._late.note_broken(name, [debt for one in found for debt in one.debts])
+            for key, rows, _ in found:
+                if (number := wanted.pop(key)) and rows:
+                    self._writer.add_late(number, rows)
+
     async def _finish(self, homes: list[Home]) -> Summary:
         """Ask every reducer for the jobs that have no good copy yet."""
-        summary, incomplete = Summary(), sorted(self._incomplete)
+        summary, incomplete = self._summary, sorted(self._incomplete)
         for at in range(0, len(incomplete), PAGE_JOBS):
             best = await self._best_copies(homes, incomplete[at : at + PAGE_JOBS])
             found = [saved for saved in best.values() if saved]
             self._add({key: saved for key, saved in best.items() if saved})
             summary.damaged += 0 if self._silent else len(best) - len(found)
             summary.without_reports += [
-                s.closed.summary.id for s in found if _lacks_reports(self._operator, s)
+                summary.name(s.closed) for s in found if _lacks_reports(self._operator, s)
             ]
         keys = np.fromiter(self._open, np.uint64, len(self._open))
         summary.open = sorted(self._open[key] for key in keys[~np.isin(keys, self._seen)].tolist())
@@ -395,14 +487,24 @@ async def restore(operator: Operator, path: Path, is_current: bool = False) -> S
     header = backup_file.read_header(path)
     summary = Summary(lacks=header.lacks)
     summary.tokens_off = await backup_ledger.restore(operator.ledger, header.ledger, is_current)
-    await load(operator, backup_file.read(path), [backup_file.read_digests(path)], summary)
+    vouched = await backup_ledger.vouched_for(operator.ledger, header.ledger) if is_current else None
+    await load(operator, backup_file.read(path), [backup_file.read_digests(path)], summary, vouched)
+    summary.shares_off = len(await read_held(operator.ledger))
     return summary
 
 
 async def load(
-    operator: Operator, jobs: Iterator[CheckedJob | None], digests: list[Rows], summary: Summary
+    operator: Operator,
+    jobs: Iterator[CheckedJob | None],
+    digests: list[Rows],
+    summary: Summary,
+    vouched: Set[JobPlace] | None = None,
 ) -> None:
-    """Restore the jobs, which a thread reads, and then the `digests` of the late reports that they lack."""
+    """Restore the jobs, which a thread reads, and then the `digests` of the late reports that they lack.
+
+    New jobs' shares are left off, unless `vouched` is given. Those of its jobs are then turned on.
+    """
+    holds_shares = vouched is None
     pages, turn, silent = _pages(jobs, summary), asyncio.Lock(), set[str]()
     settled = array("Q")  # the jobs that come with their late reports, or with word of their loss
     additions = list[CheckedJob]()  # one that overtook its job would decide it without its counted reports
@@ -414,7 +516,10 @@ async def load(
                     return
             settled.extend(key_of(one.closed.summary.id) for one in page if one.packed.late or one.lacks_late)
             additions.extend(filter(_is_addition, page))
-            await _load_page(operator, list(filterfalse(_is_addition, page)), silent, summary)
+            await _load_page(operator, list(filterfalse(_is_addition, page)), silent, summary, holds_shares)
+            if vouched:
+                places = vouched & {(one.closed.accepted_ms, one.closed.key) for one in page}
+                await amend_all(operator.ledger, dict.fromkeys(places, Amendment.confirmed))
 
     lanes = [asyncio.create_task(work()) for _ in range(PAGES_AT_ONCE)]
     try:
@@ -423,13 +528,13 @@ async def load(
         for lane in lanes:
             lane.cancel()
     for page in _pages(iter(additions), summary):
-        await _load_page(operator, page, silent, summary)
+        await _load_page(operator, page, silent, summary, holds_shares)
     debts = np.concatenate([table_of([]), *digests])
     debts = debts[~np.isin(debts["key"], np.array(settled, np.uint64))]
     for at in range(0, len(debts), PAGE_DEBTS):
         await _send_debts(operator, debts_in(debts[at : at + PAGE_DEBTS]), silent)
     if summary.without_reports or summary.without_late:
-        summary.excuse((await read_after(operator.ledger, 0))[1])
+        summary.excuse(take_all(Amendments(), (await read_after(operator.ledger, 0))[1]))
 
 
 def _is_addition(saved: CheckedJob) -> bool:
@@ -437,12 +542,14 @@ def _is_addition(saved: CheckedJob) -> bool:
     return saved.packed.counted == b""
 
 
-async def _load_page(operator: Operator, page: list[CheckedJob], silent: set[str], summary: Summary) -> None:
+async def _load_page(
+    operator: Operator, page: list[CheckedJob], silent: set[str], summary: Summary, holds_shares: bool
+) -> None:
     """Each job goes to its first replica, which decides it without passing it on."""
 
     async def send(names: tuple[str, ...], jobs: list[CheckedJob]) -> list[Outcome]:
         replicas = {name: homes[name] for name in names if name in homes}
-        return await _restore_to(operator, replicas, majority(len(names)), jobs, silent)
+        return await _restore_to(operator, replicas, majority(len(names)), jobs, silent, holds_shares)
 
     homes, partition_map = await _cluster(operator)
     while page:
@@ -500,9 +607,9 @@ def _count(operator: Operator, saved: CheckedJob, outcome: Outcome, summary: Sum
         return
     summary.jobs += not _is_addition(saved)
     if (saved.lacks_late or outcome == "lacks") and not _has_expired(operator, saved.closed):
-        summary.without_late.append(saved.closed.summary.id)
+        summary.without_late.append(summary.name(saved.closed))
     if _lacks_reports(operator, saved):
-        summary.without_reports.append(saved.closed.summary.id)
+        summary.without_reports.append(summary.name(saved.closed))
 
 
 def _pages(jobs: Iterator[CheckedJob | None], summary: Summary) -> Iterator[list[CheckedJob]]:
@@ -513,7 +620,7 @@ def _pages(jobs: Iterator[CheckedJob | None], summary: Summary) -> Iterator[list
             continue
         page.append(saved)
         shards += saved.closed.summary.shards if saved.packed.counted or saved.packed.late else 0
-        size += len(saved.closed.body)
+        size += len(saved.closed.body) + len(saved.packed.counted or b"") + len(saved.packed.late or b"")
         if len(page) >= PAGE_RESULTS or shards >= PAGE_SHARDS or size >= PAGE_BYTES:
             yield page
             page, shards, size = [], 0, 0
@@ -522,7 +629,12 @@ def _pages(jobs: Iterator[CheckedJob | None], summary: Summary) -> Iterator[list
 
 
 async def _restore_to(
-    operator: Operator, homes: dict[str, Home], quorum: int, jobs: list[CheckedJob], silent: set[str]
+    operator: Operator,
+    homes: dict[str, Home],
+    quorum: int,
+    jobs: list[CheckedJob],
+    silent: set[str],
+    holds_shares: bool = False,
 ) -> list[Outcome]:
     """A loss of late reports is noted before its job exists, so that the job is never seen without it.
 
@@ -534,7 +646,7 @@ async def _restore_to(
     if lost:
         await _send(operator, homes, quorum, [], lost, tags, silent)
     packed = [one.packed._replace(late=None) if one.lacks_late else one.packed for one in jobs]
-    return await _send(operator, homes, quorum, packed, lost, tags, silent)
+    return await _send(operator, homes, quorum, packed, lost, tags, silent, holds_shares=holds_shares)
 
 
 async def _send(
@@ -546,6 +658,7 @@ async def _send(
     tags: LateTags,
     silent: set[str],
     debts: Sequence[Debt] = (),
+    holds_shares: bool = False,
 ) -> list[Outcome]:
     """Restore through any one replica, and repeat on the others what went straight into its archive.
 
@@ -569,6 +682,7 @@ async def _send(
                     takes_lacks=True,
                     late_tags=tags,
                     debts=list(debts),
+                    holds_shares=holds_shares and not outcomes,
                 )
                 some = await operator.link.call(node, request, list[Outcome])
             except Unavailable as error:

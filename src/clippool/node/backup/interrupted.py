@@ -51,19 +51,19 @@ def read_pieces(series: Series) -> tuple[dict[int, list[Piece]], int]:
                 damaged += 1
     for pieces in found.values():
         pieces.sort(key=lambda one: one.at_ms)
-        pieces[:] = [one for one in pieces if one.nonce == pieces[-1].nonce]
+        nonce = (entry_in(pieces) or pieces[-1]).nonce
+        pieces[:] = [one for one in pieces if one.nonce == nonce]
     return found, damaged
 
 
 def entry_in(pieces: list[Piece]) -> Entry | None:
-    values = (one.value for one in pieces if one.kind == "entry")
-    return next((msgspec.msgpack.decode(value, type=Entry) for value in values), None)
+    entries = (msgspec.msgpack.decode(one.value, type=Entry) for one in pieces if one.kind == "entry")
+    return max(entries, key=lambda one: one.accepted_ms, default=None)
 
 
-def lengthened_to(pieces: list[Piece]) -> float:
-    """The job's longer deadline in seconds, or 0."""
-    values = {one.value for one in pieces if one.kind == "standing"}
-    return max((msgspec.msgpack.decode(value, type=Standing)[1].deadline_s for value in values), default=0)
+def standings_in(pieces: list[Piece]) -> list[Standing]:
+    values = dict.fromkeys(one.value for one in pieces if one.kind == "standing")
+    return [msgspec.msgpack.decode(value, type=Standing) for value in values]
 
 
 def close_all(jobs: dict[int, list[Piece]], at_ms: int) -> Iterator[CheckedJob]:
@@ -73,8 +73,7 @@ def close_all(jobs: dict[int, list[Piece]], at_ms: int) -> Iterator[CheckedJob]:
         if not (entry := entry_in(pieces)):
             continue
         job = state.merge(Copy(key, entry, [], Reports(), Note(), 0), 0)
-        for value in dict.fromkeys(one.value for one in pieces if one.kind == "standing"):
-            redos, note = msgspec.msgpack.decode(value, type=Standing)
+        for redos, note in standings_in(pieces):
             state.merge(Copy(key, entry, redos, Reports(), note, 0), 0)
         for reports in (unpack_reports(one.value) for one in pieces if one.kind == "reports"):
             state.merge(Copy(key, entry, [], reports, Note(), 0), 0)

@@ -19,6 +19,7 @@ import msgspec
 from clippool.model.cluster import BackupView, Node
 from clippool.model.errors import Unavailable
 from clippool.node import link
+from clippool.node.backup.stores import REQUEST_TIMEOUT_S
 from clippool.node.children import running
 from clippool.node.config import BackupSettings, Config
 from clippool.node.folder import DataFolder
@@ -28,6 +29,9 @@ log = logging.getLogger(__name__)
 MAX_POLL_S = 2
 STALL_S = 30  # past its interval, before a silent shipper is ended. Each failure in a row adds as much again
 MAX_STALL_S = 600
+SLOWEST_BYTES_PER_S = (
+    2**16
+)  # an object that is being sent gets this much more time, up to the store's own limit
 STOP_TIMEOUT_S = 1
 # The shipper keeps some freed memory for its next part, since a first touch of a page costs more than a copy.
 SHIPPER_ENV = {
@@ -49,6 +53,7 @@ class Progress(msgspec.Struct):
     whole_at: float | None = None  # by the machine's monotonic clock, if the round caught up
     lacks: list[str] = []
     failure: str | None = None
+    sending: int | None = None  # within a round: it is about to call the store, with so many bytes
 
 
 class Standing(msgspec.Struct):
@@ -158,9 +163,13 @@ class Keeper:
             async with running(command, env, None, STOP_TIMEOUT_S, stdin=end, stdout=end):
                 theirs.close()
                 stall_s = 2 * self._settings.every_s + min(STALL_S * (1 + self._failures), MAX_STALL_S)
-                while line := await asyncio.wait_for(reader.readline(), stall_s):
+                sending_s = 0.0
+                while line := await asyncio.wait_for(reader.readline(), stall_s + sending_s):
                     if (progress := msgspec.json.decode(line, type=Progress)).failure:
                         return progress.failure
+                    sending_s = min((progress.sending or 0) / SLOWEST_BYTES_PER_S, REQUEST_TIMEOUT_S)
+                    if progress.sending is not None:
+                        continue
                     if progress.whole_at or progress.series != self._series:
                         self._whole_at = progress.whole_at
                     self._failures, self._series, self._news_at = 0, progress.series, time.monotonic()

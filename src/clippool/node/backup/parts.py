@@ -5,6 +5,7 @@ late reports. Each part has a list of its jobs and their marks. So what is saved
 known without reading any part. A job may be in several parts, of which only one has its counted reports.
 """
 
+import time
 from array import array
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
@@ -17,15 +18,15 @@ from clippool.model.errors import Invalid
 from clippool.model.rows import Rows
 from clippool.model.spec import key_of
 from clippool.node.backup import backup_file
-from clippool.node.backup.backup_file import InMemory
-from clippool.node.backup.series import CLOSED, MARKS, Series, number_of
-from clippool.protocol.job.amendments import Amendments, tombstone
+from clippool.node.backup.backup_file import InMemory, screened
+from clippool.node.backup.series import CLOSED, MARKS, RETRIES_S, Series, number_of
+from clippool.protocol.job.amendments import Amendments
 from clippool.protocol.reports.late import ranked
 from clippool.protocol.reports.values import NO_REPORTS
 from clippool.storage.archive import Kind
-from clippool.storage.encoding import CheckedJob, PackedJob, pack_closed, unpack_reports
+from clippool.storage.encoding import CheckedJob, unpack_reports
 from clippool.storage.folder import verified, with_checksum
-from clippool.storage.index import mixed
+from clippool.storage.index import Keys, mixed
 from clippool.storage.late_packed import union
 from clippool.storage.late_tags import unfound
 from clippool.storage.segment import TABLE
@@ -51,16 +52,20 @@ def marks_of(kind: Kind, records: Rows) -> Rows:
 
 
 def erasures_in(marks: Rows, amended: Amendments) -> Rows:
-    """The marks that a part gains once it has only tombstones of its deleted jobs."""
+    """The marks that a part gains once it has only tombstones of its deleted jobs.
+
+    Each deletion of a job by the same id gives another mark.
+    """
     erasures = marks[np.isin(marks["key"], np.fromiter(amended.deleted, np.uint64, len(amended.deleted)))]
-    erasures["mark"] = mixed(erasures["key"] ^ np.uint64(key_of("erased")))
+    earlier = np.array([len(amended.deleted[key]) - 1 for key in erasures["key"].tolist()], np.uint64)
+    erasures["mark"] = mixed(erasures["key"] ^ np.uint64(key_of("erased"))) + earlier
     return erasures
 
 
-def _screened(job: CheckedJob, amended: Amendments) -> CheckedJob:
-    if not amended.is_deleted(key_of(job.closed.summary.id), job.closed):
-        return job
-    return CheckedJob(closed := tombstone(job.closed), PackedJob(pack_closed(closed), None, None))
+def interruptions_of(keys: Keys) -> Keys:
+    """The marks which say that a restore made these jobs' results."""
+    marks: Keys = mixed(keys ^ np.uint64(key_of("interrupted")))
+    return marks
 
 
 def distinct(marks: Iterable[Rows]) -> Rows:
@@ -92,13 +97,15 @@ def read_marks(series: Series, names: Iterable[str]) -> dict[str, Rows]:
 
 
 def all_marks(series: Series) -> dict[str, Rows]:
-    """Of every part, even while a writer merges some."""
+    """Of every part that can be found, even while a writer merges some."""
     found = dict[str, Rows]()
-    while True:
-        names = series.sizes(CLOSED).keys()
+    for pause_s in 0, *RETRIES_S:
+        time.sleep(pause_s)
+        names = series.names(CLOSED)
         found |= read_marks(series, names - found.keys())
         if names <= found.keys():
-            return {name: found[name] for name in names}
+            break
+    return {name: found[name] for name in names & found.keys()}
 
 
 def _jobs_in(part: InMemory, digests: list[Rows]) -> Iterator[CheckedJob | None]:
@@ -186,7 +193,8 @@ def compact(
     """Rewrite the parts as one, less what is expired or deleted. Returns its name, or the damaged parts."""
     amended = amended or Amendments()
     parts, digests = [(name, series.get(CLOSED, name)) for name in names], list[Rows]()
-    marks = read_marks(series, names)
+    if len(marks := read_marks(series, names)) < len(names):
+        raise FileNotFoundError("another writer has merged one of the parts")
     if not all(found := list(read(parts, marks, digests))):
         return None, [name for name, data in parts if not is_sound(name, data)]
     jobs = [
@@ -194,7 +202,7 @@ def compact(
         if job.closed.closed_ms < expired_before_ms
         else job
         for job in sorted(
-            (_screened(job, amended) for job in found if job), key=lambda job: -job.closed.closed_ms
+            (screened(job, amended) for job in found if job), key=lambda job: -job.closed.closed_ms
         )
     ]
     with backup_file.writing_in_memory() as writer:
@@ -208,7 +216,6 @@ def compact(
         name = add(
             series, writer.contents(), distinct([held, erasures_in(held, amended)]), writer.has_reports
         )
-    for old in names:
-        series.delete(CLOSED, old)
-        series.delete(MARKS, old)
+    series.retire(CLOSED, names, [name])
+    series.delete(MARKS, *names)
     return name, []

@@ -34,11 +34,11 @@ class Reach(NamedTuple):
 
 
 async def reach(
-    link: Link, nodes: list[Node], known: PartitionMap | None = None, min_age_s: float = float("inf")
+    link: Link, nodes: list[Node], known: PartitionMap | None = None, *, with_jobs: bool = False
 ) -> Reach:
     async def ask(node: Node, index: int) -> Surveyed | None:
         with suppress(Unavailable):
-            asked = Survey(index, known.version if known else 0, min_age_s)
+            asked = Survey(index, known.version if known else 0, 0 if with_jobs else float("inf"))
             return await link.call(node, asked, Surveyed, SURVEY_TIMEOUT_S)
         return None
 

@@ -2,25 +2,28 @@
 
 import asyncio
 import hashlib
-from collections.abc import Callable, Collection
+from array import array
+from collections.abc import Callable, Collection, Iterable
 
 import msgspec
 import numpy as np
 
-from clippool.ledger.amendments import read_amendment
+from clippool.ledger.amendments import read_amendment, read_held
 from clippool.model.errors import NotFound, Unavailable
 from clippool.model.rows import Rows
 from clippool.model.spec import key_of
 from clippool.node.admin.operations import Operator
 from clippool.node.backup import backup_ledger, copying, interrupted, parts
 from clippool.node.backup.copying import Summary
-from clippool.node.backup.packs import Piece
 from clippool.node.backup.reach import reach
-from clippool.node.backup.series import CLOSED, LEDGER, Series
+from clippool.node.backup.series import CLOSED, LEDGER, MARKS, Series
 from clippool.protocol.job.outcome import iso_time
+from clippool.protocol.job.verdicts import kept_out
 from clippool.protocol.placement.layout import reducers_of
 from clippool.protocol.reports.values import Entry
-from clippool.server.supervised import Resume
+from clippool.server.supervised import KEPT_OUT_FORMAT, Resume
+from clippool.storage.encoding import CheckedJob
+from clippool.storage.index import Keys
 
 SUFFIX = "-resumed"
 MAX_ID_CHARS = 128
@@ -31,15 +34,14 @@ class Resumed(msgspec.Struct):
     refused: dict[str, str] = {}  # why, by the old id
 
 
-def _survey(series: Series) -> tuple[dict[int, list[Piece]], dict[str, Rows], int]:
-    """The jobs that have no result, each part's marks, and how many pieces are damaged.
+def _keys_in(marks: Iterable[Rows]) -> Keys:
+    return np.concatenate([np.zeros(0, np.uint64), *(one["key"] for one in marks)])
 
-    The pieces are read first, since a running cluster deletes them once it has saved the result.
-    """
-    jobs, damaged = interrupted.read_pieces(series)
-    marks, keys = parts.all_marks(series), np.fromiter(jobs, np.uint64, len(jobs))
-    closed = np.concatenate([keys[:0], *(one["key"] for one in marks.values())])
-    return {key: jobs[key] for key in keys[~np.isin(keys, closed)].tolist()}, marks, damaged
+
+def _survey(series: Series) -> tuple[dict[str, Rows], Keys]:
+    """Each part's marks, and the jobs that any list of marks has, even one whose part is gone."""
+    lists, marks = series.sizes(MARKS).keys(), parts.all_marks(series)
+    return marks, _keys_in((marks | parts.read_marks(series, lists - marks.keys())).values())
 
 
 async def restore(
@@ -47,26 +49,48 @@ async def restore(
 ) -> Summary:
     """The ledger, then the open jobs, then the closed ones from the newest back. It only reads the store."""
     last = await asyncio.to_thread(series.last_round)
-    summary = Summary(lacks=last.lacks, whole_at=iso_time(last.whole_at_ms) if last.whole_at_ms else None)
+    summary = Summary(lacks=last.lacks[:], whole_at=iso_time(last.whole_at_ms) if last.whole_at_ms else None)
     if not last.whole_at_ms and not last.lacks:
         summary.lacks = ["any job, since it has no record of a finished round"]
-    for saved in await asyncio.to_thread(list, series.values(LEDGER, dict[bytes, bytes])):
-        if saved is None:
-            summary.lacks.append("tokens, shares, limits and bans, whose copy is damaged")
-        else:
-            summary.tokens_off = await backup_ledger.restore(operator.ledger, saved, is_current)
-    jobs, marks, summary.damaged = await asyncio.to_thread(_survey, series)
+    copies = await asyncio.to_thread(list, series.values(LEDGER, dict[bytes, bytes]))
+    if None in copies:
+        summary.lacks.append("tokens, shares, limits and bans, whose copy is damaged")
+    keys = dict[bytes, bytes]()
+    for saved in filter(None, copies):
+        keys = await backup_ledger.merged(keys, saved) if keys else saved
+    summary.tokens_off = await backup_ledger.restore(operator.ledger, keys, is_current)
+    vouched = await backup_ledger.vouched_for(operator.ledger, keys) if is_current else None
 
+    # The pieces are read first, since a running cluster deletes them once it has saved the result.
+    jobs, summary.damaged = await asyncio.to_thread(interrupted.read_pieces, series)
+    marks, marked = await asyncio.to_thread(_survey, series)
+    entries = {key: interrupted.entry_in(pieces) for key, pieces in jobs.items()}
+    held = np.fromiter(jobs, np.uint64, len(jobs))
+    jobs = {key: jobs[key] for key in held[~np.isin(held, _keys_in(marks.values()))].tolist()}
     of_open = Summary()
-    await copying.load(operator, interrupted.close_all(jobs, last.at_ms), [], of_open)
-    ids = {entry.id for entry in map(interrupted.entry_in, jobs.values()) if entry}
+    await copying.load(operator, interrupted.close_all(jobs, last.at_ms), [], of_open, vouched)
+    ids = {entry.id for key in jobs if (entry := entries[key])}
     summary.interrupted = sorted(ids.difference(of_open.conflicting, of_open.too_new))
-    summary.too_new = of_open.too_new
+    summary.open, summary.too_new = sorted(of_open.conflicting), of_open.too_new
     jobs.clear()
     say("The open jobs are restored. Closed jobs follow, from the newest back")
 
-    digests = list[Rows]()
-    await copying.load(operator, parts.read(series.each(CLOSED), marks, digests), digests, summary)
+    def noted(job: CheckedJob | None) -> CheckedJob | None:
+        if job:
+            found.append(key := job.closed.key)
+            if (entry := entries.get(key)) and entry.accepted_ms > job.closed.accepted_ms:
+                summary.conflicting.append(entry.id)  # the open job's id is taken by an earlier one's result
+        return job
+
+    digests, found = list[Rows](), array("Q")
+    closed = map(noted, parts.read(series.each(CLOSED), marks, digests))
+    await copying.load(operator, closed, digests, summary, vouched)
+    if (unread := len(np.setdiff1d(marked, np.array(found, np.uint64)))) > summary.damaged:
+        summary.lacks.append(f"{unread:,} of the closed jobs that it lists")
+    if series.lost:
+        more = f" and {len(series.lost) - 1:,} more" * (len(series.lost) > 1)
+        summary.lacks.append(f"whatever is in these objects, which cannot be found: {min(series.lost)}{more}")
+    summary.shares_off = len(await read_held(operator.ledger))
     return summary
 
 
@@ -82,7 +106,7 @@ def resumed_id(job_id: str) -> str:
 
 async def resume(operator: Operator, series: Series, only: Collection[str] = ()) -> Resumed:
     """Submit a job with `from_job` for each interrupted one, as its owner. Safe to repeat."""
-    jobs = (await asyncio.to_thread(_survey, series))[0]
+    jobs = (await asyncio.to_thread(interrupted.read_pieces, series))[0]
     entries = [
         one for one in map(interrupted.entry_in, jobs.values()) if one and (not only or one.id in only)
     ]
@@ -95,12 +119,21 @@ async def resume(operator: Operator, series: Series, only: Collection[str] = ())
         for old in some:
             try:
                 amended = await read_amendment(operator.ledger, (old.accepted_ms, key := key_of(old.id)))
-                deadline_s = interrupted.lengthened_to(jobs[key])
-                request = Resume(
-                    home[1], old.id, resumed_id(old.id), amended.teams, amended.labels, deadline_s
-                )
+                standings = interrupted.standings_in(jobs[key])
+                deadline_s = max((note.deadline_s for _, note in standings), default=0)
+                redone = sorted({name for redos, _ in standings for name in kept_out(redos)})
+                if (
+                    old.spec.task
+                    and (redone or old.spec.without_workers)
+                    and now.map.known_format < KEPT_OUT_FORMAT
+                ):
+                    raise Unavailable("keeping its redone workers out needs every node to be upgraded")
+                changes = amended.teams, amended.labels, deadline_s, redone, amended.held
+                request = Resume(home[1], old.id, resumed_id(old.id), *changes)
                 if not amended.is_deleted and await operator.link.call(home[0], request, bool):
                     resumed.jobs[old.id] = request.new_id
+                elif only:
+                    resumed.refused[old.id] = "no restore has interrupted it, or it was deleted"
             except Unavailable as error:
                 resumed.refused[old.id] = str(error)
 

@@ -6,6 +6,7 @@ Late reports trickle in for minutes, so a copy that is made only for them leaves
 
 import asyncio
 import time
+from collections.abc import Set
 from contextlib import suppress
 
 import numpy as np
@@ -16,6 +17,7 @@ from clippool.model.rows import Rows
 from clippool.model.spec import key_of
 from clippool.node.admin.operations import Operator
 from clippool.node.backup import backup_file, copying, parts
+from clippool.node.backup.copying import Summary
 from clippool.node.backup.reach import Reach
 from clippool.node.backup.series import CLOSED, MARKS, Series
 from clippool.protocol.job.amendments import Amendments
@@ -25,6 +27,7 @@ from clippool.storage.index import Keys, partitions_of
 from clippool.storage.segment import TABLE
 
 PART_JOBS = 10_000
+CHECKED_AT_ONCE = 4 * parts.READERS
 MAX_RECENT = 2**18
 MAX_RETRY_S = 86_400
 
@@ -53,7 +56,7 @@ class ClosedSaver:
         self._series, self._operator, self._every_s = series, operator, every_s
         self.damaged_parts: set[str] = set()
         self.amended = Amendments()
-        self._clean = 0, set[str]()  # the parts that have none of the first so many deleted jobs
+        self._clean: dict[str, int] = {}  # by part: it has none of the first so many deleted jobs
         self._forget()
 
     def _forget(self) -> None:
@@ -64,15 +67,26 @@ class ClosedSaver:
         self._waited: Keys | None = None  # the jobs left from the last round, or None if none may wait now
         # By key, the jobs that could not be saved whole: when to try again, and the last pause.
         self.troubled: dict[int, tuple[float, float]] = {}
-        self._ids: dict[int, str] = {}  # of those, where known
+        self._summaries: dict[int, Summary] = {}  # of the last tries at those, if they gave the job's id
+
+    @property
+    def names(self) -> Set[str]:
+        """The parts that it relies on."""
+        return self._parts
 
     def have_results(self, keys: set[int]) -> set[int]:
+        """Less the jobs that a restore has interrupted, whose pieces `resume` still needs."""
         asked = np.fromiter(keys, np.uint64, len(keys))
-        return set(asked[self._keys.has(asked)].tolist())
+        interrupted = set(asked[self._marks.has(parts.interruptions_of(asked))].tolist())
+        return set(asked[self._keys.has(asked)].tolist()) - (interrupted - self.amended.deleted.keys())
 
     def troubled_ids(self) -> list[str]:
-        keys = self.troubled.keys() - self.amended.deleted.keys()
-        return sorted(self._ids.get(key) or f"key {key:016x}" for key in keys)
+        ids = {f"key {key:016x}" for key in self.troubled.keys() - self._summaries.keys()}
+        for summary in {id(one): one for one in self._summaries.values()}.values():
+            summary.excuse(self.amended)
+            lacking = summary.without_late + summary.without_reports
+            ids.update(one for one in lacking if self._summaries.get(key_of(one)) is summary)
+        return sorted(ids)
 
     def has_waiting(self) -> bool:
         """Whether `save` left any late reports for the next round."""
@@ -93,7 +107,6 @@ class ClosedSaver:
         A reducer that fails is dropped from `reach`. With `may_wait`, a saved job that has got late reports
         since the last round is left for the next, by when it often has more.
         """
-        await asyncio.to_thread(self._read_marks)
         self._waited = self._unsaved["key"] if may_wait and self._cursors else None
         until = time.monotonic() + self._every_s
         unlisted = list(reach.answers)
@@ -105,7 +118,8 @@ class ClosedSaver:
             if (is_done := not unlisted and not len(self._due())) or time.monotonic() > until:
                 return is_done
 
-    def _read_marks(self) -> None:
+    def read_marks(self) -> None:
+        """Call it before each round."""
         names = self._series.sizes(CLOSED).keys()
         self.damaged_parts.intersection_update(names)
         if self._parts - names:
@@ -150,9 +164,11 @@ class ClosedSaver:
         asked, others = len(reach.answers), self._unsaved["key"][~self._lack_only_late(self._unsaved)]
         only_late = set(keys[~np.isin(keys, others)].tolist())
         with backup_file.writing_in_memory() as writer:
-            copied = await copying.copy_some(self._operator, writer, reach, keys, parts.PART_BYTES, only_late)
+            copied = await copying.copy_some(
+                self._operator, writer, reach, keys, parts.PART_BYTES, only_late, self.amended
+            )
             data = writer.contents()
-        ids = {key_of(one): one for one in copied.summary.without_late + copied.summary.without_reports}
+        ids = {key_of(one) for one in copied.summary.without_late + copied.summary.without_reports}
         is_whole = np.isin(keys, copied.written) & ~np.isin(keys, np.array(list(ids), np.uint64))
         is_gone = ~np.isin(keys, copied.listed) & ~np.isin(partitions_of(keys), list(reach.short()))
         is_tried = np.isin(keys, copied.tried) | ~np.isin(keys, copied.listed)
@@ -161,14 +177,17 @@ class ClosedSaver:
         marks = self._unsaved[np.isin(self._unsaved["key"], copied.written)]
         is_short = ~np.isin(marks["key"], keys[is_whole])
         marks["mark"][is_short] = marks["key"][is_short]  # which says where the job lies, and no more
+        interruptions = marks[np.isin(marks["key"], np.array(copied.interrupted, np.uint64))]
+        interruptions["mark"] = parts.interruptions_of(interruptions["key"])
+        marks = np.append(marks, interruptions)
         if len(marks):
             self._parts.add(await asyncio.to_thread(parts.add, self._series, data, marks, writer.has_reports))
         self._note_saved(marks)
         self._unsaved = self._unsaved[~np.isin(self._unsaved["key"], keys[is_gone])]
-        self._ids |= ids
+        self._summaries |= dict.fromkeys(ids, copied.summary)
         for key in self.troubled.keys() & keys[is_whole | is_gone].tolist():
             del self.troubled[key]
-            self._ids.pop(key, None)
+            self._summaries.pop(key, None)
         for key in keys[is_tried & ~is_whole & ~is_gone].tolist():
             pause_s = min(2 * self.troubled.get(key, (0, self._every_s / 2))[1], MAX_RETRY_S)
             self.troubled[key] = time.monotonic() + pause_s, pause_s
@@ -195,16 +214,20 @@ class ClosedSaver:
 
     def _erase(self, expired_before_ms: float) -> None:
         """Rewrite the parts that have deleted jobs, for about one interval."""
-        if self._clean[0] != len(self.amended.deleted):
-            self._clean = len(self.amended.deleted), set()
-        unchecked = parts.read_marks(self._series, self._parts - self._clean[1] - self.damaged_parts)
-        until = time.monotonic() + self._every_s
-        for name, marks in unchecked.items():
-            if np.isin(parts.erasures_in(marks, self.amended)["mark"], marks["mark"]).all():
-                self._clean[1].add(name)
-            elif time.monotonic() < until:
+        deletions, until = sum(map(len, self.amended.deleted.values())), time.monotonic() + self._every_s
+        self._clean = {name: self._clean.get(name, 0) for name in self._parts - self.damaged_parts}
+        due = sorted((name for name, count in self._clean.items() if count < deletions), reverse=True)
+        due.sort(key=self._clean.__getitem__)
+        for at in range(0, len(due), CHECKED_AT_ONCE):
+            for name, marks in parts.read_marks(self._series, due[at : at + CHECKED_AT_ONCE]).items():
+                if np.isin(parts.erasures_in(marks, self.amended)["mark"], marks["mark"]).all():
+                    self._clean[name] = deletions
+                    continue
                 self._compact([name], expired_before_ms)
-        self._clean[1].intersection_update(self._parts)
+                if time.monotonic() > until:
+                    return
+            if time.monotonic() > until:
+                return
 
     def check(self, name: str) -> None:
         if name not in self.damaged_parts and not parts.is_sound(name, self._series.get(CLOSED, name)):

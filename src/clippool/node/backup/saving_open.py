@@ -2,29 +2,38 @@
 
 A quorum of replicas has every saved report between them, so a quorum is asked. A row that both send is stored
 once. A job's pieces stay until its result is in the series.
+
+What counts as saved follows from the packs that the series has now. So a new writer goes on from them, and a
+piece that is lost, or that another writer has dropped, is saved again.
 """
 
 import asyncio
-from collections.abc import Callable, Container
+import time
+from collections import Counter, defaultdict
+from collections.abc import Callable, Container, Iterator, Set
 from contextlib import suppress
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
 
 from clippool.model.errors import Unavailable
+from clippool.model.note import Note
 from clippool.node.backup import packs
-from clippool.node.backup.packs import PACK_BYTES, Piece
+from clippool.node.backup.packs import PACK_BYTES, Piece, Standing
 from clippool.node.backup.reach import Reach
 from clippool.node.backup.series import OPEN, Series
 from clippool.node.link import Link
+from clippool.protocol.job.notes import add_up
 from clippool.protocol.placement.layout import reducers_of
 from clippool.protocol.placement.partitions import partition_of
+from clippool.protocol.reports.late import stamps_of
 from clippool.protocol.reports.names import names_of
 from clippool.protocol.reports.singles import padded
 from clippool.protocol.reports.values import Reports
 from clippool.server.changes import Change, Cursor, ExportOpen
-from clippool.storage.encoding import pack_reports
+from clippool.storage.encoding import pack_reports, unpack_reports
 from clippool.storage.index import Keys, row_hashes
 
 PAGE_JOBS = 250
@@ -32,18 +41,49 @@ MERGED_AT_ONCE = 32
 SMALL_PACK_BYTES = PACK_BYTES // 8
 TIDIED_BYTES = 4 * PACK_BYTES  # read in one step
 
-Head = tuple[Piece, int]  # a piece without its value, and its size
+HaveResults = Callable[[set[int]], set[int]]
+
+
+class _Head(NamedTuple):
+    """What is remembered of a piece."""
+
+    piece: Piece  # without its value
+    size: int
+    digest: int
+    lasting: Note | None  # of a standing: the facts that every later one has too
+
+    @staticmethod
+    def of(piece: Piece) -> "_Head":
+        lasting, sender = None, ""
+        if piece.kind == "standing":
+            note, sender = msgspec.msgpack.decode(piece.value, type=Standing)[1], piece.replica
+            lasting = Note(cancelled=note.cancelled, failed=note.failed, deadline_s=note.deadline_s)
+        digest = hash((piece.key, piece.nonce, sender, piece.value))
+        return _Head(piece._replace(value=b""), len(piece.value), digest, lasting)
+
+    def follows(self, earlier: "_Head") -> bool:
+        """False if the replica has forgotten something since that standing, as on an old disk."""
+        own, theirs = self.lasting or Note(), earlier.lasting or Note()
+        return self.piece.redos >= earlier.piece.redos and add_up([own, theirs]) == own
 
 
 @dataclass
 class _Job:
-    """What the series has of an open job."""
+    """What the replicas have sent of an open job. Each dict is by replica."""
 
     nonce: int | None = None
-    cursors: dict[str, Cursor] = field(default_factory=dict)  # by replica, as are the next two
+    cursors: dict[str, Cursor] = field(default_factory=dict)
     versions: dict[str, int] = field(default_factory=dict)
-    standings: dict[str, int] = field(default_factory=dict)  # hashes
-    hashes: Keys = field(default_factory=lambda: np.zeros(0, np.uint64))  # of each cell's latest row
+    standings: dict[str, int] = field(default_factory=dict)  # digests
+    # The digests and times of the standings that the series had before that one was asked for.
+    outdated: dict[str, set[tuple[int, int]]] = field(default_factory=dict)
+
+
+class _Rows:
+    """The rows that the series has of an open job."""
+
+    def __init__(self) -> None:
+        self.hashes: Keys = np.zeros(0, np.uint64)  # of each cell's latest row
 
     def take_new(self, reports: Reports) -> Reports:
         rows = reports.array
@@ -54,7 +94,7 @@ class _Job:
         if is_new.all():
             return reports
         kept = rows.view((np.void, rows.itemsize)).compress(is_new).tobytes()
-        stamps = np.frombuffer(reports.stamps, np.uint64)[is_new].tobytes()
+        stamps = stamps_of([reports])[is_new].tobytes()
         return Reports(kept, names_of(rows["worker"][is_new], reports.names), reports.metrics, stamps)
 
 
@@ -64,25 +104,74 @@ class OpenSaver:
     def __init__(self, series: Series, link: Link) -> None:
         self._series, self._link = series, link
         self._jobs: dict[int, _Job] = {}
-        self._packs: dict[str, list[Head]] = {}
+        self._rows = defaultdict[tuple[int, int], _Rows](_Rows)  # by key and nonce
+        self._packs: dict[str, list[_Head]] = {}
+        self._before: dict[tuple[int, int], list[_Head]] = {}  # entries and standings, as this round began
         self._unsaved: list[Piece] = []
         self._damaged: set[str] = set()
+        self._listed: set[int] = set()  # the jobs that were open in the last round
+        self.has_waiting = False  # whether `save` left any job for the next round
 
-    async def save(self, reach: Reach, at_ms: int) -> None:
-        """A reducer that fails is dropped from `reach`, and another is asked in its place."""
-        if self._packs.keys() - await asyncio.to_thread(self._series.sizes, OPEN):
-            self._jobs, self._packs = {}, {}
-        keys = {key for answer in reach.answers.values() for key in answer.open}
-        self._jobs = {key: self._jobs.get(key) or _Job() for key in keys}
+    @property
+    def names(self) -> Set[str]:
+        """The packs that it relies on."""
+        return self._packs.keys()
+
+    async def save(self, reach: Reach, at_ms: int, have_results: HaveResults, *, may_wait: bool) -> None:
+        """A reducer that fails is dropped from `reach`, and another is asked in its place.
+
+        With `may_wait`, a job that is new since the last round is left for the next, by when a short one has
+        closed. So is a job whose result is saved, unless a quorum has it open: a minority may be cut off.
+        """
+        await asyncio.to_thread(self._read_packs)
+        listers = Counter(key for answer in reach.answers.values() for key in answer.open)
+        of_few = {key for key, count in listers.items() if count < reach.map.placement_of(key).quorum}
+        listed = listers.keys() - have_results(of_few)
+        keys = listed & self._listed if may_wait else listed
+        self._listed, self.has_waiting = listed, keys != listed
+        self._jobs, self._before = {key: self._jobs.get(key) or _Job() for key in keys}, {}
+        for head in self._heads():
+            if head.piece.kind != "reports":
+                self._before.setdefault(head.piece[:2], []).append(head)
         while wanted := self._wanted(reach):
             for name, some in wanted.items():
                 await self._copy_from(reach, name, some, at_ms)
         await self._flush()
 
+    def _heads(self) -> Iterator[_Head]:
+        return (head for heads in self._packs.values() for head in heads)
+
+    def _read_packs(self) -> dict[str, int]:
+        """Catch up with what other writers have added and deleted. Returns the packs' sizes."""
+        sizes = self._series.sizes(OPEN)
+        for name in sorted(sizes.keys() - self._packs.keys()):
+            with suppress(FileNotFoundError):  # another writer has merged it
+                self._packs[name] = list(map(_Head.of, pieces := self._read(name)))
+                for piece in pieces:
+                    if piece.kind == "reports":
+                        self._rows[piece[:2]].take_new(unpack_reports(piece.value))
+        self._miss([head for name in self._packs.keys() - sizes for head in self._packs.pop(name)])
+        return sizes
+
+    def _miss(self, heads: list[_Head]) -> None:
+        """Have these pieces saved again, unless some pack still has them."""
+        present = {head.digest for head in self._heads()} if heads else ()
+        for piece, _, digest, _ in heads:
+            if digest in present:
+                continue
+            if piece.kind != "standing":
+                self._jobs.pop(piece.key, None)
+                self._rows.pop(piece[:2], None)
+            elif (job := self._jobs.get(piece.key)) and job.standings.get(piece.replica) == digest:
+                del job.standings[piece.replica]
+                job.versions.pop(piece.replica, None)
+
     def _wanted(self, reach: Reach) -> dict[str, list[int]]:
         voters, wanted = reach.voters(), dict[str, list[int]]()
         for name, answer in reach.answers.items():
             for key, version in answer.open.items():
+                if key not in self._jobs:
+                    continue
                 asked = voters[partition_of(key)][: (quorum := reach.map.placement_of(key).quorum)]
                 if (name in asked or len(asked) < quorum) and self._jobs[key].versions.get(name) != version:
                     wanted.setdefault(name, []).append(key)
@@ -116,14 +205,24 @@ class OpenSaver:
     def _take(self, replica: str, change: Change, at_ms: int) -> None:
         key, nonce = change.cursor.key, change.cursor.nonce
         blank = Piece(key, nonce or 0, "entry", replica, len(change.redos), at_ms, b"")
+        before = self._before.get(blank[:2], [])
         if self._jobs[key].nonce != nonce:
             self._jobs[key] = _Job(nonce, versions=self._jobs[key].versions)
-            self._unsaved.append(blank._replace(value=msgspec.msgpack.encode(change.entry)))
-        job, standing = self._jobs[key], msgspec.msgpack.encode((change.redos, change.note))
-        if job.standings.get(replica) != hash(standing):
-            self._unsaved.append(blank._replace(kind="standing", value=standing))
-        job.cursors[replica], job.standings[replica] = change.cursor, hash(standing)
-        for new in map(job.take_new, change.reports):
+            if change.entry and not any(head.piece.kind == "entry" for head in before):
+                self._unsaved.append(blank._replace(value=msgspec.msgpack.encode(change.entry)))
+        standing = blank._replace(kind="standing", value=msgspec.msgpack.encode((change.redos, change.note)))
+        job, head = self._jobs[key], _Head.of(standing)
+        earlier = [one for one in before if one.lasting and one.piece.replica == replica]
+        latest = max(earlier, key=lambda one: one.piece.at_ms, default=None)
+        if job.standings.get(replica, latest and latest.digest) != head.digest:
+            self._unsaved.append(standing)
+        job.cursors[replica], job.standings[replica] = change.cursor, head.digest
+        job.outdated[replica] = {
+            (one.digest, one.piece.at_ms)
+            for one in earlier
+            if one.digest != head.digest and head.follows(one)
+        }
+        for new in map(self._rows[blank[:2]].take_new, change.reports):
             if new.rows:
                 value = pack_reports(new, with_stamps=True)
                 self._unsaved.append(blank._replace(kind="reports", value=value))
@@ -132,75 +231,74 @@ class OpenSaver:
         pieces, self._unsaved = self._unsaved, []
         await asyncio.to_thread(self._add, pieces)
 
-    def _add(self, pieces: list[Piece]) -> None:
-        if pieces:
-            name = self._series.add(OPEN, max(one.at_ms for one in pieces), packs.pack(pieces))
-            self._packs[name] = _heads(pieces)
+    def _add(self, pieces: list[Piece]) -> list[str]:
+        if not pieces:
+            return []
+        name = self._series.add(OPEN, max(one.at_ms for one in pieces), packs.pack(pieces))
+        self._packs[name] = list(map(_Head.of, pieces))
+        return [name]
 
     def _read(self, name: str) -> list[Piece]:
-        """After damage, every open job is saved again, and the next `tidy` rewrites the pack."""
-        if not all(pieces := packs.unpack(self._series.get(OPEN, name))):
-            if name not in self._damaged:
-                self._jobs = {key: _Job() for key in self._jobs}
+        """What damage has cost is saved again, and the next `tidy` rewrites the pack."""
+        pieces = list(filter(None, found := packs.unpack(self._series.get(OPEN, name))))
+        if len(pieces) < len(found):
             self._damaged.add(name)
-        return list(filter(None, pieces))
+            had, self._packs[name] = self._packs.get(name, []), list(map(_Head.of, pieces))
+            self._miss(had)
+        return pieces
 
     def check(self, name: str) -> None:
         self._read(name)
 
     def tidy(
-        self,
-        have_results: Callable[[set[int]], set[int]],
-        lost_before_ms: float,
-        deleted: Container[int] = (),
+        self, have_results: HaveResults, lost_before_ms: float, deleted: Container[int] = (), for_s: float = 0
     ) -> None:
         """Delete the packs that nothing needs, and rewrite some that are small or mostly needless.
 
-        A job that the cluster lost never gets a result, so its pieces stay until `lost_before_ms`.
+        It goes on `for_s` while any has a deleted job. A job that the cluster lost never gets a result, so
+        its pieces stay until `lost_before_ms`.
         """
-        sizes = self._series.sizes(OPEN)
+        until, sizes = time.monotonic() + for_s, self._read_packs()
+        is_needed = self._needs(have_results, lost_before_ms)
+        needless, urgent, stale, small = list[str](), list[str](), list[str](), list[str]()
+        for name, heads in sorted(self._packs.items()):
+            if not (needed := sum(head.size for head in heads if is_needed(head))):
+                needless.append(name)
+            elif any(head.piece.key in deleted and not is_needed(head) for head in heads):
+                urgent.append(name)
+            elif name in self._damaged or 2 * needed < sum(head.size for head in heads):
+                stale.append(name)
+            elif sizes[name] < SMALL_PACK_BYTES:
+                small.append(name)
+        self._replace(needless, [])
+        due = urgent + stale + small * (len(small) >= MERGED_AT_ONCE)
         with suppress(FileNotFoundError):  # another writer has merged it
-            for name in _within_a_step([name for name in sizes if name not in self._packs], sizes):
-                self._packs[name] = _heads(self._read(name))
-            is_needed = self._needs(have_results, lost_before_ms)
-            stale, small = list[str](), list[str]()
-            for name in sorted(self._packs.keys() & sizes):
-                heads = self._packs[name]
-                if not (needed := sum(size for piece, size in heads if is_needed(piece))):
-                    self._delete([name])
-                elif name in self._damaged or 2 * needed < sum(size for _, size in heads):
-                    stale.append(name)
-                elif any(piece.key in deleted and not is_needed(piece) for piece, _ in heads):
-                    stale.insert(0, name)
-                elif sizes[name] < SMALL_PACK_BYTES:
-                    small.append(name)
-            names = _within_a_step(stale + small * (len(small) >= MERGED_AT_ONCE), sizes)
-            self._add([piece for name in names for piece in self._read(name) if is_needed(piece)])
-            self._delete(names)
+            while names := _within_a_step(due, sizes):
+                pieces = [one for name in names for one in self._read(name) if is_needed(_Head.of(one))]
+                self._replace(names, pieces)
+                due = due[len(names) :]
+                if time.monotonic() > until or set(urgent).isdisjoint(due):
+                    break
 
-    def _needs(
-        self, have_results: Callable[[set[int]], set[int]], lost_before_ms: float
-    ) -> Callable[[Piece], bool]:
-        pieces = [piece for heads in self._packs.values() for piece, _ in heads]
-        gone = {piece.key for piece in pieces} - self._jobs.keys()
-        done = have_results(gone) | gone - {piece.key for piece in pieces if piece.at_ms >= lost_before_ms}
-        latest: dict[tuple[int, int, str], tuple[int, int]] = {}
-        for key, nonce, kind, replica, redos, at_ms, _ in pieces:
-            if kind == "standing":
-                latest[key, nonce, replica] = max(latest.get((key, nonce, replica), (0, 0)), (redos, at_ms))
+    def _needs(self, have_results: HaveResults, lost_before_ms: float) -> Callable[[_Head], bool]:
+        heads = list(self._heads())
+        gone = {head.piece.key for head in heads} - self._jobs.keys() - self._listed
+        done = have_results(gone) | gone - {
+            one.piece.key for one in heads if one.piece.at_ms >= lost_before_ms
+        }
+        for job in self._rows.keys() - {head.piece[:2] for head in heads if head.piece.key not in done}:
+            del self._rows[job]
+        outdated = {one for job in self._jobs.values() for some in job.outdated.values() for one in some}
+        standings = {(head.digest, head.piece.at_ms) for head in heads if head.lasting} - outdated
+        latest = dict(sorted(standings))  # of those that are alike
         return lambda one: (
-            one.key not in done
-            and (one.kind != "standing" or latest[one.key, one.nonce, one.replica] == (one.redos, one.at_ms))
+            one.piece.key not in done and (not one.lasting or latest.get(one.digest) == one.piece.at_ms)
         )
 
-    def _delete(self, names: list[str]) -> None:
+    def _replace(self, names: list[str], pieces: list[Piece]) -> None:
+        self._series.retire(OPEN, names, self._add(pieces))
         for name in names:
-            self._series.delete(OPEN, name)
             del self._packs[name]
-
-
-def _heads(pieces: list[Piece]) -> list[Head]:
-    return [(one._replace(value=b""), len(one.value)) for one in pieces]
 
 
 def _within_a_step(names: list[str], sizes: dict[str, int]) -> list[str]:

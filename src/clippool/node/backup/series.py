@@ -5,10 +5,15 @@
 
 No object ever changes, each has a name of its own, and they merge in any order. One is deleted only after all
 that matters in it is in another. So two writers at once, or one that is killed, do no harm.
+
+A round names the objects that the series then had, and an object leaves that list before it is deleted. So a
+reader can tell one that was merged from one that is lost.
 """
 
 import secrets
-from collections.abc import Iterator
+import time
+from collections import Counter
+from collections.abc import Callable, Collection, Iterator
 from contextlib import suppress
 from typing import TypeVar
 
@@ -22,6 +27,7 @@ from clippool.storage.folder import either_copy, twice
 FORMAT = 1
 CLOSED, MARKS, OPEN, LEDGER, ROUNDS = FOLDERS = "closed", "marks", "open", "ledger", "rounds"
 _END = f".v{FORMAT}"
+RETRIES_S = 0.1, 0.3, 1, 2, 4  # the pauses before an object that should be there is asked for again
 
 T = TypeVar("T")
 
@@ -30,10 +36,14 @@ class Round(msgspec.Struct, frozen=True):
     at_ms: int = 0
     whole_at_ms: int = 0  # the series has all that the cluster had confirmed by then
     lacks: list[str] = []  # in words
+    objects: dict[str, list[str]] = {}  # names by folder. Releases before 0.13 list none
 
 
 class Series:
-    def __init__(self, store: Store, name: str) -> None:
+    def __init__(self, store: Store, name: str, on_call: Callable[[int], None] = lambda _: None) -> None:
+        """`on_call` precedes each read, write and deletion, and gets the number of bytes to send."""
+        self._on_call, self._stated = on_call, Round()
+        self.lost: set[str] = set()  # the paths of objects that `each` should have found, and did not
         self._store, self._prefix = store, f"{name}/" if name else ""
         self.name, self.location = name, f"{store.location}/{name}".rstrip("/")
 
@@ -54,14 +64,27 @@ class Series:
         return name
 
     def put(self, folder: str, name: str, data: bytes) -> None:
+        self._on_call(len(data))
         self._store.put(self._prefix + path_of(folder, name), data)
 
     def get(self, folder: str, name: str) -> bytes:
+        self._on_call(0)
         return self._store.get(self._prefix + path_of(folder, name))
 
     def delete(self, folder: str, *names: str) -> None:
         for name in names:
+            self._on_call(0)
             self._store.delete(self._prefix + path_of(folder, name))
+
+    def retire(self, folder: str, names: Collection[str], heirs: Collection[str] = ()) -> None:
+        """Delete objects, now that `heirs` have all that matters in them."""
+        if not names:
+            return
+        rounds, last = list(self.sizes(ROUNDS)), self.last_round()
+        if not (stated := set(last.objects.get(folder, ()))).isdisjoint(names):
+            objects = last.objects | {folder: sorted(stated.difference(names).union(heirs))}
+            self.replace_rounds(rounds, msgspec.structs.replace(last, objects=objects))
+        self.delete(folder, *names)
 
     def delete_unfinished(self) -> None:
         """Those that a killed writer left in a folder. A writer that is still at one only fails its round."""
@@ -70,37 +93,56 @@ class Series:
                 if path.endswith(f"{_END}.partial"):
                     self._store.delete(path)
 
+    def names(self, folder: str) -> set[str]:
+        """The objects that are listed, and those that the last round says should be."""
+        listed = set(self.sizes(folder))
+        return listed if folder == ROUNDS else listed.union(self.last_round().objects.get(folder, ()))
+
     def each(self, folder: str) -> Iterator[tuple[str, bytes]]:
-        """Every object, highest number first. If a writer merges some meanwhile, the merged one follows."""
-        done = set[str]()
-        while True:
-            has_missed = False
-            for name in sorted(self.sizes(folder).keys() - done, reverse=True):
+        """Every object, highest number first. If a writer merges some meanwhile, the merged one follows.
+
+        One that stays away, though it has not been merged, goes into `lost`.
+        """
+        done, misses = set[str](), Counter[str]()
+        while names := self.names(folder) - done:
+            if tries := max(misses[name] for name in names):
+                time.sleep(RETRIES_S[tries - 1])
+            for name in sorted(names, reverse=True):
                 try:
                     data = self.get(folder, name)
                 except FileNotFoundError:
-                    has_missed = True
+                    misses[name] += 1
+                    if misses[name] <= len(RETRIES_S):
+                        continue
+                    self.lost.add(path_of(folder, name))
                 else:
                     yield name, data
                 done.add(name)
-            if not has_missed:
+            if names <= done:
                 return
 
-    def replace(self, folder: str, old: list[str], value: object) -> str:
-        """Store a small value in place of those objects, under a higher number."""
+    def add_value(self, folder: str, old: Collection[str], value: object) -> str:
+        """Store a small value under a higher number than those objects have."""
         number = max(map(number_of, old), default=0) + 1
-        name = self.add(folder, number, twice(msgspec.msgpack.encode(value)))
-        self.delete(folder, *old)
-        return name
+        return self.add(folder, number, twice(msgspec.msgpack.encode(value)))
 
     def values(self, folder: str, kind: type[T]) -> Iterator[T | None]:
-        """What `replace` stored, the latest first, with None for a damaged one."""
-        for _, stored in self.each(folder):
-            yield msgspec.msgpack.decode(data, type=kind) if (data := either_copy(stored)) else None
+        """What `add_value` stored, the latest first, with None for a damaged one."""
+        return (value_in(stored, kind) for _, stored in self.each(folder))
+
+    def replace_rounds(self, old: list[str], new: Round) -> None:
+        self.add_value(ROUNDS, old, new)
+        self.delete(ROUNDS, *old)
 
     def last_round(self) -> Round:
+        """If the store shows none now, as when its mount has gone, the last that it did show."""
         rounds = filter(None, self.values(ROUNDS, Round))
-        return max(rounds, key=lambda one: (one.whole_at_ms, one.at_ms), default=Round())
+        self._stated = max(rounds, key=lambda one: (one.whole_at_ms, one.at_ms), default=self._stated)
+        return self._stated
+
+
+def value_in(stored: bytes, kind: type[T]) -> T | None:
+    return msgspec.msgpack.decode(data, type=kind) if (data := either_copy(stored)) else None
 
 
 def path_of(folder: str, name: str) -> str:

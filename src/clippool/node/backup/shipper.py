@@ -12,8 +12,8 @@ from pathlib import Path
 
 import msgspec
 import uvloop
+from msgspec.structs import replace
 
-from clippool.ledger.amendments import amendments_in
 from clippool.ledger.store import Txn
 from clippool.model import limits
 from clippool.model.errors import ClippoolError, Unavailable
@@ -23,16 +23,19 @@ from clippool.node.backup import backup_ledger, copying
 from clippool.node.backup.keeper import Order, Progress
 from clippool.node.backup.reach import Reach, about_short, reach
 from clippool.node.backup.saving_closed import ClosedSaver
+from clippool.node.backup.saving_ledger import LedgerSaver
 from clippool.node.backup.saving_open import OpenSaver
 from clippool.node.backup.scrubbing import Scrubber
 from clippool.node.backup.series import CLOSED, LEDGER, OPEN, ROUNDS, Round, Series, path_of
 from clippool.node.backup.stores import open_store
 from clippool.node.link import Link
+from clippool.protocol.placement.partitions import PARTITIONS
 
 SERIES_KEY = b"backup/series"  # no backup holds it, so a restored cluster starts a series of its own
 LEDGER_TIMEOUT_S = 3
 CALL_TIMEOUT_S = 15
 NAMED_JOBS = 5
+RIVAL_ROUNDS = 3  # for so many intervals after its last round, another writer counts as being at work
 
 
 async def _series_name(operator: Operator) -> str:
@@ -50,31 +53,35 @@ class Shipper:
         self._reach: Reach | None = None
         self._open = OpenSaver(series, operator.link)
         self._closed = ClosedSaver(series, operator, self._every_s)
-        self._ledger: tuple[list[str], dict[bytes, bytes]] = [], {}  # its object's name, and its contents
+        self._ledger = LedgerSaver(series, self._closed.amended)
         self._last = series.last_round()
+        self._own_at_ms = 0  # of the last round that this writer recorded
         self._caught_up_at: float | None = None  # when the last round began, if it caught up with a quorum
-        self._scrubber = Scrubber(series, {OPEN: self._open.check, CLOSED: self._closed.check})
+        checks = {OPEN: self._open.check, CLOSED: self._closed.check, LEDGER: self._ledger.check}
+        self._scrubber = Scrubber(series, checks)
 
     async def save(self) -> Progress:
         """Open jobs go first, so that one which closes meanwhile is found in the archive.
 
-        A job that is younger than one interval waits for the next round, by when a short one has closed.
-        So may new late reports. The backup's age counts both waits.
+        After a round that caught up, new jobs and late reports wait for the next. The backup is then whole
+        only as of that last round.
         """
-        began, before = time.monotonic(), self._reach
+        began, before, caught_up_at = time.monotonic(), self._reach, self._caught_up_at
         at_ms = max(time.time_ns() // 10**6, self._last.at_ms + 1)  # the last writer's clock may be ahead
-        now = await reach(self._operator.link, self._nodes, before.map if before else None, self._every_s)
+        now = await reach(self._operator.link, self._nodes, before.map if before else None, with_jobs=True)
         self._reach, self._nodes = now, now.nodes
         self._operator.ledger.set_nodes(now.nodes)
         if before and before.short() - now.short():
             self._closed.retry_now()
-        unlisted_s = max((answer.unlisted_s for answer in now.answers.values()), default=0)
         lacks = [] if (has_ledger := await self._save_ledger()) else [copying.WITHOUT_LEDGER]
-        await self._open.save(now, at_ms)
-        if not (is_whole := await self._closed.save(now, may_wait=self._caught_up_at is not None)):
+        await asyncio.to_thread(self._closed.read_marks)
+        if not before:  # results do not wait while a new writer reads the packs
+            await self._closed.save(now, may_wait=False)
+        await self._open.save(now, at_ms, self._closed.have_results, may_wait=caught_up_at is not None)
+        if not (is_whole := await self._closed.save(now, may_wait=caught_up_at is not None)):
             lacks.append("closed jobs that it has yet to copy")
-        if self._caught_up_at is not None and self._closed.has_waiting():
-            unlisted_s = max(unlisted_s, began - self._caught_up_at)
+        has_waiting = self._open.has_waiting or self._closed.has_waiting()
+        whole_at = caught_up_at if has_waiting and caught_up_at is not None else began
         if short := now.short():
             lacks.append(about_short(short, now.map, now.answers))
         if has_ledger and self._closed.troubled_ids():
@@ -84,43 +91,53 @@ class Shipper:
             lacks.append(f"all or part of these jobs: {', '.join(ids[:NAMED_JOBS])}{more}")
         if damaged := sorted(self._closed.damaged_parts):
             lacks.append(f"any jobs that only its damaged parts hold, such as {path_of(CLOSED, damaged[0])}")
-        is_whole &= not short
+        objects = {folder: list(self._series.sizes(folder)) for folder in (OPEN, CLOSED, LEDGER)}
+        has_all = self._open.names <= set(objects[OPEN]) and self._closed.names <= set(objects[CLOSED])
+        is_whole &= has_all and not short
         self._caught_up_at = began if is_whole else None
-        whole_at_ms = at_ms - round(unlisted_s * 1000) if is_whole else self._last.whole_at_ms
-        self._last = Round(at_ms, whole_at_ms, lacks)
-        self._series.replace(ROUNDS, list(self._series.sizes(ROUNDS)), self._last)
-        return Progress(self._series.name, began - unlisted_s if is_whole else None, lacks)
+        if has_all:  # or else the last round's list shows what is gone, until that is saved again
+            self._record(
+                Round(at_ms, at_ms - round((began - whole_at) * 1000) if is_whole else 0, lacks, objects)
+            )
+        return Progress(self._series.name, whole_at if is_whole else None, lacks)
+
+    def _record(self, own: Round) -> None:
+        """Unless another writer is at work, and has got as far."""
+        old, self._last = list(self._series.sizes(ROUNDS)), (last := self._series.last_round())
+        is_recent = abs(time.time() - last.at_ms / 1000) < RIVAL_ROUNDS * self._every_s
+        if own.whole_at_ms > last.whole_at_ms or last.at_ms == self._own_at_ms or not is_recent:
+            self._last = replace(own, whole_at_ms=max(own.whole_at_ms, last.whole_at_ms))
+            self._own_at_ms = own.at_ms
+            self._series.replace_rounds(old, self._last)
 
     async def _save_ledger(self) -> bool:
-        old = list(self._series.sizes(LEDGER))
-        try:
+        name, keys = self._series.name, None
+        with suppress(Unavailable):
             name, keys = await _series_name(self._operator), await backup_ledger.read(self._operator.ledger)
-        except Unavailable:
-            return False
         if name != self._series.name:
             raise Unavailable("the ledger is new, so a new series starts")
-        if (old, keys) != self._ledger:
-            self._ledger = [self._series.replace(LEDGER, old, keys)], keys
-            for job, amendment in amendments_in(keys).items():
-                self._closed.amended.take(job, amendment)
-        return True
+        await self._ledger.save(keys)
+        return keys is not None
 
     def tidy(self) -> None:
-        expired_ms = copying.expired_before_ms(self._operator)
-        self._open.tidy(
-            self._closed.have_results, expired_ms - limits.MAX_DEADLINE_S * 1000, self._closed.amended.deleted
-        )
-        self._closed.tidy(expired_ms)
+        """A writer that is cut off from every quorum leaves the objects to the one that is not."""
+        if self._reach and len(self._reach.short()) < PARTITIONS:
+            expired_ms = copying.expired_before_ms(self._operator)
+            lost_ms, deleted = expired_ms - limits.MAX_DEADLINE_S * 1000, self._closed.amended.deleted
+            self._open.tidy(self._closed.have_results, lost_ms, deleted, self._every_s)
+            self._closed.tidy(expired_ms)
         self._scrubber.step(time.monotonic())
 
 
 def _tell(progress: Progress) -> None:
-    print(msgspec.json.encode(progress).decode(), flush=True)
+    """Any thread may call it."""
+    sys.stdout.buffer.write(msgspec.json.encode(progress) + b"\n")
+    sys.stdout.buffer.flush()
 
 
 async def _run(order: Order) -> None:
     store, loaded = open_store(order.backup.to), config.load(Path(order.folder))
-    async with operate(loaded, lambda _: None, float("inf")) as operator:
+    async with operate(loaded, lambda _: None, float("inf"), acts_as=order.node) as operator:
         operator.link = Link(loaded.tls(order.node), CALL_TIMEOUT_S, keeps=True)
         operator.ledger.give_up_after_s = LEDGER_TIMEOUT_S
         operator.ledger.set_nodes(order.nodes)
@@ -129,7 +146,7 @@ async def _run(order: Order) -> None:
             name = await _series_name(operator)
         if not name:
             raise Unavailable("the ledger has no quorum")
-        shipper = Shipper(operator, Series(store, name), order)
+        shipper = Shipper(operator, Series(store, name, lambda size: _tell(Progress(sending=size))), order)
         while True:
             next_at = time.monotonic() + order.backup.every_s
             _tell(await shipper.save())
