@@ -1,5 +1,7 @@
 """A worker is its name and its token's team."""
 
+from random import Random
+
 import pytest
 from msgspec.structs import replace
 
@@ -60,3 +62,37 @@ def test_a_verdict_keeps_out_no_other_worker_of_its_machine(kind):
 def test_a_teams_conviction_keeps_no_namesake_from_jobs_with_no_owner():
     verdict = Verdict(worker="w", kind="convicted", reason="", task="t", team="red")
     assert is_dealt(WorkerInfo("w", "t", "host"), verdict)
+
+
+def outvoted_in_a_job_of_red(team, is_unlike=lambda fleet: True):
+    """Workers 0 to 2 have this team. Red's own seven score lower, for as long as `is_unlike`."""
+
+    def plan(worker, job, shard):
+        is_low = worker >= 3 and is_unlike(fleet)
+        return Plan(1, RECORDS[Random(f"{job.id} {shard}").randint(0, 5) + 12 * (not is_low)])
+
+    fleet = Fleet([Machine(4) for _ in range(10)], plan)
+    fleet.infos = [replace(info, team=team if at < 3 else "red") for at, info in enumerate(fleet.infos)]
+    red = fleet.submit(owner="red", shards=1000)
+    assert fleet.run() and red.convicted
+    return fleet
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("moves", [False, True])
+@pytest.mark.parametrize(("team", "owner"), [(None, "blue"), (None, None), ("blue,red", "blue")])
+def test_a_teams_workers_convict_others_only_for_its_own_jobs(team, owner, moves):
+    fleet = outvoted_in_a_job_of_red(team)
+    if moves:
+        fleet.move_scheduler()
+    other, red = (fleet.submit(at=fleet.now, owner=one, shards=60) for one in (owner, "red"))
+    assert fleet.run() and not other.convicted
+    assert all(other.wins[at] and not red.wins[at] for at in range(3))
+
+
+@pytest.mark.slow
+def test_such_a_conviction_ends_by_probation():
+    fleet = outvoted_in_a_job_of_red(None, lambda fleet: len(fleet.jobs) == 1)
+    convicts = len(fleet.verdicts)
+    fleet.submit(at=fleet.now, owner="red", shards=8000)
+    assert len(fleet.run().verdicts) < convicts

@@ -6,6 +6,7 @@ import math
 from collections import deque
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import cache
 from random import Random
 
 from clippool.dispatch.hosts import RETIRE_AFTER_S
@@ -36,6 +37,7 @@ class _Task:
     records_at: float = math.inf  # until the stored ones have been read
     away_since: float | None = None
     stored_shards: int = 0
+    deletions: int = 0  # how many its past answers are rid of
 
     @property
     def records_key(self) -> str:
@@ -58,12 +60,16 @@ class Matchers:
     def _is_here(self, task: str) -> bool:
         return self._port.places.owner_of(task) == self._port.name
 
+    def _is_deleted(self, job: str) -> bool:
+        return key_of(job) in self._port.deleted
+
     def deliver(self, sender: str, name: str, letter: ToMatcher, now: float) -> None:
         task = self._tasks.get(name)
         if not task and isinstance(letter, Want | Beats | ToldReplays) and self._is_here(name):
             task = self._start(name, now)
         if task and task.away_since is None:
             self._changed[task] = None
+            task.matcher.replays.forget_deleted(self._is_deleted)
             task.matcher.receive(sender, letter, now)
         elif isinstance(letter, Want):
             self._early.append((sender, name, letter, now))
@@ -122,6 +128,7 @@ class Matchers:
 
     def tick(self, now: float, *, with_idle: bool) -> None:
         for task in self._tasks.values():
+            task.matcher.replays.forget_deleted(self._is_deleted)
             task.busy_at = task.busy_at if task.matcher.is_idle else now
             if task.away_since is None and (with_idle or not task.matcher.is_idle):
                 task.matcher.tick(now)
@@ -132,6 +139,9 @@ class Matchers:
 
     def keep_up(self, now: float) -> None:
         for task in list(self._tasks.values()):
+            if task.deletions != len(self._port.deleted):
+                task.deletions = len(self._port.deleted)
+                task.matcher.forget_deleted(cache(self._is_deleted))
             if task.away_since is not None:
                 if now - task.away_since > MAX_AWAY_S:
                     logger.info("the scheduler of task %s has left this reducer", task.name)

@@ -4,7 +4,7 @@ Any call that waits may raise `Unavailable`, and is then safe to repeat. A call 
 raises `Conflict`, and one about a job that never was raises `NotFound`.
 """
 
-from collections.abc import Callable, Container, Coroutine, Mapping, Sequence
+from collections.abc import Callable, Collection, Container, Coroutine, Mapping, Sequence
 from typing import Any, NamedTuple, Protocol, TypeVar
 
 import msgspec
@@ -101,6 +101,7 @@ class SchedulingPort(Protocol):
     verdicts: Verdicts
     doubts: Doubts
     places: Places
+    deleted: Collection[int]  # the keys of the deleted jobs
 
     def listen(self, listener: Listener) -> None: ...
 

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Callable, Coroutine, Sequence
+from collections.abc import Callable, Collection, Coroutine, Sequence
 from contextlib import suppress
 from functools import partial
 from itertools import islice
@@ -62,6 +62,7 @@ class ScheduledJobs:
     def __init__(self, reducer: Reducer) -> None:
         self.name, self._reducer, self._peers, self._jobs = reducer.name, reducer, reducer.peers, reducer.jobs
         self.verdicts, self.doubts = Verdicts(reducer), reducer.state.doubts
+        self.deleted: Collection[int] = reducer.state.amendments.deleted
         self._task_of: dict[int, tuple[str, str]] = {}  # of the open jobs here: key -> (task, id)
         self._audiences: dict[str, _Audience] = defaultdict(_Audience)
         self._heard: list[str] = []

@@ -21,6 +21,7 @@ from clippool.model.codec import from_json, to_json
 from clippool.model.errors import BY_CODE, ClippoolError, Overloaded, Unavailable
 from clippool.model.fleet import Verdict, WorkerChoice, WorkerList, WorkerStatus
 from clippool.model.presence import PRESENT, Presence
+from clippool.model.scopes import owner_in, team_in
 from clippool.model.spec import Spec, key_of
 from clippool.scheduler.backlog import Backlog
 from clippool.wire.work import MAX_POLL_S, Order, Take, Tell, WorkerInfo, encode
@@ -283,11 +284,7 @@ class Scheduling:
             None in answers or not (answers and is_fresh),
         )
         shown = {(one.name, team) for one in workers if one.reason for team in (one.team, None)}
-        workers += [
-            WorkerStatus(name=one.worker, task=one.task, standing=one.kind, reason=one.reason, team=one.team)
-            for one in self._verdicts.all
-            if (one.worker, one.team) not in shown
-        ]
+        workers += [_status_of(one) for one in self._verdicts.all if (one.worker, one.team) not in shown]
         if verdicts:
             since_ms = min(verdict.at_ms for verdict in verdicts.values()) - LOOK_BACK_MS
             try:
@@ -315,6 +312,14 @@ class Scheduling:
         )
         await self._verdicts.spread(ruling)
         return b"{}"
+
+
+def _status_of(verdict: Verdict) -> WorkerStatus:
+    """A local conviction is listed under the team that it holds for."""
+    team = owner_in(verdict.team) or team_in(verdict.team)
+    return WorkerStatus(
+        name=verdict.worker, task=verdict.task, standing=verdict.kind, reason=verdict.reason, team=team
+    )
 
 
 def _tell_in(body: bytes, team: str | None, token: str) -> Tell:

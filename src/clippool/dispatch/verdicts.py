@@ -17,6 +17,7 @@ from clippool.ledger.verdicts import change_ruling, read_rulings
 from clippool.model.errors import Unavailable
 from clippool.model.fleet import Ruling, Subject, Verdict
 from clippool.model.presence import Presence
+from clippool.model.scopes import LOCAL_VERDICTS_FORMAT, is_local
 from clippool.protocol.job.verdicts import voiding_note
 from clippool.protocol.placement.partitions import PARTITIONS, node_of
 from clippool.protocol.reports.values import Decision, Entry
@@ -214,6 +215,9 @@ class Verdicts:
     def find(self, subject: Subject, verdict: Verdict | None) -> None:
         """A scheduler's finding holds at once, and is stored as soon as it can be."""
         worker, team = subject
+        if is_local(team) and self._peers.known_format < LOCAL_VERDICTS_FORMAT:
+            self.on_change()  # an earlier release would never finish its redo. The evidence builds up again
+            return
         logger.warning(
             "worker %s %s", worker, f"is convicted: {verdict.reason}" if verdict else "passed probation"
         )

@@ -31,7 +31,7 @@ class Verdict(msgspec.Struct, frozen=True, kw_only=True):
     task: str | None = None
     metric: str = ""
     bet: int = 0  # the index of the reputation test's bet that convicted it; its probation uses the same bet
-    team: str | None = None  # of a convicted worker's token. Other teams' jobs are not affected
+    team: str | None = None  # of a convicted worker's token, or as in `scopes`. Others are not affected
     group: str | UnsetType = UNSET  # of the shards that convicted it, if their job declared groups
     exhibit: Evidence | UnsetType = UNSET
 

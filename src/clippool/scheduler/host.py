@@ -9,6 +9,7 @@ from random import Random
 
 from msgspec.structs import replace
 
+from clippool.model import scopes
 from clippool.model.fleet import Subject, Verdict
 from clippool.model.spec import Spec
 from clippool.model.tokens import may_report
@@ -195,7 +196,7 @@ class Host:
         self._bar(now)
 
     def _barred_from(self, owner: str | None) -> frozenset[Subject]:
-        return frozenset(who for who in (*self._verdicts, *self._convicted) if may_report(who[1], owner))
+        return scopes.barred_from(owner, (*self._verdicts, *self._convicted))
 
     def _bar(self, now: float) -> None:
         barred_from = cache(self._barred_from)

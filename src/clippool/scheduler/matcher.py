@@ -5,7 +5,7 @@ Feed it letters and ticks, and call `flush` after them.
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from random import Random
 
@@ -95,6 +95,12 @@ class Matcher:
     def set_verdicts(self, verdicts: Iterable[Verdict], now: float) -> None:
         self.standings.set_verdicts(verdicts, now)
         self._crews.forget()
+
+    def forget_deleted(self, is_deleted: Callable[[str], bool]) -> None:
+        """Drop the `params` that are kept in past answers."""
+        self._matching.forget_params()
+        for worker in self.fleet.known.values():
+            worker.repeats.forget_deleted(is_deleted)
 
     def receive(self, sender: str, letter: ToMatcher, now: float) -> None:
         self._notice_stall(now)

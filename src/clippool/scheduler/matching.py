@@ -121,6 +121,9 @@ class Matching:
             self._takes[caller], self._takes_of[worker][request] = request, None
         self._serve(request, now)
 
+    def forget_params(self) -> None:
+        self._params.clear()
+
     def withdraw(self, home: str, call: int) -> None:
         if request := self._takes.pop((home, call), None):
             request.callers.remove((home, call))

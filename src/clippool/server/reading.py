@@ -15,7 +15,6 @@ from clippool.model.job import Job, Progress
 from clippool.model.rollouts import Layout
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec, key_of
-from clippool.model.tokens import may_report
 from clippool.model.views import DoubtedWorkers, Explanation, Peek, Wanted
 from clippool.protocol.job import costs
 from clippool.protocol.job.failures import untimed
@@ -154,7 +153,7 @@ class JobReader:
     async def doubted(self, job_id: str, team: str | None) -> DoubtedWorkers:
         """Those that the record doubts today, and those that are banned or convicted."""
         owner = owner_of(await self._jobs.find(job_id))
-        barred = (one.worker for one in self._rulings.verdicts if may_report(one.team, owner or team))
+        barred = self._rulings.barred_from(owner or team).names
         in_record = self._doubts.in_job(owner) | self._doubts.in_job(owner or team)
         return DoubtedWorkers(sorted(in_record.union(barred)))
 

@@ -71,7 +71,8 @@ def taken_over(
     late_from = len(shards) - len(late.array)
     if has_singles := bool(shards.max() >= before.shards):
         attempts = np.concatenate([array["attempt"] for array in arrays])
-        allowed = _without_spent(before, shards, attempts, allowed, late_from)
+        are_scored = np.concatenate([(array["values"][:, :, 2] != UNSCORED).any(axis=1) for array in arrays])
+        allowed = _without_spent(before, shards, attempts, are_scored, allowed, late_from)
     best_first = allowed
     if late.rows and outdated and outdated.generations:
         is_last = np.append(
@@ -111,13 +112,19 @@ def _without_spent(
     layout: Layout,
     cells: NDArray[np.uint32],
     attempts: NDArray[np.uint32],
+    are_scored: NDArray[np.bool_],
     allowed: NDArray[np.intp],
     late_from: int,
 ) -> NDArray[np.intp]:
-    """The `allowed` places, less the late rows of complete shards, and the shorter lists of losses."""
+    """The `allowed` places, less the late rows of complete shards, and the shorter lists of losses.
+
+    A shard whose rollouts all lack a score is missing from the old result, so its late rows stay.
+    """
     cells, attempts, is_late = cells.take(allowed), attempts.take(allowed), allowed >= late_from
     were_complete = are_complete(layout, seen_of(layout, cells[~is_late]))
-    is_spent = is_late & were_complete[shards_of_cells(layout, cells)]
+    shards, had_score = shards_of_cells(layout, cells), np.zeros(layout.shards, bool)
+    had_score[shards[are_scored.take(allowed) & ~is_late & (cells < layout.losses_from)]] = True
+    is_spent = is_late & (were_complete & had_score)[shards]
     losses = ((cells >= layout.losses_from) & ~is_spent).nonzero()[0]
     losses = losses[np.lexsort((attempts[losses], cells[losses]))]
     is_spent[losses[1:][cells[losses[1:]] == cells[losses[:-1]]]] = True

@@ -12,7 +12,7 @@ import msgspec
 from clippool.model.fleet import Ruling, Subject, Verdict
 from clippool.model.note import Note, RedoRequest
 from clippool.model.provenance import Source, workers_of
-from clippool.model.tokens import may_report
+from clippool.model.scopes import barred_from
 from clippool.protocol.job.job import JobReplica
 from clippool.protocol.reports.values import RedoDecision
 
@@ -25,19 +25,19 @@ class _Barred:
 
     def __init__(self, subjects: Iterable[Subject]) -> None:
         self._subjects = set(subjects)
-        self._names = {name for name, _ in self._subjects}
+        self.names = {name for name, _ in self._subjects}
 
     def __contains__(self, name: str) -> bool:
-        return name in self._names
+        return name in self.names
 
     def with_reports_in(self, job: JobReplica) -> list[str]:
-        sources = job.table.sources_with(self._names) if self._names else ()
+        sources = job.table.sources_with(self.names) if self.names else ()
         return sorted({name for source in sources for name in self._among(source)})
 
     def _among(self, source: Source) -> Iterable[str]:
         """A report that does not give its workers' teams may be any team's."""
         if isinstance(source, str) or len(source.teams) != len(workers_of(source)):
-            return self._names.intersection(workers_of(source))
+            return self.names.intersection(workers_of(source))
         ran = zip(workers_of(source), source.teams, strict=True)
         return [name for name, team in ran if self._subjects & {(name, None), (name, team)}]
 
@@ -69,7 +69,7 @@ class Rulings:
     def barred_from(self, owner: str | None) -> _Barred:
         if owner not in self._barred:
             self._barred[owner] = _Barred(
-                (one.worker, one.team) for one in self.verdicts if may_report(one.team, owner)
+                barred_from(owner, ((one.worker, one.team) for one in self.verdicts))
             )
         return self._barred[owner]
 

@@ -18,7 +18,7 @@ class Crews:
     def of(self, invited: Eligibility) -> Eligibility:
         """It may admit a worker that has a `verdict`, since such a one is neither counted nor dealt to."""
         if not (crew := self._crews.get(key := (self._doubts.edition, invited))):
-            crew = invited._replace(without=invited.without | self._standings.convicted_elsewhere)
+            crew = self._standings.less_convicts(invited)
             crew = self._crews[key] = self._less_avoided(crew) if self._doubts.edition else crew
         return crew
 

@@ -66,7 +66,7 @@ class _Round:
 
 
 class Probation:
-    """A `convict` is the id of a convicted worker."""
+    """A `convict` is the id or alias of a convicted worker."""
 
     def __init__(self, random: Random) -> None:
         self._random = random
@@ -114,8 +114,8 @@ class Probation:
         round.replay = Replay(convict, round.evidence.job, round.verdict.metric, round.shard, number, now)
         return round.replay
 
-    def find(self, worker: str, attempt: int) -> Replay | None:
-        rounds = self._rounds.get(worker), *self._awaiting_control.values()
+    def find(self, worker_ids: list[str], attempt: int) -> Replay | None:
+        rounds = *map(self._rounds.get, worker_ids), *self._awaiting_control.values()
         return next(
             (each.replay for each in rounds if each and each.replay and each.replay.attempt == attempt), None
         )

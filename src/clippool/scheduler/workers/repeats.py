@@ -1,5 +1,7 @@
 """What a worker's latest requests for work were dealt. A client repeats a slow request on another node."""
 
+from collections.abc import Callable
+
 from clippool.wire.work import Assignment, WorkerInfo
 
 MAX_KEPT = 16
@@ -18,6 +20,10 @@ class Repeats:
             return given
         run_id, forgotten = self._forgotten
         return [] if run_id == info.run_id and 0 < number <= forgotten else None
+
+    def forget_deleted(self, is_deleted: Callable[[str], bool]) -> None:
+        for request, given in self._given.items():
+            self._given[request] = [one for one in given if not is_deleted(one.job)]
 
     def note(self, info: WorkerInfo, number: int, given: list[Assignment]) -> None:
         if number:

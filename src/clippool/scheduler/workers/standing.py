@@ -1,14 +1,21 @@
-"""Each worker's standing with one task: its evidence, its verdict and its probation."""
+"""Each worker's standing with one task: its evidence, its verdict and its probation.
+
+Evidence that can convict a worker only locally, as `model.scopes` defines that, is kept under an *alias*: the
+id that the worker would have if that scope were its team. So are the local verdict and its probation.
+"""
 
 import math
 import statistics
 from collections.abc import Iterable
+from functools import cache
 from random import Random
 
 import msgspec
+import numpy as np
 from msgspec import UnsetType
 
 from clippool.model.fleet import Evidence, Standing, Subject, Verdict, WorkerStatus
+from clippool.model.scopes import barred_from, is_local, local_scope, scope_of, team_in
 from clippool.scheduler.identities import id_of, subject_of
 from clippool.scheduler.messages import MIN_WORKERS, Eligibility, ScoredBlock
 from clippool.scheduler.workers.fleet import Fleet, Worker
@@ -34,13 +41,14 @@ class Standings:
         self.reputation = Reputation()
         self.checked: dict[str, float] = {}  # by each worker in a cross-check, what that has won so far
         self._verdicts: dict[str, Verdict] = {}  # by the worker's id, as is `to_store`
-        self.convicted_elsewhere = frozenset[Subject]()  # teams' workers, by other tasks
+        self._convicted_elsewhere = frozenset[Subject]()  # for some teams, by other tasks
+        self._aliases: dict[str, dict[str, None]] = {}  # by the worker's id
 
     def set_verdicts(self, holding: Iterable[Verdict], now: float) -> None:
         """Every verdict that holds. Another task's team may only happen to use the name of a worker here."""
         holding = list(holding)
         elsewhere = (one for one in holding if one.team and one.task != self._task)
-        self.convicted_elsewhere = frozenset((one.worker, one.team) for one in elsewhere)
+        self._convicted_elsewhere = frozenset((one.worker, one.team) for one in elsewhere)
         verdicts = {
             id_of(one.worker, one.team): one for one in holding if not one.team or one.task == self._task
         }
@@ -54,13 +62,39 @@ class Standings:
         if verdict is None:
             del self._verdicts[id]
             return
-        self._verdicts[id] = verdict
+        self._verdicts[self._noted(verdict.worker, verdict.team)] = verdict
         if verdict.kind == "convicted" and verdict.task == self._task:  # no other task shows the fault
             self.probation.begin(verdict, now)
+
+    def _noted(self, name: str, scope: str | None) -> str:
+        """The worker's id or alias for this scope."""
+        if is_local(scope):
+            self._aliases.setdefault(id_of(name, team_in(scope)), {})[id_of(name, scope)] = None
+        return id_of(name, scope)
+
+    def ids_of(self, worker: str) -> list[str]:
+        """Its id and its aliases."""
+        return [worker, *self._aliases.get(worker, ())]
+
+    def is_out(self, id: str, owner: str | None) -> bool:
+        """Whether a verdict of this task, or a ban, keeps the worker of this id or alias from those jobs."""
+        name, scope = subject_of(id)
+        team = team_in(scope)
+        return (
+            bool(self._fleet.named(name, team).verdict)
+            or id_of(name, local_scope(team, owner)) in self._verdicts
+        )
+
+    def less_convicts(self, invited: Eligibility) -> Eligibility:
+        """Without those that have no `verdict` in this fleet, and yet may not run the job."""
+        local = (who for who in map(subject_of, self._verdicts) if is_local(who[1]))
+        barred = barred_from(invited.owner, (*local, *self._convicted_elsewhere))
+        return invited._replace(without=invited.without | barred)
 
     def _find(self, id: str, verdict: Verdict | None, now: float) -> None:
         self._set(id, verdict, now)
         self.to_store[id] = verdict
+        self.reputation.forget(id)
         self._apply_to_all()
 
     def _apply_to_all(self) -> None:
@@ -76,14 +110,34 @@ class Standings:
             self._fleet.recount(worker)
 
     def score(self, job: str, block: ScoredBlock, now: float) -> None:
+        entries, invited = block.entries, block.invited
+        witnesses = self.witnesses(
+            invited, {id for one in entries for id in (one.charged, one.reporter) if id}
+        )
+        if len(witnesses) > 1:
+            accused = cache(lambda id: self.accused(id, witnesses, invited.owner))
+            entries = [one._replace(charged=accused(one.charged)) for one in entries]
         convictions = self.reputation.score(
-            block.entries, block.judged, lambda id: bool(self._fleet.by_id(id).verdict)
+            entries, block.judged, is_out := cache(lambda id: self.is_out(id, invited.owner))
         )
         for id, metric, bet in convictions:
             shown = [each for each in block.entries if each.reporter][:MAX_EVIDENCE_SHARDS]
             scores = tuple(each.values[3 * block.judged.get(metric, 0)] for each in shown)
             evidence = Evidence(job, block.params, tuple(each.shard for each in shown), scores)
-            self.convict(id, metric, bet, block.group, evidence, block.invited, now)
+            self.convict(id, metric, bet, block.group, evidence, invited, now)
+            is_out.cache_clear()
+
+    def witnesses(self, invited: Eligibility, ids: Iterable[str]) -> set[str | None]:
+        """The teams of these workers, and of all live ones that may have helped with the job's shards."""
+        teams = {subject_of(id)[1] for id in ids}
+        if not teams.issuperset(self._fleet.teams(invited)):
+            teams.update(worker.team for worker, _ in self._fleet.able(invited))
+        return teams
+
+    def accused(self, id: str, witnesses: Iterable[str | None], owner: str | None) -> str:
+        """The id or alias under which these witnesses' evidence counts against the worker."""
+        name, team = subject_of(id)
+        return self._noted(name, scope_of(team, witnesses, owner))
 
     def convict(
         self,
@@ -98,12 +152,13 @@ class Standings:
         """A test tells only who differs, so it never quarantines half of the workers that a job invites."""
         fleet = self._fleet
         live = sum(bool(one.info and invited.admits(one.info)) for one in fleet.live.values())
-        if 2 * (fleet.count(invited).workers - 1) > live:
+        if 2 * (fleet.count(self.less_convicts(invited)).workers - 1) > live:
             name, team = subject_of(id)
             verdict = Verdict(
                 worker=name,
                 kind="convicted",
-                reason=f"its {metric or 'score'} was {FINDINGS[bet]} other workers'",
+                reason=f"its {metric or 'score'} was {FINDINGS[bet]} other workers'"
+                + (f", in the jobs of {invited.owner or 'no team'}" if is_local(team) else ""),
                 task=self._task,
                 metric=metric,
                 bet=bet,
@@ -126,9 +181,14 @@ class Standings:
         moves a job by half a standard error, at which its interval still covers 92%.
         """
         for name in self._fleet.expire(now):
-            self.reputation.forget(name)
+            for id in self.ids_of(name):
+                self.reputation.forget(id)
+            if self._verdicts.keys().isdisjoint(self.ids_of(name)):
+                self._aliases.pop(name, None)
         workers = [worker for worker, _ in self._fleet.able()]
         doubts = self.reputation.doubts([worker.id for worker in workers])
+        if local := [(at, id) for at, one in enumerate(workers) for id in self._aliases.get(one.id, ())]:
+            np.maximum.at(doubts, [at for at, _ in local], self.reputation.doubts([id for _, id in local]))
         for worker, is_suspect in zip(workers, (doubts > SUSPECT).tolist(), strict=True):
             worker.is_suspect = is_suspect or self.checked.get(worker.id, 0) > SUSPECT_ODDS
         # Workers that are soon preempted never get a record, so those that have just gone count too.
@@ -150,8 +210,9 @@ class Standings:
         latest = sorted(self._fleet.known.values(), key=lambda worker: -worker.heard_at)[:MAX_STORED_WORKERS]
         return msgspec.msgpack.encode(
             {
-                each.id: (each.shards, each.failures, 0.0, self.reputation.record_of(each.id))
+                id: (each.shards, each.failures, 0.0, self.reputation.record_of(id))
                 for each in latest
+                for id in self.ids_of(each.id)
             }
         )
 
@@ -161,10 +222,12 @@ class Standings:
         except msgspec.DecodeError:  # safe to drop: the evidence builds up again
             return
         for id, (shards, failures, _, evidence) in decoded.items():
-            self.apply_to(worker := self._fleet.named(*subject_of(id)))
-            worker.shards += shards
-            worker.failures += failures
-            self.reputation.restore(id, evidence)
+            name, scope = subject_of(id)
+            if not is_local(scope):
+                self.apply_to(worker := self._fleet.named(name, scope))
+                worker.shards += shards
+                worker.failures += failures
+            self.reputation.restore(self._noted(name, scope), evidence)
 
     def statuses(self) -> list[WorkerStatus]:
         """Of the live workers, and of those that have a record and a verdict."""

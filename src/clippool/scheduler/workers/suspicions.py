@@ -11,6 +11,7 @@ of this size would show. Jobs then wait for the check. Until then it runs few pa
 import math
 from collections.abc import Mapping
 from dataclasses import dataclass
+from functools import partial
 from random import Random
 from typing import NamedTuple
 
@@ -159,7 +160,7 @@ class Suspicions:
     def _begin(self, id: str, alarm: _Alarm, now: float) -> None:
         """At most a third of a job's workers are suspects, so that the rest can be their controls."""
         worker, job = self._fleet.live.get(id), self._jobs[alarm.job]
-        if not (job and worker and worker.info and worker.is_sound and not worker.verdict):
+        if not (job and worker and worker.info and worker.is_sound) or self._standings.is_out(id, job.owner):
             return
         has_controls = self._fleet.census(job.invited, now).workers >= MIN_WORKERS * (len(self.checks) + 1)
         if has_controls and alarm.level > self._level:
@@ -180,28 +181,35 @@ class Suspicions:
                 alarm.level,
             )
 
-    def _is_trusted(self, worker: Worker) -> bool:
-        return not (worker.verdict or worker.is_suspect or worker.is_too_fast or worker.id in self.checks)
+    def _is_trusted(self, owner: str | None, worker: Worker) -> bool:
+        is_in_doubt = worker.is_suspect or worker.is_too_fast or worker.id in self.checks
+        return not (is_in_doubt or self._standings.is_out(worker.id, owner))
 
     def _judge(self, check: CrossCheck, now: float) -> None:
         worker, job, reputation = check.suspect, self._jobs[check.job], self._standings.reputation
         check.settle(self._fleet.live.__contains__)
         # The bets on ranks are fair too, so what they have won may be staked on the check.
         needed = min(ODDS, LIMIT / max(reputation.evidence(worker.id), 1))
-        is_over, bet = check.finding(self._is_trusted, needed, min(self._prior(check), MAX_PRIOR))
+        standings, owner = self._standings, job.owner if job else None
+        is_over, bet = check.finding(
+            partial(self._is_trusted, owner), needed, min(self._prior(check), MAX_PRIOR)
+        )
         self._standings.checked[worker.id] = check.odds
-        if job and bet is not None and not worker.verdict:
+        if job and bet is not None and not standings.is_out(worker.id, owner):
             tilt = TILTS.tolist().index(check.sign * PROBATION_TILTS[bet])
             evidence = Evidence(job.id, job.params_digest, tuple(check.shards), ())
             group = job.group_names[check.group]
-            self._standings.convict(worker.id, check.metric, tilt, group, evidence, job.invited, now)
-        has_gone = worker.verdict or worker.id not in self._fleet.live or not worker.is_sound
+            witnesses = standings.witnesses(job.invited, (one.id for one in check.controls))
+            accused = standings.accused(worker.id, witnesses, owner)
+            standings.convict(accused, check.metric, tilt, group, evidence, job.invited, now)
+        is_out = standings.is_out(worker.id, owner)
+        has_gone = is_out or worker.id not in self._fleet.live or not worker.is_sound
         if is_over or has_gone or now - check.moved_at > STALLED_S:
             del self.checks[worker.id], self._standings.checked[worker.id]
             self._wanting.pop(check, None)
             self._replays = {key: one for key, one in self._replays.items() if one.check is not check}
             reputation.lift_suspicion(worker.id)
-            if worker.verdict:
+            if is_out:
                 self._convicted_at[worker.id] = now
             else:
                 self._debt += 2 * len(check.pairs) * check.rollouts
@@ -220,10 +228,11 @@ class Suspicions:
             if job and job.invited.admits(info) and (pair := check.deal_own(most_open)):
                 self._wanting[check] = None
                 return self._assign(check, pair, job, worker.id, info, now)
-        elif self._wanting and worker.is_sound and self._is_trusted(worker):
+        elif self._wanting and worker.is_sound and not worker.verdict:
             for check in list(self._wanting):
                 job = self._jobs[check.job]
-                if job and job.invited.admits(info) and (pair := check.deal_control(worker)):
+                is_fit = job and job.invited.admits(info) and self._is_trusted(job.owner, worker)
+                if job and is_fit and (pair := check.deal_control(worker)):
                     return self._assign(check, pair, job, worker.id, info, now)
                 if not check.unpaired:
                     del self._wanting[check]
