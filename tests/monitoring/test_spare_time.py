@@ -40,3 +40,13 @@ def test_work_that_got_no_core_is_not_called_too_large():
                 offload._in_child(partial(exec, pin + spin), offload.NICEST, 2)
         finally:
             busy.kill()
+
+
+def test_work_that_gets_no_idle_core_begins_again_at_an_ordinary_priority(monkeypatch):
+    monkeypatch.setattr(offload, "_wait_for_a_core_s", lambda _: time.monotonic())
+    work = "import os, time; time.sleep(600 * (os.sched_getscheduler(0) == os.SCHED_IDLE))"
+
+    async def scenario():
+        assert await in_spare_time(partial(exec, work), 30) is None
+
+    asyncio.run(scenario())

@@ -58,3 +58,19 @@ async def test_many_jobs_that_grow_alike_all_close_though_only_a_few_fit_at_once
         await team.result()
 
     await asyncio.gather(*map(run, teams))
+
+
+@scenario
+async def test_a_large_job_that_passes_the_limit_leaves_room_for_small_ones(world):
+    large = await Team(world, "large").submit(shards=200, rollouts_per_shard=1000)
+    limit(world, 150_000)
+    assert await large.send([(0, 0)]) == []
+    assert await send_bulky(await Team(world, "small").submit(), (0, 0)) == []
+
+
+@scenario
+async def test_the_oldest_job_may_use_the_memory_that_any_reducer_has(world):
+    team = await Team(world).submit()
+    for state in limit(world, 100):
+        state.oldest_job_share = 100
+    assert [await send_bulky(team, place) for place in pairs()] == [[]] * len(pairs())

@@ -20,20 +20,24 @@ class Presence:
     def check(self) -> None:
         """As `confirm`, by what has reached this machine alone."""
 
+    def thoroughly(self) -> "Presence":
+        """The same caller, for a call that needs a thorough look each time."""
+        return _Fixed(self, is_thorough=True)
+
     def briefly(self) -> "Presence":
         """The same caller, for a call that needs no thorough look."""
-        return _Brief(self)
+        return _Fixed(self, is_thorough=False)
 
 
-class _Brief(Presence):
-    def __init__(self, whole: Presence) -> None:
-        self._whole = whole
+class _Fixed(Presence):
+    def __init__(self, whole: Presence, *, is_thorough: bool) -> None:
+        self._whole, self._is_thorough = whole, is_thorough
 
     def check(self) -> None:
         self._whole.check()
 
     async def confirm(self, *, is_thorough: bool = True) -> None:
-        await self._whole.confirm(is_thorough=False)
+        await self._whole.confirm(is_thorough=self._is_thorough)
 
 
 PRESENT = Presence()

@@ -1,8 +1,8 @@
 """Whose jobs a conviction holds for.
 
-A worker is convicted by comparing it with others, its *witnesses*. A team can make its own workers score as
-it likes, so they must not convict a worker for other teams. If some witness does not serve every team that
-the convict serves, the conviction is *local*: it holds only for jobs with the owner of the job that showed it.
+A worker is convicted by comparing it with others in a job, its *witnesses*. A team can make its own workers
+score as it likes, so they must not convict a worker for other teams. If some witness does not serve every
+team that the convict serves, the conviction is *local*: it holds only for the jobs of that job's owner.
 
 A local verdict's `team` is the worker's team and that owner, joined by an "@". Either may be empty.
 """

@@ -82,8 +82,9 @@ class Submission(NamedTuple):
         return _convert(supplied | self.given | kept | self._rollouts_from(source), Spec)
 
     def _rollouts_from(self, source: Spec) -> dict[str, int | None]:
-        """A plan carries on, or short reports would pass as whole. So does a size from before plans."""
-        if not self.spec.most_rollouts and (source.task or source.planned_rollouts):
+        """A plan or limit carries on, or short shards would pass as whole. So does an older size."""
+        is_before_plans = source.rollouts_per_shard and source.max_rollouts_per_shard
+        if not self.spec.most_rollouts and (source.task or not is_before_plans):
             return {name: getattr(source, name) for name in _ROLLOUT_FIELDS}
         if self.spec.planned_rollouts and source.rollouts_per_shard and not source.planned_rollouts:
             return {"max_rollouts_per_shard": self.spec.rollouts_per_shard}

@@ -1,4 +1,4 @@
-"""Follows the ledger's amendments, and erases deleted jobs from this reducer's disk."""
+"""Follows the ledger's amendments, erases deleted jobs from this disk, and expired reports from its log."""
 
 import asyncio
 from collections.abc import Callable
@@ -10,6 +10,7 @@ from clippool.ledger.amendments import amend, read_after
 from clippool.model.amendments import AMENDMENTS_FORMAT, Amendment, JobPlace
 from clippool.model.errors import Unavailable
 from clippool.model.presence import PRESENT, Presence
+from clippool.model.spec import key_of
 from clippool.protocol.consensus.state import State
 from clippool.protocol.timing import RETRY_S, SLOW_TICK_S
 from clippool.reducer.archiver import Archiver
@@ -21,6 +22,7 @@ from clippool.reducer.tasks import Tasks
 
 FOLLOW_EVERY_S = 2 * SLOW_TICK_S
 RENEW_LOG_EVERY_S = 20.0  # at most, since every open job is then written again
+LOG_TERMS = 4  # the log is renewed so often in each `keep_reports_s`, since a quiet one never fills a file
 
 
 class Amender:
@@ -33,11 +35,14 @@ class Amender:
         peers: Peers,
         ports: Ports,
         tasks: Tasks,
+        keep_reports_s: float,
     ) -> None:
         self._state, self._archiver, self._maps, self._peers = state, archiver, maps, peers
         self._store, self._archive, self._tasks = ports.store, ports.archive, tasks
         self._known = ports.archive.amendments = state.amendments
         self._deletions, self._now, self._is_log_stale = deletions, ports.clock.now, False
+        self._wall_ns, self._term_s = ports.clock.wall_ns, max(keep_reports_s / LOG_TERMS, FOLLOW_EVERY_S)
+        self._log_term = self._term()
 
     async def read_first(self) -> None:
         while not self._known.are_read:
@@ -50,6 +55,7 @@ class Amender:
     def start(self) -> None:
         self._tasks.every(FOLLOW_EVERY_S, self._follow)
         self._tasks.every(FOLLOW_EVERY_S, self._erase)
+        self._tasks.every(FOLLOW_EVERY_S, self._expire)
 
     async def catch_up(self) -> None:
         await self._store.read([])  # no scan is older than this
@@ -94,8 +100,20 @@ class Amender:
             left = keys
         unerased |= left
         if left != keys:
-            self._is_log_stale = True
-            self._tasks.once("renewing the log", self._renew_log)
+            self._renew_log_soon()
+
+    def _term(self) -> int:
+        """By the wall clock, so that restarts put off no renewal. Each reducer's terms end at other times."""
+        return int(self._wall_ns() / 1e9 / self._term_s + key_of(self._peers.name) / 2**64)
+
+    async def _expire(self) -> None:
+        if (term := self._term()) != self._log_term:
+            self._log_term = term
+            self._renew_log_soon()
+
+    def _renew_log_soon(self) -> None:
+        self._is_log_stale = True
+        self._tasks.once("renewing the log", self._renew_log)
 
     async def _renew_log(self) -> None:
         while self._is_log_stale:

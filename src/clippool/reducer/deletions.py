@@ -4,8 +4,8 @@ A reducer's list of deletions has a *lease*: it counts as current for `LEASE_S` 
 the ledger, or else a quorum of the job's replicas. The deleter tells every reducer. If some do not answer, it
 waits until their leases have run out. `proofs/deletion_lease.pml` models this.
 
-A reducer that can get no lease serves the job after all, so that results can be read in an outage.
-Journal 3150 says why that cannot be avoided.
+A reducer that can get no lease still serves a result that has no `params` or labels, so that those can be
+read in an outage. It serves nothing else of the job.
 """
 
 import asyncio
@@ -77,14 +77,14 @@ class Deletions:
         """Whether it has the ledger's lease, which is for all jobs."""
         return self._now() - self.followed_at < LEASE_S
 
-    async def learn_about(self, keys: Iterable[int]) -> None:
-        """Call it before these closed jobs are served. It takes no time while the ledger answers."""
+    async def learn_about(self, keys: Iterable[int]) -> bool:
+        """Whether it gets a lease for these jobs. It takes no time while the ledger answers."""
         began, tries = self._now(), 0
         since, keys = began - LEASE_S, list(keys)
         while self.followed_at <= since and self._now() < began + CALL_TIMEOUT_S:
             unheard = {name for key in keys for name in self._unheard(key, since)}
             if all(map(self._is_given_up, unheard)):
-                return
+                return not unheard
             for name in sorted(unheard):
                 if (now := self._now()) > self._asked_at.get(name, -math.inf) + FAILURE_TIMEOUT_S - RETRY_S:
                     self._asked_at[name], question = now, Extension(_ASK, encode(self.number))
@@ -92,6 +92,7 @@ class Deletions:
             await asyncio.sleep(backoff_s(tries := tries + 1))
         if self.followed_at <= since:
             self._gave_up_at = self._now()
+        return self.followed_at > since
 
     def _is_given_up(self, name: str) -> bool:
         """Whether it has been away ever since a wait was in vain, so that an outage slows only one read."""

@@ -195,6 +195,15 @@ class Jobs:
             found = [await self.with_key(key_of(check_job_id(one))) for one in job_ids]
             await self.deletions.learn_about(one.key for one in found if isinstance(one, Closed))
 
+    async def check_may_show(self, job: Entry | Closed, *, is_bare: Callable[[], bool] = bool) -> None:
+        """Call it once an answer about the job is ready. A bare one has no `params`, labels or reports."""
+        is_sure = await self.deletions.learn_about([key_of(id_of(job))])
+        self.check_not_deleted(job)
+        if not (is_sure or is_bare()):
+            raise Unavailable(
+                f"this node cannot confirm with the others that job {id_of(job)} is not deleted"
+            )
+
     async def with_key(self, key: int) -> Entry | Closed | None:
         return self.known(key) or await self._look_up(key)
 
@@ -294,7 +303,10 @@ class Jobs:
                 proposal = await self._proposal(job_id, asked, owner, nonce)
                 entry = cast(Entry, proposal.value)
                 async with room_for(key, entry.spec.shards) if room_for else nullcontext():
-                    found = await self._offer(key, proposal, presence, is_first)
+                    # No refusal over quota is stored, so only the caller knows if another try got one.
+                    found = await self._offer(
+                        key, proposal, presence.thoroughly() if room_for else presence, is_first
+                    )
             except (Expired, Invalid, OverQuota):  # a repeat of an existing job must not be refused
                 if not (found := await self._look_up(key)):
                     raise
@@ -593,12 +605,13 @@ class Jobs:
             return closed
         raise self._quorum.unavailable(key)
 
-    async def lengthen(self, job_id: str, deadline_s: float) -> float:
+    async def lengthen(self, job_id: str, deadline_s: float, presence: Presence = PRESENT) -> float:
         """Returns the deadline that then holds, which is the longest that anyone has asked for."""
         key, found = key_of(job_id), await self.find(job_id)
         states = found if isinstance(found, Closed) else await self.look(key, "progress", 0)
         if not isinstance(states, Closed):
             deadline_s = max(deadline_s, found.spec.deadline_s, *(one.note.deadline_s for one in states))
+            await presence.confirm()
             if not await self.note(key, Note(deadline_s=deadline_s)):
                 return deadline_s
         raise Conflict(f"job {job_id} is closed; submit another with from_job to carry it on")
@@ -687,6 +700,7 @@ class Jobs:
     async def stored(self, closed: Closed) -> Reports:
         """The rows that it was sealed with: whole reports, and single rollouts."""
         job_id, key = closed.summary.id, key_of(closed.summary.id)
+        self.check_not_deleted(closed)
         if closed.digest == NO_REPORTS:
             return Reports()
         self.check_kept(closed)
@@ -707,6 +721,7 @@ class Jobs:
                 if not self._peers.is_lost(holder):
                     first = await self._fetch(holder, closed, Fetch(key, late=False))
                     if first and (reports := await self._rest_of(first, holder, closed)):
+                        self.check_not_deleted(closed)  # or they may have been erased meanwhile
                         return reports
                     lacking += bool(first and not first.reports)
         # A replica says that it lacks them only if it knows the job as closed.

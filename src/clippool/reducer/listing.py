@@ -73,7 +73,7 @@ class JobLister:
             summaries.append(_summary(listed))
             await pauses.after(len(listed.summary_json))
         current = await asyncio.gather(*map(self._current, readable, summaries))
-        await self._jobs.deletions.learn_about(one.key for one in readable)
+        has_lease = await self._jobs.deletions.learn_about(one.key for one in readable)
         amended = self._jobs.amendments
         jobs = [
             replace(job, labels=amended.labels_of((one.accepted_ms, one.key), job.labels))
@@ -82,8 +82,11 @@ class JobLister:
             and search.status in (None, job.status)
             and one.accepted_ms not in amended.deleted.get(one.key, ())
         ]
+        is_partial = not is_whole() or not all(is_sure for _, is_sure in current)
+        if not has_lease and any(job.labels for job in jobs):
+            jobs, is_partial = [job for job in jobs if not job.labels], True
         cursor = f"{shown[-1].accepted_ms:012x}{shown[-1].key:016x}" if len(newest) > len(shown) else None
-        return JobPage(jobs, cursor, partial=not is_whole() or not all(is_sure for _, is_sure in current))
+        return JobPage(jobs, cursor, partial=is_partial)
 
     async def _current(self, listed: Listed, summary: JobSummary) -> tuple[JobSummary | None, bool]:
         """The job as a quorum has it, and whether that is certain. A listed submit may have lost a race."""

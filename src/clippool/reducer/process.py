@@ -106,7 +106,9 @@ class Reducer:
         self.jobs = Jobs(state, self.quorum, late, maps, peers, ports, tuning)
         self.rollouts = Rollouts(self.jobs, self.ingest, self.quorum, ports)
         self.listing = JobLister(self.jobs, maps, peers)
-        self.amender = Amender(state, self.jobs.deletions, archiver, maps, peers, ports, tasks)
+        self.amender = Amender(
+            state, self.jobs.deletions, archiver, maps, peers, ports, tasks, tuning.keep_reports_s
+        )
         self.quotas = QuotaKeeper(self.replica, peers, ports, tasks)
         self._answers = Answers(driver, self.admission, late, peers, ports)
         driver.on_uncounted = LateLimit(state, archiver, ports, tasks).answer

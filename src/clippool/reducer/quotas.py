@@ -59,6 +59,7 @@ class _Team:
     counted_at: float = -math.inf
     open: dict[int, int] = field(default_factory=dict)  # shards by key, with the reserved jobs
     reserved: dict[int, tuple[_Reserve, float]] = field(default_factory=dict)  # by ticket, and until when
+    waiting: set[int] = field(default_factory=set)  # the tickets that await a count, and are not released
 
     def refusal(self, asked: _Reserve) -> str:
         others, quota = sum(self.open.values()) - self.open.get(asked.key, 0), asked.quota
@@ -109,11 +110,16 @@ class QuotaKeeper:
         asked = decode(body, type=_Reserve | _Release)
         team = self._teams[asked.team]
         if isinstance(asked, _Release):
+            team.waiting.discard(asked.ticket)
             if reserved := team.reserved.get(asked.ticket):
                 team.reserved[asked.ticket] = reserved[0], self._now()
             return b""
         if self._now() - team.counted_at > RECOUNT_S or team.refusal(asked):
+            team.waiting.add(asked.ticket)
             await self._counts.get(asked.team, partial(self._count, asked.team))
+            if asked.ticket not in team.waiting:
+                raise Unavailable("the submit has ended")
+            team.waiting.remove(asked.ticket)
         if not (why := team.refusal(asked)):
             team.reserved[asked.ticket] = asked, self._now() + RESERVED_S
             team.open[asked.key] = max(asked.shards, team.open.get(asked.key, 0))

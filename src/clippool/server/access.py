@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from clippool.ledger.amendments import amend, read_amendment, read_shared
 from clippool.model.amendments import Amendment, JobPlace
 from clippool.model.codec import from_json, to_json
-from clippool.model.errors import Forbidden, Invalid, Unavailable
+from clippool.model.errors import Conflict, Expired, Forbidden, Invalid, Unavailable
 from clippool.model.fleet import WorkerList
 from clippool.model.job import JobPage
 from clippool.model.limits import MAX_PAGE_JOBS
@@ -60,7 +60,8 @@ class Access:
                 continue
             if not (source := await self._jobs.with_key(key_of(source_id))):
                 raise Invalid(f"{field}: job {source_id} does not exist")
-            await self.check_reads(caller, source, f"{field}: ")
+            if not self._jobs.amendments.is_deleted(key_of(source_id), source):  # or it has nothing to copy
+                await self.check_reads(caller, source, f"{field}: ")
 
     async def page(self, caller: Caller, search: Search) -> JobPage:
         """Without the ledger, the page is `partial`, and has no other team's job."""
@@ -98,15 +99,30 @@ class Access:
         return WorkerList(shown, is_partial)
 
     def guard(self, route: Route) -> Route:
-        """Every read under a job's path is for that job's readers alone. No call there misses a deletion."""
+        """Every read under a job's path is for that job's readers alone. No call there misses a deletion.
+
+        A read may wait, so both are checked again when its answer is ready.
+        """
         if route.method == "PUT" or not route.pattern.startswith("/v1/jobs/{id}"):
             return route
 
         async def handle(request: Request) -> Response:
-            await self._jobs.learn_if_deleted([request.params["id"]])
-            if route.method == "GET" and not request.caller.reads_all:
-                await self.check_reads(request.caller, await self._jobs.find(request.params["id"]))
-            return await route.handler(request)
+            await self._jobs.learn_if_deleted([job_id := request.params["id"]])
+            if route.method != "GET":
+                return await route.handler(request)
+            await self.check_reads(request.caller, job := await self._jobs.find(job_id))
+
+            def is_bare() -> bool:
+                return route.pattern == "/v1/jobs/{id}" and job.spec.params is None and not job.spec.labels
+
+            try:
+                response = await route.handler(request)
+            except (Conflict, Expired, Invalid):  # which a tombstone may have caused
+                await self._jobs.check_may_show(job, is_bare=lambda: True)
+                raise
+            await self._jobs.check_may_show(job, is_bare=is_bare)
+            await self.check_reads(request.caller, job)
+            return response
 
         return route._replace(handler=handle)
 

@@ -42,7 +42,8 @@ def routes(reducer: Reducer) -> list[Route]:
     async def lengthen(request: Request) -> Response:
         await owned(request)
         asked = from_json(request.body, Deadline)
-        return Response(to_json(Deadline(await jobs.lengthen(request.params["id"], asked.deadline_s))))
+        deadline_s = await jobs.lengthen(request.params["id"], asked.deadline_s, request.presence)
+        return Response(to_json(Deadline(deadline_s)))
 
     async def read_labels(request: Request) -> Response:
         job = await jobs.find(request.params["id"])

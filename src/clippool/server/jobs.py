@@ -15,6 +15,7 @@ from clippool.model.codec import from_json, to_json
 from clippool.model.errors import Conflict, Forbidden, Invalid, Overloaded, Unavailable
 from clippool.model.grants import why_ended
 from clippool.model.job import Failure, Job, Status
+from clippool.model.rollouts import Layout
 from clippool.model.spec import Spec, key_of
 from clippool.model.submission import Submission
 from clippool.model.tokens import may_report, why_not_theirs
@@ -41,6 +42,7 @@ from clippool.server.wanted import LOOP_FORMAT, MAX_POSITION, Loop
 DEFAULT_PAGE_JOBS = 50
 CLOSE_S = 1.0  # how long `wanted` waits for a job that should be closing
 LARGE_VALUES = 20_000  # shards times metrics. Work on all of a larger job waits for its turn
+ROLLOUTS_PER_VALUE = 10  # so many planned rollouts count as a shard, since they may come singly
 HUGE_VALUES = 200_000  # the status of a larger job can take many slices, so it too waits for a turn
 _FILTERS = "limit", "cursor", "label", "status", "since", "until", "search", "owner"
 _CURSOR = re.compile(r"([0-9a-f]{28})?")
@@ -59,7 +61,7 @@ def _nonce(request: Request) -> int | None:
 
 
 def _values(spec: Spec) -> int:
-    return spec.shards * (len(spec.metrics or ()) or 1)
+    return (spec.shards + Layout.of(spec).rollouts // ROLLOUTS_PER_VALUE) * (len(spec.metrics or ()) or 1)
 
 
 def _is_large(spec: Spec) -> bool:

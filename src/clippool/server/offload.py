@@ -12,6 +12,7 @@ import pickle
 import signal
 import subprocess
 import sys
+import threading
 from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -26,6 +27,7 @@ from clippool.protocol.job.costs import Heavy
 MAX_INLINE_BODY_BYTES = 2**18
 NICENESS = 5  # it yields to reducers, but still gets a quarter of a busy core
 NICEST = 19
+MAX_STARVED_S = 2.0  # after this, work that has mostly waited for an idle core begins again at `NICENESS`
 MOST_KILLABLE = "1000"  # so a machine that runs out of memory kills it, and not a reducer
 _CHILD_ERRORS = OSError, EOFError, pickle.UnpicklingError
 _SPARE_THREAD = ThreadPoolExecutor(1)  # so that such work holds none of the threads that close jobs
@@ -45,11 +47,19 @@ async def work_on(body: bytes, work: Callable[[], T]) -> T:
 
 
 def in_spare_time(work: Callable[[], T], limit_s: int) -> Awaitable[T]:
-    """Work that no job waits for. It yields to all else.
+    """Work that no job waits for. It yields to all else, unless it would then never end.
 
     Past its limit it raises `TimeoutError`, or `Overloaded` if it mostly waited for an idle core.
     """
-    return asyncio.get_running_loop().run_in_executor(_SPARE_THREAD, _in_child, work, NICEST, limit_s)
+    return asyncio.get_running_loop().run_in_executor(_SPARE_THREAD, _at_low_priority, work, limit_s)
+
+
+def _at_low_priority(work: Callable[[], T], limit_s: int) -> T:
+    """A process cannot raise its own priority, so it takes a new one."""
+    try:
+        return _in_child(work, NICEST, limit_s)
+    except Overloaded:
+        return _in_child(work, NICENESS, limit_s)
 
 
 def _in_process(work: Callable[[], T]) -> T:
@@ -64,19 +74,22 @@ def _in_process(work: Callable[[], T]) -> T:
 def _in_child(work: Callable[[], T], niceness: int, limit_s: int = 0) -> T:
     """Large bytes go from their object straight into the pipe, with no copy that would hold the GIL."""
     command, child = [sys.executable, "-P", __file__, __version__, str(niceness), str(limit_s)], None
-    waited_s = 0.0
+    waited_s, ended, starved = 0.0, threading.Event(), threading.Event()
     try:
         with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as child:
             to_child, from_child = cast(IO[bytes], child.stdin), cast(IO[bytes], child.stdout)
+            if niceness == NICEST:
+                threading.Thread(target=_end_if_starved, args=(child, ended, starved), daemon=True).start()
             try:
                 pickle.dump(work, to_child, pickle.HIGHEST_PROTOCOL)
                 to_child.close()
                 return cast(T, pickle.load(from_child))
             finally:
+                ended.set()
                 waited_s = _wait_for_a_core_s(child.pid)
     except _CHILD_ERRORS:
         if limit_s and child and child.returncode == -signal.SIGALRM:
-            if 2 * waited_s > limit_s:
+            if starved.is_set() or 2 * waited_s > limit_s:
                 raise Overloaded(
                     f"this needs an idle core, and the node had none for {limit_s} s", 5
                 ) from None
@@ -84,6 +97,17 @@ def _in_child(work: Callable[[], T], niceness: int, limit_s: int = 0) -> T:
         if child and child.returncode < 0:
             raise Unavailable(f"the process that pools was killed by signal {-child.returncode}") from None
         raise
+
+
+def _end_if_starved(
+    child: "subprocess.Popen[bytes]", ended: threading.Event, starved: threading.Event
+) -> None:
+    waited_s = 0.0
+    while not ended.wait(MAX_STARVED_S):
+        before_s, waited_s = waited_s, _wait_for_a_core_s(child.pid)
+        if 2 * (waited_s - before_s) > MAX_STARVED_S:
+            starved.set()
+            child.send_signal(signal.SIGALRM)
 
 
 def _wait_for_a_core_s(pid: int) -> float:

@@ -2,6 +2,7 @@
 
 import asyncio
 import fcntl
+import itertools
 import math
 import select
 import socket
@@ -12,8 +13,9 @@ from collections.abc import Callable
 
 from clippool.model.errors import Unavailable
 from clippool.model.presence import Presence
+from clippool.reducer.tasks import resolve, within
 from clippool.wire.sockets import reset_at_close
-from clippool.wire.stream import ANY_ANSWER
+from clippool.wire.stream import ANY_ANSWER, PROMPT, Call, Waiting, encode
 
 FIRST_LOOK_S = 0.001
 MAX_WAIT_S = 30  # an acknowledgement may queue behind all that its machine uploads
@@ -63,20 +65,50 @@ class _Connected(Presence):
         return bool(time.monotonic() - min(ages_ms) / 1000 > at)
 
 
+class Roll:
+    """Asks one stream's client which of its calls it still waits for."""
+
+    def __init__(self, send: Callable[[bytes], None]) -> None:
+        self.send, self._numbers = send, itertools.count()
+        self._open: dict[int, asyncio.Future[bool]] = {}
+
+    async def is_waiting(self, call_id: int) -> bool:
+        answer = self._open[number := next(self._numbers)] = asyncio.get_running_loop().create_future()
+        try:
+            self.send(encode(Waiting(call_id, number)))
+            return bool(await within(MAX_WAIT_S, answer))
+        finally:
+            del self._open[number]
+
+    def hear(self, waiting: Waiting) -> None:
+        if answer := self._open.get(waiting.number):
+            resolve(answer, True)
+
+    def end(self) -> None:
+        for answer in self._open.values():
+            resolve(answer, False)
+
+
 class OnStream(_Connected):
     """The SDK resets a connection that it gives up on, so it still waited when its last packet was sent.
 
-    If that is old, as after a pause of this node, `prompt` sends something for its machine to acknowledge.
+    If that is old, as after a pause of this node, the node sends something for its machine to acknowledge.
+    But a proxy can hold back a hang-up, so a client that `confirms` is asked itself. Only a submit, which
+    must be quick, skips that in a look that is not thorough.
     """
 
-    def __init__(self, transport: asyncio.Transport | None, prompt: Callable[[], None]) -> None:
+    def __init__(self, transport: asyncio.Transport | None, roll: Roll, call: Call) -> None:
         super().__init__(transport)
-        self._prompt = prompt
+        self._roll, self._call = roll, call
 
     async def confirm(self, *, is_thorough: bool = True) -> None:
-        began = time.monotonic()
-        if not self._is_heard_since(began - LEAST_TIME_OUT_S):
-            self._prompt()
+        began, call = time.monotonic(), self._call
+        if call.confirms and (is_thorough or call.method != "PUT"):
+            self.check()
+            if not await self._roll.is_waiting(call.id):
+                raise Unavailable("the caller has gone")
+        elif not self._is_heard_since(began - LEAST_TIME_OUT_S):
+            self._roll.send(PROMPT)
             await _wait_for(lambda: self._is_heard_since(began - LEAST_TIME_OUT_S))
 
 

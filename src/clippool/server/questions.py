@@ -41,7 +41,7 @@ class Questions:
         ]
 
     async def _serve(self, kind: type[Question], request: Request) -> Response:
-        """Access is checked at every call, also if the answer is at hand."""
+        """Access is checked at every call, also if the answer is at hand, and again after the wait for it."""
         if self._open[caller := request.caller] >= MAX_OPEN:
             raise Overloaded(f"a token may wait for {MAX_OPEN} rankings and comparisons at once", 5)
         self._open[caller] += 1
@@ -50,7 +50,11 @@ class Questions:
             jobs = await self._find(caller, question.jobs)
             runs = [(one.closed.closed_ms, one.closed.digest.hex(), one.doubted, one.labels) for one in jobs]
             name = hashlib.sha256(to_json([kind.__name__, question, runs])).hexdigest()
-            return Response(await self._turns.once(name, partial(self._work_out, question, jobs)))
+            body = await self._turns.once(name, partial(self._work_out, question, jobs))
+            for one in jobs:
+                await self._jobs.check_may_show(one.closed)
+                await self._access.check_reads(caller, one.closed)
+            return Response(body)
         finally:
             self._open -= Counter([caller])
 

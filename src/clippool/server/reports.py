@@ -21,6 +21,7 @@ from clippool.model.report import Receipt, Refusal, packed
 from clippool.model.spec import Name, key_of
 from clippool.model.tokens import Caller
 from clippool.reducer.process import Reducer
+from clippool.scheduler.messages import FIRST_TRIAL
 from clippool.scheduler.tickets import is_genuine
 from clippool.server import screening
 from clippool.server.auth import REPORTERS
@@ -34,7 +35,7 @@ R = TypeVar("R")
 Alike = dict[tuple[tuple[str, ...], bool], dict[int, bytes]]
 
 
-class Values(msgspec.Struct, gc=False):
+class Values(msgspec.Struct, gc=False, forbid_unknown_fields=True):
     estimate: float
     precision: float | None
     n: float
@@ -44,11 +45,12 @@ class LostDrawRequest(LostDraw, frozen=True, forbid_unknown_fields=True):
     """`rollout` counts from 0, or is -1 for all of the report's. `age_s` is how long the draw had run."""
 
 
-class Report(msgspec.Struct, gc=False, kw_only=True):
+class Report(msgspec.Struct, gc=False, kw_only=True, forbid_unknown_fields=True):
     """Has `estimate`, `precision` and `n`, or those of each of its `metrics`.
 
     `lost` lists the draws that gave no score, and is empty if earlier attempts never started. `seconds` is
     how long the shard ran, or a list for its rollouts, beside their `scores`. `others` ran some of them.
+    `worker` defaults to the batch's.
     """
 
     job: Annotated[str, Meta(max_length=128)]
@@ -66,6 +68,7 @@ class Report(msgspec.Struct, gc=False, kw_only=True):
     seconds: float | Numbers | None = None
     scores: Numbers | dict[Name, Numbers] | None = None
     others: tuple[str, ...] | None = None
+    worker: Annotated[str, Meta(max_length=limits.MAX_WORKER_CHARS)] | None = None
 
 
 class Unsaved(Problem):
@@ -76,7 +79,7 @@ class Unsaved(Problem):
     conflicting: list[int] = msgspec.field(default_factory=list)
 
 
-class Batch(msgspec.Struct, Generic[R], gc=False, kw_only=True):
+class Batch(msgspec.Struct, Generic[R], gc=False, kw_only=True, forbid_unknown_fields=True):
     worker: Annotated[str, Meta(max_length=limits.MAX_WORKER_CHARS)] = ""
     reports: list[R]
 
@@ -118,7 +121,15 @@ def _decode(body: bytes) -> Batch[Any]:
 def _convert(item: Any) -> Report | str:
     try:
         report = msgspec.convert(item, Report)
-        "".join([report.job, str(report.sample), *(report.metrics or ()), *(report.others or ())]).encode()
+        "".join(
+            [
+                report.job,
+                str(report.sample),
+                report.worker or "",
+                *(report.metrics or ()),
+                *(report.others or ()),
+            ]
+        ).encode()
     except (msgspec.ValidationError, UnicodeError) as error:
         return str(error)
     return report
@@ -143,8 +154,8 @@ def _columns(report: Report) -> tuple[tuple[str, ...], tuple[float, ...]]:
 
 
 def _provenance(report: Report, worker: str, names: tuple[str, ...]) -> Provenance | None:
-    """Scores alone say nothing of a report's draws. Raises `Invalid`."""
-    if report.lost is None and report.seconds is None and report.others is None:
+    """Raises `Invalid`."""
+    if all(one is None for one in (report.lost, report.seconds, report.scores, report.others, report.worker)):
         return None
     scores = report.scores or []
     columns = scores if isinstance(scores, dict) else {}
@@ -165,7 +176,8 @@ def _pack_plain(reports: list[Any]) -> bytes | None:
                 one.estimate, inf if one.precision is None else one.precision, one.n,
             )
             for one in reports
-            if one.metrics is None and not one.ticket and one.lost is one.seconds is one.others is None
+            if one.metrics is one.lost is one.seconds is one.scores is one.others is one.worker is None
+            and not one.ticket
         ]  # fmt: skip
     except (AttributeError, struct.error):
         return None
@@ -182,7 +194,7 @@ def _sorted_out(batch: Batch[Any], secret: str) -> tuple[list[Refusal], Alike, d
             if isinstance(report, str):
                 raise Invalid(report)
             names, values = _columns(report)
-            if provenance := _provenance(report, batch.worker, names):
+            if provenance := _provenance(report, worker := report.worker or batch.worker, names):
                 provenances[index] = provenance
         except Invalid as error:
             refused.append(Refusal(index, "invalid", str(error)))
@@ -190,7 +202,8 @@ def _sorted_out(batch: Batch[Any], secret: str) -> tuple[list[Refusal], Alike, d
         key, shard, attempt = key_of(report.job), report.shard, report.attempt
         assigned = bool(
             report.ticket
-            and is_genuine(secret, report.ticket, key, shard, attempt, batch.worker, report.generation)
+            and attempt < FIRST_TRIAL
+            and is_genuine(secret, report.ticket, key, shard, attempt, worker, report.generation)
         )
         sample = key_of(report.sample) if isinstance(report.sample, str) else report.sample
         alike[names, assigned][index] = packed(len(names) or 1).pack(

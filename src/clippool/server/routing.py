@@ -17,7 +17,7 @@ from clippool.model.errors import ClippoolError, Invalid, NotFound, Unauthorized
 from clippool.model.presence import PRESENT, Presence
 from clippool.model.tokens import Caller
 from clippool.server.audit import Audit
-from clippool.server.auth import NOBODY, Auth, Needed
+from clippool.server.auth import NOBODY, REPORTERS, Auth, Needed
 from clippool.server.bodies import SLICE_BYTES, Body
 from clippool.server.buffers import Buffers
 from clippool.server.calls import Calls
@@ -153,6 +153,7 @@ class Router:
         """A body that has yet to arrive is read only once the caller has proved its role.
 
         A bulky call waits for its connection's `turn`. `head_bytes` is what else the call holds meanwhile.
+        The token is checked again after each wait, since it may have been revoked.
         """
         path, _, query = target.partition("?")
         try:
@@ -163,14 +164,17 @@ class Router:
             caller = self.auth.require(credential, route.role)
             parameters, labels = _query(route, query)
             content = body if isinstance(body, bytes) else await body()
+            if content is not body:
+                caller = self.auth.require(credential, route.role)
             request = Request(params, parameters, content, caller, labels, nonce, presence, is_first)
             with self.calls.holding(caller, len(content) + len(target) + len(nonce) + head_bytes, method):
                 if route.is_audited:
                     return await self._audited(route, request, address)
-                if not route.bulky:
-                    return await route.handler(request)
-                async with turn(route.at_once):
-                    return await route.handler(request)
+                async with turn(route.at_once) if route.bulky else nullcontext():
+                    response = await route.handler(request)
+            if route.role != REPORTERS:  # a receipt reveals nothing, and says what has been done
+                self.auth.require(credential, route.role)
+            return response
         except Unauthorized as error:
             self.note_refused(error, f"{method} {route.pattern}", credential, address, params)
             return problem(error)

@@ -22,18 +22,18 @@ from clippool.server.calls import no_room
 from clippool.server.descriptors import Room
 from clippool.server.packed import check_records, save_records
 from clippool.server.polling import READ_BYTES, Poller
-from clippool.server.presence import OnStream
+from clippool.server.presence import OnStream, Roll
 from clippool.server.routing import Response, Router, problem
 from clippool.wire.frames import LENGTH, Framed, with_length
 from clippool.wire.sockets import address_of
 from clippool.wire.stream import (
-    PROMPT,
     Answer,
     Call,
     Clear,
     Records,
     Reporting,
     Saved,
+    Waiting,
     around_body,
     decode_request,
     encode,
@@ -67,7 +67,7 @@ class Stream(Framed):
         self._calls: set[asyncio.Task[None]] = set()
         self._senders, self._is_sender = reducer.senders, False
         self._bulky_calls: dict[int, asyncio.Semaphore] = {}  # by how many may run at once
-        self._writable = asyncio.Event()
+        self._writable, self._roll = asyncio.Event(), Roll(self.send_frame)
         self._writable.set()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -82,6 +82,7 @@ class Stream(Framed):
     def connection_lost(self, exc: Exception | None) -> None:
         self._set_polled(False)
         self._senders.leave(self.send_frame)
+        self._roll.end()
         self._room.streams.pop(self._evict, None)
         self._router.arriving.release(self._abort)
         self._router.unread.release(self._abort)
@@ -189,6 +190,9 @@ class Stream(Framed):
         if isinstance(request, Clear):
             self._senders.on_clear(self.send_frame)
             return
+        if isinstance(request, Waiting):
+            self._roll.hear(request)
+            return
         if isinstance(request, Reporting):
             self._is_sender = True
             self._senders.join(self.send_frame, is_new=request.is_new)
@@ -252,7 +256,7 @@ class Stream(Framed):
     async def _serve(self, call: Call) -> None:
         asked, presence = (
             (call.method, call.target, call.body),
-            OnStream(self._socket, partial(self.send_frame, PROMPT)),
+            OnStream(self._socket, self._roll, call),
         )
         response = await self._router.serve(
             self._credential,

@@ -492,7 +492,7 @@ class LateReports:
         return seen
 
     def _links(self, group: Grouped) -> list[bytes]:
-        """A record may name more workers than its rows have, but never more than it has rows."""
+        """A record has only its own rows' sources, so that a deleted job leaves none in another's."""
         rows, size, workers = group.rows.tobytes(), group.rows.itemsize, group.rows["worker"].copy().data
         names, metrics, stamps = group.names, group.metrics, group.stamps.tobytes()
         return [
@@ -500,7 +500,7 @@ class LateReports:
                 ChainLink(
                     previous,
                     rows[start * size : end * size],
-                    names if len(names) <= end - start else {key: names[key] for key in workers[start:end]},
+                    {key: names[key] for key in set(workers[start:end])},
                     metrics,
                     stamps[start * 8 : end * 8],
                 )

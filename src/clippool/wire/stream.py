@@ -84,6 +84,17 @@ class Call(msgspec.Struct, array_like=True, tag=2, gc=False):
     body: bytes = b""
     nonce: str = ""  # the same in every try of one submit. Release 0.4.0 ignores it
     is_first: bool = False  # the client has no earlier try of this submit without an answer. 0.9 ignores it
+    confirms: bool = False  # the client answers each `Waiting` for this call. 0.12 ignores it
+
+
+class Waiting(msgspec.Struct, array_like=True, tag=493, gc=False):
+    """A node asks whether the client still waits for a call. If it does, it sends this back.
+
+    Unlike the lack of a hang-up, that holds however long a proxy or a network has kept either message.
+    """
+
+    id: int
+    number: int  # of the question, on this stream
 
 
 class Ping(msgspec.Struct, array_like=True, tag=3, gc=False):
@@ -131,8 +142,10 @@ class Answer(msgspec.Struct, array_like=True, tag=5, gc=False):
 
 
 encode = msgspec.msgpack.Encoder().encode
-decode_request = msgspec.msgpack.Decoder(Records | Rollouts | Call | Ping | Reporting | Clear).decode
-decode_from_node = msgspec.msgpack.Decoder(Saved | Answer | Check).decode
+decode_request = msgspec.msgpack.Decoder(
+    Records | Rollouts | Call | Ping | Reporting | Clear | Waiting
+).decode
+decode_from_node = msgspec.msgpack.Decoder(Saved | Answer | Check | Waiting).decode
 decode_answer = msgspec.msgpack.Decoder(Saved | Answer).decode
 PROMPT = encode(Saved(-1, []))  # answers no request, so every SDK ignores it
 

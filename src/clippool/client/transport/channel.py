@@ -67,6 +67,7 @@ class Request:
     """A message and the state of its tries. `deadline` is on `time.monotonic`."""
 
     __slots__ = (
+        "confirmed_to",
         "deadline",
         "done",
         "ends",
@@ -89,6 +90,7 @@ class Request:
         self.deadline = deadline
         self.link: Link | None = None  # None while it waits for `retry_at`
         self.left_on: tuple[Link, ...] = ()  # where earlier tries have had no answer
+        self.confirmed_to: frozenset[Link] = frozenset()  # whose tries it has told to go ahead
         self.error: ClippoolError | None = None  # why the last try failed
         self.on_overdue: Callable[[Request, float], None] | None = None  # at each tick, with the time waited
         self.ends: tuple[tuple[Link, int], ...] = ()  # of a submit's tries, in each link's bytes
@@ -111,7 +113,7 @@ class Request:
 
     @property
     def is_unfenced(self) -> bool:
-        """Then only a hang-up keeps a try that was given up on from undoing a later call."""
+        """Then a try that was given up on could undo a later call, so a node asks before it acts."""
         call = self.message
         return isinstance(call, Call) and (
             call.method == "DELETE" or (call.method == "POST" and call.target.endswith(UNFENCED))
@@ -126,6 +128,10 @@ class Request:
         # A ping queues behind an upload, so the limits on silence grow with the request's size.
         ping_timeout_s = ping_timeout_s * 2.0**self.moves + self.size / USUAL_BYTES_PER_S
         return self.link.unfit is not None or self.link.silent_s(now) > ping_timeout_s
+
+
+def _is_refusal(answer: Saved | Answer) -> bool:
+    return isinstance(answer, Answer) and HTTPStatus.BAD_REQUEST <= answer.status < Overloaded.status
 
 
 def _may_change(request: Request, answer: Saved | Answer) -> bool:
@@ -192,6 +198,8 @@ class Channel:
             self.due, self._home_at = math.inf, time.monotonic()
         self.due = min(self.due, self._ticker.now + request.overdue_s)
         request.done = done
+        if isinstance(call := request.message, Call) and (request.is_unfenced or request.is_submit):
+            call.confirms = True
         request.message.id = self._last_id = self._last_id + 1
         self._requests[self._last_id] = request
         if after_s:
@@ -389,6 +397,11 @@ class Channel:
             self._rejoining = Request(Ping(0), math.inf)
             self.send(self._rejoining, lambda _: None)
 
+    def link_asked(self, link: Link, call_id: int) -> bool:
+        if request := self._requests.get(call_id):
+            request.confirmed_to |= {link}
+        return bool(request)
+
     def link_checked(self, link: Link, marks: list[bytes]) -> None:
         self.checks[link] = marks
         self.answer_checks()
@@ -428,6 +441,11 @@ class Channel:
                         time.monotonic(),
                     )
                 self._ping_answered(link)
+        elif request.confirmed_to and request.confirmed_to != {link} and _is_refusal(answer):
+            # Another try has found that it can act, perhaps later than this one, so only a new try can tell.
+            self._hang_up_on_other_tries(request, link)
+            request.confirmed_to = frozenset()
+            self._place(request)
         elif isinstance(answer, Saved) or answer.status not in (Unavailable.status, Overloaded.status):
             del self._requests[answer.id]
             if isinstance(answer, Saved):

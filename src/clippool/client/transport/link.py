@@ -30,6 +30,7 @@ from clippool.wire.stream import (
     Reporting,
     Rollouts,
     Saved,
+    Waiting,
     decode_from_node,
     encode,
 )
@@ -54,6 +55,7 @@ class Owner(Protocol):
     def link_ready(self, link: "Link") -> None: ...
     def link_answered(self, link: "Link", answer: Saved | Answer) -> None: ...
     def link_checked(self, link: "Link", marks: list[bytes]) -> None: ...
+    def link_asked(self, link: "Link", call_id: int) -> bool: ...
     def link_lost(self, link: "Link", error: ClippoolError) -> None: ...
 
 
@@ -77,7 +79,7 @@ class _Stream(Framed):
             self.send(Reporting(is_new))
         return self._may_announce
 
-    def send(self, message: Records | Call | Ping | Reporting | Clear) -> None:
+    def send(self, message: Records | Call | Ping | Reporting | Clear | Waiting) -> None:
         """A TLS transport notices a dead peer only in a later turn, and logs each write until then."""
         if self._is_old and isinstance(message, Records) and message.is_new:
             self._turn_away(message)
@@ -119,6 +121,9 @@ class _Stream(Framed):
         else:
             if isinstance(answer, Check):
                 self._link.checked(answer.marks)
+            elif isinstance(answer, Waiting):
+                if self._link.is_waiting_for(answer.id):
+                    self.send(answer)
             else:
                 self._link.answered(answer)
 
@@ -193,6 +198,9 @@ class Link:
     def checked(self, marks: list[bytes]) -> None:
         if self._owner is not None:
             self._owner.link_checked(self, marks)
+
+    def is_waiting_for(self, call_id: int) -> bool:
+        return self._owner is not None and self._owner.link_asked(self, call_id)
 
     def clear(self) -> None:
         if isinstance(self.transport, _Stream):

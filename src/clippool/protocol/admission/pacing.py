@@ -14,7 +14,7 @@ from clippool.model.cluster import Tuning
 from clippool.model.spec import Spec, StoredSpec
 from clippool.protocol.admission.capacity import AVERAGE_S, Capacity, Usage
 from clippool.protocol.consensus.state import State
-from clippool.protocol.job.work import LARGE_CELLS, cells_of, work_of
+from clippool.protocol.job.work import ALWAYS_FITS_CELLS, LARGE_CELLS, cells_of, work_of
 from clippool.protocol.messages import Busy, Pace
 
 DEPTH_S = 0.5  # jobs that get in together close together, so the buckets are shallow
@@ -62,6 +62,7 @@ class Admission:
     def __init__(self, state: State, tuning: Tuning, cores: float, quickness: float = 1) -> None:
         self._state, self._tuning, self.capacity = state, tuning, Capacity(cores, quickness)
         state.most_cells = (1 + 2 * RESERVE) * tuning.max_open_shards_per_reducer
+        state.oldest_job_share = ALWAYS_FITS_CELLS / state.most_cells
         self._share = self._led_share = self._cost_after_loss = 1.0
         self._let_in = 0.0  # the work of new jobs, which fades as `capacity.done` does
         self._peak_tokens, self._own_tokens, self._own_rate, self._owed = self._depth, 0.0, 0.0, 0.0

@@ -34,6 +34,8 @@ from clippool.record.doubts import Doubts
 MAX_CACHED_BYTES = 8 * 2**20  # of closed jobs' JSON, which takes about three times that once decoded
 MAX_EAGER_FACTS_BYTES = 2**16  # a larger result's facts are read only when a report needs them
 
+KEPT_SHARE = 1 / 6  # of `State.most_cells`, for small jobs and for all teams but the largest
+
 
 @lru_cache(maxsize=1024)
 def kind_of(metrics: tuple[str, ...], has_task: bool) -> int:
@@ -130,6 +132,9 @@ class State:
         self.segment = 0  # of the log: where a record appended now lands, or before that
         self.open_cells = self.large_cells = self._closed_work = 0
         self.most_cells = math.inf  # past this, a job's first single rollouts wait for other jobs to close
+        self.oldest_job_share = (
+            0.0  # of `most_cells`: what the oldest job with single rollouts may always take
+        )
         self.jobs_by_owner: Counter[str | None] = Counter()  # of open jobs
         self.cells_by_owner: Counter[str | None] = Counter()
         self.expected, self.blobs = Expected(), Blobs()
@@ -389,10 +394,20 @@ class State:
             return
         if is_logged:
             job.table.grow_to(cell)
-        elif job.spec.task or job.table.has_singles or self.open_cells <= self.most_cells:
+        elif job.spec.task or job.table.has_singles or self.may_grow(job):
             with suppress(OSError):
                 job.table.grow_to(cell)
         self.weigh(job)
+
+    def may_grow(self, job: JobReplica) -> bool:
+        """Past `most_cells`, small jobs and other teams still have a share that the largest cannot take."""
+        if self.open_cells <= self.most_cells or not job.entry:
+            return True
+        cells = max(cells_in_use(job.spec, Layout.of(job.spec).losses_from), job.charged_cells)
+        taken = max((n for owner, n in self.cells_by_owner.items() if owner != job.entry.owner), default=0)
+        if cells <= LARGE_CELLS:
+            taken = max(taken, self.large_cells)
+        return self.open_cells - taken + cells - job.charged_cells <= KEPT_SHARE * self.most_cells
 
     def reweigh(self, job: JobReplica) -> None:
         """Call now and then for a changed job. It is weighed once its rows have grown by an eighth."""

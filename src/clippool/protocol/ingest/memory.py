@@ -44,7 +44,7 @@ def _cells_to_come(job: JobReplica) -> float:
 
 
 def _must_wait(state: State, jobs: list[JobReplica]) -> list[JobReplica]:
-    if not jobs or state.open_cells <= state.most_cells:
+    if not (jobs := [job for job in jobs if not state.may_grow(job)]):
         return []
     free, growing = HARD_LIMIT * state.most_cells - state.open_cells, set[int]()
     begun = sorted(
@@ -54,6 +54,8 @@ def _must_wait(state: State, jobs: list[JobReplica]) -> list[JobReplica]:
         if (free := free - _cells_to_come(state.jobs[key])) < 0 and growing:
             break
         growing.add(key)
+    if begun and state.jobs[oldest := begun[0][1]].charged_cells < state.oldest_job_share * state.most_cells:
+        growing.add(oldest)
     return [job for job in jobs if job.key not in growing]
 
 

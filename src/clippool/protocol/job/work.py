@@ -5,6 +5,7 @@ from clippool.model.rollouts import Layout
 from clippool.model.spec import Spec, StoredSpec
 
 LARGE_CELLS = 100_000
+ALWAYS_FITS_CELLS = 1_000_000  # in the memory that is set aside for a reducer, whatever its limit on shards
 OPENING_WORK, CLOSING_WORK = 200, 600  # of any job
 VALUES_PER_REPORT = 4  # pooling and packing so many values is as much work as saving one report
 FREE_SPEC_BYTES, SPEC_BYTES_PER_CELL = 1024, 16  # a spec is held both packed and decoded

@@ -57,6 +57,22 @@ def rows_of_shard(spec: Spec, reports: Reports, shard: int) -> Reports:
     return Reports(b"".join(rows.tobytes() for rows in ranges), reports.names, reports.metrics)
 
 
+def differ_from_folds(spec: Spec, reports: Reports, whole: Rows) -> Flags:
+    """Whether each of these whole reports differs from what its shard's single rollouts in `reports` give."""
+    own = np.concatenate(
+        [rows_of_shard(spec, reports, shard).array for shard in set(whole["shard"].tolist())]
+    )
+    folds = folded(spec, Reports(own[own["shard"].argsort()].tobytes(), reports.names, reports.metrics)).array
+    if not len(folds):
+        return np.zeros(len(whole), bool)
+    return ~_are_close(whole, folds.take(folds["shard"].searchsorted(whole["shard"]), mode="clip"))
+
+
+def _are_close(ones: Rows, others: Rows) -> Flags:
+    found: Flags = np.isclose(ones["values"], others["values"], 1e-9, 0).all(axis=(1, 2))
+    return found
+
+
 def for_folding(spec: Spec, reports: Reports) -> Reports:
     """The same rows, with only the sources that `folded` reads, to pass to another process."""
     if not has_singles(reports, spec.shards):
@@ -205,8 +221,7 @@ class _Fold:
     def _flagged(self, whole: Rows, own: Rows) -> Rows:
         whole = whole.copy()
         _, theirs, ours = np.intersect1d(whole["shard"], self._shards, True, return_indices=True)
-        are_close = np.isclose(whole["values"][theirs], own["values"][ours], 1e-9, 0).all(axis=(1, 2))
-        differs = self._are_complete[ours] & ~are_close
+        differs = self._are_complete[ours] & ~_are_close(whole[theirs], own[ours])
         for at in (~self._are_complete[ours] & ~self._are_averaged[ours]).nonzero()[0].tolist():
             source, single = self._names[int(whole["worker"][theirs[at]])], self._scores[ours[at]].ravel()
             if isinstance(source, Provenance) and source.scores:

@@ -7,6 +7,9 @@ Each slice of a table has room for as many as it has shards, and at least `MIN_R
 rank lowest in their shards go, but only once each replica of an unsealed quorum is known to hold a report
 that is no worse. Any later redo then voids the shard, or again leaves such a report on a quorum.
 
+A worker's repeats of a report with another provenance need no quorum. No redo can change their order, so only
+the best is kept once they are bulky.
+
 A job from before `THINNING_FORMAT` drops them at once, as its log and its other replicas may do.
 """
 
@@ -16,6 +19,7 @@ from collections.abc import Callable, Iterator, Sequence
 import numpy as np
 from numpy.typing import NDArray
 
+from clippool.model.provenance import extra_bytes, workers_of
 from clippool.model.shardset import ShardSet
 from clippool.protocol.reports.duplicates import Cells, Outdated, are_alike, rank_keys
 from clippool.protocol.reports.redone import paint
@@ -24,6 +28,7 @@ THINNING_FORMAT = 7  # an earlier release cannot read `Thinned`
 MIN_ROOM = 1_024
 TRIM_AT = 1.5  # times the room
 THINNED_BYTES = 2**20  # in one step, besides the room
+MAX_NEW_BYTES = 8 * 2**20  # of provenance, before repeats are dropped
 
 Ranks = NDArray[np.uint64]  # two rows, of which the second breaks ties. Lower is better
 Step = tuple[bool, bool]  # of thinning: whether any report went, and whether it was the last step
@@ -37,12 +42,22 @@ def _are_better(ones: Ranks, others: Ranks) -> NDArray[np.bool_]:
 class Outranked:
     """One job's. `held` is always its table's cells."""
 
-    __slots__ = ("_by_slice", "_dtype", "_redone", "_room", "_slice_shards", "asks_quorum", "workers")
+    __slots__ = (
+        "_by_slice",
+        "_dtype",
+        "_new_bytes",
+        "_redone",
+        "_room",
+        "_slice_shards",
+        "asks_quorum",
+        "workers",
+    )
 
     def __init__(self, dtype: np.dtype[np.void], slice_shards: int) -> None:
         self._dtype, self._slice_shards, self._room = dtype, slice_shards, max(slice_shards, MIN_ROOM)
         self._by_slice: dict[int, bytearray] = {}
         self._redone: frozenset[int] = frozenset()  # the slices that may have void ones
+        self._new_bytes = 0
         self.asks_quorum = False  # before it drops any
         self.workers: set[int] = set()  # of all that it has ever had
 
@@ -70,7 +85,8 @@ class Outranked:
         `cells` is in shard order. They are mostly one or two, for which numpy's calls would cost the most.
         """
         size, view, start, is_full = self._dtype.itemsize, memoryview(cells), 0, False
-        self.workers.update(view.cast("Q")[:: size // 8])
+        self.workers.update(keys := view.cast("Q")[:: size // 8])
+        self._new_bytes += sum(extra_bytes(outdated.source_of(key) or "") for key in set(keys))
         shards = view.cast("I")[2 :: size // 4]
         while start < len(shards):
             number = shards[start] // self._slice_shards
@@ -80,7 +96,23 @@ class Outranked:
             if not self.asks_quorum and len(packed) > self._most_bytes:
                 packed[:] = self._trimmed(packed, held(), outdated)
             start, is_full = end, is_full or len(packed) > self._most_bytes
+        if self._new_bytes > MAX_NEW_BYTES:
+            self._new_bytes = 0
+            for packed in self._by_slice.values():
+                packed[:] = self._without_repeats(self._ranked(self._cells(packed), outdated), outdated)
         return is_full
+
+    def _without_repeats(self, ranked: Cells, outdated: Outdated) -> bytes:
+        """The first of those that have the same shard, generation and workers."""
+        rows, crews = self._rows(ranked), dict[object, int]()
+        keys, places = np.unique(rows["worker"], return_inverse=True)
+        sources = ((key, outdated.source_of(key)) for key in keys.tolist())
+        numbers = [
+            crews.setdefault(key if one is None else workers_of(one), len(crews)) for key, one in sources
+        ]
+        kinds = np.stack([np.array(numbers, np.uint32).take(places), rows["generation"], rows["shard"]])
+        order = np.lexsort(kinds)
+        return np.delete(ranked, order[1:][~np.diff(kinds[:, order]).any(axis=0)]).tobytes()
 
     def _lacked(self, packed: bytearray, cells: Cells) -> bytes:
         own = self._cells(packed)

@@ -1,17 +1,29 @@
 """Turns whole reports into single rollouts, so that a later job can add to them, or a team can list them."""
 
+from collections import defaultdict
 from collections.abc import Iterator, Mapping
 
 import numpy as np
 from numpy.typing import NDArray
 
 from clippool.model.coverage import rollouts_run, with_plan
-from clippool.model.provenance import EVERY_ROLLOUT, LostDraw, Provenance, Source, source_key, workers_of
+from clippool.model.provenance import (
+    EVERY_ROLLOUT,
+    RETRIED,
+    LostDraw,
+    Provenance,
+    Source,
+    source_key,
+    workers_of,
+)
 from clippool.model.rollouts import AVERAGED, SCORED, UNSCORED, Layout
 from clippool.model.rows import Rows
 from clippool.model.spec import Spec
 from clippool.protocol.reports.singles import Flags, Ints
 from clippool.protocol.reports.values import Reports
+
+# A lost draw of all of a report's rollouts is copied to each. These bound the copies, in all and for each.
+MAX_COPIED_DRAWS, ALWAYS_COPIED = 20_000, 8
 
 
 def sizes_of_reports(spec: Spec, rows: Rows) -> Ints:
@@ -80,15 +92,28 @@ def unfolded(layout: Layout, rows: Rows, sizes: Ints, names: Mapping[int, Source
     return Reports(singles.tobytes(), known | {key: one for one, key in keys.items()}, values.shape[1])
 
 
+Numbered = list[tuple[int, LostDraw]]  # by their places in a report's `lost`
+
+
+def _lost_draws(whole: Provenance, size: int) -> tuple[Numbered, dict[int, Numbered]]:
+    """Those of all its rollouts, and of each. `RETRIED` stands for any excess, and hides no loss."""
+    by_rollout = defaultdict[int, Numbered](list)
+    for place, one in enumerate(whole.lost or ()):
+        by_rollout[min(one.rollout, size - 1)].append((place, one))
+    of_all, most = by_rollout.pop(EVERY_ROLLOUT, []), max(MAX_COPIED_DRAWS // max(size, 1), ALWAYS_COPIED)
+    if len(of_all) > most:
+        of_all[most - 1 :] = [(of_all[most - 1][0], RETRIED)]
+    return of_all, by_rollout
+
+
 def _sources(whole: Provenance, size: int, ran_by: bytes, uris: tuple[str, ...]) -> Iterator[Provenance]:
     """One for each rollout, or one for all. Without `ran_by`, each keeps all of the report's workers."""
     workers, places = workers_of(whole), np.frombuffer(ran_by.ljust(4 * size, b"\0"), "<u4").tolist()
+    of_all, by_rollout = _lost_draws(whole, size)
     for rollout in range(size if ran_by or whole.lost or uris else 1):
         uri = uris[rollout] if rollout < len(uris) else ""
         lost = whole.lost and tuple(
-            LostDraw(rollout, one.cause, one.age_s)
-            for one in whole.lost
-            if one.rollout in (rollout, EVERY_ROLLOUT) or one.rollout > rollout == size - 1
+            LostDraw(rollout, one.cause, one.age_s) for _, one in sorted(of_all + by_rollout.get(rollout, []))
         )
         if ran_by:
             at = places[rollout]

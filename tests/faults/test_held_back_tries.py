@@ -1,0 +1,161 @@
+"""A change's first try is held back, with its hang-up, until after the opposite call."""
+
+import asyncio
+from contextlib import closing, suppress
+from urllib.parse import urlsplit
+
+import pytest
+
+import clippool
+from clippool.node.local import LocalCluster
+from clippool.wire import stream
+from clippool.wire.frames import LENGTH
+from tests.node.harness import cli, eventually
+from tests.plain_http import Api
+
+pytestmark = [pytest.mark.integration, pytest.mark.xdist_group("held-back-tries")]
+
+SPEC = {"shards": 2, "deadline_s": 600}
+
+
+class Line:
+    """One connection through the proxy."""
+
+    def __init__(self, to_node):
+        self.to_node, self.held, self.is_read = to_node, b"", asyncio.Event()
+
+
+class Proxy:
+    """It holds back each connection from when that carries `mark`. No node ever sees such a one end."""
+
+    def __init__(self, url):
+        self._node, self._lines = urlsplit(url), []
+        self.mark, self.holds_all = None, False
+
+    async def serve(self, from_client, to_client):
+        from_node, to_node = await asyncio.open_connection(self._node.hostname, self._node.port)
+        self._lines.append(line := Line(to_node))
+        with suppress(asyncio.CancelledError):
+            await asyncio.gather(
+                self._up(from_client, line), self._down(from_node, to_client, line), return_exceptions=True
+            )
+        to_node.close()
+        to_client.close()
+
+    async def _up(self, from_client, line):
+        while data := await from_client.read(2**16):
+            if line.held or (self.mark and self.mark in data):
+                line.held, self.mark = line.held + data, self.mark if self.holds_all else None
+            else:
+                line.to_node.write(data)
+
+    async def _down(self, from_node, to_client, line):
+        to_client.write(await from_node.readuntil(b"\r\n\r\n"))
+        while head := await from_node.readexactly(LENGTH.size):
+            frame = await from_node.readexactly(*LENGTH.unpack(head))
+            if not line.held:
+                to_client.write(head + frame)
+            elif getattr(stream.decode_from_node(frame), "id", 0) > 0:
+                line.is_read.set()
+
+    async def release(self):
+        """Returns once the node has carried out each held try, or has asked its caller."""
+        held = [line for line in self._lines if line.held]
+        assert held
+        for line in held:
+            line.to_node.write(line.held)
+            await asyncio.wait_for(line.is_read.wait(), 60)
+
+
+@pytest.fixture(scope="module")
+def site(tmp_path_factory):
+    with LocalCluster(tmp_path_factory.mktemp("held"), reducers=1) as cluster:
+        token = cli("cluster", "token", "add", cluster.dir, "red", "--roles", "admin,submit").stdout.strip()
+        api = Api(cluster)
+        eventually(lambda: all(api("GET", "/v1/cluster", token=token).status == 200 for _ in cluster.urls))
+        yield cluster.urls[0], token
+
+
+async def share(proxy, _, job):
+    proxy.mark = b"/share"
+    await job.share("blue")
+    await job.unshare("blue")
+    await proxy.release()
+    assert await job.shared_with() == []
+
+
+async def label(proxy, _, job):
+    proxy.mark = b"/labels"
+    await job.label({"age": "old"})
+    await job.label({"age": "new"})
+    await proxy.release()
+    assert await job.labels() == {"age": "new"}
+
+
+async def refused_delete(proxy, client, job):
+    proxy.mark = b"DELETE"
+    assert (await client.call("DELETE", f"/v1/jobs/{job.id}")).status == 409
+    await job.cancel()
+    await proxy.release()
+    assert (await job.status()).status == "cancelled"
+
+
+async def quota(proxy, client, _):
+    proxy.mark = b"/quota"
+    await client.set_quota("red", open_jobs=0)
+    await client.set_quota("red")
+    await proxy.release()
+    assert await client.quotas() == {}
+
+
+async def refused_submit(proxy, client, job):
+    await client.set_quota("red", open_jobs=0)
+    proxy.mark = b"PUT"
+    with pytest.raises(clippool.OverQuota):
+        await client.submit(f"{job.id}-2", **SPEC)
+    await client.set_quota("red", open_jobs=100)
+    await proxy.release()
+    assert (await client.call("GET", f"/v1/jobs/{job.id}-2")).status == 404
+
+
+def timed_out(verb, body):
+    async def story(proxy, client, job):
+        async def state():
+            return (
+                (await job.status()).progress,
+                await client.limits(),
+                (await client.call("GET", "/v1/workers")).body,
+            )
+
+        before, proxy.mark, proxy.holds_all = await state(), b"POST", True
+        with pytest.raises(clippool.Unavailable):
+            await client.call("POST", f"/v1/{verb}".format(job.id), body, timeout=0.05)
+        await proxy.release()
+        assert await state() == before
+
+    return pytest.param(story, id=verb.rpartition("/")[2])
+
+
+@pytest.mark.parametrize(
+    "story",
+    [
+        share,
+        label,
+        refused_delete,
+        timed_out("jobs/{}/cancel", b""),
+        timed_out("jobs/{}/deadline", b'{"deadline_s": 900}'),
+        timed_out("jobs/{}/redo", b'{"shards": [0], "request": "r"}'),
+        timed_out("limits/set", b'{"name": "api", "max_running": 1}'),
+        timed_out("workers/ban", b'{"worker": "w"}'),
+        refused_submit,
+        quota,
+    ],
+)
+def test_it_does_nothing(site, name, story):
+    async def main():
+        with closing(await asyncio.start_server((proxy := Proxy(site[0])).serve, "127.0.0.1")) as server:
+            url = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+            async with clippool.AsyncClient(url, site[1]) as client:
+                await story(proxy, client, await client.submit(name, **SPEC))
+
+    asyncio.run(main())
