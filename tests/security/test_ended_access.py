@@ -15,6 +15,7 @@ from clippool.server.access import Access
 from clippool.server.auth import Auth
 from clippool.server.routing import Request, Response, Route, Router
 from tests.reducer.staging import links_of, report, run
+from tests.reducer.test_missed_deletions import without_ledger  # noqa: F401
 
 RED, BLUE = (Caller(frozenset(["read", "submit"]), name) for name in ("red", "blue"))
 
@@ -61,13 +62,14 @@ def test_nor_does_a_team_that_the_job_is_unshared_from():
 
 @pytest.mark.slow
 @pytest.mark.parametrize("was_open", [False, True])
-def test_a_node_that_is_cut_off_shows_nothing_that_a_deletion_erases(was_open):
+def test_a_node_that_is_cut_off_shows_nothing_that_a_deletion_erases(was_open, without_ledger):  # noqa: F811
     async def scenario(world):
         await submit(world, labels={"key": "secret"})
         if not was_open:
             await report(world, "j", 0)
         await asyncio.sleep(2)
         world.cuts.update(links_of(world, "n2"))
+        without_ledger.add("n2/0")
         await call(world, "POST", "/cancel")
         assert (await call(world, "DELETE")).status == 200
         for path in "", "/labels", "/reports", "/rollouts":
@@ -82,12 +84,13 @@ def test_a_node_that_is_cut_off_shows_nothing_that_a_deletion_erases(was_open):
 
 
 @pytest.mark.slow
-def test_but_it_serves_a_bare_result():
+def test_but_it_serves_a_bare_result(without_ledger):  # noqa: F811
     async def scenario(world):
         await submit(world)
         await report(world, "j", 0)
         await asyncio.sleep(2)
         world.cuts.update(links_of(world, "n2"))
+        without_ledger.add("n2/0")
         assert (await call(world, "GET", via="n2/0")).status == 200
 
     run(scenario)

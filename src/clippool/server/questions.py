@@ -77,7 +77,7 @@ class Questions:
 
     async def _work_out(self, question: Question, jobs: list[Stored]) -> LargeBody:
         size_bytes = sum(len(one.closed.body) for one in jobs)
-        for at, one in enumerate(jobs if question.paired else ()):
+        for at, one in enumerate(jobs):
             with suppress(Expired):
                 rows = await self._jobs.stored(one.closed)
                 _check_size(size_bytes := size_bytes + rows.size_bytes, MAX_BYTES, "bytes")

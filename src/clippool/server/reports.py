@@ -50,7 +50,8 @@ class Report(msgspec.Struct, gc=False, kw_only=True, forbid_unknown_fields=True)
 
     `lost` lists the draws that gave no score, and is empty if earlier attempts never started. `seconds` is
     how long the shard ran, or a list for its rollouts, beside their `scores`. `others` ran some of them.
-    `worker` defaults to the batch's.
+    `worker` defaults to the batch's. A report that was read back may be sent on with its `token` and
+    `ran_by`, which only the service sets.
     """
 
     job: Annotated[str, Meta(max_length=128)]
@@ -69,6 +70,8 @@ class Report(msgspec.Struct, gc=False, kw_only=True, forbid_unknown_fields=True)
     scores: Numbers | dict[Name, Numbers] | None = None
     others: tuple[str, ...] | None = None
     worker: Annotated[str, Meta(max_length=limits.MAX_WORKER_CHARS)] | None = None
+    token: str | None = None
+    ran_by: tuple[int, ...] = ()
 
 
 class Unsaved(Problem):

@@ -1,10 +1,13 @@
 """Deals the replays of probations and cross-checks, and hears how they end. Their job may have closed."""
 
+from collections.abc import Callable
 from random import Random
 
 from msgspec.structs import replace
 
+from clippool.model.scopes import may_testify
 from clippool.model.spec import Spec
+from clippool.scheduler.identities import subject_of
 from clippool.scheduler.jobs.dealing import Dealt
 from clippool.scheduler.jobs.job import TaskJob
 from clippool.scheduler.jobs.state import why_unfit
@@ -42,21 +45,27 @@ class Replays:
         for id in self._jobs.keys() - self._jobs_in_use():
             del self._jobs[id]
 
+    def forget_deleted(self, is_deleted: Callable[[str], bool]) -> None:
+        self._jobs.update(dict.fromkeys(filter(is_deleted, self._jobs)))
+
     def deal(self, worker: Worker, info: WorkerInfo, now: float) -> Assignment | None:
         given = self._deal_probation(worker, info, now) or self.suspicions.deal(worker, info, now)
         return given and replace(given, params=wrap_params(given.params))
 
     def _deal_probation(self, worker: Worker, info: WorkerInfo, now: float) -> Assignment | None:
         """A convicted worker's own replay, or a trusted worker's control of another's."""
-        if worker.verdict:
-            due = self._probation.due(worker.id, now)
-        elif worker.is_sound and not (worker.is_too_fast or worker.is_suspect):
-            due = self._probation.due_controls(now)
-        else:
-            return None
+        own = [worker.id] if worker.verdict else self._standings.ids_of(worker.id)
+        due = [one for id in own for one in self._probation.due(id, now)]
+        if worker.is_sound and not (worker.verdict or worker.is_too_fast or worker.is_suspect):
+            due += self._probation.due_controls(now)
         for convict, evidence in due:
             job = self._jobs.get(evidence.job)
-            if job and job.params_digest == evidence.params and job.invited.admits(info):
+            if not (job and job.params_digest == evidence.params and job.invited.admits(info)):
+                continue
+            if convict in own or (
+                may_testify(worker.team, subject_of(convict)[1])
+                and not self._standings.is_out(worker.id, job.owner)
+            ):
                 replay = self._probation.deal(convict, now)
                 return job.assignment(Dealt(replay.shard, replay.attempt), info.name, self._secret)
         return None
@@ -64,7 +73,8 @@ class Replays:
     def hear(self, worker: str, news: News, now: float) -> Order | None:
         if self.suspicions.is_running(worker, news.attempt):
             return self.suspicions.hear(worker, news, now)
-        replay, is_running = self._probation.find(worker, news.attempt), news.state == "running"
+        replay = self._probation.find(self._standings.ids_of(worker), news.attempt)
+        is_running = news.state == "running"
         if replay and (job := self._jobs.get(replay.job)):
             if is_running and news.elapsed_s < job.spec.deadline_s:
                 replay.heard_at = now
