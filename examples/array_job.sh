@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # One element of an array job runs one rollout, and reports it with curl:
 #
-#   clippool submit agent-1 --shards 100 --rollouts-per-shard 4 --deadline 1d
+#   clippool submit agent-1 --shards 100 --rollouts-per-shard 4 --deadline-s 86400
 #   sbatch --array 0-399 --requeue array_job.sh agent-1 4 ./my_agent
 #
 # The agent gets a shard and a rollout, and prints a score as JSON. Slurm counts an element's restarts, so a

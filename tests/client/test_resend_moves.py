@@ -40,6 +40,22 @@ def test_every_score_and_failure_of_a_replaced_job_goes_on(cluster, client, name
     assert (result.plain_mean, result.redrawn, os.listdir(tmp_path)) == (0.5, {"retried": 2}, [])
 
 
+@pytest.mark.parametrize("is_whole", [False, True])
+def test_a_job_token_does_not_bring_back_the_worker_that_was_left_out(
+    cluster, client, name, tmp_path, is_whole
+):
+    old, grant = client.submit(name, shards=2, rollouts_per_shard=1, deadline_s=600), {"box": range(2)}
+    with clippool.Client(cluster.urls, old.tokens(grant, ttl_s=600)["box"]) as sandbox:
+        (reporter := sandbox.reporter(spool=tmp_path)).report_scores(name, 0, [0])
+        reporter.flush()
+        old.cancel()
+        new = client.submit(f"{name}-2", from_job=name, without_workers=["box"])
+        reporter.report_scores(name, 1, [0]) if is_whole else reporter.report_rollout(name, 1, 0, 0)
+    env = cluster.env() | {"CLIPPOOL_TOKEN": new.tokens(grant, ttl_s=600)["box"]}
+    code, _, error = run("resend", tmp_path, "--job", name, "--to", new.id, env=env)
+    assert (code, "(void" in error, list(new.status().progress.counted)) == (1, True, [])
+
+
 @pytest.mark.parametrize("first_try", ["unsent", "refused"])
 @on_fakes(2)
 async def test_a_spool_knows_its_cluster_and_jobs_after_a_resend_that_failed(nodes, spools, first_try):

@@ -26,13 +26,21 @@ def wait_for(handle: "JobHandle", timeout_s: float | None) -> Job:
     return _wait_with_bar(handle, job, until) if job.progress else job
 
 
+def _look(handle: "JobHandle", wait_s: float, left_s: float) -> Job:
+    """One step of a wait. Its answer gets as long as any call's, if the whole wait has that much left."""
+    from clippool.client.api.aio import DEFAULT_TIMEOUT_S, LAST_ANSWER_S
+
+    wait_s = min(wait_s, left_s)
+    return handle._wait(wait_s, min(DEFAULT_TIMEOUT_S, left_s - wait_s + LAST_ANSWER_S))
+
+
 def _wait_with_notes(handle: "JobHandle", until: float, once: bool = False) -> Job:
     """Wait, and print once whatever the job needs besides reports, so that a script never hangs silently."""
     said, wait_s = None, 0
     while True:
         left_s = max(until - time.monotonic(), 0)
         try:
-            job = handle.wait(min(left_s, wait_s))
+            job = _look(handle, wait_s, left_s)
         except Unavailable as error:
             if time.monotonic() >= until:
                 raise
@@ -64,7 +72,7 @@ def _wait_with_bar(handle: "JobHandle", job: Job, until: float) -> Job:
             if (left_s := until - time.monotonic()) <= 0:
                 break
             try:
-                job = handle.wait(min(REDRAW_S, left_s))
+                job = _look(handle, REDRAW_S, left_s)
                 why = job.progress and job.progress.waiting_for
                 bar.update(task, note=f"shards. {printable(why)}" if why else "shards")
             except Unavailable:

@@ -10,7 +10,7 @@ import threading
 import time
 from collections.abc import Callable, Coroutine, Iterable, Iterator
 from concurrent.futures import Executor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from typing import Any, TypeVar
 
 from clippool.model.errors import ClippoolError, Unavailable
@@ -20,6 +20,7 @@ T = TypeVar("T")
 PROBE_S = 0.5
 GRACE_S = 2
 LONG_CALLBACK_S = 0.1
+HELD_UP = "the client's thread is held up, as by on_receipt or a logging handler"
 
 _programs = threading.local()  # `mask` has the signals that were blocked where this thread was started
 
@@ -98,7 +99,11 @@ class Background:
     def __init__(self) -> None:
         self.loop = _Loop()
         self.called_back_at = math.inf  # since when the thread runs the program's own code
-        self._thread = start_thread("clippool-client", self.loop.run_forever)
+        self._thread: threading.Thread | None = None
+        with suppress(RuntimeError):  # some Pythons start none once the main thread has ended
+            self._thread = start_thread("clippool-client", self.loop.run_forever)
+        self.has_thread = self._thread is not None  # with none, each caller runs the loop in turn
+        self._turn = threading.Lock()
 
     @property
     def is_current(self) -> bool:
@@ -122,6 +127,8 @@ class Background:
             raise ClippoolError(
                 "on_receipt runs on the client's own thread, so it cannot make a call that waits"
             )
+        if not self.has_thread:
+            return self._run_here(coroutine)
         future = asyncio.run_coroutine_threadsafe(coroutine, self.loop)
         done, turns = threading.Lock(), [None]
         done.acquire()
@@ -131,13 +138,21 @@ class Background:
             while not done.acquire(timeout=PROBE_S):
                 probes = 0 if turns else probes + 1
                 if probes * PROBE_S >= patience_s + GRACE_S:
-                    raise Stuck("the client's thread is held up, as by on_receipt or a logging handler")
+                    raise Stuck(HELD_UP)
                 if turns:
                     turns.clear()
                     self.loop.call_soon_threadsafe(turns.append, None)
             return future.result()
         finally:
             future.cancel()  # after Ctrl-C
+
+    def _run_here(self, coroutine: Coroutine[Any, Any, T]) -> T:
+        with self._turn:
+            self._thread = threading.current_thread()
+            try:
+                return self.loop.run_until_complete(coroutine)
+            finally:
+                self._thread = None
 
 
 _lock = threading.RLock()

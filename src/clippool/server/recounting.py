@@ -9,6 +9,7 @@ from itertools import groupby
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from clippool.model import limits
 from clippool.model.errors import ClippoolError, Invalid
@@ -53,10 +54,7 @@ async def save_recounted(reducer: Reducer, records: Records, caller: Caller, ass
             except Invalid as error:
                 refused[index] = "invalid", str(error)
         if records.are_moved and spec.from_job:
-            moved = [sources[index] for index in own.tolist()]
-            workers = list(map(source_key, moved))
-            by_key = dict(zip(workers, moved, strict=True))
-            out = own[~are_taken_over(spec, rows["shard"][own], np.array(workers, np.uint64), by_key)]
+            out = own[are_left_out(spec, rows["shard"][own], [sources[at] for at in own.tolist()], caller)]
             refused |= dict.fromkeys(out.tolist(), ("void", LEFT_OUT))
         if records.unscored_of and (first := next(iter(spec.metrics or ()), None)) != records.unscored_of:
             with np.errstate(all="ignore"):  # replicas refuse a bad n
@@ -87,6 +85,14 @@ async def save_recounted(reducer: Reducer, records: Records, caller: Caller, ass
         await asyncio.gather(*(save(*run) for run in runs[start : start + SOURCES_AT_ONCE]))
     saved.refused.sort(key=lambda one: one.index)
     return saved
+
+
+def are_left_out(
+    spec: Spec, shards: NDArray[np.integer], claimed: list[Source], caller: Caller
+) -> NDArray[np.bool_]:
+    """Which moved reports the job was submitted without. It goes by the names that they would get."""
+    keys = list(map(source_key, sources := list(map(caller.source, claimed))))
+    return ~are_taken_over(spec, shards, np.array(keys, np.uint64), dict(zip(keys, sources, strict=True)))
 
 
 def _for_job(source: Source, metrics: tuple[str, ...], spec: Spec) -> Source:

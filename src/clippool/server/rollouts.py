@@ -11,12 +11,11 @@ from msgspec import Meta
 
 from clippool.model import limits
 from clippool.model.errors import Invalid
-from clippool.model.provenance import EVERY_ROLLOUT, LossCause, LostDraw, source_key
+from clippool.model.provenance import EVERY_ROLLOUT, LossCause, LostDraw
 from clippool.model.report import Receipt, Refusal
 from clippool.model.rollouts import ReportedRollout
 from clippool.model.rows import report_dtype
 from clippool.model.spec import Name, key_of
-from clippool.model.takeover import are_taken_over
 from clippool.model.tokens import Caller
 from clippool.model.views import WorkerName
 from clippool.reducer.coming import Packed
@@ -24,7 +23,7 @@ from clippool.reducer.jobs import id_of
 from clippool.reducer.process import Reducer
 from clippool.server.auth import REPORTERS
 from clippool.server.offload import work_on
-from clippool.server.recounting import LEFT_OUT, job_or_refusal
+from clippool.server.recounting import LEFT_OUT, are_left_out, job_or_refusal
 from clippool.server.reports import answer_with, check_count, lenient_json
 from clippool.server.routing import Request, Response, Route
 from clippool.server.screening import JOBS_AT_ONCE, Why
@@ -144,8 +143,7 @@ async def save_packed(reducer: Reducer, message: Rollouts, caller: Caller) -> Sa
     for key, spec in specs.items() if message.are_moved else ():
         own = np.flatnonzero(np.array(keys, np.uint64) == np.uint64(key))
         shards = np.array([rollouts[index].shard for index in own], np.uint32)
-        workers = np.array([source_key(rollouts[index].worker) for index in own], np.uint64)
-        for index in own[~are_taken_over(spec, shards, workers)]:
+        for index in own[are_left_out(spec, shards, [rollouts[at].worker for at in own], caller)]:
             items[index] = "void", LEFT_OUT
     receipt = await _save(reducer, items, caller)
     return Saved(message.id, receipt.refused, receipt.conflicting)

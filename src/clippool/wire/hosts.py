@@ -17,6 +17,8 @@ from contextlib import suppress
 from typing import Any, TypeVar
 
 FRESH_WAIT_S = 0.2  # for a lookup, if an earlier one's addresses can stand in
+NEXT_ADDRESS_S = 0.25  # the wait for one address before the next is tried too, as in RFC 8305
+AVOID_S = 60  # an address that took no connection is tried last for this long
 
 T = TypeVar("T")
 
@@ -48,6 +50,9 @@ def _with_scope(address: Any, _port: Any, _flow: int = 0, scope: int = 0) -> str
 
 
 _latest: dict[str, _Lookup] = {}
+_turns: dict[
+    tuple[str, int], dict[str, float]
+] = {}  # by host and port: the address with the least goes first
 if hasattr(os, "register_at_fork"):
     os.register_at_fork(after_in_child=_latest.clear)  # their threads stay behind
 
@@ -67,14 +72,47 @@ async def _addresses(host: str) -> list[str]:
     return addresses
 
 
+async def _dial(address: str, port: int) -> socket.socket:
+    family = socket.AF_INET6 if ":" in address else socket.AF_INET
+    connection = socket.socket(family, socket.SOCK_STREAM, socket.IPPROTO_TCP)
+    try:
+        connection.setblocking(False)
+        await asyncio.get_running_loop().sock_connect(connection, (address, port))
+    except BaseException:
+        connection.close()
+        raise
+    return connection
+
+
+async def _first_to_answer(addresses: list[str], port: int, turns: dict[str, float]) -> socket.socket:
+    """Each call begins with another address, since a node that takes connections may still be stuck."""
+    waiting = sorted(addresses, key=lambda address: turns.get(address, 0))
+    tries, errors = dict[asyncio.Task[socket.socket], str](), list[BaseException]()
+    try:
+        while waiting or tries:
+            if waiting:
+                turns[address := waiting.pop(0)] = time.monotonic() + AVOID_S
+                tries[asyncio.create_task(_dial(address, port))] = address
+            done, _ = await asyncio.wait(tries, timeout=NEXT_ADDRESS_S, return_when=asyncio.FIRST_COMPLETED)
+            for task in done:
+                address = tries.pop(task)
+                if (error := task.exception()) is None:
+                    turns[address] = time.monotonic()
+                    return task.result()
+                errors.append(error)
+        raise errors[0]
+    finally:
+        for task in tries:
+            if not (task.cancel() or task.cancelled() or task.exception()):
+                task.result().close()
+
+
 async def connect(opener: Callable[..., Awaitable[T]], host: str, port: int, tls: ssl.SSLContext | None) -> T:
-    """`opener` is called like `asyncio.open_connection`, with each of the host's addresses in turn."""
-    errors = []
-    for address in await _addresses(host):
-        try:
-            return await opener(address, port, ssl=tls, server_hostname=host if tls else None)
-        except ssl.SSLError:
-            raise
-        except OSError as error:
-            errors.append(error)
-    raise errors[0]
+    """`opener` is called like `asyncio.open_connection`, for one of the host's addresses that answers."""
+    addresses, secured = await _addresses(host), {"ssl": tls, "server_hostname": host if tls else None}
+    if len(addresses) == 1:
+        return await opener(addresses[0], port, **secured)
+    turns = _turns.setdefault((host, port), {})
+    for gone in turns.keys() - addresses:
+        del turns[gone]
+    return await opener(sock=await _first_to_answer(addresses, port, turns), **secured)

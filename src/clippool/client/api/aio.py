@@ -20,6 +20,7 @@ from clippool import program
 from clippool.client.api.arguments import (
     Moment,
     Shards,
+    as_body,
     as_expected,
     as_id,
     as_names,
@@ -37,6 +38,7 @@ from clippool.client.names import job_key, plain
 from clippool.client.records import Metrics, rows_of_records
 from clippool.client.reporting import children
 from clippool.client.reporting.blocks import AsyncClosesOnExit
+from clippool.client.reporting.guardians import HAS_HANDLE, HAS_SUBMITTED, Guardian
 from clippool.client.reporting.outbox import Outbox
 from clippool.client.reporting.reporter import AsyncReporter, worker_name
 from clippool.client.reporting.sender import OnRecords, OnRollouts, Sender
@@ -51,7 +53,7 @@ from clippool.client.transport.waits import HeldRequest, Waits
 from clippool.model import labels_filter, limits
 from clippool.model.amendments import Deadline, Deletion, Labels
 from clippool.model.cluster import ClusterView
-from clippool.model.codec import from_json, to_json
+from clippool.model.codec import from_json
 from clippool.model.errors import ClippoolError, Deleted, Forbidden, Invalid, NotFound, TooLarge, Unavailable
 from clippool.model.fleet import WorkerList
 from clippool.model.grants import MAX_TOKENS_PER_CALL, JobTokens
@@ -125,7 +127,9 @@ class AsyncClient(AsyncClosesOnExit):
         self._next_attempts = OrderedDict[tuple[int, int], int]()
         self._channel.on_new_loop = partial(_resume, self._senders)
         self._waits = Waits()
+        self._guardian = Guardian(access)
         leftovers.warn_of_others()
+        children.watch()
 
     async def _ask(self, request: Request) -> Answer:
         future: asyncio.Future[Outcome] = asyncio.get_running_loop().create_future()
@@ -170,11 +174,12 @@ class AsyncClient(AsyncClosesOnExit):
         handle, spec = self.job(id), as_spec(spec)
         if spec.get("from_job") is not None:
             spec = await self._inherited(handle, spec) | spec
-        call = _call("PUT", handle._path, to_json(spec), os.urandom(8).hex())
+        call = _call("PUT", handle._path, as_body(spec), os.urandom(8).hex())
         answer = await self._ask(Request(call, self._deadline(timeout)))
         body = body_of(answer)
         if answer.status != HTTPStatus.CREATED and not exist_ok:
             check_is_open(id, body)
+        self._guardian.claim(handle.id, HAS_SUBMITTED)
         return handle
 
     async def _inherited(self, handle: "AsyncJobHandle", given: dict[str, Any]) -> dict[str, Any]:
@@ -335,7 +340,7 @@ class AsyncClient(AsyncClosesOnExit):
 
     async def _rule(self, path: str, **body: object) -> None:
         """The nonce keeps a try that was held up on some node from undoing a later call."""
-        call = _call("POST", f"/v1/{path}", to_json(body), os.urandom(16).hex())
+        call = _call("POST", f"/v1/{path}", as_body(body), os.urandom(16).hex())
         body_of(await self._ask(Request(call, self._deadline(None))))
 
     def reporter(
@@ -400,9 +405,16 @@ class AsyncClient(AsyncClosesOnExit):
         return sender
 
     async def close(self, timeout: float | None = None) -> None:
-        """Close this client's reporters, which may raise `Undelivered`, and then its connections."""
+        """Close this client's reporters, and then its connections.
+
+        It raises `Undelivered` for what they have not saved, or child processes with the same cluster.
+        """
+        closing = [sender.close(timeout) for sender in list(self._senders)]
+        if children.have_reported():
+            timeout_s = self.timeout if timeout is None else timeout
+            closing.append(children.flush_from_any_loop(timeout_s, self._guardian.duty_at_close()))
+        self._guardian.is_open = False
         try:
-            closing = (sender.close(timeout) for sender in list(self._senders))
             raise_together(await asyncio.gather(*closing, return_exceptions=True))
         finally:
             self._channel.close()
@@ -414,9 +426,15 @@ class AsyncJobHandle:
         self.id = id = plain(id)
         self._client = client
         self._path = f"/v1/jobs/{id}"
+        client._guardian.claim(id, HAS_HANDLE)
 
     def __repr__(self) -> str:
         return f"<job {self.id}>"
+
+    async def _after_children(self, method: str, rest: str, body: bytes = b"") -> bytes:
+        """A call on the job that must first see what child processes have left unsent."""
+        await children.wait_from_any_loop(self._client.timeout)
+        return body_of(await self._client.call(method, self._path + rest, body))
 
     async def _read(self, began: float, held_until: float, deadline: float) -> Job:
         request = HeldRequest(self._path, self._client._waits.hold_until(began, held_until), deadline)
@@ -432,8 +450,6 @@ class AsyncJobHandle:
     async def _wait(self, wait_s: float, grace_s: float) -> Job:
         if not wait_s >= 0:
             raise Invalid(f"the time to wait must be 0 or more seconds, not {wait_s}")
-        if wait_s:
-            children.watch()  # the job may need what an ended child has left unsent
         began, has_warned = time.monotonic(), False
         held_until = began + wait_s
         while True:
@@ -452,6 +468,7 @@ class AsyncJobHandle:
 
     async def status(self, wait: float = 0) -> Job:
         """The job as it stands, once it has closed or `wait` seconds have passed."""
+        await children.wait_from_any_loop(self._client.timeout)
         return await self._wait(wait, self._client.timeout)
 
     async def wait(self, timeout: float | None = None) -> Job:
@@ -493,11 +510,10 @@ class AsyncJobHandle:
         in, and waits 2 s at most for any that are still on their way.
         """
         expected = None if expect is None else as_expected(expect)
-        await children.wait_from_any_loop(self._client.timeout)
         # Every try names the same generation, so none can undo a redo that comes after another has acted.
         progress = (await self.status()).progress
         close = Close(expected, progress.generation if progress else 0)
-        body_of(await self._client.call("POST", f"{self._path}/close", to_json(close)))
+        body_of(await self._client.call("POST", f"{self._path}/close", as_body(close)))
 
     async def redo(self, shards: Shards = (), workers: Iterable[str] = ()) -> int:
         """Void the reports of these shards and workers. Returns the `generation` that reruns report with.
@@ -510,13 +526,11 @@ class AsyncJobHandle:
         """As `redo`, but it also returns which shards those are."""
         # The id lets the service tell this call's resends from another redo.
         redo = Redo(as_ranges("shards", shards), as_names("workers", workers), os.urandom(16).hex())
-        return from_json(
-            body_of(await self._client.call("POST", f"{self._path}/redo", to_json(redo))), Redone
-        )
+        return from_json(await self._after_children("POST", "/redo", as_body(redo)), Redone)
 
     async def peek(self) -> Peek:
         """Provisional figures, suspects and the time left. Later reports will change them."""
-        return from_json(body_of(await self._client.call("GET", f"{self._path}/peek")), Peek)
+        return from_json(await self._after_children("GET", "/peek"), Peek)
 
     async def wanted(
         self, count: int = limits.MAX_WANTED_SHARDS, *, patience_s: float | None = None
@@ -553,8 +567,7 @@ class AsyncJobHandle:
 
         With `shards`, such as a batch of `wanted`, it has only theirs, in that order.
         """
-        answer = await self._client.call("GET", f"{self._path}/rollouts/wanted")
-        wanted = from_json(body_of(answer), WantedRollouts)
+        wanted = from_json(await self._after_children("GET", "/rollouts/wanted"), WantedRollouts)
         numbers: Iterable[int] = wanted.rollouts
         if shards is not None:
             firsts = [as_id("shards", shard) * wanted.per_shard for shard in shards]
@@ -568,16 +581,15 @@ class AsyncJobHandle:
         which = (
             f"?{urlencode({'name': plain(shard)})}" if isinstance(shard, str) else f"/{as_id('shard', shard)}"
         )
-        target = f"{self._path}/shards{which}"
-        return from_json(body_of(await self._client.call("GET", target)), Explanation)
+        return from_json(await self._after_children("GET", f"/shards{which}"), Explanation)
 
     async def share(self, *teams: str) -> list[str]:
         """Let these teams read the job, open or closed. "*" is every team. Returns all that now may."""
-        return await self._share("POST", "share", to_json({"teams": teams}))
+        return await self._share("POST", "share", as_body({"teams": teams}))
 
     async def unshare(self, *teams: str) -> list[str]:
         """Stop sharing the job with these teams, even if its spec names them. Returns those that are left."""
-        return await self._share("POST", "unshare", to_json({"teams": teams}))
+        return await self._share("POST", "unshare", as_body({"teams": teams}))
 
     async def shared_with(self) -> list[str]:
         """The other teams that may now read the job."""
@@ -592,7 +604,7 @@ class AsyncJobHandle:
 
     async def label(self, changes: Mapping[str, str | None]) -> dict[str, str]:
         """Set these labels, and remove those that are None. Returns all that the job then has."""
-        answer = await self._client.call("POST", f"{self._path}/labels", to_json({"labels": dict(changes)}))
+        answer = await self._client.call("POST", f"{self._path}/labels", as_body({"labels": dict(changes)}))
         return from_json(body_of(answer), Labels).labels
 
     async def delete(self) -> Deletion:
@@ -601,7 +613,7 @@ class AsyncJobHandle:
 
     async def extend(self, *, deadline_s: float) -> float:
         """Move the deadline to `deadline_s` after the job's acceptance, unless it is later. Returns it."""
-        body = to_json({"deadline_s": deadline_s})
+        body = as_body({"deadline_s": deadline_s})
         answer = await self._client.call("POST", f"{self._path}/deadline", body)
         return from_json(body_of(answer), Deadline).deadline_s
 
@@ -617,7 +629,7 @@ class AsyncJobHandle:
         ]
         made: list[str] = []
         for start in range(0, len(asked), MAX_TOKENS_PER_CALL):
-            body = to_json({"tokens": asked[start : start + MAX_TOKENS_PER_CALL]})
+            body = as_body({"tokens": asked[start : start + MAX_TOKENS_PER_CALL]})
             made += from_json(
                 body_of(await self._client.call("POST", f"{self._path}/tokens", body)), JobTokens
             ).tokens
@@ -625,7 +637,7 @@ class AsyncJobHandle:
 
     async def cancel(self) -> Job:
         """The job as it then stands, which is final if it got there first."""
-        return from_json(body_of(await self._client.call("POST", f"{self._path}/cancel")), Job)
+        return from_json(await self._after_children("POST", "/cancel"), Job)
 
     async def reports(self) -> ReportList:
         """The reports that a closed job counted."""

@@ -1,5 +1,6 @@
 """Python's values, as the HTTP API writes them."""
 
+import math
 import operator
 import re
 from collections.abc import Iterable, Mapping
@@ -8,6 +9,7 @@ from typing import Any
 
 import msgspec
 
+from clippool.model.codec import encode_extra, to_json
 from clippool.model.errors import Invalid
 from clippool.model.job import Job
 from clippool.model.ranges import Ranges, ranges_of
@@ -19,6 +21,28 @@ Moment = datetime | date | timedelta | float | str
 
 _AGE = re.compile(r"(\d{1,6})([smhdw])")
 _UNITS = {"s": "seconds", "m": "minutes", "h": "hours", "d": "days", "w": "weeks"}
+
+
+def as_body(value: Any) -> bytes:
+    """JSON has no infinity or NaN, and its encoder would write null in their place."""
+    if b"null" in (body := to_json(value)):
+        _check_finite("", msgspec.to_builtins(value, enc_hook=_as_builtin))
+    return body
+
+
+def _as_builtin(value: Any) -> Any:
+    return value.ranges if isinstance(value, ShardSet) else encode_extra(value)
+
+
+def _check_finite(field: str, value: Any) -> None:
+    if isinstance(value, dict):
+        for name, item in value.items():
+            _check_finite(f"{field}.{name}" if field else name, item)
+    elif isinstance(value, list | tuple):
+        for at, item in enumerate(value):
+            _check_finite(f"{field}[{at}]", item)
+    elif isinstance(value, float) and not math.isfinite(value):
+        raise Invalid(f"{field} must be a finite number, not {value}")
 
 
 def as_id(field: str, value: Any) -> int:

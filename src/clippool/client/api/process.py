@@ -6,7 +6,8 @@ import os
 import sys
 import threading
 import weakref
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
+from functools import partial
 from typing import Any, TypeVar
 from weakref import WeakValueDictionary
 
@@ -14,7 +15,9 @@ from clippool import program
 from clippool.client.api.aio import DEFAULT_TIMEOUT_S, AsyncClient
 from clippool.client.background import Stuck, background, keep_untouched
 from clippool.client.errors import raise_together
-from clippool.client.reporting import children
+from clippool.client.reporting import children, guardians
+from clippool.client.reporting.guardians import Guardian, alive
+from clippool.client.reporting.orphans import OpenSenders
 from clippool.client.reporting.sender import Position, Sender
 from clippool.client.spool import default_spool, leftovers
 from clippool.client.spool.report_log import Identity, Opened, new_number
@@ -24,19 +27,29 @@ from clippool.model.errors import ClippoolError
 T = TypeVar("T")
 
 CHILDS_WAIT_S = 2  # for a report's answer. It outlasts one node's fault
-MAX_KNOWN_JOBS = 10_000  # the latest, for each client
 
 _lock = threading.RLock()
-clients: "WeakValueDictionary[int, ClientInProcess]" = WeakValueDictionary()
-reporters: "dict[int, ReporterInProcess]" = {}  # open ones, which must outlive the caller's last reference
+_clients: "WeakValueDictionary[int, ClientInProcess]" = WeakValueDictionary()
+reporters: "WeakValueDictionary[int, ReporterInProcess]" = WeakValueDictionary()  # open ones
+_senders = OpenSenders()
+_lent: "set[ReporterInProcess]" = set()  # to forked children, whose reports must reach their callbacks here
 _by_number: "WeakValueDictionary[int, ReporterInProcess]" = WeakValueDictionary()  # inherited ones too
 
 _has_exit_hook = _has_finalizer = _is_stuck = False
 
 
-def _disconnect(client: AsyncClient, pid: int, loop: Any) -> None:
-    if pid == os.getpid():
-        loop.call_soon_threadsafe(client._channel.close)
+def _once_collected(owner: object, callback: Callable[[], object]) -> "weakref.finalize[..., Any]":
+    """Have the client's thread call this once nothing in this process refers to `owner`."""
+    pid, loop = os.getpid(), background().loop
+
+    def schedule() -> None:
+        if not is_finalizing() and pid == os.getpid():
+            loop.call_soon_threadsafe(callback)
+
+    is_finalizing = sys.is_finalizing  # by then, this module may have lost its names
+    finalizer = weakref.finalize(owner, schedule)
+    finalizer.atexit = False
+    return finalizer
 
 
 class ClientInProcess:
@@ -46,11 +59,10 @@ class ClientInProcess:
         self._access = access
         self._timeout = timeout
         self._started: AsyncClient | None = None
-        self._has_reached = self._is_closed = False
-        self._claims: dict[str, int] = {}  # by job: 2 if it submitted that, and 1 if it only has a handle
-        self._number = new_number()
+        self._has_reached = False
+        self._guardian = Guardian(access)  # the same in a forked child
         self._start()
-        clients[self._number] = self
+        _clients[self._guardian.number] = self
 
     def _start(self) -> AsyncClient:
         with _lock:
@@ -58,58 +70,20 @@ class ClientInProcess:
                 urls, token, ca = self._access
                 self._started = AsyncClient(urls, token, ca=ca, timeout=self._timeout)
                 self._started._channel.reached = self._has_reached
-                weakref.finalize(
-                    self, _disconnect, self._started, os.getpid(), background().loop
-                ).atexit = False
-                children.watch()
+                self._started._guardian, self._guardian.is_open = self._guardian, True
+                _once_collected(self, self._started._channel.close)
             return self._started
 
     def _run(self, coroutine: Coroutine[Any, Any, T], timeout: float | None = None) -> T:
         return background().run(coroutine, self._timeout if timeout is None else timeout)
 
-    def _claim(self, job: str, claim: int) -> None:
-        self._claims[job] = max(claim, self._claims.pop(job, 0))
-        if len(self._claims) > 2 * MAX_KNOWN_JOBS:
-            self._claims = dict(list(self._claims.items())[MAX_KNOWN_JOBS:])
-
     def _close(self, timeout_s: float) -> None:
-        """Close, and answer for children's reporters that came from this client, or have its cluster.
-
-        Other open clients may share the latter. Their unsent reports are then left to the last that closes,
-        and a refusal to the one with the best claim to its job.
-        """
-        started, was_open = self._start(), not self._is_closed
-        others = [
-            one for one in list(clients.values()) if one._started and not one._is_closed and one is not self
-        ]
-
-        def origin(opened: Opened) -> "ClientInProcess | None":
-            reporter = _counterpart(opened)
-            client = reporter._client if reporter else clients.get(opened.identity.client)
-            return client if client is self or client in others else None
-
-        def covers(opened: Opened) -> bool:
-            return was_open and (
-                client is self if (client := origin(opened)) else opened.is_for(self._access)
-            )
-
-        def sharers(opened: Opened) -> "list[ClientInProcess]":
-            return [] if origin(opened) else [one for one in others if opened.is_for(one._access)]
-
-        def is_anothers(opened: Opened, job: str) -> bool:
-            claims = (one._claims.get(job, 0) for one in sharers(opened) if not one._is_closed)
-            return max(claims, default=0) > self._claims.get(job, 0)
-
-        async def close_all() -> None:
-            self._is_closed = True
-            theirs = children.children().flush(timeout_s, covers, lambda one: not sharers(one), is_anothers)
-            raise_together(await asyncio.gather(started.close(timeout_s), theirs, return_exceptions=True))
-
+        started, was_open = self._start(), self._guardian.is_open
         try:
-            self._run(close_all(), timeout_s)
+            self._run(started.close(timeout_s), timeout_s)
         except Stuck as error:
-            self._is_closed = not was_open
-            raise_undelivered(list(started._senders), covers, error)
+            self._guardian.is_open = was_open
+            raise_undelivered(list(started._senders), self._guardian.duty_at_close().covers, error)
 
 
 class ReporterInProcess:
@@ -132,9 +106,12 @@ class ReporterInProcess:
                 flush_at_exit()
                 self._loop = background().loop
                 likeness = self._likeness if self._is_from_import else ""
-                identity = Identity(self._number, self._client._number, self._pid != os.getpid(), likeness)
+                identity = Identity(
+                    self._number, self._client._guardian.number, self._pid != os.getpid(), likeness
+                )
                 sender = self._client._start()._new_sender(*self._arguments, identity=identity)
-                reporters[self._number] = self
+                reporters[self._number], _senders.clients[sender] = self, self._client
+                self._finalizer = _once_collected(self, partial(_senders.adopt, sender, self._client._access))
                 self._started = sender
                 if sender.has_unsettled:
                     self._wake()
@@ -152,7 +129,7 @@ class ReporterInProcess:
         """Flush or close, and answer for the same reporter in child processes."""
         timeout_s = self._client._timeout if timeout_s is None else timeout_s
         own = self._sender.close(timeout_s) if is_closing else self._sender.flush(timeout_s)
-        theirs = children.children().flush(timeout_s, self._covers, lambda _: is_closing)
+        theirs = children.children().flush(timeout_s, children.Duty(self._covers, lambda _: is_closing))
         raise_together(await asyncio.gather(own, theirs, return_exceptions=True))
 
     def _covers(self, opened: Opened) -> bool:
@@ -161,6 +138,9 @@ class ReporterInProcess:
     def _forget_if_closed(self) -> None:
         if self._started and self._started.outbox.closed:
             reporters.pop(self._number, None)
+            _senders.clients.pop(self._started, None)
+            _lent.discard(self)
+            self._finalizer.detach()
 
 
 def raise_undelivered(senders: list[Sender], covers: children.Covers, held_up: Stuck) -> None:
@@ -169,19 +149,10 @@ def raise_undelivered(senders: list[Sender], covers: children.Covers, held_up: S
     raise_together([*errors, children.children().undelivered(covers, str(held_up))])
 
 
-async def after_children(coroutine: Coroutine[Any, Any, T], timeout_s: float) -> T:
-    """Run a call on a job once what children have reported is in, as when their pool has just ended."""
-    try:
-        await children.children().wait(min(timeout_s, children.BRIEF_WAIT_S))
-        return await coroutine
-    finally:
-        coroutine.close()
-
-
 def is_exiting() -> bool:
     """Whether it may be too late for an exit hook to flush what this thread reports."""
     thread, main = threading.current_thread(), threading.main_thread()
-    if not main.is_alive() and (thread is main or thread.daemon):
+    if not background().has_thread or (not main.is_alive() and (thread is main or thread.daemon)):
         return True
     util = sys.modules.get("multiprocessing.util")
     return bool(util and util.is_exiting())
@@ -221,25 +192,20 @@ def at_exit() -> None:
         return
     if "multiprocessing.util" in sys.modules:
         flush_at_exit()  # again, once `multiprocessing` has ended the children that are left
-    for reporter in list(reporters.values()):
+    for reporter in alive(reporters):
         reporter._is_late = True
-    patience_s = max((client._timeout for client in list(clients.values())), default=DEFAULT_TIMEOUT_S)
+    patience_s = max((client._timeout for client in alive(_clients)), default=DEFAULT_TIMEOUT_S)
     try:
-        thread = background()
-    except RuntimeError:  # some Pythons start no thread this late
-        asyncio.run(_flush_all())
-    else:
-        try:
-            thread.run(_flush_all(), patience_s)
-        except Stuck as error:
-            _is_stuck = True
-            for reporter in list(reporters.values()):
-                reporter._sender.undelivered(Position(), str(error))  # which logs them
+        background().run(_flush_all(), patience_s)
+    except Stuck as error:
+        _is_stuck = True
+        for sender in list(_senders.clients):
+            sender.undelivered(Position(), str(error))  # which logs them
     leftovers.warn_of_own()
 
 
 async def _flush_all() -> None:
-    senders = [one._started for one in list(reporters.values()) if one._started and one._started.has_news]
+    senders = [sender for sender in list(_senders.clients) if sender.has_news]
     flushes = (flush_for_exit(sender, is_heard=False) for sender in senders)
     await asyncio.gather(*flushes, children.children().flush_for_exit(), return_exceptions=True)
     default_spool.remove_if_spent()
@@ -257,7 +223,7 @@ def _counterpart(opened: Opened) -> ReporterInProcess | None:
     """This process's open copy of a reporter that a forked child inherited, or a spawned one opened again."""
     if reporter := _by_number.get(opened.reporter):
         return reporter if reporter._started is None or opened.reporter in reporters else None
-    for one in list(reporters.values()) if opened.identity.likeness else ():
+    for one in alive(reporters) if opened.identity.likeness else ():
         if one._likeness == opened.identity.likeness and opened.is_for(one._client._access):
             return one
     return None
@@ -270,23 +236,32 @@ def _counterparts_sender(opened: Opened) -> Sender | None:
         return None
 
 
-children.counterpart = _counterparts_sender
+def _counterparts_guardian(opened: Opened) -> Guardian | None:
+    return reporter._client._guardian if (reporter := _counterpart(opened)) else None
+
+
+children.counterpart, guardians.of_counterpart = _counterparts_sender, _counterparts_guardian
+
+
+def _note_fork() -> None:
+    _lent.update(one for one in alive(reporters) if any(one._arguments[3:]))
 
 
 def _forget_parent() -> None:
-    global _lock, _has_exit_hook, _has_finalizer, _is_stuck
+    global _lock, _senders, _has_exit_hook, _has_finalizer, _is_stuck
     _lock = threading.RLock()
     _has_exit_hook = _has_finalizer = _is_stuck = False
-    for reporter in reporters.values():
-        keep_untouched(reporter._started)
+    keep_untouched(_senders)
+    _senders = OpenSenders()
+    for reporter in alive(reporters):
         reporter._started = None
-    for client in list(clients.values()):
+    for client in alive(_clients):
         if client._started:
             keep_untouched(client._started)
             client._has_reached = client._started._channel.reached
-            client._started, client._is_closed = None, False
+            client._started = None
     reporters.clear()
 
 
 if hasattr(os, "register_at_fork"):
-    os.register_at_fork(after_in_child=_forget_parent)
+    os.register_at_fork(after_in_parent=_note_fork, after_in_child=_forget_parent)

@@ -15,6 +15,7 @@ from clippool.client.api.aio import DEFAULT_TIMEOUT_S, AsyncClient, AsyncJobHand
 from clippool.client.api.sync_reporter import Reporter
 from clippool.client.api.wanted import Batch
 from clippool.client.reporting.blocks import ClosesOnExit
+from clippool.client.reporting.guardians import alive
 from clippool.client.reporting.sender import OnRecords, OnRollouts
 from clippool.client.transport.address import Access
 from clippool.model import limits
@@ -43,16 +44,6 @@ def _on_job(method: Method[AsyncJobHandle, P, T]) -> "Callable[Concatenate[JobHa
 
     def blocking(self: "JobHandle", /, *args: P.args, **options: P.kwargs) -> T:
         return self._client._run(method(self._handle(), *args, **options))
-
-    return _described_as(method, blocking)
-
-
-def _after_children(method: Method[AsyncJobHandle, P, T]) -> "Callable[Concatenate[JobHandle, P], T]":
-    """As `_on_job`, for a call that must first see what child processes have left unsent."""
-
-    def blocking(self: "JobHandle", /, *args: P.args, **options: P.kwargs) -> T:
-        call = method(self._handle(), *args, **options)
-        return self._client._run(process.after_children(call, self._client._timeout))
 
     return _described_as(method, blocking)
 
@@ -91,8 +82,7 @@ class Client(process.ClientInProcess, ClosesOnExit):
         self, id: str, *, exist_ok: bool = False, timeout: float | None = None, **spec: Any
     ) -> "JobHandle":
         self._run(self._start().submit(id, exist_ok=exist_ok, timeout=timeout, **spec), timeout)
-        self._claim((job := self.job(id)).id, 2)
-        return job
+        return self.job(id)
 
     def job(self, id: str) -> "JobHandle":
         return JobHandle(self, id)
@@ -134,7 +124,7 @@ class Client(process.ClientInProcess, ClosesOnExit):
         try:
             self._close(self._timeout if timeout is None else timeout)
         finally:
-            for reporter in list(process.reporters.values()):
+            for reporter in alive(process.reporters):
                 if reporter._client is self:
                     reporter._forget_if_closed()
 
@@ -145,7 +135,6 @@ class JobHandle:
     def __init__(self, client: Client, id: str) -> None:
         self._client = client
         self.id = client._start().job(id).id
-        client._claim(self.id, 1)
 
     def __repr__(self) -> str:
         return f"<job {self.id}>"
@@ -170,16 +159,16 @@ class JobHandle:
         while batch := self._client._run(next_batch()):
             yield batch
 
-    status = _after_children(AsyncJobHandle.status)
-    close = _after_children(AsyncJobHandle.close)
-    redo = _after_children(AsyncJobHandle.redo)
-    make_void = _after_children(AsyncJobHandle.make_void)
-    peek = _after_children(AsyncJobHandle.peek)
-    wanted_rollouts = _after_children(AsyncJobHandle.wanted_rollouts)
-    explain = _after_children(AsyncJobHandle.explain)
-    cancel = _after_children(AsyncJobHandle.cancel)
-    rollouts = _after_children(AsyncJobHandle.rollouts)
-
+    _wait = _on_job(AsyncJobHandle._wait)
+    status = _on_job(AsyncJobHandle.status)
+    close = _on_job(AsyncJobHandle.close)
+    redo = _on_job(AsyncJobHandle.redo)
+    make_void = _on_job(AsyncJobHandle.make_void)
+    peek = _on_job(AsyncJobHandle.peek)
+    wanted_rollouts = _on_job(AsyncJobHandle.wanted_rollouts)
+    explain = _on_job(AsyncJobHandle.explain)
+    cancel = _on_job(AsyncJobHandle.cancel)
+    rollouts = _on_job(AsyncJobHandle.rollouts)
     reports = _on_job(AsyncJobHandle.reports)
     share = _on_job(AsyncJobHandle.share)
     unshare = _on_job(AsyncJobHandle.unshare)

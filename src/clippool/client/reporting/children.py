@@ -5,22 +5,23 @@ ancestor reads those logs on a timer, and whenever it flushes. Once a child has 
 is unsettled, and logs the outcomes in the child's place. For a living child that makes no progress it only
 sends copies, and leaves the log to the child. A repeat is harmless. Failures go the same way as reports.
 
-All of this runs on the event loop of the blocking clients.
+All of this runs on the event loop of the blocking clients, also for an `AsyncClient`.
 """
 
 import asyncio
 import os
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Coroutine, Iterable, Iterator
 from contextlib import closing, suppress
 from functools import partial
 from io import FileIO
 from itertools import islice
 from pathlib import Path
+from typing import Any, NamedTuple
 
 from clippool import program
-from clippool.client.background import background, keep_untouched
-from clippool.client.errors import Undelivered, Unsaved, error_of
+from clippool.client.background import GRACE_S, HELD_UP, background, keep_untouched
+from clippool.client.errors import Undelivered, Unsaved, error_of, raise_together
 from clippool.client.names import job_key
 from clippool.client.records import by_job
 from clippool.client.reporting.child_logs import ChildsLog, ChildsReporter, names_of_logs
@@ -50,6 +51,18 @@ Covers = Callable[[Opened], bool]  # whether a caller answers for that reporter
 counterpart: Callable[[Opened], Sender | None] = lambda _: None  # noqa: E731
 
 
+class Duty(NamedTuple):
+    """Which reporters a flush `covers`.
+
+    The unsent reports of one that it `gives_up` are sent no more, and stay in the folder. The refusals of a
+    job that `is_anothers` stay for a later flush.
+    """
+
+    covers: Covers
+    gives_up: Covers
+    is_anothers: Callable[[Opened, str], bool] = lambda *_: False
+
+
 class Children:
     def __init__(self) -> None:
         self._logs: dict[str, ChildsLog] = {}
@@ -67,6 +80,10 @@ class Children:
         yield from self._unraised
         for file in self._logs.values():
             yield from file.reporters.values()
+
+    @property
+    def is_idle(self) -> bool:
+        return not (self._logs or self._unraised or self._sweeps)
 
     def _read_in(self, delay_s: float) -> None:
         loop = asyncio.get_running_loop()
@@ -141,7 +158,8 @@ class Children:
             self._forget(name)
 
     def _forget(self, name: str) -> None:
-        self._unraised += (one for one in self._logs.pop(name).reporters.values() if one.refused)
+        self._unraised += (one for one in self._logs[name].reporters.values() if one.refused)
+        del self._logs[name]
 
     def _release_idle(self) -> None:
         """Each task may have a token of its own, so a connection stays only while it has work."""
@@ -236,18 +254,9 @@ class Children:
             awaited = {one: owed for one, owed in awaited.items() if owed}
         return list(awaited)
 
-    async def flush(
-        self,
-        timeout_s: float,
-        covers: Covers,
-        gives_up: Covers = lambda _: False,
-        is_anothers: Callable[[Opened, str], bool] = lambda *_: False,
-    ) -> None:
-        """Wait, and raise `Undelivered` as a reporter's flush does.
-
-        The refusals of a job that `is_anothers` stay for a later flush. The unsent reports of a reporter that
-        it `gives_up` are sent no more, and stay in the folder.
-        """
+    async def flush(self, timeout_s: float, duty: Duty) -> None:
+        """Wait, and raise `Undelivered` as a reporter's flush does."""
+        covers, gives_up, is_anothers = duty
         deadline = time.monotonic() + timeout_s
         awaited = await self._wait(timeout_s, lambda one: covers(one.account.opened))
         if sweeps := [task for task, opened in self._sweeps.items() if covers(opened)]:
@@ -291,7 +300,7 @@ class Children:
         settings = [*(one.account.opened for one in self._reporters()), *self._sweeps.values()]
         timeout_s = max((opened.timeout_s for opened in settings), default=0)
         try:
-            await self.flush(timeout_s, lambda _: True, lambda _: True)
+            await self.flush(timeout_s, Duty(lambda _: True, lambda _: True))
         finally:
             self.read()
 
@@ -342,13 +351,35 @@ def watch() -> None:
         background().loop.call_soon_threadsafe(children().read)
 
 
+def have_reported() -> bool:
+    """False if there is surely nothing to answer for. Any thread may call this."""
+    try:
+        return bool(names_of_logs()) or not (_current is None or _current.is_idle)
+    except OSError:
+        return True
+
+
+async def _from_any_loop(coroutine: Coroutine[Any, Any, None], timeout_s: float) -> bool:
+    """False if it outlasts its own time-out, as when the thread is held up."""
+    if (thread := background()).is_current:
+        await coroutine
+        return True
+    with suppress(TimeoutError):
+        async with asyncio.timeout(timeout_s + GRACE_S):
+            await asyncio.wrap_future(asyncio.run_coroutine_threadsafe(coroutine, thread.loop))
+            return True
+    return False
+
+
 async def wait_from_any_loop(timeout_s: float) -> None:
-    """Wait briefly for what descendants have reported so far."""
-    if os.path.isdir(program.folder) and not background().is_current:
-        waiting = children().wait(min(timeout_s, BRIEF_WAIT_S))
-        with suppress(TimeoutError):
-            async with asyncio.timeout(2 * BRIEF_WAIT_S):
-                await asyncio.wrap_future(asyncio.run_coroutine_threadsafe(waiting, background().loop))
+    """Wait briefly for what descendants have reported so far, as when their pool has just ended."""
+    if have_reported():
+        await _from_any_loop(children().wait(timeout_s := min(timeout_s, BRIEF_WAIT_S)), timeout_s)
+
+
+async def flush_from_any_loop(timeout_s: float, duty: Duty) -> None:
+    if not await _from_any_loop(children().flush(timeout_s, duty), timeout_s):
+        raise_together([children().undelivered(duty.covers, HELD_UP)])
 
 
 def _forget_parent() -> None:

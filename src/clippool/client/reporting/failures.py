@@ -107,6 +107,11 @@ class Failures:
             self._channel.abandon(self._in_flight.popitem()[1])
         self._waiting.clear()
 
+    def move_to(self, channel: Channel) -> None:
+        self.stop()
+        self._channel, self._waiting = channel, deque(self._unsettled)
+        self.send_next()
+
     def send_next(self, after_s: float = 0) -> None:
         self.position()
         while self._waiting and len(self._in_flight) < MAX_IN_FLIGHT and not self._channel.closed:

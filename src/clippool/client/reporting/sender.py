@@ -159,6 +159,15 @@ class Sender:
                 self._sent_at = now
                 self._send(batch)
 
+    def move_to(self, channel: Channel) -> None:
+        old, self._channel = self._channel, channel
+        old.holders.remove(self.holds)
+        channel.holders.append(self.holds)
+        for batch, request in list(self._requests.items()):
+            old.abandon(request)
+            self._send(batch)
+        self.failures.move_to(channel)
+
     def _send_now(self) -> None:
         if self._linger:
             self._linger.cancel()
@@ -416,6 +425,11 @@ class Sender:
             self._closers -= 1
             if not self._closers:
                 self._stop()
+
+    def retire(self) -> None:
+        """End one that has all its answers. With a refusal, it stays for its client's `close` to raise."""
+        if not self.outbox.closed:
+            self.leave() if self._refused else self._stop()
 
     def _stop(self) -> None:
         if not self._stopped:

@@ -147,9 +147,14 @@ class Spool:
                 self._note_failing(error)
             # Nothing may follow an entry that was written in part.
             if (last := self._open) and (self.is_failing or last.size >= MAX_SEGMENT_BYTES):
-                self._open = None
-                self._handed.append(last)
+                self.end_segment()
             return not self.is_failing
+
+    def end_segment(self) -> None:
+        """No other thread may be appending."""
+        if last := self._open:
+            self._open = None
+            self._handed.append(last)
 
     def _note_failing(self, error: OSError) -> None:
         if not self.is_failing and time.monotonic() > self._log_after:
