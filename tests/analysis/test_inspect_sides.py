@@ -4,7 +4,7 @@ import inspect_ai
 import pytest
 from inspect_ai.dataset import Sample
 from inspect_ai.model import ModelOutput
-from inspect_ai.scorer import includes
+from inspect_ai.scorer import includes, match
 from inspect_ai.solver import solver
 
 from clippool import Conflict, Invalid, compare, figures, rank, read_files, regressed
@@ -16,6 +16,8 @@ pytestmark = pytest.mark.integration
 @solver
 def right_in_some_epochs():
     async def solve(state, generate):
+        if (state.input_text, state.epoch) == ("question 99", 4):
+            raise RuntimeError("the sandbox died")
         is_right = state.epoch <= int(state.input_text.split()[-1]) % 5
         state.output = ModelOutput.from_content("mockllm/a", "yes" if is_right else "no")
         return state
@@ -25,13 +27,15 @@ def right_in_some_epochs():
 
 @pytest.fixture
 def log(tmp_path):
-    def write(reducer="mean", questions=range(10), name="quiz"):
+    def write(reducer="mean", questions=range(10), name="quiz", scorer=includes):
         samples = [Sample(f"question {at}", target="yes") for at in questions]
         epochs = inspect_ai.Epochs(4, reducer)
         task = inspect_ai.Task(
-            samples, solver=right_in_some_epochs(), scorer=includes(), name=name, epochs=epochs
+            samples, solver=right_in_some_epochs(), scorer=scorer(), name=name, epochs=epochs
         )
-        return inspect_ai.eval(task, model="mockllm/a", log_dir=str(tmp_path), display="none")[0].location
+        return inspect_ai.eval(task, model="mockllm/a", log_dir=str(tmp_path), display="none", max_samples=1)[
+            0
+        ].location
 
     return write
 
@@ -69,3 +73,15 @@ def test_samples_with_no_ids_pair_by_what_they_ask(log):
         assert (found.pairs, found.changed) == (10, [])
     with pytest.raises(Conflict, match="different tasks"):
         compare(first, read_files(log(questions=range(10, 20), name="other")))
+
+
+def test_a_failed_log_is_reduced_to_pass_k(log):
+    assert read_files(log("pass_k_2", [2, 3, 4, 99])).result.estimate == pytest.approx(
+        (1 / 6 + 1 / 2 + 1) / 3
+    )
+
+
+def test_tasks_with_their_own_scorers_need_not_run_again(log, tmp_path):
+    log(), log(name="words", scorer=match)
+    for words in ["pool", tmp_path], ["compare", tmp_path, tmp_path]:
+        assert "has only other metrics" in (said := run(*words)[1]) and "run them again" not in said

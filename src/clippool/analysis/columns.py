@@ -2,7 +2,7 @@
 
 import math
 from bisect import bisect_left
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -10,9 +10,9 @@ import numpy as np
 
 from clippool.analysis.outcomes import Outcomes, Tally
 from clippool.analysis.parts import Part
-from clippool.pooling import t_975
+from clippool.pooling import t_975, unseen
 from clippool.pooling.pairs import Paired, Pairs
-from clippool.pooling.reports import Floats, Range
+from clippool.pooling.reports import TINY, Floats, Range
 from clippool.pooling.sides import Side
 
 ANYWHERE = -math.inf, math.inf
@@ -83,6 +83,18 @@ def _end(part: Part, column: Side, way: int) -> float:
     return found.interval[way > 0] if found else way * math.inf
 
 
+def _with_an_unseen_task(pairs: Pairs, column: Side) -> Iterator[float]:
+    """Each end of a bounded column's mean, with one more task at that extreme, as in a job's interval."""
+    weights = pairs.by_pair()[0]
+    tasks = 1 / (weights @ weights)
+    for way, scores, extreme in zip((-1, 1), (column.low, column.high), column.extremes, strict=True):
+        mean = weights @ (own := scores[pairs.at[1]])
+        of_group = np.bincount(pairs.group, weights * own) / (np.bincount(pairs.group, weights) + TINY)
+        terms, distance = way * weights * (own - of_group[pairs.group]), max(way * (extreme - mean), 0.0)
+        variance = terms @ terms * tasks / max(tasks - 1, 1)
+        yield float(mean + way * unseen.room(np, tasks, variance, terms @ (terms * terms), distance))
+
+
 class Mean:
     """A metric's own mean, or that of another `column` from 0 to 1."""
 
@@ -100,7 +112,9 @@ class Mean:
             return None
         value = min(max(mean.difference, self.limits[0]), self.limits[1])
         bound = self.bound(part.at_stake(self.column, [self.judged]), mean.pairs)
-        ends = (*mean.interval, _end(part, self.column, -1), _end(part, self.column, 1))
+        ends = [*mean.interval, _end(part, self.column, -1), _end(part, self.column, 1)]
+        if self.column.is_bounded:
+            ends += _with_an_unseen_task(pairs, self.column)
         return _found(
             value, _within((min(ends), max(ends)), self.limits, value), pairs, mean, bound
         )._replace(stderr=mean.stderr)
@@ -237,9 +251,13 @@ class Quantile:
 
         at_stake = part.at_stake(column, [self._outcomes.interval])
         bound = max(value - inverse(share - at_stake), inverse(share + at_stake) - value)
-        return _found(
+        found = _found(
             value, _within((end(-1), end(1)), self._outcomes.limits, value), pairs, mean, bound, way=-1
         )
+        # The least error in the share can cross the step to the next score, so pairing cancels none of that.
+        near = self._values.take(self._values.searchsorted(value) + np.arange(-1, 2), mode="clip")
+        below, above = np.maximum(found.chance - np.diff(near), 0.0).tolist()
+        return found._replace(chance=(below, above))
 
 
 Statistic = Mean | Ratio | Quantile

@@ -17,7 +17,7 @@ from clippool.analysis.outcomes import Outcomes
 from clippool.analysis.pairing import match, strata_of
 from clippool.analysis.parts import Part
 from clippool.model.errors import Invalid
-from clippool.model.samples import MEAN
+from clippool.model.samples import MEAN, short_name
 
 MAX_K = 10_000
 
@@ -124,7 +124,7 @@ def _masks(job: Evaluation, tags: Tags | None) -> dict[str, np.ndarray]:
     for tag, tasks in (tags or {}).items():
         found[tag] = np.zeros(spec.shards, bool)
         for task in [tasks] if isinstance(tasks, str) else tasks:
-            shard = shard_of.get(task) if isinstance(task, str) else task
+            shard = shard_of.get(task, shard_of.get(short_name(task))) if isinstance(task, str) else task
             if (
                 isinstance(shard, bool)
                 or not isinstance(shard, Integral)

@@ -95,7 +95,29 @@ class Outcomes:
             is_counted = ~shared.is_cut[slot]
             is_sure &= is_counted & ~(in_doubt[runners.of_slot[slot]] & shared.is_shared[report])
         values = draws.slot_seconds if self._is_time else rollouts.by_slot[0]
-        return Scored(self._reports.shard[report], values[slot].astype(float), is_counted, is_sure)
+        found = Scored(self._reports.shard[report], values[slot].astype(float), is_counted, is_sure)
+        if not self._is_time:
+            return found
+        reports = self._reports  # one of a single rollout has its length as a whole, and not by slot
+        whole = Scored.plain(reports.shard, draws.whole_seconds[reports.rows].astype(float))
+        whole = whole._replace(is_sure=draws.stand_ins[reports.rows] == 0).only(reports.rollouts == 1)
+        return Scored._make(map(np.append, found, whole))
+
+    @cached_property
+    def ends(self) -> tuple[Floats, Floats]:
+        """The least and the most that each task's own first draws may have scored on average.
+
+        Unlike the side's `low` and `high`, these take nothing from other tasks.
+        """
+        (least, most), unsure = self.side.extremes, self._listed.only(~self._listed.is_sure)
+        total, ran = np.nan_to_num(self.side.estimate) * self.n, np.maximum(self._ran, 1)
+
+        def end(way: int, extreme: float) -> Floats:
+            room = self._sum(unsure.shard, np.maximum(way * (extreme - unsure.value), 0.0))
+            room += np.clip(way * (extreme * self.n - total) - room, 0.0, self._unlisted * (most - least))
+            return (total + way * room + (ran - self.n) * extreme) / ran + way * self.faint_bias
+
+        return end(-1, least), end(1, most)
 
     def _tally(self, hits: Floats, scored: Floats, rollouts: Scored, is_hit: Mask) -> Tally:
         """Takes the cut and unsure ones among `rollouts` out of these counts."""
@@ -108,14 +130,27 @@ class Outcomes:
     @cached_property
     def passes(self) -> Tally | None:
         """None unless the scores are 0 or 1. A few workers' reports that cannot be so are left unscored."""
-        x, n, trusted = np.nan_to_num(self.side.estimate), self.n, self.side.trusted
+        trusted, may_lie = self.side.trusted, not self._job.job.spec.own_scores
+        return (
+            None if (trusted & ~self.is_count).sum() > LYING_SHARE * trusted.sum() * may_lie else self.counts
+        )
+
+    @cached_property
+    def is_count(self) -> Mask:
+        """Which reports' means and errors are those of a count of passes."""
+        x, n = np.nan_to_num(self.side.estimate), self.n
         spread, passes = x * (1 - x), np.rint(x * n)
-        is_count = (np.abs(x * n - passes) <= COUNT_SLACK) & (spread <= self.variance * n * (1 + CLAIM_SLACK))
+        is_count: Mask = (np.abs(x * n - passes) <= COUNT_SLACK) & (
+            spread <= self.variance * n * (1 + CLAIM_SLACK)
+        )
         is_count &= (spread == 0) | (spread >= self.variance * (n - 1) * (1 - CLAIM_SLACK))
-        if (trusted & ~is_count).sum() > LYING_SHARE * trusted.sum() * (not self._job.job.spec.own_scores):
-            return None
-        listed = self._listed.only(is_count[self._listed.shard])
-        return self._tally(passes * is_count, n * is_count, listed, listed.value == 1)
+        return is_count
+
+    @cached_property
+    def counts(self) -> Tally:
+        """The passes of those reports."""
+        n, listed = self.n * self.is_count, self._listed.only(self.is_count[self._listed.shard])
+        return self._tally(np.rint(np.nan_to_num(self.side.estimate) * n), n, listed, listed.value == 1)
 
     @cached_property
     def singles(self) -> Scored:

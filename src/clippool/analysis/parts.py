@@ -25,6 +25,7 @@ class Part(NamedTuple):
 
     at: tuple[Ints, Ints]
     strata: Strata
+    has_goal: bool = False  # so one report can decide which tasks are read
 
     @classmethod
     def whole(cls, job: Evaluation) -> "Part":
@@ -32,6 +33,7 @@ class Part(NamedTuple):
         return cls(
             (shards, shards),
             Strata(group[shards], Gaps.none(), np.bincount(group), job.job.spec.equal_groups),
+            bool(job.job.spec.stop),
         )
 
     def of_group(self, place: int) -> "Part":
@@ -56,7 +58,7 @@ class Part(NamedTuple):
             (planned * after)[is_in] / before[is_in],
             are_equal,
         )
-        return Part((self.at[0][pairs], self.at[1][pairs]), strata)
+        return Part((self.at[0][pairs], self.at[1][pairs]), strata, self.has_goal)
 
     def in_job(self, job: int) -> "Part":
         gaps = self.strata.gaps._replace(at=(self.strata.gaps.at[job],) * 2)
@@ -95,7 +97,7 @@ class Part(NamedTuple):
         is_unsure, touched = np.zeros(len(column.size), bool), np.full(len(column.size), -1)
         largest = 0.0
         for interval in judged:
-            if not interval.neighbours:
+            if self.has_goal or not interval.neighbours:
                 return 1.0
             reports, (unsure, touchable) = interval.fit.judge.reports, unsteady(*interval.neighbours)
             is_unsure[reports.shard[unsure]] = True

@@ -92,13 +92,17 @@ def _variances(
             f"Doubts widen the pilot's interval by {doubts:.2g}. The plan assumes that they are gone."
         )
     weights = found.pairs * np.square(pairs.by_pair()[0])
+    has_singles = False
     for job, at in zip(jobs, pairs.at, strict=False):
         n = job.n[at]
         if 2 * weights @ (n > 1) < weights.sum():
-            notes.append("The pilot has one rollout a task, so it cannot show what more of them would gain.")
-            return 0.0, whole * 2 / len(jobs), found.pairs, 1, notes
+            has_singles = True
+            continue
         own = float(np.average(n * job.variance[at], weights=weights * (n > 1)))
         within, noise = within + own * float(weights.sum()), noise + own * float(weights @ (1 / n))
+    if has_singles:  # a job with more rollouts will be noisier with one
+        notes.append("The pilot has one rollout a task, so it cannot show what more of them would gain.")
+        return 0.0, (whole + within - noise) * 2 / len(jobs), found.pairs, 1, notes
     if b:  # jobs that share their seeds may differ by less than their noise
         return max(whole - noise, 0.0), within * whole / max(noise, whole, 1e-300), found.pairs, None, notes
     notes.append("One job cannot show how a change varies by task, so these are the fewest that could do.")

@@ -1,5 +1,6 @@
 """The range of ranks that each of several jobs may have. See `docs/internals/comparing.md`."""
 
+import math
 from collections import Counter
 from collections.abc import Sequence
 from itertools import combinations
@@ -7,8 +8,9 @@ from typing import Any
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
-from clippool.analysis.compare import check_same_reducer, comparison, figures_of
+from clippool.analysis.compare import Difference, check_same_reducer, comparison, figures_of
 from clippool.analysis.evaluation import Evaluation, judge_on_spare_cores
 from clippool.analysis.figures import in_groups_of
 from clippool.analysis.pairing import check_same_scale
@@ -132,9 +134,7 @@ def _ranking(jobs: Sequence[Evaluation], metric: str | None, way: int, paired: b
     higher = _Tests(jobs, metric, groups, paired).higher(level)
     wins = higher if way > 0 else higher.swapaxes(1, 2)
 
-    sizes = [
-        dict(zip(one.job.spec.groups or (), np.bincount(one.group).tolist(), strict=False)) for one in jobs
-    ]
+    sizes = list(map(_sizes, jobs))
 
     in_groups: list[dict[str, Any]] = [one.by_group for one in results]
     lenders = list({name: one for one in jobs for name in one.job.spec.groups or ()}.values())
@@ -165,17 +165,32 @@ def _ranking(jobs: Sequence[Evaluation], metric: str | None, way: int, paired: b
     return Ranking(metric=metric, overall=table(-1, results), by_group=by_group)
 
 
+def _least_p(found: Difference, first: int, second: int) -> float:
+    """That of the rarest way to deal the tasks' scores between two jobs. Student's far tail can be surer."""
+    if found.paired:
+        return 2 * 0.5**found.pairs
+    return 2 * math.exp(math.lgamma(first + 1) + math.lgamma(second + 1) - math.lgamma(first + second + 1))
+
+
+def _sizes(job: Evaluation) -> dict[str | None, int]:
+    """The tasks that each group planned, and under None, the whole job."""
+    by_group = zip(job.job.spec.groups or (), np.bincount(job.group).tolist(), strict=False)
+    return dict([*by_group, (None, job.job.spec.shards)])
+
+
 class _Tests:
     """A test of every pair of jobs, in each group and then overall."""
 
     def __init__(self, jobs: Sequence[Evaluation], metric: str | None, groups: list[str], paired: bool):
         self._jobs, self._metrics, self._groups = jobs, [metric] if metric else [], groups
         self._paired, self._pairs = paired, list(combinations(range(len(jobs)), 2))
+        self._sizes = list(map(_sizes, jobs))
         self._at = a, b = np.triu_indices(len(jobs), 1)
         # By field of `Evidence`, pair and figure. A pair's own comparison takes the place of the quick look.
         self._known = np.full((len(Evidence._fields), len(a), len(groups) + 1), np.nan)
         if paired and len(jobs) > FEW_JOBS:
             self._known = np.array(screen(jobs, metric, groups))[:, a, b]
+        self._least = np.zeros(self._known[0].shape)  # p-values, as `_least_p` gives them
         self._is_compared = np.zeros(len(a), bool)
         self._is_screened = ~np.isnan(self._known[0])  # so both jobs ran the same tasks
 
@@ -190,10 +205,10 @@ class _Tests:
         while True:
             pairs = np.flatnonzero(wanted).tolist()
             found = map_on_spare_cores(self._compare, pairs, len(pairs) * each_s)
-            for pair, own in zip(pairs, found, strict=True):
-                self._known[:, pair], self._is_compared[pair] = own, True
+            for pair, (own, least) in zip(pairs, found, strict=True):
+                self._known[:, pair], self._least[pair], self._is_compared[pair] = own, least, True
             is_tested, p = ~np.isnan(self._known[0]), np.full(self._known[0].shape, np.nan)
-            p[is_tested] = Evidence(*self._known[:, is_tested]).p_values()
+            p[is_tested] = np.maximum(Evidence(*self._known[:, is_tested]).p_values(), self._least[is_tested])
             is_open = is_tested & ~self._is_compared[:, None]
             follows = np.zeros_like(is_open)
             while True:
@@ -221,8 +236,14 @@ class _Tests:
         whole = comparison(self._jobs[a], self._jobs[b], self._paired, self._metrics, with_tasks=False)
         parts = [*map(whole.by_group.get, self._groups), whole]
         own = np.full(self._known[:, pair].shape, np.nan)
-        own[:, [one is not None for one in parts]] = Evidence.of([one for one in parts if one])
-        return own
+        least, tested = np.zeros(len(parts)), {}
+        for at, (part, name) in enumerate(zip(parts, [*self._groups, None], strict=True)):
+            if part:
+                tasks = self._sizes[a].get(name, 0), self._sizes[b].get(name, 0)
+                least[at] = _least_p(part, *tasks)
+                tested[at] = part if part.paired else replace(part, freedom=max(sum(tasks) - 2, 1))
+        own[:, list(tested)] = Evidence.of(list(tested.values()))
+        return own, least
 
     def _rejected(self, p: Any, level: float) -> Any:
         is_tested = ~np.isnan(p)

@@ -16,6 +16,7 @@ from clippool.model.optional import library
 from clippool.pooling.reports import TINY, Floats, Ints, Mask
 
 MAX_EXACT_ROLLOUTS = 1_000  # in a shard. Past that, Welch's test is as good as Fisher's, and far quicker
+MAX_TABLES = 20_000  # the product of a task's two sizes, up to which every count of passes is tried
 
 
 class TaskChange(msgspec.Struct, frozen=True):
@@ -86,7 +87,9 @@ def regressed(
     # No test may be surer than the rarest way to deal a task's scores between the two jobs.
     least = np.array(list(map(_one_deal, first.n[i].tolist(), second.n[j].tolist())))
     is_believed = ~_is_of_broken_worker(first)[i] & ~_is_of_broken_worker(second)[j]
-    in_a, in_b = (one.side.undecided | ~one.side.trusted for one in (first, second))
+    in_a, in_b = (
+        one.side.undecided | ~(one.side.trusted & one.side.others.all(axis=0)) for one in (first, second)
+    )
     q = benjamini_hochberg(p := np.where(is_believed, np.maximum(p, least), 1.0))
     before, after, way = first.side.estimate[i], second.side.estimate[j], -1 if lower_is_better else 1
     grouped, shards = (a.job.spec, i) if a.job.spec.groups else (b.job.spec, j)
@@ -121,21 +124,43 @@ def _is_of_broken_worker(outcomes: Outcomes) -> Mask:
 
 def _p_of_fall(first: Outcomes, i: Ints, second: Outcomes, j: Ints) -> Floats:
     """Unscored rollouts and lost draws are given the scores that speak most against a fall."""
-    if (x := first.passes) and (y := second.passes):
-        counts = np.column_stack([x.fewest[i], x.ran[i], y.most[j], y.ran[j]])
-        is_small, p = counts.max(axis=1) <= MAX_EXACT_ROLLOUTS, _welch(first, i, second, j)
-        p[is_small] = [_fisher(*row) for row in counts[is_small].astype(int).tolist()]
-        return p
-    return _welch(first, i, second, j)
+    x, y, p = first.counts, second.counts, _p_of_means(first, i, second, j)
+    counts = np.column_stack([x.fewest[i], x.ran[i], y.most[j], y.ran[j]])
+    is_exact = first.is_count[i] & second.is_count[j] & (counts.max(axis=1) <= MAX_EXACT_ROLLOUTS)
+    p[is_exact] = [_fisher(*row) for row in counts[is_exact].astype(int).tolist()]
+    return p
 
 
-def _welch(first: Outcomes, i: Ints, second: Outcomes, j: Ints) -> Floats:
-    fall, sizes = first.side.low[i] - second.side.high[j], np.array([first.n[i], second.n[j]])
-    parts = np.array([first.variance[i], second.variance[j]]) + np.square(1e-9 * fall) + TINY
-    variance = parts.sum(axis=0)
-    freedom = 1 / (np.square(parts / variance) / np.maximum(sizes - 1, 1)).sum(axis=0)
-    tail = t_tails(np.abs(fall) / np.sqrt(variance), freedom) / 2
+def _p_of_means(first: Outcomes, i: Ints, second: Outcomes, j: Ints) -> Floats:
+    """The larger p of Welch's test and Student's. A few scores that tie would make Welch's alone too sure."""
+    fall, sizes = first.ends[0][i] - second.ends[1][j], np.array([first.n[i], second.n[j]])
+    parts = np.array([first.variance[i], second.variance[j]]) + np.square(1e-9 * first.ends[0][i]) + TINY
+    parts += np.square(1e-9 * fall)
+    variance, freedom = parts.sum(axis=0), np.maximum(sizes.sum(axis=0) - 2, 1)
+    pooled = (parts * sizes * np.maximum(sizes - 1, 1)).sum(axis=0) / freedom * (1 / sizes).sum(axis=0)
+    of_welch = 1 / (np.square(parts / variance) / np.maximum(sizes - 1, 1)).sum(axis=0)
+    t = np.abs(fall) / np.sqrt(pooled)
+    tail = np.maximum(t_tails(np.abs(fall) / np.sqrt(variance), of_welch), t_tails(t, freedom)) / 2
+    # Skew cancels only between equal sizes. Scores with two values have the most of it.
+    for at in np.flatnonzero((sizes[0] != sizes[1]) & (sizes.prod(axis=0) <= MAX_TABLES) & (fall > 0)):
+        correlations, chances = _two_valued(*sorted(map(int, sizes[:, at])))
+        shown = t[at] / math.sqrt(t[at] * t[at] + freedom[at])
+        tail[at] = max(tail[at], chances[correlations.searchsorted(shown - 1e-9)])
     return np.where(sizes.min(axis=0) > 1, np.where(fall > 0, tail, 1 - tail), 1.0)
+
+
+@lru_cache(maxsize=1024)
+def _two_valued(first: int, second: int) -> tuple[Floats, Floats]:
+    """Each correlation of job and score that passes can give, and Fisher's largest p for one as high."""
+    before, after = np.indices((first + 1, second + 1))
+    passes, in_all = before + after, first + second
+    ways = [np.array([_log_choices(of, at) for at in range(of + 1)]) for of in (first, second, in_all)]
+    p = np.exp(ways[0][before] + ways[1][after] - ways[2][passes])
+    for row in reversed(range(first)):
+        p[row, 1:] += p[row + 1, :-1]
+    spread = np.sqrt(np.maximum(first * second * passes * (in_all - passes), 1))
+    order = (correlations := ((before * second - after * first) / spread).ravel()).argsort()
+    return correlations[order], np.minimum(np.maximum.accumulate(p.ravel()[order][::-1])[::-1], 1.0)
 
 
 @lru_cache(maxsize=65_536)

@@ -9,7 +9,7 @@ from msgspec.structs import asdict
 
 import clippool
 from clippool.cli import render
-from clippool.cli.doubts import NOTICEABLE_STDERRS
+from clippool.cli.doubts import NOTICEABLE_STDERRS, remedy_for_missing, scored_otherwise
 from clippool.cli.evaluations import Baseline, LowerIsBetter, Reader, Two, Unpaired, with_reader
 from clippool.cli.figures import FigureOption, TagsFile, tags_in
 from clippool.cli.options import EXIT_ERROR, EXIT_OF_GATE, AsJson, JobId
@@ -121,7 +121,11 @@ def compare(
         more = {"gate": verdict, "figures": figures or None}
         render.print_json(asdict(comparison) | {name: one for name, one in more.items() if one is not None})
     else:
-        _print_comparison(comparison)
+        first, second = (
+            scored_otherwise(one.result, one.result.metrics.get(reader.metric or "", one.result))
+            for one in (a, b)
+        )
+        _print_comparison(comparison, remedy_for_missing([name for name in first if name in second]))
         _print_figures(figures, comparison.b)
     if verdict is not None:
         if not as_json:
@@ -129,7 +133,7 @@ def compare(
         raise typer.Exit(EXIT_OF_GATE[verdict.outcome])
 
 
-def _print_comparison(comparison: "Comparison") -> None:
+def _print_comparison(comparison: "Comparison", if_missing: str) -> None:
     a, b, stderr = comparison.a, comparison.b, comparison.stderr
     figure = partial(render.figure, stderr=stderr)
     fields = [("metric", name) for name in list(comparison.metrics)[:1]]
@@ -171,7 +175,7 @@ def _print_comparison(comparison: "Comparison") -> None:
     if "redrawn" in wide:
         print("\nThe interval is wide because reruns stand in for lost draws: each job's result says why.")
     if "missing" in wide:
-        print("\nThe interval is wide because a job lacks some shards or rollouts: run them again.")
+        print(f"\nThe interval is wide because a job lacks some shards or rollouts: {if_missing}.")
 
 
 def _print_figures(figures: "dict[str, Difference]", b: str) -> None:

@@ -1,6 +1,6 @@
 """In a sentence: why an interval is wider than chance alone makes it, and what would narrow it."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 
 from clippool.model.result import Doubt, MetricResult, Result
 
@@ -58,6 +58,22 @@ def is_noticeable(doubt: Doubt, stderr: float | None) -> bool:
     return max(doubt.below, doubt.above) > NOTICEABLE_STDERRS * (stderr or 0)
 
 
+def scored_otherwise(whole: Result, metric: Result | MetricResult) -> list[str]:
+    """The groups that have no score for this metric, and some for another, as with a scorer of their own."""
+    return [
+        name
+        for name, group in metric.by_group.items()
+        if not group.coverage
+        and any(name in one.by_group and one.by_group[name].coverage for one in whole.metrics.values())
+    ]
+
+
+def remedy_for_missing(scored_otherwise: Sequence[str]) -> str:
+    if not scored_otherwise:
+        return "run them again"
+    return f"group {scored_otherwise[0]!r} has only other metrics, so give each scorer's tasks on their own"
+
+
 def explain_doubts(
     subject: str,
     result: Result | MetricResult,
@@ -65,6 +81,7 @@ def explain_doubts(
     *,
     of_job: bool,
     has_task: bool,
+    if_missing: str,
 ) -> Iterator[str]:
     """One sentence on the largest doubt about the reports, and then on lost draws and what is missing."""
     doubts = [doubt for doubt in result.doubts if is_noticeable(doubt, result.stderr)]
@@ -85,10 +102,10 @@ def explain_doubts(
     if result.missing_range_basis == "seen":
         yield (
             f"{subject} assumes that the missing scores lie within those seen, {within}: "
-            "run them again, or declare their range."
+            f"{if_missing}, or declare their range."
         )
     elif any(doubt.cause == "missing" for doubt in doubts):
-        yield f"{subject} is wide because the missing scores may be anything from {within}: run them again."
+        yield f"{subject} is wide because the missing scores may be anything from {within}: {if_missing}."
 
 
 def _explain_lost(subject: str, result: Result | MetricResult, is_wide: bool) -> Iterator[str]:

@@ -58,6 +58,8 @@ class Reader:
         columns: files.Columns = None,
         where: files.Where = None,
         repeats: files.RepeatsOption = None,
+        job: files.JobInFile = None,
+        shards: files.Shards = None,
         value_range: files.ValueRange = None,
         skip_invalid: files.SkipInvalid = False,
         one_model: files.OneModel = False,

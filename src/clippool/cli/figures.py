@@ -11,6 +11,7 @@ from clippool.cli import render
 from clippool.cli.evaluations import Reader
 from clippool.cli.options import AsJson
 from clippool.model.errors import Invalid
+from clippool.model.samples import short_name
 
 if TYPE_CHECKING:
     from clippool.analysis.evaluation import Evaluation
@@ -38,10 +39,11 @@ def tags_in(path: Path | None, job: "Evaluation") -> dict[str, list[int | str]]:
     spec, tags, unknown = job.job.spec, dict[str, list[int | str]](), []
     shard_of = {name: at for at, name in enumerate(spec.shard_names or map(str, range(spec.shards)))}
     for row in (dict(zip(header, cells, strict=False)) for cells in rows):
-        if (task := row.get("task", "")) not in shard_of:
+        task = row.get("task", "")
+        if (shard := shard_of.get(task, shard_of.get(short_name(task)))) is None:
             unknown.append(task)
         elif tag := row.get("tag"):
-            tags.setdefault(tag, []).append(shard_of[task])
+            tags.setdefault(tag, []).append(shard)
     if not tags:
         raise Invalid(f"{path} tags no task of {job.job.id}, whose first are {render.some(list(shard_of))}")
     if unknown:

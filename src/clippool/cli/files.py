@@ -68,6 +68,10 @@ OneModel = Annotated[
 ValueRange = Annotated[
     tuple[float, float] | None, typer.Option(metavar="LOW HIGH", help="The range of the first metric.")
 ]
+JobInFile = Annotated[str | None, typer.Option(help="The job to read, of a file with several.")]
+Shards = Annotated[
+    int | None, typer.Option(min=1, max=limits.MAX_SHARDS, help="How many shards were planned.")
+]
 SkipInvalid = Annotated[bool, typer.Option("--skip-invalid", help="Leave invalid rows out, and go on.")]
 
 
@@ -157,7 +161,7 @@ def _explain(parts: "list[FileReports]") -> None:
 
 def pool(
     files: Files = None,
-    job: Annotated[str | None, typer.Option(help="The job to pool, of a file with several.")] = None,
+    job: JobInFile = None,
     metrics: Metrics = None,
     filter_name: Filter = None,
     group_by: GroupBy = None,
@@ -165,9 +169,7 @@ def pool(
     columns: Columns = None,
     where: Where = None,
     repeats: RepeatsOption = None,
-    shards: Annotated[
-        int | None, typer.Option(min=1, max=limits.MAX_SHARDS, help="How many shards were planned.")
-    ] = None,
+    shards: Shards = None,
     rollouts_per_shard: Annotated[
         int | None, typer.Option(min=1, max=10**9, help="The planned n. What a shard lacks is missing.")
     ] = None,

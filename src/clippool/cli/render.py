@@ -6,7 +6,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from functools import partial
 from typing import Any
 
-from clippool.cli.doubts import explain_doubts
+from clippool.cli.doubts import explain_doubts, remedy_for_missing, scored_otherwise
 from clippool.model.codec import to_json
 from clippool.model.job import Job, Progress
 from clippool.model.result import Failure, GroupResult, MetricResult, Result
@@ -248,7 +248,10 @@ def print_result(
     of_job = result.closed_by is not None
     for subject, part in parts:
         shown = partial(figure, stderr=part.stderr)
-        for sentence in explain_doubts(subject, part, shown, of_job=of_job, has_task=has_task):
+        remedy = remedy_for_missing(scored_otherwise(result, part))
+        for sentence in explain_doubts(
+            subject, part, shown, of_job=of_job, has_task=has_task, if_missing=remedy
+        ):
             print(f"\n{printable(sentence)}")
     if result.untracked_draws:
         print(

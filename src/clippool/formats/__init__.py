@@ -77,6 +77,8 @@ def read_by_job(sources: Sequence[Source], rules_of: dict[str, Rules]) -> Iterat
 
 
 def build(table: Table, rules: Rules) -> FileReports:
+    if table.notes_on_rows:
+        table = replace(table, notes=table.notes + table.notes_on_rows(table))
     rollouts = rollouts_of(table, infer(table, rules), rules)
     ambiguity.check_plan(rollouts, rules)
     return execute(rollouts, rules)

@@ -62,6 +62,7 @@ class Table:
     has_reruns: bool = False  # its reader left out files that later ones replace
     harness_mean: float | None = None
     reducers: dict[str, str] = field(default_factory=dict)  # by suite: what became of each task's epochs
+    notes_on_rows: Callable[["Table"], list[str]] | None = None  # of those that are selected in the end
     read_epochs: Callable[[], "Table"] | None = None  # if its rows are reduced ones
     read_inputs: Callable[[], list[str]] | None = None  # what each row's task asked, or ""
     _labels: dict[Headings, Labels] = field(default_factory=dict, init=False)

@@ -6,6 +6,8 @@ from clippool.model.spec import Spec, key_of
 
 SCOPE_BITS = 20
 MEAN = "mean"
+_MAX_NAME_CHARS = 100
+_LONG_HASH = re.compile(r"(?<=:)([0-9a-f]{8})[0-9a-f]{56}$")
 _REDUCER = re.compile(r"(pass_\w+_\d+)(?: of \d+)?|.+ of (\d+)")
 
 
@@ -16,6 +18,17 @@ def sample_key(name: str, scope: str = "") -> int:
     still matches the same sample under a task of another name.
     """
     return key_of(name) ^ (key_of(scope) % 2**SCOPE_BITS if scope else 0)
+
+
+def short_name(name: str) -> str:
+    """A task may be named by its whole text, or by a long hash."""
+    return cut_name(_LONG_HASH.sub(r"\1", name) if ":" in name else name, _MAX_NAME_CHARS)
+
+
+def cut_name(name: str, most: int) -> str:
+    """Names that differ stay different."""
+    name = name if name.isascii() else name.encode(errors="backslashreplace").decode()
+    return name if len(name) <= most else f"{name[: most - 20]}... {key_of(name):016x}"
 
 
 def reducer_name(text: object) -> str:

@@ -1,7 +1,6 @@
 """Shards' names and numbers, and the group of each."""
 
 import math
-import re
 from collections import Counter
 from typing import NamedTuple
 
@@ -12,11 +11,9 @@ from clippool.formats.rules import Rules
 from clippool.formats.table import FILE, Ints, Labels, Table, composed
 from clippool.model import limits
 from clippool.model.ranges import Ranges, ranges_of
-from clippool.model.spec import key_of
+from clippool.model.samples import cut_name, short_name
 
 NO_GROUP = "(none)"
-_MAX_NAME_CHARS = 100
-_LONG_HASH = re.compile(r"(?<=:)([0-9a-f]{8})[0-9a-f]{56}$")
 
 
 class Groups(NamedTuple):
@@ -111,16 +108,5 @@ def groups_of(labels: Labels, shard: Ints, total: int, notes: list[str]) -> Grou
     return Groups(np.array([place.get(text, -1) for text in texts])[by_shard], names)
 
 
-def short_name(name: str) -> str:
-    """A task may be named by its whole text, or by a long hash."""
-    return _cut(_LONG_HASH.sub(r"\1", name) if ":" in name else name, _MAX_NAME_CHARS)
-
-
 def group_name(text: str) -> str:
-    return _cut(text or NO_GROUP, limits.MAX_NAME_CHARS)
-
-
-def _cut(name: str, most: int) -> str:
-    """Names that differ stay different."""
-    name = name if name.isascii() else name.encode(errors="backslashreplace").decode()
-    return name if len(name) <= most else f"{name[: most - 20]}... {key_of(name):016x}"
+    return cut_name(text or NO_GROUP, limits.MAX_NAME_CHARS)

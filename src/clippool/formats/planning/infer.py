@@ -8,7 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from clippool.formats.cells.headings import FALLBACKS, LOOSE_IDS, STANDARD, TASK_IDS, has_batches
-from clippool.formats.cells.numbering import NO_GROUP, filled_groups, look_up, scope_of, short_name
+from clippool.formats.cells.numbering import NO_GROUP, filled_groups, look_up, scope_of
 from clippool.formats.cells.numbers import read_column
 from clippool.formats.plan import ROLES, Headings, Plan
 from clippool.formats.planning.metrics import check_agree, check_metrics, find_metrics
@@ -27,6 +27,7 @@ from clippool.formats.table import (
     shown,
 )
 from clippool.model.errors import Invalid
+from clippool.model.samples import short_name
 
 _IDENTITY = ("shard", "task", "suite", "group", "run", "rollout")  # the roles that a stored plan settles
 

@@ -7,7 +7,7 @@ from typing import Any
 
 import msgspec
 
-from clippool.formats.cells.selection import select, split_by
+from clippool.formats.cells.selection import select, split_by, split_by_job
 from clippool.formats.readers import (
     delimited,
     folders,
@@ -42,14 +42,17 @@ def load(sources: Sequence[Source], rules: Rules) -> Table:
 def load_split(sources: Sequence[Source], rules: Rules, column: str) -> dict[str, Table]:
     """A table for each value of a column, in the order in which those first come."""
     kind, contents, notes = _contents(sources, rules)
-    if kind == inspect_log.FORMAT and column == "model":
+    if kind in (inspect_log.FORMAT, lm_eval.FORMAT) and column == "model":
         logs: dict[str, dict[Source, Any]] = {}
         for source, log in contents.items():
-            logs.setdefault(str(log["eval"].get("model")), {})[source] = log
+            if not (model := log.model if kind == lm_eval.FORMAT else log["eval"].get("model")):
+                raise Invalid(f"nothing names the model of {source.name}: give each model's files apart")
+            logs.setdefault(str(model), {})[source] = log
         return {model: _table(list(own), kind, own, [*notes], rules) for model, own in logs.items()}
     table = _table(sources, kind, contents, notes, rules)
     with naming(sources):
-        return split_by(select(table, rules), column)
+        table = select(table, rules)
+        return split_by(split_by_job(table, rules)[rules.job] if rules.job else table, column)
 
 
 def _contents(sources: Sequence[Source], rules: Rules) -> tuple[str, dict[Source, Any], list[str]]:

@@ -3,15 +3,17 @@
 The job's own `result.json` lists every finished trial's reward, so it stands in for folders that are absent.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import replace
+from itertools import chain, islice
 from pathlib import PurePath
 from typing import Any
 
 from clippool.formats.plan import Plan
 from clippool.formats.readers.json_text import Documents
 from clippool.formats.readers.records import harness_table
+from clippool.formats.readers.settings import differing, telling
 from clippool.formats.rules import Rules
 from clippool.formats.table import Table, dig, listed, shown
 from clippool.model import limits
@@ -53,7 +55,8 @@ def read(files: dict[str, Documents], rules: Rules) -> Table:
     }
     seen = {one["trial_name"] for _, one in trials}
     others = [(name, one) for name, job in jobs for one in _listed_in(job)]
-    others += [(name, _started(one)) for name, one in records if "trial_name" in one]
+    arms = {_arm_of(one.get("config")): {key: one[key] for key in ("agent", "model")} for _, one in trials}
+    others += [(name, _started(one, arms)) for name, one in records if "trial_name" in one]
     guessed: list[str] = []
     for name, one in others:
         if one["trial_name"] not in seen:
@@ -67,25 +70,34 @@ def read(files: dict[str, Documents], rules: Rules) -> Table:
     if not (rules.repeats or rules.named.keys() & {"task", "shard"} or rules.stored.format):
         _check_names_are_whole(guessed, Counter(map(_start_of, seen)))
 
-    keys = dict.fromkeys(key for _, one in trials for key in dig(one, _REWARDS) or ()) or {"reward": None}
-    names = sorted(keys, key=lambda key: key != "reward")[: limits.MAX_METRICS]
+    configs = {
+        one["trial_name"]: config
+        for _, one in records
+        if "trial_name" in one and "agent" in (config := one.get("config") or one)
+    }
+    _name_arms([one for _, one in trials], configs)
+
+    keys = defaultdict[Any, dict[str, Any]](dict)  # by dataset, since each has rewards of its own
+    for _, one in trials:
+        keys[one.get("source")] |= dict.fromkeys(dig(one, _REWARDS) or ())
+    names = list(dict.fromkeys(chain.from_iterable(keys.values()))) or ["reward"]
+    names = sorted(names, key=lambda key: key != "reward")[: limits.MAX_METRICS]
     rows: dict[str, list[Record]] = {name: [] for name, _ in trials or records[:1]}
-    errors = Counter[str]()
     for name, one in trials:
         if "verifier_result" in one:  # else it has not ended
-            rewards = dig(one, _REWARDS) or {}
-            errors[dig(one, "exception_info.exception_type") or "no reward"] += not rewards
-            one["verifier_result"] = {"rewards": dict.fromkeys(names, rules.error_score) | rewards}
+            rewards, own_keys = dig(one, _REWARDS) or {}, keys[one.get("source")] or names
+            one["verifier_result"] = {
+                "rewards": dict.fromkeys(own_keys, rules.error_score) | rewards,
+                "error": None if rewards else dig(one, "exception_info.exception_type") or "no reward",
+            }
         rows[name].append(one)
     notes = []
-    if (errors := +errors) and not rules.errors_missing:
-        notes.append(
-            f"{errors.total():,} of the trials gave no valid reward ({listed(errors)}). They score 0, as in "
-            "Harbor's own mean; --errors-missing leaves them unscored"
-        )
     if (unseen := sum(job["n_total_trials"] for _, job in jobs) - len(seen)) > 0 and trials:
         notes.append(f"{unseen:,} of the job's trials have not started, or their folders are not here")
-        rows[trials[-1][0]] += _not_started([one for _, one in trials], unseen, rules)
+        lacking = _not_started([one for _, one in trials], [job for _, job in jobs], rules)
+        rows[trials[-1][0]] += [
+            one | {"trial_name": f"(not started {at + 1})"} for at, one in enumerate(lacking)
+        ]
     columns = {"task": ("task_name",), "rollout": ("trial_name",), "uri": ("trial_uri",)}
     groups = {"group": ("source",)} if len({one.get("source") for _, one in trials} - {None}) > 1 else {}
     runs = {"run": ("run",)} if len({one.get("run") for _, one in trials} - {None}) > 1 else {}
@@ -94,7 +106,34 @@ def read(files: dict[str, Documents], rules: Rules) -> Table:
         columns={**columns, **groups, **runs},
         metrics={name: {"score": (f"{_REWARDS}.{name}",)} for name in names},
     )
-    return replace(harness_table(rows, plan, rules, "trial {trial_name}"), notes=notes, is_whole=bool(jobs))
+    table = harness_table(rows, plan, rules, "trial {trial_name}")
+    table.notes_on_rows = None if rules.errors_missing else _notes_on_errors
+    return replace(table, notes=notes, is_whole=bool(jobs))
+
+
+def _notes_on_errors(table: Table) -> list[str]:
+    if not (errors := Counter(filter(None, table.cells("verifier_result.error")))):
+        return []
+    return [
+        f"{errors.total():,} of the trials gave no valid reward ({listed(errors)}). They score 0, as in "
+        "Harbor's own mean; --errors-missing leaves them unscored"
+    ]
+
+
+def _name_arms(trials: list[Record], configs: dict[str, Record]) -> None:
+    """Where one agent and model ran with several settings, add those that differ to the model's name."""
+    namesakes = defaultdict[Any, list[tuple[Record, dict[str, str]]]](list)
+    for one in trials:
+        if type(agent := configs.get(one["trial_name"], {}).get("agent")) is dict:
+            provider, slash, _ = str(agent.get("model_name")).partition("/")
+            settings = telling({"provider": slash and provider} | (agent.get("kwargs") or {}))
+            namesakes[one.get("agent"), one.get("model")].append((one, settings))
+    for (_, model), own in namesakes.items():
+        keys = differing([settings for _, settings in own])
+        for one, settings in own if keys else ():
+            one["model"] = " ".join(
+                [model or "", *(f"{key}={settings.get(key, '')}" for key in keys)]
+            ).strip()
 
 
 def _start_of(trial: str) -> str:
@@ -120,8 +159,15 @@ def _finished(result: Record) -> Record:
     return result | who | {"verifier_result": result.get("verifier_result") if is_valid else None}
 
 
-def _started(config: Record) -> Record:
-    return {
+def _arm_of(config: Record | None) -> str:
+    return repr([dig(config, f"agent.{key}") for key in ("name", "import_path", "model_name")])
+
+
+def _started(config: Record, arms: dict[str, Record]) -> Record:
+    """`arms` has the names that finished trials give to each config's agent and model."""
+    model = (dig(config, "agent.model_name") or "").split("/", 1)[-1]
+    who = {"agent": dig(config, "agent.name"), "model": model or None}
+    return (arms.get(_arm_of(config), who) if config.get("agent") else {}) | {
         "trial_name": config["trial_name"],
         "task_name": dig(config, "task.name") or PurePath(dig(config, "task.path") or "").name or None,
         "source": dig(config, "task.source"),
@@ -151,18 +197,28 @@ def _listed_in(job: Record) -> Iterator[Record]:
             yield who | {"trial_name": trial, "verifier_result": {"rewards": own}, "exception_info": error}
 
 
-def _not_started(trials: list[Record], count: int, rules: Rules) -> list[Record]:
-    """Unscored trials for those that a job planned. All tasks get as many, so the rest are new tasks."""
-    by_task: dict[Any, dict[str, Record]] = {}
-    for one in trials:
-        who = {key: one.get(key) for key in ("task_name", "source", "agent", "model")}
-        by_task.setdefault(tuple(who.values()), {})[one["trial_name"]] = who
-    each, count = max(map(len, by_task.values())), min(count, limits.MAX_SHARDS)
-    lacking = [who for own in by_task.values() for who in [next(iter(own.values()))] * (each - len(own))][
-        :count
+def _not_started(trials: list[Record], jobs: list[Record], rules: Rules) -> list[Record]:
+    """Unscored trials for those that the jobs planned: each job's apart, if the trials name theirs."""
+    parts = [
+        ([one for one in trials if one.get("run") == job.get("id")], job["n_total_trials"]) for job in jobs
     ]
-    if not rules.planned_shards:
-        lacking += [
-            who | {"task_name": f"(not started {at // each + 1})"} for at in range(count - len(lacking))
-        ]
-    return [one | {"trial_name": f"(not started {at + 1})"} for at, one in enumerate(lacking)]
+    if sum(len(own) for own, _ in parts) != len(trials) or not all(own for own, _ in parts):
+        parts = [(trials, sum(planned for _, planned in parts))]
+    return [one for own, planned in parts for one in _lacking(own, max(planned - len(own), 0), rules)]
+
+
+def _lacking(trials: list[Record], count: int, rules: Rules) -> list[Record]:
+    """Each agent and model runs each task equally often, so the rest of the `count` are of new tasks."""
+    ran = Counter(
+        ((one["task_name"], one.get("source")), (one.get("agent"), one.get("model"))) for one in trials
+    )
+    tasks, arms = (list(dict.fromkeys(own)) for own in zip(*ran, strict=True))
+    new = range(0 if rules.planned_shards else count)
+    each, source = max(ran.values()), tasks[-1][1]
+    lacking = (
+        dict(zip(("task_name", "source", "agent", "model"), (*task, *arm), strict=True))
+        for task in chain(tasks, ((f"(not started {at + 1})", source) for at in new))
+        for arm in arms
+        for _ in range(each - ran[task, arm])
+    )
+    return list(islice(lacking, min(count, limits.MAX_SHARDS)))

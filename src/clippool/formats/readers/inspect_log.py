@@ -8,7 +8,6 @@ from functools import partial
 from statistics import fmean
 from typing import Any
 
-from clippool.formats.cells.numbering import short_name
 from clippool.formats.plan import Plan
 from clippool.formats.readers import inspect_tasks
 from clippool.formats.readers.inspect_metrics import (
@@ -31,7 +30,7 @@ from clippool.formats.readers.settings import check_one_model
 from clippool.formats.rules import Rules, choose, choose_metrics
 from clippool.formats.table import Table, listed, shown
 from clippool.model.errors import Invalid
-from clippool.model.samples import MEAN, reducer_name
+from clippool.model.samples import MEAN, reducer_name, short_name
 
 FORMAT = "an Inspect AI log"
 _MAX_PLANNED_ROLLOUTS = 10**7

@@ -16,7 +16,7 @@ Key = tuple[str, str]  # a sample's id, and a metric
 _GRADES = {"C": 1.0, "P": 0.5, "I": 0.0, "N": 0.0}
 _ANSWERS = {"yes": 1.0, "true": 1.0, "no": 0.0, "false": 0.0}
 _FAULT = "grader_failed"  # not "scoring_failed", which a panel also gives if all its judges decline
-_WITH_K = re.compile(r"(at_least|pass_at)_(\d+)")
+_WITH_K = re.compile(r"(at_least|pass_at|pass_k)_(\d+)")
 
 
 def scores_of(by_scorer: dict[str, Any]) -> Scores:
@@ -72,7 +72,11 @@ def _reduce(reducer: str, scores: list[Any]) -> float | None:
     k, passed = int(named[2]), sum(value >= 1 for value in values)
     if named[1] == "at_least":
         return float(passed >= k)
-    return 1 - math.comb(len(values) - passed, k) / math.comb(len(values), k) if k <= len(values) else None
+    if k > len(values):
+        return None
+    if named[1] == "pass_k":
+        return math.comb(passed, k) / math.comb(len(values), k)
+    return 1 - math.comb(len(values) - passed, k) / math.comb(len(values), k)
 
 
 class Reduction:
@@ -139,6 +143,8 @@ class Reduction:
                 notes.append(
                     f"the log lacks reduced scores, so {shown(self._reducer)} is applied with no options"
                 )
+            else:
+                notes.append(f"none is reduced by {shown(self._reducer)}; --reducer mean pools its epochs")
             scores |= fresh
         for key in sorted(self._edited & self._stored.keys()):
             if self._fresh[key] is None or not self.is_default:

@@ -7,13 +7,14 @@ from itertools import combinations, compress, count, islice, pairwise
 from pathlib import PurePath
 from typing import Any
 
-from clippool.formats.cells.numbering import group_name, short_name
+from clippool.formats.cells.numbering import group_name
 from clippool.formats.readers.inspect_metrics import Log, reducers_of, scorer_name
 from clippool.formats.readers.inspect_scores import run_of, scores_of
 from clippool.formats.readers.settings import differing, telling
 from clippool.formats.rules import Rules
 from clippool.formats.table import shown
 from clippool.model.errors import Invalid
+from clippool.model.samples import short_name
 
 WHOLE_INPUTS = "whole_inputs"  # in an archive's log, a function that reads each sample's whole text
 STAMP = "clippool"  # the key of the metadata in which a job marks its logs and their samples

@@ -49,12 +49,17 @@ def read(files: dict[str, Documents], rules: Rules) -> Table:
     columns = {"task": ("test",), "rollout": ("id",), "run": ("evalId",)}
     plan = Plan(format=FORMAT, columns={**columns}, metrics={name: {"score": (name,)} for name in names})
     table = harness_table(rows, plan, rules, "test {testIdx}")
-    if not rules.errors_missing and (errors := sum(one.get("failureReason") == _ERROR for one in every)):
-        table.notes.append(
-            f"{errors:,} of the results are errors. They score 0, as in promptfoo's own pass rate; "
-            "--errors-missing leaves them unscored"
-        )
+    table.notes_on_rows = None if rules.errors_missing else _notes_on_errors
     return replace(table, is_whole=all(one["evalId"] for one in every))
+
+
+def _notes_on_errors(table: Table) -> list[str]:
+    if not (errors := table.cells("failureReason").count(_ERROR)):
+        return []
+    return [
+        f"{errors:,} of the results are errors. They score 0, as in promptfoo's own pass rate; "
+        "--errors-missing leaves them unscored"
+    ]
 
 
 def _row(result: Record, run: Record, at: int, rules: Rules) -> Record:

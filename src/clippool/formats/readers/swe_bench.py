@@ -7,13 +7,14 @@ import hashlib
 import json
 from dataclasses import replace
 from itertools import chain
+from pathlib import Path
 from typing import Any
 
 from clippool.formats.plan import Plan
 from clippool.formats.readers.json_text import Documents
 from clippool.formats.readers.records import harness_table
 from clippool.formats.rules import Rules
-from clippool.formats.table import FILE, Table, shown
+from clippool.formats.table import FILE, Table, listed, shown
 from clippool.model.errors import Invalid
 
 FORMAT = "SWE-bench reports"
@@ -39,6 +40,18 @@ def _is_instances(report: Record) -> bool:
     )
 
 
+def _may_lack_failures(instances: Record) -> bool:
+    """Whether these are the harness's own reports, perhaps merged, and not a table of a whole run."""
+    fields = set(chain.from_iterable(instances.values())) - {"resolved"}
+    return len(instances) == 1 or not fields or not fields.isdisjoint({"patch_exists", "tests_status"})
+
+
+def _model_of(file: str) -> str | None:
+    """The harness writes run_evaluation/RUN/MODEL/INSTANCE/report.json."""
+    parts = Path(file).absolute().parts
+    return parts[-3] if parts[-5:-4] == ("run_evaluation",) else None
+
+
 def _is_verdicts(report: Record) -> bool:
     """An instance's id is like "owner__repo-12", unlike the name of a setting."""
     return set(map(type, report.values())) == {bool} and all("__" in id for id in report)
@@ -49,8 +62,12 @@ def read(files: dict[str, Documents], rules: Rules) -> Table:
     reports = [(name, one) for name, documents in files.items() for one in documents.items()]
     reports.sort(key=lambda pair: _is_instances(pair[1]))
     rows: dict[str, list[Record]] = {name: [] for name in files}
-    runs, first_file, in_runs, planned = dict[str, str](), dict[str, str](), set[str](), dict[str, str]()
+    runs, first_file, in_runs, planned = dict[str, str](), dict[str, str](), Record(), dict[str, str]()
     may_repeat = rules.repeats or FILE in (*rules.named.values(), *dict(rules.where)) or rules.stored.files
+    if len(models := dict.fromkeys(filter(None, map(_model_of, files)))) > 1 and not (
+        may_repeat or rules.one_model
+    ):
+        raise Invalid(f"the reports are of several models: {listed(models)}. Give one model's at a time")
     for name, report in reports:
         digest, is_run = (
             hashlib.sha256(json.dumps(report).encode()).hexdigest()[:8],
@@ -61,7 +78,8 @@ def read(files: dict[str, Documents], rules: Rules) -> Table:
             continue
         outcomes = _outcomes(report, digest, rules, notes)
         for id, score in outcomes.items():
-            if is_run or id not in in_runs:  # a run's report sums up those of its instances
+            # A run's report sums up those of its instances, so one that disagrees is of another run.
+            if is_run or id not in in_runs or bool(in_runs[id]) != score:
                 if first_file.setdefault(id, name) != name and not may_repeat:
                     raise Invalid(
                         f"{first_file[id]} and {name} both have {shown(id)}, and name no model. "
@@ -70,7 +88,7 @@ def read(files: dict[str, Documents], rules: Rules) -> Table:
                 rows[name].append({"instance_id": id, "repo": id.rpartition("-")[0], "resolved": score})
         in_runs.update(outcomes if is_run else ())
         planned |= dict.fromkeys(report.get("incomplete_ids") or () if is_run else (), name)
-    if all(len(one) == 1 and _is_instances(one) for _, one in reports) and not rules.planned_shards:
+    if all(_is_instances(one) and _may_lack_failures(one) for _, one in reports) and not rules.planned_shards:
         raise Invalid(
             f"only {len(first_file):,} instances' reports are here, and SWE-bench writes none for an empty "
             "patch, a patch that does not apply, or a time-out. Add the run's report, or give the number of "
@@ -111,7 +129,10 @@ def _outcomes(report: Record, digest: str, rules: Rules, notes: list[str]) -> Re
         lists.get(key, ()) for key in ("submitted", "unresolved", "empty_patch", "generated", "no_generation")
     )
     outcomes: Record = dict.fromkeys(chain.from_iterable(tried), 0)
-    if type(total := report.get("total_instances")) is int and len(outcomes) > total:
+    if (
+        type(total := report.get("total_instances")) is int
+        and len({*outcomes, *lists.get("incomplete", ())}) > total
+    ):
         # The run was of some of the predictions, and `submitted_ids` has them all.
         outcomes = dict.fromkeys([*lists.get("unresolved", ()), *lists.get("empty_patch", ())], 0)
     errors = dict.fromkeys(lists.get("error", ()), rules.error_score)

@@ -13,6 +13,7 @@ from clippool.model.errors import Invalid
 
 FORMAT = "tau2-bench results"
 _MAX_PLANNED_ROLLOUTS = 10**7
+_DISCARDED = "hallucination_discarded"  # a folder of the simulations whose user made things up
 _WHO = {
     "domain": "info.environment_info.domain_name",
     "model": "info.agent_info.llm",
@@ -34,7 +35,11 @@ def _is_run(record: Record) -> bool:
 
 
 def read(files: dict[str, Documents], rules: Rules) -> Table:
-    records = [(name, one) for name, documents in files.items() for one in documents.items()]
+    kept = {name: own for name, own in files.items() if _DISCARDED not in Path(name).parts} or files
+    notes = [f"left out the simulations under {_DISCARDED}, which the run did again"] * (
+        len(kept) < len(files)
+    )
+    records = [(name, one) for name, documents in kept.items() for one in documents.items()]
     loose: dict[Path, list[tuple[str, Record]]] = {}
     for name, one in records:
         if not _is_run(one):
@@ -50,7 +55,9 @@ def read(files: dict[str, Documents], rules: Rules) -> Table:
     columns = {"task": ("task_id",), "rollout": ("trial",), "run": ("run",)}
     columns["group" if len(domains) > 1 else "suite"] = ("domain",)
     plan = Plan(format=FORMAT, columns={**columns}, metrics={"reward": {"score": ("reward_info.reward",)}})
-    return replace(harness_table(rows, plan, rules, "task {task_id}, trial {trial}"), is_whole=not loose)
+    return replace(
+        harness_table(rows, plan, rules, "task {task_id}, trial {trial}"), is_whole=not loose, notes=notes
+    )
 
 
 def _scored(simulation: Record) -> Record:

@@ -123,13 +123,16 @@ def _how_to_part(rollouts: Rollouts, heading: str, values: list[str]) -> str:
 
 
 def _check_one_subject(rollouts: Rollouts) -> None:
+    """If the groups are models, another column may tell the same ones apart."""
+    is_parted = any(SUBJECT.fullmatch(plain(heading)) for heading in rollouts.plan.of("group"))
     for headings in _unread(rollouts):
         outer, _, inner = headings[0].partition(".")
         if SUBJECT.fullmatch(
             plain(inner if outer in _SETTINGS else headings[0])
         ) and outer not in rollouts.plan.of("group"):
-            found = list(filter(None, names_in(rollouts.table, headings).texts))
-            if len(found) > 1:
+            labels = names_in(rollouts.table, headings)
+            found, group = list(filter(None, labels.texts)), rollouts.group.code
+            if len(found) > 1 and not (is_parted and distinct(group, labels.code) == distinct(group)):
                 raise Invalid(f"column {shown(headings[0])} has {_how_to_part(rollouts, headings[0], found)}")
 
 

@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from clippool.formats.cells.numbering import Groups, short_name
+from clippool.formats.cells.numbering import Groups
 from clippool.formats.plan import Plan
 from clippool.formats.running.rollouts import Rollouts
 from clippool.formats.table import Floats, Ints, Labels, distinct
@@ -16,7 +16,7 @@ from clippool.model.codec import to_json
 from clippool.model.coverage import rollouts_run
 from clippool.model.provenance import Provenance
 from clippool.model.rows import Rows, report_dtype
-from clippool.model.samples import sample_key
+from clippool.model.samples import sample_key, short_name
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Weighting
 

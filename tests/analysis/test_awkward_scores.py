@@ -1,0 +1,109 @@
+"""Tests and intervals on ties, small groups, unequal rollouts and lost draws."""
+
+import math
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+from scipy import stats
+
+from benchmarks.compare import final_job, job_of
+from benchmarks.sweeps import evaluation
+from clippool import LostDraw, compare_figures, figures, plan, rank, read_files, regressed
+from clippool.analysis.evaluation import Evaluation, Singles
+from clippool.model.stop import Goal
+from tests.commands import as_csv, as_json
+from tests.pooling.worlds import Run
+
+
+def own(name, scores, **fields):
+    found, flat = evaluation(name, scores, **{"own_scores": True} | fields), scores.reshape(-1, 1)
+    found.singles = Singles(
+        np.indices(scores.shape)[0].ravel(), flat, flat[:, 0], np.full(len(flat), "", object)
+    )
+    return found
+
+
+def with_draws(scores, seconds, ages):
+    job, reports = final_job(scores, None, value_range=(0, 1))
+    lost = [
+        tuple(LostDraw(at, "preempted", age) for at, age in enumerate(row) if age) for row in ages.tolist()
+    ]
+    columns = zip(reports, scores.tolist(), seconds.tolist(), lost, strict=True)
+    told = [replace(one, scores=x, seconds=lengths, lost=draws) for one, x, lengths, draws in columns]
+    return Evaluation.of(*job_of(job.spec, told))
+
+
+def test_other_tasks_preemptions_list_no_task_as_regressed():
+    rng = np.random.default_rng(0)
+    scores = np.repeat(rng.choice([0, 0.5, 1], (300, 1)), 20, axis=1)
+    scores[::2] = rng.choice([0, 0.5, 1], (150, 20))
+    seconds = rng.lognormal(0, 0.5, (2, 300, 20)) * (180 - 120 * scores)
+    a, b = (with_draws(scores, one, 400 * (rng.random(one.shape) < 0.02)) for one in seconds)
+    assert not regressed(a, b).listed
+
+
+def test_passes_in_percent_are_no_surer_than_fishers_test_with_fewer_rollouts():
+    before = 100.0 * (np.arange(20) < np.arange(10, 21)[:, None])
+    found = regressed(own("a", before, value_range=None), own("b", 0 * before[:, :4], value_range=None))
+    for task in found.tasks:
+        passes = round(task.a / 5)
+        exact = stats.fisher_exact([[0, 4], [passes, 20 - passes]], "less").pvalue
+        assert task.p >= exact * (1 - 1e-9)
+    assert found.tasks[0].p == pytest.approx(1 / math.comb(24, 4))
+
+
+def test_a_fall_to_partial_credit_is_listed_among_passes():
+    rng = np.random.default_rng(0)
+    a, b = 1.0 * (rng.random((2, 200, 20)) < rng.random((200, 1)))
+    a[:5], b[:5] = 1, rng.choice([0, 0.1], (5, 20))
+    assert regressed(evaluation("a", a), evaluation("b", b)).to_rerun == list(range(5))
+
+
+def test_a_rerun_of_a_tasks_only_rollout_may_have_had_any_length():
+    seconds = np.arange(1.0, 201)[:, None]
+    job = with_draws(scores := seconds % 2, seconds, 500 * (seconds % 5 == 0))
+    job.singles = Singles(np.arange(200), scores, seconds[:, 0], np.full(200, "", object))
+    assert figures(job, "p90(seconds)")["p90(seconds)"].interval[1] == math.inf
+
+
+def test_two_medians_on_either_side_of_a_tie_show_no_difference():
+    ease = np.linspace(-2, 2, 400)[:, None] + np.linspace(-0.2, 0.2, 5)
+    a, b = (own("run", np.rint(ease + middle).clip(1, 5), value_range=(1, 5)) for middle in (3.49, 3.51))
+    found = compare_figures(a, b, "median")["median"]
+    assert found.difference == 1 and found.interval[0] <= 0
+
+
+@pytest.mark.parametrize("figure", ["pass^8", "pass@8"])
+def test_a_figure_near_an_end_allows_for_an_unseen_task(figure):
+    is_hard = figure == "pass^8"
+    passes = (np.arange(16) < np.resize([0, 1, 8, 9, 2], 50)[:, None]) == is_hard
+    assert 0.06 < np.ptp(figures(own("a", 1.0 * passes), figure)[figure].interval) < 0.08
+
+
+@pytest.mark.parametrize("paired", [True, False])
+def test_four_tasks_that_nearly_tie_show_no_win_among_many_tests(paired):
+    scores = 0.05 * np.random.default_rng(0).random((6, 4, 1))
+    scores[0] = 1 - scores[0]
+    jobs = [own(f"m{at}", one, value_range=None) for at, one in enumerate(scores)]
+    assert not any(one.beats for one in rank(jobs, paired=paired).overall)
+
+
+def test_a_plan_for_single_rollouts_is_the_same_if_the_pilots_baseline_had_more():
+    a, b = 1.0 * (np.random.default_rng(0).random((2, 2000, 10)) < 0.5)
+    mixed, even = (plan(own("a", one), own("b", b[:, :1]), difference=0.03) for one in (a, a[:, :1]))
+    assert mixed.designs[0].tasks == pytest.approx(even.designs[0].tasks, rel=0.1)
+
+
+def test_one_report_may_move_a_stopped_jobs_figure_as_far_as_its_estimate():
+    run = Run.of_passes(np.random.default_rng(0), np.full(400, 0.3), 4, -1)
+    job = Evaluation.of(*run.closed(stop=Goal(half_width=0.2), rollouts_per_shard=4))
+    assert figures(job, "pass@1")["pass@1"].clip_bound >= job.result.clip_bound
+
+
+def test_a_tag_finds_tasks_with_long_names(tmp_path):
+    ids = [f"t{at}" + "x" * 20 * at for at in range(10)]
+    (scores := tmp_path / "scores.csv").write_text(as_csv("task_id,score", [(id, 1) for id in ids]))
+    (tags := tmp_path / "tags.csv").write_text(as_csv("task,tag", [(id, "all") for id in ids]))
+    assert figures(read_files(scores), tags={"all": ids})["mean"].by_tag["all"].tasks == 10
+    assert as_json("figures", scores, "--tags", tags)[0]["mean"]["by_tag"]["all"]["tasks"] == 10
