@@ -8,6 +8,7 @@ import numpy as np
 
 from clippool.model.note import Checkpoints
 from clippool.model.provenance import PROVENANCE_FORMAT
+from clippool.model.shardset import ShardSet
 from clippool.protocol.reports.values import Entry, Reports
 
 
@@ -29,11 +30,16 @@ def merge_into(held: Checkpoints, more: Checkpoints) -> None:
                 held.pop(shard, None)
 
 
-def left_at_close(entry: Entry, checkpoints: Checkpoints, counted: Reports) -> Checkpoints:
-    """The checkpoints of the shards that lack some of their scores, for a job that resumes this one."""
+def left_at_close(entry: Entry, checkpoints: Checkpoints, counted: Reports, partial: ShardSet) -> Checkpoints:
+    """The checkpoints of the shards that lack some of their scores, for a job that resumes this one.
+
+    `partial` has the shards with only some of their single rollouts, and no whole report.
+    """
     spec = entry.spec
     if not checkpoints or entry.stored.format < PROVENANCE_FORMAT:
         return {}
     rows, is_whole = counted.array, np.zeros(spec.shards, bool)
     is_whole[rows["shard"]] = rows["values"][:, :, 2].max(1) >= (spec.planned_rollouts or 0)
-    return {shard: checkpoints[shard] for shard in sorted(checkpoints) if not is_whole[shard]}
+    return {
+        shard: checkpoints[shard] for shard in sorted(checkpoints) if not is_whole[shard] or shard in partial
+    }

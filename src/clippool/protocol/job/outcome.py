@@ -187,7 +187,7 @@ def conclude(sealed: Sealed, closed_ms: int) -> Closed | GoalUnmet:
         [redo.request for redo in sealed.redos if redo.request],
         next(iter(note.task_code)) if len(note.task_code) == 1 else "",
         failed=failed,
-        checkpoints=left_at_close(entry, note.checkpoints, reports)
+        checkpoints=left_at_close(entry, note.checkpoints, reports, partial)
         if entry.stored.format >= ROLLOUTS_FORMAT
         else {},
     )
