@@ -9,6 +9,7 @@ import msgspec
 from clippool.model.provenance import LossCause, LostDraw
 from clippool.model.rollouts import ReportedRollout
 from clippool.scheduler.identities import id_of, subject_of
+from clippool.scheduler.jobs.losses import NO_LOSSES, Losses
 from clippool.scheduler.messages import Profile
 from clippool.wire.work import Draw, News, Record, WorkerInfo
 
@@ -83,7 +84,7 @@ class Attempt:
     state: State = "dealt"
     draws: list[Draw] = field(default_factory=list)
     starts: list[float] = field(default_factory=list)  # of each of `draws`
-    lost: list[tuple[float, LostDraw]] = field(default_factory=list)  # each with its start
+    lost: Losses = NO_LOSSES
     record: Record | None = None  # the whole shard as one draw, in place of `draws`
     drawn_s: float = 0  # the total length of `draws`
     waited_s: float = 0  # between them, to be cleared
@@ -137,7 +138,7 @@ class Attempt:
 
     @property
     def loss_cause(self) -> LossCause | None:
-        return self.lost[-1][1].cause if self.lost else self.stopped_for
+        return self.lost.draws[-1].cause if self.lost else self.stopped_for
 
     def apply(self, event: Event) -> None:
         self.state = TRANSITIONS[self.state][event]

@@ -148,7 +148,7 @@ class Checkpointer:
             if each.state != "void"
         )
         attempts = [each for each in listed if each]
-        return _encode(Checkpoint(self._job_key, shard.next_attempt, attempts, shard.earlier_losses))
+        return _encode(Checkpoint(self._job_key, shard.next_attempt, attempts, [*shard.earlier_losses.draws]))
 
     def written(self, write: WriteCheckpoints, is_saved: bool, now: float) -> None:
         writing, waiting = self._writing or {}, self._await_this

@@ -1,7 +1,7 @@
 """One open shard's draws, and the rule that picks those that count: each rollout's first to start."""
 
 import math
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -20,6 +20,7 @@ from clippool.model.provenance import (
 from clippool.model.rollouts import ReportedRollout
 from clippool.scheduler.identities import subject_of
 from clippool.scheduler.jobs.attempts import OPEN_END, Attempt, AttemptId, Listed, most_unsaved
+from clippool.scheduler.jobs.losses import NO_LOSSES, Dated, Losses
 from clippool.wire.work import Draw
 
 Range = tuple[int, int]
@@ -78,7 +79,7 @@ class OpenShard:
     awaits_redo: bool = False  # of a worker that ran some of it. Until then nothing more is dealt or counted
     is_saved_whole: bool = False
     whole: Attempt | None = None  # the earliest attempt that gave a record
-    earlier_losses: list[LostDraw] = field(default_factory=list)  # of attempts that are no longer kept
+    earlier_losses: Losses = NO_LOSSES  # of attempts that are no longer kept
     gaps: list[Range] = field(default_factory=list)  # the rollouts that need an attempt now
     has_stale_gaps: bool = True
     losers: dict[Attempt, None] = field(default_factory=dict)  # the attempts that have ever lost a draw
@@ -107,9 +108,10 @@ class OpenShard:
     def recall(self, saved: ReportedRollout, metrics: int) -> None:
         """Count a rollout that the replicas hold."""
         self.recalled.append(attempt := Attempt.recalled(saved, metrics))
-        attempt.lost = [
-            (attempt.starts[0], replace(each, rollout=saved.rollout)) for each in saved.lost or ()
-        ]
+        if saved.lost:
+            attempt.lost = Losses(
+                (attempt.starts[0], replace(each, rollout=saved.rollout)) for each in saved.lost
+            )
         self.earliest[saved.rollout] = Earliest(attempt.starts[0], attempt.draws[0], attempt)
         self.counted[saved.rollout] = saved
         self.uncounted.discard(saved.rollout)
@@ -124,7 +126,7 @@ class OpenShard:
             if (attempt := before[rollout].attempt).state == "void":
                 self.recall(saved, metrics)
                 if not attempt.is_recalled:  # the attempts that had its losses are still here
-                    self.recalled[-1].lost = []
+                    self.recalled[-1].lost = NO_LOSSES
         for attempt in self.valid():
             self.take(attempt)
 
@@ -132,14 +134,24 @@ class OpenShard:
         return [attempt for attempt in self.attempts.values() if attempt.state != "void"]
 
     def lose(self, attempt: Attempt, lost: Sequence[LostDraw]) -> None:
-        attempt.lost = [(attempt.start_of(attempt.steps), loss) for loss in lost]
+        attempt.lost = Losses((attempt.start_of(attempt.steps), loss) for loss in lost)
         self.losers[attempt] = None
+
+    def keep_losses(self, lost: Iterable[LostDraw]) -> None:
+        """These draws stay lost, whatever becomes of the attempts."""
+        if more := [(-math.inf, loss) for loss in lost]:
+            self.earlier_losses = Losses([*self.earlier_losses, *more])
+
+    def _named(self, rollouts: range) -> Sequence[int]:
+        """As losses name them. A worker may claim any number, which only a shard's size would bound."""
+        is_unbounded = self.most > limits.MAX_SINGLE_ROLLOUTS and len(rollouts) > limits.MAX_LOST_DRAWS
+        return [EVERY_ROLLOUT] if is_unbounded else rollouts
 
     def date(self, attempt: Attempt, began_s: float) -> None:
         """Say when an earlier scheduler's attempt began, which moves its draws and its losses."""
         attempt.note_beginning(began_s)
         if attempt.lost:
-            self.lose(attempt, [loss for _, loss in attempt.lost])
+            self.lose(attempt, attempt.lost.draws)
 
     def date_unlisted(self) -> None:
         """An earlier scheduler's attempt that no checkpoint lists began after those dealt before it."""
@@ -169,23 +181,23 @@ class OpenShard:
 
     def lose_late_starts(self, attempt: Attempt, started: int, cause: LossCause) -> None:
         """A stopped attempt went on to the rollout before `started`, while the order was on its way."""
-        start = attempt.lost[-1][0] if attempt.lost else attempt.start_of(attempt.steps)
+        start = min((at for at, _ in attempt.lost), default=attempt.start_of(attempt.steps))
         late = range(attempt.started, min(started, attempt.end, self.size))
-        attempt.lost = [each for each in attempt.lost if each[1].rollout not in late]
-        attempt.lost += [(start, _unheard(rollout, cause)) for rollout in late]
+        kept = (each for each in attempt.lost if each[1].rollout not in late)
+        attempt.lost = Losses([*kept, *((start, _unheard(rollout, cause)) for rollout in self._named(late))])
         attempt.started += len(late)
 
     def lose_cleared(self, attempt: Attempt) -> None:
         """Add to an attempt's losses the draws that it was cleared for, and may have begun unheard."""
         if not (cause := attempt.loss_cause):
             return
-        lost = [loss for _, loss in attempt.lost]
+        lost = attempt.lost.draws
         if attempt.listed:
             cleared = self.cleared_after(attempt.listed, lost)
         else:
             end = min(attempt.reach, attempt.end)
             cleared = self._not_among(lost, range(attempt.started, end), cause)
-        attempt.lost[:0] = [(attempt.start_of(loss.rollout), loss) for loss in cleared]
+        attempt.lost = Losses([*((attempt.start_of(loss.rollout), loss) for loss in cleared), *attempt.lost])
 
     def cleared_after(self, listed: Listed, lost: Sequence[LostDraw]) -> list[LostDraw]:
         """The draws that an earlier scheduler's attempt may have begun after these, its `unseen` ones."""
@@ -198,26 +210,28 @@ class OpenShard:
         known = {loss.rollout for loss in lost} | self.counted.keys()
         if EVERY_ROLLOUT in known:
             return []
-        return [_unheard(each, cause) for each in rollouts if each < self.size and each not in known]
+        return [
+            _unheard(each, cause) for each in self._named(rollouts) if each < self.size and each not in known
+        ]
 
     def keep_overtaken_losses(self, attempt: Attempt, started: int) -> None:
         """A silent attempt is back. Its unheard draws give way to those that others may have begun."""
         others = [each for each in self.valid() if each.number > attempt.number]
-        self.earlier_losses += [
+        self.keep_losses(
             loss
-            for _, loss in attempt.lost
+            for loss in attempt.lost.draws
             if _may_not_have_begun(attempt, loss)
             and max(attempt.started, attempt.inherited) <= loss.rollout < started
             and loss.rollout not in self.counted
             and any(
                 each.first <= loss.rollout < max(each.started, min(each.reach, each.end)) for each in others
             )
-        ]
+        )
 
     def running_as_lost(self, attempt: Attempt, cause: LossCause, age_s: float) -> list[LostDraw]:
         if attempt.may_be_batch and self.counted:  # a batch's age says nothing of one rollout's
             return [LostDraw(each, cause) for each in range(attempt.steps, min(attempt.end, self.size))]
-        rollouts: Sequence[int] = range(attempt.steps, attempt.started)
+        rollouts = self._named(range(attempt.steps, attempt.started))
         if len(rollouts) == self.size > 1:
             rollouts = [EVERY_ROLLOUT]
         return [LostDraw(rollout, cause, max(age_s, MIN_AGE_S)) for rollout in rollouts]
@@ -318,19 +332,22 @@ class OpenShard:
     def _dealt_first(self, rollout: int, counted: Attempt) -> Attempt:
         censored = (
             attempt
-            for attempt in self.valid()
-            for _, loss in attempt.lost
-            if loss.cause in CENSORING_CAUSES and (self.whole or loss.rollout in (rollout, EVERY_ROLLOUT))
+            for attempt in self.losers
+            if attempt.state != "void"
+            for _, loss in (attempt.lost if self.whole else attempt.lost.of(rollout))
+            if loss.cause in CENSORING_CAUSES
         )
         return min([counted, *censored], key=lambda each: each.id)
 
-    def _attempts_losses(self) -> list[tuple[float, LostDraw]]:
-        lost = (each for attempt in self.losers if attempt.state != "void" for each in attempt.lost)
+    def _attempts_losses(self, rollout: int | None = None) -> list[Dated]:
+        """Those of one rollout, or else all, in the order of their starts."""
+        lists = (attempt.lost for attempt in self.losers if attempt.state != "void")
+        lost = (each for own in lists for each in (own if rollout is None else own.of(rollout)))
         return sorted(lost, key=lambda each: each[0])
 
     def _lost_before(self, rollout: int, start: float) -> list[LostDraw]:
-        lost = [*self.earlier_losses, *(loss for at, loss in self._attempts_losses() if at < start)]
-        lost = [replace(each, rollout=rollout) for each in lost if each.rollout in (rollout, EVERY_ROLLOUT)]
+        dated = *self.earlier_losses.of(rollout), *self._attempts_losses(rollout)
+        lost = [replace(loss, rollout=rollout) for at, loss in dated if at < start]
         return lost if len(lost) <= limits.MAX_LOST_DRAWS else [LostDraw(rollout, "retried")]
 
     def has_say(self, rollout: int, age_s: float) -> bool:
@@ -340,7 +357,7 @@ class OpenShard:
 
     def losses(self) -> list[LostDraw]:
         """The lost draws that started before the draws that count. Each rollout's are in order."""
-        lost, found = self._attempts_losses(), [*self.earlier_losses]
+        lost, found = self._attempts_losses(), [*self.earlier_losses.draws]
         if self.whole:
             found += [loss for start, loss in dict(lost).items() if start < self.whole.start_of(0)]
             found += [loss for attempt in self.recalled for _, loss in attempt.lost]

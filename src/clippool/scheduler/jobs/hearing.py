@@ -10,6 +10,7 @@ from clippool.scheduler.jobs.attempts import OPEN_END, TRANSITIONS, Attempt
 from clippool.scheduler.jobs.closing import PASS_FAIL
 from clippool.scheduler.jobs.draws import OpenShard
 from clippool.scheduler.jobs.lengths import MIN_SLOW_S, SLOW
+from clippool.scheduler.jobs.losses import NO_LOSSES
 from clippool.scheduler.jobs.state import JobState, why_unfit
 from clippool.scheduler.jobs.trials import Outcomes
 from clippool.scheduler.messages import FIRST_TRIAL, PATIENCE, Ended, Profile, Recovered
@@ -34,6 +35,8 @@ def hear(job: JobState, worker: Profile, news: News, now: float) -> Reply:
     job.members[worker.id].slowness = worker.slowness
     if news.attempt >= FIRST_TRIAL:
         return _hear_trial(job, worker, news, now)
+    if news.first >= job.shards.rollouts:  # no such attempt was ever dealt
+        return Reply()
     generation = tickets.generation_of(news.ticket)
     if (counted := job.shards.stopped.pop((news.shard, news.attempt), None)) is not None:
         job.outbox.rollouts += max(_begun(job, news) - counted, 0)
@@ -143,7 +146,7 @@ def _hear_progress(job: JobState, shard: OpenShard, attempt: Attempt, news: News
     worker, had, end = attempt.worker.id, len(attempt.draws), attempt.end
     if attempt.state == "silent":
         shard.keep_overtaken_losses(attempt, news.started or 0)
-        attempt.lost, attempt.returned = [], (max(attempt.started, attempt.inherited), now)
+        attempt.lost, attempt.returned = NO_LOSSES, (max(attempt.started, attempt.inherited), now)
         if worker in shard.died_on:
             shard.died_on.remove(worker)
     job.shards.move(shard, attempt, "hear")

@@ -230,7 +230,7 @@ class TaskJob(JobState):
             self.note_failure(counted[0], error)
             self.shards.reopen(shard)
             shard.given_up = {EVERY_ROLLOUT}
-            shard.earlier_losses.append(LostDraw(EVERY_ROLLOUT, "error"))
+            shard.keep_losses([LostDraw(EVERY_ROLLOUT, "error")])
             self.void(shard, shard.valid(), now)
             self.settle(now)
 

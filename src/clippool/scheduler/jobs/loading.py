@@ -26,6 +26,7 @@ from clippool.scheduler.jobs.attempts import Attempt
 from clippool.scheduler.jobs.closing import PASS_FAIL
 from clippool.scheduler.jobs.draws import OpenShard
 from clippool.scheduler.jobs.job import ANY_TEAM, TaskJob
+from clippool.scheduler.jobs.losses import NO_LOSSES
 from clippool.scheduler.jobs.slices import Work, each_in_slices
 
 MAX_RECALLED_DRAWS = 4096
@@ -196,7 +197,7 @@ def _match(job: TaskJob, shard: OpenShard, now: float) -> None:
         attempts = list({shard.earliest[one.rollout].attempt: None for one in gone})
         for attempt in attempts:
             if attempt.is_recalled or not excludes(*subject_of(attempt.worker.id)):
-                shard.earlier_losses += [loss for _, loss in attempt.lost]
+                shard.keep_losses(attempt.lost.draws)
         job.void(shard, attempts, now)
     for rollout in sorted(saved.keys() - shard.counted.keys()):
         job.shards.recall(shard, saved[rollout])
@@ -215,7 +216,7 @@ def _keep_losses(job: TaskJob, index: int) -> None:
     job.waived.pop(index, None)
     lost, excludes = job.reported_losses.pop(index, ()), job.eligibility.excludes
     if losses := [loss for loss, id in lost if id is None or not excludes(*subject_of(id))]:
-        (shard := job.shards.opened(index)).earlier_losses = losses
+        (shard := job.shards.opened(index)).keep_losses(losses)
         job.shards.note_change(shard)
 
 
@@ -225,7 +226,7 @@ def _recall_losses(job: TaskJob, index: int, lost: Sequence[LostDraw], now: floa
     listed = (loss for each in shard.valid() if each.listed for loss in each.listed.lost)
     known = {loss.rollout for loss in (*shard.losses(), *listed)}
     if EVERY_ROLLOUT not in known:
-        shard.earlier_losses += [loss for loss in lost if loss.rollout not in known]
+        shard.keep_losses(loss for loss in lost if loss.rollout not in known)
     job.shards.note_change(shard)
     job.settle(now)
 
@@ -240,7 +241,7 @@ def _keep_sound_draws(job: TaskJob, index: int) -> None:
         return
     job.shards.note_change(shard := job.shards.opened(index))
     if not (source.scores and source.seconds):  # a large job's replicas keep none, so they are unknown
-        shard.earlier_losses.append(RETRIED)
+        shard.keep_losses([RETRIED])
         return
     columns = unpack_scores(source.scores, job.spec.metric_names)
     rows = zip(
@@ -267,13 +268,14 @@ def _restore(job: TaskJob, index: int, encoded: bytes, now: float) -> None:
 def _take_up(job: TaskJob, index: int, checkpoint: checkpoints.Checkpoint, now: float) -> None:
     """Take up another scheduler's attempts. Their workers have a lease in which to tell of them."""
     shards, shard = job.shards, job.shards.opened(index)
-    shard.earlier_losses = checkpoint.losses  # it also has any that were saved as pending
+    shard.earlier_losses = NO_LOSSES  # the checkpoint also has any that were saved as pending
+    shard.keep_losses(checkpoint.losses)
     shards.touch(shard)
     if checkpoint.job_key != job.key:  # its attempts ended with their job
         for each in checkpoint.attempts:
             if not job.eligibility.excludes(*subject_of(each.worker)):
                 lost = [*each.lost, *shard.unseen(each, "retried", shards.saves_singly)]
-                shard.earlier_losses += [*lost, *shard.cleared_after(each, lost)]
+                shard.keep_losses([*lost, *shard.cleared_after(each, lost)])
         return
     shard.next_attempt = max(shard.next_attempt, checkpoint.next_attempt)
     for rollout, saved in shard.counted.items():

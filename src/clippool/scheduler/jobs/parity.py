@@ -44,7 +44,7 @@ def _decoded(message: bytes, fragment: Fragment, ticket: str) -> News | None:
     """The ticket vouches only for the attempt that the fragments name."""
     try:
         news = _news(message)
-    except msgspec.DecodeError:
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
         return None
     news.job, news.shard, news.attempt, news.ticket = fragment.job, fragment.shard, fragment.attempt, ticket
     return news

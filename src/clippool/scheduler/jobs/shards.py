@@ -83,13 +83,13 @@ class Shards:
             most = self._spec.most_rollouts or OPEN_END
             shard = OpenShard(index, self.group_of[index], most, most, self.void_before.get(index, 0))
             self._outlast_earlier_redos(shard)
+            pending = []
             for saved in self.partial.get(index, ()):
                 if saved.is_pending:
-                    shard.earlier_losses += [
-                        replace(each, rollout=saved.rollout) for each in saved.lost or ()
-                    ]
+                    pending += [replace(each, rollout=saved.rollout) for each in saved.lost or ()]
                 else:
                     self.recall(shard, saved)
+            shard.keep_losses(pending)
             self.open[index] = shard
             if self.deck:
                 self.deck.remove(index)
@@ -187,7 +187,7 @@ class Shards:
         for rollout in rollouts:
             del shard.counted[rollout]
             if (attempt := shard.earliest[rollout].attempt).is_recalled:
-                shard.earlier_losses += [loss for _, loss in attempt.lost]
+                shard.keep_losses(attempt.lost.draws)
         shard.awaits_redo = True
 
     def release_retries(self, now: float) -> None:

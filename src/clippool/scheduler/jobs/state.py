@@ -299,7 +299,7 @@ class JobState:
             self.void(shard, [each for each in shard.valid() if each.state == "finished"], now)
             return
         last = (drawn or shard.valid())[-1]
-        shard.earlier_losses.append(LostDraw(EVERY_ROLLOUT, "error"))
+        shard.keep_losses([LostDraw(EVERY_ROLLOUT, "error")])
         shard.given_up &= {EVERY_ROLLOUT}
         self.void(shard, shard.valid(), now)
         self.retries.strike(shard, last, now, is_whole=True)

@@ -231,7 +231,7 @@ class Timer:
         job.shards.lose(shard, attempt, "unaccounted", 0)
         if fate.kind != "preempted" or not listed.is_live or len(attempt.lost) != 1:
             return
-        rollout = attempt.lost[0][1].rollout
+        rollout = attempt.lost.draws[0].rollout
         before = [shard.counted.get(each) for each in range(listed.first, rollout)]
         seconds = [one.seconds or 0 for one in before if one and one.attempt == listed.number]
         began_at = dealt_at + sum(seconds)
