@@ -22,7 +22,7 @@ def closed():
 
 
 def test_the_rollouts_that_an_unfinished_shard_lacks_are_missing():
-    assert closed().job.result.coverage == 0.75
+    assert closed().job.result.unscored == 3
 
 
 def test_an_unfinished_shard_keeps_its_checkpoint_for_the_next_job():

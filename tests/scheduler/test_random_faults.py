@@ -6,6 +6,9 @@ import pytest
 
 from clippool.model.provenance import EVERY_ROLLOUT, unpack_scores
 from clippool.scheduler import letters, quiet
+from clippool.scheduler.jobs import checkpoints
+from clippool.scheduler.jobs.draws import OpenShard
+from clippool.scheduler.messages import FIRST_TRIAL
 from tests.scheduler.spread import SpreadFleet
 
 pytestmark = pytest.mark.slow
@@ -18,6 +21,7 @@ class Troubled(SpreadFleet):
 
     def __init__(self, draw_s, function, seed, loss):
         def draw(_worker, given, rollout):
+            assert given.attempt >= FIRST_TRIAL or self.is_granted(given, rollout)
             score = random.random()
             self.draws.setdefault((given.shard, rollout), []).append((given.attempt, self.now, score))
             return score, draw_s * random.uniform(0.3, 1.7)
@@ -27,6 +31,17 @@ class Troubled(SpreadFleet):
         self.function = function
         for _ in range(5):
             self.join(2)
+
+    def is_granted(self, given, rollout):
+        """Whether a host that read the job now would list this rollout as lost, unless it has its score."""
+        job = self.jobs[given.job]
+        if given.shard in job.reports or rollout in (saved := job.rollouts.get(given.shard, {})):
+            return True
+        shard = OpenShard(given.shard, 0, given.rollouts, given.rollouts, counted=saved)
+        lost = (checkpoint := checkpoints.decode(job.checkpoints[given.shard][1])).losses
+        for listed in checkpoint.attempts:
+            lost += [*listed.lost, *shard.unseen(listed, "retried", True), *shard.cleared_after(listed, [])]
+        return any(loss.rollout in (rollout, EVERY_ROLLOUT) for loss in lost)
 
     def delay_s(self, sender, to, letter):
         is_lost = isinstance(letter, letters.Told) and int(letter.worker.name) in self.unheard

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass, field
 from functools import lru_cache
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import msgspec
 
@@ -39,9 +39,18 @@ TRANSITIONS: dict[State, dict[Event, State]] = {
 LIVE: frozenset[State] = frozenset({"dealt", "running"})
 
 
-def most_unsaved(window: int) -> int:
-    """How many rollouts an attempt is cleared for at most, beyond its saved scores."""
-    return 2 * window - 1
+class Grant(NamedTuple):
+    """What an attempt may start, as its checkpoint says it. Each saved score lets it go one further."""
+
+    window: int = 0  # the largest that it has had, as `clearance` defines it
+    held_to: int = 0  # its draws of the rollouts before this one may have ended without being saved
+
+    def reach_from(self, unsaved: int) -> int:
+        """It starts only rollouts before this, if `unsaved` is its first from `held_to` on with no score."""
+        return unsaved + 2 * self.window - 1
+
+
+NO_GRANT = Grant()
 
 
 class Listed(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -59,6 +68,11 @@ class Listed(msgspec.Struct, frozen=True, array_like=True, gc=False):
     began_s: float  # the job's age when it began
     is_live: bool
     window: int = 0
+    held_to: int = 0  # as in a `Grant`
+
+    @property
+    def grant(self) -> Grant:
+        return Grant(self.window, self.held_to)
 
 
 @lru_cache(maxsize=16_384)
@@ -105,8 +119,8 @@ class Attempt:
     returned: tuple[int, float] | None = None  # after it was given up: its first unstarted rollout, and when
     is_recalled: bool = False  # it only stands for one saved rollout
     reach: int = 0  # it is cleared to start the rollouts before this one
-    window: int = 0  # the largest that it has had, as `clearance` defines it
-    saved_window: int = 0  # the least that a later scheduler would find in its checkpoint
+    grant: Grant = NO_GRANT
+    saved_grant: Grant = NO_GRANT  # the least that a later scheduler would find in its checkpoint
     starts_on_answer: bool = False  # its running draw began only once its last news had been answered
 
     @classmethod
@@ -115,7 +129,6 @@ class Attempt:
         attempt = cls(shard, listed.number, listed.generation, worker, first, listed.end, now, now, first)
         attempt.inherited, attempt.listed, attempt.began_s = OPEN_END, listed, listed.began_s
         attempt.is_delivered = listed.has_started
-        attempt.window = attempt.saved_window = listed.window
         return attempt
 
     @classmethod

@@ -63,7 +63,7 @@ def _listed(
         lost,
         float(attempt.dealt_at - accepted_at) if attempt.began_s is None else attempt.began_s,
         attempt.state in LIVE,
-        attempt.window,
+        *attempt.grant,
     )
 
 

@@ -2,13 +2,15 @@
 
 So a host can list every draw that a lost worker may have begun, however long it went unheard. An attempt's
 *window* is the number of rollouts that are cleared beyond those whose scores the host has. It is 1, so that
-each start is known, unless the draws are too brief to wait for an answer. A checkpoint has the window, and
-under two windows are cleared beyond the saved scores, so a later host can list those draws too.
+each start is known, unless the draws are too brief to wait for an answer.
+
+A later host must be able to list those draws too. So a slot is cleared only for what the attempt's saved
+`Grant` allows. `proofs/grants.pml` is the model.
 """
 
 import math
 
-from clippool.scheduler.jobs.attempts import Attempt, most_unsaved
+from clippool.scheduler.jobs.attempts import OPEN_END, Attempt, Grant
 from clippool.scheduler.jobs.draws import OpenShard
 from clippool.scheduler.jobs.state import JobState
 from clippool.scheduler.messages import Profile
@@ -32,6 +34,14 @@ def window_for(job: JobState, worker: Profile) -> int:
     return min(1 + math.ceil(GAPS * (job.lazy_s or DRAW_GAP_S) / mean_s), job.shards.rollouts)
 
 
+def held_to(job: JobState, shard: OpenShard, attempt: Attempt) -> int:
+    """The rollout after its last draw that has ended, and is not on its way to be saved."""
+    if not job.shards.saves_singly:
+        return OPEN_END
+    held = (each + 1 for each in shard.uncounted if attempt.first <= each < attempt.steps)
+    return max([attempt.grant.held_to, *held])
+
+
 def clear(job: JobState, shard: OpenShard, attempt: Attempt, now: float) -> int | None:
     """Returns the rollout before which a running attempt may start any, or None for no limit."""
     if not (wanted := window_for(job, attempt.worker)):
@@ -40,13 +50,16 @@ def clear(job: JobState, shard: OpenShard, attempt: Attempt, now: float) -> int 
         return 0
     checkpoints, steps = job.outbox.checkpoints, attempt.steps
     if not checkpoints.is_behind(shard.index):
-        attempt.saved_window = attempt.window
-    if wanted >= GROWTH * attempt.window:
-        attempt.window = wanted
+        attempt.saved_grant = attempt.grant
+    window = wanted if wanted >= GROWTH * attempt.grant.window else attempt.grant.window
+    if (grant := Grant(window, held_to(job, shard, attempt))) != attempt.grant:
+        attempt.grant = grant
         checkpoints.note_change(shard)
-    unsaved = job.outbox.unsaved_rollouts.get(shard.index, ())
-    saved = min([steps, *(each for each in unsaved if each >= attempt.first)])
-    reach = min(steps + min(wanted, attempt.saved_window), saved + most_unsaved(attempt.saved_window))
+    saved, unsaved = attempt.saved_grant, job.outbox.unsaved_rollouts.get(shard.index, ())
+    first_unsaved = steps
+    if (since := max(attempt.first, saved.held_to)) < steps:
+        first_unsaved = min([steps, *(each for each in (*unsaved, *shard.uncounted) if each >= since)])
+    reach = min(steps + min(wanted, saved.window), max(saved.reach_from(first_unsaved), 0))
     was_cleared, attempt.reach = attempt.reach > steps, max(reach, attempt.reach)
     if attempt.started == steps < min(reach, attempt.end, shard.size):
         attempt.started, attempt.starts_on_answer = steps + 1, True

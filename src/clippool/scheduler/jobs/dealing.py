@@ -4,7 +4,7 @@ from itertools import islice
 from typing import Literal, NamedTuple
 
 from clippool.scheduler.jobs import clearance
-from clippool.scheduler.jobs.attempts import OPEN_END, Attempt
+from clippool.scheduler.jobs.attempts import OPEN_END, Attempt, Grant
 from clippool.scheduler.jobs.draws import OpenShard, Range
 from clippool.scheduler.jobs.members import Member
 from clippool.scheduler.jobs.retries import may_kill
@@ -172,8 +172,9 @@ class Dealer:
         if worker.info.form == "record" or (worker.info.form == "shard" and job.starts_in_batches):
             attempt.is_batch, attempt.started = True, job.shards.rollouts
         attempt.may_be_batch = attempt.is_batch or (worker.info.form == "shard" and not job.has_heard_draws)
-        attempt.window = attempt.saved_window = clearance.window_for(job, worker)
-        attempt.reach = first + attempt.window if attempt.window else 0
+        window = clearance.window_for(job, worker)
+        attempt.grant = attempt.saved_grant = Grant(window, clearance.held_to(job, shard, attempt))
+        attempt.reach = first + window if window else 0
         job.outbox.rollouts += 1
         member.attempts += 1
         if member.first_dealt_at is None:

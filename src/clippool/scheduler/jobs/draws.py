@@ -19,7 +19,7 @@ from clippool.model.provenance import (
 )
 from clippool.model.rollouts import ReportedRollout
 from clippool.scheduler.identities import subject_of
-from clippool.scheduler.jobs.attempts import OPEN_END, Attempt, AttemptId, Listed, most_unsaved
+from clippool.scheduler.jobs.attempts import NO_GRANT, OPEN_END, Attempt, AttemptId, Listed
 from clippool.scheduler.jobs.losses import NO_LOSSES, Dated, Losses
 from clippool.wire.work import Draw
 
@@ -191,20 +191,29 @@ class OpenShard:
         """Add to an attempt's losses the draws that it was cleared for, and may have begun unheard."""
         if not (cause := attempt.loss_cause):
             return
-        lost = attempt.lost.draws
         if attempt.listed:
-            cleared = self.cleared_after(attempt.listed, lost)
+            cleared = self.cleared_after(attempt.listed, attempt.lost.draws)
         else:
             end = min(attempt.reach, attempt.end)
-            cleared = self._not_among(lost, range(attempt.started, end), cause)
+            cleared = self._not_among(attempt.lost.draws, range(attempt.started, end), cause)
         attempt.lost = Losses([*((attempt.start_of(loss.rollout), loss) for loss in cleared), *attempt.lost])
 
+    def _reach_of(self, listed: Listed) -> int:
+        """The most that an earlier scheduler can have cleared an attempt for."""
+        saved_to = (each + 1 for each in self.counted if each < listed.end)
+        return min(listed.grant.reach_from(max(listed.first, listed.held_to, *saved_to)), listed.end)
+
+    def take_up_grant(self, attempt: Attempt, listed: Listed) -> None:
+        """Its worker keeps what an earlier scheduler cleared it for."""
+        attempt.grant, attempt.saved_grant = listed.grant, listed.grant if listed.is_live else NO_GRANT
+        attempt.reach = max(
+            attempt.reach, self._reach_of(listed), *(loss.rollout + 1 for loss in listed.lost)
+        )
+        self.lose_cleared(attempt)
+
     def cleared_after(self, listed: Listed, lost: Sequence[LostDraw]) -> list[LostDraw]:
-        """The draws that an earlier scheduler's attempt may have begun after these, its `unseen` ones."""
-        if not (unseen := [loss.rollout for loss in lost if loss not in listed.lost]):
-            return []
-        end = min(max(unseen) + most_unsaved(listed.window), listed.end)
-        return self._not_among(lost, range(min(unseen), end), "preempted")
+        """The draws that an earlier scheduler's attempt may have begun besides these, its `unseen` ones."""
+        return self._not_among(lost, range(listed.first, self._reach_of(listed)), "preempted")
 
     def _not_among(self, lost: Sequence[LostDraw], rollouts: range, cause: LossCause) -> list[LostDraw]:
         known = {loss.rollout for loss in lost} | self.counted.keys()
@@ -214,14 +223,17 @@ class OpenShard:
             _unheard(each, cause) for each in self._named(rollouts) if each < self.size and each not in known
         ]
 
-    def keep_overtaken_losses(self, attempt: Attempt, started: int) -> None:
-        """A silent attempt is back. Its unheard draws give way to those that others may have begun."""
+    def keep_overtaken_losses(self, attempt: Attempt) -> None:
+        """A silent attempt is back. Its unheard draws give way to those that others may have begun.
+
+        Its news may be old, so that cannot show that it never began them.
+        """
         others = [each for each in self.valid() if each.number > attempt.number]
         self.keep_losses(
             loss
             for loss in attempt.lost.draws
             if _may_not_have_begun(attempt, loss)
-            and max(attempt.started, attempt.inherited) <= loss.rollout < started
+            and max(attempt.started, attempt.inherited) <= loss.rollout
             and loss.rollout not in self.counted
             and any(
                 each.first <= loss.rollout < max(each.started, min(each.reach, each.end)) for each in others
@@ -239,12 +251,14 @@ class OpenShard:
     def unseen(self, listed: Listed, cause: LossCause, is_saved_singly: bool) -> list[LostDraw]:
         """The losses of an attempt that nobody is left to tell of.
 
-        If its scores were saved as they came, it lost the draw after each run of saved ones. Any that it
-        started after that one are dropped whatever their own outcomes, so their reruns are fair draws.
+        If its scores were saved as they came, it lost those that were held, and the draw after each run of
+        held or saved ones. Any that it started after that one are dropped whatever their own outcomes, so
+        their reruns are fair draws.
         """
-        rollouts: Sequence[int] = range(listed.first, min(listed.end, self.size))
+        rollouts = self._named(range(listed.first, min(listed.end, self.size)))
         if is_saved_singly and not listed.may_be_batch:
-            rollouts = [each for each in rollouts if each == listed.first or each - 1 in self.counted]
+            running = max(listed.first, listed.held_to)
+            rollouts = [each for each in rollouts if each <= running or each - 1 in self.counted]
         elif rollouts and (self.size == OPEN_END or (len(rollouts) == self.size > 1 and not self.counted)):
             rollouts = [EVERY_ROLLOUT]
         return [LostDraw(rollout, cause) for rollout in rollouts if rollout not in self.counted]

@@ -6,7 +6,7 @@ from clippool.model.provenance import LossCause
 from clippool.model.spec import Spec
 from clippool.scheduler import tickets
 from clippool.scheduler.jobs import clearance, hangs, retries
-from clippool.scheduler.jobs.attempts import OPEN_END, TRANSITIONS, Attempt
+from clippool.scheduler.jobs.attempts import NO_GRANT, OPEN_END, TRANSITIONS, Attempt
 from clippool.scheduler.jobs.closing import PASS_FAIL
 from clippool.scheduler.jobs.draws import OpenShard
 from clippool.scheduler.jobs.lengths import MIN_SLOW_S, SLOW
@@ -125,7 +125,7 @@ def _inherit(
     attempt.worker, attempt.listed = worker._replace(id=attempt.worker.id), None
     attempt.dealt_at, attempt.end, attempt.asked_end = dealt_at, OPEN_END, None
     attempt.inherited = OPEN_END if news.started is None else max(news.started, news.steps, first + 1)
-    attempt.begun, attempt.reach = _begun(job, news), max(news.steps, first) + attempt.window
+    attempt.begun, attempt.reach = _begun(job, news), max(news.steps, first, attempt.reach)
     shard.date_unlisted()
     job.shards.touch(shard)
     if member.first_dealt_at is None:
@@ -145,8 +145,9 @@ def _begun(job: JobState, news: News) -> int:
 def _hear_progress(job: JobState, shard: OpenShard, attempt: Attempt, news: News, now: float) -> None:
     worker, had, end = attempt.worker.id, len(attempt.draws), attempt.end
     if attempt.state == "silent":
-        shard.keep_overtaken_losses(attempt, news.started or 0)
+        shard.keep_overtaken_losses(attempt)
         attempt.lost, attempt.returned = NO_LOSSES, (max(attempt.started, attempt.inherited), now)
+        attempt.saved_grant = NO_GRANT  # its checkpoint says that it has ended
         if worker in shard.died_on:
             shard.died_on.remove(worker)
     job.shards.move(shard, attempt, "hear")

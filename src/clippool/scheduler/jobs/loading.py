@@ -286,12 +286,14 @@ def _take_up(job: TaskJob, index: int, checkpoint: checkpoints.Checkpoint, now: 
             each.lost or not is_saved
         ):
             job.members[each.worker].taken += not shard.attempts
+            shard.take_up_grant(attempt, each)
             shards.start(shard, attempt)
             if is_saved:
                 shard.lose(attempt, each.lost)
                 shards.move(shard, attempt, "fall_silent")
         elif heard := shard.attempts.get(attempt.id):
             shard.date(heard, each.began_s)
+            shard.take_up_grant(heard, each)
     shard.date_unlisted()
     if shard.uncounted:
         shard.take_all_again(len(job.metrics))

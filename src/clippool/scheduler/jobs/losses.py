@@ -11,7 +11,7 @@ Dated = tuple[float, LostDraw]  # with the time at which the draw started
 class Losses:
     """It never changes.
 
-    >>> lost = Losses([(1, LostDraw(EVERY_ROLLOUT, "error")), *((2, LostDraw(at, "crashed")) for at in (4, 5))])
+    >>> lost = Losses([(1, LostDraw(EVERY_ROLLOUT, "error")), (2, LostDraw(5, "crashed"))])
     >>> [loss.cause for _, loss in lost.of(5)], len(lost.of(6))
     (['error', 'crashed'], 1)
     """
