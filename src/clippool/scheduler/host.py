@@ -80,7 +80,7 @@ class Host:
         self._stops: dict[str, Stops] = {}  # of the jobs that must know when a stopped attempt has ended
         self._running = 0  # attempts, at the last tick
         self._repeated_by = -math.inf  # when workers will have sent again all news that was skipped
-        self._ticked_at = self._review_at = self._flush_at = now
+        self._read_until = self._ticked_at = self._review_at = self._flush_at = now
 
     @property
     def is_idle(self) -> bool:
@@ -335,6 +335,7 @@ class Host:
             else:
                 answer.letter.orders.append(order)
         for job in filter(None, map(self.jobs.get, {news.job: None for news in told.news})):
+            job.watcher.hear(worker, self._heard_until(now))
             if job.mail or job.shards.wanting or job.id not in self._owing or job.id in self._stops:
                 self._changed(job, now, worker.id)
         for fragment in told.fragments:
@@ -344,6 +345,12 @@ class Host:
                 delivery.hear_denial(self._secret, job := self.jobs[denied.job], worker, denied, now)
                 self._changed(job, now, worker.id)
         self._held.send(answer)
+
+    def _heard_until(self, now: float) -> float:
+        """All the news that reached this host by this time has been read."""
+        if now > self._repeated_by:
+            self._read_until = now - self._post.lag_s()
+        return self._read_until
 
     def _awaits_save(self, news: News, order: Order) -> bool:
         """Whether a save would clear its next start, or let a busy host's worker forget it."""
@@ -421,6 +428,7 @@ class Host:
         self._offering.is_busy = self._running >= quiet.MIN_ATTEMPTS
         due = (job for job in self._active.values() if now >= job.tick_at)
         for job in sorted(due, key=lambda job: job.tick_at - HEAD_START_S * (now >= job.overdue_at)):
+            job.watch(self._heard_until(now), self._missing, now)
             job.tick(self.census(job.invited, now), self._view.has_backlog, self._missing, now)
             self._changed(job, now)
             if job.id in self._lazy and quiet.is_ending(job):

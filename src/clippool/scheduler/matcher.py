@@ -29,9 +29,10 @@ from clippool.scheduler.messages import (
     Stopping,
 )
 from clippool.scheduler.workers.crews import Crews
-from clippool.scheduler.workers.fleet import EVERYONE, SILENT_S, WAVE_S, Fleet, Worker
+from clippool.scheduler.workers.fleet import EVERYONE, SILENT_S, Fleet, Worker
 from clippool.scheduler.workers.replays import Replays
 from clippool.scheduler.workers.standing import Standings
+from clippool.scheduler.workers.waves import WAVE_S
 from clippool.wire.work import MAX_BEAT_S, Order
 
 REVIEW_S, REVIEW_S_PER_WORKER = 0.5, 2e-4  # a review visits every worker
@@ -134,6 +135,7 @@ class Matcher:
         worker = fleet.named(info.name, info.team)
         if beat.ago_s and at <= worker.heard_at:
             return worker
+        fleet.note_restart(worker, info.run_id)
         worker.home, worker.round_trip_s, worker.quiet_s = home, beat.round_trip_s, beat.quiet_s
         if beat.clock_s and beat.clock_s != worker.clock_s:
             worker.clock_s, worker.told_at = beat.clock_s, at - beat.since_tell_s
@@ -162,15 +164,16 @@ class Matcher:
 
     def _fate(self, job: str, silent: Silent, now: float) -> Fate | None:
         """None if it is too early to say. The job asks again."""
-        if not (worker := self.fleet.by_id(silent.worker)).info and worker.left_at == -math.inf:
+        worker = self.fleet.by_id(silent.worker)
+        if not (sign := worker.last_sign(silent.run_id)):  # most likely it went with the last matcher
             if now < self._began_at + SILENT_S:
                 return None
-            if worker.heard_at == -math.inf:  # most likely it went with the last matcher
-                self.fleet.note_missing(worker, self._began_at - TAKEOVER_S)
-                self._missed_at = min(self._missed_at, now)
-            if now < self._missed_at + WAVE_S and not self.fleet.is_wave(worker.heard_at, now):
-                return None  # other jobs may be about to miss more
-        fate = self.fleet.fate(silent._replace(heard_at=now + silent.heard_at), now)
+            sign = self.fleet.note_missing(worker, silent.run_id, self._began_at - TAKEOVER_S)
+            self._missed_at = min(self._missed_at, now)
+        is_early = sign.watched_until == -math.inf and now < self._missed_at + WAVE_S
+        if is_early and not self.fleet.is_wave(sign.heard_at, now):
+            return None  # other jobs may be about to miss more
+        fate = self.fleet.fate(silent._replace(heard_at=now + silent.heard_at), sign, now)
         if fate.kind == "alive" and worker.info and worker.info.can_be_quiet:
             self._poke(silent.worker, Order.retell(job))
             first, last = self._poked.get(key := (job, silent.worker), (now, now))
@@ -250,6 +253,7 @@ class Matcher:
             return
         for worker in self.fleet.live.values():
             worker.heard_at += late_s
+            worker.stalled_s += late_s
         for channel in self._channels.values():
             channel.heard_at += late_s
         for loan in self.listings.loans.values():

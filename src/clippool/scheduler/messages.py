@@ -11,6 +11,7 @@ from clippool.wire.work import MAX_BEAT_S, WorkerInfo
 LEASE_S = 5.0  # a worker or an attempt that is silent for longer is taken for lost
 LISTEN_S = 1.2 * MAX_BEAT_S  # by then every busy worker has spoken
 MISSED_BEAT_S = 1.2 * MAX_BEAT_S  # a busy worker that is silent for longer may have gone
+VOUCH_S = 2.5 * MAX_BEAT_S  # a host that keeps up hears of each attempt, or vouches for it, this often
 STALL_S = 0.5  # a longer gap between ticks shows that this process stood still
 KEEPS_JOBS_S = 2.0  # a silent reducer keeps its jobs at least so long, unless its connections have closed
 PATIENCE = 0.25  # of a job's deadline: the longest that it waits for better evidence
@@ -71,7 +72,8 @@ class Fate(NamedTuple):
 
     worker: str
     kind: Literal["alive", "preempted", "died"]
-    watched_until: float  # an estimate: had a draw ended before this, its worker would have told of it
+    # Had a draw ended before this, its worker would have told of it. -inf if the matcher never heard it.
+    watched_until: float
     round_trip_s: float = 0
     quiet_s: float = 0  # how long before `watched_until` the worker was last heard
 

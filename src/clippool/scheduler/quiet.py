@@ -20,7 +20,7 @@ from clippool.scheduler.jobs.attempts import Attempt
 from clippool.scheduler.jobs.job import TaskJob
 from clippool.scheduler.jobs.timing import LAST_ATTEMPTS
 from clippool.scheduler.letters import Alive
-from clippool.scheduler.messages import LEASE_S, Fate
+from clippool.scheduler.messages import LEASE_S, VOUCH_S, Fate
 from clippool.scheduler.tickets import generation_of
 from clippool.wire.work import DRAW_GAP_S, MAX_BEAT_S, News, Order, WorkerInfo
 
@@ -31,7 +31,6 @@ BRIEF_WAVES = 2  # draws for each slot, before their mean is believed. The first
 LONG_S = 10.0  # after draws that are longer on average, a slot can wait for its worker's next heartbeat
 SHORT_S = 3.0  # a job with shorter draws may soon close, once all are dealt
 SLICES, MIN_SLICE = 32, 500  # a pass over all quiet attempts takes at most so many ticks
-VOUCH_S = 2.5 * MAX_BEAT_S  # from the start of one pass to the end of the next, at most, if we keep up
 MIN_LAZY_RATE, RATE_S = 400, 4.0  # starts and scores a second, and about how long those are remembered
 LATE_S, LATE_KEPT_S = 0.1, 60.0  # a letter that waited so long shows a busy reducer, for so long
 _NEVER = math.inf, 0.0

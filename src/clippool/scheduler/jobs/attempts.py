@@ -69,6 +69,7 @@ class Listed(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_live: bool
     window: int = 0
     held_to: int = 0  # as in a `Grant`
+    waited_s: float = 0  # between its draws
 
     @property
     def grant(self) -> Grant:
@@ -102,6 +103,7 @@ class Attempt:
     record: Record | None = None  # the whole shard as one draw, in place of `draws`
     drawn_s: float = 0  # the total length of `draws`
     waited_s: float = 0  # between them, to be cleared
+    listed_wait_s: float = 0  # as its checkpoint has that
     elapsed_s: float = 0
     age_s: float = 0  # of the running draw
     told_age_s: float = 0  # as its own news last had it. Its worker's clock may overtake later news

@@ -5,7 +5,7 @@ lost. It is a write-ahead log. A worker is told to start an attempt only once a 
 and to forget one only once its end is saved. So no rollout can run again without a trace.
 """
 
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from typing import NamedTuple
 
 import msgspec
@@ -14,6 +14,7 @@ from clippool.model.note import Note, Tenure
 from clippool.model.provenance import LostDraw
 from clippool.scheduler.jobs.attempts import LIVE, Attempt, Listed
 from clippool.scheduler.jobs.draws import OpenShard
+from clippool.scheduler.jobs.watching import Watch, Watcher
 
 RETRY_S = 0.25
 TIDY_S = 1.5  # the longest that deletions wait for a write to go with
@@ -26,13 +27,14 @@ class Checkpoint(msgspec.Struct, frozen=True, array_like=True, gc=False):
     next_attempt: int
     attempts: list[Listed]
     losses: list[LostDraw]  # of attempts that are no longer listed
+    watch: Watch | None = None  # of the whole job. One checkpoint of each write has it
 
 
 class WriteCheckpoints(NamedTuple):
     note: Note
 
 
-_encode = msgspec.msgpack.Encoder().encode
+_encode = msgspec.msgpack.Encoder(enc_hook=float).encode
 decode = msgspec.msgpack.Decoder(Checkpoint).decode
 
 
@@ -64,6 +66,7 @@ def _listed(
         float(attempt.dealt_at - accepted_at) if attempt.began_s is None else attempt.began_s,
         attempt.state in LIVE,
         *attempt.grant,
+        float(attempt.waited_s),
     )
 
 
@@ -74,6 +77,8 @@ class Checkpointer:
         self.is_failing = False
         self._job_key, self._run_id = job_key, run_id
         self.accepted_at = 0.0  # by this scheduler's clock, the time at which the job's age was 0
+        self.watcher = Watcher()
+        self.running: Iterable[OpenShard] = ()  # a view of the shards that have live attempts
         self._tenure: Tenure | None = None  # until the job has been loaded
         self._changed: dict[int, OpenShard] = {}
         self._writing: dict[int, OpenShard] | None = None
@@ -102,6 +107,16 @@ class Checkpointer:
     def note_change(self, shard: OpenShard) -> None:
         self._changed[shard.index] = shard
         self._needless.discard(shard.index)
+
+    def save_watch(self, unless_since: float) -> None:
+        if self._writing is None and self._written_at < unless_since:
+            self._carry_watch()
+
+    def _carry_watch(self) -> OpenShard | None:
+        """Add a running shard to the next write. The shard that last had the watch may be deleted by it."""
+        if shard := next(iter(self.running), None):
+            self.note_change(shard)
+        return shard
 
     def delete(self, index: int) -> None:
         """All of the shard is saved."""
@@ -132,23 +147,27 @@ class Checkpointer:
         if not is_due or self._writing is not None or not self._tenure or now < self._retry_at:
             return None
         self._tenure = self._tenure._replace(latest=(version := self._tenure.latest + 1))
+        carrier = self._carry_watch()
         checkpoints = dict.fromkeys(self._needless, (version, b""))
         for index, shard in self._changed.items():
-            checkpoints[index] = version, self._encoded(shard, unsaved.get(index, ()))
+            watch = self.watcher.to_save(self.accepted_at) if shard is carrier else None
+            checkpoints[index] = version, self._encoded(shard, unsaved.get(index, ()), watch)
         self._writing, self._changed, self._needless = self._changed, {}, set()
         self._await_this, self._await_next = self._await_next, []
         return WriteCheckpoints(
             Note(checkpoints=checkpoints, checkpoints_version=version, tenure=self._tenure)
         )
 
-    def _encoded(self, shard: OpenShard, unsaved: Collection[int]) -> bytes:
+    def _encoded(self, shard: OpenShard, unsaved: Collection[int], watch: Watch | None) -> bytes:
         listed = (
             _listed(shard, each, unsaved, self.accepted_at)
             for each in shard.attempts.values()
             if each.state != "void"
         )
         attempts = [each for each in listed if each]
-        return _encode(Checkpoint(self._job_key, shard.next_attempt, attempts, [*shard.earlier_losses.draws]))
+        return _encode(
+            Checkpoint(self._job_key, shard.next_attempt, attempts, [*shard.earlier_losses.draws], watch)
+        )
 
     def written(self, write: WriteCheckpoints, is_saved: bool, now: float) -> None:
         writing, waiting = self._writing or {}, self._await_this

@@ -13,6 +13,7 @@ import math
 from clippool.scheduler.jobs.attempts import OPEN_END, Attempt, Grant
 from clippool.scheduler.jobs.draws import OpenShard
 from clippool.scheduler.jobs.state import JobState
+from clippool.scheduler.jobs.watching import allowed_error_s
 from clippool.scheduler.messages import Profile
 from clippool.wire.work import DRAW_GAP_S
 
@@ -68,4 +69,7 @@ def clear(job: JobState, shard: OpenShard, attempt: Attempt, now: float) -> int 
             job.outbox.rollouts += 1
         if not was_cleared:
             attempt.waited_s = max(attempt.waited_s, now - attempt.dealt_at - attempt.drawn_s)
+            if attempt.waited_s > attempt.listed_wait_s + allowed_error_s(job.lengths.mean_s):
+                attempt.listed_wait_s = attempt.waited_s
+                checkpoints.note_change(shard)
     return reach

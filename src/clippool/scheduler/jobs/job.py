@@ -59,7 +59,7 @@ class TaskJob(JobState):
         self.judged = {name: spec.metric_names.index(name) if name else 0 for name in self.screened}
         self.opens_at = self.tick_at = self.hold_until = now
         self.overdue_at = math.inf  # when it may next be able to close without its last draws
-        self._dealer, self._timer, self._reserves = Dealer(self), Timer(self, now), Reserves(self)
+        self._dealer, self._timer, self._reserves = Dealer(self), Timer(self), Reserves(self)
         self.is_superseded = False  # another scheduler has had the job since, so all this is out of date
         self._has_ended = self._was_settled = False
         self._advice: Advice | None = None
@@ -135,6 +135,10 @@ class TaskJob(JobState):
         self._reserves.review(missing, now)
         self.tick_at = now if self._timer.sweep else now + min(self.beat_s / 2, MAX_TICK_S)
         self.settle(now)
+
+    def watch(self, heard_until: float, missing: Set[str], now: float) -> None:
+        """The job has had all the news that reached its host by the first of these times."""
+        self._timer.watch(heard_until, missing, now)
 
     def lose(self, fate: Fate, now: float) -> None:
         self._timer.lose(fate, now)

@@ -28,6 +28,7 @@ from clippool.scheduler.jobs.draws import OpenShard
 from clippool.scheduler.jobs.job import ANY_TEAM, TaskJob
 from clippool.scheduler.jobs.losses import NO_LOSSES
 from clippool.scheduler.jobs.slices import Work, each_in_slices
+from clippool.scheduler.jobs.watching import NO_WATCH, Watch, run_of
 
 MAX_RECALLED_DRAWS = 4096
 LOAD_WEIGHT = 10  # of a shard in a slice, beside its rollouts
@@ -82,9 +83,14 @@ def load(job: TaskJob, saved: Saved, clock: Callable[[], float]) -> Work:
     )
     yield from each_in_slices(redone, lambda index: _reopen(job, index, clock()), weight)
     if is_first:
+        watches = {0: NO_WATCH}  # by version
         yield from each_in_slices(
-            sorted(saved.checkpoints), lambda at: _restore(job, at, saved.checkpoints[at][1], clock()), weight
+            sorted(saved.checkpoints),
+            lambda at: _restore(job, at, *saved.checkpoints[at], watches, clock()),
+            weight,
         )
+        unheard = {run_of(each.worker) for each in shards.live if each.listed}
+        job.watcher.take_up(watches[max(watches)], unheard, outbox.checkpoints.accepted_at)
         versions = [saved.checkpoints_version, *(version for version, _ in saved.checkpoints.values())]
         outbox.checkpoints.follow(max(versions), saved.age_s)
     unknown = {index: lost for each in voided for index, lost in each.items() if index not in shards.done}
@@ -257,9 +263,14 @@ def _keep_sound_draws(job: TaskJob, index: int) -> None:
             job.shards.adopt(shard, Attempt.recalled(one, len(job.metrics)))
 
 
-def _restore(job: TaskJob, index: int, encoded: bytes, now: float) -> None:
+def _restore(
+    job: TaskJob, index: int, version: int, encoded: bytes, watches: dict[int, Watch], now: float
+) -> None:
+    checkpoint = checkpoints.decode(encoded)
+    if checkpoint.job_key == job.key:  # an earlier release saves no watch, and then none before it holds
+        watches[version] = checkpoint.watch or watches.get(version, NO_WATCH)
     if index not in job.shards.done:
-        _take_up(job, index, checkpoints.decode(encoded), now)
+        _take_up(job, index, checkpoint, now)
         job.settle(now)
     elif not job.outbox.holds(index):
         job.outbox.checkpoints.delete(index)

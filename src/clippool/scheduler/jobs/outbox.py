@@ -84,6 +84,8 @@ class JobOutbox:
         self.must_read = True
         self.added_s = 0.0  # to the spec's deadline, as the job's replicas have said
         self.must_end_map = False
+        self.saved_until = -math.inf  # the scores that counted by then are saved
+        self._chosen_at = -math.inf  # of the step in flight
         self.is_failing = False
         self.retry_at = 0.0
         self._note: Note | None = None
@@ -139,7 +141,7 @@ class JobOutbox:
             return None
         if not self.unsaved and (count := self._count_to_note(now, self.must_end_map)):
             self.note.rollouts_run.update(count)
-        step = self._choose(now)
+        step, self._chosen_at = self._choose(now), now
         if isinstance(step, Save) and (count := self._count_to_note(now, self.may_close)):
             step = step._replace(note=Note(rollouts_run=count))
         self._is_busy, self._has_just_noted = step is not None, isinstance(step, Note)
@@ -197,6 +199,8 @@ class JobOutbox:
         if isinstance(step, WriteCheckpoints):
             self.checkpoints.written(step, True, now)
             return
+        if isinstance(step, Save):
+            self.saved_until = self._chosen_at
         self._is_busy = self.is_failing = False
         self._retry_s = FIRST_RETRY_S
 

@@ -47,7 +47,7 @@ class Shards:
         self._redone_earlier: Sequence[Container[int]] = ()
         self._stopping: dict[str, list[OpenShard]] = {}  # by worker
         self._spec, self._mail, self._runs_once = spec, mail, spec.policy.kind == "none"
-        self._checkpoints = checkpoints
+        self._checkpoints, checkpoints.running = checkpoints, self.live.values()
         self._retries: list[tuple[float, int, int]] = []  # when, shard, rollout
 
     @cached_property

@@ -60,6 +60,7 @@ class JobState:
         self.key = key_of(id)
         self.outbox = JobOutbox(run_id, self.key)
         self.shards = Shards(spec, self.mail, self.outbox.checkpoints)
+        self.watcher = self.outbox.checkpoints.watcher
         self.members = defaultdict[str, Member](Member)
         self.lengths = Lengths()
         self.shares = Shares(id, spec, self.shards, self.members)

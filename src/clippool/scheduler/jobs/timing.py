@@ -6,7 +6,7 @@ the cost of each. A large job's sweep takes a slice at each tick.
 
 import math
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Sequence, Set
 from functools import partial
 from itertools import chain, islice, takewhile
 
@@ -18,7 +18,18 @@ from clippool.scheduler.jobs.lengths import Floats
 from clippool.scheduler.jobs.slices import SLICE, Work, in_slices
 from clippool.scheduler.jobs.state import JobState
 from clippool.scheduler.jobs.stragglers import Running, Stragglers
-from clippool.scheduler.messages import LEASE_S, PATIENCE, SLOW_EVIDENCE, Census, Fate, Pace, Paces, Silent
+from clippool.scheduler.jobs.watching import allowed_error_s
+from clippool.scheduler.messages import (
+    LEASE_S,
+    PATIENCE,
+    SLOW_EVIDENCE,
+    VOUCH_S,
+    Census,
+    Fate,
+    Pace,
+    Paces,
+    Silent,
+)
 from clippool.wire.work import DEFAULT_CLEANUP_S, MAX_BEAT_S
 
 SWEEP_S_PER_DRAW = 1e-5  # the least pause between sweeps, for each draw that one looks at
@@ -28,7 +39,6 @@ SWEPT, UNHURRIED_SWEPT = 5_000, 1_000  # attempts at a tick
 FEW_DRAWS = 256  # among no more, even the longest draw is weak evidence
 MAX_SWEEP_S = 5.0
 ASK_AGAIN_S = 0.4  # of a silent worker. The matcher forgets a question that is not repeated in a second
-TAKE_OVER_S = 0.3  # from the end of the last draw that a dying scheduler saves to its successor's start
 DENIAL_S = LEASE_S  # how long a living worker is asked whether it ever got an attempt
 MIN_LAST_CALL_S, LAST_CALL_S = 1.0, 2 * MAX_SWEEP_S
 
@@ -41,8 +51,8 @@ def _is_news(pace: Pace, told: Pace | None) -> bool:
 
 
 class Timer:
-    def __init__(self, job: JobState, now: float) -> None:
-        self._job, self._unwatched_from = job, now - TAKE_OVER_S
+    def __init__(self, job: JobState) -> None:
+        self._job, self._watch_at = job, -math.inf
         self._stragglers = Stragglers(job.spec, job.shards, job.lengths, job.members, job.width)
         self._silent: dict[str, list[Attempt]] = {}  # by worker, until its home has said what became of it
         self._asked_at: dict[str, float] = {}  # of the same workers
@@ -63,6 +73,19 @@ class Timer:
             self.sweep = self._sweep(has_backlog)
         if self.sweep and next(self.sweep, True):
             self.sweep = None
+
+    def watch(self, heard_until: float, missing: Set[str], now: float) -> None:
+        """Until some score is saved no outcome is favoured, so a draw's age is not worth a write."""
+        job, outbox = self._job, self._job.outbox
+        if not job.shards.is_loaded:
+            return
+        is_saving = outbox.unsaved or outbox.unsaved_rollouts
+        job.watcher.until = max(job.watcher.until, min(heard_until, outbox.saved_until if is_saving else now))
+        if now >= self._watch_at:
+            self._watch_at = now + (error_s := allowed_error_s(job.lengths.mean_s))
+            job.watcher.review(job.shards.of_worker.get, lambda id: id in missing or id in self._silent)
+            if outbox.saved_until > -math.inf:
+                outbox.checkpoints.save_watch(unless_since=now - error_s / 2)
 
     def give_up_overdue(self, now: float) -> float:
         """Close without the job's last draws if it can. Returns when to try again, if no news comes."""
@@ -186,7 +209,7 @@ class Timer:
             else:
                 cause: LossCause = "crashed" if attempt is blamed or fate.kind == "alive" else "preempted"
                 began_late = attempt.state == "dealt" or attempt.starts_on_answer
-                age_s = attempt.age_at(fate.watched_until - fate.round_trip_s * began_late)
+                age_s = attempt.age_at(self._watched_until(attempt, fate) - fate.round_trip_s * began_late)
                 job.shards.lose(shard, attempt, cause, age_s / job.members[fate.worker].slowness)
                 job.note_failure(attempt, f"the worker was not heard from for {LEASE_S:.0f} s")
                 if fate.kind == "alive":
@@ -197,6 +220,12 @@ class Timer:
             member.first_dealt_at = None  # it will vouch for nobody
         if any(each.worker.info.form == "record" for each in attempts):
             job.outbox.must_read = True  # it may have reported with its ticket, past the scheduler
+
+    def _watched_until(self, attempt: Attempt, fate: Fate) -> float:
+        """The matcher may never have heard its worker, or may have heard it while its news was held up."""
+        most = attempt.heard_at + VOUCH_S + self._lease_s - LEASE_S
+        told_at = self._job.watcher.heard_at(attempt.worker)
+        return told_at if fate.watched_until == -math.inf else min(fate.watched_until, max(most, told_at))
 
     def _has_outlived(self, fate: Fate, attempts: Sequence[Attempt], now: float) -> bool:
         """Whether fresh news came well after the supposed death, as when the matcher's letters are lost."""
@@ -229,15 +258,17 @@ class Timer:
         job, shard = self._job, self._job.shards.live[attempt]
         dealt_at = job.outbox.checkpoints.accepted_at + listed.began_s
         job.shards.lose(shard, attempt, "unaccounted", 0)
-        if fate.kind != "preempted" or not listed.is_live or len(attempt.lost) != 1:
+        until = job.watcher.heard_at(attempt.worker)
+        if fate.watched_until > -math.inf:
+            until = min(until, fate.watched_until)
+        if fate.kind != "preempted" or until == -math.inf or not listed.is_live or len(attempt.lost) != 1:
             return
         rollout = attempt.lost.draws[0].rollout
         before = [shard.counted.get(each) for each in range(listed.first, rollout)]
         seconds = [one.seconds or 0 for one in before if one and one.attempt == listed.number]
-        began_at = dealt_at + sum(seconds)
+        began_at = dealt_at + sum(seconds) + listed.waited_s
         if rollout != EVERY_ROLLOUT and len(seconds) == len(before) and job.shards.saves_singly:
-            age_s = min(fate.watched_until, self._unwatched_from) - began_at
-            shard.lose(attempt, [LostDraw(rollout, "preempted", max(age_s, MIN_AGE_S))])
+            shard.lose(attempt, [LostDraw(rollout, "preempted", max(until - began_at, MIN_AGE_S))])
 
     def _compare_workers(self) -> Work:
         job, running = self._job, list[Floats]()

@@ -2,7 +2,7 @@
 
 import math
 import statistics
-from bisect import bisect_left, bisect_right, insort
+from bisect import bisect_left, insort
 from collections import Counter, OrderedDict
 from dataclasses import dataclass, field
 from itertools import islice, takewhile
@@ -31,17 +31,17 @@ from clippool.scheduler.messages import (
 from clippool.scheduler.quiet import key_of_run
 from clippool.scheduler.workers.repeats import Repeats
 from clippool.scheduler.workers.small_jobs import SmallJobs
+from clippool.scheduler.workers.waves import DEATHS_KEPT_S, WAVE_SHARE, is_wave
 from clippool.wire.work import MAX_BEAT_S, Mailbox, WorkerInfo
 
 SILENT_S = 3.0  # a live worker speaks more often than this
 MAX_FORMER_WORKERS = 5_000
+MAX_FORMER_RUNS = 8  # of one worker
 MAX_PARITY_PEERS = 32
 GRACE, MAX_GRACE_S = 4, 60.0  # the first is in the median worker's round trips
 MAX_ZONES = 64  # that a census counts. No policy asks for more copies
 PACED_JOBS = 16
 CENSUS_S_PER_WORKER = 1e-4  # how stale a count may be, so that counting costs the same in any fleet
-WAVE_WORKERS, WAVE_SHARE = 3, 0.01  # a wave has at least so many, and this share of the fleet
-WAVE_S, DEATHS_KEPT_S = 1.5 * MAX_BEAT_S, 600.0
 
 
 @dataclass(slots=True)
@@ -66,6 +66,13 @@ class _Counted(NamedTuple):
     is_too_fast: bool
 
 
+class LastSign(NamedTuple):
+    """Of one run of a worker."""
+
+    heard_at: float
+    watched_until: float  # as in a `Fate`
+
+
 @dataclass(slots=True, eq=False)
 class Worker:
     id: str
@@ -81,7 +88,9 @@ class Worker:
     run: int = 0  # its `key_of_run`
     is_silent: bool = False
     counted: _Counted | None = None
-    last_run_heard_at: float = -math.inf  # before it restarted
+    stalled_s: float = 0  # that were added to `heard_at`, since the matcher stood still
+    former_runs: dict[str | None, LastSign] = field(default_factory=dict)
+    died_alone_at: float = -math.inf
     left_at: float = -math.inf  # when it last gave notice
     shards: int = 0
     failures: int = 0
@@ -110,6 +119,18 @@ class Worker:
         """Relative to the other workers of its latest jobs."""
         logs = [math.log(pace.slowness) for pace in self.paces.values()]
         return math.exp(-sum(logs) / len(logs)) if logs else None
+
+    def last_sign(self, run_id: str | None) -> LastSign | None:
+        """None if that run was never heard. A request for work shows that it lived, but tells of no draw."""
+        if self.info.run_id != run_id if self.info else self.left_at == -math.inf:
+            return self.former_runs.get(run_id)
+        until = self.heard_at - self.stalled_s + self.quiet_s
+        return LastSign(self.heard_at, min(until, self.told_at + MAX_BEAT_S) if self.clock_s else until)
+
+    def end_run(self, run_id: str | None, sign: LastSign) -> None:
+        self.former_runs[run_id] = sign
+        if len(self.former_runs) > MAX_FORMER_RUNS:
+            del self.former_runs[next(iter(self.former_runs))]
 
     def profile(self, info: WorkerInfo) -> Profile:
         return Profile(self.id, info, self.slowness, self.is_too_fast, self.is_suspect)
@@ -161,8 +182,8 @@ class Fleet:
         self._censuses: dict[Eligibility, tuple[Census, int]] = {}  # each with `_running` at the time
         self._is_stale, self._counted_at = False, -math.inf
         self._deaths: list[float] = []  # when each worker that fell silent was last heard, ascending
-        self._lone_deaths: dict[str, float] = {}  # those of them that were in no wave, by worker
-        self._silences: list[float] = []  # as `_deaths`, of the silent workers that are still live
+        self._lone_deaths: list[float] = []  # those of them that were in no wave
+        self._silences: list[float] = []  # `_deaths`, with the silent workers that are still live
         self._silences_until = -math.inf
         self._began_at = math.inf
         self._grace_s = 0.0  # added to each time-out, since silence may be a message that waits in a queue
@@ -181,16 +202,20 @@ class Fleet:
     def versions(self) -> list[str | None]:
         return list(dict.fromkeys(version for version, _ in self._tallies))
 
+    def note_restart(self, worker: Worker, run_id: str | None) -> None:
+        """Call it before anything that this run says is noted."""
+        if worker.info and (last := worker.info.run_id) != run_id and (sign := worker.last_sign(last)):
+            worker.end_run(last, sign)
+
     def greet(self, worker: Worker, info: WorkerInfo, at: float) -> bool:
         """It was heard at this time. Returns whether it is new, has returned, or has changed."""
         if is_news := worker.id not in self.live or worker.info != info:
             if worker.id in self.live and worker.info and worker.info.run_id != info.run_id:
                 insort(self._deaths, worker.heard_at)
-                worker.last_run_heard_at = worker.heard_at
             self.live[worker.id], worker.info, worker.run = worker, info, key_of_run(worker.id, info)
             self._began_at = min(self._began_at, at)
         self.live.move_to_end(worker.id)
-        worker.heard_at = at
+        worker.heard_at, worker.stalled_s = at, 0
         self.missing.pop(worker.id, None)
         if is_news or worker.is_silent:
             worker.is_silent = False
@@ -198,7 +223,7 @@ class Fleet:
         return is_news
 
     def leave(self, worker: Worker, at: float) -> None:
-        worker.heard_at = worker.left_at = at
+        worker.heard_at, worker.left_at, worker.stalled_s = at, at, 0
         if self.live.pop(worker.id, None):
             self.recount(worker)
 
@@ -217,8 +242,8 @@ class Fleet:
             worker.is_silent = True
             self.recount(worker)
         self._tallies = {kind: tally for kind, tally in self._tallies.items() if tally.workers}
-        del self._deaths[: bisect_left(self._deaths, now - DEATHS_KEPT_S)]
-        self._lone_deaths = {id: at for id, at in self._lone_deaths.items() if now - at < DEATHS_KEPT_S}
+        for times in self._deaths, self._lone_deaths:
+            del times[: bisect_left(times, now - DEATHS_KEPT_S)]
         self.missing = {id: None for id in self.missing if id in self.live}
         self._censuses.clear()
         self._silences_until = -math.inf
@@ -266,41 +291,40 @@ class Fleet:
                 worker.judge_speed()
                 self.recount(worker)
 
-    def note_missing(self, worker: Worker, at: float) -> None:
-        """A worker that this matcher never heard from is taken to have died at this time."""
-        worker.heard_at = at
+    def note_missing(self, worker: Worker, run_id: str | None, at: float) -> LastSign:
+        """A run that this matcher never heard counts toward a wave at this time, which dates no draw."""
+        worker.end_run(run_id, sign := LastSign(at, -math.inf))
         insort(self._deaths, at)
+        insort(self._silences, at)
+        return sign
 
-    def fate(self, silent: Silent, now: float) -> Fate:
+    def fate(self, silent: Silent, sign: LastSign, now: float) -> Fate:
         """A worker was preempted if it gave notice, or went in a wave. If not, a draw may have killed it."""
         worker = self.by_id(silent.worker)
         has_restarted = worker.info and worker.info.run_id != silent.run_id
         has_left = worker.left_at >= silent.heard_at - CALL_S  # its last news and its notice travel apart
         if not has_restarted and now - worker.heard_at < SILENT_S + self._grace_s:
             return Fate(worker.id, "alive", silent.heard_at)
-        heard_at = max(silent.heard_at, worker.last_run_heard_at) if has_restarted else worker.heard_at
-        is_preempted = has_left or self.is_wave(heard_at, now)
-        if not is_preempted:
-            self._lone_deaths[worker.id] = heard_at
-        until = heard_at + worker.quiet_s
+        is_preempted = has_left or self.is_wave(sign.heard_at, now)
+        if not is_preempted and sign.heard_at > worker.died_alone_at:
+            worker.died_alone_at = sign.heard_at
+            insort(self._lone_deaths, sign.heard_at)
         return Fate(
-            worker.id, "preempted" if is_preempted else "died", until, worker.round_trip_s, worker.quiet_s
+            worker.id,
+            "preempted" if is_preempted else "died",
+            sign.watched_until,
+            worker.round_trip_s,
+            worker.quiet_s,
         )
 
     def is_wave(self, at: float, now: float) -> bool:
-        """Whether far more workers fell silent around this time than the fleet's usual rate explains."""
-        near = bisect_left(self._deaths, at + WAVE_S) - bisect_left(self._deaths, at - WAVE_S)
-        watched_s = min(max(at - WAVE_S - self._began_at, 2 * WAVE_S), DEATHS_KEPT_S)
-        expected = len(self._lone_deaths) * 2 * WAVE_S / watched_s
-        if (
-            now >= self._silences_until
-        ):  # every job asks of each lost worker, so the list is kept for a moment
-            self._silences = sorted(worker.heard_at for worker in self._silent(SILENT_S, now))
+        if now >= self._silences_until:  # every job asks of each lost worker, so the list is kept a moment
+            silent = {*self._silent(SILENT_S, now), *filter(None, map(self.live.get, self.missing))}
+            self._silences = sorted([*self._deaths, *(worker.heard_at for worker in silent)])
             self._silences_until = now + CENSUS_S_PER_WORKER * (
                 len(self._silences) - WAVE_SHARE * len(self.live) - 64
             )
-        near += bisect_right(self._silences, at + WAVE_S) - bisect_left(self._silences, at - WAVE_S)
-        return near >= max(WAVE_WORKERS, WAVE_SHARE * len(self.live), 1 + expected + 4 * math.sqrt(expected))
+        return is_wave(at, self._silences, self._lone_deaths, len(self.live), self._began_at)
 
     def recount(self, worker: Worker) -> None:
         """After any change to a worker that a census depends on."""

@@ -1,0 +1,72 @@
+"""Until when a job's draws were *watched*: had one ended by then, its score would have been saved.
+
+A lost draw is aged only that far. A greater age would make it pass for a slow outcome, and a smaller one
+would favour the quick outcomes that were saved meanwhile. The time goes with the job's checkpoints, since a
+later host cannot tell when this one stopped.
+"""
+
+import math
+from collections.abc import Callable
+
+import msgspec
+
+from clippool.scheduler.messages import Profile
+
+Run = tuple[str, str | None]  # a worker's id and its `run_id`
+
+AGE_ERROR = 0.05  # of a mean draw's length
+MIN_ERROR_S, MAX_ERROR_S = 0.25, 5.0
+
+
+def allowed_error_s(mean_draw_s: float) -> float:
+    """How far off a later host may be in a draw's age, before that is worth a checkpoint."""
+    return min(max(AGE_ERROR * mean_draw_s, MIN_ERROR_S), MAX_ERROR_S)
+
+
+def run_of(worker: Profile) -> Run:
+    return worker.id, worker.info.run_id
+
+
+class Watch(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """As a checkpoint has it. Its times are ages of the job."""
+
+    until_s: float
+    silent: list[tuple[Run, float]]  # the runs that were watched only until an earlier time
+
+
+class Watcher:
+    def __init__(self) -> None:
+        self.until = -math.inf  # of the workers that are not silent
+        self._heard_at: dict[Run, float] = {}  # by this host or an earlier one
+        self._current: dict[str, Run] = {}  # by worker: the run that this host heard last
+        self._silent: list[Run] = []
+
+    def hear(self, worker: Profile, at: float) -> None:
+        """It told of this job, and so of all its draws of the job that had ended."""
+        self._current[worker.id] = run = run_of(worker)
+        self._heard_at[run] = at
+
+    def heard_at(self, worker: Profile) -> float:
+        return self._heard_at.get(run_of(worker), -math.inf)
+
+    def take_up(self, watch: Watch, runs: set[Run], accepted_at: float) -> None:
+        """These runs have attempts of the earlier host that saved the `watch`."""
+        silent = dict(watch.silent)
+        for run in sorted(runs - self._heard_at.keys(), key=str):
+            self._heard_at[run] = accepted_at + min(silent.get(run, math.inf), watch.until_s)
+            self._silent.append(run)
+
+    def review(self, has_attempts: Callable[[str], object], is_silent: Callable[[str], bool]) -> None:
+        """Both take a worker's id."""
+        self._heard_at = {run: at for run, at in self._heard_at.items() if has_attempts(run[0])}
+        self._silent = [
+            run for run in self._heard_at if is_silent(run[0]) or self._current.get(run[0]) != run
+        ]
+
+    def to_save(self, accepted_at: float) -> Watch:
+        return Watch(
+            self.until - accepted_at, [(run, self._heard_at[run] - accepted_at) for run in self._silent]
+        )
+
+
+NO_WATCH = Watch(-math.inf, [])

@@ -1,0 +1,90 @@
+"""A lost draw is aged only as far as it was watched, and is excused only if its worker went in a wave."""
+
+import math
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from clippool.scheduler import letters
+from tests.scheduler.agents import AgentFleet, losses_of
+from tests.scheduler.spread import SpreadFleet
+
+pytestmark = pytest.mark.slow
+
+
+def ages_of(job):
+    return [loss.age_s for report in job.reports.values() for loss in report.source.lost]
+
+
+def preempted_at_an_age_of_4_s(fleet_class=SpreadFleet):
+    fleet = fleet_class([2] * 4, lambda *_: (1.0, 10))
+    job = fleet.submit(shards=8, rollouts_per_shard=3)
+    fleet.scheduler.pinned[job.id] = "5"
+    fleet.run(until=14)
+    for worker in range(4):
+        fleet.kill(worker, is_replaced=False)
+    return fleet, job
+
+
+@pytest.mark.parametrize("keeps_names", [False, True])
+@pytest.mark.parametrize("with_host", [False, True])
+def test_draws_do_not_age_while_their_task_has_no_matcher(with_host, keeps_names):
+    fleet, job = preempted_at_an_age_of_4_s()
+    fleet.scheduler.matcher.receive = lambda *_: None
+    job.down_until = 25 if with_host else 0
+    fleet.run(until=25)
+    fleet.move_scheduler() if with_host else fleet.kill_reducers(fleet.scheduler.matcher_at)
+    for name in "0123":
+        fleet.join(2)
+        uplink = fleet.workers[-1].machine._uplinks["t"]
+        uplink.info = replace(uplink.info, name=name, run_id="next") if keeps_names else uplink.info
+    assert fleet.run() and losses_of(job) == {"preempted": 8}
+    assert all(2.9 < age_s < 4.1 for age_s in ages_of(job))
+
+
+def test_draws_do_not_age_while_the_matcher_stands_still():
+    class Stalled(SpreadFleet):
+        def delay_s(self, sender, to, letter):
+            is_held = isinstance(letter, letters.Offers) and 14.2 < self.now < 16
+            return [] if is_held else super().delay_s(sender, to, letter)
+
+    fleet, job = preempted_at_an_age_of_4_s(Stalled)
+    matcher = fleet.run(until=14.2).scheduler.matcher
+    matcher.tick = lambda _: None
+    fleet.run(until=16)
+    del matcher.tick
+    fleet.join(8)
+    assert fleet.run() and 0 < max(ages_of(job)) < 4.6
+
+
+def test_a_new_host_does_not_add_a_slots_wait_to_its_next_draw():
+    fleet = AgentFleet([2] * 4, "rollout", lambda *_: (1.0, 10))
+    job = fleet.submit(shards=8, rollouts_per_shard=3)
+    fleet.at(9, lambda: setattr(job, "down_until", 15))
+    fleet.run(until=19)
+    for worker in range(4):
+        fleet.kill(worker)
+    fleet.move_scheduler()
+    assert fleet.run() and losses_of(job) == {"preempted": 8} and max(ages_of(job)) < 4.1
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("workers", [16, 60])
+def test_draws_that_keep_killing_their_workers_are_no_wave(workers, seed):
+    def draw(worker, given, _rollout):
+        if random.random() > 0.3:
+            return 1.0, random.uniform(0.8, 1.6)
+        fleet.at(fleet.now + random.uniform(0.6, 0.8), lambda: fleet.kill(worker, is_replaced=False))
+        fleet.at(fleet.now + 11, lambda: fleet.join(1))
+        return 0.0, math.inf
+
+    random, fleet = Random(seed), AgentFleet([1] * workers, "rollout", draw, seed)
+    fleet.CHECK_COST = 1000
+    job = fleet.submit(at=60, shards=6 * workers, rollouts_per_shard=1, max_attempts=10)
+    firsts = [
+        report.source.lost[0].cause
+        for report in fleet.run().jobs[job.id].reports.values()
+        if report.source.lost
+    ]
+    assert firsts.count("crashed") > 0.9 * len(firsts) > 0
