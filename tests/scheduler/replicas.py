@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from clippool.model.folding import CountedDraw, fold
 from clippool.model.note import Note
-from clippool.model.provenance import workers_of
+from clippool.model.provenance import Provenance, workers_of
 from clippool.model.report import Refusal
 from clippool.model.rollouts import Packer, why_no_single_rollouts
 from clippool.model.spec import Spec, key_of
@@ -19,6 +19,10 @@ from clippool.scheduler.jobs import saving
 from clippool.scheduler.jobs.checkpoints import WriteCheckpoints
 from clippool.scheduler.jobs.loading import Saved
 from clippool.scheduler.jobs.outbox import Read, RedoShards, RedoWorkers, Save, ShardReport
+
+
+def _source(one):
+    return Provenance(one.worker, lost=one.lost, teams=(one.team or "",), dealt_to=one.dealt_to)
 
 
 @dataclass
@@ -40,6 +44,7 @@ class Replicas:
     void_before: dict = field(default_factory=dict)  # by shard, or by shard and rollout
     generation: int = 0
     voided_losses: dict = field(default_factory=dict)  # by generation and shard
+    named_in: dict = field(default_factory=dict)  # by shard: a generation
     failures: dict = field(default_factory=dict)
     convicted: set = field(default_factory=set)
     unvouched: set = field(default_factory=set)
@@ -88,12 +93,21 @@ class Replicas:
                 refused.append(Refusal(index, "void", ""))
             elif one.is_pending:
                 self.pending.setdefault(one.shard, {})[one.rollout] = one
+                if one.dealt_to:
+                    self._relist(one)
             elif one.shard not in self.reports:
                 own = self.rollouts.setdefault(one.shard, {})
                 own.setdefault(one.rollout, one)
                 if len(own) == self.spec.most_rollouts:
                     self.reports[one.shard] = self._folded([own[at] for at in sorted(own)])
         return refused
+
+    def _relist(self, pending):
+        own = self.rollouts.get(pending.shard, {})
+        if (one := own.get(pending.rollout)) and one.dealt_to == pending.dealt_to:
+            own[one.rollout] = replace(one, lost=pending.lost)
+            if one.shard in self.reports:
+                self.reports[one.shard] = self._folded([own[at] for at in sorted(own)])
 
     def _folded(self, own):
         draws = {
@@ -110,6 +124,10 @@ class Replicas:
         return ShardReport(first.shard, first.attempt, generation, unscored, values, source, None)
 
     def redo(self, shards):
+        self._void(shards)
+        self.named_in |= dict.fromkeys(shards, self.generation)
+
+    def _void(self, shards):
         self.generation += 1
         for shard in shards:
             self.reports.pop(shard, None)
@@ -120,17 +138,19 @@ class Replicas:
     def redo_workers(self, names):
         whole = [each for each in self.reports.values() if each.shard not in self.rollouts]
         whole = [each for each in whole if set(names).intersection(workers_of(each.source))]
-        self.redo([each.shard for each in whole])
-        losses = {each.shard: list(lost) for each in whole if (lost := lost_with(each.source))}
+        self._void([each.shard for each in whole])
+        losses = {each.shard: list(lost) for each in whole if (lost := lost_with(each.source, names))}
         self.voided_losses[self.generation] = losses
         for one in [one for own in self.rollouts.values() for one in own.values() if one.worker in names]:
             del self.rollouts[one.shard][one.rollout]
-            if one.lost:
-                losses.setdefault(one.shard, []).extend(one.lost)
+            if lost := lost_with(_source(one), names):
+                losses.setdefault(one.shard, []).extend(lost)
             self.reports.pop(one.shard, None)
             self.void_before[one.shard, one.rollout] = self.generation
 
     def read(self, now):
+        singles = [one for own in self.rollouts.values() for one in own.values()]
+        whole = [each.source for each in self.reports.values() if each.shard not in self.rollouts]
         return Saved(
             self.generation,
             list(self.reports),
@@ -148,6 +168,15 @@ class Replicas:
             self.takes_rollouts and not why_no_single_rollouts(self.spec),
             [self.voided_losses.get(each, {}) for each in range(self.generation + 1)],
             [set(self.void_before)],
+            runners=[*whole, *map(_source, singles)],
+            stand_ins=[
+                replace(one, scores=None, worker="", is_pending=True) for one in singles if one.dealt_to
+            ],
+            redone_in={
+                at if isinstance(at, int) else at[0]: last
+                for at, last in sorted(self.void_before.items(), key=lambda item: item[1])
+            },
+            named_in=dict(self.named_in),
         )
 
     def take_step(self, job, step, now):
@@ -167,7 +196,7 @@ class Replicas:
             if isinstance(step, RedoWorkers):
                 self.redo_workers(step.workers)
             elif isinstance(step, RedoShards):
-                self.redo(step.shards)
+                self._void(step.shards)
             elif isinstance(step, WriteCheckpoints):
                 merge_into(self.checkpoints, step.note.checkpoints)
                 self.checkpoints_version = step.note.checkpoints_version

@@ -57,6 +57,11 @@ class SoFar(NamedTuple):
     voided_losses: Sequence[Mapping[int, Sequence[LostDraw]]] = ()
     redone_shards: Sequence[Container[int]] = ()  # by redo: the shards that it made void as a whole
     deadline_s: float = 0  # if it was lengthened
+    runners: Collection[Source] = ()  # of the saved rows, so a redo of one of their workers voids something
+    # The saved rollouts whose lost draws can be listed anew, as the pending lists that would change nothing.
+    stand_ins: Sequence[ReportedRollout] = ()
+    redone_in: Mapping[int, int] = {}  # by shard: the generation of the last redo that voided any of it
+    named_in: Mapping[int, int] = {}  # likewise, of the last in which the job's team named it
 
 
 class FleetView(msgspec.Struct, frozen=True):

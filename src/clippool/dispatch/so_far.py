@@ -4,17 +4,19 @@ import numpy as np
 
 from clippool.dispatch.port import SoFar
 from clippool.model.note import Note
-from clippool.model.provenance import worker_of
-from clippool.model.rollouts import Layout, why_no_single_rollouts
+from clippool.model.provenance import Provenance, worker_of
+from clippool.model.rollouts import RELISTING_FORMAT, Layout, ReportedRollout, why_no_single_rollouts
+from clippool.model.shardset import ShardSet
 from clippool.protocol.job.notes import add_up
 from clippool.protocol.job.outcome import redone
-from clippool.protocol.job.verdicts import kept_out
+from clippool.protocol.job.verdicts import OWN_REDO, kept_out
 from clippool.protocol.messages import JobState
-from clippool.protocol.reports.fold import folded
+from clippool.protocol.reports.fold import folded, for_folding
 from clippool.protocol.reports.listing import SavedRollouts
-from clippool.protocol.reports.singles import Flags, seen_in, shards_of_cells
+from clippool.protocol.reports.redone import paint, shards_of, unpack_ranges
+from clippool.protocol.reports.singles import Flags, Ranges, losses_of, seen_in, shards_of_cells
 from clippool.protocol.reports.sources import for_pooling
-from clippool.protocol.reports.values import Entry, Reports
+from clippool.protocol.reports.values import Entry, RedoDecision, Reports
 from clippool.reducer.looking import reports_in
 
 
@@ -29,7 +31,8 @@ def so_far_of(entry: Entry, states: list[JobState]) -> SoFar:
     are_open[reports.array["shard"]] = False
     sources = list(map(reports.names.__getitem__, reports.array["worker"].tolist()))
     singles = _only(stored, is_single & are_open[shards_of_cells(layout, cells)])
-    redos = redone(states[0].redos)
+    redos, brief = redone(states[0].redos), for_folding(spec, stored)
+    redone_in, named_in = _last_redos(layout, [one for one in states[0].redos if one.request])
     return SoFar(
         len(redos),
         reports.array["shard"].tolist(),
@@ -46,7 +49,56 @@ def so_far_of(entry: Entry, states: list[JobState]) -> SoFar:
         voided_losses=[entry.losses, *(one.losses for one in states[0].redos if one.request)],
         redone_shards=[one.shards for one in redos if one.shards],
         deadline_s=max(one.note.deadline_s for one in states),
+        runners=[*brief.names.values()] if is_single.any() else sources,
+        stand_ins=_stand_ins(entry, brief)
+        if entry.stored.format >= RELISTING_FORMAT and is_single.any()
+        else (),
+        redone_in=redone_in,
+        named_in=named_in,
     )
+
+
+def _stand_ins(entry: Entry, stored: Reports) -> list[ReportedRollout]:
+    """Those that say which worker lost their first draw."""
+    spec, layout, names = entry.spec, Layout.of(entry.spec), stored.names
+    dealt_to = {
+        key: one.dealt_to for key, one in names.items() if isinstance(one, Provenance) and one.dealt_to
+    }
+    ranges = Ranges.of(layout, stored.array)
+    rows = ranges.scores[np.isin(ranges.scores["worker"], np.fromiter(dealt_to, np.uint64))]
+    keys, numbers = rows["worker"].tolist(), (rows["shard"] - layout.shards).tolist()
+    lost = losses_of(spec, ranges._replace(scores=rows), names, keys, np.arange(len(keys))).by_number
+    return [
+        ReportedRollout(
+            entry.id,
+            at // layout.per_shard,
+            at % layout.per_shard,
+            lost=lost[at],
+            is_pending=True,
+            dealt_to=dealt_to[key],
+        )
+        for at, key in zip(numbers, keys, strict=True)
+        if at in lost
+    ]
+
+
+def _last_redos(layout: Layout, redos: list[RedoDecision]) -> list[dict[int, int]]:
+    """`SoFar.redone_in` and `named_in`."""
+    if not redos:
+        return [{}, {}]
+    voided, named = both = np.zeros((2, layout.shards), np.int64)
+    for generation, redo in enumerate(redos, 1):
+        paint(voided, shards := shards_of(redo), generation)
+        paint(
+            voided,
+            ShardSet.of_edges(unpack_ranges(redo.rollouts).edges // (layout.per_shard or 1)),
+            generation,
+        )
+        if not redo.request.startswith(OWN_REDO):
+            before = named[of_workers := list(redo.losses)]
+            paint(named, shards, generation)
+            named[of_workers] = before
+    return [dict(zip(last.nonzero()[0].tolist(), last[last > 0].tolist(), strict=True)) for last in both]
 
 
 def _only(reports: Reports, wanted: Flags) -> Reports:

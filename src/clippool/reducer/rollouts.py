@@ -225,7 +225,7 @@ def _source(one: ReportedRollout, caller: Caller | None) -> Source:
     """Pending losses are nobody's, so that no worker's redo hides them."""
     lost = one.lost and tuple(LostDraw(one.rollout, draw.cause, draw.age_s) for draw in one.lost)
     if one.is_pending:
-        return Provenance("", lost=lost)
+        return Provenance("", lost=lost, dealt_to=None if caller else one.dealt_to)
     worker, team, token, dealt_to = one.worker, one.team, one.token, one.dealt_to
     if caller:
         worker, team, token, dealt_to = (

@@ -45,7 +45,7 @@ def losses_left_out(spec: Spec, old: Spec, counted: Reports) -> Losses:
     shards, keys = shards_of_cells(Layout.of(old), counted.array["shard"]), counted.array["worker"]
     are_out = ~are_taken_over(spec, shards, keys, counted.names) & (shards < spec.shards)
     are_out &= are_taken_over(replace(spec, without_workers=None), shards, keys)
-    return losses_listed_in(shards[are_out], keys[are_out], counted.names)
+    return losses_listed_in(shards[are_out], keys[are_out], counted.names, set(spec.without_workers))
 
 
 def taken_over(

@@ -73,7 +73,13 @@ def decide_redos(job: JobReplica, names: Names, promised: list[Holders], rulings
             void = left & np.isin(worker, keys)
             if job.spec.task:
                 cells = void[: layout.losses_from].nonzero()[0]
-                losses = losses_listed_in(shards_of_cells(layout, cells), worker[cells], names.by_key)
+                without = {
+                    *request.workers,
+                    *(name for one in (*job.redos, *decisions) for name in one.without),
+                }
+                losses = losses_listed_in(
+                    shards_of_cells(layout, cells), worker[cells], names.by_key, without
+                )
         paint(void, named, True, first)
         rollouts = _void_singles(layout, void) if has_singles else ShardSet()
         reopened = _reopened(layout, void, left) if rollouts and not job.spec.task else ShardSet()

@@ -5,7 +5,7 @@ fair draw of the same rollouts, and the interval must allow for the first attemp
 """
 
 import zlib
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Container, Iterable, Mapping
 from functools import partial
 
 import numpy as np
@@ -13,7 +13,15 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from clippool.model.note import Note
-from clippool.model.provenance import PROVENANCE_FORMAT, RETRIED, LostDraw, Provenance, Source, source_key
+from clippool.model.provenance import (
+    CENSORING_CAUSES,
+    PROVENANCE_FORMAT,
+    RETRIED,
+    LostDraw,
+    Provenance,
+    Source,
+    source_key,
+)
 from clippool.model.spec import Spec
 from clippool.protocol.reports.values import CONFLICTING, Entry, Losses, Reports
 
@@ -87,23 +95,31 @@ def failed_at_close(entry: Entry, note: Note, counted: Reports) -> Failed:
     return pack_failed(are_left | have_failed(entry.failed, entry.spec.shards))
 
 
-def lost_with(source: Source) -> tuple[LostDraw, ...]:
-    """The draws that are lost once this report is left out: those that it lists, and other workers' in it."""
+def lost_with(source: Source, without: Container[str] = ()) -> tuple[LostDraw, ...]:
+    """The draws that are lost once this report is left out: those that it lists, and other workers' in it.
+
+    `without` has the workers that are left out. Their quick outcomes go, so their censored draws must too.
+    """
     if isinstance(source, str):
         return ()
-    is_one_draw = source.seconds and not source.scores
-    return (*(source.lost or ()), *[RETRIED] * bool(source.others and not is_one_draw))
+    is_one_draw, lost = source.seconds and not source.scores, source.lost or ()
+    if (source.dealt_to and source.dealt_to[0] in without) or (source.seconds and source.worker in without):
+        lost = tuple(loss for loss in lost if loss.cause not in CENSORING_CAUSES)
+    return (*lost, *[RETRIED] * bool(source.others and not is_one_draw))
 
 
 def losses_listed_in(
-    shards: NDArray[np.int64], keys: NDArray[np.uint64], sources: Mapping[int, Source]
+    shards: NDArray[np.int64],
+    keys: NDArray[np.uint64],
+    sources: Mapping[int, Source],
+    without: Container[str],
 ) -> Losses:
     """The lost draws in the rows of these shards and sources, which are being left out with their worker.
 
     A stand-in's row is the only record of the draws that other workers lost before it. Those stay lost, so
     the scheduler must list them again with the next stand-in.
     """
-    listing = {key: lost for key in np.unique(keys).tolist() if (lost := lost_with(sources[key]))}
+    listing = {key: lost for key in np.unique(keys).tolist() if (lost := lost_with(sources[key], without))}
     has_lost, found, room = np.isin(keys, np.fromiter(listing, np.uint64)), Losses(), MAX_KEPT_LOSSES
     for shard, key in zip(shards[has_lost].tolist(), keys[has_lost].tolist(), strict=True):
         if (room := room - len(listing[key])) < 0:

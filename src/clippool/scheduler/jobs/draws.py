@@ -413,7 +413,7 @@ class OpenShard:
                 or self.recalled[0],
             )
         lost = self._lost_before(rollout, start) if self.losers or self.earlier_losses else []
-        info, first = by.worker.info, (self._dealt_first(rollout, by) if lost and draw else by).worker
+        info, first = by.worker.info, self._dealt_first(rollout, by) if lost and draw else by
         return ReportedRollout(
             job,
             self.index,
@@ -427,7 +427,7 @@ class OpenShard:
             tuple(lost),
             team=info.team or "",
             token=info.token,
-            dealt_to=None if first.id == by.worker.id else (first.info.name, first.info.team or ""),
+            dealt_to=None if first is by else (first.worker.info.name, first.worker.info.team or ""),
         )
 
     def with_workers(self, lost: Sequence[LostDraw]) -> list[tuple[LostDraw, str | None]]:

@@ -21,6 +21,7 @@ from clippool.scheduler.jobs import hangs
 from clippool.scheduler.jobs.attempts import OPEN_END
 from clippool.scheduler.jobs.dealing import Dealer, Dealt
 from clippool.scheduler.jobs.outbox import ShardReport
+from clippool.scheduler.jobs.redone import relisted
 from clippool.scheduler.jobs.reserves import Reserves
 from clippool.scheduler.jobs.state import JobState
 from clippool.scheduler.jobs.timing import Timer
@@ -261,12 +262,17 @@ class TaskJob(JobState):
             if attempts := [each for each in drawn if excludes(*subject_of(each.worker.id))]:
                 if gone := [at for at in shard.counted if shard.earliest[at].attempt in attempts]:
                     self.contributors.update(subject_of(shard.earliest[at].attempt.worker.id) for at in gone)
-                    self.shards.await_redo(shard, gone)
+                    self.uncount(shard, gone)
+                    shard.awaits_redo = True  # or their reruns would be void as well
                 self.void(shard, attempts, now)
         for rollout in [one for own in self.outbox.unsaved_rollouts.values() for one in own.values()]:
             if excludes(rollout.worker, rollout.team or None):
                 self.outbox.drop_rollout(rollout)
                 self.outbox.must_read = True  # which reopens its shard, as for the rollouts that were saved
+            else:
+                self.outbox.unsaved_rollouts[rollout.shard][rollout.rollout] = relisted(
+                    rollout, self.eligibility
+                )
         names = {name for name, _ in self.eligibility.without}
         for name, team in sorted((each for each in self.contributors if each[0] in names), key=str):
             if team == ANY_TEAM or excludes(name, team):

@@ -1,7 +1,7 @@
 """Brings a job into line with what its replicas hold: when a scheduler takes it up, and after each redo."""
 
 from collections import ChainMap
-from collections.abc import Callable, Container, Mapping, Sequence
+from collections.abc import Callable, Collection, Container, Mapping, Sequence
 from itertools import islice, zip_longest
 from typing import NamedTuple
 
@@ -27,6 +27,7 @@ from clippool.scheduler.jobs.closing import PASS_FAIL
 from clippool.scheduler.jobs.draws import OpenShard
 from clippool.scheduler.jobs.job import ANY_TEAM, TaskJob
 from clippool.scheduler.jobs.losses import NO_LOSSES
+from clippool.scheduler.jobs.redone import afresh, has_age, is_blind, relisted
 from clippool.scheduler.jobs.slices import Work, each_in_slices
 from clippool.scheduler.jobs.watching import NO_WATCH, Watch, run_of
 
@@ -50,6 +51,11 @@ class Saved(NamedTuple):
     voided_losses: Sequence[Mapping[int, Sequence[LostDraw]]] = ()  # by generation and then by shard
     redone_shards: Sequence[Container[int]] = ()  # by redo: those that it made void as a whole
     deadline_s: float = 0  # if it was lengthened
+    runners: Collection[Source] = ()  # of the saved rows, so a redo of one of their workers voids something
+    # The saved rollouts whose lost draws can be listed anew, as the pending lists that would change nothing.
+    stand_ins: Sequence[ReportedRollout] = ()
+    redone_in: Mapping[int, int] = {}  # by shard: the generation of the last redo that voided any of it
+    named_in: Mapping[int, int] = {}  # likewise, of the last in which the job's team named it
 
 
 def load(job: TaskJob, saved: Saved, clock: Callable[[], float]) -> Work:
@@ -67,21 +73,37 @@ def load(job: TaskJob, saved: Saved, clock: Callable[[], float]) -> Work:
     yield from each_in_slices(
         range(len(saved.shards)), lambda at: _learn_from(job, saved, at, is_first, clock())
     )
-    voided = saved.voided_losses[0 if is_first else job.generation + 1 :]
+    yield from each_in_slices(list(saved.runners), lambda source: job.contributors.update(_subjects(source)))
+    voided = dict[int, list[LostDraw]]()  # by shard: the lost draws that outlast the latest redos of workers
+    for by_shard in saved.voided_losses[0 if is_first else job.generation + 1 :]:
+        for index, lost in by_shard.items():
+            own = {loss.rollout for loss in lost}
+            voided[index] = [*(loss for loss in voided.get(index, ()) if loss.rollout not in own), *lost]
+    named = {index: at for index, at in saved.named_in.items() if at > job.generation}
+    is_fresh_start, shards.redone_in = bool(named) and (is_first or _is_blind(job, named)), saved.redone_in
     if saved.generation > job.generation:
         shards.retry_spent()
     job.generation = max(saved.generation, job.generation)
+    outbox.drop_void(named)
     _amend(job)
     _save_again(job, saved)
     queued = _with_unsaved(job, saved)
     done = {*saved.shards, *outbox.unsaved, *(at for at in queued if len(queued[at]) == shards.rollouts)}
     shards.partial = ChainMap(queued, saved.rollouts)  # type: ignore[arg-type]
+    shards.void_before |= named
     redone = shards.reconcile(done, job.generation)
     weight = LOAD_WEIGHT + shards.rollouts
     yield from each_in_slices(
+        sorted(named), lambda at: _start_afresh(job, at, named[at], is_fresh_start, clock()), LOAD_WEIGHT
+    )
+    yield from each_in_slices(
         [*shards.open.values(), *shards.spent.values()], lambda each: _match(job, each, clock()), weight
     )
-    yield from each_in_slices(redone, lambda index: _reopen(job, index, clock()), weight)
+    yield from each_in_slices(
+        redone,
+        lambda index: _reopen(job, index, None if index in named else voided.get(index, ()), clock()),
+        weight,
+    )
     if is_first:
         watches = {0: NO_WATCH}  # by version
         yield from each_in_slices(
@@ -93,15 +115,52 @@ def load(job: TaskJob, saved: Saved, clock: Callable[[], float]) -> Work:
         job.watcher.take_up(watches[max(watches)], unheard, outbox.checkpoints.accepted_at)
         versions = [saved.checkpoints_version, *(version for version, _ in saved.checkpoints.values())]
         outbox.checkpoints.follow(max(versions), saved.age_s)
-    unknown = {index: lost for each in voided for index, lost in each.items() if index not in shards.done}
+    unknown = {index: lost for index, lost in voided.items() if index not in shards.done}
     for index in () if is_first else (*redone, *shards.open, *shards.spent):
         unknown.pop(index, None)
     yield from each_in_slices(
         sorted(unknown), lambda at: _recall_losses(job, at, unknown[at], clock()), weight
     )
     job.drop_kept_out(clock())
+    yield from each_in_slices(saved.stand_ins, lambda one: _relist(job, one))
     shards.is_loaded, shards.to_revisit = True, {*shards.open, *shards.spent}
     yield from each_in_slices(sorted(shards.to_revisit), lambda index: _decide(job, index, clock()))
+
+
+def _is_blind(job: TaskJob, named: Collection[int]) -> bool:
+    shards = job.shards
+    unfinished = shards.open | shards.spent
+    censored = {
+        index for index, lost in job.reported_losses.items() if any(has_age(loss) for loss, _ in lost)
+    }
+    censored.update(index for index, shard in unfinished.items() if any(map(has_age, shard.losses())))
+    begun = shards.done | unfinished.keys()
+    return is_blind(
+        len(begun.intersection(named)), len(censored.intersection(named)), len(begun), len(censored)
+    )
+
+
+def _start_afresh(job: TaskJob, index: int, generation: int, is_blind: bool, now: float) -> None:
+    """The job's team named this shard in a redo, which voids its running draws with its finished ones."""
+    if index not in job.shards.done and (reported := job.reported_losses.get(index)):
+        job.reported_losses[index] = [
+            (one, id) for loss, id in reported for one in afresh([loss], is_blind=is_blind)
+        ]
+    if shard := job.shards.get(index):
+        lost, shard.earlier_losses = shard.losses(), NO_LOSSES
+        shard.keep_losses(afresh(lost, is_blind=is_blind))
+        shard.counted = {at: one for at, one in shard.counted.items() if one.generation >= generation}
+        job.void(
+            shard, [one for one in (*shard.valid(), *shard.recalled) if one.generation < generation], now
+        )
+        job.shards.note_change(shard)
+        job.settle(now)
+
+
+def _relist(job: TaskJob, stand_in: ReportedRollout) -> None:
+    if (anew := relisted(stand_in, job.eligibility)) is not stand_in:
+        unsaved = job.outbox.unsaved_rollouts.setdefault(anew.shard, {})
+        unsaved.setdefault(anew.rollout, replace(anew, generation=job.generation))
 
 
 def _decide(job: TaskJob, index: int, now: float) -> None:
@@ -132,14 +191,13 @@ def _learn_range(job: TaskJob, saved: Saved) -> None:
 def _learn_from(job: TaskJob, saved: Saved, at: int, is_first: bool, now: float) -> None:
     """Recover from a saved report what an earlier scheduler knew: losses, shares, speeds and lengths."""
     shard, source, rollouts = saved.shards[at], saved.sources[at], job.shards.rollouts
-    job.contributors.update(subjects := _subjects(source))
     if not isinstance(source, str) and source.lost and shard not in job.reported_losses:
         job.reported_losses[shard] = [(loss, None) for loss in source.lost]
     if not is_first:
         return
     if not (isinstance(source, str) or saved.takes_rollouts) and source.others:
         job.shared[shard] = source
-    name, team = subjects[0]
+    name, team = _subjects(source)[0]
     member = job.members[worker := id_of(name, None if team == ANY_TEAM else team)]
     member.taken += not job.spec.from_job
     if not (isinstance(source, str) or job.spec.from_job):
@@ -197,12 +255,13 @@ def _match(job: TaskJob, shard: OpenShard, now: float) -> None:
     if shard.awaits_redo and not job.outbox.to_redo:
         shard.awaits_redo, shard.least_generation = False, job.generation
         job.shards.touch(shard)
-    if gone := [shard.counted.pop(rollout) for rollout in sorted(shard.counted.keys() - saved.keys())]:
+    if gone := [shard.counted[rollout] for rollout in sorted(shard.counted.keys() - saved.keys())]:
         if all(excludes(one.worker, one.team or None) for one in gone):
             shard.least_generation = job.generation  # other workers' copies of them may count
+        job.uncount(shard, [one.rollout for one in gone])
         attempts = list({shard.earliest[one.rollout].attempt: None for one in gone})
         for attempt in attempts:
-            if attempt.is_recalled or not excludes(*subject_of(attempt.worker.id)):
+            if not (attempt.is_recalled or excludes(*subject_of(attempt.worker.id))):
                 shard.keep_losses(attempt.lost.draws)
         job.void(shard, attempts, now)
     for rollout in sorted(saved.keys() - shard.counted.keys()):
@@ -211,17 +270,23 @@ def _match(job: TaskJob, shard: OpenShard, now: float) -> None:
     job.settle(now)
 
 
-def _reopen(job: TaskJob, index: int, now: float) -> None:
-    _keep_losses(job, index)
+def _reopen(job: TaskJob, index: int, staying: Collection[LostDraw] | None, now: float) -> None:
+    _keep_losses(job, index, staying)
     _keep_sound_draws(job, index)
     job.settle(now)
 
 
-def _keep_losses(job: TaskJob, index: int) -> None:
-    """A redone shard's lost draws are still lost, but for those of a worker that is kept out."""
+def _keep_losses(job: TaskJob, index: int, staying: Collection[LostDraw] | None) -> None:
+    """A redone shard's lost draws are still lost, but for those of a worker that is kept out.
+
+    Of the censored draws whose workers are not known here, a redo of workers says which are `staying`.
+    """
     job.waived.pop(index, None)
     lost, excludes = job.reported_losses.pop(index, ()), job.eligibility.excludes
-    if losses := [loss for loss, id in lost if id is None or not excludes(*subject_of(id))]:
+    kept = {loss for loss, _ in lost if staying is None or not has_age(loss)}.union(staying or ())
+    if losses := [
+        loss for loss, id in lost if (loss in kept if id is None else not excludes(*subject_of(id)))
+    ]:
         (shard := job.shards.opened(index)).keep_losses(losses)
         job.shards.note_change(shard)
 
@@ -292,6 +357,8 @@ def _take_up(job: TaskJob, index: int, checkpoint: checkpoints.Checkpoint, now: 
     for rollout, saved in shard.counted.items():
         job.closing.lengths.note(index, rollout, saved.seconds)
     for each in checkpoint.attempts:
+        if each.generation < shards.void_before.get(index, 0):
+            continue
         is_saved = all(at in shard.counted for at in range(each.first, each.end))
         if (attempt := Attempt.restored(index, each, now)).id not in shard.attempts and (
             each.lost or not is_saved

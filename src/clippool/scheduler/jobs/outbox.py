@@ -5,7 +5,7 @@ every report that it is meant to void. Only checkpoints go beside the other step
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from itertools import islice
 from typing import NamedTuple
 
@@ -112,6 +112,15 @@ class JobOutbox:
             del own[rollout.rollout]
             if not own:
                 del self.unsaved_rollouts[rollout.shard]
+
+    def drop_void(self, void_before: Mapping[int, int]) -> None:
+        """The replicas would refuse what these shards have from before these generations."""
+        for report in list(self.unsaved.values()):
+            if report.generation < void_before.get(report.shard, 0):
+                del self.unsaved[report.shard]
+        for rollout in [one for own in self.unsaved_rollouts.values() for one in own.values()]:
+            if rollout.generation < void_before.get(rollout.shard, 0):
+                self.drop_rollout(rollout)
 
     def note_failure(self, failure: Failure, generation: int = 0) -> None:
         failure = replace(failure, error=keep_end(failure.error))

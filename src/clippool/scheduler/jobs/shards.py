@@ -18,8 +18,10 @@ from clippool.scheduler.jobs.attempts import LIVE, OPEN_END, Attempt, Event
 from clippool.scheduler.jobs.checkpoints import Checkpointer
 from clippool.scheduler.jobs.deck import Deck
 from clippool.scheduler.jobs.draws import OpenShard, without
-from clippool.scheduler.messages import LEASE_S, Busy, Mail, Stopping
+from clippool.scheduler.messages import FIRST_TRIAL, LEASE_S, Busy, Mail, Stopping
 from clippool.wire.work import DEFAULT_CLEANUP_S
+
+ATTEMPTS_PER_REDO = 1_000  # a redone shard's numbers start so far on, since its last ones are forgotten
 
 
 class Shards:
@@ -39,6 +41,7 @@ class Shards:
         self.wanting: dict[int, OpenShard] = {}  # the open shards that want another attempt, oldest first
         self.touched: dict[int, OpenShard] = {}  # those that may have become decided
         self.void_before: dict[int, int] = {}  # by shard: a generation
+        self.redone_in: Mapping[int, int] = {}  # likewise: that of the last redo that voided any of it
         self.partial: Mapping[int, Sequence[ReportedRollout]] = {}  # by incomplete shard, as last read
         self.live: OrderedDict[Attempt, OpenShard] = OrderedDict()  # the longest silent first
         self.stopped: dict[tuple[int, int], int] = {}  # `begun`, by shard and attempt, until its last news
@@ -80,8 +83,10 @@ class Shards:
 
     def opened(self, index: int) -> OpenShard:
         if not (shard := self.get(index)):
+            generation = max(self.redone_in.get(index, 0), self.void_before.get(index, 0))
+            first_attempt = generation * ATTEMPTS_PER_REDO % (FIRST_TRIAL // 2)
             most = self._spec.most_rollouts or OPEN_END
-            shard = OpenShard(index, self.group_of[index], most, most, self.void_before.get(index, 0))
+            shard = OpenShard(index, self.group_of[index], most, most, first_attempt)
             self._outlast_earlier_redos(shard)
             pending = []
             for saved in self.partial.get(index, ()):
@@ -181,14 +186,6 @@ class Shards:
     def delay(self, shard: OpenShard, rollout: int, until: float) -> None:
         shard.retry_at[rollout] = until = max(until, shard.retry_at.get(rollout, until))
         heapq.heappush(self._retries, (until, shard.index, rollout))
-
-    def await_redo(self, shard: OpenShard, rollouts: Sequence[int]) -> None:
-        """These counted rollouts are void. Their reruns wait for the redo, or they would be void as well."""
-        for rollout in rollouts:
-            del shard.counted[rollout]
-            if (attempt := shard.earliest[rollout].attempt).is_recalled:
-                shard.keep_losses(attempt.lost.draws)
-        shard.awaits_redo = True
 
     def release_retries(self, now: float) -> None:
         while self._retries and self._retries[0][0] <= now:

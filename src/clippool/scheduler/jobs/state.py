@@ -27,12 +27,13 @@ from clippool.scheduler.jobs.draws import OpenShard
 from clippool.scheduler.jobs.lengths import Lengths
 from clippool.scheduler.jobs.members import Member
 from clippool.scheduler.jobs.outbox import JobOutbox, ShardReport
+from clippool.scheduler.jobs.redone import relisted
 from clippool.scheduler.jobs.retries import Retries
 from clippool.scheduler.jobs.screening import Screening
 from clippool.scheduler.jobs.shards import Shards
 from clippool.scheduler.jobs.share import Shares
 from clippool.scheduler.jobs.trials import Seeding, Trial
-from clippool.scheduler.messages import Ended, Mail
+from clippool.scheduler.messages import Eligibility, Ended, Mail
 from clippool.wire.work import MAX_BEAT_S
 
 logger = logging.getLogger(__name__)
@@ -56,6 +57,7 @@ class JobState:
         self.id, self.spec, self.random = id, spec, random
         self.policy, self.metrics = spec.policy, tuple(spec.metrics or ())
         self.generation = 0
+        self.eligibility = Eligibility()
         self.mail: list[Mail] = []
         self.key = key_of(id)
         self.outbox = JobOutbox(run_id, self.key)
@@ -164,6 +166,15 @@ class JobState:
             self.shards.move(shard, attempt, "void")
         shard.take_all_again(len(self.metrics))
         self.shards.touch(shard)
+
+    def uncount(self, shard: OpenShard, rollouts: Sequence[int]) -> None:
+        """These counted rollouts are void. The draws that were lost before them stay lost."""
+        lost = list[LostDraw]()
+        for rollout in rollouts:
+            saved = relisted(shard.counted.pop(rollout), self.eligibility)
+            if shard.earliest[rollout].attempt.is_recalled and shard.earliest[rollout].attempt.lost:
+                lost += (replace(loss, rollout=rollout) for loss in saved.lost or ())
+        shard.keep_losses(lost)
 
     def settle(self, now: float) -> None:
         """End each event: save what it has decided, and file the other shards that it has changed.

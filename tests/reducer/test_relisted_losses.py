@@ -1,0 +1,39 @@
+"""What the replicas keep of a worker's censored draws once that worker is put out."""
+
+from msgspec.structs import replace
+
+from clippool.dispatch.scheduled_jobs import ScheduledJobs
+from clippool.model.provenance import LostDraw, workers_of
+from tests.reducer.test_generations import scenario
+from tests.reducer.test_single_rollouts import LOSS, Team
+
+AGELESS = LostDraw(0, "preempted", 0.001)
+
+
+async def after_a_redo(world):
+    """Worker "out" lost the first draws of shards 0 and 1, and ran the second of those again itself."""
+    team = await Team(world).submit(shards=3, rollouts_per_shard=1, task="t:f")
+    for shard, worker in enumerate(["sound", "out"]):
+        assert await team.send([(shard, 0)], worker=worker, lost=(LOSS,), dealt_to=("out", "")) == []
+    await team.call("redo", [], ["out"])
+    return team, await so_far(team)
+
+
+async def so_far(team):
+    return await team.ask(lambda reducer: ScheduledJobs(reducer).so_far(team.job))
+
+
+@scenario
+async def test_a_redone_worker_is_no_runner_and_its_own_losses_go(world):
+    _, seen = await after_a_redo(world)
+    assert {name for source in seen.runners for name in workers_of(source)} == {"sound"}
+    assert not any(seen.voided_losses) and (seen.redone_in, seen.named_in) == ({1: 1}, {})
+
+
+@scenario
+async def test_a_scheduler_can_list_a_stand_ins_losses_anew(world):
+    team, seen = await after_a_redo(world)
+    (stand_in,) = seen.stand_ins
+    assert not (await team.save([replace(stand_in, lost=(AGELESS,), generation=1)])).refused
+    seen = await so_far(team)
+    assert seen.stand_ins[0].lost == seen.sources[0].lost == (await team.rollouts())[0, 0].lost == (AGELESS,)

@@ -1,0 +1,70 @@
+"""A redo or a ban voids slow outcomes with the quick ones, and the job then finishes."""
+
+from collections import Counter
+
+import pytest
+
+from clippool.model.fleet import Verdict
+from clippool.scheduler.jobs.redone import has_age
+from clippool.scheduler.messages import FIRST_TRIAL
+from tests.scheduler.agents import AgentFleet
+from tests.scheduler.test_first_draws import redo_worker
+
+pytestmark = pytest.mark.slow
+
+MOVES = pytest.mark.parametrize("moves", [False, True])
+
+
+def after_a_wave(moves, until=40):
+    """Every second first draw is slow, and was preempted. Shard 0 keeps the job open."""
+
+    def draw(_worker, given, _rollout):
+        fleet.runs[given.shard, given.attempt] += given.attempt < FIRST_TRIAL
+        return 1.0, 100 if not given.shard else 1 if given.shard % 2 else 8
+
+    fleet = AgentFleet([10] * 4, "rollout", draw)
+    fleet.runs, job = (
+        Counter(),
+        fleet.submit(shards=40, rollouts_per_shard=1, redundancy="none", close="hold"),
+    )
+    fleet.at(4, lambda: [fleet.kill(worker) for worker in range(4)])
+    if moves:
+        fleet.at(until - 3, fleet.move_scheduler)
+    return fleet.run(until=until), job
+
+
+def aged(job):
+    return {shard for shard, report in job.reports.items() if any(map(has_age, report.source.lost))}
+
+
+@MOVES
+@pytest.mark.parametrize("how", ["redo", "ban"])
+def test_a_worker_that_is_put_out_takes_its_censored_draws_with_it_in_one_redo(how, moves):
+    fleet, job = after_a_wave(moves)
+    others = {shard for _, shard, worker in fleet.given if 0 < worker < 4 and not shard % 2}
+    if how == "redo":
+        redo_worker(fleet, job, "0")
+    else:
+        fleet.scheduler.set_verdicts([Verdict(worker="0", kind="banned", reason="")], fleet.now)
+    assert fleet.run(until=200) and job.closed_at and job.generation <= 2
+    assert aged(job) == others and len(others) < 20
+
+
+@MOVES
+@pytest.mark.parametrize("at", [14, 40], ids=["stand-ins run", "stand-ins have ended"])
+def test_a_redo_of_all_shards_starts_afresh_with_new_attempt_numbers(at, moves):
+    fleet, job = after_a_wave(moves, at)
+    job.redo(range(40))
+    fleet.announce(job)
+    assert fleet.run(until=300) and job.closed_at
+    assert not any(report.source.lost for report in job.reports.values())
+    assert max(fleet.runs.values()) == 1
+
+
+@MOVES
+def test_a_redo_of_just_the_shards_with_censored_draws_leaves_those_unknown(moves):
+    fleet, job = after_a_wave(moves)
+    job.redo(named := aged(job))
+    fleet.announce(job)
+    assert fleet.run(until=300) and len(named) == 19
+    assert all([loss.age_s for loss in job.reports[shard].source.lost] == [0] for shard in named)
