@@ -9,8 +9,10 @@ import pytest
 
 import clippool
 from clippool.node.local import LocalCluster
+from clippool.reducer.contained import STOP_ON_ERROR
 
 pytest_plugins = ["tests.scheduling"]
+os.environ[STOP_ON_ERROR] = "1"
 
 
 @pytest.fixture(scope="session")

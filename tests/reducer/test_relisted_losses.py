@@ -1,5 +1,7 @@
 """What the replicas keep of a worker's censored draws once that worker is put out."""
 
+from types import SimpleNamespace
+
 from msgspec.structs import replace
 
 from clippool.dispatch.scheduled_jobs import ScheduledJobs
@@ -10,9 +12,16 @@ from tests.reducer.test_single_rollouts import LOSS, Team
 AGELESS = LostDraw(0, "preempted", 0.001)
 
 
+class Scheduler(Team):
+    async def save(self, rollouts):
+        return SimpleNamespace(
+            refused=await self.ask(lambda reducer: ScheduledJobs(reducer).save_rollouts(rollouts))
+        )
+
+
 async def after_a_redo(world):
     """Worker "out" lost the first draws of shards 0 and 1, and ran the second of those again itself."""
-    team = await Team(world).submit(shards=3, rollouts_per_shard=1, task="t:f")
+    team = await Scheduler(world).submit(shards=3, rollouts_per_shard=1, task="t:f")
     for shard, worker in enumerate(["sound", "out"]):
         assert await team.send([(shard, 0)], worker=worker, lost=(LOSS,), dealt_to=("out", "")) == []
     await team.call("redo", [], ["out"])

@@ -8,6 +8,7 @@ import msgspec
 
 from clippool.model.spec import key_of
 from clippool.record.doubts import Doubts
+from clippool.reducer import contained
 from clippool.scheduler import letters
 from clippool.scheduler.home import Home
 from clippool.scheduler.host import Host
@@ -22,7 +23,7 @@ class Reducer:
     def __init__(self, name, scheduler, random, now):
         self.name, self.send, self._scheduler = name, partial(scheduler.send, name), scheduler
         self.home = Home(self)
-        self.host = Host("secret", self, scheduler.doubts, random, now, 0)
+        self.host = Host("secret", self, scheduler.doubts, random, now, 0, contained.note)
 
     def reducers(self):
         return list(self._scheduler.reducers)

@@ -11,6 +11,7 @@ from clippool.dispatch.saving import take_step
 from clippool.model.errors import Conflict, NotFound, Unavailable
 from clippool.model.spec import key_of
 from clippool.model.views import RunningRollout
+from clippool.reducer import contained
 from clippool.scheduler.host import Host, ToHost
 from clippool.scheduler.jobs.job import TaskJob
 from clippool.scheduler.jobs.outbox import Read, Step
@@ -109,7 +110,15 @@ class Hosts:
     def deliver(self, sender: str, task: str, letter: ToHost, now: float) -> None:
         if not (hosted := self._hosts.get(task)):
             port, post = self._port, TaskPost(task, self._port, self._office)
-            host = Host(self._secret, post, port.doubts, self._random, now, self._random.getrandbits(62))
+            host = Host(
+                self._secret,
+                post,
+                port.doubts,
+                self._random,
+                now,
+                self._random.getrandbits(62),
+                contained.note,
+            )
             hosted = self._hosts[task] = _Hosted(task, host, now)
             host.set_verdicts(port.verdicts.all, now)
             for job in self._jobs.get(task, {}).values():
@@ -179,6 +188,8 @@ class Hosts:
                     await take_step(self._port, job, step)
         except (Conflict, NotFound):
             self.on_closed(job.id)
+        except Exception as error:
+            hosted.host.fail(job, error)
         if self._hosts.get(hosted.task) is hosted:
             hosted.host.stepped(job, self._port.now())
             self._act_soon(hosted)

@@ -4,9 +4,10 @@ import asyncio
 import logging
 import math
 from collections import deque
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
-from functools import cache
+from functools import cache, partial
 from random import Random
 
 from clippool.dispatch.hosts import RETIRE_AFTER_S
@@ -15,6 +16,7 @@ from clippool.dispatch.post import PostOffice, TaskPost
 from clippool.model.errors import ClippoolError, NotFound, Unavailable
 from clippool.model.fleet import WorkerStatus
 from clippool.model.spec import key_of
+from clippool.reducer import contained
 from clippool.scheduler.backlog import Backlog
 from clippool.scheduler.identities import subject_of
 from clippool.scheduler.letters import CALL_S, Beats, ToldReplays, Want
@@ -70,9 +72,18 @@ class Matchers:
         if task and task.away_since is None:
             self._changed[task] = None
             task.matcher.replays.forget_deleted(self._is_deleted)
-            task.matcher.receive(sender, letter, now)
+            self._contain(task, partial(task.matcher.receive, sender, letter), now)
         elif isinstance(letter, Want):
             self._early.append((sender, name, letter, now))
+
+    def _contain(self, task: _Task, work: Callable[[float], None], now: float) -> None:
+        """A matcher that fails is dropped, and its workers' next letters start another."""
+        try:
+            if self._tasks.get(task.name) is task:
+                work(now)
+        except Exception as error:
+            contained.note(f"the matcher of task {task.name}", error)
+            del self._tasks[task.name]
 
     def _start(self, name: str, now: float) -> _Task:
         port, post, random = self._port, TaskPost(name, self._port, self._office), self._random
@@ -121,17 +132,17 @@ class Matchers:
         while self._changed:
             task, _ = self._changed.popitem()
             if task.away_since is None:
-                task.matcher.flush(now)
+                self._contain(task, task.matcher.flush, now)
             while found := task.matcher.standings.to_store:
                 id, verdict = found.popitem()
                 self._port.verdicts.find(subject_of(id), verdict)
 
     def tick(self, now: float, *, with_idle: bool) -> None:
-        for task in self._tasks.values():
+        for task in list(self._tasks.values()):
             task.matcher.replays.forget_deleted(self._is_deleted)
             task.busy_at = task.busy_at if task.matcher.is_idle else now
             if task.away_since is None and (with_idle or not task.matcher.is_idle):
-                task.matcher.tick(now)
+                self._contain(task, task.matcher.tick, now)
                 self._act_soon(task)
                 for job in sorted(task.matcher.replays.wanted_specs - self._recalling):
                     self._recalling.add(job)

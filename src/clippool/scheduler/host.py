@@ -3,9 +3,10 @@
 import math
 from collections import OrderedDict
 from collections.abc import Callable, Iterable
-from functools import cache, partial
+from functools import cache, partial, wraps
 from itertools import islice
 from random import Random
+from typing import Concatenate, ParamSpec, TypeVar
 
 from msgspec.structs import replace
 
@@ -45,6 +46,7 @@ FLUSH_S = 0.1  # a batch costs about as much as one report. Only a lazy attempt'
 FIRST_RECHECK_S, MAX_RECHECK_S = 2.0, 60.0
 VERY_LAST_ATTEMPTS = 16  # a job with no more left may close at its next score
 HEAD_START_S = 1.0  # in the queue for ticks, of a job whose last draws may have become overdue
+REST_S = 2.0  # after an error in its scheduler, before a job is read again
 MAX_CLOSED_JOBS = 10_000
 NOBODY = Census(0, 0, 0, 0, 0, 0)
 
@@ -53,14 +55,41 @@ ToHost = (
 )
 
 
+P = ParamSpec("P")
+T = TypeVar("T")
+_OnJob = Callable[Concatenate["Host", TaskJob, P], T]
+
+
+def _contained(work: _OnJob[P, T]) -> _OnJob[P, T | None]:
+    """Work on one job, whose error holds up that job alone. It is skipped for a job that has left."""
+
+    @wraps(work)
+    def guarded(host: "Host", job: TaskJob, /, *args: P.args, **kwargs: P.kwargs) -> T | None:
+        try:
+            return work(host, job, *args, **kwargs) if host.jobs.get(job.id) is job else None
+        except Exception as error:
+            host.fail(job, error)
+            return None
+
+    return guarded
+
+
 class Host:
     def __init__(
-        self, secret: str, post: Post, doubts: Doubts, random: Random, now: float, run_id: int
+        self,
+        secret: str,
+        post: Post,
+        doubts: Doubts,
+        random: Random,
+        now: float,
+        run_id: int,
+        on_error: Callable[[str, Exception], None],
     ) -> None:
         self.jobs: dict[str, TaskJob] = {}
         self.unknown_jobs: dict[str, float] = {}  # that workers speak of, with when one last did
         self._secret, self._post, self._doubts = secret, post, doubts
-        self._random, self._run_id = random, run_id
+        self._random, self._run_id, self._on_error = random, run_id, on_error
+        self._resting: dict[str, tuple[TaskJob, float]] = {}  # the jobs that have failed, with until when
         self._offering = Offering(post, run_id // 2, partial(delivery.question, secret))
         self._quiet, self._load = quiet.QuietAttempts(), quiet.Load(now)
         self._assemblies, self._held = Assemblies(secret), HeldAnswers(post)
@@ -101,7 +130,7 @@ class Host:
         moved_at: float = -math.inf,
     ) -> None:
         """`moved_at` is the last time at which another host may have had the job."""
-        if id in self._closed:
+        if id in self._closed or id in self._resting:
             return
         if job := self.jobs.get(id):
             if generation > job.generation:
@@ -123,15 +152,28 @@ class Host:
     def close(self, id: str) -> None:
         self.unknown_jobs.pop(id, None)
         if job := self.jobs.get(id):
-            job.close(self._ticked_at)
-            self._offering.note(job, None, self._ticked_at)
-            self._remove(job, is_closed=True)
+            self._close(job)
+        self._resting.pop(id, None)
         self._closed[id] = None
         if len(self._closed) > MAX_CLOSED_JOBS:
             self._closed.popitem(last=False)
 
+    @_contained
+    def _close(self, job: TaskJob) -> None:
+        job.close(self._ticked_at)
+        self._offering.note(job, None, self._ticked_at)
+        self._remove(job, is_closed=True)
+
+    def fail(self, job: TaskJob, error: Exception) -> None:
+        """Its state is in doubt. So it is dropped, and soon taken up again as if from another host."""
+        self._on_error(f"the scheduler of job {job.id}", error)
+        if self.jobs.get(job.id) is job:
+            self.drop(job.id)
+            self._resting[job.id] = job, self._ticked_at + REST_S
+
     def drop(self, id: str) -> None:
         """Another reducer should have the job."""
+        self._resting.pop(id, None)
         if job := self.jobs.get(id):
             self._remove(job, is_closed=False)
 
@@ -174,6 +216,7 @@ class Host:
             return ""
         return next((name for name in job.spec.limits or () if name in self._view.full_limits), None)
 
+    @_contained
     def _changed(self, job: TaskJob, now: float, speaker: str | None = None) -> None:
         self._unread.pop(job.id, None)
         self._active[job.id] = self._owing[job.id] = job
@@ -188,6 +231,13 @@ class Host:
         if is_settled:
             self._recheck.setdefault(job.id, (now, now + FIRST_RECHECK_S))
 
+    @_contained
+    def _change(
+        self, job: TaskJob, change: Callable[[float], None], now: float, speaker: str | None = None
+    ) -> None:
+        change(now)
+        self._changed(job, now, speaker)
+
     # Verdicts
 
     def set_verdicts(self, verdicts: Iterable[Verdict], now: float) -> None:
@@ -200,10 +250,9 @@ class Host:
 
     def _bar(self, now: float) -> None:
         barred_from = cache(self._barred_from)
-        for job in self.jobs.values():
+        for job in list(self.jobs.values()):
             if job.bar(barred_from(job.owner)) and job.id not in self._unread:
-                job.drop_kept_out(now)
-                self._changed(job, now)
+                self._change(job, job.drop_kept_out, now)
 
     # Letters
 
@@ -228,16 +277,7 @@ class Host:
             self._see(letter, now)
         elif isinstance(letter, letters.Fates):
             if job := self.jobs.get(letter.job):
-                for fate in (each._replace(watched_until=now + each.watched_until) for each in letter.fates):
-                    self._offering.answered(job.id, fate.worker)
-                    if fate.watched_until < self._repeated_by:  # so its draws may have ended unheard
-                        fate = fate._replace(watched_until=-math.inf)
-                    if fate.kind != "alive":
-                        self._quiet.note_death(job, fate)
-                    job.lose(fate, now)
-                for worker in letter.stopped:
-                    job.note_stopped(worker, now)
-                self._changed(job, now)
+                self._change(job, partial(self._hear_fates, job, letter), now)
         elif isinstance(letter, letters.Judged):
             if convicted := [who for who in letter.convicted if who not in self._verdicts]:
                 self._convicted |= dict.fromkeys(convicted, now + CALL_S)
@@ -250,6 +290,17 @@ class Host:
             self._quiet.hear(letter, now)
         else:
             self._offering.resync(letter.number)
+
+    def _hear_fates(self, job: TaskJob, letter: letters.Fates, now: float) -> None:
+        for fate in (each._replace(watched_until=now + each.watched_until) for each in letter.fates):
+            self._offering.answered(job.id, fate.worker)
+            if fate.watched_until < self._repeated_by:  # so its draws may have ended unheard
+                fate = fate._replace(watched_until=-math.inf)
+            if fate.kind != "alive":
+                self._quiet.note_death(job, fate)
+            job.lose(fate, now)
+        for worker in letter.stopped:
+            job.note_stopped(worker, now)
 
     def _see(self, view: View, now: float) -> None:
         if view.run_id != self._view.run_id:
@@ -264,16 +315,21 @@ class Host:
     def _answer_home(self, home: str, call: int, given: list[Assignment], is_saved: bool) -> None:
         self._post.send(home, letters.Work(call, given if is_saved else []))
 
+    @_contained
+    def _deal(self, job: TaskJob, grant: Grant, now: float) -> list[Assignment]:
+        worker, given = grant.worker, list[Assignment]()
+        self._censuses[job.invited] = fleet = grant.fleet
+        for _ in range(min(grant.slots, self._most_starts(job))):
+            if not (job.is_ready(now) and (dealt := job.deal(worker, fleet, now, grant.keeps_last))):
+                break
+            given.append(job.assignment(dealt, worker.info.name, self._secret))
+            fleet = fleet._replace(idle_slots=fleet.idle_slots - 1) if fleet.idle_slots else fleet
+        self._changed(job, now, worker.id)
+        return given if job.id in self.jobs else []
+
     def _grant(self, grant: Grant, answer: Callable[[list[Assignment], bool], None], now: float) -> None:
-        job, worker, given = self.jobs.get(grant.job), grant.worker, list[Assignment]()
-        if job:
-            self._censuses[job.invited] = fleet = grant.fleet
-            for _ in range(min(grant.slots, self._most_starts(job))):
-                if not (job.is_ready(now) and (dealt := job.deal(worker, fleet, now, grant.keeps_last))):
-                    break
-                given.append(job.assignment(dealt, worker.info.name, self._secret))
-                fleet = fleet._replace(idle_slots=fleet.idle_slots - 1) if fleet.idle_slots else fleet
-            self._changed(job, now, worker.id)
+        job = self.jobs.get(grant.job)
+        given = (self._deal(job, grant, now) if job else None) or []
         if job and given:
             self._load.note(len(given), self._post.lag_s(), now)
             params = letters.wrap_params(job.params)
@@ -339,11 +395,14 @@ class Host:
             if job.mail or job.shards.wanting or job.id not in self._owing or job.id in self._stops:
                 self._changed(job, now, worker.id)
         for fragment in told.fragments:
-            self._assemble(fragment, now)
+            if fragment.job in self.jobs and fragment.attempt < FIRST_TRIAL:
+                self._assemble(self.jobs[fragment.job], fragment, now)
         for denied in told.lacks:
             if denied.job in self.jobs:
-                delivery.hear_denial(self._secret, job := self.jobs[denied.job], worker, denied, now)
-                self._changed(job, now, worker.id)
+                job = self.jobs[denied.job]
+                self._change(
+                    job, partial(delivery.hear_denial, self._secret, job, worker, denied), now, worker.id
+                )
         self._held.send(answer)
 
     def _heard_until(self, now: float) -> float:
@@ -365,11 +424,22 @@ class Host:
 
     def _hear(self, worker: Profile, speaker: quiet.Speaker | None, news: News, now: float) -> Order | None:
         """There is no `speaker` if the news came through parity peers."""
-        job, info, is_running, reply = self.jobs.get(news.job), worker.info, news.state == "running", Reply()
-        if not job:
-            if news.job not in self._closed:
-                self.unknown_jobs[news.job], reply = now, Reply(RESEND_S)
-        elif news.shard < job.spec.shards and may_report(info.team, job.owner):
+        if job := self.jobs.get(news.job):
+            order = self._order_for(job, worker, speaker, news, now)
+            if job.id in self.jobs:
+                return order
+        if news.job in self._closed:
+            return order_for(news, None) if news.state == "running" else None
+        if news.job not in self._resting:
+            self.unknown_jobs[news.job] = now
+        return order_for(news, RESEND_S)
+
+    @_contained
+    def _order_for(
+        self, job: TaskJob, worker: Profile, speaker: quiet.Speaker | None, news: News, now: float
+    ) -> Order | None:
+        info, is_running, reply = worker.info, news.state == "running", Reply()
+        if news.shard < job.spec.shards and may_report(info.team, job.owner):
             self._quiet.end(worker.id, news)
             if (stops := self._stops.get(job.id)) is not None:
                 stops.review(now)
@@ -388,9 +458,9 @@ class Host:
                     return order_for(news, quiet.QUIET_S, reply.have, None, reply.reach, lazy_s)
         return order_for(news, *reply) if is_running or reply.beat_s else None
 
-    def _assemble(self, fragment: Fragment, now: float) -> None:
-        job = self.jobs.get(fragment.job) if fragment.attempt < FIRST_TRIAL else None
-        if not job or not (news := self._assemblies.add(job, fragment)):
+    @_contained
+    def _assemble(self, job: TaskJob, fragment: Fragment, now: float) -> None:
+        if not (news := self._assemblies.add(job, fragment)):
             return
         shard, id = job.shards.get(news.shard), (news.attempt, generation_of(news.ticket), fragment.worker)
         if shard and id in shard.attempts:
@@ -428,24 +498,30 @@ class Host:
         self._offering.is_busy = self._running >= quiet.MIN_ATTEMPTS
         due = (job for job in self._active.values() if now >= job.tick_at)
         for job in sorted(due, key=lambda job: job.tick_at - HEAD_START_S * (now >= job.overdue_at)):
-            job.watch(self._heard_until(now), self._missing, now)
-            job.tick(self.census(job.invited, now), self._view.has_backlog, self._missing, now)
-            self._changed(job, now)
-            if job.id in self._lazy and quiet.is_ending(job):
-                for worker in {attempt.worker.id: None for attempt in self._lazy.pop(job.id).shards.live}:
-                    self._offering.poke(worker, Order.retell(job.id))
-            if not (job.has_timers or now < job.opens_at or self._stops.get(job.id)):
-                del self._active[job.id]
+            self._tick_job(job, now)
             if not has_time():
                 break
 
+    @_contained
+    def _tick_job(self, job: TaskJob, now: float) -> None:
+        job.watch(self._heard_until(now), self._missing, now)
+        job.tick(self.census(job.invited, now), self._view.has_backlog, self._missing, now)
+        self._changed(job, now)
+        if job.id in self._lazy and quiet.is_ending(job):
+            for worker in {attempt.worker.id: None for attempt in self._lazy.pop(job.id).shards.live}:
+                self._offering.poke(worker, Order.retell(job.id))
+        if not (job.has_timers or now < job.opens_at or self._stops.get(job.id)):
+            self._active.pop(job.id, None)
+
     def _review(self, now: float) -> None:
         self._review_at = now + REVIEW_S
+        for job in [job for job, until in self._resting.values() if now >= until]:
+            self._reload(job, now)
         for id, screened in self._handover.grounds():
             if id in self.jobs:
                 self.jobs[id].mail.append(screened)
                 self._changed(self.jobs[id], now)
-        for job in self.jobs.values() if self._doubts.edition else ():
+        for job in list(self.jobs.values()) if self._doubts.edition else ():
             if job.id not in self._unread and (adviser := job.adviser):
                 adviser.doubt(self._doubts.in_job(job.owner, adviser.sources, adviser.inherited))
                 if adviser.is_stale:
@@ -469,11 +545,14 @@ class Host:
         owing = [
             job for job in owing if job.shards.undealt or not self._offering.awaits_verdicts(job.id, now)
         ]
-        for job in owing:
-            job.await_checks(self._handover.likely_broken(self._view), now)
-            if not job.outbox.awaits_check:
-                del self._owing[job.id]
-        return [(job, step) for job in owing for step in iter(partial(job.outbox.next_step, now), None)]
+        return [(job, step) for job in owing for step in self._steps_of(job, now) or ()]
+
+    @_contained
+    def _steps_of(self, job: TaskJob, now: float) -> list[Step]:
+        job.await_checks(self._handover.likely_broken(self._view), now)
+        if not job.outbox.awaits_check:
+            del self._owing[job.id]
+        return list(iter(partial(job.outbox.next_step, now), None))
 
     def stepped(self, job: TaskJob, now: float) -> None:
         """The job has been told how its step ended."""

@@ -19,6 +19,7 @@ from clippool.model.errors import Unavailable
 from clippool.model.shardset import ShardSet
 from clippool.protocol.placement.partitions import node_of
 from clippool.protocol.reports.values import Closed, Decision
+from clippool.reducer import contained
 from clippool.reducer.process import Reducer
 from clippool.server.buffers import Buffers
 from clippool.server.routing import Request, Response, Route
@@ -66,6 +67,7 @@ class _State(Collector):
                 admission.jobs_refused + reducer.jobs.door.jobs_refused,
                 "New jobs refused as overload",
             ),
+            ("contained_errors", contained.count, "Internal errors that held up one job or call"),
             ("clients_dropped", dropped, "Connections ended to free memory, or refused for lack of files"),
         ):
             yield CounterMetricFamily(f"clippool_{name}", meaning, value)

@@ -1,0 +1,18 @@
+"""Bugs that cost one job or call, and leave the reducer running. No state that votes may be in doubt."""
+
+import logging
+import os
+
+STOP_ON_ERROR = "CLIPPOOL_STOP_ON_ERROR"  # the tests set it, so that no such bug passes unseen
+
+count = 0  # in this process
+logger = logging.getLogger(__name__)
+
+
+def note(what: str, error: Exception) -> None:
+    """`what` has failed, as in "the scheduler of job x"."""
+    global count
+    if os.environ.get(STOP_ON_ERROR):
+        raise error
+    count += 1
+    logger.error("%s failed", what, exc_info=error)
