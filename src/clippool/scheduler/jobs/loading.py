@@ -112,7 +112,7 @@ def load(job: TaskJob, saved: Saved, clock: Callable[[], float]) -> Work:
             weight,
         )
         unheard = {run_of(each.worker) for each in shards.live if each.listed}
-        job.watcher.take_up(watches[max(watches)], unheard, outbox.checkpoints.accepted_at)
+        job.watcher.take_up(watches[max(watches)], unheard, outbox.checkpoints.accepted_at, clock())
         versions = [saved.checkpoints_version, *(version for version, _ in saved.checkpoints.values())]
         outbox.checkpoints.follow(max(versions), saved.age_s)
     unknown = {index: lost for index, lost in voided.items() if index not in shards.done}

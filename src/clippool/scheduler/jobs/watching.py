@@ -49,9 +49,9 @@ class Watcher:
     def heard_at(self, worker: Profile) -> float:
         return self._heard_at.get(run_of(worker), -math.inf)
 
-    def take_up(self, watch: Watch, runs: set[Run], accepted_at: float) -> None:
+    def take_up(self, watch: Watch, runs: set[Run], accepted_at: float, now: float) -> None:
         """These runs have attempts of the earlier host that saved the `watch`."""
-        silent = dict(watch.silent)
+        silent, self.until = dict(watch.silent), now
         for run in sorted(runs - self._heard_at.keys(), key=str):
             self._heard_at[run] = accepted_at + min(silent.get(run, math.inf), watch.until_s)
             self._silent.append(run)

@@ -31,7 +31,7 @@ from clippool.scheduler.messages import (
 from clippool.scheduler.quiet import key_of_run
 from clippool.scheduler.workers.repeats import Repeats
 from clippool.scheduler.workers.small_jobs import SmallJobs
-from clippool.scheduler.workers.waves import DEATHS_KEPT_S, WAVE_SHARE, is_wave
+from clippool.scheduler.workers.waves import CALM_S, DEATHS_KEPT_S, WAVE_SHARE, is_wave
 from clippool.wire.work import MAX_BEAT_S, Mailbox, WorkerInfo
 
 SILENT_S = 3.0  # a live worker speaks more often than this
@@ -186,6 +186,7 @@ class Fleet:
         self._silences: list[float] = []  # `_deaths`, with the silent workers that are still live
         self._silences_until = -math.inf
         self._began_at = math.inf
+        self._busy_at = self._ran_at = -math.inf  # since when it has run draws with no long pause, and until
         self._grace_s = 0.0  # added to each time-out, since silence may be a message that waits in a queue
 
     def named(self, name: str, team: str | None = None) -> Worker:
@@ -241,6 +242,10 @@ class Fleet:
                 insort(self._deaths, self.live.pop(worker.id).heard_at)
             worker.is_silent = True
             self.recount(worker)
+        if now - self._ran_at > CALM_S:
+            self._busy_at = now
+        if any(worker.running for worker in self.live.values()):
+            self._ran_at = now
         self._tallies = {kind: tally for kind, tally in self._tallies.items() if tally.workers}
         for times in self._deaths, self._lone_deaths:
             del times[: bisect_left(times, now - DEATHS_KEPT_S)]
@@ -324,7 +329,7 @@ class Fleet:
             self._silences_until = now + CENSUS_S_PER_WORKER * (
                 len(self._silences) - WAVE_SHARE * len(self.live) - 64
             )
-        return is_wave(at, self._silences, self._lone_deaths, len(self.live), self._began_at)
+        return is_wave(at, self._silences, self._lone_deaths, len(self.live), self._began_at, self._busy_at)
 
     def recount(self, worker: Worker) -> None:
         """After any change to a worker that a census depends on."""
