@@ -165,6 +165,8 @@ def _hear_progress(job: JobState, shard: OpenShard, attempt: Attempt, news: News
             if (rival := shard.earliest.get(draw.rollout)) and job.seeding.can_repeat(rival):
                 job.compare_copies(shard.index, rival.draw.scores, draw.scores)
         job.note_speed(shard.index, worker, [draw.seconds for draw in new], 1, now)
+        if _has_valid_score(job, news, new):
+            job.retries.note_success(job.members[worker], now)
         job.has_heard_draws |= not attempt.is_batch
         shard.take(attempt, had)
     if attempt.asked_end is not None and (attempt.end < end or not shard.unstarted(attempt)):
@@ -207,7 +209,7 @@ def _finish(job: JobState, shard: OpenShard, attempt: Attempt, news: News, now: 
     if attempt.worker.info.form == "shard":
         job.starts_in_batches = bool(attempt.record) or news.is_batch
     job.longest_attempt_s = max(job.longest_attempt_s, attempt.elapsed_s)
-    if _has_valid_score(job, news, attempt.draws):
+    if attempt.record and _has_valid_score(job, news, attempt.draws):
         job.retries.note_success(job.members[worker], now)
     job.shards.move(shard, attempt, "finish")
     shard.take(attempt, len(attempt.draws))
@@ -237,9 +239,8 @@ def fail(job: JobState, shard: OpenShard, attempt: Attempt, cause: LossCause, er
     scores, rollout = declared_scores(job.spec, cause), attempt.steps
     worker, is_replay = attempt.worker.id, rollout in shard.earliest
     ran_alone = attempt.started == rollout + 1 and (shard.most == 1 or not attempt.is_batch)
-    if attempt.draws or (scores and ran_alone):  # so its worker can run the job
-        job.retries.note_success(job.members[worker], now)
     if scores and ran_alone:
+        job.retries.note_success(job.members[worker], now)
         attempt.add(Draw(rollout, attempt.age_s, scores))
         shard.take(attempt, len(attempt.draws) - 1)
         job.note_speed(shard.index, worker, [attempt.age_s], 1, now)

@@ -1,0 +1,39 @@
+"""A worker has succeeded when it gives a score, whatever becomes of the rest of that attempt."""
+
+from random import Random
+
+import pytest
+
+from clippool.worker.commands import Outcome
+from tests.scheduler.agents import AgentFleet, losses_of
+
+pytestmark = pytest.mark.slow
+
+
+@pytest.mark.parametrize("function", ["rollout", "generator"])
+def test_an_outage_costs_about_the_draws_that_were_running(function):
+    random, slots = Random(0), 64
+
+    def draw(*_):
+        if 5 <= fleet.now < 13:
+            return None, 0.01
+        seconds = random.uniform(1, 6)
+        return None if 5 <= fleet.now + seconds < 13 else 1.0, seconds
+
+    fleet = AgentFleet([slots], function, draw)
+    job = fleet.submit(shards=200, rollouts_per_shard=8, deadline_s=3600)
+    fleet.run(until=600)
+    assert job.closed_at and slots <= losses_of(job).total() < 1.5 * slots
+
+
+def test_a_worker_that_scores_between_its_requests_to_wait_rests_only_briefly():
+    random = Random(0)
+    fleet = AgentFleet([1], "rollout", lambda *_: (None if random.random() < 0.2 else 1.0, 0.1))
+    runner = fleet.workers[0].runner
+    end_rollout, later = runner._end_rollout, Outcome(error="later", retry_s=0.1)
+    runner._end_rollout = lambda sleeper, score: (
+        end_rollout(sleeper, score) if score else runner._end(sleeper.cursor.progress(outcome=later))
+    )
+    job = fleet.submit(shards=2, rollouts_per_shard=64, deadline_s=3600)
+    fleet.run(until=60)
+    assert job.closed_at and not losses_of(job)
