@@ -43,7 +43,7 @@ class Roster(msgspec.Struct, frozen=True):
     voters: list[Node]
     joining: list[str] = []  # the learners that have started
     fenced: dict[str, int] = {}  # former voters, each with an index that is at or after its removal
-    generation: int = 0  # rises when a lost ledger is founded again, whose log then starts afresh
+    generation: int = 0  # rises whenever a ledger is founded, whose log then starts afresh
 
     @property
     def order(self) -> tuple[int, int]:

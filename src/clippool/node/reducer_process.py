@@ -7,10 +7,11 @@ import os
 import secrets
 import socket
 import sys
+import time
 
 import msgspec
 
-from clippool.model.cluster import EXIT_LOG_UNTRUSTED, Node, ReducerSettings
+from clippool.model.cluster import EXIT_LOG_UNTRUSTED, EXIT_OTHER_LIFE, Node, ReducerSettings
 from clippool.model.errors import Unavailable
 from clippool.node import link
 from clippool.node.children import Backoff, running
@@ -38,12 +39,25 @@ class ReducerProcess:
         backoff, supervision_id = Backoff(), secrets.token_hex(16)
         while True:
             code = await self._run_once(supervision_id)
-            if code == EXIT_LOG_UNTRUSTED:
+            if code == EXIT_OTHER_LIFE:
+                self._set_aside()
+            if code in (EXIT_LOG_UNTRUSTED, EXIT_OTHER_LIFE):
                 supervision_id = secrets.token_hex(16)
             log.warning(
                 "a reducer ended, and will restart", extra={"reducer": self._index, "exit_code": code}
             )
             await backoff.wait()
+
+    def _set_aside(self) -> None:
+        """Only an operator deletes it, since it may have results that no backup has."""
+        folder = self._folder.reducer(self._index)
+        aside = folder.with_name(f"aside-{int(time.time())}-{folder.name}")
+        try:
+            folder.rename(aside)
+        except OSError as error:
+            log.error("cannot move %s aside: %s", folder, error.strerror)
+        else:
+            log.warning("moved a reducer's files aside, and it starts empty", extra={"to": aside})
 
     async def call(self, request: Request) -> bytes:
         """The answer, still encoded. Every request is safe to repeat, so a call outlasts a restart."""

@@ -10,7 +10,7 @@ up with enough siblings to make a quorum with itself. One that is away or slow i
 
 import asyncio
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Container, Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
 
@@ -36,6 +36,7 @@ STALL_S = 2 * SLOW_TICK_S  # the others may have closed jobs without a process t
 SWEEP_EVERY_S = 20 * SLOW_TICK_S
 COMPARE_LATE_EVERY_S = 5 * SLOW_TICK_S  # a difference is copied once it has been seen twice
 TRY_AGAIN_S = 2 * SLOW_TICK_S
+SALVAGE_TRIES = 3  # a damaged disk fails every one, and must not hold up the rest
 REPAIR_TIMEOUT_S = 10 * CALL_TIMEOUT_S
 
 Shared = frozenset[tuple[int, int]]  # partitions, each with the tenure for which this replica recovered it
@@ -309,6 +310,23 @@ class CatchUp:
         if with_late:
             await self.repair.copy_all_late(self._holders_of, self._await_other_donors)
         return waiting
+
+    async def salvage(self, partitions: list[int], copied: Container[str]) -> None:
+        """After a loss, copy closed jobs from any running reducer. A former holder may have the last copy."""
+        peers, repair = self._peers, self.repair
+        others = [one for one in filter(peers.is_started, peers.everyone) if one != peers.name]
+
+        def holders_of(partition: int) -> list[str]:
+            return list(dict.fromkeys([*self._holders_of(partition), *others]))
+
+        for name in others:
+            for _ in range(SALVAGE_TRIES * (name not in copied)):
+                with suppress(Unavailable):
+                    await repair.copy_late(name, partitions)
+                    await repair.copy_jobs(name, partitions)
+                    break
+                await asyncio.sleep(TRY_AGAIN_S)
+        await repair.copy_reports(holders_of, self.expired_before_ms())
 
     async def _sweep(self) -> None:
         wanted, now = self._sweeps_wanted, self._now()

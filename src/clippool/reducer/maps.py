@@ -5,6 +5,8 @@ import math
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 
+from msgspec.structs import replace
+
 from clippool.ledger.membership import read_membership
 from clippool.ledger.partitions import read_stored_map, swap_map, unpack_map
 from clippool.ledger.store import Stored
@@ -23,6 +25,10 @@ MAX_POLLS_PER_S = 24  # of all reducers together, since the ledger does not grow
 SILENT_AFTER_POLLS = 3
 
 
+class OtherLife(Exception):
+    """This reducer's data is from before the cluster was started afresh, and must not mix with the rest."""
+
+
 class Maps:
     def __init__(self, nodes: Sequence[Node], peers: Peers, ports: Ports) -> None:
         self.current = PartitionMap(0, [], [], [])
@@ -31,7 +37,7 @@ class Maps:
         self.on_map: list[Callable[[PartitionMap], None]] = []
         self.on_membership: Callable[[list[Node]], None] = lambda nodes: None
         self._peers, self._store, self._now = peers, ports.store, ports.clock.now
-        self._random = ports.random
+        self._random, self._wall_ns = ports.random, ports.clock.wall_ns
         self.membership_revision = self._map_revision = 0
         self._asked_at = -math.inf
         peers.set_nodes(nodes)
@@ -47,7 +53,7 @@ class Maps:
             self._peers.tell(sender, GetMap())
 
     def adopt(self, partition_map: PartitionMap) -> None:
-        if partition_map.version > self.current.version:
+        if partition_map.version > self.current.version and self.current.is_related_to(partition_map):
             self.current, self._peers.version = partition_map, partition_map.version
             self._peers.known_format = partition_map.known_format
             self._asked_at = -math.inf
@@ -73,8 +79,9 @@ class Maps:
         if stored and stored[1] != self.membership_revision:
             self.take_membership(*stored)
         stored_map = await read_stored_map(self._store, fresh=False)
-        if stored_map and stored_map.revision != self._map_revision:
-            self._take(stored_map)
+        is_new = stored_map and stored_map.revision != self._map_revision
+        if is_new and not self._take(stored_map):
+            await self.latest()
         self._ledger_heard_at = self._now()
 
     def take_membership(self, membership: Membership, revision: int) -> None:
@@ -83,9 +90,13 @@ class Maps:
         self.on_membership(membership.nodes)
 
     def _take(self, stored: Stored | None) -> PartitionMap | None:
-        if (partition_map := unpack_map(stored)) and stored:
-            self._map_revision = stored.revision
-            self.adopt(partition_map)
+        """None if the ledger has no map, or one from another life of the cluster."""
+        if not (
+            stored and (partition_map := unpack_map(stored)) and self.current.is_related_to(partition_map)
+        ):
+            return None
+        self._map_revision = stored.revision
+        self.adopt(partition_map)
         return partition_map
 
     async def latest(self) -> tuple[PartitionMap, Stored | None]:
@@ -93,13 +104,17 @@ class Maps:
         known = self.current
         stored = await read_stored_map(self._store, fresh=True)
         while not (found := self._take(stored)) or found.version < known.version:
-            nodes = self.membership.nodes
+            nodes, other = self.membership.nodes, unpack_map(stored)
+            if other and other.has_gone_on_without(self._peers.name, self.current):
+                raise OtherLife
             # The ledger lost the map, so skip far past any version that others may have seen.
-            if known.version:
+            if (known := self.current).version:
                 seed = known.renewed(known.version + self._random.randrange(10**6, 10**9))
+                lives = {*known.lives, *(other or known).lives}
             else:
                 seed = PartitionMap.first(plan(nodes, replicas_for(nodes)), zones_by_node(nodes))
-            stored = await swap_map(self._store, stored, seed)
+                lives = {self._wall_ns()}
+            stored = await swap_map(self._store, stored, replace(seed, lives=tuple(sorted(lives))))
         return found, stored
 
     async def swap(self, stored: Stored | None, changed: PartitionMap) -> None:

@@ -7,9 +7,11 @@ from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping
 from contextlib import suppress
 from functools import cache, partial
 
+from msgspec.structs import replace
+
 from clippool.model.errors import Unavailable
 from clippool.protocol.messages import Decide, Donation, Recover
-from clippool.protocol.placement.partitions import Placement, node_of
+from clippool.protocol.placement.partitions import PartitionMap, Placement, node_of
 from clippool.protocol.placement.recovery import (
     Disk,
     DiskHistory,
@@ -159,7 +161,11 @@ class Rejoin:
         return {name: answer for name, answer in zip(names, answers, strict=True) if answer}
 
     def _verdicts(
-        self, placement: Placement, partitions: list[int], given: Mapping[str, Donation]
+        self,
+        placement: Placement,
+        partitions: list[int],
+        given: Mapping[str, Donation],
+        partition_map: PartitionMap | None = None,
     ) -> list[Readiness]:
         name, remembers_from = self._replica.name, self._history.remembers_from
         tellers = {donor: one for donor, one in given.items() if one.voted_since}
@@ -169,7 +175,15 @@ class Rejoin:
         def verdict(disks: tuple[Disk, ...], votes: tuple[int, ...], marks: tuple[int, ...]) -> Readiness:
             copied = dict(zip(given, disks[1:], strict=True))
             memories = dict(zip([name, *tellers], map(Memory, votes, starts, marks), strict=True))
-            return judge(self._replica.map, placement, name, disks[0], copied, remembers_from, memories)
+            return judge(
+                partition_map or self._replica.map,
+                placement,
+                name,
+                disks[0],
+                copied,
+                remembers_from,
+                memories,
+            )
 
         disks = zip(self._disks(partitions), *(one.disks for one in given.values()), strict=True)
         own_votes = map(self._history.voted_since, partitions)
@@ -192,6 +206,8 @@ class Rejoin:
         try:
             for copy in partial(self._copy_late, standing_in), self._copy_jobs:
                 probed = await self._copy_from_enough(placement, partitions, probed, copy)
+            if self._needs_accepted_loss(placement, partitions, probed):
+                await self._catch_up.salvage(partitions, probed)
         finally:
             self._copying -= 1
         # Probe again: a donor that restarted meanwhile may have sent data from another disk.
@@ -211,6 +227,16 @@ class Rejoin:
             await self._finish(placement, ready, epoch, tenure)
             if busy := list(filter(self._pacer.is_busy, probed)):
                 self._tasks.spawn(self._top_up(min(busy, key=self._peers.delay_s), set(ready)))
+
+    def _needs_accepted_loss(
+        self, placement: Placement, partitions: list[int], probed: Mapping[str, Donation]
+    ) -> bool:
+        latest = self._replica.map
+        return latest.epoch(
+            placement
+        ) < latest.accept_loss_before and Readiness.ASK_OPERATOR in self._verdicts(
+            placement, partitions, probed, replace(latest, accept_loss_before=0)
+        )
 
     async def _top_up(self, donor: str, partitions: set[int]) -> None:
         """Fetch the reports that came during a paced copy, or each job would wait for them when it is due."""

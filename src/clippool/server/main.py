@@ -27,9 +27,10 @@ from clippool.ledger.etcd import EtcdStore
 from clippool.ledger.store import MAX_SCAN_AGE_S
 from clippool.migration.steps import migrate
 from clippool.model import logs
-from clippool.model.cluster import EXIT_LOG_UNTRUSTED, Node, ReducerSettings
+from clippool.model.cluster import EXIT_LOG_UNTRUSTED, EXIT_OTHER_LIFE, Node, ReducerSettings
 from clippool.protocol.placement.layout import reducers_of
 from clippool.protocol.timing import SLOW_TICK_S
+from clippool.reducer.maps import OtherLife
 from clippool.reducer.ports import Ports
 from clippool.reducer.process import Reducer
 from clippool.server import (
@@ -92,6 +93,12 @@ def _die(code: int, message: str, error: BaseException | None) -> NoReturn:
     """Exit at once, since state that a bug or a failed write touched must not vote. It is restarted."""
     logger.critical(message, exc_info=error)
     os._exit(code)
+
+
+def _on_end(error: BaseException | None) -> NoReturn:
+    if isinstance(error, OtherLife):
+        _die(EXIT_OTHER_LIFE, "this disk is from before the cluster was started afresh", None)
+    _die(1, "the reducer failed", error)
 
 
 def _on_loop_error(_loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
@@ -173,7 +180,7 @@ async def _serve(settings: ReducerSettings) -> None:
         home = home_core(here.index(name), len(here), os.sched_getaffinity(0))
         running.append(asyncio.create_task(Affinity(home).run(processor.waited_s)))
     for task in running:
-        task.add_done_callback(lambda task: _die(1, "the reducer failed", task.exception()))
+        task.add_done_callback(lambda task: _on_end(task.exception()))
     await stop.wait()
 
     await drain(reducer, router, clients)

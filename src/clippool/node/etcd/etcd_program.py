@@ -115,11 +115,11 @@ def environment() -> dict[str, str]:
 
 
 def command(
-    etcd: Etcd, config: Config, node: Node, folder: Path, members: list[Node], state: str, replaces_lost: bool
+    etcd: Etcd, config: Config, node: Node, folder: Path, members: list[Node], state: str, founding: str
 ) -> list[str]:
     """`members` and `state` ("new" or "existing") matter only while `folder` holds no log.
 
-    A new ledger that `replaces_lost` gets other member ids, so that a disk of the lost one is told apart.
+    Each `founding` gives other member ids, so that a disk of an earlier ledger is told apart.
     """
     tls, tuning = config.tls(node.name), config.settings.tuning
     flags: dict[str, object] = {
@@ -131,7 +131,7 @@ def command(
         "initial-advertise-peer-urls": peer_url(node),
         "initial-cluster": ",".join(f"{member.name}={peer_url(member)}" for member in members),
         "initial-cluster-state": state,
-        "initial-cluster-token": config.settings.id + "-again" * replaces_lost,
+        "initial-cluster-token": config.settings.id + founding,
         "heartbeat-interval": tuning.ledger_election_ms // HEARTBEATS_PER_ELECTION,
         "election-timeout": tuning.ledger_election_ms,
         "pre-vote": "true",

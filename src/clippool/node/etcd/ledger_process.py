@@ -60,7 +60,7 @@ MIN_FREE_BYTES = 160 * 2**20  # etcd sets aside two log segments of 64 MB
 class Launch(NamedTuple):
     members: list[Node]
     state: str = "existing"
-    replaces_lost: bool = False
+    founding: str = ""
 
 
 class LedgerProcess:
@@ -83,6 +83,7 @@ class LedgerProcess:
         self._is_unreadable = False
         self._is_unfit = False  # no etcd here can open its data
         self._has_had_ledger = False  # some node has data, as of the last decision
+        self._has_founder = False  # some member has a log, likewise
         self._forced_without: tuple[list[str], float] = ([], 0)
         self._log_lock = asyncio.Lock()
         self._log: tuple[object, wal.Log] = (None, wal.Log())
@@ -223,13 +224,23 @@ class LedgerProcess:
             self._folder.set_ledger_aside("its log has no readable entry")
         else:
             self._cut_bad_tail(own)
-        if start is Start.FOUND and self._has_had_ledger:
-            self._folder.adopt(self._folder.known.roster.founded_again(int(time.time())))
+        if start is Start.FOUND:
+            launch = Launch(launch.members, "new", self._begin_generation())
         log.info(
             "starting the ledger member",
             extra={"how": start.value, "position": own.position, "etcd": self._etcd.path},
         )
-        return Launch(launch.members, "new", self._has_had_ledger) if start is Start.FOUND else launch
+        return launch
+
+    def _begin_generation(self) -> str:
+        """What tells a new ledger from earlier ones. The other founders have it from the first's roster."""
+        roster, now_s = self._folder.known.roster, int(time.time())
+        if self._has_had_ledger:
+            self._folder.adopt(roster.founded_again(now_s))
+            return "-again"
+        if not (roster.generation or self._has_founder):
+            self._folder.adopt(roster := msgspec.structs.replace(roster, generation=now_s))
+        return f"-{roster.generation}" if roster.generation else ""
 
     async def _check_database(self) -> None:
         self._is_unreadable = await asyncio.to_thread(etcd_program.has_unreadable_page, self._folder.ledger)
@@ -284,6 +295,7 @@ class LedgerProcess:
     async def _decide(self, announcement: Announcement | None = None) -> Start | Wait:
         reports = await self._reports(announcement)
         self._has_had_ledger = any(report.has_data for report in reports.values())
+        self._has_founder = any(report.sound for report in reports.values())
         gone, until = self._forced_without
         return guard.decide(self._node.name, reports, gone if time.monotonic() < until else None, self._nodes)
 

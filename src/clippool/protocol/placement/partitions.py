@@ -130,6 +130,9 @@ class PartitionMap(msgspec.Struct, frozen=True, dict=True):
     # since the ledger then shuts earlier releases out. Maps of release 0.4 lack the field.
     known_format: int = 2
     zones: dict[str, str] = {}  # from format 8: each node's zone when the targets were planned
+    # From format 11. A cluster that starts on empty disks begins a *life*, and its versions start again.
+    # This has an id for that life, and for each that an empty node began when only the ledger was lost.
+    lives: tuple[int, ...] = (0,)
 
     @classmethod
     def first(cls, targets: Sequence[tuple[str, ...]], zones: dict[str, str] | None = None) -> "PartitionMap":
@@ -137,6 +140,13 @@ class PartitionMap(msgspec.Struct, frozen=True, dict=True):
         planned_for = sorted({reducer for target in placed for reducer in target})
         placements, index = _shared(placed[target] for target in targets)
         return cls(1, placements, index, planned_for, known_format=FORMAT, zones=zones or {})
+
+    def is_related_to(self, other: "PartitionMap") -> bool:
+        return not self.version or not set(self.lives).isdisjoint(other.lives)
+
+    def has_gone_on_without(self, reducer: str, known: "PartitionMap") -> bool:
+        """Whether the reducer's disk, which has the `known` map, is from another life of the cluster."""
+        return not known.is_related_to(self) and (reducer in self.runs or reducer in self.given_up)
 
     def placement(self, partition: int) -> Placement:
         return self.placements[self.index[partition]]

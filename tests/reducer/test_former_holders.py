@@ -1,0 +1,39 @@
+"""After a loss, a disk whose partitions have moved away may have their last copies."""
+
+import asyncio
+
+import pytest
+
+from clippool.model.spec import key_of
+from tests.reducer.staging import finish, restart, run, until
+
+pytestmark = pytest.mark.slow
+
+
+def test_a_disk_that_is_brought_back_keeps_its_closed_jobs_and_gives_them_to_their_new_holders():
+    async def scenario(world):
+        def archive_of(name):
+            return world.processes[name].reducer.ports.archive
+
+        for number in range(60):
+            await finish(world, f"job{number}")
+        await asyncio.sleep(5)
+        held = {key: archive_of("n4/0").lookup(key) for key in (key_of(f"job{at}") for at in range(60))}
+        world.shut_down(world.machines["n4"])
+        await until(lambda: not world.processes["n3/0"].reducer.replica.map.holds("n4"))
+        for node in "n0", "n1", "n2":
+            restart(world, node, empty=True)
+        world.boot(world.machines["n4"])
+        await asyncio.sleep(10)
+        for _ in range(6):
+            world.change_map(lambda latest: latest.accept_loss())
+            await asyncio.sleep(5)
+        assert not world.waiting()
+
+        latest = world.processes["n3/0"].reducer.replica.map
+        assert any(held.values())
+        for key in filter(held.get, held):
+            for archive in map(archive_of, latest.placement_of(key).reducers):
+                assert archive.lookup(key) == held[key] and not archive.needs("counted", key)
+
+    run(scenario, nodes=5, replace_after_s=4)
