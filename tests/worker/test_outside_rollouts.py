@@ -58,6 +58,27 @@ def test_a_declared_score_goes_to_no_rollout_that_passed(cluster, tmp_path, way,
     assert set(result.redrawn) == ({"error"} if way == "raises between" else set())
 
 
+class Unprintable(Exception):
+    def __str__(self):
+        return self.no_such_field
+
+
+@clippool.rollout
+async def raises(rollout):
+    if rollout.params == "full log":
+        os.dup2(os.open("/dev/full", os.O_WRONLY), 2)
+        raise ConnectionError
+    raise Unprintable
+
+
+@pytest.mark.parametrize("way", ["full log", "unprintable"])
+def test_an_error_that_cannot_be_logged_still_ends_its_attempt(way):
+    async def scenario(slot, run):
+        assert (await run(way)).cause == "error"
+
+    with_slot(f"{__name__}:raises", scenario)
+
+
 def traced(function):
     return functools.wraps(function)(lambda rollout: function(rollout))
 

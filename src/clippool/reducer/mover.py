@@ -76,8 +76,7 @@ class Mover:
             await self._maps.change(
                 lambda latest: latest.take_back(self._name) if self._name in latest.given_up else None
             )
-        if self._dropped_for != (version := self._replica.map.version):
-            await self._drop_moved()
+        if self._dropped_for != (version := self._replica.map.version) and await self._drop_moved():
             self._dropped_for = version
         if self._settled(self._replica.map):
             await self._maps.change(self._settled)
@@ -125,7 +124,8 @@ class Mover:
         names = set(placement.reducers).difference(self._replica.map.given_up)
         return any(self._peers.heartbeats.get(name, Heartbeat()).doubts_late for name in names)
 
-    async def _drop_moved(self) -> None:
+    async def _drop_moved(self) -> bool:
+        """False if some must wait. Holders that cannot vote may have lost their disks."""
         grouped = [pair for pair in self._replica.map.grouped if pair[0].kept_since(self._name) is None]
         left = {partition for _, partitions in grouped for partition in partitions}
         if not left.isdisjoint(self._history.whole) or any(
@@ -134,20 +134,22 @@ class Mover:
             self._history.whole = {p: known for p, known in self._history.whole.items() if p not in left}
             self._replica.forget(left)
             await self._archiver.checkpoint()
-        unwanted = [
-            partition
+        is_served = {
+            partition: sum(self._peers.is_able(one, partition) for one in placement.reducers)
+            >= placement.quorum
             for placement, partitions in grouped
             if self._name not in placement.target and all(slot.settled for slot in placement.slots)
             for partition in partitions
             if partition in self._may_have
-        ]
-        if unwanted:
+        }
+        if unwanted := list(filter(is_served.get, is_served)):
             await self._archiver.archive()
             try:
                 await self._archive.drop(unwanted)
             except OSError as error:
                 raise Unavailable(str(error)) from None
             self._may_have.difference_update(unwanted)
+        return all(is_served.values())
 
     # The layout
 

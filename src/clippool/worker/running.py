@@ -9,7 +9,6 @@ import queue
 import signal
 import threading
 import time
-import traceback
 from collections.abc import AsyncIterable, Callable, Coroutine, Iterable, Iterator, Mapping
 from functools import lru_cache, partial
 from typing import Any
@@ -19,7 +18,7 @@ from clippool.model.scores import check_not_a_frame
 from clippool.model.shard import PREPARING_RETRY_S, Preparing, Rollout, Shard, is_rollout_function
 from clippool.worker.commands import Form, Outcome, Progress, Start
 from clippool.worker.cursor import Cursor
-from clippool.worker.scoring import failure_of, scores_of
+from clippool.worker.scoring import failure_of, log_error, scores_of
 from clippool.worker.seeds import NotedSeeds, rollout_seeds
 
 STOP_SIGNAL = signal.SIGUSR1
@@ -248,8 +247,8 @@ def _logging_errors() -> Iterator[None]:
     """For what fails no rollout, as when we close a generator that has given its scores."""
     try:
         yield
-    except Exception:
-        traceback.print_exc()
+    except Exception as error:
+        log_error(error)
 
 
 def _follow(run: Run, scores: Iterator[Any]) -> None:

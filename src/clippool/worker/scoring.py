@@ -4,6 +4,7 @@ import math
 import os
 import traceback
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from typing import Any
 
 from clippool.model import limits
@@ -57,16 +58,23 @@ def describe(error: BaseException) -> str:
     place = f" (at {os.path.basename(frames[-1].filename)}:{frames[-1].lineno})" if frames else ""
     if isinstance(error, Invalid | ImportError):
         place = ""
-    text, most = f"{type(error).__name__}: {error}{place}", limits.MAX_FAILURE_CHARS
+    message = traceback.TracebackException.from_exception(error)  # the error's own `__str__` may raise
+    text, most = f"{type(error).__name__}: {message}{place}", limits.MAX_FAILURE_CHARS
     if len(text) > most:
         text = f"{text[: most // 4]} [...] {text[-(most - most // 4 - 7) :]}"
     return text.encode(errors="replace").decode()
 
 
+def log_error(error: BaseException) -> None:
+    """The log's disk may be full, or its pipe closed. The attempt must end all the same."""
+    with suppress(OSError, ValueError):
+        traceback.print_exception(error)
+
+
 def failure_of(error: BaseException) -> Outcome:
     leaves = _leaves(error)
     if real := [each for each in leaves if not isinstance(each, RetryLater)]:
-        traceback.print_exception(error)
+        log_error(error)
         return Outcome(error=describe(real[0]), cause="error")
     retry_s = min(max(each.seconds for each in leaves if isinstance(each, RetryLater)), MAX_RETRY_S)
     return Outcome(error=f"the task asked to be run again in {retry_s:g} s", retry_s=float(retry_s))
