@@ -8,7 +8,7 @@ Found by an independent test of the guards, run by a model: `guards-stale-share-
 
 **Fix.** Each change already reads its state, then checks on its caller, and then writes only if that state stands. The check is now a question that the SDK itself answers, so no delay can fake it. If the SDK has told one try to go ahead and another is refused, it asks again before it reports the refusal.
 
-A kept nonce would not cover a call that was refused or timed out, since nothing of it is stored. A version would need a new field in five kinds of record.
+A kept nonce alone would not cover a call that was refused or timed out, since nothing of it is stored. A version would need a new field in five kinds of record.
 
 | Call | What stops a late try |
 |---|---|
@@ -18,7 +18,7 @@ A kept nonce would not cover a call that was refused or timed out, since nothing
 | Making job tokens | It changes nothing |
 | `clippool cluster` | Not examined |
 
-Plain HTTP has no way to ask, so there a proxy must still pass hang-ups on.
+Plain HTTP has no way to ask. So a job's shares and labels, and a team's quota, also keep the nonces of their last 16 changes, and the SDK sends a `delete` only for a job that it has seen closed. For a call that timed out, or a submit that was over quota, a proxy must still pass the hang-up on.
 
 **Cost.** One round trip to the caller for each such change, which was not measured.
 

@@ -6,6 +6,6 @@ Found by an independent test of the clients, run by a model, as a lead with no s
 
 **Cause.** It was compared only with whole reports.
 
-**Fix.** It is refused as `closed`, and kept, if the shard was partial. Otherwise it conflicts if it differs from the folded rollouts.
+**Fix.** It conflicts if it differs from the folded rollouts. A `from_job` takes it if the shard was partial. We first refused it as `closed` in that case, and the check of a record objected: `closed` means that the result lacks the shard.
 
 **Test.** `tests/promises/test_nothing_dropped.py`.

@@ -2,11 +2,13 @@
 
 import asyncio
 from contextlib import closing, suppress
+from types import SimpleNamespace
 from urllib.parse import urlsplit
 
 import pytest
 
 import clippool
+from clippool.client.transport.channel import Channel
 from clippool.node.local import LocalCluster
 from clippool.wire import stream
 from clippool.wire.frames import LENGTH
@@ -159,3 +161,37 @@ def test_it_does_nothing(site, name, story):
                 await story(proxy, client, await client.submit(name, **SPEC))
 
     asyncio.run(main())
+
+
+@pytest.mark.parametrize(
+    ("first", "opposite", "read"),
+    [
+        (("jobs/{}/share", {"teams": ["b"]}), ("jobs/{}/unshare", {"teams": ["b"]}), "jobs/{}/share"),
+        (
+            ("jobs/{}/labels", {"labels": {"a": "1"}}),
+            ("jobs/{}/labels", {"labels": {"a": "2"}}),
+            "jobs/{}/labels",
+        ),
+        (("teams/red/quota", {"open_jobs": 99}), ("teams/red/quota", {}), "quotas"),
+    ],
+)
+def test_nor_over_plain_http_if_the_tries_have_one_nonce(site, first, opposite, read):
+    api = Api(SimpleNamespace(urls=[site[0]], token=site[1]))
+    job = api.submit()
+
+    def state_after(path, body, headers=None):
+        assert api("POST", f"/v1/{path}".format(job), body, headers=headers).status == 200
+        return api("GET", f"/v1/{read}".format(job)).json
+
+    marked = *first, {stream.NONCE_HEADER: job}
+    assert state_after(*marked) != state_after(*opposite) == state_after(*marked)
+
+
+def test_the_sdk_sends_no_deletion_of_a_job_that_it_finds_running(site, name, monkeypatch):
+    sent, send = [], Channel.send
+    monkeypatch.setattr(
+        Channel, "send", lambda self, one, *rest: sent.append(one.message) or send(self, one, *rest)
+    )
+    with clippool.Client(*site) as client, pytest.raises(clippool.Conflict):
+        client.submit(name, **SPEC).delete()
+    assert "DELETE" not in [one.method for one in sent if isinstance(one, stream.Call)]

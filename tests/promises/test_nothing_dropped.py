@@ -28,10 +28,15 @@ def closed_with_rollouts(api, scores, **spec):
     return job
 
 
-@pytest.mark.parametrize("scores", [[None, None], [0]])
-def test_a_whole_report_of_a_shard_that_closed_short_is_late_and_is_taken_over(api, scores):
+@pytest.mark.parametrize(
+    ("scores", "codes", "conflicting"), [([None, None], ["closed"], None), ([0], [], [0])]
+)
+def test_a_whole_report_of_a_shard_that_closed_short_is_flagged_and_taken_over(
+    api, scores, codes, conflicting
+):
     job = closed_with_rollouts(api, scores)
-    assert [one["code"] for one in api.post([report(job, 0, estimate=1, n=2)])["refused"]] == ["closed"]
+    receipt = api.post([report(job, 0, estimate=1, n=2)])
+    assert ([one["code"] for one in receipt["refused"]], receipt.get("conflicting")) == (codes, conflicting)
     api("POST", f"/v1/jobs/{(later := api.submit(2, from_job=job))}/cancel")
     assert [one["estimate"] for one in api("GET", f"/v1/jobs/{later}/reports").json["reports"]] == [1]
 

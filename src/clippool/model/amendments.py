@@ -65,6 +65,7 @@ class Amendment(msgspec.Struct, frozen=True, omit_defaults=True):
     is_deleted: bool = False
     number: int = 0  # of its latest change, among those of all jobs
     held: list[str] = []  # teams whose shares a restore has left off, since any may have been withdrawn
+    nonces: tuple[int, ...] = ()  # of the latest calls that changed it
 
     def shared_with(self, teams: set[str], in_spec: Sequence[str], now_ms: int) -> "Amendment":
         """An owner's change, which also settles the shares that are `held`."""

@@ -28,6 +28,7 @@ class NamedToken(msgspec.Struct, frozen=True, omit_defaults=True):
     teams: tuple[str, ...] = ()  # sorted. If there are any, it works for these teams and no others
     previous: bytes = b""  # the hash of the token that this one replaces, while that works too
     quota: Quota | None = None
+    nonces: tuple[int, ...] = ()  # of the latest calls that set its quota
 
     @property
     def hashes(self) -> list[bytes]:

@@ -10,7 +10,7 @@ read in an outage. It serves nothing else of the job.
 
 import asyncio
 import math
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from functools import partial
 
 from msgspec.msgpack import decode, encode
@@ -32,6 +32,7 @@ TELL, _ASK = "amended", "deletions"
 class Deletions:
     def __init__(self, state: State, quorum: Quorum, peers: Peers, ports: Ports) -> None:
         self._state, self._placement, self._peers, self._now = state, quorum.placement, peers, ports.clock.now
+        self.on_deleted: Callable[[int], None] = lambda key: None
         self.number = 0  # it has all the ledger's amendments up to this one
         self.followed_at = -math.inf  # when it asked for those
         self._numbers: dict[JobPlace, int] = {}  # of the deletions
@@ -45,6 +46,7 @@ class Deletions:
         self._state.amendments.take(job, amendment)
         if amendment.is_deleted:
             self._state.uncache(job[1])
+            self.on_deleted(job[1])
             self._numbers[job], self._highest = amendment.number, max(self._highest, amendment.number)
 
     async def _on_told(self, body: bytes) -> bytes:

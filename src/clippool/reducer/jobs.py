@@ -4,7 +4,6 @@ import asyncio
 import hashlib
 import io
 import itertools
-from collections import OrderedDict
 from collections.abc import Callable, Sequence
 from contextlib import AbstractAsyncContextManager, nullcontext, suppress
 from functools import partial
@@ -85,11 +84,11 @@ from clippool.reducer.peers import Peers
 from clippool.reducer.ports import Ports
 from clippool.reducer.quorum import Call, Quorum
 from clippool.reducer.refusals import Refusals, Witnesses
+from clippool.reducer.report_rules import EntryCache, ReportRules
 from clippool.reducer.sharing import SharedReads
 from clippool.reducer.tasks import resolve, within
 from clippool.stopping import Scores, check_baseline, earlier_results, with_baseline, with_baseline_of
 
-MAX_CACHED_ENTRY_BYTES, ENTRY_OVERHEAD_BYTES = 16 * 2**20, 1000
 MAX_OFFERS = 4
 MAX_INLINE_FOLD_BYTES = 2**17
 _ITEM_BYTES = 8  # of a range's end, as JSON. A long name takes no longer to decode
@@ -99,10 +98,6 @@ class _Fenced(Unavailable):
     def __init__(self, refused_ms: int, is_in_doubt: bool) -> None:
         super().__init__("a submit of this id was refused meanwhile", 0)
         self.refused_ms, self.is_in_doubt = refused_ms, is_in_doubt
-
-
-def _cached_bytes(entry: Entry) -> int:
-    return ENTRY_OVERHEAD_BYTES + 8 * len(entry.stored.packed)
 
 
 def check_shard(spec: Spec, shard: int) -> None:
@@ -152,10 +147,11 @@ class Jobs:
     ) -> None:
         self._state, self._quorum, self._maps, self._peers, self._tuning = state, quorum, maps, peers, tuning
         self._clock, self._random, self._offload = ports.clock, ports.random, ports.offload
-        self._entries: OrderedDict[int, tuple[int, Entry]] = OrderedDict()  # of other partitions, by epoch
-        self._entry_bytes = 0
+        self._entries = EntryCache(self._epoch)  # of other partitions
+        self.rules = ReportRules(EntryCache(self._epoch), self.known, self.with_key)
         self._redo_polls = SharedReads[Closed | list[JobState]]()
         self.amendments, self.deletions = state.amendments, Deletions(state, quorum, peers, ports)
+        self.deletions.on_deleted = self._entries.forget
         self._decodings: dict[bytes, asyncio.Task[Job]] = {}
         self._decoding_turn = asyncio.Lock()
         self._late, self._refusals = late, Refusals(ports.clock)
@@ -218,24 +214,16 @@ class Jobs:
                 and (closed := self._state.closed(key))
             ):
                 return closed
-        # An entry never changes, unless its job is lost with its disks, and their return starts an epoch.
-        epoch, entry = self._entries.get(key, (0, None))
-        return entry if entry and epoch == self._epoch(key) else None
+        return self._entries.get(key)
 
     def _epoch(self, key: int) -> int:
         return self._maps.current.epoch(self._quorum.placement(key))
 
     def _remember(self, key: int, found: Entry | Closed | None) -> None:
-        self._forget(key)
         if isinstance(found, Entry) and key not in self._state.jobs:
-            self._entries[key] = self._epoch(key), found
-            self._entry_bytes += _cached_bytes(found)
-            while self._entry_bytes > MAX_CACHED_ENTRY_BYTES:
-                self._forget(next(iter(self._entries)))
-
-    def _forget(self, key: int) -> None:
-        if cached := self._entries.pop(key, None):
-            self._entry_bytes -= _cached_bytes(cached[1])
+            self._entries.put(key, found)
+        else:
+            self._entries.forget(key)
 
     async def _look_up(self, key: int) -> Entry | Closed | None:
         answer = await self._quorum.ask(

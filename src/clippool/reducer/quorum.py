@@ -100,7 +100,13 @@ class Quorum:
                 resolve(future, None)
 
     def watch_again(self) -> None:
-        """Renew every watch, since replicas forget their watchers, and partitions move."""
+        """Renew every watch, since replicas forget their watchers, and partitions move.
+
+        A wait ends if its job's quorum is lost, since the job may close where this reducer cannot hear.
+        """
+        for key, waiting in self._waiting.items():
+            for future in waiting if has_lost_quorum(self.peers, self.placement(key).reducers) else ():
+                resolve(future, None)
         self._watch(list(self._waiting))
 
     def _watch(self, keys: list[int]) -> None:

@@ -97,13 +97,13 @@ class Rollouts:
     ) -> None:
         async def look_up(job_id: str) -> None:
             try:
-                found = await self._jobs.with_key(key_of(check_job_id(job_id)))
+                found = await self._jobs.rules.get(key_of(check_job_id(job_id)))
                 targets[job_id] = self._target(job_id, found, caller)
             except ClippoolError as error:
                 targets[job_id] = "invalid" if isinstance(error, Invalid) else "unavailable", str(error)
 
         for job_id in ids:
-            if job_id.isascii() and (known := self._jobs.known(key_of(job_id))):
+            if job_id.isascii() and (known := self._jobs.rules.at_hand(key_of(job_id))):
                 targets[job_id] = self._target(job_id, known, caller)
         if unknown := [job_id for job_id in ids if job_id not in targets]:
             await asyncio.gather(*map(look_up, unknown))

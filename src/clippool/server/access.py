@@ -23,12 +23,14 @@ from clippool.protocol.reports.values import Closed, Entry, Reader, Search
 from clippool.reducer.jobs import id_of, owner_of, place_of
 from clippool.reducer.process import Reducer
 from clippool.reducer.sharing import SharedReads
+from clippool.server.nonces import once
 from clippool.server.routing import Request, Response, Route
 
 
 class Access:
     def __init__(self, reducer: Reducer) -> None:
         self._jobs, self._listing, self._store = reducer.jobs, reducer.listing, reducer.ports.store
+        self._peers = reducer.peers
         self._shares, self._changes = SharedReads[Amendment](), SharedReads[dict[JobPlace, bool]]()
 
     async def _shared_with(self, job: Entry | Closed) -> list[str]:
@@ -155,5 +157,7 @@ class Access:
                 raise Invalid(f'job {job_id} is shared with every team, so unshare "*" too')
             return before.shared_with(teams, in_spec, time.time_ns() // 10**6)
 
-        after = await amend(self._store, place_of(job), change, request.presence)
+        after = await amend(
+            self._store, place_of(job), once(change, request, self._peers.known_format), request.presence
+        )
         return Response(to_json(Shared(after.teams or [])))

@@ -21,6 +21,7 @@ from clippool.protocol.reports.values import Closed, Entry, Search
 from clippool.reducer.jobs import owner_of, place_of
 from clippool.reducer.process import Reducer
 from clippool.server.access import Access
+from clippool.server.nonces import once
 from clippool.server.routing import Request, Response, Route
 
 
@@ -62,7 +63,9 @@ def routes(reducer: Reducer) -> list[Route]:
                 raise Invalid(f"labels: a change may bring them to {MAX_LABELS_BYTES:,} bytes, not {size:,}")
             return before.labelled(labels, reducer.ports.clock.wall_ns() // 10**6)
 
-        after = await reducer.amender.amend(place_of(job), change, request.presence)
+        after = await reducer.amender.amend(
+            place_of(job), once(change, request, reducer.peers.known_format), request.presence
+        )
         return Response(to_json(Labels(after.labels or {})))
 
     async def delete(request: Request) -> Response:

@@ -21,6 +21,10 @@ logger = logging.getLogger("clippool.audit")
 logger.setLevel(logging.INFO)  # whatever CLIPPOOL_LOG says
 
 
+class _Holder(msgspec.Struct):
+    worker: str
+
+
 class _Shown(msgspec.Struct, omit_defaults=True):
     """The fields of a request that its line repeats."""
 
@@ -32,6 +36,7 @@ class _Shown(msgspec.Struct, omit_defaults=True):
     deadline_s: float | None = None
     open_jobs: int | None = None
     open_shards: int | None = None
+    tokens: list[_Holder] = []
 
 
 def _who(caller: Caller | None) -> str | None:
@@ -39,6 +44,8 @@ def _who(caller: Caller | None) -> str | None:
 
 
 def _cut(value: object) -> object:
+    if isinstance(value, dict):
+        return {name: _cut(one) for name, one in value.items()}
     if isinstance(value, list):
         return list(map(_cut, value[:MAX_NAMES]))
     return value[:MAX_CHARS] if isinstance(value, str) else value
@@ -83,7 +90,7 @@ class Audit:
         fields: dict[str, object] = {"call": call, **_subject(params), "by": _who(caller)}
         with suppress(ValueError, RecursionError):
             if body and (shown := msgspec.to_builtins(msgspec.json.decode(body, type=_Shown))):
-                fields["request"] = {name: _cut(value) for name, value in shown.items()}
+                fields["request"] = _cut(shown)
         logger.info("change", extra=fields | {"address": address, "status": status})
 
     def refused(

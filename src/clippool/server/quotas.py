@@ -8,9 +8,11 @@ from clippool.ledger.tokens import Tokens, change_tokens
 from clippool.model.codec import from_json, to_json
 from clippool.model.errors import NotFound
 from clippool.model.quotas import Quota, Quotas
+from clippool.model.tokens import NamedToken
 from clippool.reducer.process import Reducer
 from clippool.server.amending import check_upgraded
 from clippool.server.auth import COMPLETE_FOR_S
+from clippool.server.nonces import once
 from clippool.server.routing import Request, Response, Route
 
 
@@ -24,11 +26,14 @@ def routes(reducer: Reducer) -> list[Route]:
         team, quota = request.params["team"], from_json(request.body, Quota)
         check_upgraded(reducer)
 
+        def limited(token: NamedToken) -> NamedToken:
+            return replace(token, quota=None if quota == Quota() else quota)
+
         async def with_it(tokens: Tokens) -> Tokens:
             if team not in tokens:
                 raise NotFound(f"no token is named {team[:80]!r}")
             await request.presence.confirm()
-            return tokens | {team: replace(tokens[team], quota=None if quota == Quota() else quota)}
+            return tokens | {team: once(limited, request, reducer.peers.known_format)(tokens[team])}
 
         await change_tokens(reducer.ports.store, with_it)
         await asyncio.sleep(COMPLETE_FOR_S)  # for the other nodes to read it

@@ -114,7 +114,7 @@ def _for_job(source: Source, metrics: tuple[str, ...], spec: Spec) -> Source:
 
 async def job_or_refusal(reducer: Reducer, key: int) -> Entry | Closed | tuple[RefusalCode, str]:
     try:
-        found = await reducer.jobs.with_key(key)
+        found = await reducer.jobs.rules.get(key)
     except ClippoolError as error:
         return "unavailable", str(error)
     return found or ("unknown_job", NO_SUCH_JOB)

@@ -62,6 +62,11 @@ async def _wanted(reducer: Reducer, reading: JobReader, job_id: str) -> WantedRo
         while (start := max(end, first * per_shard)) < (last + 1) * per_shard:
             saved = await reducer.rollouts.listing(job_id, start, end := start + limits.MAX_PAGE_ROLLOUTS)
             is_wanted[saved.numbers] = False
+    if progress.partial:  # a whole report that came meanwhile hides its shard's rollouts from the listing
+        if not (isinstance(job := await reading.read(job_id), Job) and job.progress):
+            return WantedRollouts(ShardSet(), per_shard, 0)
+        paint(is_missing, job.progress.counted, False)
+        is_wanted &= is_missing.repeat(per_shard)
     return WantedRollouts(ShardSet.of_sorted(np.flatnonzero(is_wanted)), per_shard, progress.generation)
 
 

@@ -205,7 +205,6 @@ class Router:
             raise
         finally:
             if not status or not 400 <= status < 500:
-                # A spec may hold secrets, and a large body would take long to read again.
-                body = b"" if route.method == "PUT" or len(request.body) > SLICE_BYTES else request.body
+                body = b"" if route.method == "PUT" else request.body  # a spec may hold secrets
                 call = f"{route.method} {route.pattern}"
                 self.audit.changed(call, request.params, body, request.caller, address, status)

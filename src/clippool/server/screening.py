@@ -33,7 +33,7 @@ def passes(jobs: Jobs, caller: Caller, rows: bytes, metrics: tuple[str, ...] = (
         for one in grant.ranges:
             shards = [shard for shard in shards if shard not in one]
         return not shards
-    known = map(jobs.known, keys)
+    known = map(jobs.rules.at_hand, keys)
     return all(job and may_report(caller.team, owner_of(job)) for job in known)
 
 
@@ -64,7 +64,7 @@ async def _outside(grant: Grant, rows: Rows) -> list[int]:
 
 async def _why_not(jobs: Jobs, caller: Caller, key: int) -> Why | None:
     try:
-        job = await jobs.with_key(key)
+        job = await jobs.rules.get(key)
     except ClippoolError as error:
         return "unavailable", str(error)
     if not job:

@@ -54,7 +54,16 @@ from clippool.model import labels_filter, limits
 from clippool.model.amendments import Deadline, Deletion, Labels
 from clippool.model.cluster import ClusterView
 from clippool.model.codec import from_json
-from clippool.model.errors import ClippoolError, Deleted, Forbidden, Invalid, NotFound, TooLarge, Unavailable
+from clippool.model.errors import (
+    ClippoolError,
+    Conflict,
+    Deleted,
+    Forbidden,
+    Invalid,
+    NotFound,
+    TooLarge,
+    Unavailable,
+)
 from clippool.model.fleet import WorkerList
 from clippool.model.grants import MAX_TOKENS_PER_CALL, JobTokens
 from clippool.model.job import Job, JobPage, Status
@@ -609,6 +618,9 @@ class AsyncJobHandle:
 
     async def delete(self) -> Deletion:
         """Delete the closed job for good. Jobs that copied it with `from_job` stay, and are returned."""
+        with suppress(Deleted):  # a try that is sent while the job runs could be read after it has closed
+            if (await self.status()).progress:
+                raise Conflict(f"job {self.id} is still running; cancel it first")
         return from_json(body_of(await self._client.call("DELETE", self._path)), Deletion)
 
     async def extend(self, *, deadline_s: float) -> float:

@@ -11,6 +11,7 @@ next.
 
 import asyncio
 import math
+import os
 import random
 import time
 from collections import deque
@@ -200,6 +201,8 @@ class Channel:
         request.done = done
         if isinstance(call := request.message, Call) and (request.is_unfenced or request.is_submit):
             call.confirms = True
+            if request.is_unfenced:  # over plain HTTP a node cannot ask
+                call.nonce = call.nonce or os.urandom(8).hex()
         request.message.id = self._last_id = self._last_id + 1
         self._requests[self._last_id] = request
         if after_s:

@@ -143,6 +143,7 @@ class State:
         self._lookup = lookup
         self._cached: OrderedDict[int, Closed] = OrderedDict()
         self._cached_bytes = 0
+        self._large: dict[int, Closed] = {}
 
     def closed(self, key: int) -> Closed | None:
         closed = self._stored(key)
@@ -151,12 +152,13 @@ class State:
     def uncache(self, key: int) -> None:
         if closed := self._cached.pop(key, None):
             self._cached_bytes -= len(closed.body) + len(closed.workers)
+        self._large.pop(key, None)
         self.facts_cache.discard(key)
 
     def _stored(self, key: int) -> Closed | None:
         if key in self.jobs:
             return None
-        if closed := self._cached.get(key):
+        if closed := self._cached.get(key) or self._large.get(key):
             return closed
         if unarchived := self.unarchived.get(key):
             return unarchived.closed
@@ -165,6 +167,10 @@ class State:
         return closed
 
     def _cache(self, key: int, closed: Closed) -> None:
+        """One result may pass the budget, or each call about a very large job would read it again."""
+        if len(closed.body) + len(closed.workers) > MAX_CACHED_BYTES // 2:
+            self._large = {key: closed}
+            return
         self._cached[key] = closed
         self._cached_bytes += len(closed.body) + len(closed.workers)
         while self._cached_bytes > MAX_CACHED_BYTES:
@@ -470,7 +476,7 @@ class State:
         for job in [job for job in self.jobs.values() if job.partition in partitions]:
             self.drop(job)
         self.aside = {key: kept for key, kept in self.aside.items() if partition_of(key) not in partitions}
-        self._cached, self._cached_bytes = OrderedDict(), 0
+        self._cached, self._cached_bytes, self._large = OrderedDict(), 0, {}
         self.facts_cache = FactsCache(self.closed, _closed_gate)
 
     def oldest_needed_segment(self) -> float:

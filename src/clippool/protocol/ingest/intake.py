@@ -230,14 +230,12 @@ def take_rivals(
 
     A row is kept as late unless it is known to be the counted one. A single rollout is refused as late
     unless the job counted another for it, or a whole report for its shard. For a partial shard only `counted`
-    can tell. So a replica that lacks it abstains, unless the job closed before `kept_from_ms`. A whole report
-    of a partial shard is late too.
+    can tell. So a replica that lacks it abstains, unless the job closed before `kept_from_ms`.
     """
     key, numbers, places = repeats.key, repeats.numbers.tolist(), repeats.places
     metrics = facts.spec.metric_names if facts.spec.metrics else ()
     rows = _as_kept(frame, places, metrics)[1].view(row_dtype(len(metrics) or 1))
     is_new, was_missing = np.ones(len(rows), bool), rows["shard"] >= facts.spec.shards
-    was_partial = ~was_missing & (facts.are_partial(rows["shard"]) > 0)
     if counted and counted.rows:
         held = counted.array
         held = held.take(_positions(held["shard"], rows["shard"]), mode="clip")
@@ -246,9 +244,7 @@ def take_rivals(
             whole = cells[: bisect_left(cells, facts.spec.shards)]
             was_missing &= (rows["shard"] != held["shard"]) & ~np.isin(shards, whole)
         differs = differ(rows, held) & (rows["shard"] == held["shard"])
-        if (
-            is_folded := (rows["shard"] < facts.spec.shards) & (rows["shard"] != held["shard"]) & ~was_partial
-        ).any():
+        if (is_folded := (rows["shard"] < facts.spec.shards) & (rows["shard"] != held["shard"])).any():
             differs[is_folded] = differ_from_folds(facts.spec, counted, rows[is_folded])
         ack.conflicting = sorted([*ack.conflicting, *places[differs].tolist()])
         is_new = differs | (rows["attempt"] != held["attempt"] & (CONFLICTING - 1))
@@ -273,8 +269,6 @@ def take_rivals(
             ack.votes[at] = Vote.RIVAL
         for at in compress(numbers, was_missing):
             ack.votes[at], ack.details[at] = _LATE, f"job {facts.id} closed without this rollout"
-        for at in compress(numbers, was_partial & is_new):
-            ack.votes[at], ack.details[at] = _LATE, f"job {facts.id} closed with only a part of this shard"
 
 
 def _positions(ascending: NDArray[np.uint32], wanted: NDArray[np.uint32]) -> Places:

@@ -155,10 +155,10 @@ class Outranked:
     def thin(self, start: int, bars: bytes, held: Callable[[], Cells], outdated: Outdated) -> Iterator[Step]:
         """Trim a slice by a quorum's `bars`, a step at a time."""
         packed, size = self._by_slice.get(start // self._slice_shards, bytearray()), self._dtype.itemsize
-        ranks, room = self._unpacked(bars), self._room * size
+        room = self._room * size
         first, step = 0, THINNED_BYTES // size * size
         for left in reversed(range(len(range(room, len(packed), step)) or 1)):
-            part = packed[first : first + room + step]
+            part, ranks = packed[first : first + room + step], self._unpacked(bars)  # the table may grow
             packed[first : first + len(part)] = kept = self._trimmed(part, held(), outdated, ranks)
             first += max(len(kept) - room, 0)
             yield len(kept) < len(part), not left
