@@ -58,7 +58,7 @@ def test_a_worker_that_may_have_lost_all_the_lost_draws_is_not_cut(killed):
 
 
 def test_workers_whose_long_draws_crashed_are_not_cut_with_their_unknown_draws():
-    result, truth = wave(0, cause="crashed")
+    result, truth = wave(0, killed=1, cause="crashed")
     assert not result.suspect_workers and holds(result.interval, truth)
 
 
@@ -70,7 +70,7 @@ def test_a_broken_worker_is_still_cut_after_a_wave():
 def test_the_reading_that_believes_a_cut_worker_is_corrected_for_age():
     result, truth = wave(0, broken="new0")
     assert result.suspect_workers == ["new0"] and holds(result.interval, truth)
-    assert result.plain_mean > truth + 0.15 > result.interval[1]
+    assert result.other_reading == pytest.approx(truth, abs=0.005)
 
 
 def overtaken(seed, shards=60):
