@@ -18,7 +18,7 @@ pytestmark = pytest.mark.integration
 
 RELEASES = "0.4", "0.5", "0.6", "0.7", "0.8", "0.9", "0.10", "0.11", "0.12"
 WITH_ROLLOUTS = RELEASES[RELEASES.index("0.10") :]  # and with deletions, labels and a continuous backup
-OTHER_ESTIMATORS = {"0.10": "clippool 0.10", "0.11": "clippool 0.11"}
+OTHER_ESTIMATORS = {"0.10": "clippool 0.10", "0.11": "clippool 0.11", "0.12": "clippool 0.12"}
 
 
 def check_closed(cluster, promised, jobs):
