@@ -1,12 +1,17 @@
 """An object that cannot be found was merged, is away for a moment, or is lost. A restore tells which."""
 
 import asyncio
+import errno
+import io
+import os
 from types import SimpleNamespace
 
 import pytest
 
 from clippool.ledger.memory import MemoryStore
+from clippool.model.errors import Unavailable
 from clippool.node.backup import copying, packs, parts, recovery
+from clippool.node.backup.saving_closed import ClosedSaver
 from clippool.node.backup.series import CLOSED, LEDGER, MARKS, OPEN, ROUNDS, Round, Series
 from clippool.node.backup.stores import FolderStore
 from tests.backup.test_series import add_job
@@ -55,6 +60,38 @@ def test_a_lost_object_is_named_and_the_rest_is_restored(series, folder):
     series.delete(MARKS, name)
     jobs, lacks = restore(series)
     assert jobs == 2 - (folder == CLOSED) and name in lacks
+
+
+def test_an_object_that_the_store_fails_to_give_is_named_and_saved_again(series, monkeypatch):
+    def get(store, name, real=FolderStore.get):
+        if f"{CLOSED}/{bad}" in name:
+            raise Unavailable("500 Internal Server Error")
+        return real(store, name)
+
+    bad = max(series.sizes(CLOSED))
+    monkeypatch.setattr(FolderStore, "get", get)
+    jobs, lacks = restore(series)
+    assert jobs == 1 and bad in lacks
+    (saver := ClosedSaver(series, None, 1)).check(bad)
+    assert saver.damaged_parts == {bad}
+
+
+def test_an_unreadable_block_of_a_folder_reads_as_damage(tmp_path, monkeypatch):
+    class BadFile(io.FileIO):
+        def readall(self):
+            return pread(self.fileno(), 1, 0)
+
+    def pread(descriptor, size, at, real=os.pread):
+        if not at:
+            raise OSError(errno.EIO, "Input/output error")
+        return real(descriptor, size, at)
+
+    (store := FolderStore(tmp_path)).put("object", b"x" * 5000)
+    with monkeypatch.context() as patch:
+        patch.setattr("pathlib.Path.open", lambda path, *_, **__: BadFile(path))
+        patch.setattr(os, "pread", pread)
+        data = store.get("object")
+    assert data == bytes(4096) + b"x" * 904
 
 
 def test_objects_that_were_merged_after_the_last_round_are_not_lost(series):

@@ -3,20 +3,27 @@
 import asyncio
 
 import msgspec
+import pytest
+from msgspec.structs import replace
 
 from clippool.ledger import amendments
 from clippool.ledger.amendments import AMENDMENTS, amend, amend_all, read_amendment, read_shared
 from clippool.ledger.etcd import MAX_TXN_OPS
 from clippool.ledger.limits import change_limit
 from clippool.ledger.memory import MemoryStore
+from clippool.ledger.tokens import change_tokens
+from clippool.ledger.verdicts import change_ruling, read_rulings
 from clippool.model.amendments import Amendment
+from clippool.model.fleet import Verdict
 from clippool.model.presence import PRESENT
+from clippool.model.quotas import Quota
 from clippool.node.admin import tokens
 from clippool.node.backup import backup_ledger
 from clippool.node.backup.saving_ledger import LedgerSaver
 from clippool.node.backup.series import LEDGER, Series
 from clippool.node.backup.stores import open_store
 from clippool.protocol.job.amendments import Amendments
+from clippool.protocol.job.verdicts import Rulings
 
 JOB = 1, 2
 
@@ -41,6 +48,8 @@ def test_a_ledger_that_goes_back_takes_nothing_out_of_the_series_and_damage_is_m
         await saver.save(old := await backup_ledger.read(ledger))
         await tokens.revoke(ledger, "leaked")
         await tokens.rotate(ledger, "rotated")
+        capped = replace((await tokens.listed(ledger))["rotated"], quota=Quota(open_jobs=3), quota_ms=5)
+        await change_tokens(ledger, lambda _: {"rotated": capped})
         await tokens.add(ledger, "new", ["read"])
         await change_limit(ledger, "gpu", 7, 1, "a", PRESENT)
         await amend(ledger, JOB, Amendment(is_deleted=True).merged)
@@ -76,6 +85,23 @@ def test_a_job_with_thousands_of_former_shares_is_restored_and_jobs_share_transa
             assert await read_shared(ledger, [team]) == {JOB: team == "blue"}
         await backup_ledger.restore(ledger, keys)
         assert ledger.commits == commits
+
+    asyncio.run(scenario())
+
+
+@pytest.mark.parametrize(("convicted_ms", "holds"), [(10, False), (30, True)])
+def test_a_restored_clear_lifts_only_earlier_convictions_of_a_teams_worker(convicted_ms, holds):
+    async def scenario():
+        old, new, rulings = Ledger({}), Ledger({}), Rulings()
+        verdict = Verdict(worker="w", kind="convicted", reason="zeros")
+        conviction = rulings.by_scheduler(("w", "red"), verdict, convicted_ms)
+        for ledger, ruling in (old, rulings.by_operator("w", None, 20)), (new, conviction):
+            await change_ruling(
+                ledger, ruling.subject, lambda stored, ruling=ruling: None if stored else ruling
+            )
+        await backup_ledger.restore(new, await backup_ledger.read(old))
+        rulings.merge((await read_rulings(new)).values())
+        assert bool(rulings.verdicts) == holds
 
     asyncio.run(scenario())
 

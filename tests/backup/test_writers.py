@@ -11,10 +11,10 @@ import pytest
 from msgspec.structs import replace
 
 from clippool.model.amendments import Amendment
-from clippool.model.cluster import Node
+from clippool.model.cluster import Node, Tuning
 from clippool.model.note import Note
 from clippool.model.spec import key_of
-from clippool.node.backup import backup_file, copying, interrupted, keeper, parts, saving_open
+from clippool.node.backup import backup_file, copying, interrupted, keeper, packs, parts, saving_open
 from clippool.node.backup.reach import Reach, reach
 from clippool.node.backup.saving_open import OpenSaver
 from clippool.node.backup.series import CLOSED, OPEN, Round, Series
@@ -23,6 +23,7 @@ from clippool.node.backup.stores import open_store
 from clippool.node.config import BackupSettings
 from clippool.protocol.job.amendments import Amendments
 from clippool.protocol.placement.partitions import PARTITIONS, PartitionMap
+from clippool.protocol.reports.values import RedoDecision, Reports
 from clippool.server import changes
 from clippool.server.changes import Change, Cursor, Survey, Surveyed
 from clippool.storage.encoding import unpack_reports
@@ -46,12 +47,15 @@ class Replicas:
     """They all hold the same two open jobs, whose keys are 1 and 2."""
 
     def __init__(self):
-        self.note, self.shards = Note(), [0]
+        self.note, self.shards, self.redos = Note(), [0], []
 
     async def call(self, node, request, kind):
-        reports = [reports_of(0, self.shards)]
+        rows = (every := reports_of(0, range(9))).array[self.shards]
+        rows["values"][:, 0, 2] = 20
+        reports = [Reports(rows.tobytes(), every.names)]
         return [
-            Change(Cursor(one.key, ENTRY.nonce), ENTRY, reports, [], self.note) for one in request.cursors
+            Change(Cursor(one.key, ENTRY.nonce), ENTRY, reports, self.redos, self.note)
+            for one in request.cursors
         ]
 
     def save_by(self, saver, at_ms, answering=REPLICAS, closed=frozenset(), may_wait=False):
@@ -112,6 +116,38 @@ def test_a_deleted_job_leaves_every_pack_at_once_and_no_cut_off_writer_brings_it
     saver.tidy({1}.intersection, 0, deleted={1}, for_s=600)
     replicas.save_by(cut_off, 9, REPLICAS[2:], closed={1})
     assert list(interrupted.read_pieces(series)[0]) == [2]
+
+
+@pytest.mark.parametrize("lost", [[0], [1], [0, 1]])
+def test_no_loss_of_packs_revives_a_void_report(series, lost):
+    saver = OpenSaver(series, replicas := Replicas())
+    for at_ms, replicas.shards in enumerate([[0, 1], [1], [2]]):
+        replicas.save_by(saver, at_ms)
+        replicas.redos = [RedoDecision("broken", [(0, 0)])]
+    copies = [name for name, data in series.each(OPEN) if b"broken" in data]
+    series.delete(OPEN, *(copies[at] for at in lost))
+    for restored in interrupted.close_all(interrupted.read_pieces(series)[0], 9):
+        assert list(restored.closed.counted) == ([2] if lost[1:] else [1, 2])
+
+
+def test_damage_to_a_packs_lengths_costs_only_the_pieces_that_it_hits():
+    pieces = [packs.Piece(key, 1, "reports", "n1/0", 0, 0, b"row" * 10**key) for key in range(6)]
+    assert packs.unpack(bytes(8) + packs.pack(pieces)[8:]) == [None, *pieces[1:]]
+
+
+def test_a_writer_whose_clock_is_ahead_expires_nothing(series):
+    add_job(series, "job", 10)
+    order = keeper.Order("", "n1", [], BackupSettings("/store"), "one")
+    config = SimpleNamespace(settings=SimpleNamespace(tuning=Tuning()))
+    shipper = Shipper(SimpleNamespace(link=None, config=config), series, order)
+    shipper._closed.read_marks()
+    for clocks_ms, is_kept in ([20, 20, 10**15], True), ([20, 10**15, 10**15], False):
+        answers = (Surveyed([], None, [0], {}, now_ms=one) for one in clocks_ms)
+        shipper._reach = Reach(
+            [], PartitionMap.first([REPLICAS] * PARTITIONS), dict(zip(REPLICAS, answers, strict=True))
+        )
+        shipper.tidy()
+        assert bool(jobs_in(series)[0].packed.counted) == is_kept
 
 
 def test_a_new_job_waits_for_one_round_at_most(series):

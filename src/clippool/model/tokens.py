@@ -29,6 +29,7 @@ class NamedToken(msgspec.Struct, frozen=True, omit_defaults=True):
     previous: bytes = b""  # the hash of the token that this one replaces, while that works too
     quota: Quota | None = None
     nonces: tuple[int, ...] = ()  # of the latest calls that set its quota
+    quota_ms: int = 0  # when that was last set or lifted, from format 11 on
 
     @property
     def hashes(self) -> list[bytes]:

@@ -48,6 +48,7 @@ class Surveyed(msgspec.Struct):
     partitions: list[int]  # those in which it votes
     open: dict[int, int]  # by key, a number that changes whenever the job does
     unlisted_s: float = 0  # a shipper of a release before 0.13 needs the field
+    now_ms: int = 0  # by its clock. 0 from a release before 0.13
 
 
 class ListRecords(msgspec.Struct, tag="records"):
@@ -123,7 +124,13 @@ async def survey(reducer: Reducer, asked: Survey) -> Surveyed:
                     versions[job.key] = hash((_RUN, job.entry.nonce, job.step, job.table.edit, job.noted_at))
     latest = reducer.replica.map if reducer.replica.map.version > asked.map_version else None
     partitions = list(voting.intersection(voting_in(reducer)))
-    return Surveyed(reducer.maps.membership.nodes, latest, partitions, versions)
+    return Surveyed(
+        reducer.maps.membership.nodes,
+        latest,
+        partitions,
+        versions,
+        now_ms=reducer.ports.clock.wall_ns() // 10**6,
+    )
 
 
 async def list_records(reducer: Reducer, asked: ListRecords) -> Records:

@@ -15,6 +15,8 @@ from clippool.server.auth import COMPLETE_FOR_S
 from clippool.server.nonces import once
 from clippool.server.routing import Request, Response, Route
 
+DATED_QUOTAS_FORMAT = 11  # an earlier release would drop `quota_ms`
+
 
 def routes(reducer: Reducer) -> list[Route]:
     async def read(request: Request) -> Response:
@@ -27,7 +29,11 @@ def routes(reducer: Reducer) -> list[Route]:
         check_upgraded(reducer)
 
         def limited(token: NamedToken) -> NamedToken:
-            return replace(token, quota=None if quota == Quota() else quota)
+            if token.quota == (new := None if quota == Quota() else quota):
+                return token
+            at_ms = max(reducer.ports.clock.wall_ns() // 10**6, token.quota_ms + 1)
+            is_dated = reducer.peers.known_format >= DATED_QUOTAS_FORMAT
+            return replace(token, quota=new, quota_ms=at_ms if is_dated else 0)
 
         async def with_it(tokens: Tokens) -> Tokens:
             if team not in tokens:

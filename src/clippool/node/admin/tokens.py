@@ -147,6 +147,16 @@ async def confirm(ledger: Store, names: Collection[str] | None) -> list[str]:
     return sorted(names or chosen)
 
 
+def _caught_up(token: NamedToken, saved: NamedToken | None) -> NamedToken:
+    """With a rotation or a quota that a backup has, and that a ledger on an old disk has forgotten."""
+    if not saved or set(token.hashes).isdisjoint(saved.hashes):
+        return token
+    later = max(token, saved, key=lambda one: one.quota_ms)
+    return replace(
+        saved if saved.previous == token.sha256 else token, quota=later.quota, quota_ms=later.quota_ms
+    )
+
+
 async def restore(ledger: Store, saved: dict[bytes, bytes], is_current: bool) -> None:
     """Adds a backup's tokens. Any may have been revoked since, so they stay off unless it `is_current`.
 
@@ -159,12 +169,8 @@ async def restore(ledger: Store, saved: dict[bytes, bytes], is_current: bool) ->
     async def with_restored(restored: Tokens, tokens: Tokens) -> Tokens:
         shut_out = {name.decode() for key, name in (await _revocations(ledger)).items() if key not in saved}
         restored = {name: one for name, one in restored.items() if name not in shut_out}
-        rotated = {
-            name: replace(one, quota=tokens[name].quota)
-            for name, one in restored.items()
-            if name in tokens and one.previous == tokens[name].sha256
-        }
-        return await _without_revoked(ledger, restored) | await _without_revoked(ledger, tokens | rotated)
+        tokens = {name: _caught_up(one, on.get(name)) for name, one in tokens.items()}
+        return await _without_revoked(ledger, restored) | await _without_revoked(ledger, tokens)
 
     on, off = (unpack_tokens(saved.get(key)) for key in (TOKENS_KEY, UNCONFIRMED_KEY))
     await _check_all_can_read(ledger, on if is_current else {})

@@ -19,7 +19,7 @@ from clippool.ledger.limits import LIMITS, restore_limit
 from clippool.ledger.memory import MemoryStore
 from clippool.ledger.store import PAST_ALL, Store
 from clippool.ledger.tokens import REVOKED, TOKENS_KEY
-from clippool.ledger.verdicts import CLEARED, VERDICTS, change_ruling, unpack
+from clippool.ledger.verdicts import CLEARED, VERDICTS, change_ruling, read_rulings, unpack
 from clippool.model.amendments import JobPlace
 from clippool.model.fleet import Ruling
 from clippool.node.admin import tokens
@@ -33,7 +33,12 @@ async def read(ledger: Store) -> dict[bytes, bytes]:
 
 async def restore(ledger: Store, saved: dict[bytes, bytes], is_current: bool = False) -> list[str]:
     """Returns the names of the tokens that are off."""
-    for subject, ruling in unpack(saved.items()).items():
+    if rulings := unpack(saved.items()):
+        await ledger.read([])  # no scan is older than this
+        for worker, team in await read_rulings(ledger):
+            if team and (on_name := rulings.get((worker, None))):
+                await change_ruling(ledger, (worker, team), partial(_kept_in_force, on_name.order[0]))
+    for subject, ruling in rulings.items():
         await change_ruling(ledger, subject, partial(_restored, ruling))
     await restore_amendments(ledger, saved)
     for key, value in saved.items():
@@ -56,6 +61,13 @@ async def merged(current: dict[bytes, bytes], saved: dict[bytes, bytes]) -> dict
     news = {key: one for key, one in saved.items() if current.get(key) != one or key.startswith(tokens_keys)}
     await restore(ledger := MemoryStore(current), news, is_current=True)
     return await read(ledger)
+
+
+def _kept_in_force(turn: int, stored: Ruling | None) -> Ruling | None:
+    """An operator's ruling on a name ends the convictions of every team's worker by it, but no later one."""
+    if stored and stored.verdict and stored.order[0] < turn < stored.at_ms:
+        return replace(stored, order=(turn, stored.order[1]))
+    return None
 
 
 def _restored(saved: Ruling, stored: Ruling | None) -> Ruling | None:

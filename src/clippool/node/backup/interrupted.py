@@ -20,7 +20,7 @@ from clippool.model.rollouts import AVERAGED, Layout, Packer, ReportedRollout
 from clippool.model.spec import Spec
 from clippool.node.backup import packs
 from clippool.node.backup.packs import Piece, Standing
-from clippool.node.backup.series import OPEN, Series
+from clippool.node.backup.series import OPEN, Series, path_of
 from clippool.protocol.consensus.state import State
 from clippool.protocol.job.job import JobReplica
 from clippool.protocol.job.outcome import Sealed, conclude
@@ -43,12 +43,13 @@ from clippool.storage.encoding import CheckedJob, PackedJob, pack_closed, pack_r
 def read_pieces(series: Series) -> tuple[dict[int, list[Piece]], int]:
     """By key, and how many were damaged. Of two jobs that had one id, it keeps the later."""
     found, damaged = dict[int, list[Piece]](), 0
-    for _, data in series.each(OPEN):
+    for name, data in series.each(OPEN):
         for piece in packs.unpack(data):
             if piece:
                 found.setdefault(piece.key, []).append(piece)
             else:
                 damaged += 1
+                series.lost.add(path_of(OPEN, name))
     for pieces in found.values():
         pieces.sort(key=lambda one: one.at_ms)
         nonce = (entry_in(pieces) or pieces[-1]).nonce
@@ -66,6 +67,12 @@ def standings_in(pieces: list[Piece]) -> list[Standing]:
     return [msgspec.msgpack.decode(value, type=Standing) for value in values]
 
 
+def lacks_a_redo(pieces: list[Piece]) -> bool:
+    """Whether some of the job's reports were saved after a redo of which no copy is left."""
+    found = max((one.redos for one in pieces if one.kind == "standing"), default=0)
+    return any(one.redos > found for one in pieces)
+
+
 def close_all(jobs: dict[int, list[Piece]], at_ms: int) -> Iterator[CheckedJob]:
     """The pieces are merged as a replica would merge them."""
     state = State(lambda key: None)
@@ -75,7 +82,9 @@ def close_all(jobs: dict[int, list[Piece]], at_ms: int) -> Iterator[CheckedJob]:
         job = state.merge(Copy(key, entry, [], Reports(), Note(), 0), 0)
         for redos, note in standings_in(pieces):
             state.merge(Copy(key, entry, redos, Reports(), note, 0), 0)
-        for reports in (unpack_reports(one.value) for one in pieces if one.kind == "reports"):
+        least = max(one.redos for one in pieces) * lacks_a_redo(pieces)  # any earlier report may be void
+        sure = (one for one in pieces if one.kind == "reports" and one.redos >= least)
+        for reports in (unpack_reports(one.value) for one in sure):
             state.merge(Copy(key, entry, [], reports, Note(), 0), 0)
         yield _close(job, entry, state.names, max(at_ms, pieces[-1].at_ms))
         state.drop(job)

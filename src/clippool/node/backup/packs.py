@@ -1,6 +1,7 @@
 """A series' open jobs. Each *pack* is a list of *pieces*, and a piece is one change to one job."""
 
-from collections.abc import Iterable
+import re
+from collections.abc import Iterable, Iterator
 from typing import Literal, NamedTuple
 
 import msgspec
@@ -10,6 +11,10 @@ from clippool.protocol.reports.values import RedoDecision
 from clippool.storage.folder import verified, with_checksum
 
 PACK_BYTES = 8 * 2**20
+# Without a redo, the reports that it made void would count. So redos have a second copy in packs of their
+# own, as the standing of a replica by this name.
+SPARE = "spare"
+_START = re.compile(rb"(?=(\xc4.|\xc5..|\xc6....)\x97)", re.DOTALL)  # in msgpack: a length, then seven fields
 
 Standing = tuple[list[RedoDecision], Note]
 
@@ -31,7 +36,17 @@ def pack(pieces: Iterable[Piece]) -> bytes:
 def unpack(data: bytes) -> list[Piece | None]:
     """With None for each damaged piece."""
     try:
-        sound = map(verified, msgspec.msgpack.decode(data, type=list[bytes]))
+        sound = list(map(verified, msgspec.msgpack.decode(data, type=list[bytes])))
     except msgspec.DecodeError:
-        return [None]
+        sound = [None, *_salvaged(data)]
     return [msgspec.msgpack.decode(one, type=Piece) if one else None for one in sound]
+
+
+def _salvaged(data: bytes) -> Iterator[bytes]:
+    """The sound pieces of a pack in which damage has hit a length."""
+    at = 0
+    while found := _START.search(data, at):
+        end = found.end(1) + int.from_bytes(found[1][1:])
+        if piece := end <= len(data) and verified(data[found.end(1) : end]):
+            yield piece
+        at = end if piece else found.start() + 1

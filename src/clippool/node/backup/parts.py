@@ -80,16 +80,22 @@ def add(series: Series, data: bytes, marks: Rows, has_reports: bool) -> str:
 
 
 def read_marks(series: Series, names: Iterable[str]) -> dict[str, Rows]:
-    """A part whose list is lost is read instead, and vouches only for its results. A gone one is left out."""
+    """A part whose list is lost is read instead. A gone one is left out.
+
+    It then vouches only for its results, and for none if it is damaged, since an operator may delete it.
+    """
 
     def read(name: str) -> tuple[str, Rows | None]:
         with suppress(FileNotFoundError):
             if data := verified(series.get(MARKS, name)):
                 return name, np.frombuffer(data, MARK)
         with suppress(FileNotFoundError):
-            jobs = (job.closed for job in _jobs_in(InMemory(name, series.get(CLOSED, name)), []) if job)
-            records = [(key_of(one.summary.id), one.closed_ms, 0, 0, 0) for one in jobs]
-            return name, marks_of("results", np.array(records, TABLE))
+            found = list(_jobs_in(InMemory(name, series.get(CLOSED, name)), []))
+            records = [(job.closed.key, job.closed.closed_ms, 0, 0, 0) for job in found if job]
+            marks = marks_of("results", np.array(records, TABLE))
+            if not all(found):
+                marks["mark"] = marks["key"]
+            return name, marks
         return name, None
 
     with ThreadPoolExecutor(READERS) as pool:

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Collection
 from contextlib import suppress
+from statistics import median_low
 from typing import NamedTuple
 
 from clippool.model.cluster import Node
@@ -27,6 +28,12 @@ class Reach(NamedTuple):
             for partition in answer.partitions:
                 found[partition].append(name)
         return found
+
+    def no_later(self, own_ms: int) -> int:
+        """This time, or that of most reducers if it is earlier. So one fast clock expires nothing."""
+        return min(
+            own_ms, median_low([one.now_ms for one in self.answers.values() if one.now_ms] or [own_ms])
+        )
 
     def short(self) -> set[int]:
         """The partitions of which less than a quorum answered."""

@@ -72,6 +72,12 @@ async def restore(
     ids = {entry.id for key in jobs if (entry := entries[key])}
     summary.interrupted = sorted(ids.difference(of_open.conflicting, of_open.too_new))
     summary.open, summary.too_new = sorted(of_open.conflicting), of_open.too_new
+    if unsure := [
+        entry.id for key in jobs if (entry := entries[key]) and interrupted.lacks_a_redo(jobs[key])
+    ]:
+        summary.lacks.append(
+            f"the reports from before a lost redo of these jobs: {', '.join(sorted(unsure))}"
+        )
     jobs.clear()
     say("The open jobs are restored. Closed jobs follow, from the newest back")
 
@@ -89,7 +95,7 @@ async def restore(
         summary.lacks.append(f"{unread:,} of the closed jobs that it lists")
     if series.lost:
         more = f" and {len(series.lost) - 1:,} more" * (len(series.lost) > 1)
-        summary.lacks.append(f"whatever is in these objects, which cannot be found: {min(series.lost)}{more}")
+        summary.lacks.append(f"what is in these objects, which are gone or damaged: {min(series.lost)}{more}")
     summary.shares_off = len(await read_held(operator.ledger))
     return summary
 
@@ -107,6 +113,10 @@ def resumed_id(job_id: str) -> str:
 async def resume(operator: Operator, series: Series, only: Collection[str] = ()) -> Resumed:
     """Submit a job with `from_job` for each interrupted one, as its owner. Safe to repeat."""
     jobs = (await asyncio.to_thread(interrupted.read_pieces, series))[0]
+    marks = parts.distinct((await asyncio.to_thread(parts.all_marks, series)).values())
+    keys = np.fromiter(jobs, np.uint64, len(jobs))
+    have_ended = np.isin(keys, marks["key"]) & ~np.isin(parts.interruptions_of(keys), marks["mark"])
+    jobs = {key: jobs[key] for key in keys[~have_ended].tolist()}
     entries = [
         one for one in map(interrupted.entry_in, jobs.values()) if one and (not only or one.id in only)
     ]
@@ -128,6 +138,10 @@ async def resume(operator: Operator, series: Series, only: Collection[str] = ())
                     and now.map.known_format < KEPT_OUT_FORMAT
                 ):
                     raise Unavailable("keeping its redone workers out needs every node to be upgraded")
+                if old.spec.task and interrupted.lacks_a_redo(jobs[key]):
+                    raise Unavailable(
+                        "the backup has lost a redo, so it cannot say which workers to keep out"
+                    )
                 changes = amended.teams, amended.labels, deadline_s, redone, amended.held
                 request = Resume(home[1], old.id, resumed_id(old.id), *changes)
                 if not amended.is_deleted and await operator.link.call(home[0], request, bool):

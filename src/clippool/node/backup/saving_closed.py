@@ -230,7 +230,7 @@ class ClosedSaver:
                 return
 
     def check(self, name: str) -> None:
-        if name not in self.damaged_parts and not parts.is_sound(name, self._series.get(CLOSED, name)):
+        if name not in self.damaged_parts and not parts.is_sound(name, self._series.insist(CLOSED, name)):
             self._save_again([name])
 
     def _save_again(self, damaged: list[str]) -> None:

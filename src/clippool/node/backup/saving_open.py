@@ -21,7 +21,7 @@ import numpy as np
 from clippool.model.errors import Unavailable
 from clippool.model.note import Note
 from clippool.node.backup import packs
-from clippool.node.backup.packs import PACK_BYTES, Piece, Standing
+from clippool.node.backup.packs import PACK_BYTES, SPARE, Piece, Standing
 from clippool.node.backup.reach import Reach
 from clippool.node.backup.series import OPEN, Series
 from clippool.node.link import Link
@@ -72,6 +72,7 @@ class _Job:
     """What the replicas have sent of an open job. Each dict is by replica."""
 
     nonce: int | None = None
+    spare_redos: int = 0  # how many its `SPARE` standing has
     cursors: dict[str, Cursor] = field(default_factory=dict)
     versions: dict[str, int] = field(default_factory=dict)
     standings: dict[str, int] = field(default_factory=dict)  # digests
@@ -164,7 +165,7 @@ class OpenSaver:
                 self._rows.pop(piece[:2], None)
             elif (job := self._jobs.get(piece.key)) and job.standings.get(piece.replica) == digest:
                 del job.standings[piece.replica]
-                job.versions.pop(piece.replica, None)
+                job.versions.clear()
 
     def _wanted(self, reach: Reach) -> dict[str, list[int]]:
         voters, wanted = reach.voters(), dict[str, list[int]]()
@@ -210,33 +211,45 @@ class OpenSaver:
             self._jobs[key] = _Job(nonce, versions=self._jobs[key].versions)
             if change.entry and not any(head.piece.kind == "entry" for head in before):
                 self._unsaved.append(blank._replace(value=msgspec.msgpack.encode(change.entry)))
-        standing = blank._replace(kind="standing", value=msgspec.msgpack.encode((change.redos, change.note)))
-        job, head = self._jobs[key], _Head.of(standing)
-        earlier = [one for one in before if one.lasting and one.piece.replica == replica]
+        job = self._jobs[key]
+        job.cursors[replica] = change.cursor
+        self._take_standing(blank, (change.redos, change.note))
+        redos = max((count for count, one in enumerate(change.redos, 1) if one.request), default=0)
+        if redos and redos >= job.spare_redos:
+            job.spare_redos = redos
+            self._take_standing(blank._replace(replica=SPARE, redos=redos), (change.redos[:redos], Note()))
+        for new in map(self._rows[blank[:2]].take_new, change.reports):
+            if new.rows:
+                value = pack_reports(new, with_stamps=True)
+                self._unsaved.append(blank._replace(kind="reports", value=value))
+
+    def _take_standing(self, blank: Piece, standing: Standing) -> None:
+        piece = blank._replace(kind="standing", value=msgspec.msgpack.encode(standing))
+        job, head, replica = self._jobs[piece.key], _Head.of(piece), piece.replica
+        earlier = [
+            one for one in self._before.get(piece[:2], []) if one.lasting and one.piece.replica == replica
+        ]
         latest = max(earlier, key=lambda one: one.piece.at_ms, default=None)
         if job.standings.get(replica, latest and latest.digest) != head.digest:
-            self._unsaved.append(standing)
-        job.cursors[replica], job.standings[replica] = change.cursor, head.digest
+            self._unsaved.append(piece)
+        job.standings[replica] = head.digest
         job.outdated[replica] = {
             (one.digest, one.piece.at_ms)
             for one in earlier
             if one.digest != head.digest and head.follows(one)
         }
-        for new in map(self._rows[blank[:2]].take_new, change.reports):
-            if new.rows:
-                value = pack_reports(new, with_stamps=True)
-                self._unsaved.append(blank._replace(kind="reports", value=value))
 
     async def _flush(self) -> None:
         pieces, self._unsaved = self._unsaved, []
         await asyncio.to_thread(self._add, pieces)
 
     def _add(self, pieces: list[Piece]) -> list[str]:
-        if not pieces:
-            return []
-        name = self._series.add(OPEN, max(one.at_ms for one in pieces), packs.pack(pieces))
-        self._packs[name] = list(map(_Head.of, pieces))
-        return [name]
+        names = []
+        for are_spare in True, False:
+            if some := [one for one in pieces if (one.replica == SPARE) == are_spare]:
+                names.append(self._series.add(OPEN, max(one.at_ms for one in some), packs.pack(some)))
+                self._packs[names[-1]] = list(map(_Head.of, some))
+        return names
 
     def _read(self, name: str) -> list[Piece]:
         """What damage has cost is saved again, and the next `tidy` rewrites the pack."""

@@ -19,7 +19,7 @@ from typing import TypeVar
 
 import msgspec
 
-from clippool.model.errors import Invalid, NotFound
+from clippool.model.errors import Invalid, NotFound, Unavailable
 from clippool.node.backup.stores import Store
 from clippool.protocol.job.outcome import iso_time
 from clippool.storage.folder import either_copy, twice
@@ -43,7 +43,7 @@ class Series:
     def __init__(self, store: Store, name: str, on_call: Callable[[int], None] = lambda _: None) -> None:
         """`on_call` precedes each read, write and deletion, and gets the number of bytes to send."""
         self._on_call, self._stated = on_call, Round()
-        self.lost: set[str] = set()  # the paths of objects that `each` should have found, and did not
+        self.lost: set[str] = set()  # the paths of objects that a reader could not find, or found damaged
         self._store, self._prefix = store, f"{name}/" if name else ""
         self.name, self.location = name, f"{store.location}/{name}".rstrip("/")
 
@@ -68,8 +68,25 @@ class Series:
         self._store.put(self._prefix + path_of(folder, name), data)
 
     def get(self, folder: str, name: str) -> bytes:
+        """An object that the store fails to give, while it gives another, counts as not found."""
         self._on_call(0)
-        return self._store.get(self._prefix + path_of(folder, name))
+        try:
+            return self._store.get(self._prefix + path_of(folder, name))
+        except Unavailable as error:
+            if folder == ROUNDS or not any(self.values(ROUNDS, Round)):
+                raise
+            raise FileNotFoundError(str(error)) from None
+
+    def insist(self, folder: str, name: str) -> bytes:
+        """As `get`, but an object that is listed and stays away comes as no bytes, like a damaged one."""
+        for pause_s in *RETRIES_S, 0:
+            try:
+                return self.get(folder, name)
+            except FileNotFoundError:
+                if name not in self.sizes(folder):
+                    raise
+            time.sleep(pause_s)
+        return b""
 
     def delete(self, folder: str, *names: str) -> None:
         for name in names:

@@ -67,8 +67,9 @@ class Shipper:
         only as of that last round.
         """
         began, before, caught_up_at = time.monotonic(), self._reach, self._caught_up_at
-        at_ms = max(time.time_ns() // 10**6, self._last.at_ms + 1)  # the last writer's clock may be ahead
+        began_ms = time.time_ns() // 10**6
         now = await reach(self._operator.link, self._nodes, before.map if before else None, with_jobs=True)
+        at_ms = max(now.no_later(began_ms), self._last.at_ms + 1)  # the last writer's clock may be ahead
         self._reach, self._nodes = now, now.nodes
         self._operator.ledger.set_nodes(now.nodes)
         if before and before.short() - now.short():
@@ -93,7 +94,7 @@ class Shipper:
             lacks.append(f"any jobs that only its damaged parts hold, such as {path_of(CLOSED, damaged[0])}")
         objects = {folder: list(self._series.sizes(folder)) for folder in (OPEN, CLOSED, LEDGER)}
         has_all = self._open.names <= set(objects[OPEN]) and self._closed.names <= set(objects[CLOSED])
-        is_whole &= has_all and not short
+        is_whole &= has_all and has_ledger and not short
         self._caught_up_at = began if is_whole else None
         if has_all:  # or else the last round's list shows what is gone, until that is saved again
             self._record(
@@ -122,7 +123,8 @@ class Shipper:
     def tidy(self) -> None:
         """A writer that is cut off from every quorum leaves the objects to the one that is not."""
         if self._reach and len(self._reach.short()) < PARTITIONS:
-            expired_ms = copying.expired_before_ms(self._operator)
+            keep_ms = self._operator.config.settings.tuning.keep_reports_s * 1000
+            expired_ms = self._reach.no_later(time.time_ns() // 10**6) - keep_ms
             lost_ms, deleted = expired_ms - limits.MAX_DEADLINE_S * 1000, self._closed.amended.deleted
             self._open.tidy(self._closed.have_results, lost_ms, deleted, self._every_s)
             self._closed.tidy(expired_ms)

@@ -3,6 +3,7 @@
 Every call blocks. It raises `FileNotFoundError` for a missing object, and `Unavailable` for other failures.
 """
 
+import errno
 import os
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -16,6 +17,8 @@ from clippool.model.files import make_folder, write_whole
 S3 = "s3://"
 REQUEST_TIMEOUT_S = 120
 MAX_ERROR_CHARS = 400
+BLOCK_BYTES = 4096
+_DAMAGE = errno.EIO, errno.EBADMSG
 # With neither pair, the library would ask the cloud's metadata service for the machine's own credentials.
 _CREDENTIALS = ("AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"), ("AWS_WEB_IDENTITY_TOKEN_FILE", "AWS_ROLE_ARN")
 
@@ -46,11 +49,20 @@ def open_store(location: str) -> Store:
 def _failures(location: str, kind: type[Exception] = OSError, may_lack: bool = False) -> Iterator[None]:
     try:
         yield
-    except (OSError, kind) as error:
+    except (OSError, ValueError, kind) as error:
         if may_lack and isinstance(error, FileNotFoundError):
             raise
         reason = " ".join(str(error).partition("\n\nDebug source")[0].split())
         raise Unavailable(f"{location}: {reason[:MAX_ERROR_CHARS]}") from None
+
+
+@contextmanager
+def _unless_damaged() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        if error.errno not in _DAMAGE:
+            raise
 
 
 class FolderStore:
@@ -71,8 +83,16 @@ class FolderStore:
                 raise
 
     def get(self, name: str) -> bytes:
-        with _failures(self.location, may_lack=True):
-            return (self._root / name).read_bytes()
+        """A block that the disk cannot read comes as zeros, so it fails a checksum like other damage."""
+        with _failures(self.location, may_lack=True), (self._root / name).open("rb", buffering=0) as file:
+            with _unless_damaged():
+                return file.readall()
+            data = bytearray(os.fstat(file.fileno()).st_size)
+            for at in range(0, len(data), BLOCK_BYTES):
+                with _unless_damaged():
+                    data[at : at + BLOCK_BYTES] = os.pread(file.fileno(), BLOCK_BYTES, at)
+            os.listdir(self._root)  # fails if it is the whole mount that gives errors
+            return bytes(data)
 
     def delete(self, name: str) -> None:
         with _failures(self.location):
