@@ -13,7 +13,7 @@ from clippool.client.spool.report_log import Contents, Identity, Opened, Settled
 from clippool.client.transport.address import Access
 from clippool.model.report import packed
 from clippool.wire.stream import Answer, Call
-from tests.client.fake_node import TOKEN, FakeNode, on_fakes, problem
+from tests.client.fake_node import TOKEN, FakeNode, fake_nodes, on_fakes, problem
 from tests.client.test_default_spool import resend
 from tests.client.test_every_report_ends import START
 from tests.client.test_reporter import run_python
@@ -216,6 +216,31 @@ async def test_what_a_parent_has_saved_leaves_its_childs_named_spool(nodes, tmp_
     assert [path.suffix for path in tmp_path.iterdir()] == [".refused"] * len(late)
     nodes[0].refuse, nodes[0].batches = {}, []
     assert ((await resend(nodes[0], tmp_path)).returncode, nodes[0].shards) == (0, late)
+
+
+A_GAP = """
+import resource, shutil
+reporter = clippool.Client(sys.argv[1], "secret", timeout=0.1).reporter(spool=sys.argv[2] or None)
+def limit(size):
+    resource.setrlimit(resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))
+for shard in range(3):
+    limit(0 if shard == 1 and sys.argv[3] == "full" else resource.RLIM_INFINITY)
+    if shard == 1 and sys.argv[3] == "cleaned":
+        shutil.rmtree(clippool.program.folder)
+    reporter.report("j", shard, 0.5, 10, 20), reporter.fail("j", 10 + shard, "why")
+"""
+
+
+@pytest.mark.parametrize("end", ["", "show(reporter.close), end()"])
+@pytest.mark.parametrize(("is_named", "fault"), [(True, "full"), (False, "full"), (False, "cleaned")])
+@on_fakes(1)
+async def test_what_a_spool_missed_is_written_at_the_end(nodes, tmp_path, spools, is_named, fault, end):
+    (node := nodes[0]).awake.clear()
+    await run(node, A_GAP + end, tmp_path if is_named else "", fault)
+    async with fake_nodes(1) as [mended]:
+        [folder] = [tmp_path] if is_named else spools.iterdir()
+        await resend(mended, folder)
+        assert (set(mended.shards), failed_shards(mended)) == ({0, 1, 2}, {10, 11, 12})
 
 
 EXIT_IN_A_RECEIPT = """

@@ -56,12 +56,29 @@ def test_a_job_token_does_not_bring_back_the_worker_that_was_left_out(
     assert (code, "(void" in error, list(new.status().progress.counted)) == (1, True, [])
 
 
+def test_a_late_failure_stays_in_a_named_spool_for_the_next_job(client, name, tmp_path):
+    old = client.submit(name, shards=2, deadline_s=600)
+    with client.reporter(spool=tmp_path) as reporter:
+        reporter.fail(name, 0, "in time")
+        reporter.flush()
+        old.cancel()
+        for shard in 0, 1:
+            reporter.fail(name, shard, "late")
+        reporter.flush()
+        assert [(one.shard, one.error) for one in reporter.late] == [(1, "late")]
+        new = client.submit(f"{name}-2", from_job=name)
+        assert reporter.resend(to=new.id) == 1
+    assert (list(new.status().progress.ever_failed), os.listdir(tmp_path)) == ([0, 1], [])
+
+
 @pytest.mark.parametrize("first_try", ["unsent", "refused"])
 @on_fakes(2)
 async def test_a_spool_knows_its_cluster_and_jobs_after_a_resend_that_failed(nodes, spools, first_try):
     own, other = nodes
+    own.hold = True
     await run_python(KILLED.replace("secret", "another"), own.url)
     [folder] = spools.iterdir()
+    own.hold = False
     own.status, own.refuse = 403 if first_try == "unsent" else 200, dict.fromkeys([0, 1], "unknown_job")
     assert (await resend(own, folder)).returncode == 1
     assert json.loads((await resend(other, "--json")).stdout)["leftovers"][0]["jobs"] == {"j": 2}
@@ -70,6 +87,16 @@ async def test_a_spool_knows_its_cluster_and_jobs_after_a_resend_that_failed(nod
         assert (done.returncode, own.url in done.stderr, other.shards) == (1, True, [])
     own.status, own.refuse = 200, {}
     assert ((await resend(own, folder)).stdout, os.listdir(spools)) == ("Saved 2 reports.\n", [])
+
+
+@on_fakes(1)
+async def test_a_spool_that_its_group_may_write_to_is_still_listed(nodes, spools):
+    nodes[0].hold = True
+    await run_python(KILLED, nodes[0].url)
+    [folder] = spools.iterdir()
+    for mode, count in (0o2770, 1), (0o777, 0):
+        folder.chmod(mode)
+        assert len(json.loads((await resend(nodes[0], "--json")).stdout)["leftovers"]) == count
 
 
 @pytest.mark.parametrize("kind", ["killed", "closed", "named"])

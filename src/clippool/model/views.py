@@ -34,6 +34,7 @@ class Noted(msgspec.Struct, frozen=True, omit_defaults=True):
     """The answer to a `close` or a failure."""
 
     later_generation: int | None = None  # the job's, if a redo has passed the one that the call named
+    late: bool = False  # the job has closed with neither this failure nor all of its shard
 
 
 class Redo(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):

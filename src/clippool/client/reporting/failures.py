@@ -94,10 +94,12 @@ class Failures:
     def is_settled_to(self, position: float) -> bool:
         return next(iter(self._unsettled.values()), position) >= position
 
-    def unsent(self, position: float, why: str) -> list[Unsaved]:
+    def unsettled(self, position: float) -> list[Queued]:
         places = dict.fromkeys(list(self._arrivals), self._gathered) | dict(list(self._unsettled.items()))
-        early = (one for one, place in places.items() if place < position)
-        return [unsaved_failure(one.job, one.failure, "unsent", why) for one in early]
+        return [one for one, place in places.items() if place < position]
+
+    def unsent(self, position: float, why: str) -> list[Unsaved]:
+        return [unsaved_failure(one.job, one.failure, "unsent", why) for one in self.unsettled(position)]
 
     def why_unanswered(self) -> ClippoolError | None:
         return self.error or next(map(self._channel.why_unanswered, list(self._in_flight.values())), None)
@@ -146,8 +148,11 @@ class Failures:
             self._listener.on_error()
 
     def _noted(self, queued: Queued, answer: Answer) -> None:
-        if queued.generation is None and answer.status == 202:
-            queued.generation = from_json(answer.body, Noted).later_generation or 0
+        noted = from_json(answer.body, Noted) if answer.status == 202 else None
+        if noted and noted.late:
+            self._settle(queued, "closed", f"job {queued.job} had closed")
+        elif noted and queued.generation is None:
+            queued.generation = noted.later_generation or 0
             self._listener.on_generation(queued)
             self._waiting.appendleft(queued)
             self.send_next()

@@ -2,6 +2,7 @@
 
 import threading
 from collections import Counter, deque
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
@@ -36,6 +37,13 @@ class Batch(msgspec.Struct, eq=False):
 
 def records_per_batch(source: Source) -> int:
     return max(MAX_BATCH_BYTES // source.record_bytes, 1)
+
+
+def entries_of(batches: Iterable[Batch]) -> Iterator[tuple[Source, str, bytes]]:
+    """As a spool takes them: each job's records apart, with its id."""
+    for batch in batches:
+        for key, records in by_job(batch.records, batch.source).items():
+            yield batch.source, job_id_of(key) or "", bytes(records)
 
 
 class Batcher:
@@ -161,12 +169,7 @@ class Outbox:
             batches = self.unsettled(position)
             if any(batch.source.are_moved for batch in batches):  # a segment cannot say so
                 return
-            entries = (
-                (batch.source, job_id_of(key) or "", bytes(records))
-                for batch in batches
-                for key, records in by_job(batch.records, batch.source).items()
-            )
-            spool.copy_out(entries, position)
+            spool.copy_out(entries_of(batches), position)
 
     def check_room(self, size: int, source: Source) -> None:
         """Raises unless it would take this many bytes of records."""

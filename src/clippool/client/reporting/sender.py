@@ -23,7 +23,7 @@ from clippool.client.errors import Undelivered, Unsaved, error_of
 from clippool.client.names import job_key
 from clippool.client.records import Metrics, Source, by_job, message_of, pick, rollouts_in, without_provenance
 from clippool.client.reporting.failures import Failures, Listener, Queued
-from clippool.client.reporting.outbox import Batch, Outbox
+from clippool.client.reporting.outbox import Batch, Outbox, entries_of
 from clippool.client.reporting.unsent import Unsent, refused_in, summary_of_refused, undelivered, unsaved_at
 from clippool.client.spool import default_spool
 from clippool.client.spool.failed import Failed
@@ -246,13 +246,16 @@ class Sender:
         if outbox.closed:
             raise ClippoolError("the reporter is closed, and did not take this failure")
         self.failures.check_room()
-        if outbox.spool and (path := outbox.spool.keep_failure(Failed(1, job, failure))):
-            self._failure_files[tag] = path
-        outbox.is_logged = is_logged = bool(outbox.log and outbox.log.fail(tag, job, failure))
+        self._spool_failure(tag, Failed(1, job, failure))
+        is_logged = bool(outbox.log and outbox.log.fail(tag, job, failure))
         self.failures.add(Queued(job, failure, tag))
         if outbox.closed:  # so its last flush may have missed it
             raise ClippoolError("the reporter was closed during this failure, which may not be saved")
         return is_logged
+
+    def _spool_failure(self, tag: int, one: Failed) -> None:
+        if self.outbox.spool and (path := self.outbox.spool.keep_failure(one)):
+            self._failure_files[tag] = path
 
     def adopt_failure(self, path: Path, one: Failed) -> None:
         """Add one from the named spool. It gets a negative tag, and is not in the default spool."""
@@ -388,10 +391,22 @@ class Sender:
         position = await self.wait_for_answers(timeout_s)
         if self.outbox.spool and not self.is_settled_to(position):
             self.outbox.spool.syncer.catch_up()
+            self._make_spool_whole()
         if error := self.undelivered(position):
             if error.refused and is_heard and self.outbox.log:
                 self.outbox.log.note_raised()
             raise error
+
+    def _make_spool_whole(self) -> None:
+        if (spool := self.outbox.spool) and spool.lacks_some and self.has_unsettled:
+            end = self.outbox.position()
+            batches = (one for one in self.outbox.unsettled(math.inf) if not one.source.are_moved)
+            spool.make_whole(
+                entries_of(batches), end
+            )  # moved ones are still in the files that they came from
+            for one in self.failures.unsettled(math.inf):
+                if one.tag not in self._failure_files:
+                    self._spool_failure(one.tag, Failed(1, one.job, one.failure, one.generation or 0))
 
     async def wait_for_answers(self, timeout_s: float | None) -> Position:
         """Returns the position that it waited for, which a time-out leaves unsettled."""
@@ -451,6 +466,7 @@ class Sender:
         """Do what must be done before the process ends."""
         self._left_at = self.position()
         if self.outbox.spool:
+            self._make_spool_whole()
             paths = list(self._failure_files.values())
             self.outbox.spool.left += (f"{path} has a failure that is left unsent" for path in paths)
             self.outbox.spool.backlog.clear()
@@ -460,7 +476,8 @@ class Sender:
             is_done = not self.has_unsettled
             unsent = [(one.source, one.records) for one in self.outbox.unsettled(math.inf)]
             # What a close has raised as unsent is given up. After an exit, an ancestor goes on sending.
-            if is_done or (self._stopped and (self.outbox.spool or reports.set_aside(unsent))):
+            is_given_up = self._stopped or not (reports.is_whole or self.outbox.spool)
+            if is_done or (is_given_up and (self.outbox.spool or reports.set_aside(unsent))):
                 reports.close()
             default_spool.remove_if_spent()
 
@@ -478,7 +495,9 @@ class Sender:
 
     def _where_kept(self) -> str:
         if (spool := self.outbox.spool) is None:
-            return f"; they are kept in {program.folder}" if self.outbox.is_logged else ""
-        if spool.is_failing:
+            return (
+                f"; they are kept in {program.folder}" if self.outbox.log and self.outbox.log.is_whole else ""
+            )
+        if spool.lacks_some:
             return f"; {spool.folder} cannot be written, and may lack them"
         return f"; they are kept in {spool.folder}"

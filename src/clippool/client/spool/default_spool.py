@@ -73,19 +73,23 @@ def append_to(path: bytes, data: bytes) -> None:
         raise OSError("the disk is full")
 
 
-def is_private(folder: str | Path) -> bool:
-    """Whether it is a folder of this user's alone. Anyone can make one of any name in /tmp."""
+def is_private(folder: str | Path, others: int = 0o022) -> bool:
+    """Whether it is this user's folder, and `others` cannot write to it. Anyone can make one in /tmp."""
     status = os.lstat(folder)
-    return stat.S_ISDIR(status.st_mode) and status.st_uid == os.geteuid() and not status.st_mode & 0o022
+    return stat.S_ISDIR(status.st_mode) and status.st_uid == os.geteuid() and not status.st_mode & others
+
+
+def _make_folder() -> None:
+    os.makedirs(program.folder, 0o700, exist_ok=True)
+    if not is_private(program.folder):
+        raise PermissionError("another user can write to it")
 
 
 def lock_in_folder(name: str) -> FileIO:
     """Create and lock a file in the program's folder. Another process may remove that while it is empty."""
     for _ in range(CREATE_TRIES):
         with suppress(FileNotFoundError, FileExistsError):
-            os.makedirs(program.folder, 0o700, exist_ok=True)
-            if not is_private(program.folder):
-                raise PermissionError("another user can write to it")
+            _make_folder()
             if file := lock(Path(program.folder, name), os.O_CREAT):
                 return file
     raise OSError("it cannot be created")
@@ -126,6 +130,7 @@ class _File:
         self.callers, self.senders = threading.RLock(), threading.RLock()
         self.path = Path(program.folder, "-".join(program.lineage) + SUFFIX)
         self.taken = self.settled = 0  # counts of reports and failures
+        self.gaps = 0  # how often an entry was not written, or the file was found gone
         self._name = os.fsencode(self.path)
         self._lock: FileIO | None = None
         self._introduced: set[int] = set()  # the reporters whose settings the file has
@@ -138,9 +143,11 @@ class _File:
             if self._lock:
                 with suppress(FileNotFoundError):  # as after a cleaner of /tmp
                     return self.append(opened, entry)
+                self.gaps += 1
             self._create()
             return self.append(opened, entry)
         except OSError as error:
+            self.gaps += 1
             if time.monotonic() > self._log_after:
                 self._log_after = time.monotonic() + LOG_GAP_S
                 log.warning("cannot spool to %s, so reports are only in memory: %s", program.folder, error)
@@ -214,7 +221,13 @@ class ReporterLog:
     def __init__(self, opened: Opened) -> None:
         self._file, self._opened, self._number = _file, opened, opened.reporter
         self._taken = self._settled = 0
+        self._gaps = _file.gaps  # when it last had nothing unsettled
         self._failures: dict[int, Failed] = {}  # those not yet recorded
+
+    @property
+    def is_whole(self) -> bool:
+        """Whether the file has all of this reporter's that is unsettled."""
+        return self._gaps == self._file.gaps and os.path.exists(self._file.path)
 
     def take(self, source: Source, job: str, records: bytes) -> bool:
         """Whether the file has these reports."""
@@ -237,6 +250,9 @@ class ReporterLog:
                     file.append(self._opened, entry)
             settled = min(settled, self._taken - self._settled)  # a named spool's backlog was never taken
             file.settled, self._settled = file.settled + settled, self._settled + settled
+            gaps = file.gaps  # before the counts, which a caller raises before it writes
+            if self._settled == self._taken:
+                self._gaps = gaps
             file.trim()
 
     def settle(self, source: Source, records: bytes, refusals: list[Refusal]) -> None:
@@ -261,6 +277,7 @@ class ReporterLog:
         for source, records in unsent:
             account.apply(Taken(self._number, source, "", records))
         try:
+            _make_folder()
             write_log(self._file.path.with_stem(f"closed-{os.urandom(8).hex()}"), [account])
         except OSError:
             return False

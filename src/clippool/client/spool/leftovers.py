@@ -89,7 +89,8 @@ def find() -> Iterator[Leftover]:
     """What this user's ended programs have left, newest first. A folder with nothing unsent is deleted."""
     for folder in sorted(Path(program.home()).glob(f"{program.FOLDER_PREFIX}*"), reverse=True):
         with suppress(OSError, ValueError):
-            if str(folder) == program.folder or not is_private(folder):
+            # Kubernetes lets a pod's group write to all that is on its volume.
+            if str(folder) == program.folder or not is_private(folder, others=0o002):
                 continue
             paths = list(folder.iterdir())
             if any(is_locked(path) for path in paths if path.suffix == ".lock"):

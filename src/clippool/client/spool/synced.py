@@ -80,7 +80,8 @@ class Spool:
         self._open: Segment | None = None
         self._handed: deque[Segment] = deque()
         self._full: list[Segment] = []
-        self.is_failing = False
+        self.is_failing = False  # its last write failed
+        self.lacks_some = False  # any has, since all that was unsettled was last copied
         self._keeps_all = False
         self._copy_out_after = self._log_after = -math.inf
         try:
@@ -160,7 +161,7 @@ class Spool:
         if not self.is_failing and time.monotonic() > self._log_after:
             self._log_after = time.monotonic() + LOG_GAP_S
             log.error("cannot spool to %s, so new reports are only in memory: %s", self.folder, error)
-        self.is_failing = True
+        self.is_failing = self.lacks_some = True
 
     def _sync_appended(self) -> bool:
         """Let what has been appended outlast a power cut."""
@@ -265,22 +266,33 @@ class Spool:
         """Put the unsettled reports in place of the full segments, so that a stuck one keeps no others."""
         old = list(self._full)
         try:
-            copy = self._create()
-            try:
-                data = b"".join(pack_entry(*entry) for entry in unsettled)
-                assert copy.file
-                write_all(copy.file, data)
-                os.fsync(copy.file.fileno())
-                self._sync_names()
-            except OSError:
-                self._delete([copy])
-                raise
-            copy.size, copy.end = len(data), end
-            self._full.append(copy)
+            self._add_copy(unsettled, end)
             self._delete(old)
         except OSError as error:
             log.warning("cannot trim the spool in %s: %s", self.folder, error)
             self._copy_out_after = time.monotonic() + 30
+
+    def make_whole(self, unsettled: Iterable[tuple[Source, str, bytes]], end: int) -> None:
+        """Write all the unsettled reports, since a disk's error has kept some out."""
+        self.lacks_some = False
+        try:
+            self._add_copy(unsettled, end)
+        except OSError as error:
+            self._note_failing(error)
+
+    def _add_copy(self, unsettled: Iterable[tuple[Source, str, bytes]], end: int) -> None:
+        copy = self._create()
+        try:
+            data = b"".join(pack_entry(*entry) for entry in unsettled)
+            assert copy.file
+            write_all(copy.file, data)
+            os.fsync(copy.file.fileno())
+            self._sync_names()
+        except OSError:
+            self._delete([copy])
+            raise
+        copy.size, copy.end = len(data), end
+        self._full.append(copy)
 
     def keep_refused(self, source: Source, key: int, code: str, records: bytes) -> None:
         """Keep one job's refused reports for `resend`. If that fails, the segments keep them."""
