@@ -59,6 +59,10 @@ def test_silence_is_a_stall_only_if_it_is_unusual_and_has_no_known_cause():
     assert at(200, range(50), range(50), backlog=Backlog(50, 0)).outlook == "waiting"
 
 
+def test_a_job_that_runs_beside_an_older_one_is_not_queued():
+    assert at(50, range(50), range(50), backlog=Backlog(47, 3, 400, 2, 1)).outlook is None
+
+
 def test_a_queued_job_goes_by_the_queue_and_not_by_its_trickle_of_reports():
     found = at(1000, range(10), range(100, 1001, 100), backlog=Backlog(90, 1, 400, 10, 1))
     assert (found.time_left_s, found.outlook) == (near(50), "waiting")

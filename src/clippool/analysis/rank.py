@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from itertools import combinations
 from typing import Any
 
@@ -22,6 +22,8 @@ from clippool.model.spare_cores import map_on_spare_cores
 MAX_JOBS = 500
 FEW_JOBS = 15  # of so many, every pair is compared in full
 PAIR_S, TASK_S = 2e-3, 1e-6  # about what a full comparison takes, and what each task adds
+
+Values = tuple[str, ...]  # of the labels that jobs are ranked within
 
 
 class Standing(msgspec.Struct, frozen=True, kw_only=True):
@@ -49,11 +51,19 @@ class Ranking(msgspec.Struct, frozen=True, kw_only=True):
     overall: list[Standing] = []
     by_group: dict[str, list[Standing]] = {}
     by_label: dict[str, "Ranking"] = {}  # in place of the rest, if the jobs were ranked within a label
+    lower_is_better: bool = False
+    lacking_metric: list[str] = []  # what `by_label` leaves out, since none of its jobs has the metric
 
-    def tables(self, title: str = "") -> list[tuple[str, list[Standing]]]:
-        found = [(title or "overall", self.overall)] if self.overall else []
-        found += [(f"{title} group {name}".lstrip(), table) for name, table in self.by_group.items()]
-        return found + [one for value, part in self.by_label.items() for one in part.tables(value)]
+    def tables(self) -> list[tuple[str, list[Standing]]]:
+        return [(title, table) for title, table, _ in self.leads()]
+
+    def leads(self, title: str = "") -> list[tuple[str, list[Standing], str]]:
+        """Each table with its title, and a sentence on who leads it and which way it ranks."""
+        own = [(title or "overall", self.overall)] if self.overall else []
+        own += [(f"{title} group {name}".lstrip(), table) for name, table in self.by_group.items()]
+        way = "lowest" if self.lower_is_better else "highest"
+        found = [(name, table, f"{lead_of(table)} ({way} first)") for name, table in own]
+        return found + [one for value, part in self.by_label.items() for one in part.leads(value)]
 
     def rows(self) -> list[dict[str, Any]]:
         """Every table's standings, as `pandas.DataFrame` takes them."""
@@ -61,9 +71,9 @@ class Ranking(msgspec.Struct, frozen=True, kw_only=True):
 
     def __str__(self) -> str:
         return "\n".join(
-            f"{title}: {'. '.join(filter(None, [lead_of(table), warning_of(table)]))}"
+            f"{title}: {'. '.join(filter(None, [lead, warning_of(table)]))}"
             + "".join(f"\n  {one.ranks:<7} {one.job}  {one.estimate:.4g}" for one in table)
-            for title, table in self.tables()
+            for title, table, lead in self.leads()
         )
 
 
@@ -87,26 +97,54 @@ def rank(
     jobs: Sequence[Evaluation],
     *,
     metric: str | None = None,
-    lower_is_better: bool = False,
-    within: str | None = None,
+    lower_is_better: bool | Collection[str] = False,
+    within: str | Sequence[str] | None = None,
     paired: bool = True,
 ) -> Ranking:
-    """Rank jobs overall and in each group. With `within`, only those with one value of that label meet."""
+    """Rank jobs overall and in each group. With `within`, only those that agree on those labels meet.
+
+    `lower_is_better` holds for all of them, or lists the labels' values that it holds for.
+    """
     if not 2 <= len(jobs) <= MAX_JOBS:
         raise Invalid(f"a ranking takes 2 to {MAX_JOBS} jobs, and has {len(jobs)}")
     name, times = Counter(one.job.id for one in jobs).most_common(1)[0]
     if times > 1:
         raise Invalid(f"{name} is given {times} times")
-    way = -1 if lower_is_better else 1
-    if within is None:
-        return _ranking(jobs, metric, way, paired, LEVEL)
-    parts: dict[str, list[Evaluation]] = {}
+    parts = _parts(jobs, [within] if isinstance(within, str) else within or ())
+    ways = _ways(parts, lower_is_better)
+    if () in parts:
+        return _ranking(jobs, metric, ways[()], paired, LEVEL)
+    having = [at for at, own in parts.items() if any(metric in (one.job.spec.metrics or ()) for one in own)]
+    ranked = having or list(parts)
+    return Ranking(
+        by_label={
+            ", ".join(at): _ranking(parts[at], metric, ways[at], paired, LEVEL / len(ranked)) for at in ranked
+        },
+        lacking_metric=[", ".join(at) for at in parts if at not in ranked],
+    )
+
+
+def _parts(jobs: Sequence[Evaluation], names: Sequence[str]) -> dict[Values, list[Evaluation]]:
+    parts: dict[Values, list[Evaluation]] = {}
     for one in jobs:
-        if within not in (labels := one.job.spec.labels or {}):
-            raise Invalid(f"{one.job.id} has no label {within!r}")
-        parts.setdefault(labels[within], []).append(one)
-    level = LEVEL / len(parts)
-    return Ranking(by_label={at: _ranking(parts[at], metric, way, paired, level) for at in sorted(parts)})
+        labels = one.job.spec.labels or {}
+        if lacking := [name for name in names if name not in labels]:
+            raise Invalid(f"{one.job.id} has no label {lacking[0]!r}")
+        parts.setdefault(tuple(labels[name] for name in names), []).append(one)
+    return {at: parts[at] for at in sorted(parts)}
+
+
+def _ways(parts: Collection[Values], lower_is_better: bool | Collection[str]) -> dict[Values, int]:
+    """For each part, 1 if its highest estimate is the best, and else -1."""
+    if not isinstance(lower_is_better, Collection):
+        return dict.fromkeys(parts, -1 if lower_is_better else 1)
+    lower = {lower_is_better} if isinstance(lower_is_better, str) else set(lower_is_better)
+    names = {at: {*at, ", ".join(at)} for at in parts}
+    if unknown := lower.difference(*names.values()):
+        raise Invalid(
+            f"lower cannot be better in {min(unknown)!r}: the jobs are not ranked within that value"
+        )
+    return {at: -1 if names[at] & lower else 1 for at in parts}
 
 
 def _shared_metric(jobs: Sequence[Evaluation]) -> str | None:
@@ -162,7 +200,7 @@ def _ranking(jobs: Sequence[Evaluation], metric: str | None, way: int, paired: b
         ]
 
     by_group = {name: table(at, [one.get(name) for one in in_groups]) for at, name in enumerate(groups)}
-    return Ranking(metric=metric, overall=table(-1, results), by_group=by_group)
+    return Ranking(metric=metric, overall=table(-1, results), by_group=by_group, lower_is_better=way < 0)
 
 
 def _least_p(found: Difference, first: int, second: int) -> float:

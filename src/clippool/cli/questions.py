@@ -31,26 +31,36 @@ def rank(
         typer.Option(metavar="KEY=VALUE", help="Also every final job with this label. Repeat it to narrow."),
     ] = None,
     within: Annotated[
-        str | None, typer.Option(metavar="LABEL", help="Rank the jobs for each value of this label apart.")
+        list[str] | None,
+        typer.Option(metavar="LABEL", help="Rank the jobs for each value of this label apart."),
     ] = None,
     lower_is_better: LowerIsBetter = False,
+    lower_in: Annotated[
+        list[str] | None, typer.Option(metavar="VALUE", help="Lower is better for this value of --within.")
+    ] = None,
     unpaired: Unpaired = False,
     as_json: AsJson = False,
 ) -> None:
     """Give each job's estimate and the range of its rank, overall and in each group."""
-    from clippool.analysis.rank import lead_of, warning_of
+    from clippool.analysis.rank import warning_of
 
     jobs = reader.read(names or (), labels_in(label or []))
     found = clippool.rank(
-        jobs, metric=reader.metric, lower_is_better=lower_is_better, within=within, paired=not unpaired
+        jobs,
+        metric=reader.metric,
+        lower_is_better=lower_is_better or lower_in or False,
+        within=within,
+        paired=not unpaired,
     )
     if as_json:
         render.print_json(found)
         return
+    if found.lacking_metric:
+        render.say(f"Not ranked, for lack of that metric: {'; '.join(found.lacking_metric)}")
     if found.metric:
         render.print_fields(None, [("metric", found.metric)])
-    for title, table in found.tables():
-        print(render.printable(f"{title}: {lead_of(table)}"))
+    for title, table, lead in found.leads():
+        print(render.printable(f"{title}: {lead}"))
         rows = (
             (
                 one.ranks,

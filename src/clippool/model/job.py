@@ -75,3 +75,4 @@ class JobPage(msgspec.Struct, frozen=True):
     jobs: list[JobSummary]
     next: str | None
     partial: bool = False  # some of the cluster did not answer, so jobs may be left out
+    unranked: dict[str, str] | msgspec.UnsetType = msgspec.UNSET  # if asked for: see `choosing.left_out`

@@ -26,11 +26,11 @@ class _Question(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
 
 
 class RankRequest(_Question, frozen=True, kw_only=True):
-    """With `within`, only jobs that have the same value for that label are ranked against each other."""
+    """With `within`, only jobs that agree on those labels are ranked against each other."""
 
     jobs: Annotated[list[str], msgspec.Meta(min_length=2, max_length=MAX_JOBS)]
-    within: str | None = None
-    lower_is_better: bool = False
+    within: str | Annotated[list[str], msgspec.Meta(max_length=100)] | None = None
+    lower_is_better: bool | list[str] = False
 
     def of(self, jobs: list[Evaluation]) -> Ranking:
         return rank(

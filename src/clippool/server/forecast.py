@@ -17,6 +17,7 @@ MIN_FLOW_S = 10  # reports that have kept coming for so long show that the time 
 MIN_STALL_S, STALL_PAUSES = 60, 5
 
 Floats = NDArray[np.float64]
+TRICKLE = 0.1  # a job that gets less than this share of its team's pace still counts as queued
 
 
 class Moment(NamedTuple):
@@ -99,7 +100,8 @@ def forecast(spec: Spec, reports: Reports, now: Moment) -> Forecast:
     ):  # its own pace may be that of its time in the queue
         queued_s = backlog.ahead / rate
         found = Forecast(queued_s + (to_do if backlog.ahead else pace.work) / rate + backlog.draining_s)
-    if backlog.ahead:
+    is_trickle = pace.seconds is not None and to_do < TRICKLE * backlog.shards_per_s * pace.seconds.sum()
+    if backlog.ahead and (is_trickle or not backlog.running):
         text = f"It is queued behind {backlog.ahead:,} of other jobs' shards."
         found = found._replace(outlook="waiting", outlook_text=text)
     elif backlog.undealt and not backlog.running:

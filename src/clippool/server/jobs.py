@@ -11,6 +11,7 @@ from typing import get_args
 from msgspec.structs import replace
 
 from clippool.model import labels_filter, limits
+from clippool.model.choosing import left_out
 from clippool.model.codec import from_json, to_json
 from clippool.model.errors import Conflict, Forbidden, Invalid, Overloaded, Unavailable
 from clippool.model.grants import why_ended
@@ -22,7 +23,7 @@ from clippool.model.tokens import may_report, why_not_theirs
 from clippool.model.views import Close, FailedAttempt, Noted, Redo
 from clippool.protocol.job.outcome import without_unused
 from clippool.protocol.job.verdicts import teams_request
-from clippool.protocol.reports.reruns import with_reruns
+from clippool.protocol.reports.reruns import have_failed, with_reruns
 from clippool.protocol.reports.values import Closed, Entry, Search
 from clippool.reducer.jobs import owner_of
 from clippool.reducer.listing import page_json
@@ -202,7 +203,15 @@ def routes(reducer: Reducer, reading: JobReader, access: Access) -> list[Route]:
         later = await jobs.record_failure(
             job_id, failure, one.generation, dry_run=one.dry_run, presence=request.presence
         )
-        return Response(to_json(Noted(later)), 202)
+        return Response(to_json(Noted(later, await is_late(job_id, one.shard))), 202)
+
+    async def is_late(job_id: str, shard: int) -> bool:
+        """Whether a job that carries this one on would take the shard's rerun for its first run."""
+        if not isinstance(found := await jobs.find(job_id), Closed) or found.failed is None:
+            return False
+        result = (await jobs.decoded(found)).result
+        is_whole = result and shard in result.counted and shard not in result.short
+        return not (is_whole or have_failed(found.failed, found.spec.shards)[shard])
 
     async def counted(request: Request) -> Response:
         closed = await reading.with_reports(job_id := request.params["id"])
@@ -251,7 +260,10 @@ def routes(reducer: Reducer, reading: JobReader, access: Access) -> list[Route]:
             return Response(to_json(await rollout_reads.with_rollouts(reducer, explanation)))
 
     async def page(request: Request) -> Response:
-        return Response(await page_json(await access.page(request.caller, _search(request))))
+        found = await access.page(request.caller, _search(request))
+        if request.number("unranked", 0, 0, 1):
+            found = replace(found, unranked=left_out(found.jobs))
+        return Response(await page_json(found))
 
     unguarded = [
         Route("GET", "/v1/jobs/{id}", ("read", "submit"), read, query=("wait",)),
@@ -273,7 +285,7 @@ def routes(reducer: Reducer, reading: JobReader, access: Access) -> list[Route]:
         Route("GET", "/v1/jobs/{id}/shards/{shard}", ("read", "submit"), explain, bulky=True),
         Route("GET", "/v1/jobs/{id}/shards", ("read", "submit"), explain_task, bulky=True, query=("name",)),
         *rollout_reads.routes(reducer, reading),
-        Route("GET", "/v1/jobs", "read", page, bulky=True, query=_FILTERS),
+        Route("GET", "/v1/jobs", "read", page, bulky=True, query=(*_FILTERS, "unranked")),
         *access.routes(),
         *Questions(reducer, reading, access).routes(),
     ]

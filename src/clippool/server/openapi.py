@@ -239,6 +239,7 @@ _PARAMETERS: dict[str, Json] = {
     "until": {"type": "string", "format": "date-time", "description": "Accepted before this time."},
     "search": {"type": "string", "description": "Part of the job's id, in any case."},
     "owner": {"type": "string", "description": "The name of the token that submitted the job."},
+    "unranked": {"type": "integer", "description": "With 1, say which of these jobs a ranking leaves out."},
 }
 _TOKEN_ERRORS = {
     401: "The token is missing, unknown or expired",

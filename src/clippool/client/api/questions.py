@@ -10,6 +10,7 @@ from typing import Any
 from clippool.analysis.evaluation import Evaluation, Singles
 from clippool.analysis.rank import MAX_JOBS
 from clippool.client.errors import body_of
+from clippool.model.choosing import left_out
 from clippool.model.codec import from_json
 from clippool.model.errors import Expired, Invalid, NotFound, Unavailable
 from clippool.model.job import JobSummary
@@ -74,9 +75,9 @@ async def with_labels(client: Client, jobs: Iterable[str], labels: Mapping[str, 
         final, running, incomplete = await asyncio.gather(
             *(_listed(client, labels, status) for status in ("final", "running", "incomplete"))
         )
-        replaced = _replaced(final, incomplete) if len(final) <= MAX_JOBS else set()
-        found |= dict.fromkeys(one.id for one in final if one.id not in replaced)
-        if others := [one for one in (*running, *incomplete) if one.id not in replaced]:
+        unranked = left_out([*final, *running, *incomplete]) if len(final) <= MAX_JOBS else {}
+        found |= dict.fromkeys(one.id for one in final if one.id not in unranked)
+        if others := [one for one in (*running, *incomplete) if unranked.get(one.id) != "replaced"]:
             named = ", ".join(f"{one.id} ({one.status})" for one in others[:MAX_NAMED])
             log.warning(
                 "left out %d job(s) with these labels and no estimate, such as %s", len(others), named
@@ -96,13 +97,4 @@ async def _listed(client: Client, labels: Mapping[str, str], status: str) -> lis
         found += page.jobs
         if not (cursor := page.next):
             break
-    return found
-
-
-def _replaced(final: list[JobSummary], incomplete: list[JobSummary]) -> set[str]:
-    """The jobs that a final one carries on with `from_job`, under the same labels."""
-    by_id, found = {one.id: one for one in (*final, *incomplete)}, set[str]()
-    for one in final:
-        while (source := by_id.get(one.from_job or "")) and source.labels == one.labels:
-            found.add((one := by_id.pop(source.id)).id)
     return found

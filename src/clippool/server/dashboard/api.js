@@ -5,8 +5,11 @@ const SIGN_IN_KEY = "clippool-sign-in";
 const TIMEOUT_MS = 10_000;
 const POST_TIMEOUT_MS = 120_000;
 const MAX_CACHED_JOBS = 100;
+export const MAX_REPORTS_LOADED_UNASKED = 200_000;
+export const REPORTS_TIMEOUT_MS = 120_000;
 
 const closedJobs = new Map();
+export const crews = new Map(); // by final job, the names of the workers that it counted
 
 // A peek pools a whole job, so peeks get at most this share of the time that a page is open, unless that would
 // leave them old. A slow one may only have met a paused node.
@@ -51,6 +54,7 @@ export function forgetToken() {
   sessionStorage.removeItem(TOKEN_KEY);
   sessionStorage.removeItem(SIGN_IN_KEY);
   closedJobs.clear();
+  crews.clear();
 }
 
 export const get = (path, timeoutMs = TIMEOUT_MS, parse = JSON.parse) => call(path, {}, timeoutMs, parse);

@@ -3,7 +3,7 @@
 // A page is {load, draw}. `load` fetches into the page's own state, and `draw` makes elements of it, which are
 // patched into the document. Both get a `view`: the cluster as last seen, and what the reader has opened.
 
-import { Problem, forgetToken, get, hasToken, setToken, signInId } from "./api.js";
+import { Problem, forgetToken, get, hasToken, isGone, setToken, signInId } from "./api.js";
 import { comparisonPage } from "./comparison.js";
 import { html, present } from "./dom.js";
 import { jobPage } from "./job.js";
@@ -108,9 +108,9 @@ function open() {
   if (cluster) claimAddress();
   const fresh = { page: pageOf(location.hash), shown: new Map(), top: 0 };
   const { page, shown, top } = places.get(key) ?? fresh;
-  let left = false;
+  let [left, isWithdrawn] = [false, false];
   const view = { cluster, isLost: lostWith !== null, shown, hasLeft: () => left };
-  redraw = view.redraw = () => left || patchKeepingFocus(main, present(page.draw(view)));
+  redraw = view.redraw = () => left || patchKeepingFocus(main, isWithdrawn ? [] : present(page.draw(view)));
   leave = () => {
     if (!left && page.isList) places.set(key, { page, shown, top: scrollY });
     if (places.size > MAX_PLACES) places.delete(places.keys().next().value);
@@ -152,7 +152,16 @@ function open() {
     }
   }
   async function loadPage() {
-    if (await page.load(view)) view.redraw();
+    const wasWithdrawn = isWithdrawn;
+    let hasChanged = false;
+    try {
+      [hasChanged, isWithdrawn] = [await page.load(view), false];
+    } catch (error) {
+      isWithdrawn ||= isGone(error);
+      throw error;
+    } finally {
+      if (hasChanged || isWithdrawn !== wasWithdrawn) view.redraw();
+    }
   }
   keepFresh(loadCluster);
   keepFresh(loadPage);
@@ -186,7 +195,12 @@ byId("sign-out").addEventListener("click", () => {
   forgetToken();
   open();
 });
-addEventListener("hashchange", open);
+main.tabIndex = -1;
+addEventListener("hashchange", () => {
+  const hadFocus = main.contains(document.activeElement);
+  open();
+  if (hadFocus && hasToken()) main.focus({ preventScroll: true });
+});
 let width = innerWidth;
 addEventListener("resize", () => {
   if (width !== (width = innerWidth)) redraw();

@@ -1,17 +1,35 @@
 // Final jobs that counted a worker who has been banned or convicted since.
 
+import { MAX_REPORTS_LOADED_UNASKED, REPORTS_TIMEOUT_MS, crews, get, isGone, rationed } from "./api.js";
 import { html, jobLink, notice, quiet, warning } from "./dom.js";
 import { getWorkers } from "./workers.js";
 
 const isBarred = ({ standing, closed_jobs }) => standing === "banned" || closed_jobs.length;
 const quoted = (word) => (/^[\w@%+=:,./-]+$/.test(word) ? word : `'${word.replaceAll("'", `'"'"'`)}'`);
 
+const crewOf = (reports) => new Set(reports.flatMap(({ worker, others }) => [worker, ...(others ?? [])]));
+
 // The cluster lists only the recent jobs that have a task. A job's `reports` show a banned worker in any other.
-export function barredIn({ workers }, id, reports = []) {
-  const ran = (name) => reports.some(({ worker, others }) => worker === name || others?.includes(name));
+export function barredIn({ workers }, id, reports) {
+  if (reports && !crews.has(id)) crews.set(id, crewOf(reports));
+  const ran = (name) => crews.get(id)?.has(name);
   const counted = workers.filter((one) => one.closed_jobs.includes(id) || (one.standing === "banned" && ran(one.name)));
   return [...new Set(counted.map(({ name }) => name))];
 }
+
+// Gives a function that reads these final jobs' reports, each once, if any worker is banned.
+export const crewLoader = () =>
+  rationed(async (view, { workers }, jobs) => {
+    if (!workers.some(({ standing }) => standing === "banned")) return false;
+    for (const { id, shards } of jobs) {
+      if (view.hasLeft() || crews.has(id) || shards > MAX_REPORTS_LOADED_UNASKED) continue;
+      const asked = get(`jobs/${encodeURIComponent(id)}/reports`, REPORTS_TIMEOUT_MS);
+      const answer = await asked.catch((problem) => isGone(problem) && { reports: [] });
+      if (!answer) return false;
+      if (barredIn({ workers }, id, answer.reports).length) view.redraw();
+    }
+    return false;
+  });
 
 // `refresh` redraws only on a change, since a large job's page is slow to draw.
 export function barredWorkers() {
@@ -20,7 +38,7 @@ export function barredWorkers() {
     const before = JSON.stringify(fleet);
     const { workers, partial } = await getWorkers(fleet.workers).catch(() => ({ ...fleet, partial: true }));
     const barred = workers.filter(isBarred).map(({ name, standing, closed_jobs }) => ({ name, standing, closed_jobs }));
-    Object.assign(fleet, { workers: barred, partial, isKnown: !partial });
+    Object.assign(fleet, { workers: barred, names: barred.map(({ name }) => name), partial, isKnown: !partial });
     if (JSON.stringify(fleet) !== before) view.redraw();
   }
   return fleet;
@@ -35,7 +53,7 @@ function advice([id, names]) {
   ];
 }
 
-export function barredCard(fleet, ids, reports = []) {
+export function barredCard(fleet, ids, reports) {
   const found = ids.map((id) => [id, barredIn(fleet, id, reports)]).filter(([, names]) => names.length);
   if (!found.length) return fleet.partial && warning("Part of the cluster does not answer, so a later ban may not show.");
   return notice(

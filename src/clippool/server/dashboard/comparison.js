@@ -1,6 +1,7 @@
 // The page that compares two final jobs.
 
-import { barredCard, barredWorkers } from "./barred.js";
+import { getJob, isGone } from "./api.js";
+import { barredCard, barredWorkers, crewLoader } from "./barred.js";
 import { card, count, figure, html, inParts, jobLink, notice, quiet, short, sizeOf, span, table } from "./dom.js";
 import { tile } from "./figures.js";
 import { intervalBars } from "./plots.js";
@@ -76,8 +77,16 @@ function findingCards(view, { comparison, method, finding, group_findings, metri
 export function comparisonPage(query) {
   const jobs = ["a", "b"].map((name) => query.get(name)?.trim());
   const [isAsked, compared, fleet] = [jobs.every(Boolean), question("compare"), barredWorkers()];
-  const load = async (view) =>
-    isAsked && Promise.all([compared.ask(view, { jobs, ...commonOptions(query) }), fleet.refresh(view)]);
+  const loadCrews = crewLoader();
+  async function load(view) {
+    if (!isAsked) return false;
+    const finding = jobs.map((id) => getJob(id).catch((problem) => ({ status: isGone(problem) && "gone" })));
+    const [, ...found] = await Promise.all([fleet.refresh(view), ...finding]);
+    const finals = found.filter(({ status }) => status === "final");
+    loadCrews(view, fleet, finals.map(({ id, spec }) => ({ id, shards: spec.shards })));
+    await compared.ask(view, { jobs, ...commonOptions(query) }, [found.map(({ status }) => status), fleet.names]);
+    return true;
+  }
   const field = (name) => textField(query, name, `Job ${name.toUpperCase()}`, { required: "", class: "wide" });
   const draw = (view) => [
     card("Compare two jobs", optionsForm("compare", query, "Compare", field("a"), field("b"))),

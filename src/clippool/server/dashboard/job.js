@@ -1,6 +1,6 @@
 // One job's page.
 
-import { OLD_LOOK_MS, get, getJob, look, rationed } from "./api.js";
+import { OLD_LOOK_MS, get, getJob, look, rationed, MAX_REPORTS_LOADED_UNASKED, REPORTS_TIMEOUT_MS } from "./api.js";
 import { barredCard, barredIn, barredWorkers } from "./barred.js";
 import { MAX_ROWS, ago, badge, button, card, count, html, idsIn, inParts, labelBadges, notice, quiet } from "./dom.js";
 import { shardLabel, short, sizeOf, table, time, warning, withCode } from "./dom.js";
@@ -10,8 +10,6 @@ import { intervalPlot } from "./plots.js";
 import { shardsPart } from "./shards.js";
 import { stopCard } from "./stop.js";
 
-const MAX_REPORTS_LOADED_UNASKED = 200_000;
-const REPORTS_TIMEOUT_MS = 120_000;
 const FIRST_REPORTS = 20;
 const FIRST_WORKERS = 30;
 
@@ -152,8 +150,9 @@ export function jobPage(id) {
 
   async function load(view) {
     if (job?.status === "final") loadFleet(view);
-    if (job?.result) return false;
+    const [wasClosed, labels] = [job?.result, JSON.stringify(job?.labels)];
     job = await getJob(id);
+    if (wasClosed) return JSON.stringify(job.labels) !== labels;
     if (job.progress) loadPeek(view);
     await refreshAnswer();
     if (job.status === "final") {

@@ -1,19 +1,21 @@
 // The first page: jobs and the search among them, nodes, and the workers that need a look.
 
 import { OLD_LOOK_MS, get, getJob, getJobs, look, rationed } from "./api.js";
-import { barredIn } from "./barred.js";
+import { barredIn, crewLoader } from "./barred.js";
 import { ago, badge, card, count, figure, html, inParts, jobLink, labelBadges, percent, quiet } from "./dom.js";
 import { PHONE, PHONE_ROWS, scaleOf, span, table, time, warning, whole, withCode } from "./dom.js";
 import { leastCoverage } from "./figures.js";
 import { historyCard } from "./history.js";
 import { nodesCard } from "./nodes.js";
-import { FLEET_IS_PARTIAL, getWorkers, isTroubled, standingBadge } from "./workers.js";
+import { FLEET_IS_PARTIAL, distinctWorkers, getWorkers, isTroubled, standingBadge } from "./workers.js";
 
 const JOBS_PER_PAGE = 50;
 const JOBS_IN_HISTORY = 500;
 const RUNNING_JOBS_PEEKED = 200;
 const FIRST_WORKERS = 6;
 const FILTERS = ["search", "label", "status", "days"];
+
+const finalsIn = ({ jobs }) => jobs.filter(({ status }) => status === "final");
 
 // `looks` has the latest look at each running job.
 function workersCard(view, jobs, looks, fleet) {
@@ -37,7 +39,7 @@ function workersCard(view, jobs, looks, fleet) {
   const ofJobs = [...found.values()].sort((a, b) => b.ids.length - a.ids.length);
   // What can still be stopped comes first, and mere doubts about the fleet last.
   const rows = [
-    ...fleet.workers.filter(isTroubled).map((worker) => ({
+    ...distinctWorkers(fleet.workers.filter(isTroubled)).map((worker) => ({
       key: `${worker.name} ${worker.task ?? ""} ${worker.team ?? ""}`,
       place: ["banned", "convicted"].includes(worker.standing) ? 1 : 4,
       cells: [worker.name, standingBadge(worker), html("a", { href: "#/workers" }, "across jobs")],
@@ -61,7 +63,7 @@ function workersCard(view, jobs, looks, fleet) {
   );
 }
 
-function jobRow(job, progress, { fleet, looks }, query) {
+function jobRow(job, progress, { fleet, looks, unranked }, query) {
   const peek = progress && !progress.waiting_for ? looks.get(job.id)?.peek : null;
   const waitingFor = progress?.waiting_for ?? peek?.outlook_text;
   const coverage = progress ? leastCoverage(progress) : Math.min(job.coverage, job.rollout_coverage ?? 1);
@@ -75,7 +77,7 @@ function jobRow(job, progress, { fleet, looks }, query) {
       badge(job.status),
       peek?.outlook && badge(peek.outlook, "warn"),
       job.stopped_at && quiet(`stopped at ${count(job.stopped_at, "shard")}`),
-      barredIn(fleet, job.id).length && badge("needs a redo", "bad"),
+      barredIn(fleet, job.id).length && (unranked?.[job.id] === "replaced" ? badge("replaced", "") : badge("needs a redo", "bad")),
     ],
     job.coverage === null ? "unknown" : [meter, isBound && "up to ", percent(coverage)],
     whole(job.shards),
@@ -93,7 +95,7 @@ function jobsCard(page, jobs, known, query, isFiltered) {
   };
   const progressOf = new Map(jobs.map(({ id, progress }) => [id, progress]));
   const rows = page.jobs.map((job) => jobRow(job, job.status === "running" ? progressOf.get(job.id) : null, known, query));
-  const finals = page.jobs.filter(({ status }) => status === "final");
+  const mayRank = finalsIn(page).length > 1 || page.next || query.has("cursor");
   const search = new URLSearchParams([...query].filter(([name]) => !["cursor", "status"].includes(name)));
   const none = isFiltered
     ? quiet("None matches.")
@@ -101,7 +103,7 @@ function jobsCard(page, jobs, known, query, isFiltered) {
   return card(
     "Jobs",
     page.partial && warning("Part of the cluster did not answer, so some jobs may be left out."),
-    isFiltered && finals.length > 1 && html("a", { href: `#/rank?${search}` }, "Rank these jobs"),
+    isFiltered && mayRank && html("a", { href: `#/rank?${search}` }, "Rank these jobs"),
     rows.length ? table(["Job", "Status", "Coverage", "Shards", "Estimate", "95% interval", "Accepted"], rows) : none,
     html("nav", {}, query.has("cursor") && link(null, "Newest"), page.next && link(page.next, "Older")),
   );
@@ -112,7 +114,7 @@ export function overviewPage(query) {
   const hasHistory = query.get("label") && (query.get("status") || "final") === "final";
   let [page, history, jobs] = [null, null, []];
   let fleet = { workers: [], partial: false };
-  const looks = new Map();
+  const [looks, loadCrews] = [new Map(), crewLoader()];
 
   const loadRunning = rationed(async (view) => {
     const running = await get(`jobs?status=running&limit=${RUNNING_JOBS_PEEKED}`).catch(() => null);
@@ -144,7 +146,7 @@ export function overviewPage(query) {
 
   async function loadJobs(view) {
     [page, history] = await Promise.all([
-      getJobs(query, { limit: PHONE.matches ? PHONE_ROWS : JOBS_PER_PAGE, cursor: query.get("cursor") }),
+      getJobs(query, { limit: PHONE.matches ? PHONE_ROWS : JOBS_PER_PAGE, cursor: query.get("cursor"), unranked: 1 }),
       hasHistory && getJobs(query, { limit: JOBS_IN_HISTORY, status: "final" }),
     ]);
     view.redraw();
@@ -156,6 +158,7 @@ export function overviewPage(query) {
   async function load(view) {
     const loadingFleet = loadFleet(view);
     await loadJobs(view).finally(() => loadingFleet);
+    loadCrews(view, fleet, finalsIn(page));
     return true;
   }
   const draw = (view) => [
@@ -163,7 +166,7 @@ export function overviewPage(query) {
       view.cluster &&
       html("div", { class: "columns" }, nodesCard(view), (page || fleet.partial) && workersCard(view, jobs, looks, fleet)),
     history?.jobs?.length && historyCard(view, query.getAll("label"), history),
-    page && jobsCard(page, jobs, { fleet, looks }, query, isFiltered),
+    page && jobsCard(page, jobs, { fleet, looks, unranked: page.unranked }, query, isFiltered),
   ];
   return { load, draw, showsNodes: true, isList: true };
 }

@@ -3,12 +3,12 @@
 import { post } from "./api.js";
 import { html, notice, quiet, withCode } from "./dom.js";
 
-// `ask` calls again only for another question, or if the node was too busy for the last.
+// `ask` calls again only for another question, for other `facts` behind it, or if the node was too busy for the last.
 export function question(path) {
   let asked = null;
   const state = { answer: null, problem: null, ask, note };
-  async function ask(view, body) {
-    if (JSON.stringify(body) === asked) return;
+  async function ask(view, body, facts) {
+    if (JSON.stringify([body, facts]) === asked) return;
     Object.assign(state, { answer: null, problem: null });
     view.redraw();
     try {
@@ -17,7 +17,7 @@ export function question(path) {
       if ([0, 401, 429].includes(error.status) || error.status > 500) throw error;
       state.problem = error.message;
     }
-    asked = JSON.stringify(body);
+    asked = JSON.stringify([body, facts]);
   }
   function note() {
     return state.problem ? notice("No answer", html("p", {}, withCode(state.problem))) : quiet("Working it out…");

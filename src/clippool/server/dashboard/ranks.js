@@ -1,37 +1,54 @@
 // A table of one label by another, with each job's range of ranks in its column.
 
 import { getJobs } from "./api.js";
-import { barredCard, barredWorkers } from "./barred.js";
-import { badge, card, count, figure, html, inParts, labelOf, quiet, table, varyingLabels, warning } from "./dom.js";
+import { barredCard, barredWorkers, crewLoader } from "./barred.js";
+import { badge, card, count, figure, html, inParts, jobLink, labelOf, quiet, table, varies, varyingLabels, warning } from "./dom.js";
 import { checkbox, commonOptions, optionsForm, question } from "./question.js";
 
 const JOBS_LISTED = 500;
 const MAX_JOBS = 200;
 const MAX_NAMED = 3;
 const FIRST_ROWS = 50;
+const LOWER_IN = "lower-in:"; // and a column's name, in the page's address
 const UNEVEN =
   "Jobs in one column have different numbers of tasks, so their estimates do not compare. " +
   "Paired jobs are ranked only on the tasks that both have.";
 
 const distinct = (values) => [...new Set(values)];
-const cellOf = (job, { rows, columns }) => [rows ? labelOf(job, rows) : job.id, columns && labelOf(job, columns)];
+const REASONS = { replaced: "A later job carries it on.", running: "It is still running." };
 
-// The newest job of each cell. A job that lacks one of the labels has no cell.
-function newest(jobs, axes) {
-  const placed = jobs.filter((job) => !cellOf(job, axes).includes(undefined));
-  return [...Map.groupBy(placed, (job) => JSON.stringify(cellOf(job, axes))).values()].map(([first]) => first);
-}
+const groups = (jobs, keyOf) => [...Map.groupBy(jobs, (job) => JSON.stringify(keyOf(job))).values()];
+const cellOf = (job, { rows, within }) => [rows ? labelOf(job, rows) : job.id, ...within.map((name) => labelOf(job, name))];
 
-// Until the reader chooses, the columns are those in which the most jobs have a rival.
+// A condition is a label, such as a benchmark or a seed, that varies within a row and that rows share. Jobs meet
+// only if they agree on every condition, or a lead could be that of an easier benchmark.
 function axesOf(query, jobs) {
   const names = varyingLabels(jobs);
   const rows = query.get("rows") ?? (names.includes("model") ? "model" : "");
-  function rivals(columns) {
-    const byColumn = Map.groupBy(newest(jobs, { rows, columns }), (job) => cellOf(job, { columns })[1]);
-    return [...byColumn.values()].filter((own) => own.length > 1).flat().length;
+  function variesWithin(name, other) {
+    const having = jobs.filter((job) => labelOf(job, name) !== undefined && labelOf(job, other) !== undefined);
+    return groups(having, (job) => labelOf(job, other)).some((own) => varies(own, (job) => labelOf(job, name)));
   }
-  const choices = ["", ...names.filter((name) => name !== rows)];
-  return { rows, columns: query.get("columns") ?? choices.reduce((a, b) => (rivals(b) > rivals(a) ? b : a)) };
+  const conditions = names.filter((name) => variesWithin(name, rows) && variesWithin(rows, name));
+  const columns = query.get("columns") ?? conditions[0] ?? "";
+  return { rows, columns, within: distinct([columns, ...conditions]).filter(Boolean) };
+}
+
+// The newest job of each cell, and why each of the others is left out. The node has chosen as `clippool rank` does.
+function choose(page, query) {
+  const leftOut = new Map(Object.entries(page.unranked).map(([id, why]) => [id, REASONS[why] ?? `It is ${why}.`]));
+  const remaining = () => page.jobs.filter(({ id }) => !leftOut.has(id));
+  const [names, axes] = [varyingLabels(remaining()), axesOf(query, remaining())];
+  for (const job of remaining())
+    if (cellOf(job, axes).includes(undefined)) leftOut.set(job.id, "It lacks a label of the rows or the columns.");
+  for (const [newest, ...older] of groups(remaining(), (job) => cellOf(job, axes)))
+    for (const { id } of older) leftOut.set(id, `${newest.id} is newer, and has the same cell.`);
+  return { names, axes, leftOut, jobs: remaining() };
+}
+
+function leftOutCard(view, leftOut) {
+  const rows = [...leftOut].map(([id, why]) => ({ key: id, cells: [jobLink(id), why] }));
+  return rows.length && card("Left out", inParts(view, "left out", rows, FIRST_ROWS, (some) => table(["Job", "Why"], some)));
 }
 
 function axisField(name, label, none, names, chosen) {
@@ -39,9 +56,10 @@ function axisField(name, label, none, names, chosen) {
   return html("label", {}, label, html("select", { name }, distinct(["", ...names, chosen]).map(option)));
 }
 
-function columnsOf({ by_label, overall, by_group, metric }) {
+function columnsOf({ by_label, overall, by_group, metric, lower_is_better }) {
+  const way = lower_is_better ? "lowest first" : "highest first";
   if (!overall.length) return Object.entries(by_label).map(([title, one]) => ({ ...columnsOf(one)[0], title }));
-  return [["Overall", overall], ...Object.entries(by_group)].map(([title, standings]) => ({ title, standings, metric }));
+  return [["Overall", overall], ...Object.entries(by_group)].map(([title, standings]) => ({ title, standings, metric, way }));
 }
 
 function compareLink(query, metric, a, b, text) {
@@ -86,10 +104,12 @@ function ranksCard(view, heading, columns, nameOf) {
   );
 }
 
+const lowerIn = (query) => [...query.keys()].filter((key) => key.startsWith(LOWER_IN)).map((key) => key.slice(LOWER_IN.length));
+
 export function ranksPage(query) {
-  const [ranked, fleet] = [question("rank"), barredWorkers()];
+  const [ranked, fleet, loadCrews] = [question("rank"), barredWorkers(), crewLoader()];
   const isAsked = ["label", "search", "rows"].some((name) => query.has(name));
-  let page, running, axes, jobs;
+  let page, names, axes, leftOut, jobs;
 
   function whyNot() {
     if (!isAsked) return "Search above for the jobs to rank, as by a sweep's label, or choose the rows and columns.";
@@ -98,21 +118,25 @@ export function ranksPage(query) {
   }
 
   async function load(view) {
-    [page, running] = await Promise.all(["final", "running"].map((status) => getJobs(query, { limit: JOBS_LISTED, status })));
-    jobs = newest(page.jobs, (axes = axesOf(query, page.jobs)));
-    const options = { within: axes.columns || null, lower_is_better: query.has("lower"), ...commonOptions(query) };
-    return whyNot() || Promise.all([ranked.ask(view, { jobs: jobs.map(({ id }) => id), ...options }), fleet.refresh(view)]);
+    const [listed] = await Promise.all([getJobs(query, { limit: JOBS_LISTED, status: "", unranked: 1 }), fleet.refresh(view)]);
+    ({ names, axes, leftOut, jobs } = choose((page = listed), query));
+    if (whyNot()) return true;
+    loadCrews(view, fleet, jobs);
+    const options = { within: axes.within, lower_is_better: query.has("lower") || lowerIn(query), ...commonOptions(query) };
+    await ranked.ask(view, { jobs: jobs.map(({ id }) => id), ...options }, [jobs.map(({ labels }) => labels), fleet.names]);
+    return true;
   }
 
   function answerCards(view) {
     const nameOf = ({ job, labels }) => (axes.rows ? labels[axes.rows] : job);
     const columns = columnsOf(ranked.answer)
       .filter(({ standings }) => standings?.length)
-      .map((one) => ({ ...one, title: one.metric ? `${one.title} (${one.metric})` : one.title }));
+      .map((one) => ({ ...one, title: `${one.title} (${[one.metric, one.way].filter(Boolean).join(", ")})` }));
     const sizes = new Map(jobs.map(({ id, shards }) => [id, shards]));
     const isUneven = ({ standings }) => distinct(standings.map(({ job }) => sizes.get(job))).length > 1;
     return [
       columns.some(isUneven) && warning(UNEVEN),
+      ranked.answer.lacking_metric.length && warning(`Not ranked, for lack of that metric: ${ranked.answer.lacking_metric.join("; ")}.`),
       barredCard(fleet, jobs.map(({ id }) => id)),
       leadsCard(view, query, columns, nameOf),
       ranksCard(view, axes.rows || "Job", columns, nameOf),
@@ -121,22 +145,27 @@ export function ranksPage(query) {
 
   function draw(view) {
     if (!page) return [];
-    const [names, others, why] = [varyingLabels(page.jobs), page.jobs.length - jobs.length, whyNot()];
+    const why = whyNot();
+    const having = (status) => Object.values(page.unranked).filter((one) => one === status).length;
+    const [running, incomplete] = ["running", "incomplete"].map(having);
+    const parts = distinct([...Object.keys(ranked.answer?.by_label ?? {}), ...lowerIn(query)]);
     const fields = [
       axisField("rows", "Rows", "Each job", names, axes.rows),
       axisField("columns", "Columns", "The jobs' groups", names, axes.columns),
       checkbox(query, "lower", "Lower is better"),
+      parts.length && html("div", { class: "options" }, parts.map((name) => checkbox(query, LOWER_IN + name, `Lowest first in ${name}`))),
     ];
     const top = card(
       "Rank jobs",
       page.partial && warning("Part of the cluster did not answer, so some jobs may be left out."),
-      page.next && warning(`Only the latest ${JOBS_LISTED} final jobs are looked at.`),
-      isAsked && running.jobs.length && warning(`Still running, and so not ranked: ${count(running.jobs.length, "job")}.`),
+      page.next && warning(`Only the latest ${JOBS_LISTED} jobs are looked at.`),
+      isAsked && running && warning(`Still running, and so not ranked: ${count(running, "job")}.`),
+      isAsked && incomplete && warning(`Incomplete, and so not ranked: ${count(incomplete, "job")}.`),
       optionsForm("rank", query, "Rank", fields),
       quiet(why || `${count(jobs.length, "final job")}.`),
-      !why && others && quiet(`Left out: ${count(others, "job")} without these labels, or with a newer job in the same cell.`),
+      isAsked && leftOut.size && quiet(`Left out: ${count(leftOut.size, "job")}, as listed below.`),
     );
-    return [top, !why && (ranked.answer ? answerCards(view) : ranked.note())];
+    return [top, !why && (ranked.answer ? answerCards(view) : ranked.note()), isAsked && leftOutCard(view, leftOut)];
   }
   return { load, draw, isList: true };
 }

@@ -23,6 +23,10 @@ const rankOf = ({ standing }) => Object.keys(STANDINGS).indexOf(standing);
 export const isTroubled = ({ standing }) => ["bad", "warn"].includes(STANDINGS[standing]);
 export const standingBadge = ({ standing }) => badge(standing, STANDINGS[standing]);
 
+// The fleet has an entry for each task of a worker. This keeps the first, which has its worst standing.
+export const distinctWorkers = (workers) =>
+  [...Map.groupBy(workers, ({ name, team }) => JSON.stringify([name, team])).values()].map(([first]) => first);
+
 export const FLEET_IS_PARTIAL =
   "Part of the cluster does not answer, so workers may be left out, and some are shown as last seen.";
 
@@ -61,7 +65,7 @@ export function workersPage() {
         "Workers",
         fleet.workers.length
           ? quiet(
-              `${count(fleet.workers.filter((worker) => worker.live).length, "worker")} live. The worst standing comes first.`,
+              `${count(distinctWorkers(fleet.workers.filter(({ live }) => live)).length, "worker")} live. The worst standing comes first.`,
             )
           : !fleet.partial && quiet("None. Start one with ", html("code", {}, "clippool worker"), "."),
         fleet.partial && warning(FLEET_IS_PARTIAL),
