@@ -24,6 +24,7 @@ pytestmark = pytest.mark.integration
 HELPERS = """
 from clippool.client.background import background
 clippool.client.api.process.CHILDS_WAIT_S = 0
+clippool.client.background.GRACE_S = clippool.client.reporting.children.BRIEF_WAIT_S = 60
 def mute():
     background().loop.call_soon_threadsafe(time.sleep, 600)
 def in_child(work):

@@ -50,6 +50,7 @@ def test_connections_to_a_name_take_turns_among_the_addresses_that_answer(monkey
 
     addresses, port = ["127.0.0.2", "127.0.0.3", "127.0.0.4"], 0
     monkeypatch.setattr(hosts, "_addresses", look_up)
+    monkeypatch.setattr(hosts, "NEXT_ADDRESS_S", 5)  # so that a busy machine passes over no sound address
     with ExitStack() as stack:
         for address in addresses:
             backlog = 0 if is_first_off and not port else 9

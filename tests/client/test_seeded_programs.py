@@ -116,4 +116,5 @@ async def test_every_item_is_saved_or_refused_or_still_in_a_spool(nodes, tmp_pat
     # A named spool keeps refused items too. A program that is killed has only logged its last refusals.
     heard = () if is_named else cluster.ended["raised"] if cluster.ended["is_closed"] else cluster.refused
     assert cluster.saved.union(heard) == set(range(cluster.ended["taken"]))
-    assert not list((tmp_path if is_named else spools).iterdir())
+    left = {path.suffix for path in (tmp_path if is_named else spools).iterdir()}
+    assert left <= {".new"}  # a kill may come while a file is being made

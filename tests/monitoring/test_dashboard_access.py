@@ -49,9 +49,10 @@ def test_nothing_of_a_sign_in_reaches_the_next_reader(page, cluster, name):
     red, blue = make_token(cluster, "board-first"), make_token(cluster, "board-next")
     with clippool.Client(cluster.urls, red) as client:
         finish(client, name, 100)
-    sign_in(page, cluster, f"?search={name}", red)
+    page.add_init_script("AbortSignal.timeout = () => undefined")
     held = []
     page.route("**/labels", lambda route: route.continue_() if held else held.append(route))
+    sign_in(page, cluster, f"?search={name}", red)
     with page.expect_response(f"**/v1/jobs/{name}"):
         region(page, "Jobs").get_by_role("link", name=name).click()
     page.get_by_role("button", name="Sign out").click()
