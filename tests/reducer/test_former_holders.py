@@ -3,9 +3,11 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from clippool.model.spec import key_of
 from tests.reducer.staging import finish, restart, run, until
+from tests.seeded.fakes import Disk
 
 pytestmark = pytest.mark.slow
 
@@ -37,3 +39,19 @@ def test_a_disk_that_is_brought_back_keeps_its_closed_jobs_and_gives_them_to_the
                 assert archive.lookup(key) == held[key] and not archive.needs("counted", key)
 
     run(scenario, nodes=5, replace_after_s=4)
+
+
+def test_empty_disks_ask_for_an_operator_though_a_lost_ledgers_map_is_from_before_their_first_runs():
+    async def scenario(world):
+        await finish(world, "job")
+        for machine in world.machines.values():
+            world.shut_down(machine)
+        world.change_map(lambda latest: replace(latest, runs={}).renewed(latest.version + 10**6))
+        for node, machine in world.machines.items():
+            if node != "n2":
+                machine.disks = {name: Disk() for name in machine.disks}
+            world.boot(machine)
+        await asyncio.sleep(10)
+        assert "accept-loss" in (world.processes["n0/0"].reducer.status.waiting_for() or "")
+
+    run(scenario)

@@ -124,6 +124,14 @@ def error_of(answer: Answer) -> ClippoolError:
     return BY_CODE.get(problem.code, ClippoolError)(problem.detail)
 
 
+def is_proxys_refusal(answer: Answer) -> bool:
+    """Whether it is an error that no node gave, and so says nothing of what the cluster would answer."""
+    try:
+        return answer.status >= 300 and not msgspec.json.decode(answer.body, type=_Problem).code
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        return True
+
+
 def body_of(answer: Answer) -> bytes:
     """The body of a successful answer. Raises the error that any other describes."""
     if answer.status >= 300:

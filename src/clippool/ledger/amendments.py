@@ -5,8 +5,10 @@ that a team's listing needs only its own part. Another has the amendments in the
 so that a reducer reads only what is new.
 """
 
+import asyncio
 from collections.abc import Callable, Iterable, Mapping
 from functools import partial
+from weakref import WeakKeyDictionary
 
 import msgspec
 from msgspec.structs import replace
@@ -20,6 +22,9 @@ _LATEST = b"amended/latest"  # the highest number
 BATCH_JOBS, BATCH_WRITES, BATCH_BYTES = 200, 600, 2**20  # a transaction ends with the job that passes one
 
 Change = Callable[[Amendment], Amendment]
+
+# Every amendment changes `_LATEST`, so of a process's many at once, all but one would have to be repeated.
+_turns = WeakKeyDictionary[Store, asyncio.Lock]()
 
 
 def _name(job: JobPlace) -> bytes:
@@ -95,13 +100,17 @@ async def amend(store: Store, job: JobPlace, change: Change, presence: Presence 
     confirmed_for = None  # a later call on this job would change its record, so others' changes need no check
     while True:
         before = _unpack(stored)
-        after = replace(change(before), number=int(latest.value if latest else 0) + 1)
+        changed = change(before)
         if confirmed_for != before:
             await presence.confirm()
             confirmed_for = before
-        stored, latest = await store.commit(
-            Txn(_guards(keys, (stored, latest)), *_writes(job, before, after))
-        )
+        has_waited = (turn := _turns.setdefault(store, asyncio.Lock())).locked()
+        async with turn:
+            if has_waited:
+                [latest] = await store.read([_LATEST])
+            after = replace(changed, number=int(latest.value if latest else 0) + 1)
+            txn = Txn(_guards(keys, (stored, latest)), *_writes(job, before, after))
+            stored, latest = await store.commit(txn)
         if _unpack(stored) == after:
             return after
 

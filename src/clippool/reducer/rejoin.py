@@ -92,7 +92,8 @@ class Rejoin:
                 if remembers_from is None or (last.incarnation and not last.is_among(history.runs)):
                     history.remembers_from = latest.version
                 for placement, partitions in latest.grouped if not last.incarnation else ():
-                    if placement.kept_since(name) == 0:  # it has never voted, so it has forgotten nothing
+                    # It has never voted, so it has forgotten nothing. But a renewed map may lack its runs.
+                    if placement.kept_since(name) == 0 and not all(one.renewed for one in placement.slots):
                         history.whole |= dict.fromkeys(partitions, (0, self._supervision_id))
                 self._catch_up.unclaimed_run_id = run_id
                 await self._archiver.checkpoint()

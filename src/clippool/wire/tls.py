@@ -6,8 +6,9 @@ Each new connection uses the latest set of files that works. Open connections ke
 import math
 import ssl
 import time
+from collections.abc import Callable
 from contextlib import suppress
-from functools import cache
+from functools import cache, partial
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -55,6 +56,7 @@ class Certificates:
         self._tls, self._read_at = tls, -math.inf
         self._in_use = _read(tls)
         self.problem: str | None = None  # why the files on disk are not in use
+        self._contexts: dict[tuple[int, bool, str | None], tuple[Pems, ssl.SSLContext]] = {}
 
     @staticmethod
     def of(tls: Tls) -> "Certificates":
@@ -76,6 +78,17 @@ class Certificates:
                 self.problem = str(error)
         return self._in_use
 
+    def context(self, side: int, mutual: bool, alpn: str | None) -> ssl.SSLContext:
+        """OpenSSL loads a key only from its file, so the last context that it could load is kept."""
+        pems, kept = self.latest(), self._contexts.get(kind := (side, mutual, alpn))
+        if not kept or kept[0] is not pems:
+            with suppress(*[OSError] * bool(kept)):  # they have changed again since they were checked
+                context = _load(self._tls, side, mutual)
+                if alpn:
+                    context.set_alpn_protocols([alpn])
+                self._contexts[kind] = pems, context
+        return self._contexts[kind][1]
+
 
 _followers = cache(Certificates)
 
@@ -86,21 +99,10 @@ class _RenewingContext(ssl.SSLContext):
     One context could load a new certificate, but could never stop trusting an authority.
     """
 
-    def follow(self, tls: Tls, mutual: bool, alpn: list[str]) -> None:
-        self._tls, self._mutual, self._alpn, self._certificates = tls, mutual, alpn, Certificates.of(tls)
-        self._renew(self._certificates.latest())
-
-    def _renew(self, pems: Pems) -> None:
-        context = _load(self._tls, self.protocol, self._mutual)
-        if self._alpn:
-            context.set_alpn_protocols(self._alpn)
-        self._current, self._pems = context, pems
+    latest: Callable[[], ssl.SSLContext]
 
     def wrap_bio(self, *arguments: Any, **options: Any) -> ssl.SSLObject:
-        if (pems := self._certificates.latest()) is not self._pems:
-            with suppress(OSError):  # they have changed again since they were checked
-                self._renew(pems)
-        return self._current.wrap_bio(*arguments, **options)
+        return self.latest().wrap_bio(*arguments, **options)
 
 
 def tls_context(tls: Tls, side: int, *, mutual: bool = True, alpn: str | None = None) -> ssl.SSLContext:
@@ -109,5 +111,6 @@ def tls_context(tls: Tls, side: int, *, mutual: bool = True, alpn: str | None = 
     A server that is not `mutual` asks for no certificate.
     """
     context = _RenewingContext(side)
-    context.follow(tls, mutual, [alpn] if alpn else [])
+    context.latest = partial(Certificates.of(tls).context, side, mutual, alpn)
+    context.latest()
     return context

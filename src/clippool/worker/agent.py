@@ -9,7 +9,7 @@ from typing import Any, Protocol
 
 import msgspec
 
-from clippool.client.errors import body_of
+from clippool.client.errors import body_of, error_of, is_proxys_refusal
 from clippool.model.errors import ClippoolError, Forbidden, Unauthorized, Unavailable
 from clippool.wire.stream import Answer
 from clippool.wire.work import MAX_POLL_S, Mailbox, Order, Take, Taken, Tell, WorkerInfo, encode
@@ -146,6 +146,8 @@ class Worker:
             answer = await self._client.call(
                 "POST", path, body, timeout=held_s + CALL_TIMEOUT_S, usual_s=held_s + USUAL_S
             )
+            if is_proxys_refusal(answer):
+                raise Unavailable(str(error_of(answer)))
         except Unavailable as error:
             if not self._is_failing:
                 log.warning("the cluster is not answering, still trying: %s", error)

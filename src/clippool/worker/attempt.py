@@ -31,6 +31,10 @@ def room_for(draw: Draw) -> int:
     return 1 + len(draw.uri.encode()) // _DRAW_BYTES
 
 
+def room_for_news(news: News) -> int:
+    return sum(map(room_for, news.draws)) + len(msgspec.json.encode(news.error)) // _DRAW_BYTES
+
+
 def _first_of(draws: list[Draw], room: int) -> list[Draw]:
     """Those that fill the room. The last may overflow it, so that a message never goes empty."""
     for count, taken in enumerate(itertools.accumulate(map(room_for, draws)), 1):

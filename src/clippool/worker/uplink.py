@@ -18,7 +18,7 @@ from clippool.wire.work import (
     Tell,
     WorkerInfo,
 )
-from clippool.worker.attempt import Attempt, room_for
+from clippool.worker.attempt import Attempt, room_for_news
 
 RESEND_S = 0.25
 GATHER_S = 0.005  # news waits this long, so that a request for work can carry it
@@ -162,7 +162,7 @@ class Uplink:
                 attempt = self.attempts[heapq.heappop(heap)[1]]
                 attempt.due_at, attempt.told_at = math.inf, now
                 self.told.append((attempt, news := attempt.news(now, attempt.have, room)))
-                room -= sum(map(room_for, news.draws))
+                room -= room_for_news(news)
         fragments, self._fragments, self._fragment_bytes = self._fragments, [], 0
         self._beat_at = now + MAX_BEAT_S * (1 if self.attempts or wants else 2)
         lacks = list(itertools.islice(self._lacks, MAX_NEWS))

@@ -319,6 +319,7 @@ class Operator:
                 nodes, key=lambda node: (node.name not in running, not node.ledger, node.draining)
             )
             await self.set_members([node.name for node in spread(ranked, replicas_for(nodes, current))])
+        await self._drop_unmarked_members()
 
         async def placed() -> str | None:
             partition_map, wanted = await read_map(self.ledger) or latest, zones_by_node(await self.nodes())

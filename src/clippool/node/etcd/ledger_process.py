@@ -50,6 +50,9 @@ SETTLED_AFTER_S = 30
 GIVE_WAY_AFTER_ELECTIONS = 10  # time-outs with no lasting leader
 GIVE_WAY_FOR_S, MIN_PATIENCE_S = 2, 5.0
 FIRST_LOG_S = 8.0
+RESOLVING_S = 30  # an etcd with no log tries its peers' names for this long, and then goes on
+HUNG_AFTER_POLLS = 25  # in a row. They are counted and not timed, since the whole node may have been paused
+ASK_FOR_SEAT_EVERY_S = 5
 WITNESS_FORMAT = 8  # an earlier release would start a member without announcing it
 HELD_POSTS_FORMAT = 10  # an earlier release would not hold them, and might tell too few of a start
 AWAIT_FORMAT_S = 5
@@ -84,6 +87,7 @@ class LedgerProcess:
         self._is_unfit = False  # no etcd here can open its data
         self._has_had_ledger = False  # some node has data, as of the last decision
         self._has_founder = False  # some member has a log, likewise
+        self._asked_for_seat_at = time.monotonic()
         self._forced_without: tuple[list[str], float] = ([], 0)
         self._log_lock = asyncio.Lock()
         self._log: tuple[object, wal.Log] = (None, wal.Log())
@@ -172,7 +176,10 @@ class LedgerProcess:
 
     async def _plan_start(self) -> Launch | Wait | None:
         """None if this node holds no member."""
-        if time.monotonic() < self._forced_without[1]:  # an empty disk has forgotten a seat that moved here
+        # An empty disk has forgotten a seat that moved here, and the ledger may be waiting for that member.
+        is_due = (now := time.monotonic()) >= self._asked_for_seat_at + ASK_FOR_SEAT_EVERY_S
+        if now < self._forced_without[1] or (is_due and not self._folder.has_data()):
+            self._asked_for_seat_at = now
             await self._reports()
         known, self._is_waiting = self._folder.known, False
         if not any(
@@ -236,10 +243,10 @@ class LedgerProcess:
         """What tells a new ledger from earlier ones. The other founders have it from the first's roster."""
         roster, now_s = self._folder.known.roster, int(time.time())
         if self._has_had_ledger:
-            self._folder.adopt(roster.founded_again(now_s))
-            return "-again"
-        if not (roster.generation or self._has_founder):
-            self._folder.adopt(roster := msgspec.structs.replace(roster, generation=now_s))
+            roster = roster.founded_again(now_s)
+        elif not (roster.generation or self._has_founder):
+            roster = msgspec.structs.replace(roster, generation=now_s)
+        self._folder.adopt(roster)
         return f"-{roster.generation}" if roster.generation else ""
 
     async def _check_database(self) -> None:
@@ -415,10 +422,16 @@ class LedgerProcess:
 
     async def _watch(self, member: Member) -> None:
         caught_up, started_at, maintained_at = False, time.monotonic(), -1
+        unanswered = 0
         while True:
             # etcd answers only once a write of its own has committed and been applied here.
             status = await member.status()
             self.applied_index = status.raftAppliedIndex if status and status.leader else None
+            unanswered = 0 if status or not caught_up else unanswered + 1
+            if unanswered == HUNG_AFTER_POLLS and self._child:
+                log.error("this node's ledger member has stopped answering, so it will start again")
+                with contextlib.suppress(ProcessLookupError):
+                    self._child.kill()
             if status:
                 self._leads = status.leader == status.header.member_id
                 self._serving, self._forced_without = member, ([], 0)
@@ -517,6 +530,12 @@ class LedgerProcess:
     async def _end_stuck_start(self, child: asyncio.subprocess.Process) -> None:
         """An etcd with no log first asks its peers, with no time-out, and answers none meanwhile."""
         await asyncio.sleep(FIRST_LOG_S * 2**self._turns * random.uniform(1, 2))  # so that one goes first
+        for node in () if self._serving else self._folder.known.roster.voters:
+            try:
+                await asyncio.get_running_loop().getaddrinfo(node.host, None)
+            except OSError:
+                log.warning("the ledger member waits for the name %s, which does not resolve", node.host)
+                await asyncio.sleep(RESOLVING_S)
         if self._serving or wal.version(self._folder.ledger) != {}:  # so it has a segment
             await asyncio.Event().wait()
         self._turns += 1

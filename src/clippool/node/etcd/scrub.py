@@ -5,24 +5,30 @@ from clippool.ledger.membership import UNCHECKED, pack_membership, unpack_member
 from clippool.ledger.store import MEMBERSHIP_KEY, PAST_ALL, Store, Stored, Txn
 from clippool.model.cluster import Node, Tls
 
-MAX_KEYS = 5_000  # far more than a ledger has, but for an older release's jobs before they are migrated
+PAGE_KEYS = 1_000
 
 
 async def differs_from_the_rest(node: Node, voters: list[Node], tls: Tls) -> bool:
-    """Raises `Unavailable` unless two other members agree, and the ledger did not change meanwhile."""
+    """Raises `Unavailable` unless two other members agree. A page that changes meanwhile is skipped."""
     others = [voter for voter in voters if voter.name != node.name]
     if len(others) < 2:
         return False
     async with admin.connect(others, tls) as rest, admin.connect([node], tls) as own:
-        before, mine, after = [await _contents(store) for store in (rest, own, rest)]
-        if before == mine == after:
-            await _add_checksum(rest, mine)
-        return before == after != mine
+        start = b"\0"
+        while True:
+            before, mine, after = [await _page(store, start) for store in (rest, own, rest)]
+            if before == after != mine:
+                return True
+            if before == after:
+                await _add_checksum(rest, mine)
+            if len(after) < PAGE_KEYS:
+                return False
+            start = after[-1].key + b"\0"
 
 
-async def _contents(store: Store) -> list[Stored]:
+async def _page(store: Store, start: bytes) -> list[Stored]:
     await store.read([])
-    return await store.scan(b"\0", PAST_ALL * 2, limit=MAX_KEYS)
+    return await store.scan(start, PAST_ALL * 2, limit=PAGE_KEYS)
 
 
 async def _add_checksum(store: Store, contents: list[Stored]) -> None:

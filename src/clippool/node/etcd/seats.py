@@ -31,11 +31,8 @@ log = logging.getLogger(__name__)
 
 
 def reseated(nodes: list[Node], absent: Collection[str], running: Collection[str]) -> list[Node]:
-    """The nodes, with each absent member's seat given to a running spare, if the rule on zones allows one.
-
-    A draining member's seat is left to the command that is removing it.
-    """
-    for leaver in [node.name for node in nodes if node.ledger and node.name in absent and not node.draining]:
+    """The nodes, with each absent member's seat given to a running spare, if the rule on zones allows one."""
+    for leaver in [node.name for node in nodes if node.ledger and node.name in absent]:
         if heir := next((one for one in ledger_successors(nodes, leaver) if one.name in running), None):
             seats = {leaver: False, heir.name: True}
             nodes = [replace(node, ledger=seats.get(node.name, node.ledger)) for node in nodes]

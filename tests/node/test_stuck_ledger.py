@@ -1,0 +1,126 @@
+"""Single faults and interrupted commands that left the ledger weaker, or stuck."""
+
+import asyncio
+import os
+import shutil
+import signal
+import socket
+import ssl
+from pathlib import Path
+from unittest import mock
+
+import pytest
+from msgspec.structs import replace
+
+from clippool.ledger import admin
+from clippool.ledger.amendments import amend
+from clippool.ledger.store import Stored
+from clippool.node import config
+from clippool.node.etcd import ledger_process as module
+from clippool.node.etcd import scrub
+from clippool.node.etcd.seats import reseated
+from clippool.node.folder import DataFolder
+from clippool.node.guard import MemberReport, Roster
+from clippool.node.local import LocalCluster
+from clippool.wire.tls import tls_context
+from tests.node.harness import cli, eventually, settle
+from tests.node.test_seats import NODES
+
+pytestmark = pytest.mark.integration
+
+
+@pytest.fixture
+def spare(tmp_path):
+    """The supervisor's part of n4, which has no seat in its config, and an empty disk."""
+    made = config.create(tmp_path, ["127.0.0.1"] * 4, port=7400)
+    folder = DataFolder(made, "n4")
+    yield module.LedgerProcess(made, made.node("n4"), folder, [mock.Mock()])
+    os.close(folder.lock_fd)
+
+
+def test_a_drained_member_that_is_off_has_its_seat_taken():
+    nodes = [replace(NODES[0], draining=True), *NODES[1:]]
+    seated = {node.name for node in reseated(nodes, ["n0"], ["n5"]) if node.ledger}
+    assert seated == {"n1", "n2", "n3", "n4", "n5"}
+
+
+def test_an_empty_node_learns_of_a_seat_that_had_moved_to_it(spare, monkeypatch):
+    monkeypatch.setattr(module, "ASK_FOR_SEAT_EVERY_S", 0, raising=False)
+    roster = Roster(9, [replace(node, ledger=True) for node in spare._config.nodes[2:]])
+    spare._link.reports = mock.AsyncMock(return_value={"n3": MemberReport(roster=roster, position=(2, 9))})
+    spare._choose_etcd = mock.AsyncMock(return_value=None)
+    assert "n3" in asyncio.run(spare._plan_start()).reason
+
+
+def test_each_recovery_of_a_lost_ledger_gives_other_member_ids(spare):
+    spare._has_had_ledger, folder = True, spare._folder
+    assert (first := spare._begin_generation()) == spare._begin_generation()
+    folder.adopt(folder.known.roster.followed_by(9, 9, folder.known.roster.voters, []))
+    assert spare._begin_generation() != first
+
+
+def test_a_new_member_is_left_to_wait_for_a_name_that_does_not_resolve(spare, monkeypatch):
+    monkeypatch.setattr(socket, "getaddrinfo", mock.Mock(side_effect=socket.gaierror))
+    monkeypatch.setattr(asyncio, "sleep", sleep := mock.AsyncMock())
+    asyncio.run(spare._end_stuck_start(child := mock.Mock()))
+    assert child.kill.called and sum(call.args[0] for call in sleep.call_args_list) > 30
+
+
+def test_a_node_makes_new_links_while_a_renewed_certificate_waits_for_its_key(spare):
+    tls = spare._config.tls("n4")
+    Path(tls.cert).chmod(0o600)
+    shutil.copyfile(spare._config.tls("n1").cert, tls.cert)
+    context = tls_context(tls, ssl.PROTOCOL_TLS_CLIENT)
+    assert context.wrap_bio(ssl.MemoryBIO(), ssl.MemoryBIO(), server_hostname="127.0.0.1")
+
+
+@pytest.mark.parametrize("rotten", [None, 0, 11_999])
+def test_a_scrub_compares_every_key(monkeypatch, rotten):
+    def connect(nodes, _tls):
+        keys = [Stored(b"%06d" % at, b"x" * (len(nodes) == 1 and at == rotten), 1) for at in range(12_000)]
+        store = mock.AsyncMock()
+        store.__aenter__.return_value = store
+        store.scan.side_effect = lambda start, end, limit: [k for k in keys if start <= k.key < end][:limit]
+        return store
+
+    monkeypatch.setattr(admin, "connect", connect)
+    assert asyncio.run(scrub.differs_from_the_rest(NODES[0], NODES[:3], None)) == (rotten is not None)
+
+
+def test_a_member_that_hangs_is_started_again(tmp_path):
+    with LocalCluster(tmp_path, reducers=1) as cluster:
+        os.kill(hung := cluster.ledger_pid("n1"), signal.SIGSTOP)
+        eventually(lambda: cluster.ledger_pid("n1") not in (None, hung), "a new etcd")
+        settle(cluster)
+        cluster.wait_healthy()
+
+
+def test_amendments_of_many_jobs_at_once_take_about_a_transaction_each(tmp_path):
+    async def scenario():
+        async with admin.connect(cluster.config.nodes, cluster.config.tls()) as ledger:
+            ledger.commit = mock.AsyncMock(side_effect=ledger.commit)
+            done = await asyncio.gather(*(amend(ledger, (1, job), lambda same: same) for job in range(60)))
+            assert len({one.number for one in done}) == 60 and ledger.commit.call_count < 120
+
+    with LocalCluster(tmp_path, reducers=1) as cluster:
+        asyncio.run(scenario())
+
+
+def test_zones_finishes_taking_out_a_member_that_an_interrupted_run_had_unmarked(tmp_path):
+    async def seat(*names):
+        def marked(latest):
+            return replace(latest, nodes=[replace(one, ledger=one.name in names) for one in latest.nodes])
+
+        async with admin.connect(nodes, cluster.config.tls()) as ledger:
+            await ledger.change_membership(nodes, marked, {})
+
+    async def members():
+        async with admin.connect([nodes[0], nodes[2]], cluster.config.tls()) as ledger:
+            return sorted(info.node.name for info in await ledger.list_members())
+
+    with LocalCluster(tmp_path, nodes=4, reducers=1) as cluster:
+        nodes = cluster.config.nodes
+        cli("cluster", "ledger", cluster.dir, "n1,n2,n3,n4")
+        asyncio.run(seat("n1", "n3", "n4"))
+        cli("cluster", "zones", cluster.dir, "n1=a,n2=a,n3=b,n4=c")
+        assert asyncio.run(members()) == ["n1", "n3", "n4"]
