@@ -8,4 +8,6 @@
 
 The models in `proofs/` describe one life, and did not change. We first thought of leaving such a node stopped. But the runbook says that a node with an old disk catches up by itself.
 
+**After the fix,** an independent test of it, run by a model, found three faults. Nodes of 0.12 and 0.13 could not found a ledger together (`again-backups-mixed-releases-cannot-found`), so the token now has the generation only if every founder knows of that. Two stalls are open: such a disk holds up the ledger if all members start at once (`again-backups-earlier-life-disk-at-cold-start`), and imposes its map under a name that is added later (`again-backups-earlier-life-disk-under-unused-name`).
+
 **Test.** `tests/node/test_earlier_life.py`.

@@ -7,6 +7,7 @@ import subprocess
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 import clippool
 from clippool.ledger.amendments import _writes
@@ -15,6 +16,8 @@ from clippool.model.spec import key_of
 from clippool.node import guard, link
 from clippool.node.etcd import ledger_process
 from clippool.node.guard import Announcement, MemberReport, Roster, Start
+from clippool.protocol.placement.layout import plan
+from clippool.protocol.placement.partitions import PartitionMap
 from tests.migration.releases import python_of
 from tests.migration.test_rolling import cluster_of, restart
 from tests.node import test_seats
@@ -105,6 +108,25 @@ def test_a_copy_from_just_after_a_nodes_fence_does_not_wait_for_that_node():
         for name, index in (("n0", 20), ("n1", 12))
     }
     assert guard.decide("n1", reports, None, ["n0", "n1", "n2"]) is Start.RESUME
+
+
+@known("logs of different foundings are compared by their positions")
+def test_a_disk_from_before_a_restore_does_not_hold_up_two_members_that_start_with_it():
+    positions = {"n0": (2, 40), "n1": (2, 40), "n2": (9, 900)}
+    reports = {
+        name: MemberReport(roster=Roster(9, NODES[:3], generation=1 + (name != "n2")), position=position)
+        for name, position in positions.items()
+    }
+    reports["n0"] = replace(reports["n0"], claimed=True)
+    assert guard.decide("n1", reports) is Start.RESUME
+
+
+@known("a name that has not served in the ledger's life may be that of a node with the only true map")
+def test_a_disk_from_before_a_restore_does_not_impose_its_map_under_a_newly_added_name():
+    earlier, later = (replace(PartitionMap.first(plan(NODES[:n], 3)), lives=(n,)) for n in (4, 3))
+    for name in later.planned_for:
+        later = later.claim(name, 1)
+    assert later.has_gone_on_without("n3/0", earlier)
 
 
 @known("an amendment stores all of its job's labels, twice")

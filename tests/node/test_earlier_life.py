@@ -1,11 +1,15 @@
 """A disk from before a cluster was started afresh harms nothing, and is kept."""
 
 import shutil
+from contextlib import closing
 
+import psutil
 import pytest
 
 import clippool
 from clippool.node.local import LocalCluster
+from tests.migration.releases import prefix_of
+from tests.node.harness import settle
 
 pytestmark = pytest.mark.integration
 
@@ -47,3 +51,15 @@ def test_a_node_that_returns_on_it_sets_it_aside_and_catches_up(tmp_path, nodes)
                     client.job("only-before").status()
         kept = [name for name in cluster.names for _ in cluster.data_dir(name).glob("aside-*/archive")]
         assert kept == [last]
+
+
+@pytest.mark.parametrize("old", ["n1", "n2"])
+def test_a_node_of_the_release_before_founds_the_same_ledger(tmp_path, old):
+    cluster = LocalCluster(tmp_path, reducers=1, prefix=lambda name: prefix_of("0.12.0") * (name == old))
+    with closing(cluster):
+        cluster.start(*cluster.names)
+        settle(cluster)
+        commands = [psutil.Process(cluster.ledger_pid(name)).cmdline() for name in cluster.names]
+        assert (
+            len({flag for one in commands for flag in one if flag.startswith("--initial-cluster-token")}) == 1
+        )

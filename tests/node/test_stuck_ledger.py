@@ -53,13 +53,17 @@ def test_an_empty_node_learns_of_a_seat_that_had_moved_to_it(spare, monkeypatch)
 
 
 def test_each_recovery_of_a_lost_ledger_gives_other_member_ids(spare):
-    spare._has_had_ledger, folder = True, spare._folder
+    folder = spare._folder
+    spare._decided_on = {
+        "n1": MemberReport(roster=folder.known.roster, has_data=True, names_generations=True)
+    }
     assert (first := spare._begin_generation()) == spare._begin_generation()
     folder.adopt(folder.known.roster.followed_by(9, 9, folder.known.roster.voters, []))
     assert spare._begin_generation() != first
 
 
 def test_a_new_member_is_left_to_wait_for_a_name_that_does_not_resolve(spare, monkeypatch):
+    spare._folder.adopt(Roster(9, [NODES[0]]))
     monkeypatch.setattr(socket, "getaddrinfo", mock.Mock(side_effect=socket.gaierror))
     monkeypatch.setattr(asyncio, "sleep", sleep := mock.AsyncMock())
     asyncio.run(spare._end_stuck_start(child := mock.Mock()))

@@ -12,7 +12,8 @@ from tests.seeded.fakes import Disk
 pytestmark = pytest.mark.slow
 
 
-def test_a_disk_that_is_brought_back_keeps_its_closed_jobs_and_gives_them_to_their_new_holders():
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_disk_that_is_brought_back_keeps_its_closed_jobs_and_gives_them_to_their_new_holders(restarts):
     async def scenario(world):
         def archive_of(name):
             return world.processes[name].reducer.ports.archive
@@ -27,6 +28,12 @@ def test_a_disk_that_is_brought_back_keeps_its_closed_jobs_and_gives_them_to_the
             restart(world, node, empty=True)
         world.boot(world.machines["n4"])
         await asyncio.sleep(10)
+        if restarts:
+            world.shut_down(world.machines["n4"])
+            await asyncio.sleep(2)
+            world.change_map(lambda latest: latest.accept_loss())
+            await asyncio.sleep(20)
+            world.boot(world.machines["n4"])
         for _ in range(6):
             world.change_map(lambda latest: latest.accept_loss())
             await asyncio.sleep(5)

@@ -90,6 +90,7 @@ class MemberReport(msgspec.Struct, frozen=True, kw_only=True):
     starts: dict[str, int] | None = None  # each member's latest, as it has heard. None before release 0.10
     has_data: bool = False  # a reducer of its node has run, so there has been a ledger
     holding_posts: list[str] = []  # as its witness has it
+    names_generations: bool = False  # in etcd's token, on which all founders must agree. From release 0.13
 
     @property
     def runs(self) -> bool:

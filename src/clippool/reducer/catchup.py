@@ -36,7 +36,8 @@ STALL_S = 2 * SLOW_TICK_S  # the others may have closed jobs without a process t
 SWEEP_EVERY_S = 20 * SLOW_TICK_S
 COMPARE_LATE_EVERY_S = 5 * SLOW_TICK_S  # a difference is copied once it has been seen twice
 TRY_AGAIN_S = 2 * SLOW_TICK_S
-SALVAGE_TRIES = 3  # a damaged disk fails every one, and must not hold up the rest
+SALVAGE_WAIT_S = 60  # for a reducer that was running, and may only be paused or restarting
+SALVAGE_TRIES = 10  # a damaged disk fails every one, and must not hold up the rest
 REPAIR_TIMEOUT_S = 10 * CALL_TIMEOUT_S
 
 Shared = frozenset[tuple[int, int]]  # partitions, each with the tenure for which this replica recovered it
@@ -313,20 +314,26 @@ class CatchUp:
 
     async def salvage(self, partitions: list[int], copied: Container[str]) -> None:
         """After a loss, copy closed jobs from any running reducer. A former holder may have the last copy."""
-        peers, repair = self._peers, self.repair
-        others = [one for one in filter(peers.is_started, peers.everyone) if one != peers.name]
+        others = [name for name in self._peers.heartbeats if name != self._peers.name and name not in copied]
+        gave = [name for name in others if await self._salvage_from(name, partitions)]
 
         def holders_of(partition: int) -> list[str]:
-            return list(dict.fromkeys([*self._holders_of(partition), *others]))
+            return list(dict.fromkeys([*self._holders_of(partition), *gave]))
 
-        for name in others:
-            for _ in range(SALVAGE_TRIES * (name not in copied)):
-                with suppress(Unavailable):
-                    await repair.copy_late(name, partitions)
-                    await repair.copy_jobs(name, partitions)
-                    break
-                await asyncio.sleep(TRY_AGAIN_S)
-        await repair.copy_reports(holders_of, self.expired_before_ms())
+        await self.repair.copy_reports(holders_of, self.expired_before_ms())
+
+    async def _salvage_from(self, name: str, partitions: list[int]) -> bool:
+        peers, tries = self._peers, 0
+        while tries < SALVAGE_TRIES and peers.silent_for_s(name) < SALVAGE_WAIT_S:
+            if name in self._replica.map.given_up or name not in peers.everyone:
+                break
+            with suppress(Unavailable):
+                await self.repair.copy_late(name, partitions)
+                await self.repair.copy_jobs(name, partitions)
+                return True
+            tries += peers.is_live(name)
+            await asyncio.sleep(TRY_AGAIN_S)
+        return False
 
     async def _sweep(self) -> None:
         wanted, now = self._sweeps_wanted, self._now()

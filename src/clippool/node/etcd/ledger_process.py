@@ -85,8 +85,7 @@ class LedgerProcess:
         self._has_rotted = self._gives_way = False
         self._is_unreadable = False
         self._is_unfit = False  # no etcd here can open its data
-        self._has_had_ledger = False  # some node has data, as of the last decision
-        self._has_founder = False  # some member has a log, likewise
+        self._decided_on: dict[str, MemberReport] = {}  # the last time
         self._asked_for_seat_at = time.monotonic()
         self._forced_without: tuple[list[str], float] = ([], 0)
         self._log_lock = asyncio.Lock()
@@ -123,6 +122,7 @@ class LedgerProcess:
             witnessed=self._is_waiting and self._has_exact_witness() and self.witness.vouches_for(own),
             starts=self.witness.starts,
             has_data=self._folder.has_data(),
+            names_generations=True,
             holding_posts=self.witness.holding_posts,
         )
 
@@ -241,13 +241,15 @@ class LedgerProcess:
 
     def _begin_generation(self) -> str:
         """What tells a new ledger from earlier ones. The other founders have it from the first's roster."""
-        roster, now_s = self._folder.known.roster, int(time.time())
-        if self._has_had_ledger:
+        roster, now_s, reports = self._folder.known.roster, int(time.time()), self._decided_on.values()
+        if is_again := any(one.has_data for one in reports):
             roster = roster.founded_again(now_s)
-        elif not (roster.generation or self._has_founder):
+        elif not (roster.generation or any(one.sound for one in reports)):
             roster = msgspec.structs.replace(roster, generation=now_s)
         self._folder.adopt(roster)
-        return f"-{roster.generation}" if roster.generation else ""
+        return (
+            f"-{roster.generation}" if all(one.names_generations for one in reports) else "-again" * is_again
+        )
 
     async def _check_database(self) -> None:
         self._is_unreadable = await asyncio.to_thread(etcd_program.has_unreadable_page, self._folder.ledger)
@@ -301,8 +303,7 @@ class LedgerProcess:
 
     async def _decide(self, announcement: Announcement | None = None) -> Start | Wait:
         reports = await self._reports(announcement)
-        self._has_had_ledger = any(report.has_data for report in reports.values())
-        self._has_founder = any(report.sound for report in reports.values())
+        self._decided_on = reports
         gone, until = self._forced_without
         return guard.decide(self._node.name, reports, gone if time.monotonic() < until else None, self._nodes)
 
@@ -530,7 +531,8 @@ class LedgerProcess:
     async def _end_stuck_start(self, child: asyncio.subprocess.Process) -> None:
         """An etcd with no log first asks its peers, with no time-out, and answers none meanwhile."""
         await asyncio.sleep(FIRST_LOG_S * 2**self._turns * random.uniform(1, 2))  # so that one goes first
-        for node in () if self._serving else self._folder.known.roster.voters:
+        named = [node for node in self._folder.known.roster.voters if not node.listen_host]
+        for node in () if self._serving else named:
             try:
                 await asyncio.get_running_loop().getaddrinfo(node.host, None)
             except OSError:
