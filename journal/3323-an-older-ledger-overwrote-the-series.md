@@ -1,6 +1,6 @@
 # A ledger that went back overwrote its backup
 
-Found by an independent test of backups, run by a model, with `backup-older-ledger-overwrites-series`.
+Found by an independent test of backups, run by a model, with `backup-older-ledger-overwrites-series`. A second such test showed with `again-backups-older-ledger-erases-quota` that the first fix missed quotas, which now carry the time of their last change.
 
 **How it showed.** After `recover` on an old disk, the next round dropped a revocation, an unshare, a ban, a label and a limit from the series.
 
