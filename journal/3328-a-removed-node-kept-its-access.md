@@ -8,4 +8,6 @@ Found by an independent test of the listed bugs, run by a model, with `listed-K2
 
 **Fix.** It notes in `known.json` each host that a fresh read of the ledger lacks, and refuses it until the ledger lists it again. The ledger's gate and the reducers hang up on such a host. An operator's command moves to the certificate of a node that is not draining, and the shipper uses its own node's.
 
+**What failed.** The first fix checked every open connection again. That also cut off nodes that share a wildcard certificate, while it was being renewed. Only callers that were let in by name are checked now.
+
 **Test.** `tests/security/test_removed_nodes.py`.

@@ -2,15 +2,20 @@
 
 import asyncio
 import json
+import ssl
+from contextlib import closing, suppress
 
 import pytest
 
 from clippool.model.errors import Unavailable
 from clippool.node.admin.operations import operate
+from clippool.node.etcd.ledger_gate import CLIENT_SOCKET, PEER_SOCKET, LedgerGate
 from clippool.node.link import Link
 from clippool.node.local import LocalCluster
+from clippool.wire.peer_names import PeerNames
+from clippool.wire.tls import tls_context
 from tests.node.harness import PATIENCE_S, cli, eventually
-from tests.security.lab import Lab
+from tests.security.lab import Lab, issue
 
 pytestmark = pytest.mark.integration
 
@@ -40,6 +45,45 @@ def test_its_certificate_is_refused_on_open_connections_and_after_a_restart_with
         lab.start("n2")
         eventually(lambda: answering("n3") == {"n2"})
         assert not answering("n1")
+
+
+def test_a_caller_with_a_shared_certificate_stays_connected_when_that_is_renewed(tmp_path):
+    async def echo(reader, writer):
+        with closing(writer):
+            while data := await reader.read(1):
+                writer.write(data)
+
+    async def connect(name):
+        context = tls_context(config.tls(name), ssl.PROTOCOL_TLS_CLIENT)
+        while True:
+            with suppress(ConnectionRefusedError):
+                return await asyncio.open_connection(node.host, node.ledger_client_port, ssl=context)
+            await asyncio.sleep(0.01)
+
+    async def is_open(reader, writer):
+        writer.write(b"?")
+        with suppress(OSError):
+            return await reader.read(1)
+
+    async def scenario():
+        gate = LedgerGate(node, tls, PeerNames(tls, lambda: named), tmp_path, lambda: None, None)
+        for name in CLIENT_SOCKET, PEER_SOCKET:
+            await asyncio.start_unix_server(echo, gate.folder / name)
+        serving = asyncio.create_task(gate.serve())
+        sharing, removed = await connect("n1"), await connect("n2")
+        assert await is_open(*sharing) and await is_open(*removed)
+        issue(config.ca.parent, "node-n1", node.host)
+        named.clear()
+        while await is_open(*removed):
+            await asyncio.sleep(0.05)
+        assert await is_open(*sharing)
+        serving.cancel()
+        gate.close()
+
+    with closing(Lab(tmp_path)) as lab:
+        config = lab.config
+        (node, *named), tls = config.nodes, config.tls("n1")
+        asyncio.run(asyncio.wait_for(scenario(), PATIENCE_S))
 
 
 def test_the_commands_that_issue_keys_leave_audit_lines(tmp_path):

@@ -57,11 +57,12 @@ class TcpNetwork:
         return hmac.digest(self._secret, f"peer {PEER_PROTOCOL}\0{sender}\0{receiver}".encode(), "sha256")
 
     def set_nodes(self, nodes: Sequence[Node]) -> None:
+        callers = (link for peer, link in self._links.items() if peer < self.name and not link.is_closing())
+        named = [link for link in callers if self.names and self.names.is_named(link)]
         self._nodes = nodes
-        for peer, transport in list(self._links.items()):
-            has_called = peer < self.name and not transport.is_closing()
-            if has_called and self.names and not self.names.admits(transport):  # it was removed
-                transport.abort()
+        for link in named:
+            if self.names and not self.names.admits(link):  # its node was removed
+                link.abort()
         wanted = {
             (name, node.host, node.reducer_port(index))
             for name, (node, index) in reducers_of(nodes).items()

@@ -26,15 +26,16 @@ class PeerNames:
     def __init__(self, tls: Tls, nodes: Callable[[], Iterable[Node]]) -> None:
         self._tls, self._nodes, self._logged_at = tls, nodes, -math.inf
 
-    def admits(self, transport: asyncio.BaseTransport) -> bool:
+    def is_named(self, transport: asyncio.BaseTransport) -> bool:
         """Whether the certificate names a node's host exactly. A wildcard may be any service's."""
-        listed = (transport.get_extra_info("peercert") or {}).get("subjectAltName", ())
-        names = {_canonical(name) for kind, name in listed if kind in ("DNS", "IP Address")}
-        if any(_canonical(node.host) in names for node in self._nodes()) or self._is_own(transport):
+        return not _names_in(transport).isdisjoint(_canonical(node.host) for node in self._nodes())
+
+    def admits(self, transport: asyncio.BaseTransport) -> bool:
+        if self.is_named(transport) or self._is_own(transport):
             return True
         if time.monotonic() > self._logged_at + LOG_EVERY_S:
             self._logged_at = time.monotonic()
-            extra = {"names": sorted(names), "peer": transport.get_extra_info("peername")}
+            extra = {"names": sorted(_names_in(transport)), "peer": transport.get_extra_info("peername")}
             log.warning("refused a certificate that names no node's host", extra=extra)
         return False
 
@@ -46,6 +47,11 @@ class PeerNames:
             ours = b"".join(Path(self._tls.cert).read_bytes().split())
             return bool(theirs) and base64.b64encode(theirs) in ours
         return False
+
+
+def _names_in(transport: asyncio.BaseTransport) -> set[str]:
+    listed = (transport.get_extra_info("peercert") or {}).get("subjectAltName", ())
+    return {_canonical(name) for kind, name in listed if kind in ("DNS", "IP Address")}
 
 
 def _canonical(name: str) -> str:

@@ -60,6 +60,8 @@ class LedgerGate:
         self._handles: dict[str, int] = {}
         self._servers: list[asyncio.Server] = []
         self._transports: set[asyncio.WriteTransport] = set()
+        # The callers that were let in by name. One with a shared certificate outlasts that one's renewal.
+        self._named: set[asyncio.WriteTransport] = set()
 
     async def serve(self) -> None:
         """Opens the ports once etcd has made its sockets. Then hangs up on each node that is removed."""
@@ -73,8 +75,8 @@ class LedgerGate:
         await self._listen(self._node.ledger_client_port, CLIENT_SOCKET, "h2")
         while True:
             await asyncio.sleep(CHECK_CALLERS_EVERY_S)
-            for transport in (one for one in self._transports if not one.is_closing()):
-                if transport.get_extra_info("peercert") and not self._names.admits(transport):
+            for transport in self._named:
+                if not transport.is_closing() and not self._names.admits(transport):
                     transport.abort()
 
     def close(self) -> None:
@@ -121,6 +123,8 @@ class LedgerGate:
         writers = [writer]
         try:
             if name in self._handles and not writer.is_closing() and self._names.admits(writer.transport):
+                if self._names.is_named(writer.transport):
+                    self._named.add(writer.transport)
                 from_etcd, to_etcd = await asyncio.open_unix_connection(
                     f"/proc/self/fd/{self._handles[name]}"
                 )
@@ -130,6 +134,7 @@ class LedgerGate:
         except (OSError, asyncio.CancelledError):
             pass
         finally:
+            self._named.discard(writer.transport)
             for one in writers:
                 self._transports.discard(one.transport)
                 if not one.is_closing():
