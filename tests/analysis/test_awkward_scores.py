@@ -107,3 +107,10 @@ def test_a_tag_finds_tasks_with_long_names(tmp_path):
     (tags := tmp_path / "tags.csv").write_text(as_csv("task,tag", [(id, "all") for id in ids]))
     assert figures(read_files(scores), tags={"all": ids})["mean"].by_tag["all"].tasks == 10
     assert as_json("figures", scores, "--tags", tags)[0]["mean"]["by_tag"]["all"]["tasks"] == 10
+
+
+def test_a_ratio_of_rare_passes_allows_for_an_unseen_task(tmp_path):
+    rows = [(f"t{at}", 0, 1 + at % 5 / 2) for at in range(60)]
+    (tmp_path / "a.csv").write_text(as_csv("task_id,pass,cost", rows))
+    found = figures(read_files(tmp_path / "a.csv", metrics=["pass", "cost"]), "pass", "pass/cost")
+    assert found["pass/cost"].interval[1] >= 0.95 * found["pass"].interval[1] / 2

@@ -6,8 +6,9 @@ import numpy as np
 import pytest
 
 from benchmarks.sweeps import evaluation
-from clippool import Conflict, compare, gate, rank, read_files, regressed
-from tests.commands import as_csv
+from clippool import Conflict, compare, gate, pool, rank, read_files, regressed
+from clippool.model.provenance import Provenance
+from tests.commands import as_csv, as_json, run
 
 
 @pytest.fixture
@@ -116,3 +117,34 @@ def test_a_job_of_one_suite_is_ranked_in_that_suites_table(table):
     tables = rank([a, b]).by_group
     assert [(one.job, one.ranks, one.tasks) for one in tables["sums"]] == [("b", "1", 20), ("a", "2", 20)]
     assert [one.job for one in tables["code"]] == ["a"]
+
+
+@pytest.mark.integration
+@pytest.mark.parametrize("metrics", [[], ["--metric", "score", "--metric", "cost"]])
+def test_a_job_that_is_filled_from_a_file_cuts_the_same_worker(tmp_path, cluster, client, name, metrics):
+    rng = np.random.default_rng(0)
+    workers = rng.integers(10, size=(200, 8))
+    workers[:5] = 3
+    passes = ((rng.random(workers.shape) < 0.3) | (workers == 0)).astype(int).astype(object)
+    passes[7, 2] = None
+    rows = [
+        (f"t{at[0]}", at[1], f"w{workers[at]}", passes[at], 2, int(at == (9, 1)))
+        for at in np.ndindex(workers.shape)
+    ]
+    (path := tmp_path / "b.csv").write_text(as_csv("task_id,rollout,worker,score,cost,attempt", rows))
+    (spec := tmp_path / "spec").write_text(run("pool", path, *metrics, "--print-spec")[1])
+    assert run("submit", name, "--spec", spec, "--deadline-s", 600, env=cluster.env())[0] == 0
+    pooled = as_json("pool", path, *metrics)[0]
+    for _ in range(2):  # sending it again is safe
+        assert as_json("report", path, "--job", name, env=cluster.env())[0]["saved"] == 200
+        result = client.job(name).result(timeout=60)
+    assert result.suspect_workers == pooled["suspect_workers"] == ["w0"]
+    assert result.estimate == pytest.approx(pooled["estimate"])
+    assert (result.unscored, result.redrawn) == (pooled["unscored"], pooled["redrawn"]) == (1, {"retried": 1})
+
+
+def test_a_doubted_worker_that_whole_reports_name_only_as_a_helper_adds_a_reading():
+    told = [Provenance("w", ("bad",) * (at % 2)) for at in range(200)]
+    scores, settings = np.resize([0.3, 0.7], 200), {"workers": ["w"] * 200, "value_range": (0, 1)}
+    result = pool(scores, 100, 20, provenance=told, doubted_workers=["bad"], **settings)
+    assert result.doubted_workers == ["bad"] and result.interval[0] < 0.3

@@ -58,7 +58,7 @@ def test_a_worker_that_may_have_lost_all_the_lost_draws_is_not_cut(killed):
 
 
 def test_workers_whose_long_draws_crashed_are_not_cut_with_their_unknown_draws():
-    result, truth = wave(0, killed=1, cause="crashed")
+    result, truth = wave(0, killed=1, by_shard=False, cause="crashed")
     assert not result.suspect_workers and holds(result.interval, truth)
 
 

@@ -17,6 +17,7 @@ from clippool.pooling.sides import Side
 
 ANYWHERE = -math.inf, math.inf
 RANK_STEP = 1.04  # a quantile's ends are sought among scores whose distances in rank grow by this factor
+FEW_PASSES = 10  # or failures, on top of a ratio. Fieller's interval is too sure of fewer
 MAX_DOUBLINGS, REFINEMENTS, CLOSE_ENOUGH = 20, 8, 0.002
 
 
@@ -177,9 +178,14 @@ class Ratio:
 
             return value + way * _first_zero(slack, way * mean.interval[way > 0], bottom)
 
-        ends = _within(
-            (end(-1), end(1)), (0, math.inf) if self._top.column.extremes[0] >= 0 else ANYWHERE, value
-        )
+        found, own = [end(-1), end(1)], self._top.column
+        if own.extremes == (0, 1) and min(top, 1 - top) * mean.pairs < FEW_PASSES:
+            # An unseen task of the usual size may have any score on top.
+            found += (
+                value + one / bottom
+                for one in _with_an_unseen_task(pairs, column._replace(extremes=(-top, 1 - top)))
+            )
+        ends = _within((min(found), max(found)), (0, math.inf) if own.extremes[0] >= 0 else ANYWHERE, value)
         at_stake = part.at_stake(column, [one.judged for one in means])
         of_top, of_bottom = (one.bound(at_stake, mean.pairs) for one in means)
         bound = (of_top + abs(value) * of_bottom) / (bottom - of_bottom) if bottom > of_bottom else math.inf

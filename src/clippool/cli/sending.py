@@ -10,6 +10,7 @@ import numpy as np
 
 from clippool import formats
 from clippool.cli import render
+from clippool.cli.shared_shards import MAX_OPEN_REPORTERS, SharedShards
 from clippool.client import AsyncClient
 from clippool.client.errors import Undelivered, Unsaved
 from clippool.client.names import job_key
@@ -19,11 +20,11 @@ from clippool.formats.running import fitting
 from clippool.model.errors import ClippoolError, Forbidden, Invalid, NotFound
 from clippool.model.job import Job
 from clippool.model.provenance import Provenance, extra_bytes, unpack_seconds
+from clippool.model.rollouts import why_no_single_rollouts
 from clippool.model.rows import Rows
 from clippool.model.spec import check_job_id
 
 MAX_LISTED_BYTES = 4 * 2**20  # of unsaved reports' lists of rollouts, which would soon fill a reporter
-MAX_OPEN_REPORTERS = 64
 
 
 class Part(NamedTuple):
@@ -126,12 +127,23 @@ def _draws(part: Part, source: Provenance) -> dict[str, Any]:
     if source.scores:
         names = list(part.reports.plan.metrics)
         scores = np.frombuffer(source.scores, "<f8").reshape(-1, len(names))
-        rollouts = scores[:, [sorted(names).index(names[at]) for at in part.columns]].tolist()
+        rollouts = [
+            [None if math.isnan(score) else score for score in one]
+            for one in scores[:, [sorted(names).index(names[at]) for at in part.columns]].tolist()
+        ]
         told["scores"] = [dict(zip(part.metrics, one, strict=False)) or one[0] for one in rollouts]
         told["uris"] = source.uris or None
     if part.job and part.job.spec.seeded:  # there a retry scores the same
         return told
     return told | {"lost": source.lost, "seconds": unpack_seconds(source.seconds) or None}
+
+
+def _goes_singly(part: Part, source: Provenance) -> bool:
+    """Whether several workers ran the shard, and its job can take each rollout and still tell its task."""
+    if not (source.ran_by and part.job) or why_no_single_rollouts(spec := part.job.spec):
+        return False
+    is_named = bool(spec.shard_names) or not part.reports.plan.of("task")
+    return is_named and len(source.ran_by) == 4 * (spec.planned_rollouts or 0)
 
 
 async def _send(
@@ -142,8 +154,12 @@ async def _send(
     # The file's `unscored` is of its own first metric, which need not be its job's.
     unscored_of = part.metrics[part.columns.index(0)] if len(part.metrics) > 1 else ""
     by_worker: dict[str, list[tuple[Provenance, Rows]]] = {}
+    shared: list[tuple[Provenance, Rows]] = []
     for batch in part.reports.by_source(job_key(part.reports.job), first_shard or 0, part.columns):
-        by_worker.setdefault(batch[0].worker, []).append(batch)
+        if _goes_singly(part, batch[0]):
+            shared.append(batch)
+        else:
+            by_worker.setdefault(batch[0].worker, []).append(batch)
     workers = iter(by_worker.items())
 
     async def settle(sending: Awaitable[None]) -> None:
@@ -173,6 +189,17 @@ async def _send(
     async with AsyncClient() as client:
         await client.connect()
         await asyncio.gather(*(drain(client) for _ in range(MAX_OPEN_REPORTERS)))
+        singles = SharedShards(part.reports.job, worker, generation)
+        for source, rows in shared:
+            singles.add(source, rows, _draws(part, source))
+            if singles.is_full:
+                await singles.send(client)
+        await singles.send(client)
+    saved += sum(len(rows) for _, rows in shared) - len(singles.unsaved)
+    unsaved += singles.unsaved.values()
+    if singles.conflicting:
+        rollouts = render.count(singles.conflicting, "rollout")
+        render.say(f"conflicting: {rollouts} already had another score; only one counts")
     if conflicting:
         render.say(
             f"conflicting: {render.count(conflicting, 'shard')} already had another report; only one counts"

@@ -27,8 +27,8 @@ _IS_CENSORING = np.array([cause in CENSORING_CAUSES for cause in _CAUSES])
 
 
 def column_of(provenance: Sequence[Provenance | None]) -> Provenances | None:
-    """These as the estimator takes them, or None if none tells of its draws."""
-    if not any(one and (one.lost or one.seconds or one.ran_by) for one in provenance):
+    """These as the estimator takes them, or None if none tells of its draws or its helpers."""
+    if not any(one and (one.lost or one.seconds or one.others or one.ran_by) for one in provenance):
         return None
     return np.fromiter(provenance, object, len(provenance))
 

@@ -124,4 +124,6 @@ class Listed:
 
     def doubted(self) -> frozenset[str]:
         """The workers that other jobs cast doubt on, and that ran rollouts of other workers' shards."""
-        return self._settings.doubted.intersection(self._runners.names.values() if self._shared else ())
+        if self._settings.own_scores or not self._settings.doubted:
+            return frozenset()
+        return frozenset().union(*self._runners.helpers_among(self._settings.doubted))

@@ -51,6 +51,10 @@ class Runners:
         found[self.is_shared.repeat(self._draws.slots).nonzero()[0][self._is_other]] = self._others
         return found
 
+    def helpers_among(self, names: frozenset[str]) -> list[frozenset[str]]:
+        """For each of the job's reports, those of these workers that it lists as `others`."""
+        return [names.intersection(one.others if one else ()) for one in self._draws.given]
+
     def among(self, names: frozenset[str]) -> Mask:
         return np.isin(self.keys, np.fromiter(map(source_key, names), np.uint64, len(names))) & self.is_named
 

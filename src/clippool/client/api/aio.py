@@ -214,8 +214,8 @@ class AsyncClient(AsyncClosesOnExit):
         from clippool.analysis.compare import compare
         from clippool.client.api.questions import evaluations
 
-        first, second = await evaluations(self, (a, b), with_reports=paired)
-        return await asyncio.to_thread(compare, first, second)
+        first, second = await evaluations(self, (a, b))
+        return await asyncio.to_thread(compare, first, second, paired=paired)
 
     async def regressed(self, /, a: str, b: str, **options: Any) -> "Regressions":
         """Which tasks got worse from job `a` to job `b`. The options are those of `clippool.regressed`."""
@@ -280,9 +280,9 @@ class AsyncClient(AsyncClosesOnExit):
         """
         from clippool.analysis.rank import rank
 
-        found = await self.evaluations(jobs, labels=labels, with_reports=paired)
+        found = await self.evaluations(jobs, labels=labels)
         return await asyncio.to_thread(
-            rank, found, metric=metric, lower_is_better=lower_is_better, within=within
+            rank, found, metric=metric, lower_is_better=lower_is_better, within=within, paired=paired
         )
 
     async def jobs(
