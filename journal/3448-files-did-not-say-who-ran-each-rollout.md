@@ -6,6 +6,6 @@
 
 **Cause.** A file's shared shards had no `ran_by`, so workers were not compared within tasks.
 
-**Fix.** They have it, with each rollout's score.
+**Fix.** They have it, with each rollout's score. A sender cannot set `ran_by`, so `report` sends such shards as single rollouts, where the job takes those.
 
 **Test.** `tests/analysis/test_unlike_sides.py`.
