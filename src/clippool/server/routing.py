@@ -1,7 +1,6 @@
 """Routes, roles and problem documents, the same over HTTP and over the SDK's stream."""
 
 import asyncio
-import logging
 import math
 import re
 from collections.abc import Awaitable, Callable, Iterable, Mapping
@@ -16,13 +15,12 @@ from clippool.model.codec import to_json
 from clippool.model.errors import ClippoolError, Invalid, NotFound, Unauthorized, Unavailable
 from clippool.model.presence import PRESENT, Presence
 from clippool.model.tokens import Caller
+from clippool.reducer import contained
 from clippool.server.audit import Audit
 from clippool.server.auth import NOBODY, REPORTERS, Auth, Needed
 from clippool.server.bodies import SLICE_BYTES, Body
 from clippool.server.buffers import Buffers
 from clippool.server.calls import Calls
-
-logger = logging.getLogger(__name__)
 
 
 class Request(NamedTuple):
@@ -180,8 +178,8 @@ class Router:
             return problem(error)
         except ClippoolError as error:
             return problem(error)
-        except Exception:
-            logger.exception("%s %s failed", method, path[:200])
+        except Exception as error:
+            contained.note(f"{method} {path[:200]}", error)
             return problem(ClippoolError("the call failed inside the service; its log has the cause"))
 
     def note_refused(
