@@ -10,6 +10,6 @@ Found by an independent test of the guards, run by a model: `guards-team-convict
 
 Judging shared workers only against each other would be simpler, but one broken shared worker among a team's own would never be caught.
 
-**Cost.** In a mixed fleet, each team with workers of its own convicts a broken shared worker separately. Such a verdict is not made until every node runs 0.13.
+**Cost.** Entry 3296 has what this first got wrong.
 
 **Test.** `tests/scheduler/test_identities.py`.

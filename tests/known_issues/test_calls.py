@@ -15,6 +15,7 @@ from tests.reducer.staging import links_of, run
 from tests.reducer.test_generations import scenario
 from tests.reducer.test_rollout_memory import limit, send_bulky
 from tests.reducer.test_single_rollouts import Team, pairs
+from tests.scheduler.test_identities import scopes_of_conviction
 
 pytestmark = pytest.mark.slow
 
@@ -79,3 +80,21 @@ def test_the_small_side_of_a_split_is_not_ready():
         assert world.processes["n4/0"].reducer.status.why_unready()
 
     run(split, nodes=5)
+
+
+@known("a replica that has missed a redo keeps an ended job token's report, which then spreads")
+@scenario
+async def test_a_cut_off_replica_brings_no_report_of_an_ended_token(world):
+    team, liar = await Team(world).submit(close="hold"), Provenance("liar", token="red/0123456789ab.0")
+    await team.report([0], worker=liar)
+    world.cuts.update(links_of(world, "n2"))
+    await team.call("redo", [], ["liar"])
+    await Team(world, via="n2/0").report([1], worker=liar)
+    world.cuts.clear()
+    await asyncio.sleep(10)
+    assert not (await team.call("cancel")).job.result.counted
+
+
+@known("beside a team's own worker, a broken shared one is convicted only for that team")
+def test_three_sound_shared_workers_convict_a_broken_one_for_all():
+    assert None in scopes_of_conviction()

@@ -6,8 +6,10 @@ import math
 import msgspec
 import pytest
 
+from clippool.dispatch import verdicts
+from clippool.dispatch.credentials import Credentials
 from clippool.ledger.store import Txn
-from clippool.model.errors import ClippoolError, Unavailable
+from clippool.model.errors import ClippoolError, Forbidden, Unavailable
 from clippool.model.fleet import Ruling, Verdict
 from clippool.model.provenance import Provenance
 from clippool.model.report import packed
@@ -274,4 +276,31 @@ def test_a_node_that_cannot_reach_the_ledger_bans_through_one_that_can():
         await route(world, "/v1/workers/ban", {"worker": "w"}, nonce="a")
         assert await banned(world, "n0/0") == []
 
+    run(scenario)
+
+
+def test_a_local_conviction_follows_a_token_that_has_served_one_worker():
+    async def rename(reducer):
+        await (credentials := Credentials(reducer)).admit("box", None, "w")
+        verdict = Verdict(worker="w", kind="convicted", reason="", task="t:f", team="@red")
+        reducer.replica.rulings.merge([Ruling("w", (0, 1), 0, verdict, "@red")])
+        await credentials.admit("box", None, "w-again")
+
+    async def scenario(world):
+        assert isinstance(await world.call(rename, "n0/0"), Forbidden)
+
+    run(scenario)
+
+
+def test_until_every_node_is_upgraded_a_local_conviction_holds_for_all(monkeypatch):
+    async def find(reducer):
+        verdicts.Verdicts(reducer).find(
+            ("w", "@red"), Verdict(worker="w", kind="convicted", reason="", team="@red")
+        )
+        return reducer.replica.rulings.verdicts
+
+    async def scenario(world):
+        assert [(one.worker, one.team) for one in await world.call(find, "n0/0")] == [("w", None)]
+
+    monkeypatch.setattr(verdicts, "LOCAL_VERDICTS_FORMAT", math.inf)
     run(scenario)

@@ -1,12 +1,16 @@
 """A worker is its name and its token's team."""
 
+from functools import partial
 from random import Random
+from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
 
 from clippool.model.fleet import Verdict
 from clippool.wire.work import Tell, WorkerInfo
+from tests.scheduler import agents
+from tests.scheduler.agents import AgentFleet
 from tests.scheduler.fleet import Fleet, Machine, Plan
 from tests.scheduler.test_no_stalls import record
 from tests.scheduler.waves import RECORDS
@@ -96,3 +100,31 @@ def test_such_a_conviction_ends_by_probation():
     convicts = len(fleet.verdicts)
     fleet.submit(at=fleet.now, owner="red", shards=8000)
     assert len(fleet.run().verdicts) < convicts
+
+
+@pytest.mark.parametrize("team", ["a", "a,b,c", "a,c"])
+def test_a_conviction_still_holds_for_its_teams_when_the_workers_token_serves_others(team):
+    verdict = Verdict(worker="w", kind="convicted", reason="", task="t", team="a,b")
+    assert not is_dealt(WorkerInfo("w", "t", "host", team=team), verdict, "a")
+    assert is_dealt(WorkerInfo("w", "t", "host", team="a,c"), verdict, "c")
+
+
+class WithOneOfRed(AgentFleet):
+    def join(self, slots):
+        with patch.object(
+            agents, "WorkerInfo", partial(WorkerInfo, team="red" if len(self.workers) == 4 else None)
+        ):
+            super().join(slots)
+
+
+def scopes_of_conviction(**spec):
+    """Of a broken shared worker, beside three sound ones and one of red, in a job of red."""
+    random = Random(0)
+    fleet = WithOneOfRed([4] * 5, "rollout", lambda worker, *_: (float(worker and random.random() < 0.7), 1))
+    fleet.submit(owner="red", shards=700, rollouts_per_shard=1, value_range=(0, 1), **spec)
+    return {one.team for one in fleet.run().verdicts.values() if one.worker == "0"}
+
+
+@pytest.mark.slow
+def test_a_broken_shared_worker_is_convicted_for_the_team_whose_job_showed_it():
+    assert "@red" in scopes_of_conviction()

@@ -74,6 +74,7 @@ def test_a_node_that_is_cut_off_shows_nothing_that_a_deletion_erases(was_open, w
         assert (await call(world, "DELETE")).status == 200
         for path in "", "/labels", "/reports", "/rollouts":
             assert isinstance(await call(world, "GET", path, via="n2/0"), Unavailable), path
+        assert isinstance(await call(world, "POST", "/cancel", via="n2/0"), Unavailable)
         page = await world.call(lambda one: one.listing.page(Search(9)), "n2/0")
         assert isinstance(page, Unavailable) or (page.partial and not page.jobs)
         world.cuts.clear()

@@ -244,3 +244,7 @@ def test_a_redo_of_its_worker_ends_a_token_and_no_later_one(lab, tokens, send):
     assert send(lab, token_for("liar"), [(job, 0)], generation=1) == send(lab, other, [(job, 3)]) == []
     assert post("cancel", {}).json["result"]["counted"] == [[0, 0], [3, 3]]
     assert send(lab, liar, [(job, 1)], generation=1) == [(0, "void")]  # or a `from_job` would take it
+
+
+def test_no_redo_ends_a_token_of_an_earlier_release_which_may_have_been_made_after_it():
+    assert not grants.why_ended("0123456789ab", "w", {key_of("w"): 1})

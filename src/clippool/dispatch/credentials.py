@@ -10,6 +10,7 @@ from contextlib import suppress
 from clippool.ledger.credentials import SEVERAL, add_user, merged, read_users
 from clippool.model.errors import Forbidden, Unavailable
 from clippool.model.fleet import Verdict
+from clippool.model.scopes import team_in
 from clippool.protocol.timing import SLOW_TICK_S
 from clippool.reducer.process import Reducer
 
@@ -56,7 +57,9 @@ class Credentials:
 
     def _verdict_on(self, worker: str, team: str | None) -> Verdict | None:
         verdicts = self._rulings.verdicts
-        return next((one for one in verdicts if one.worker == worker and one.team in (None, team)), None)
+        return next(
+            (one for one in verdicts if one.worker == worker and team_in(one.team) in (None, team)), None
+        )
 
     async def _keep_up(self) -> None:
         while self._unsaved or self._is_stale:

@@ -17,7 +17,7 @@ from clippool.ledger.verdicts import change_ruling, read_rulings
 from clippool.model.errors import Unavailable
 from clippool.model.fleet import Ruling, Subject, Verdict
 from clippool.model.presence import Presence
-from clippool.model.scopes import LOCAL_VERDICTS_FORMAT, is_local
+from clippool.model.scopes import LOCAL_VERDICTS_FORMAT, is_local, team_in
 from clippool.protocol.job.verdicts import voiding_note
 from clippool.protocol.placement.partitions import PARTITIONS, node_of
 from clippool.protocol.reports.values import Decision, Entry
@@ -216,8 +216,7 @@ class Verdicts:
         """A scheduler's finding holds at once, and is stored as soon as it can be."""
         worker, team = subject
         if is_local(team) and self._peers.known_format < LOCAL_VERDICTS_FORMAT:
-            self.on_change()  # an earlier release would never finish its redo. The evidence builds up again
-            return
+            team = team_in(team)  # an earlier release can obey only a verdict for all of the worker's teams
         logger.warning(
             "worker %s %s", worker, f"is convicted: {verdict.reason}" if verdict else "passed probation"
         )

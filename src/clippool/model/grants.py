@@ -26,6 +26,7 @@ from clippool.model.spec import key_of
 PREFIX = "job~"  # no other token has a tilde
 MAX_TOKEN_CHARS = 4096  # which proxies and HTTP servers take in a header
 MAX_TOKENS_PER_CALL = 1000
+ENDING_FORMAT = 11  # a replica of an earlier release would save what the others refuse
 ID_BYTES, _MAKER_BYTES, _SIGNATURE_BYTES = 6, 9, 24
 
 
@@ -70,8 +71,9 @@ class Grant(msgspec.Struct, frozen=True, array_like=True, dict=True):
         return f"this token can report only shards {shorten(str(self.shards), 80)} of job {self.job}"
 
 
-def new_id(generation: int) -> str:
-    return secrets.token_hex(ID_BYTES) + (f".{generation}" if generation else "")
+def new_id(generation: int | None) -> str:
+    """With None, as before `ENDING_FORMAT`, no redo ends the token."""
+    return secrets.token_hex(ID_BYTES) + ("" if generation is None else f".{generation}")
 
 
 def why_ended(token_id: str, worker: str, redone: Mapping[int, int]) -> str:
@@ -80,7 +82,8 @@ def why_ended(token_id: str, worker: str, redone: Mapping[int, int]) -> str:
     >>> [bool(why_ended(new_id(generation), "w", {key_of("w"): 2})) for generation in range(4)]
     [True, True, False, False]
     """
-    if redone.get(key_of(worker), 0) <= int(token_id.partition(".")[2] or 0):
+    generation = token_id.partition(".")[2]
+    if not generation or redone.get(key_of(worker), 0) <= int(generation):
         return ""
     return f"worker {worker} was redone after this job token was made, so it needs a new one"
 

@@ -7,7 +7,7 @@ team that the convict serves, the conviction is *local*: it holds only for the j
 A local verdict's `team` is the worker's team and that owner, joined by an "@". Either may be empty.
 """
 
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 
 from clippool.model.fleet import Subject
 from clippool.model.tokens import may_report, teams_in
@@ -51,9 +51,18 @@ def owner_in(scope: str | None) -> str | None:
 
 
 def barred_from(owner: str | None, verdicts: Iterable[Subject]) -> frozenset[Subject]:
-    """The workers, by name and team, that these verdicts keep from the owner's jobs."""
+    """The workers, by name and team, that these verdicts keep from the owner's jobs.
+
+    A token's teams may change, so the owner stands for every list of teams that has it. Ask `is_barred`.
+    """
     return frozenset(
-        (name, team_in(scope))
+        (name, team_in(scope) and (owner or team_in(scope)))
         for name, scope in verdicts
         if (owner_in(scope) == owner if is_local(scope) else may_report(scope, owner))
     )
+
+
+def is_barred(barred: Container[Subject], owner: str | None, name: str, team: str | None) -> bool:
+    """In `barred`, a team of None stands for every team, and for shared workers."""
+    serves_owner = bool(team) and may_report(team, owner)
+    return (name, None) in barred or (name, team) in barred or (serves_owner and (name, owner) in barred)

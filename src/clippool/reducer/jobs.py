@@ -191,11 +191,11 @@ class Jobs:
             found = [await self.with_key(key_of(check_job_id(one))) for one in job_ids]
             await self.deletions.learn_about(one.key for one in found if isinstance(one, Closed))
 
-    async def check_may_show(self, job: Entry | Closed, *, is_bare: Callable[[], bool] = bool) -> None:
-        """Call it once an answer about the job is ready. A bare one has no `params`, labels or reports."""
+    async def check_may_show(self, job: Entry | Closed, *, only_result: bool = False) -> None:
+        """Call it once an answer about the job is ready. A bare result needs no lease on deletions."""
         is_sure = await self.deletions.learn_about([key_of(id_of(job))])
         self.check_not_deleted(job)
-        if not (is_sure or is_bare()):
+        if not (is_sure or (only_result and job.spec.params is None and not job.spec.labels)):
             raise Unavailable(
                 f"this node cannot confirm with the others that job {id_of(job)} is not deleted"
             )

@@ -5,6 +5,7 @@ from typing import Literal, NamedTuple
 
 from msgspec import UNSET, Struct, UnsetType
 
+from clippool.model.scopes import is_barred
 from clippool.model.tokens import may_report
 from clippool.wire.work import MAX_BEAT_S, WorkerInfo
 
@@ -32,7 +33,7 @@ class Eligibility(NamedTuple):
     without: frozenset[tuple[str, str | None]] = frozenset()  # a name, and its team or None for every team
 
     def excludes(self, name: str, team: str | None) -> bool:
-        return bool(self.without) and ((name, None) in self.without or (name, team) in self.without)
+        return bool(self.without) and is_barred(self.without, self.owner, name, team)
 
     def admits(self, info: WorkerInfo) -> bool:
         return (

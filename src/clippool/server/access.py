@@ -113,16 +113,13 @@ class Access:
             if route.method != "GET":
                 return await route.handler(request)
             await self.check_reads(request.caller, job := await self._jobs.find(job_id))
-
-            def is_bare() -> bool:
-                return route.pattern == "/v1/jobs/{id}" and job.spec.params is None and not job.spec.labels
-
             try:
                 response = await route.handler(request)
             except (Conflict, Expired, Invalid):  # which a tombstone may have caused
-                await self._jobs.check_may_show(job, is_bare=lambda: True)
+                await self._jobs.deletions.learn_about([key_of(job_id)])
+                self._jobs.check_not_deleted(job)
                 raise
-            await self._jobs.check_may_show(job, is_bare=is_bare)
+            await self._jobs.check_may_show(job, only_result=route.pattern == "/v1/jobs/{id}")
             await self.check_reads(request.caller, job)
             return response
 

@@ -35,11 +35,12 @@ def routes(reducer: Reducer, secret: str) -> list[Route]:
             raise Unavailable("job tokens need every node to be upgraded", 10)
         key, maker = grants.signing_key(secret, caller.sha256), grants.fingerprint(caller.sha256)
         redone = await redone_workers(reducer.jobs, job_id)
+        can_end = reducer.maps.current.known_format >= grants.ENDING_FORMAT
         made, turn_ends_at = [], time.monotonic() + MAX_TURN_S
         for one in from_json(request.body, TokenRequests).tokens:
             checked_triples(one.shards, job.spec.shards, "shards")
             token_id, expires_ms = (
-                grants.new_id(redone.get(key_of(one.worker), 0)),
+                grants.new_id(redone.get(key_of(one.worker), 0) if can_end else None),
                 int((time.time() + one.ttl_s) * 1000),
             )
             made.append(grants.sign(key, Grant(token_id, maker, job_id, one.shards, one.worker, expires_ms)))

@@ -114,7 +114,7 @@ def routes(reducer: Reducer, reading: JobReader, access: Access) -> list[Route]:
                 return await _body(await reading.read(job_id))
 
         if isinstance(job, Closed):
-            jobs.check_not_deleted(job)
+            await jobs.check_may_show(job, only_result=True)
             return job.body
         return await (statuses.get(job_id, read) if has_waited or _is_large(job.spec) else read())
 

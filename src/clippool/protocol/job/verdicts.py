@@ -12,7 +12,7 @@ import msgspec
 from clippool.model.fleet import Ruling, Subject, Verdict
 from clippool.model.note import Note, RedoRequest
 from clippool.model.provenance import Source, workers_of
-from clippool.model.scopes import barred_from
+from clippool.model.scopes import barred_from, is_barred
 from clippool.protocol.job.job import JobReplica
 from clippool.protocol.reports.values import RedoDecision
 
@@ -21,10 +21,10 @@ _FOR_VERDICT, _FOR_TEAM = f"{OWN_REDO}verdict ", f"{OWN_REDO}kept out "
 
 
 class _Barred:
-    """Workers by name and team. A team of None stands for that name in every team."""
+    """Workers by name and team, as `is_barred` takes them."""
 
-    def __init__(self, subjects: Iterable[Subject]) -> None:
-        self._subjects = set(subjects)
+    def __init__(self, subjects: Iterable[Subject], owner: str | None = None) -> None:
+        self._subjects, self._owner = set(subjects), owner
         self.names = {name for name, _ in self._subjects}
 
     def __contains__(self, name: str) -> bool:
@@ -39,7 +39,7 @@ class _Barred:
         if isinstance(source, str) or len(source.teams) != len(workers_of(source)):
             return self.names.intersection(workers_of(source))
         ran = zip(workers_of(source), source.teams, strict=True)
-        return [name for name, team in ran if self._subjects & {(name, None), (name, team)}]
+        return [name for name, team in ran if is_barred(self._subjects, self._owner, name, team)]
 
 
 class Rulings:
@@ -69,7 +69,7 @@ class Rulings:
     def barred_from(self, owner: str | None) -> _Barred:
         if owner not in self._barred:
             self._barred[owner] = _Barred(
-                barred_from(owner, ((one.worker, one.team) for one in self.verdicts))
+                barred_from(owner, ((one.worker, one.team) for one in self.verdicts)), owner
             )
         return self._barred[owner]
 

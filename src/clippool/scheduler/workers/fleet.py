@@ -377,7 +377,10 @@ class Fleet:
     def count(self, eligibility: Eligibility) -> Census:
         tallies, teams = self._tallies_of(eligibility).values(), self.teams(eligibility)
         ids = {
-            id_of(name, each) for name, team in eligibility.without for each in ([team] if team else teams)
+            id_of(name, team)
+            for name, _ in eligibility.without
+            for team in teams
+            if eligibility.excludes(name, team)
         }
         left_out = [self.known[id] for id in ids if id in self.known]
         for worker in left_out:
