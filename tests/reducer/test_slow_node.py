@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+from itertools import pairwise
 
 import pytest
 
@@ -105,13 +106,23 @@ def test_nobody_is_slow_in_a_cluster_that_lags_everywhere():
     run(scenario)
 
 
-def test_a_reducer_that_is_slow_whenever_it_has_its_schedulers_gives_them_up_only_once():
-    slowness, moves = Slowness(), 0
+def with_schedulers(core_share):
+    """By second: whether a reducer has them, if it lags whenever it does and gets this much of a core."""
+    slowness, has_them = Slowness(), []
     for now in range(3600):
-        had_shed = slowness.sheds_schedulers
-        slowness.review(0 if had_shed else 1, [0, 0], 0, now)
-        moves += slowness.sheds_schedulers > had_shed
-    assert moves == 1 and slowness.stays_slow
+        slowness.review(0 if slowness.sheds_schedulers else 1, [0, 0], core_share * now, now)
+        has_them.append(not slowness.sheds_schedulers)
+    return has_them
+
+
+def test_a_reducer_that_its_schedulers_keep_busy_does_not_pass_them_on():
+    assert all(with_schedulers(core_share=1))
+
+
+def test_a_reducer_that_is_starved_again_gives_up_its_schedulers_again_and_for_longer():
+    has_them = with_schedulers(core_share=0.07)
+    moves = [now for now in range(1, 3600) if has_them[now] < has_them[now - 1]]
+    assert sum(has_them) < 36 and all(later - one > 600 for one, later in pairwise(moves[1:]))
 
 
 def test_a_reducer_that_stays_slow_gives_up_its_schedulers():

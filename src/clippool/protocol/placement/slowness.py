@@ -18,8 +18,8 @@ HOLD_S = 1.5  # it stays slow this long after its lag has gone, since stalls com
 LASTING_S, FORGOTTEN_S = 3, 15
 # It must also get less than this much of a core. Lag that comes from its own work would move with that work.
 STARVED_SHARE = 0.2
-# A reducer that recovers without its schedulers, and is slow again within this time, is slow because of them.
-# Moving them again would only make the next reducer slow.
+# A reducer that is starved again within twice this time may be well only while it has no schedulers.
+# It then does without them for so long.
 RELAPSE_S = 600
 
 
@@ -27,8 +27,8 @@ class Slowness:
     def __init__(self) -> None:
         self.is_slow = False
         self.stays_slow = False  # it was slow and starved for `LASTING_S`, within the last `FORGOTTEN_S`
-        self.sheds_schedulers = False  # it stays slow, and that is no relapse
-        self._lagged_at = self._lasting_at = -math.inf
+        self.sheds_schedulers = False  # it stays slow, or has lately relapsed
+        self._lagged_at = self._lasting_at = self._relapsed_at = -math.inf
         self._since, self._ran_s = 0.0, 0.0  # when this stretch of slowness began, and its CPU time then
 
     def review(self, lag_s: float, others_lag_s: Iterable[float], ran_s: float, now: float) -> None:
@@ -46,8 +46,9 @@ class Slowness:
             self._since, self._ran_s = now, ran_s
         elif lags and now - self._since >= LASTING_S:
             if ran_s - self._ran_s < STARVED_SHARE * (now - self._since):
-                self.sheds_schedulers |= now - self._lasting_at > RELAPSE_S
+                if FORGOTTEN_S <= now - self._lasting_at < 2 * RELAPSE_S:
+                    self._relapsed_at = now
                 self._lasting_at = now
             self._since, self._ran_s = now, ran_s
         self.stays_slow = now - self._lasting_at < FORGOTTEN_S
-        self.sheds_schedulers &= self.stays_slow
+        self.sheds_schedulers = self.stays_slow or now - self._relapsed_at < RELAPSE_S
