@@ -45,6 +45,7 @@ class Replicas:
     generation: int = 0
     voided_losses: dict = field(default_factory=dict)  # by generation and shard
     named_in: dict = field(default_factory=dict)  # by shard: a generation
+    names_all_workers: bool = True
     failures: dict = field(default_factory=dict)
     convicted: set = field(default_factory=set)
     unvouched: set = field(default_factory=set)
@@ -177,6 +178,7 @@ class Replicas:
                 for at, last in sorted(self.void_before.items(), key=lambda item: item[1])
             },
             named_in=dict(self.named_in),
+            names_all_workers=self.names_all_workers,
         )
 
     def take_step(self, job, step, now):

@@ -62,6 +62,7 @@ class SoFar(NamedTuple):
     stand_ins: Sequence[ReportedRollout] = ()
     redone_in: Mapping[int, int] = {}  # by shard: the generation of the last redo that voided any of it
     named_in: Mapping[int, int] = {}  # likewise, of the last in which the job's team named it
+    names_all_workers: bool = True  # of a report. If not, a redo finds it only by the first
 
 
 class FleetView(msgspec.Struct, frozen=True):

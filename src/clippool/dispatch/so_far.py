@@ -4,7 +4,7 @@ import numpy as np
 
 from clippool.dispatch.port import SoFar
 from clippool.model.note import Note
-from clippool.model.provenance import Provenance, worker_of
+from clippool.model.provenance import PROVENANCE_FORMAT, Provenance, worker_of
 from clippool.model.rollouts import RELISTING_FORMAT, Layout, ReportedRollout, why_no_single_rollouts
 from clippool.model.shardset import ShardSet
 from clippool.protocol.job.notes import add_up
@@ -55,6 +55,7 @@ def so_far_of(entry: Entry, states: list[JobState]) -> SoFar:
         else (),
         redone_in=redone_in,
         named_in=named_in,
+        names_all_workers=entry.stored.format >= PROVENANCE_FORMAT,
     )
 
 

@@ -36,7 +36,7 @@ class Dealer:
         self._trial_budget = max(TRIAL_BUDGET * job.spec.shards * job.shards.rollouts, MIN_TRIALS)
 
     def deal(self, worker: Profile, fleet: Census, now: float, keep_last: bool) -> Dealt | None:
-        job, member = self._job, self._job.members[worker.id]
+        job, member, worker = self._job, self._job.members[worker.id], self._job.profile_of(worker)
         member.slowness, member.was_vouched_for = worker.slowness, worker.is_too_fast is False
         if now < member.rest_until:
             return None

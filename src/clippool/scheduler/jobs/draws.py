@@ -343,6 +343,14 @@ class OpenShard:
             else self._dealt_first(at := min(self.earliest), self.earliest[at].attempt)
         )
 
+    def attempts_of_helpers(self) -> list[Attempt]:
+        """If its report would name several workers: the attempts of all but the one that got furthest."""
+        counted = self.counted_attempts()
+        if not counted or len({each.worker.id for each in (self.charged(), *counted)}) == 1:
+            return []
+        furthest = self.whole or max(self.valid(), key=lambda each: len(each.draws))
+        return [each for each in self.valid() if each.worker.id != furthest.worker.id]
+
     def _dealt_first(self, rollout: int, counted: Attempt) -> Attempt:
         censored = (
             attempt

@@ -122,7 +122,7 @@ def _inherit(
         attempt = Attempt(shard.index, news.attempt, generation, worker, first, OPEN_END, now, now, first)
         member.taken += not shard.attempts
         job.shards.start(shard, attempt)
-    attempt.worker, attempt.listed = worker._replace(id=attempt.worker.id), None
+    attempt.worker, attempt.listed = job.profile_of(worker)._replace(id=attempt.worker.id), None
     attempt.dealt_at, attempt.end, attempt.asked_end = dealt_at, OPEN_END, None
     attempt.inherited = OPEN_END if news.started is None else max(news.started, news.steps, first + 1)
     attempt.begun, attempt.reach = _begun(job, news), max(news.steps, first, attempt.reach)

@@ -56,6 +56,7 @@ class Saved(NamedTuple):
     stand_ins: Sequence[ReportedRollout] = ()
     redone_in: Mapping[int, int] = {}  # by shard: the generation of the last redo that voided any of it
     named_in: Mapping[int, int] = {}  # likewise, of the last in which the job's team named it
+    names_all_workers: bool = True  # of a report. If not, a redo finds it only by the first
 
 
 def load(job: TaskJob, saved: Saved, clock: Callable[[], float]) -> Work:
@@ -66,7 +67,7 @@ def load(job: TaskJob, saved: Saved, clock: Callable[[], float]) -> Work:
         if job.adviser:
             job.adviser.add_saved(saved.rows, saved.sources)
     if is_first:
-        shards.saves_singly = saved.takes_rollouts
+        shards.saves_singly, job.shares_shards = saved.takes_rollouts, saved.names_all_workers
         shards.note_earlier_redos(saved.generation, saved.redone_shards)
         job.screening.lacks_draws = bool(len(saved.shards) or saved.rollouts)
         _learn_range(job, saved)

@@ -14,7 +14,7 @@ from clippool.model import limits
 from clippool.model.errors import Invalid
 from clippool.model.folding import Folded
 from clippool.model.job import Failure
-from clippool.model.provenance import EVERY_ROLLOUT, LostDraw, Provenance
+from clippool.model.provenance import EVERY_ROLLOUT, RETRIED, LostDraw, Provenance
 from clippool.model.report import why_invalid
 from clippool.model.rollouts import ReportedRollout
 from clippool.model.spec import Spec, key_of
@@ -33,7 +33,7 @@ from clippool.scheduler.jobs.screening import Screening
 from clippool.scheduler.jobs.shards import Shards
 from clippool.scheduler.jobs.share import Shares
 from clippool.scheduler.jobs.trials import Seeding, Trial
-from clippool.scheduler.messages import Eligibility, Ended, Mail
+from clippool.scheduler.messages import Eligibility, Ended, Mail, Profile
 from clippool.wire.work import MAX_BEAT_S
 
 logger = logging.getLogger(__name__)
@@ -78,6 +78,7 @@ class JobState:
         self.lazy_s = 0.0  # as its attempts were last ordered
         self.longest_attempt_s = 0.0
         self.starts_in_batches = False  # as the task's function has been seen to
+        self.shares_shards = True  # or else each report must be all of one worker's
         self.has_heard_draws = False  # so the task's function tells of them singly
 
     @cached_property
@@ -119,6 +120,12 @@ class JobState:
             self.spec.value_range
         ]
         return [each or (-most, most) for each in declared]
+
+    def profile_of(self, worker: Profile) -> Profile:
+        """Unless shards may be shared, every worker runs them from their first rollout to their last."""
+        if self.shares_shards or worker.info.form != "rollout":
+            return worker
+        return worker._replace(info=replace(worker.info, form="shard"))
 
     def slowness(self, worker: str) -> float:
         return self.members[worker].slowness
@@ -190,6 +197,9 @@ class JobState:
                 if shard.index in shards.spent:
                     self.blocks.note_outcome(shard.index)
                     self.save_losses(shard, shard.losses())
+            elif not self.shares_shards and (others := shard.attempts_of_helpers()):
+                shard.keep_losses([RETRIED])
+                self.void(shard, others, now)
             elif reason := self._report(shard):
                 self._reject(shard, reason, now)
 
