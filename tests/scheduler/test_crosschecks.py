@@ -40,9 +40,8 @@ def test_a_worker_that_fails_half_its_passes_is_convicted_within_400_rollouts():
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("spec", [{"max_running": 8}, {"redundancy": "none"}])
-def test_a_job_that_limits_what_runs_is_not_replayed(spec):
-    assert not half_broken(**spec)[0].trials
+def test_a_job_that_allows_no_copies_is_not_replayed():
+    assert not half_broken(redundancy="none")[0].trials
 
 
 @pytest.mark.slow

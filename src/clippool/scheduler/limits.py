@@ -23,6 +23,7 @@ class Loan:
     """One limit, as one task's matcher sees it."""
 
     running: int = 0
+    replays: int = 0  # of those, the ones of cross-checks
     by_owner: Counter[str | None] = field(default_factory=Counter)
     allowed: int = 0
     number: int = 0

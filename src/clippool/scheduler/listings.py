@@ -1,8 +1,10 @@
 """The matcher's copy of what the hosts offer, and the count of what each owner and limit has running."""
 
 from collections import Counter
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 
+from clippool.model.spec import Spec
 from clippool.scheduler.backlog import Backlog, Flow, shards_ahead
 from clippool.scheduler.letters import Offer, Post, Supply
 from clippool.scheduler.limits import Loan
@@ -36,10 +38,12 @@ class Listings:
         self.has_changed = False  # the queue, since the matcher last looked
         self.vouched_for = 0.0  # see `Standings.vouches_for`
         self.deals = 0
+        self.checked_limits: set[str] = set()  # of the jobs that cross-checks replay
         self._post, self._fleet = post, fleet
         self._hosts: dict[str, _Host] = {}
         self._flows: dict[str | None, Flow] = {}  # by each owner whose jobs both run and wait
         self._orphans: dict[str, float] = {}  # current jobs that their host has dropped, and until when
+        self._replays: dict[str, int] = {}  # as in a `ListedJob`, by id
         self._held: dict[str, int] = {}  # with the number of deals when the hold began
 
     def hear(self, host: str, offer: Offer, now: float) -> None:
@@ -51,7 +55,9 @@ class Listings:
             return
         if offer.terms:
             before = job
-            job = jobs[offer.job] = ListedJob(offer.job, host, offer.terms)
+            job = jobs[offer.job] = ListedJob(
+                offer.job, host, offer.terms, replays=self._replays.get(offer.job, 0)
+            )
             if before and not offer.is_new:
                 job.busy, job.is_stale = dict(before.busy), before.is_stale
             if self._post.host_of(job.id) == host or (before and self.current.get(job.id) is before):
@@ -148,6 +154,32 @@ class Listings:
 
     def room_of(self, job: ListedJob) -> int:
         return min([job.room, *(self.loans[name].room for name in job.terms.limits)])
+
+    def may_replay(self, id: str, spec: Spec) -> bool:
+        """Whether a job's limits have room for one more replay. It may have closed."""
+        job, most = self.current.get(id), spec.max_running
+        if most and job and job.supply.running is None:
+            return False
+        if most and (job.counted if job else 0) + self._replays.get(id, 0) >= most:
+            return False
+        return all(name in self.loans and self.loans[name].room > 0 for name in spec.limits or ())
+
+    def note_replays(self, checked: Mapping[str, Spec], running: Counter[str], now: float) -> None:
+        """These jobs with limits are being replayed, and have so many replays running."""
+        before, self._replays = (
+            self._replays,
+            {id: running[id] for id, spec in checked.items() if spec.max_running},
+        )
+        for id in before | self._replays:
+            for job in filter(None, (host.jobs.get(id) for host in self._hosts.values())):
+                job.replays = self._replays.get(id, 0)
+                self.file(job, now)
+        self.checked_limits = {name for spec in checked.values() for name in spec.limits or ()}
+        for name in sorted(self.checked_limits.union(self.loans)):
+            loan = self.loans.setdefault(name, Loan())
+            replays = sum(running[id] for id, spec in checked.items() if name in (spec.limits or ()))
+            self.has_changed |= replays < loan.replays
+            loan.running, loan.replays = loan.running + replays - loan.replays, replays
 
     def note_deal(self, job: ListedJob, attempts: int) -> None:
         self.deals += attempts

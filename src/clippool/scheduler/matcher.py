@@ -32,6 +32,7 @@ from clippool.scheduler.workers.crews import Crews
 from clippool.scheduler.workers.fleet import EVERYONE, SILENT_S, Fleet, Worker
 from clippool.scheduler.workers.replays import Replays
 from clippool.scheduler.workers.standing import Standings
+from clippool.scheduler.workers.suspicions import FIRST_OPEN
 from clippool.scheduler.workers.waves import WAVE_S
 from clippool.wire.work import MAX_BEAT_S, Order
 
@@ -68,8 +69,8 @@ class Matcher:
     ) -> None:
         self.fleet = Fleet()
         self.standings = Standings(task, self.fleet, random)
-        self.replays = Replays(self.fleet, self.standings, secret, random)
         self.listings = Listings(post, self.fleet)
+        self.replays = Replays(self.fleet, self.standings, self.listings, secret, random)
         self._post, self._run_id = post, run_id
         self._crews = Crews(self.fleet, self.standings, doubts)
         self._matching = Matching(
@@ -330,6 +331,7 @@ class Matcher:
         for job in jobs:
             for name in job.terms.limits:
                 room[name] += max(job.room, 0)
+        room.update(dict.fromkeys(self.listings.checked_limits, FIRST_OPEN))
         if not self._has_counted and now > self._began_at + LOAN_S:
             channels = map(self._channels.get, self._post.reducers())
             is_listed = all(channel and channel.is_complete for channel in channels)

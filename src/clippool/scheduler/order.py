@@ -40,6 +40,7 @@ class ListedJob:
     may_hold: bool = True
     is_stale: bool = False  # the job has been another reducer's since
     granted: int = 0  # slots that `supply` does not allow for yet
+    replays: int = 0  # of cross-checks, if they count toward its `max_running`
     counted: int = 0  # toward its owner's share and its limits
     busy: dict[str, int] = field(default_factory=dict)  # running attempts, by worker
 
@@ -53,7 +54,7 @@ class ListedJob:
 
     @property
     def room(self) -> int:
-        return 0 if self.is_stale else self.supply.room - self.granted
+        return 0 if self.is_stale else self.supply.room - self.granted - self.replays
 
 
 class _Queue:

@@ -96,9 +96,8 @@ class JobState:
 
     @cached_property
     def screening(self) -> Screening:
-        """A cross-check's replays would pass a limit, and run one rollout twice at once."""
-        may_replay = not (self.spec.limits or self.spec.max_running or self.policy.kind == "none")
-        return Screening(self.screened if may_replay else {})
+        """A cross-check runs one rollout twice at once."""
+        return Screening({} if self.policy.kind == "none" else self.screened)
 
     @cached_property
     def closing(self) -> Closing:

@@ -12,6 +12,7 @@ from clippool.scheduler.jobs.dealing import Dealt
 from clippool.scheduler.jobs.job import TaskJob
 from clippool.scheduler.jobs.state import why_unfit
 from clippool.scheduler.letters import wrap_params
+from clippool.scheduler.listings import Listings
 from clippool.scheduler.tickets import order_for
 from clippool.scheduler.workers.fleet import Fleet, Worker
 from clippool.scheduler.workers.standing import Standings
@@ -20,7 +21,9 @@ from clippool.wire.work import MAX_BEAT_S, Assignment, News, Order, WorkerInfo
 
 
 class Replays:
-    def __init__(self, fleet: Fleet, standings: Standings, secret: str, random: Random) -> None:
+    def __init__(
+        self, fleet: Fleet, standings: Standings, listings: Listings, secret: str, random: Random
+    ) -> None:
         self._standings, self._probation, self._secret, self._random = (
             standings,
             standings.probation,
@@ -28,7 +31,7 @@ class Replays:
             random,
         )
         self._jobs: dict[str, TaskJob | None] = {}  # None: no such job is stored
-        self.suspicions = Suspicions(fleet, standings, self._jobs, secret, random)
+        self.suspicions = Suspicions(fleet, standings, listings, self._jobs, secret, random)
 
     def _jobs_in_use(self) -> set[str]:
         return self._probation.jobs_in_evidence() | self.suspicions.jobs_in_use()

@@ -9,6 +9,7 @@ of this size would show. Jobs then wait for the check. Until then it runs few pa
 """
 
 import math
+from collections import Counter
 from collections.abc import Mapping
 from dataclasses import dataclass
 from functools import partial
@@ -24,7 +25,8 @@ from clippool.scheduler.jobs.attempts import OPEN_END
 from clippool.scheduler.jobs.dealing import Dealt
 from clippool.scheduler.jobs.hearing import declared_scores
 from clippool.scheduler.jobs.job import TaskJob
-from clippool.scheduler.messages import FIRST_REPLAY, MIN_WORKERS, SHIFTS, Screened
+from clippool.scheduler.listings import Listings
+from clippool.scheduler.messages import FIRST_REPLAY, LEASE_S, MIN_WORKERS, SHIFTS, Screened
 from clippool.scheduler.tickets import order_for
 from clippool.scheduler.workers.crosschecks import MAX_OPEN, ODDS, CrossCheck, Pair, Scores
 from clippool.scheduler.workers.fleet import Fleet, Worker
@@ -69,6 +71,7 @@ class Suspicions:
         self,
         fleet: Fleet,
         standings: Standings,
+        listings: Listings,
         jobs: Mapping[str, TaskJob | None],
         secret: str,
         random: Random,
@@ -82,10 +85,24 @@ class Suspicions:
         self._alarms: dict[str, _Alarm] = {}  # of the workers that await a check
         self._wanting: dict[CrossCheck, None] = {}  # the checks that may lack a control
         self._replays: dict[tuple[str, int], _Replay] = {}  # by worker and attempt
+        self._listings = listings
+        self._stopping: list[tuple[str, float]] = []  # the job of each replay of an ended check, and a time
         self._debt = 0.0  # in draws
 
     def jobs_in_use(self) -> set[str]:
-        return {each.job for each in self._alarms.values()} | {each.job for each in self.checks.values()}
+        return {each.job for each in self._alarms.values()} | self._replayed_jobs()
+
+    def _replayed_jobs(self) -> set[str]:
+        return {each.job for each in self.checks.values()} | {job for job, _ in self._stopping}
+
+    def _count_toward_limits(self, now: float) -> None:
+        jobs = filter(None, map(self._jobs.get, sorted(self._replayed_jobs())))
+        limited, running = {job.id: job.spec for job in jobs if _is_limited(job)}, Counter[str]()
+        if limited:
+            running.update(
+                [*(one.check.job for one in self._replays.values()), *(job for job, _ in self._stopping)]
+            )
+        self._listings.note_replays(limited, running, now)
 
     def _level_after(self, wasted_draws: float) -> float:
         return LEVEL + wasted_draws / (DRAWS_PER_LEVEL + DRAWS_PER_WORKER * len(self._fleet.live))
@@ -132,6 +149,8 @@ class Suspicions:
             if alarm.job in self._jobs:
                 self._begin(id, self._alarms.pop(id), now)
         self._list_likely_broken(now)
+        self._stopping = [(job, until) for job, until in self._stopping if now < until]
+        self._count_toward_limits(now)
 
     def _list_likely_broken(self, now: float) -> None:
         """No job waits for a check that stands still, as one does that has too few controls."""
@@ -207,6 +226,9 @@ class Suspicions:
         if is_over or has_gone or now - check.moved_at > STALLED_S:
             del self.checks[worker.id], self._standings.checked[worker.id]
             self._wanting.pop(check, None)
+            self._stopping += [
+                (check.job, now + LEASE_S) for one in self._replays.values() if one.check is check
+            ]
             self._replays = {key: one for key, one in self._replays.items() if one.check is not check}
             reputation.lift_suspicion(worker.id)
             if is_out:
@@ -225,25 +247,29 @@ class Suspicions:
             return None
         if check := self.checks.get(worker.id):
             job, most_open = self._jobs[check.job], MAX_OPEN if self._is_likely(check) else FIRST_OPEN
-            if job and job.invited.admits(info) and (pair := check.deal_own(most_open)):
+            if job and self._may_run(job, info) and (pair := check.deal_own(most_open)):
                 self._wanting[check] = None
                 return self._assign(check, pair, job, worker.id, info, now)
         elif self._wanting and worker.is_sound and not worker.verdict:
             for check in list(self._wanting):
                 job = self._jobs[check.job]
-                is_fit = job and job.invited.admits(info) and self._is_trusted(job.owner, worker)
+                is_fit = job and self._may_run(job, info) and self._is_trusted(job.owner, worker)
                 if job and is_fit and (pair := check.deal_control(worker)):
                     return self._assign(check, pair, job, worker.id, info, now)
                 if not check.unpaired:
                     del self._wanting[check]
         return None
 
+    def _may_run(self, job: TaskJob, info: WorkerInfo) -> bool:
+        return job.invited.admits(info) and self._listings.may_replay(job.id, job.spec)
+
     def _assign(
         self, check: CrossCheck, pair: Pair, job: TaskJob, worker: str, info: WorkerInfo, now: float
     ) -> Assignment:
         number, check.moved_at = FIRST_REPLAY + self._random.getrandbits(28), now
-        beat_s = QUIET_BEAT_S if info.can_be_quiet else MAX_BEAT_S
+        beat_s = QUIET_BEAT_S if info.can_be_quiet and not _is_limited(job) else MAX_BEAT_S
         self._replays[worker, number] = _Replay(check, pair, beat_s, now)
+        self._count_toward_limits(now)
         end = check.rollouts if check.rollouts < job.shards.rollouts else OPEN_END
         given = job.assignment(Dealt(pair.shard, number, 0, end), info.name, self._secret)
         seed = key_of(f"{given.seed} lap {pair.lap}") >> 11 if pair.lap else given.seed
@@ -260,8 +286,13 @@ class Suspicions:
         if job and news.state == "running" and news.elapsed_s < job.spec.deadline_s:
             return order_for(news, replay.beat_s)
         del self._replays[worker, news.attempt]
+        self._count_toward_limits(now)
         check.end_replay(replay.pair, worker, _scores_of(news, job, check) if job else None, now)
         return order_for(news, None) if news.state == "running" else None
+
+
+def _is_limited(job: TaskJob) -> bool:
+    return bool(job.spec.limits or job.spec.max_running)
 
 
 def _scores_of(news: News, job: TaskJob, check: CrossCheck) -> Scores | None:
