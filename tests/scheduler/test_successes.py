@@ -37,3 +37,15 @@ def test_a_worker_that_scores_between_its_requests_to_wait_rests_only_briefly():
     job = fleet.submit(shards=2, rollouts_per_shard=64, deadline_s=3600)
     fleet.run(until=60)
     assert job.closed_at and not losses_of(job)
+
+
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_a_job_that_fails_everywhere_leaves_all_slots_to_the_next(is_cancelled):
+    fleet = AgentFleet(
+        [15, 15], "rollout", lambda _, given, __: (None, 0.01) if given.job == bad.id else (1.0, 3)
+    )
+    bad, good = fleet.submit(shards=100), fleet.submit(at=15, shards=6, rollouts_per_shard=5)
+    if is_cancelled:
+        fleet.at(5, lambda: fleet.scheduler.close(bad.id))
+    assert fleet.run(until=22) and good.closed_at
+    assert bool(fleet.standing("failing")) != is_cancelled

@@ -302,6 +302,7 @@ class Matcher:
             self._post.send(home, letters.Pokes(pokes))
         if now >= self._view_at:
             self._view_at = now + CHANGED_VIEW_S
+            self.fleet.review_failing(self.listings.current)
             self._send_view(now)
             for job in self.listings.stale.values():
                 self._post.send(job.host, letters.Reload(job.id, job.terms.tenure))

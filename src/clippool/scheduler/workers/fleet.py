@@ -4,6 +4,7 @@ import math
 import statistics
 from bisect import bisect_left, insort
 from collections import Counter, OrderedDict
+from collections.abc import Collection
 from dataclasses import dataclass, field
 from itertools import islice, takewhile
 from typing import NamedTuple
@@ -41,6 +42,7 @@ MAX_PARITY_PEERS = 32
 GRACE, MAX_GRACE_S = 4, 60.0  # the first is in the median worker's round trips
 MAX_ZONES = 64  # that a census counts. No policy asks for more copies
 PACED_JOBS = 16
+FAILING_JOBS = 3  # a worker that fails so many, or all that are open, is not sound
 CENSUS_S_PER_WORKER = 1e-4  # how stale a count may be, so that counting costs the same in any fleet
 
 
@@ -101,7 +103,8 @@ class Worker:
     paces: dict[str, Pace] = field(default_factory=dict)  # in its latest jobs
     pooled_slowness: float = 1  # as small jobs show it together
     slowness: float = 1  # above 1 only once it is shown to be slow
-    is_failing: bool = False
+    failing_in: set[str] = field(default_factory=set)  # the open jobs that give it only trials
+    is_failing: bool = False  # in so many of them that the fault is likely its own
     is_too_fast: bool | None = None
     is_suspect: bool = False
     verdict: Verdict | None = None
@@ -112,7 +115,9 @@ class Worker:
 
     @property
     def is_unusual(self) -> bool:
-        return bool(self.verdict or self.is_suspect or self.is_too_fast) or not self.is_sound
+        return (
+            bool(self.verdict or self.is_suspect or self.is_too_fast or self.failing_in) or not self.is_sound
+        )
 
     @property
     def speed(self) -> float | None:
@@ -176,6 +181,7 @@ class Fleet:
         self.live: OrderedDict[str, Worker] = OrderedDict()  # the longest silent first
         self.slow: dict[str, float] = {}  # the slowness of each live worker that is shown to be slow
         self.missing: dict[str, None] = {}  # the live ones that have missed a heartbeat, and not spoken since
+        self._failing: dict[Worker, None] = {}  # in any job
         self._small_jobs = SmallJobs()
         self._tallies: dict[tuple[str | None, str | None], _Tally] = {}
         self._running = 0  # the sound workers' attempts, up to a constant
@@ -276,18 +282,30 @@ class Fleet:
                     self.recount(worker)
             return
         worker = self.by_id(message.worker)
-        before = worker.is_failing, worker.is_too_fast, worker.slowness
+        before = worker.is_too_fast, worker.slowness
         if isinstance(message, Ended):
             worker.shards += message.shards
             worker.failures += message.failures
-            worker.is_failing = message.is_failing
+            (worker.failing_in.add if message.is_failing else worker.failing_in.discard)(job)
+            if worker.failing_in:
+                self._failing[worker] = None
         elif isinstance(message, TooFast):
             worker.is_too_fast = message.is_too_fast
         else:
             worker.paces, worker.slowness, worker.pooled_slowness = {}, 1, 1
             self._small_jobs.forget(worker.id)
-        if before != (worker.is_failing, worker.is_too_fast, worker.slowness):
+        if before != (worker.is_too_fast, worker.slowness):
             self.recount(worker)
+
+    def review_failing(self, jobs: Collection[str]) -> None:
+        """These jobs are open. One that fails everywhere must not keep its workers from the others."""
+        for worker in list(self._failing):
+            worker.failing_in = {job for job in worker.failing_in if job in jobs}
+            if worker.is_failing != (len(worker.failing_in) >= min(len(jobs), FAILING_JOBS) > 0):
+                worker.is_failing = not worker.is_failing
+                self.recount(worker)
+            if not worker.failing_in:
+                del self._failing[worker]
 
     def compare_speeds(self, now: float) -> None:
         for id, slowness in self._small_jobs.review(self.census(EVERYONE, now).slots, now).items():

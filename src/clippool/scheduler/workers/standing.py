@@ -255,7 +255,7 @@ class Standings:
             return "probation" if self.probation.is_under_way(worker.id) else worker.verdict.kind
         signs: dict[Standing, bool] = {
             "suspect": worker.is_suspect,
-            "failing": worker.is_failing,
+            "failing": bool(worker.failing_in),
             "hasty": bool(worker.is_too_fast),
             "slow": worker.slowness > 1,
             "new": worker.shards < RECORD_SHARDS,
