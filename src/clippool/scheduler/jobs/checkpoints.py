@@ -20,6 +20,7 @@ RETRY_S = 0.25
 TIDY_S = 1.5  # the longest that deletions wait for a write to go with
 # A version has, from its highest bits down: a count of tenures, some of the run's id, and a count of writes.
 RUN_BITS, WRITE_BITS = 12, 28
+SLOWER_FROM_S = 2**22  # the first count keeps up with the job's age, but must fit 23 bits for a year
 
 
 class Checkpoint(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -28,6 +29,7 @@ class Checkpoint(msgspec.Struct, frozen=True, array_like=True, gc=False):
     attempts: list[Listed]
     losses: list[LostDraw]  # of attempts that are no longer listed
     watch: Watch | None = None  # of the whole job. One checkpoint of each write has it
+    draws_differ: bool = False  # two draws of a rollout have, so the job is not `seeded`
 
 
 class WriteCheckpoints(NamedTuple):
@@ -74,7 +76,7 @@ class Checkpointer:
     """Writes one job's checkpoints. One write is in flight, and the next takes all changes since."""
 
     def __init__(self, job_key: int, run_id: int) -> None:
-        self.is_failing = False
+        self.is_failing = self.draws_differ = False
         self._job_key, self._run_id = job_key, run_id
         self.accepted_at = 0.0  # by this scheduler's clock, the time at which the job's age was 0
         self.watcher = Watcher()
@@ -97,7 +99,8 @@ class Checkpointer:
 
     def follow(self, version: int, age_s: float) -> None:
         """Start to write, with higher versions than this one, which is the highest that was read."""
-        tenures = max((version >> RUN_BITS + WRITE_BITS) + 1, int(age_s))
+        by_age = int(min(age_s, SLOWER_FROM_S + (age_s - SLOWER_FROM_S) / 8))
+        tenures = max((version >> RUN_BITS + WRITE_BITS) + 1, by_age)
         first = (tenures << RUN_BITS | self._run_id % 2**RUN_BITS) << WRITE_BITS
         self._tenure = Tenure(version, first, first)
 
@@ -166,7 +169,14 @@ class Checkpointer:
         )
         attempts = [each for each in listed if each]
         return _encode(
-            Checkpoint(self._job_key, shard.next_attempt, attempts, [*shard.earlier_losses.draws], watch)
+            Checkpoint(
+                self._job_key,
+                shard.next_attempt,
+                attempts,
+                [*shard.earlier_losses.draws],
+                watch,
+                self.draws_differ,
+            )
         )
 
     def written(self, write: WriteCheckpoints, is_saved: bool, now: float) -> None:

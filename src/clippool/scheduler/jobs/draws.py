@@ -21,7 +21,7 @@ from clippool.model.rollouts import ReportedRollout
 from clippool.scheduler.identities import subject_of
 from clippool.scheduler.jobs.attempts import NO_GRANT, OPEN_END, Attempt, AttemptId, Listed
 from clippool.scheduler.jobs.losses import NO_LOSSES, Dated, Losses
-from clippool.wire.work import Draw
+from clippool.wire.work import MAX_BEAT_S, Draw
 
 Range = tuple[int, int]
 MIN_AGE_S = 1e-3  # an age of 0 would mean that it is not known
@@ -239,6 +239,18 @@ class OpenShard:
                 each.first <= loss.rollout < max(each.started, min(each.reach, each.end)) for each in others
             )
         )
+
+    def list_overtaken_start(self, attempt: Attempt) -> None:
+        """Its first news of a draw comes after a stand-in was dealt, so its order may have been late too.
+
+        The stand-in may then be the first draw, and gives way whatever its outcome.
+        """
+        rollout, late_at = attempt.steps, attempt.heard_at + MAX_BEAT_S
+        if rollout not in self.counted and any(
+            each.dealt_at > late_at and each.first <= rollout < each.started
+            for each in self.attempts.values()
+        ):
+            self.keep_losses([_unheard(rollout, "preempted")])
 
     def running_as_lost(self, attempt: Attempt, cause: LossCause, age_s: float) -> list[LostDraw]:
         if attempt.may_be_batch and self.counted:  # a batch's age says nothing of one rollout's

@@ -144,6 +144,8 @@ def _begun(job: JobState, news: News) -> int:
 
 def _hear_progress(job: JobState, shard: OpenShard, attempt: Attempt, news: News, now: float) -> None:
     worker, had, end = attempt.worker.id, len(attempt.draws), attempt.end
+    if not attempt.is_delivered or attempt.starts_on_answer:
+        shard.list_overtaken_start(attempt)
     if attempt.state == "silent":
         shard.keep_overtaken_losses(attempt)
         attempt.lost, attempt.returned = NO_LOSSES, (max(attempt.started, attempt.inherited), now)
@@ -249,8 +251,9 @@ def fail(job: JobState, shard: OpenShard, attempt: Attempt, cause: LossCause, er
         job.note_failure(attempt, error)
         return
     job.shards.lose(shard, attempt, cause, attempt.age_s)
+    was_waiting = bool(attempt.draws) and attempt.started == rollout  # to be cleared
     shard.crashed += [rollout] * (cause == "crashed")
-    if not is_replay or attempt.worker.info.form != "rollout":
+    if not (is_replay or was_waiting) or attempt.worker.info.form != "rollout":
         job.retries.strike(shard, attempt, now)
     job.blame(attempt, error, now)
 

@@ -335,7 +335,10 @@ def _restore(
     checkpoint = checkpoints.decode(encoded)
     if checkpoint.job_key == job.key:  # an earlier release saves no watch, and then none before it holds
         watches[version] = checkpoint.watch or watches.get(version, NO_WATCH)
-    if index not in job.shards.done:
+    if checkpoint.draws_differ:
+        job.seeding.holds, job.outbox.checkpoints.draws_differ = False, True
+    is_left_out = checkpoint.job_key != job.key and index in job.left_out_shards
+    if index not in job.shards.done and not is_left_out:
         _take_up(job, index, checkpoint, now)
         job.settle(now)
     elif not job.outbox.holds(index):

@@ -15,6 +15,7 @@ from clippool.model.errors import Invalid
 from clippool.model.folding import Folded
 from clippool.model.job import Failure
 from clippool.model.provenance import EVERY_ROLLOUT, RETRIED, LostDraw, Provenance
+from clippool.model.ranges import ids_in
 from clippool.model.report import why_invalid
 from clippool.model.rollouts import ReportedRollout
 from clippool.model.spec import Spec, key_of
@@ -108,6 +109,11 @@ class JobState:
         return Adviser(self.spec) if self.spec.stop else None
 
     @cached_property
+    def left_out_shards(self) -> set[int]:
+        """They start afresh, whatever the job's `from_job` had of them."""
+        return set(ids_in(self.spec.without_shards or [], self.spec.shards, "without_shards").tolist())
+
+    @cached_property
     def group_names(self) -> list[str | UnsetType]:
         return [*(self.spec.groups or [UNSET])]
 
@@ -163,7 +169,7 @@ class JobState:
     ) -> None:
         if self.seeding.compare(one, other, rollouts):
             logger.warning("job %s is no longer taken as seeded: two runs of shard %d differ", self.id, shard)
-            self.outbox.to_amend = sorted(self.waived)
+            self.outbox.to_amend, self.outbox.checkpoints.draws_differ = sorted(self.waived), True
 
     def void(self, shard: OpenShard, attempts: Sequence[Attempt], now: float) -> None:
         for attempt in attempts:
