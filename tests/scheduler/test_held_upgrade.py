@@ -2,7 +2,6 @@
 
 import pytest
 
-from clippool.model.provenance import unpack_scores
 from tests.scheduler.agents import AgentFleet, losses_of
 
 pytestmark = pytest.mark.slow
@@ -19,7 +18,11 @@ def test_each_report_has_the_scores_of_the_worker_that_it_names(dies, function, 
     if dies:
         fleet.at(5, lambda: fleet.kill(1))
     assert fleet.run(until=300) and job.closed_at
-    for source in (report.source for report in job.reports.values()):
-        assert unpack_scores(source.scores) == [int(source.worker)] * 8
+    for report in job.reports.values():
+        assert (report.values[0], report.values[2], report.source.others) == (
+            int(report.source.worker),
+            8,
+            (),
+        )
     if redundancy == "none":
         assert bool(losses_of(job)) == dies

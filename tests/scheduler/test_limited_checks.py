@@ -19,4 +19,7 @@ def test_a_worker_of_zeros_is_convicted_within_the_limit(is_named, most):
     fleet.limits["x"], spec = most, {"limits": ("x",)} if is_named else {"max_running": most}
     job = fleet.submit(shards=20, rollouts_per_shard=50, value_range=(0, 1), **spec)
     assert fleet.run() and job.closed_at and job.convicted == {"0"}
-    assert fleet.trials and fleet.most() == min(most, 8)
+    assert fleet.trials and max(count for at, count in fleet.counts if at <= fleet.convictions[0][1]) == min(
+        most, 8
+    )
+    assert fleet.most() <= most + 1  # a probation's one rerun does not count

@@ -38,6 +38,7 @@ def generator(shard):
     ("way", "rollouts"),
     [
         ("slow set-up", 4),
+        ("raises between", 4),
         ("clean-up raises", 1),
         ("clean-up raises", 4),
         ("clean-up crashes", 4),

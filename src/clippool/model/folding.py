@@ -13,6 +13,7 @@ class CountedDraw(NamedTuple):
     worker: Subject
     seconds: float
     scores: Sequence[float | None]  # in the declared order of the job's metrics
+    uri: str = ""
 
 
 class Folded(NamedTuple):
@@ -49,6 +50,7 @@ def fold(
         (name, team or "") for name, team in {draw.worker for draw in in_order if draw} - {worker}
     )
     index = {(name, team or None): at for at, (name, team) in enumerate(others, 1)}
+    uris = tuple(draw.uri if draw else "" for draw in in_order)
     provenance = Provenance(
         worker[0],
         others=tuple(name for name, _ in others),
@@ -58,5 +60,6 @@ def fold(
         lost=tuple(lost),
         seconds=pack_seconds([draw.seconds if draw else None for draw in in_order]),
         scores=pack_scores([row[column] for row in rows for column in columns]),
+        uris=uris if any(uris) else (),
     )
     return Folded(values, sum(row[0] is None for row in rows), provenance)

@@ -138,7 +138,7 @@ class Attempt:
         """A finished attempt with just this draw, which started before any other."""
         worker, at = _unheard(id_of(saved.worker, saved.team), None, saved.token), saved.rollout
         scores = saved.scores if isinstance(saved.scores, tuple) else (None,) * max(metrics, 1)
-        draws, start = [Draw(at, saved.seconds or 0, scores)], 2 * _BEFORE_THIS_SCHEDULER
+        draws, start = [Draw(at, saved.seconds or 0, scores, saved.uri)], 2 * _BEFORE_THIS_SCHEDULER
         attempt = cls(saved.shard, saved.attempt, saved.generation, worker, at, at + 1, start, start, at + 1)
         attempt.state, attempt.draws, attempt.starts, attempt.is_recalled = "finished", draws, [start], True
         return attempt

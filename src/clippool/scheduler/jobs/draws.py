@@ -470,7 +470,9 @@ class OpenShard:
             )
             return Folded(record.values(metrics), record.unscored, provenance)
         draws = {
-            rollout: CountedDraw(subject_of(by.worker.id), draw.seconds / slowness(by.worker.id), draw.scores)
+            rollout: CountedDraw(
+                subject_of(by.worker.id), draw.seconds / slowness(by.worker.id), draw.scores, draw.uri
+            )
             for rollout, (_, draw, by) in self.earliest.items()
         }
         return fold(draws, lost, self.size, metrics, (info.name, info.team), info.token)

@@ -195,7 +195,15 @@ def _hear_end(job: JobState, shard: OpenShard, attempt: Attempt, news: News, now
                 shard, attempt, "preempted", attempt.age_s / job.members[attempt.worker.id].slowness
             )
     else:
-        fail(job, shard, attempt, news.cause or "error", news.error or "its scores did not arrive", now)
+        fail(
+            job,
+            shard,
+            attempt,
+            news.cause or "error",
+            news.error or "its scores did not arrive",
+            now,
+            is_between=news.is_between,
+        )
 
 
 def _finish(job: JobState, shard: OpenShard, attempt: Attempt, news: News, now: float) -> None:
@@ -233,14 +241,26 @@ def declared_scores(spec: Spec, cause: LossCause) -> tuple[float | None, ...] | 
     return None if given is None else (given, *[None] * (len(spec.metrics or ()) - 1))
 
 
-def fail(job: JobState, shard: OpenShard, attempt: Attempt, cause: LossCause, error: str, now: float) -> None:
+def fail(
+    job: JobState,
+    shard: OpenShard,
+    attempt: Attempt,
+    cause: LossCause,
+    error: str,
+    now: float,
+    *,
+    is_between: bool = False,
+) -> None:
     """The running draw of an attempt that has just ended gets its declared score, or else is lost.
 
-    If several rollouts were running, it is not known which of them failed, so all are lost.
+    If several rollouts were running, it is not known which of them failed, so all are lost. A generator that
+    `is_between` two rollouts may have failed in neither.
     """
     scores, rollout = declared_scores(job.spec, cause), attempt.steps
     worker, is_replay = attempt.worker.id, rollout in shard.earliest
-    ran_alone = attempt.started == rollout + 1 and (shard.most == 1 or not attempt.is_batch)
+    ran_alone = (
+        attempt.started == rollout + 1 and (shard.most == 1 or not attempt.is_batch) and not is_between
+    )
     if scores and ran_alone:
         job.retries.note_success(job.members[worker], now)
         attempt.add(Draw(rollout, attempt.age_s, scores))

@@ -1,0 +1,57 @@
+"""Known issues of the scheduler under faults."""
+
+import math
+
+import pytest
+
+from clippool.scheduler import letters
+from clippool.scheduler.jobs.redone import has_age
+from tests.scheduler.agents import AgentFleet, losses_of
+from tests.scheduler.spread import SpreadFleet
+from tests.scheduler.test_first_draws import redo_worker
+
+pytestmark = pytest.mark.slow
+
+
+def known(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@known("a worker's message is answered only once the hosts of all its jobs have answered")
+def test_one_slow_host_does_not_hold_up_a_workers_other_jobs():
+    def seconds_beside(lag_s):
+        class Lagging(SpreadFleet):
+            def delay_s(self, sender, to, letter):
+                is_late = to == "5" and isinstance(letter, letters.Told)
+                return [lag_s] if is_late else super().delay_s(sender, to, letter)
+
+        fleet = Lagging([8], lambda *_: (1.0, 1))
+        jobs = [fleet.submit(shards=4, rollouts_per_shard=40, redundancy="none") for _ in "45"]
+        fleet.scheduler.pinned |= {job.id: host for job, host in zip(jobs, "45", strict=True)}
+        return fleet.run() and jobs[0].closed_at
+
+    assert seconds_beside(1.8) < 1.25 * seconds_beside(0.01)
+
+
+@known("draws that kill several workers at one moment, and no others, look just like a wave")
+def test_draws_that_kill_their_workers_together_are_unknown():
+    def draw(worker, *_):
+        if worker < 3:
+            fleet.at(fleet.now + 0.7, lambda: fleet.kill(worker))
+        return (0.0, math.inf) if worker < 3 else (1.0, 1)
+
+    fleet = AgentFleet([1] * 8, "rollout", draw)
+    job = fleet.submit(shards=8, rollouts_per_shard=1)
+    assert fleet.run() and losses_of(job) == {"crashed": 3}
+
+
+@known("a saved rollout names only the worker that lost its first draw")
+def test_a_redone_workers_preempted_stand_in_loses_its_age():
+    fleet = AgentFleet([1], "rollout", lambda _, __, at: (1.0, 100 if at else 10))
+    job = fleet.submit(shards=1, rollouts_per_shard=2, redundancy="none")
+    for worker, at in enumerate([2, 9]):
+        fleet.run(until=at).workers[worker].feed(fleet.workers[worker].machine.abandon)
+        fleet.join(1)
+    redo_worker(fleet.run(until=40), job, "1")
+    first, second = fleet.run() and job.reports[0].source.lost
+    assert (has_age(first), has_age(second)) == (True, False)
