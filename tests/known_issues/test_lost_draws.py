@@ -5,10 +5,9 @@ import math
 import pytest
 
 from clippool.scheduler import letters
-from clippool.scheduler.jobs.redone import has_age
 from tests.scheduler.agents import AgentFleet, losses_of
 from tests.scheduler.spread import SpreadFleet
-from tests.scheduler.test_first_draws import redo_worker
+from tests.scheduler.test_redone_losses import ages_after_the_redo_of
 
 pytestmark = pytest.mark.slow
 
@@ -47,11 +46,4 @@ def test_draws_that_kill_their_workers_together_are_unknown():
 
 @known("a saved rollout names only the worker that lost its first draw")
 def test_a_redone_workers_preempted_stand_in_loses_its_age():
-    fleet = AgentFleet([1], "rollout", lambda _, __, at: (1.0, 100 if at else 10))
-    job = fleet.submit(shards=1, rollouts_per_shard=2, redundancy="none")
-    for worker, at in enumerate([2, 9]):
-        fleet.run(until=at).workers[worker].feed(fleet.workers[worker].machine.abandon)
-        fleet.join(1)
-    redo_worker(fleet.run(until=40), job, "1")
-    first, second = fleet.run() and job.reports[0].source.lost
-    assert (has_age(first), has_age(second)) == (True, False)
+    assert ages_after_the_redo_of("1") == [True, False]

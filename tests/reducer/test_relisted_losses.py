@@ -46,3 +46,14 @@ async def test_a_scheduler_can_list_a_stand_ins_losses_anew(world):
     assert not (await team.save([replace(stand_in, lost=(AGELESS,), generation=1)])).refused
     seen = await so_far(team)
     assert seen.stand_ins[0].lost == seen.sources[0].lost == (await team.rollouts())[0, 0].lost == (AGELESS,)
+
+
+@scenario
+async def test_a_redo_of_shards_keeps_their_censored_draws_as_unknown_unless_it_spares_no_report(world):
+    team = await Scheduler(world).submit(shards=3, rollouts_per_shard=1, task="t:f")
+    assert await team.send([(0, 0), (1, 0)], lost=(LOSS,)) == []
+    for shard in 0, 1:
+        await team.call("redo", [shard], [])
+    seen = await so_far(team)
+    assert seen.voided_losses == [{}, {0: [LostDraw(0, "preempted", 0)]}, {}]
+    assert (seen.named_in, seen.restarted_in) == ({0: 1, 1: 2}, 2)

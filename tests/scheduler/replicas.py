@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 import numpy as np
 from msgspec.structs import replace
 
+from clippool.model.censoring import afresh
 from clippool.model.folding import CountedDraw, fold
 from clippool.model.note import Note
 from clippool.model.provenance import Provenance, workers_of
@@ -46,6 +47,7 @@ class Replicas:
     voided_losses: dict = field(default_factory=dict)  # by generation and shard
     named_in: dict = field(default_factory=dict)  # by shard: a generation
     names_all_workers: bool = True
+    restarted_in: int = 0
     failures: dict = field(default_factory=dict)
     convicted: set = field(default_factory=set)
     unvouched: set = field(default_factory=set)
@@ -125,7 +127,15 @@ class Replicas:
         return ShardReport(first.shard, first.attempt, generation, unscored, values, source, None)
 
     def redo(self, shards):
+        listed = {shard: lost_with(self.reports[shard].source) for shard in shards if shard in self.reports}
+        for shard in self.rollouts.keys() & set(shards):
+            listed[shard] = [loss for one in self.rollouts[shard].values() for loss in one.lost]
         self._void(shards)
+        if is_restart := not (self.reports or self.rollouts):
+            self.restarted_in = self.generation
+        self.voided_losses[self.generation] = {
+            at: afresh(lost, is_restart=is_restart) for at, lost in listed.items()
+        }
         self.named_in |= dict.fromkeys(shards, self.generation)
 
     def _void(self, shards):
@@ -178,6 +188,7 @@ class Replicas:
                 for at, last in sorted(self.void_before.items(), key=lambda item: item[1])
             },
             named_in=dict(self.named_in),
+            restarted_in=self.restarted_in,
             names_all_workers=self.names_all_workers,
         )
 

@@ -88,3 +88,11 @@ def test_draws_that_keep_killing_their_workers_are_no_wave(workers, seed):
         if report.source.lost
     ]
     assert firsts.count("crashed") > 0.9 * len(firsts) > 0
+
+
+def test_sudden_waves_in_a_row_are_waves_even_early_in_a_job():
+    fleet = AgentFleet([1] * 9, "rollout", lambda *_: (1.0, 12))
+    job = fleet.submit(shards=9, rollouts_per_shard=1)
+    for worker in range(9):
+        fleet.at(1 + 2.5 * (worker // 3), lambda worker=worker: fleet.kill(worker))
+    assert fleet.run() and losses_of(job) == {"preempted": 9}

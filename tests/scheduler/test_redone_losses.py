@@ -4,8 +4,8 @@ from collections import Counter
 
 import pytest
 
+from clippool.model.censoring import has_age
 from clippool.model.fleet import Verdict
-from clippool.scheduler.jobs.redone import has_age
 from clippool.scheduler.messages import FIRST_TRIAL
 from tests.scheduler.agents import AgentFleet
 from tests.scheduler.test_first_draws import redo_worker
@@ -68,3 +68,52 @@ def test_a_redo_of_just_the_shards_with_censored_draws_leaves_those_unknown(move
     fleet.announce(job)
     assert fleet.run(until=300) and len(named) == 19
     assert all([loss.age_s for loss in job.reports[shard].source.lost] == [0] for shard in named)
+
+
+@pytest.mark.parametrize("is_seen", [True, False], ids=["by its host", "by the next host"])
+def test_redos_of_one_shard_each_leave_its_censored_and_running_draws_unknown(is_seen):
+    fleet, job = after_a_wave(moves=False)
+    for shard in [0, *(named := aged(job))]:
+        job.redo([shard])
+        fleet.announce(job) if is_seen else fleet.move_scheduler()
+        fleet.run(until=fleet.now + 0.3)
+    assert fleet.run(until=300) and job.reports[0].source.lost[-1].cause == "retried"
+    assert all([loss.age_s for loss in job.reports[shard].source.lost][:1] == [0] for shard in named)
+
+
+def redo_the_stand_ins(fleet, job):
+    fleet.join(40)
+    for worker in "4567":
+        redo_worker(fleet, job, worker)
+    assert fleet.run(until=70) and len(aged(job)) == 19
+
+
+def test_a_new_host_brings_back_no_loss_that_a_redo_of_all_shards_dropped():
+    fleet, job = after_a_wave(moves=False)
+    redo_the_stand_ins(fleet, job)
+    job.redo(range(40))
+    fleet.move_scheduler()
+    assert fleet.run(until=300) and job.closed_at and not aged(job)
+
+
+def test_a_worker_takes_its_censored_draws_with_it_after_their_stand_ins_were_redone():
+    fleet, job = after_a_wave(moves=False)
+    redo_the_stand_ins(fleet, job)
+    for worker in "0123":
+        redo_worker(fleet, job, worker)
+    assert fleet.run(until=300) and job.closed_at and not aged(job)
+
+
+def ages_after_the_redo_of(worker):
+    """Workers 0 and 1 each lose a draw of one rollout. Returns whether each of those keeps its age."""
+    fleet = AgentFleet([1], "rollout", lambda _, __, at: (1.0, 100 if at else 10))
+    job = fleet.submit(shards=1, rollouts_per_shard=2, redundancy="none")
+    for number, at in enumerate([2, 9]):
+        fleet.run(until=at).workers[number].feed(fleet.workers[number].machine.abandon)
+        fleet.join(1)
+    redo_worker(fleet.run(until=40), job, worker)
+    return [has_age(loss) for loss in fleet.run().jobs[job.id].reports[0].source.lost]
+
+
+def test_a_redone_worker_leaves_the_ages_of_other_workers_draws():
+    assert ages_after_the_redo_of("0") == [False, True]

@@ -63,6 +63,7 @@ class SoFar(NamedTuple):
     redone_in: Mapping[int, int] = {}  # by shard: the generation of the last redo that voided any of it
     named_in: Mapping[int, int] = {}  # likewise, of the last in which the job's team named it
     names_all_workers: bool = True  # of a report. If not, a redo finds it only by the first
+    restarted_in: int = 0  # the generation of the last redo that spared no report
 
 
 class FleetView(msgspec.Struct, frozen=True):

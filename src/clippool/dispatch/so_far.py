@@ -32,7 +32,8 @@ def so_far_of(entry: Entry, states: list[JobState]) -> SoFar:
     sources = list(map(reports.names.__getitem__, reports.array["worker"].tolist()))
     singles = _only(stored, is_single & are_open[shards_of_cells(layout, cells)])
     redos, brief = redone(states[0].redos), for_folding(spec, stored)
-    redone_in, named_in = _last_redos(layout, [one for one in states[0].redos if one.request])
+    decisions = [one for one in states[0].redos if one.request]
+    redone_in, named_in = _last_redos(layout, decisions)
     return SoFar(
         len(redos),
         reports.array["shard"].tolist(),
@@ -55,6 +56,7 @@ def so_far_of(entry: Entry, states: list[JobState]) -> SoFar:
         else (),
         redone_in=redone_in,
         named_in=named_in,
+        restarted_in=max((at for at, one in enumerate(decisions, 1) if not one.kept), default=0),
         names_all_workers=entry.stored.format >= PROVENANCE_FORMAT,
     )
 
@@ -96,7 +98,7 @@ def _last_redos(layout: Layout, redos: list[RedoDecision]) -> list[dict[int, int
             generation,
         )
         if not redo.request.startswith(OWN_REDO):
-            before = named[of_workers := list(redo.losses)]
+            before = named[of_workers := list(redo.losses if redo.without else ())]
             paint(named, shards, generation)
             named[of_workers] = before
     return [dict(zip(last.nonzero()[0].tolist(), last[last > 0].tolist(), strict=True)) for last in both]

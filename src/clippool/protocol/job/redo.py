@@ -13,6 +13,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from clippool.model.censoring import afresh
 from clippool.model.provenance import workers_of
 from clippool.model.rollouts import Layout
 from clippool.model.shardset import ShardSet
@@ -84,6 +85,11 @@ def decide_redos(job: JobReplica, names: Names, promised: list[Holders], rulings
         rollouts = _void_singles(layout, void) if has_singles else ShardSet()
         reopened = _reopened(layout, void, left) if rollouts and not job.spec.task else ShardSet()
         lost = worker[first:end].compress((void & left[first:end])[: layout.losses_from])
+        if job.spec.task and not (request.workers or request.request.startswith(OWN_REDO)):
+            cells = first + (void & left[first:end])[: layout.losses_from].nonzero()[0]
+            is_restart = len(cells) == np.count_nonzero(left[: layout.losses_from])
+            listed = losses_listed_in(shards_of_cells(layout, cells), worker[cells], names.by_key, ())
+            losses = {at: own for at, one in listed.items() if (own := afresh(one, is_restart=is_restart))}
         left[first:end] &= ~void
         count -= len(lost)
         ranges, packed = fields_of(shards := ShardSet.of_sorted(first + void[: layout.shards].nonzero()[0]))

@@ -12,9 +12,9 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from clippool.model.censoring import first_censored
 from clippool.model.note import Note
 from clippool.model.provenance import (
-    CENSORING_CAUSES,
     PROVENANCE_FORMAT,
     RETRIED,
     LostDraw,
@@ -104,7 +104,8 @@ def lost_with(source: Source, without: Container[str] = ()) -> tuple[LostDraw, .
         return ()
     is_one_draw, lost = source.seconds and not source.scores, source.lost or ()
     if (source.dealt_to and source.dealt_to[0] in without) or (source.seconds and source.worker in without):
-        lost = tuple(loss for loss in lost if loss.cause not in CENSORING_CAUSES)
+        theirs = first_censored(lost)
+        lost = tuple(loss for place, loss in enumerate(lost) if place not in theirs)
     return (*lost, *[RETRIED] * bool(source.others and not is_one_draw))
 
 

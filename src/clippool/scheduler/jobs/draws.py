@@ -8,6 +8,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from clippool.model import limits
+from clippool.model.censoring import MIN_AGE_S, first_censored
 from clippool.model.folding import CountedDraw, Folded, fold
 from clippool.model.provenance import (
     CENSORING_CAUSES,
@@ -24,7 +25,6 @@ from clippool.scheduler.jobs.losses import NO_LOSSES, Dated, Losses
 from clippool.wire.work import MAX_BEAT_S, Draw
 
 Range = tuple[int, int]
-MIN_AGE_S = 1e-3  # an age of 0 would mean that it is not known
 
 
 def without(ranges: Sequence[Range], first: int, end: int) -> list[Range]:
@@ -80,6 +80,7 @@ class OpenShard:
     is_saved_whole: bool = False
     whole: Attempt | None = None  # the earliest attempt that gave a record
     earlier_losses: Losses = NO_LOSSES  # of attempts that are no longer kept
+    earlier_losers: dict[LostDraw, str] = field(default_factory=dict)  # the workers of those, where known
     gaps: list[Range] = field(default_factory=list)  # the rollouts that need an attempt now
     has_stale_gaps: bool = True
     losers: dict[Attempt, None] = field(default_factory=dict)  # the attempts that have ever lost a draw
@@ -434,6 +435,10 @@ class OpenShard:
             )
         lost = self._lost_before(rollout, start) if self.losers or self.earlier_losses else []
         info, first = by.worker.info, self._dealt_first(rollout, by) if lost and draw else by
+        loser = (
+            next((self.earlier_losers.get(lost[at]) for at in first_censored(lost)), None) if lost else None
+        )
+        name, team = subject_of(loser) if loser else (first.worker.info.name, first.worker.info.team)
         return ReportedRollout(
             job,
             self.index,
@@ -447,13 +452,13 @@ class OpenShard:
             tuple(lost),
             team=info.team or "",
             token=info.token,
-            dealt_to=None if first is by else (first.worker.info.name, first.worker.info.team or ""),
+            dealt_to=(name, team or "") if loser or first is not by else None,
         )
 
     def with_workers(self, lost: Sequence[LostDraw]) -> list[tuple[LostDraw, str | None]]:
         """Each of its `losses`, with the id of the worker that lost it, if that is known."""
         workers = {loss: attempt.worker.id for attempt in self.valid() for _, loss in attempt.lost}
-        return [(loss, workers.get(loss)) for loss in lost]
+        return [(loss, workers.get(loss) or self.earlier_losers.get(loss)) for loss in lost]
 
     def fold(
         self, metrics: tuple[str, ...], slowness: Callable[[str], float], *, with_losses: bool = True

@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from clippool.model.censoring import afresh, has_age
 from clippool.model.fleet import Subject
 from clippool.model.provenance import (
     EVERY_ROLLOUT,
@@ -27,7 +28,7 @@ from clippool.scheduler.jobs.closing import PASS_FAIL
 from clippool.scheduler.jobs.draws import OpenShard
 from clippool.scheduler.jobs.job import ANY_TEAM, TaskJob
 from clippool.scheduler.jobs.losses import NO_LOSSES
-from clippool.scheduler.jobs.redone import afresh, has_age, is_blind, relisted
+from clippool.scheduler.jobs.redone import relisted
 from clippool.scheduler.jobs.slices import Work, each_in_slices
 from clippool.scheduler.jobs.watching import NO_WATCH, Watch, run_of
 
@@ -57,6 +58,7 @@ class Saved(NamedTuple):
     redone_in: Mapping[int, int] = {}  # by shard: the generation of the last redo that voided any of it
     named_in: Mapping[int, int] = {}  # likewise, of the last in which the job's team named it
     names_all_workers: bool = True  # of a report. If not, a redo finds it only by the first
+    restarted_in: int = 0  # the generation of the last redo that spared no report
 
 
 def load(job: TaskJob, saved: Saved, clock: Callable[[], float]) -> Work:
@@ -75,13 +77,13 @@ def load(job: TaskJob, saved: Saved, clock: Callable[[], float]) -> Work:
         range(len(saved.shards)), lambda at: _learn_from(job, saved, at, is_first, clock())
     )
     yield from each_in_slices(list(saved.runners), lambda source: job.contributors.update(_subjects(source)))
-    voided = dict[int, list[LostDraw]]()  # by shard: the lost draws that outlast the latest redos of workers
-    for by_shard in saved.voided_losses[0 if is_first else job.generation + 1 :]:
-        for index, lost in by_shard.items():
-            own = {loss.rollout for loss in lost}
-            voided[index] = [*(loss for loss in voided.get(index, ()) if loss.rollout not in own), *lost]
+    voided = _outlasting(saved, since=0 if is_first else job.generation + 1)
     named = {index: at for index, at in saved.named_in.items() if at > job.generation}
-    is_fresh_start, shards.redone_in = bool(named) and (is_first or _is_blind(job, named)), saved.redone_in
+    is_restart, shards.restarted_in, shards.redone_in = (
+        saved.restarted_in > job.generation,
+        saved.restarted_in,
+        saved.redone_in,
+    )
     if saved.generation > job.generation:
         shards.retry_spent()
     job.generation = max(saved.generation, job.generation)
@@ -95,7 +97,7 @@ def load(job: TaskJob, saved: Saved, clock: Callable[[], float]) -> Work:
     redone = shards.reconcile(done, job.generation)
     weight = LOAD_WEIGHT + shards.rollouts
     yield from each_in_slices(
-        sorted(named), lambda at: _start_afresh(job, at, named[at], is_fresh_start, clock()), LOAD_WEIGHT
+        sorted(named), lambda at: _start_afresh(job, at, named[at], is_restart, clock()), LOAD_WEIGHT
     )
     yield from each_in_slices(
         [*shards.open.values(), *shards.spent.values()], lambda each: _match(job, each, clock()), weight
@@ -128,28 +130,41 @@ def load(job: TaskJob, saved: Saved, clock: Callable[[], float]) -> Work:
     yield from each_in_slices(sorted(shards.to_revisit), lambda index: _decide(job, index, clock()))
 
 
-def _is_blind(job: TaskJob, named: Collection[int]) -> bool:
-    shards = job.shards
-    unfinished = shards.open | shards.spent
-    censored = {
-        index for index, lost in job.reported_losses.items() if any(has_age(loss) for loss, _ in lost)
-    }
-    censored.update(index for index, shard in unfinished.items() if any(map(has_age, shard.losses())))
-    begun = shards.done | unfinished.keys()
-    return is_blind(
-        len(begun.intersection(named)), len(censored.intersection(named)), len(begun), len(censored)
-    )
+def _outlasting(saved: Saved, since: int) -> dict[int, list[LostDraw]]:
+    """By shard: the lost draws that outlast the redos from this generation on."""
+    found = dict[int, list[LostDraw]]()
+    for generation, by_shard in enumerate(saved.voided_losses[since:], since):
+        for index, listed in by_shard.items():
+            is_named_since = saved.named_in.get(index, 0) > generation
+            lost = afresh(listed, is_restart=saved.restarted_in > generation) if is_named_since else listed
+            own = {loss.rollout for loss in lost}
+            found[index] = [*(loss for loss in found.get(index, ()) if loss.rollout not in own), *lost]
+    return {index: lost for index, lost in found.items() if lost}
 
 
-def _start_afresh(job: TaskJob, index: int, generation: int, is_blind: bool, now: float) -> None:
+def _cut_short(job: TaskJob, shard: OpenShard, attempt: Attempt) -> list[LostDraw]:
+    """What a team's redo loses with a running attempt. The shard may have been named for being slow."""
+    if job.shards.restarted_in > attempt.generation:
+        return []
+    if listed := attempt.listed:
+        return [
+            *afresh(listed.lost, is_restart=False),
+            *shard.unseen(listed, "retried", job.shards.saves_singly),
+        ]
+    return shard.running_as_lost(attempt, "retried", attempt.age_s)
+
+
+def _start_afresh(job: TaskJob, index: int, generation: int, is_restart: bool, now: float) -> None:
     """The job's team named this shard in a redo, which voids its running draws with its finished ones."""
     if index not in job.shards.done and (reported := job.reported_losses.get(index)):
         job.reported_losses[index] = [
-            (one, id) for loss, id in reported for one in afresh([loss], is_blind=is_blind)
+            (one, id) for loss, id in reported for one in afresh([loss], is_restart=is_restart)
         ]
     if shard := job.shards.get(index):
         lost, shard.earlier_losses = shard.losses(), NO_LOSSES
-        shard.keep_losses(afresh(lost, is_blind=is_blind))
+        shard.keep_losses(afresh(lost, is_restart=is_restart))
+        for attempt in [each for each in shard.live if each.generation < generation]:
+            shard.keep_losses(_cut_short(job, shard, attempt))
         shard.counted = {at: one for at, one in shard.counted.items() if one.generation >= generation}
         job.void(
             shard, [one for one in (*shard.valid(), *shard.recalled) if one.generation < generation], now
@@ -289,6 +304,7 @@ def _keep_losses(job: TaskJob, index: int, staying: Collection[LostDraw] | None)
         loss for loss, id in lost if (loss in kept if id is None else not excludes(*subject_of(id)))
     ]:
         (shard := job.shards.opened(index)).keep_losses(losses)
+        shard.earlier_losers |= {loss: id for loss, id in lost if id}
         job.shards.note_change(shard)
 
 
@@ -362,6 +378,7 @@ def _take_up(job: TaskJob, index: int, checkpoint: checkpoints.Checkpoint, now: 
         job.closing.lengths.note(index, rollout, saved.seconds)
     for each in checkpoint.attempts:
         if each.generation < shards.void_before.get(index, 0):
+            shard.keep_losses(_cut_short(job, shard, Attempt.restored(index, each, now)))
             continue
         is_saved = all(at in shard.counted for at in range(each.first, each.end))
         if (attempt := Attempt.restored(index, each, now)).id not in shard.attempts and (

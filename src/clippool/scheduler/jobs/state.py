@@ -252,7 +252,7 @@ class JobState:
             self.outbox.note_code(info.code, info.name)
 
     def queue_rollout(self, shard: OpenShard, rollout: ReportedRollout) -> None:
-        shard.counted[rollout.rollout] = rollout
+        rollout = shard.counted[rollout.rollout] = relisted(rollout, self.eligibility)
         shard.uncounted.discard(rollout.rollout)
         self.closing.lengths.note(shard.index, rollout.rollout, rollout.seconds)
         if rollout.lost and self.seeding.holds:

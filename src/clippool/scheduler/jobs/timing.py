@@ -10,10 +10,11 @@ from collections.abc import Callable, Sequence, Set
 from functools import partial
 from itertools import chain, islice, takewhile
 
+from clippool.model.censoring import MIN_AGE_S
 from clippool.model.provenance import EVERY_ROLLOUT, LossCause, LostDraw
 from clippool.scheduler.jobs import hangs, hearing, retries
 from clippool.scheduler.jobs.attempts import Attempt, Listed
-from clippool.scheduler.jobs.draws import MIN_AGE_S, OpenShard
+from clippool.scheduler.jobs.draws import OpenShard
 from clippool.scheduler.jobs.lengths import Floats
 from clippool.scheduler.jobs.slices import SLICE, Work, in_slices
 from clippool.scheduler.jobs.state import JobState

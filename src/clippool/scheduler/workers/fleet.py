@@ -189,6 +189,7 @@ class Fleet:
         self._is_stale, self._counted_at = False, -math.inf
         self._deaths: list[float] = []  # when each worker that fell silent was last heard, ascending
         self._lone_deaths: list[float] = []  # those of them that were in no wave
+        self._in_waves: set[float] = set()  # some others, so that they are not judged again for each job
         self._silences: list[float] = []  # `_deaths`, with the silent workers that are still live
         self._silences_until = -math.inf
         self._began_at = math.inf
@@ -257,6 +258,7 @@ class Fleet:
             del times[: bisect_left(times, now - DEATHS_KEPT_S)]
         self.missing = {id: None for id in self.missing if id in self.live}
         self._censuses.clear()
+        self._in_waves.clear()
         self._silences_until = -math.inf
         if len(self.known) - len(self.live) <= MAX_FORMER_WORKERS:
             return []
@@ -347,7 +349,11 @@ class Fleet:
             self._silences_until = now + CENSUS_S_PER_WORKER * (
                 len(self._silences) - WAVE_SHARE * len(self.live) - 64
             )
-        return is_wave(at, self._silences, self._lone_deaths, len(self.live), self._began_at, self._busy_at)
+        if at not in self._in_waves and is_wave(
+            at, self._silences, self._lone_deaths, len(self.live), self._began_at, self._busy_at
+        ):
+            self._in_waves.add(at)
+        return at in self._in_waves
 
     def recount(self, worker: Worker) -> None:
         """After any change to a worker that a census depends on."""

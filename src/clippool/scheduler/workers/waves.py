@@ -1,8 +1,8 @@
 """Tells a wave of preemption from deaths that the workers' own draws may have caused.
 
 Draws kill their workers one at a time, and go on doing so. So a wave must stand out from the recent rate of
-lone deaths. Unless it is a brief burst in a calm fleet, it must also stand out from the deaths just before
-and after it, however those were judged.
+lone deaths. It must also stand out from the deaths just before and after it, however those were judged.
+That is not asked of a brief burst in a calm fleet, or where all those deaths came in sudden bursts.
 """
 
 import math
@@ -23,15 +23,14 @@ def _count(times: Sequence[float], start: float, end: float) -> int:
     return bisect_left(times, end) - bisect_left(times, start)
 
 
-def _is_brief(at: float, deaths: Sequence[float]) -> bool:
-    """Whether the deaths that follow each other within a heartbeat, around this one, fit in a wave."""
-    first = last = at
-    while last - first <= 2 * WAVE_S:
-        start, end = bisect_left(deaths, first - MAX_BEAT_S), bisect_left(deaths, last + MAX_BEAT_S)
-        if start == end or (first <= deaths[start] and deaths[end - 1] <= last):
-            return True
-        first, last = min(first, deaths[start]), max(last, deaths[end - 1])
-    return False
+def _bursts(at: float, deaths: Sequence[float]) -> list[Sequence[float]]:
+    """The deaths around this time, in runs that follow each other within a heartbeat."""
+    around = deaths[bisect_left(deaths, at - 4 * WAVE_S) : bisect_left(deaths, at + 4 * WAVE_S)]
+    starts = [
+        place for place in range(len(around)) if not place or around[place] - around[place - 1] > MAX_BEAT_S
+    ]
+    bursts = (around[start:end] for start, end in pairwise([*starts, len(around)]))
+    return [one for one in bursts if one[0] < at + 3 * WAVE_S and one[-1] > at - 3 * WAVE_S]
 
 
 def _stands_out(middle: float, deaths: Sequence[float], least: float, contrast: int) -> bool:
@@ -57,5 +56,11 @@ def is_wave(
     expected = max(count * 2 * WAVE_S / min(span_s, watched_s) for span_s, count in counts.items())
     least = max(WAVE_WORKERS, WAVE_SHARE * workers, 1 + expected + 4 * math.sqrt(expected))
     is_calm = at - busy_at > CALM_S and counts[RECENT_S] < WAVE_WORKERS
-    contrast = 0 if is_calm and _is_brief(at, deaths) else CONTRAST
-    return any(_stands_out(middle, deaths, least, contrast) for middle in (at, at - MAX_BEAT_S))
+    if any(_stands_out(middle, deaths, least, CONTRAST) for middle in (at, at - MAX_BEAT_S)):
+        return True
+    bursts = _bursts(at, deaths)
+    is_brief = all(one[-1] - one[0] <= 2 * WAVE_S for one in bursts if one[0] <= at <= one[-1])
+    are_sudden = all(len(one) >= WAVE_WORKERS and one[-1] - one[0] <= MAX_BEAT_S for one in bursts)
+    if not (are_sudden or (is_calm and is_brief)):
+        return False
+    return any(_stands_out(middle, deaths, least, 0) for middle in (at, at - MAX_BEAT_S))
