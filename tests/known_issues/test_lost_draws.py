@@ -1,10 +1,19 @@
 """Known issues of the scheduler under faults."""
 
 import math
+from unittest.mock import patch
 
 import pytest
 
+from clippool.model.note import Note
+from clippool.model.spec import StoredSpec
+from clippool.protocol.job.outcome import Sealed, conclude
+from clippool.protocol.reports.values import Entry
 from clippool.scheduler import letters
+from tests.protocol.test_fold import single, stored
+from tests.protocol.test_unfinished_shards import SPEC
+from tests.reducer.test_generations import scenario
+from tests.reducer.test_relisted_losses import after_a_redo
 from tests.scheduler.agents import AgentFleet, losses_of
 from tests.scheduler.spread import SpreadFleet
 from tests.scheduler.test_redone_losses import ages_after_the_redo_of
@@ -47,3 +56,19 @@ def test_draws_that_kill_their_workers_together_are_unknown():
 @known("a saved rollout names only the worker that lost its first draw")
 def test_a_redone_workers_preempted_stand_in_loses_its_age():
     assert ages_after_the_redo_of("1") == [True, False]
+
+
+@known("a node of 0.12 would ignore a stand-in's new list of losses, so its jobs take none")
+@scenario
+async def test_a_job_from_before_the_upgrade_can_drop_a_redone_workers_ages(world):
+    with patch("clippool.reducer.jobs.FORMAT", 10):
+        _, seen = await after_a_redo(world)
+    assert seen.stand_ins
+
+
+@known("a fold does not know which release closed its job")
+def test_a_recount_matches_the_result_that_0_12_gave_for_unfinished_shards():
+    reports = stored(SPEC, [single(0, shard=shard) for shard in range(3)])
+    entry = Entry("job", StoredSpec.of(SPEC, 10), 1, 2)
+    job = conclude(Sealed(entry, reports, reports.digest(), [], Note(), "deadline", True), 3).job
+    assert (job.status, job.result.unscored) == ("final", 0)
