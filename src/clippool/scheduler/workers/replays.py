@@ -12,17 +12,16 @@ from clippool.scheduler.jobs.dealing import Dealt
 from clippool.scheduler.jobs.job import TaskJob
 from clippool.scheduler.jobs.state import why_unfit
 from clippool.scheduler.letters import wrap_params
-from clippool.scheduler.listings import Listings
 from clippool.scheduler.tickets import order_for
 from clippool.scheduler.workers.fleet import Fleet, Worker
 from clippool.scheduler.workers.standing import Standings
-from clippool.scheduler.workers.suspicions import Suspicions
+from clippool.scheduler.workers.suspicions import Limits, Suspicions
 from clippool.wire.work import MAX_BEAT_S, Assignment, News, Order, WorkerInfo
 
 
 class Replays:
     def __init__(
-        self, fleet: Fleet, standings: Standings, listings: Listings, secret: str, random: Random
+        self, fleet: Fleet, standings: Standings, listings: Limits, secret: str, random: Random
     ) -> None:
         self._standings, self._probation, self._secret, self._random = (
             standings,

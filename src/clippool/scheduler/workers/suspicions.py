@@ -14,18 +14,17 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 from functools import partial
 from random import Random
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
 import numpy as np
 from msgspec.structs import replace
 
 from clippool.model.fleet import Evidence
-from clippool.model.spec import key_of
+from clippool.model.spec import Spec, key_of
 from clippool.scheduler.jobs.attempts import OPEN_END
 from clippool.scheduler.jobs.dealing import Dealt
 from clippool.scheduler.jobs.hearing import declared_scores
 from clippool.scheduler.jobs.job import TaskJob
-from clippool.scheduler.listings import Listings
 from clippool.scheduler.messages import FIRST_REPLAY, LEASE_S, MIN_WORKERS, SHIFTS, Screened
 from clippool.scheduler.tickets import order_for
 from clippool.scheduler.workers.crosschecks import MAX_OPEN, ODDS, CrossCheck, Pair, Scores
@@ -50,6 +49,14 @@ STALLED_S = 600.0
 PROBATION_TILTS = 0.25, 0.5, 1  # for a worker that each of a cross-check's bets convicted
 
 
+class Limits(Protocol):
+    """What counts replays toward their jobs' limits: the matcher's `Listings`."""
+
+    def may_replay(self, id: str, spec: Spec) -> bool: ...
+
+    def note_replays(self, checked: Mapping[str, Spec], running: Counter[str], now: float) -> None: ...
+
+
 class _Alarm(NamedTuple):
     level: float  # inf if another check has handed on to this worker
     sign: int
@@ -71,7 +78,7 @@ class Suspicions:
         self,
         fleet: Fleet,
         standings: Standings,
-        listings: Listings,
+        listings: Limits,
         jobs: Mapping[str, TaskJob | None],
         secret: str,
         random: Random,
