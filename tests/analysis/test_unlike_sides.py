@@ -96,8 +96,8 @@ def test_nameless_jobs_whose_groups_lie_crosswise_are_not_paired():
 
 
 def test_two_domains_that_each_count_from_0_share_no_task(tmp_path):
-    def domain(name):
-        rows = [{"task_id": str(at), "trial": 0, "reward_info": {"reward": 1}} for at in range(50)]
+    def domain(name, first=0):
+        rows = [{"task_id": str(first + at), "trial": 0, "reward_info": {"reward": 1}} for at in range(50)]
         info = {"num_trials": 1, "environment_info": {"domain_name": name}}
         (tmp_path / name).write_text(json.dumps({"info": info, "simulations": rows}))
         return read_files(tmp_path / name)
@@ -106,6 +106,7 @@ def test_two_domains_that_each_count_from_0_share_no_task(tmp_path):
         compare(domain("airline"), domain("retail"))
     assert not gate(compare(domain("airline"), domain("retail"), paired=False), 0.2)
     assert gate(compare(domain("airline"), domain("airline")), 0.2)
+    assert compare(domain("plain", 70_001), domain("prompted", 70_001)).pairs == 50
 
 
 def test_a_job_of_one_suite_is_ranked_in_that_suites_table(table):
@@ -148,3 +149,23 @@ def test_a_doubted_worker_that_whole_reports_name_only_as_a_helper_adds_a_readin
     scores, settings = np.resize([0.3, 0.7], 200), {"workers": ["w"] * 200, "value_range": (0, 1)}
     result = pool(scores, 100, 20, provenance=told, doubted_workers=["bad"], **settings)
     assert result.doubted_workers == ["bad"] and result.interval[0] < 0.3
+
+
+def test_the_baselines_range_does_not_bound_an_unpaired_candidates_blanks(table):
+    a = table("a", "task_id,score", [(f"t{at}", at / 20) for at in range(200)], value_range=(0, 10))
+    b = table("b", "task_id,score", [(f"t{at}", at / 20 if at >= 120 else None) for at in range(200)])
+    assert not gate(compare(a, b, paired=False), 0.2)
+
+
+def test_a_candidate_that_lacks_rows_of_every_task_does_not_pass(table):
+    rows = [(f"t{task}", at, int(at < 10)) for task, at in np.ndindex(100, 30)]
+    fewer = [(f"t{task}", at, int(at < 9)) for task in range(100) for at in range(11 + task % 3)]
+    a, b = table("a", "task_id,epoch,score", rows), table("b", "task_id,epoch,score", fewer)
+    assert "rollouts that only one has" in str(gate(compare(a, b), 0.01))
+
+
+def test_far_scores_that_most_workers_show_are_believed(table):
+    rng = np.random.default_rng(0)
+    scores = np.where(rng.random((200, 10)) < 0.15, 0.8, rng.uniform(0, 0.01, (200, 10)))
+    rows = [(*at, f"w{rng.integers(8)}", scores[at]) for at in np.ndindex(scores.shape)]
+    assert table("a", "task_id,rollout,worker,score", rows).result.interval[0] > 0.1

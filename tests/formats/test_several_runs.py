@@ -49,6 +49,11 @@ def test_a_harbor_agents_settings_make_two_models(tmp_path):
     assert read_files(tmp_path, where={"model": "m effort=1"}).result.estimate == 1
 
 
+def test_two_servers_of_one_model_are_one_model(tmp_path):
+    harbor(tmp_path, [(0, "d", "m", {"api_base": f"replica-{at}"}, {"reward": at}) for at in range(2)])
+    assert read_files(tmp_path).result.estimate == 0.5
+
+
 def run_report(submitted):
     lists = {"submitted_ids": submitted, "resolved_ids": IDS[:3], "unresolved_ids": IDS[3:5]}
     return lists | {"total_instances": 12, "incomplete_ids": IDS[5:12]}

@@ -4,10 +4,13 @@ import numpy as np
 import pytest
 
 from benchmarks.shared_shards import Fleet, SharedJob
-from clippool import Conflict, Invalid, compare, read_files
+from clippool import Client, Conflict, Invalid, compare, read_files
+from clippool.node.local import LocalCluster
+from tests.analysis.test_inspect_sides import log as log
 from tests.commands import run
 from tests.formats.test_agents import write
 from tests.pooling.test_replaced_workers import wave
+from tests.stopping.test_stop_on_cluster import NEW, SHARDS, baseline, submit
 
 
 def known(reason, raises=AssertionError):
@@ -50,3 +53,24 @@ def test_a_file_of_tags_may_have_semicolons(tmp_path):
     (scores := tmp_path / "scores.csv").write_text("task_id;score\na;1\nb;0\nc;1\n")
     (tags := tmp_path / "tags.csv").write_text("task;tag\na;x\nb;x\nc;x\n")
     assert run("figures", scores, "--tags", tags)[0] == 0
+
+
+@pytest.mark.integration
+@known("other questions under the same default ids look like the same ones with an edited prompt")
+def test_two_logs_of_one_task_with_no_question_in_common_pass_no_gate(log):
+    assert run("compare", log(), log(questions=range(10, 20)), "--fail-if-worse", 0.9)[0] != 0
+
+
+@pytest.mark.integration
+@known("a goal reads its baseline with the record's doubts, and not with bans")
+def test_a_goal_takes_no_verdict_from_a_baseline_that_a_banned_worker_ran(tmp_path):
+    with (
+        LocalCluster(tmp_path, reducers=1) as cluster,
+        Client(cluster.urls[:1], cluster.token) as client,
+    ):
+        goal = baseline(client, "x")
+        client.ban("w")
+        job, _ = submit(client, "new", stop=goal)
+        with client.reporter(worker="sound") as reporter:
+            reporter.report_many(job.id, np.arange(SHARDS), NEW, None, 20)
+        assert job.result(60).stop.outcome == "unmet"

@@ -38,6 +38,7 @@ from clippool.stopping.look import errors_of
 
 Z_975 = 1.96
 NO_FINDING = "no clear difference"
+SHOWS_PLAN = 0.5  # the share of a job's tasks that must have its largest size, for that to be its plan
 MAX_CHANGED, PRINTED_CHANGES = 20, 5
 
 Reports = Sequence[CountedReport]
@@ -236,8 +237,8 @@ def sides_of(a: Evaluation, b: Evaluation, names: tuple[str | None, str | None])
 def _is_unbounded(
     a: Evaluation, b: Evaluation, lead: tuple[str | None, str | None], found: Difference
 ) -> bool:
-    """A range that either job declares holds for both."""
-    if value_range_of(a.job.spec, lead[0]) or value_range_of(b.job.spec, lead[1]):
+    """Among pairs, a range that either job declares holds for both."""
+    if found.paired and (value_range_of(a.job.spec, lead[0]) or value_range_of(b.job.spec, lead[1])):
         return False
     for own, other, name in (a, b, lead[0]), (b, a, lead[1]):
         if figures_of(own.result, name).unbounded:
@@ -265,7 +266,7 @@ def _with_absent(
 ) -> Difference:
     """A file has no plan, and a rollout that crashed may leave no row.
 
-    So a task may lack as many as it has in the other job, up to the most that any task has in its own.
+    So a task may lack as many as it has in the other job, or fewer if its own job shows a smaller plan.
     """
     if not ((x := a.side(lead[0])) and (y := b.side(lead[1]))):
         return found
@@ -273,7 +274,8 @@ def _with_absent(
         return found
     (i, j), strata, groups = strata_of(a.tasks, b.tasks, match(a.tasks, b.tasks))
     sizes, is_trusted = np.array([x.size[i], y.size[j]]), x.trusted[i] & y.trusted[j]
-    planned = np.minimum(sizes.max(axis=0), [[x.size.max()], [y.size.max()]])
+    plans = [[own.max() if (own == own.max()).mean() >= SHOWS_PLAN else math.inf] for own in (x.size, y.size)]
+    planned = np.minimum(sizes.max(axis=0), plans)
 
     def among(part: Difference, tasks: Mask) -> Difference:
         ran, whole = sizes[:, tasks], planned[:, tasks]

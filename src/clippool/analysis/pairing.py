@@ -117,7 +117,14 @@ def match(a: Tasks, b: Tasks) -> Match:
 
 
 def are_other_suites(a: Tasks, b: Tasks) -> bool:
-    return bool(a.suites and b.suites and a.suites.isdisjoint(b.suites))
+    are_apart = a.suites and b.suites and a.suites.isdisjoint(b.suites)
+    return bool(are_apart) and _counts_its_tasks(a.spec) and _counts_its_tasks(b.spec)
+
+
+def _counts_its_tasks(spec: Spec) -> bool:
+    """A count starts low. Numbers that are all large are a dataset's own ids, which two suites may share."""
+    ids = (name.rpartition("/")[2] for name in spec.shard_names or ["0"])
+    return any(id.isdecimal() and int(id) <= spec.shards for id in ids)
 
 
 def _keys_past_names(a: Tasks, b: Tasks) -> tuple[Ints, Ints] | None:

@@ -68,7 +68,11 @@ def _if_far_rollouts_lie(interval: Interval, shared: SharedShards) -> None:
     levels = levels[levels > FAR_SIZES * ascending[len(ascending) // 2]]
     in_gap = ascending.searchsorted(levels) - ascending.searchsorted(levels / GAP)
     if len(apart := (3 * in_gap <= np.arange(len(levels))).nonzero()[0]) and apart[-1] + 1 >= WITNESSES:
-        shift, is_emptied = shared.without(
-            size > min(levels[apart[-1]] / GAP, FAR_SIZES * ascending[len(ascending) // 2])
+        is_far = size > min(levels[apart[-1]] / GAP, FAR_SIZES * ascending[len(ascending) // 2])
+        senders, workers = (
+            len(np.unique(own)) for own in (shared.shared.runner[is_far], shared.shared.runner)
         )
+        if senders >= WITNESSES and 2 * senders > workers:  # what most workers show is an outcome
+            return
+        shift, is_emptied = shared.without(is_far)
         interval.consider_rollouts("far_counted", shift, interval.fit.kept * ~is_emptied)

@@ -21,6 +21,7 @@ from clippool.model.errors import Invalid
 
 FORMAT = "a Harbor job"
 _REWARDS = "verifier_result.rewards"
+_ADDRESSES = "api_base", "base_url"  # one model may have several servers
 _MIN_CUT_CHARS = 30  # a trial's name has 32 characters of its task's, less any closing "-" or "_"
 
 Record = dict[str, Any]
@@ -129,7 +130,7 @@ def _name_arms(trials: list[Record], configs: dict[str, Record]) -> None:
             settings = telling({"provider": slash and provider} | (agent.get("kwargs") or {}))
             namesakes[one.get("agent"), one.get("model")].append((one, settings))
     for (_, model), own in namesakes.items():
-        keys = differing([settings for _, settings in own])
+        keys = [key for key in differing([settings for _, settings in own]) if key not in _ADDRESSES]
         for one, settings in own if keys else ():
             one["model"] = " ".join(
                 [model or "", *(f"{key}={settings.get(key, '')}" for key in keys)]
