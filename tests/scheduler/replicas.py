@@ -48,6 +48,7 @@ class Replicas:
     named_in: dict = field(default_factory=dict)  # by shard: a generation
     names_all_workers: bool = True
     restarted_in: int = 0
+    redone_workers: set = field(default_factory=set)
     failures: dict = field(default_factory=dict)
     convicted: set = field(default_factory=set)
     unvouched: set = field(default_factory=set)
@@ -147,14 +148,17 @@ class Replicas:
             self.void_before[shard] = self.generation
 
     def redo_workers(self, names):
+        self.redone_workers.update(names)
         whole = [each for each in self.reports.values() if each.shard not in self.rollouts]
         whole = [each for each in whole if set(names).intersection(workers_of(each.source))]
         self._void([each.shard for each in whole])
-        losses = {each.shard: list(lost) for each in whole if (lost := lost_with(each.source, names))}
+        losses = {
+            each.shard: list(lost) for each in whole if (lost := lost_with(each.source, self.redone_workers))
+        }
         self.voided_losses[self.generation] = losses
         for one in [one for own in self.rollouts.values() for one in own.values() if one.worker in names]:
             del self.rollouts[one.shard][one.rollout]
-            if lost := lost_with(_source(one), names):
+            if lost := lost_with(_source(one), self.redone_workers):
                 losses.setdefault(one.shard, []).extend(lost)
             self.reports.pop(one.shard, None)
             self.void_before[one.shard, one.rollout] = self.generation
