@@ -73,6 +73,14 @@ def test_the_reading_that_believes_a_cut_worker_is_corrected_for_age():
     assert result.other_reading == pytest.approx(truth, abs=0.005)
 
 
+@pytest.mark.parametrize(("cause", "share", "score"), [("error", 0.07, 0), ("preempted", 0.3, 1)])
+def test_lost_draws_with_no_lengths_excuse_no_broken_worker(cause, share, score):
+    rng = np.random.default_rng(0)
+    names = np.char.add("w", rng.integers(10, size=(500, 10)).astype(str))
+    scores = np.where(names == "w0", score, 1.0 * (rng.random(names.shape) < 0.3))
+    assert pooled(scores, names, lost=rng.random(names.shape) < share, cause=cause).suspect_workers == ["w0"]
+
+
 def overtaken(seed, shards=60):
     """A quick worker that scores 0 ran its own third of the shards, and most of the others' rollouts."""
     rng, owners = np.random.default_rng(seed), np.array(["bad", "a", "bad", "b", "bad"] * (shards // 5))

@@ -57,6 +57,7 @@ def rank_test(rollouts: Rollouts, shared: Shared) -> WithinTasks:
     # Draws that crashed or timed out thin a worker's scores too, so every cause counts.
     lost = np.bincount(rollouts.report_of(rollouts.draws.lost.slot) + 1, minlength=reports.count + 1)[1:]
     losses = Losses.of(shared, owner, 1.0 * lost, reports.rollouts, runners.count)
+    losses = losses._replace(preempted=count(rollouts.draws.lost.was_preempted))
     return WithinTasks(shared, runners.is_named, across, losses)
 
 

@@ -46,6 +46,7 @@ class Losses(NamedTuple):
     in_job: int
     nearby: Floats = 0.0  # by worker: in the shards that it was dealt or ran some of
     share: Floats = 0.0  # the same, over all the rollouts of those shards
+    preempted: int = 0  # of those `in_job`
 
     @classmethod
     def of(cls, shared: Shared, owner: Ints, lost: Floats, n: Floats, runners: int) -> "Losses":
@@ -170,7 +171,9 @@ class WithinTasks:
         if not (lost := self._losses.in_job):
             return 0.0
         explained = np.abs(sums)
-        if self._lengths:
+        if not self._lengths:  # nothing then tells a thinned worker from a broken one
+            lost, most = self._losses.preempted, 0.0
+        else:
             (lengths, slope), nearby = self._lengths, self._losses.nearby
             share = np.maximum(nearby / (nearby + information), lost / (lost + total(information)))
             by_chance = LENGTH_ERRORS * np.sqrt(information)

@@ -11,7 +11,7 @@ from itertools import chain
 import numpy as np
 from numpy.typing import NDArray
 
-from clippool.model.provenance import Provenance, source_key, teams_of, workers_of
+from clippool.model.provenance import CENSORING_CAUSES, Provenance, source_key, teams_of, workers_of
 from clippool.model.rows import Rows
 from clippool.pooling.reports import Floats, Ints, Mask, count, total
 from clippool.pooling.shared_shards import MIXED
@@ -49,6 +49,7 @@ class SharedReports:
         )
         self._key = np.array(list(map(key_by_name.__getitem__, workers)), np.uint64)[listed]
         self._fleet = np.array(list(map(place.__getitem__, teams)))[listed]
+        self._preempted = sum(draw.cause in CENSORING_CAUSES for one in sources for draw in one.lost or ())
         self._lost = [len({draw.rollout for draw in one.lost or ()}) for one in sources]
 
     def tally(
@@ -83,7 +84,8 @@ class SharedReports:
 
         def test_on(chosen: Mask) -> WithinTasks:
             shared = Shared(report, runner, self._score, self._seconds).only(chosen)
-            return WithinTasks(shared, keys != 0, across, Losses.of(shared, owner, lost, n, len(keys)))
+            losses = Losses.of(shared, owner, lost, n, len(keys))._replace(preempted=self._preempted)
+            return WithinTasks(shared, keys != 0, across, losses)
 
         # Suspects are measured against all, and the others only against each other.
         of_all = of_sound = test_on(is_own)
