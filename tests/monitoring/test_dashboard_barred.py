@@ -6,6 +6,7 @@ import subprocess
 import sys
 from contextlib import closing
 
+import pytest
 from playwright.sync_api import expect
 
 from tests.monitoring.browsing import MARKUP, needs_chromium, region, sign_in
@@ -49,3 +50,23 @@ def test_the_list_and_the_ranks_warn_of_a_job_with_a_task(page, cluster, client,
         expect(page.locator(".command")).to_contain_text([f"--without-worker {name}"] * 2)
     finally:
         client.clear(name)
+
+
+@pytest.mark.parametrize("answer", [{"status": 503, "json": {}}, {"json": {"workers": [], "partial": True}}])
+def test_a_jobs_page_does_not_rest_after_a_slow_answer_that_lacks_workers(
+    page, cluster, client, name, answer
+):
+    def answer_slowly(route):
+        page.evaluate("() => { window.elapsedMs += 1000 }")
+        route.fulfill(**answer)
+
+    job = client.submit(name, shards=5, deadline_s=600)
+    with client.reporter("sound") as reporter:
+        reporter.report_many(name, range(5), 0.5, 80, 20)
+    job.result(60)
+    # The page's clock moves only during that answer, so a rest would never end.
+    page.add_init_script("window.elapsedMs = 0; performance.now = () => window.elapsedMs")
+    page.route("**/v1/workers", answer_slowly, times=1)
+    sign_in(page, cluster, f"jobs/{name}")
+    expect(region(page, "Suspect workers")).to_contain_text("None.")
+    assert page.evaluate("() => window.elapsedMs") == 1000

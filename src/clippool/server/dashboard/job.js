@@ -125,7 +125,7 @@ export function jobPage(id) {
   let job, metric, reports, reportsNote;
   let seen = {};
   const fleet = barredWorkers();
-  const loadFleet = rationed((view) => fleet.refresh(view).then(() => true));
+  const loadFleet = rationed((view) => fleet.refresh(view).then(() => fleet.isKnown));
 
   // The rest of the page does not wait for a large job's reports.
   async function loadReports(view) {
