@@ -61,3 +61,28 @@ for path in pathlib.Path(folder).glob("*.reports"):
 def test_a_command_that_a_program_runs_cannot_read_its_token_from_the_spool():
     command = [sys.executable, "-c", RUNS_A_COMMAND, READS_THE_SPOOL]
     assert "own-token" not in subprocess.check_output(command, text=True, timeout=120)
+
+
+@known("the cluster keeps a late report for `from_job`, but not a late failure")
+def test_the_rerun_of_a_late_failure_is_redrawn_in_the_next_job(client, name):
+    client.submit(name, shards=2, deadline_s=600, value_range=(0, 1)).cancel()
+    with client.reporter("w") as reporter:
+        reporter.report_scores(name, 0, [1, 0])
+        reporter.fail(name, 1, "boom")
+    new = client.submit(f"{name}.next", from_job=name)
+    with client.reporter("w") as reporter:
+        reporter.report_scores(new.id, 1, [1, 1])
+    assert new.result(60).redrawn == {"retried": 2}
+
+
+@known("a failure passes for saved if its rerun overtook it and closed the job")
+def test_a_failure_that_its_rerun_overtook_is_counted_or_late(client, name, tmp_path):
+    job = client.submit(name, shards=2, deadline_s=600, value_range=(0, 1))
+    with suppress(clippool.Undelivered), clippool.Client(NOWHERE, "token", timeout=0.1) as cut_off:
+        cut_off.reporter("w", spool=tmp_path).fail(name, 1, "boom")
+    with client.reporter("w") as reporter:
+        for shard in range(2):
+            reporter.report_scores(name, shard, [1, 0])
+    result = job.result(60)
+    (overtaken := client.reporter("w", spool=tmp_path)).close()
+    assert result.redrawn or overtaken.late

@@ -51,6 +51,35 @@ def test_a_model_does_not_lead_by_a_benchmark_that_its_rival_never_ran(page, clu
     expect(region(page, "The best on each").locator(".badge")).to_have_text(["no rival", "real"])
 
 
+@pytest.mark.parametrize(
+    ("label", "query", "seeds"), [("benchmark", "", "01"), ("suite", "&columns=suite", "0")]
+)
+def test_an_incidental_label_does_not_part_rivals(page, cluster, client, name, label, query, seeds):
+    for (model, level), on, seed in product([("good", 0.8), ("poor", 0.3), ("bad", 0.1)], "xy", seeds):
+        labels = {label: on, "seed": seed, "day": "mon" if (model == "good") == (on == "x") else "tue"}
+        score(client, f"{name}-{model}-{on}-{seed}", level, model=model, **labels)
+    sign_in(page, cluster, f"rank?search={name}{query}")
+    expect(leaders(page)).to_have_text(["good"] * 2 * len(seeds))
+
+
+def test_one_benchmarks_seeds_do_not_leave_out_another(page, cluster, client, name):
+    runs = [{"benchmark": "x", "seed": "0"}, {"benchmark": "x", "seed": "1"}, {"benchmark": "y"}]
+    for (model, level), (at, labels) in product([("good", 0.8), ("poor", 0.3)], enumerate(runs)):
+        score(client, f"{name}-{model}-{at}", level, model=model, **labels)
+    sign_in(page, cluster, f"rank?search={name}")
+    expect(region(page, "The best on each").locator("[data-label=On]")).to_contain_text(
+        ["x, 0", "x, 1", "y, no seed"]
+    )
+    expect(leaders(page)).to_have_text(["good"] * 3)
+
+
+def test_models_that_each_ran_one_benchmark_meet_only_there(page, cluster, client, name):
+    for model, benchmark, level in ("good", "hard", 0.3), ("mid", "hard", 0.2), ("poor", "easy", 0.7):
+        score(client, f"{name}-{model}", level, model=model, benchmark=benchmark)
+    sign_in(page, cluster, f"rank?search={name}")
+    expect(region(page, "The best on each").locator(".badge")).to_have_text(["no rival", "real"])
+
+
 def test_an_incomplete_job_is_named_as_left_out(page, cluster, client, name):
     best = client.submit(f"{name}-best", shards=30, deadline_s=1)
     for level in 0.1, 0.3:

@@ -125,9 +125,11 @@ def rank(
 
 
 def _parts(jobs: Sequence[Evaluation], names: Sequence[str]) -> dict[Values, list[Evaluation]]:
+    """Jobs that lack a later label, as when only one benchmark has seeds, meet each other."""
     parts: dict[Values, list[Evaluation]] = {}
+    optional = {name for one in jobs for name in one.job.spec.labels or {} if name in names[1:]}
     for one in jobs:
-        labels = one.job.spec.labels or {}
+        labels = {name: f"no {name}" for name in optional} | dict(one.job.spec.labels or {})
         if lacking := [name for name in names if name not in labels]:
             raise Invalid(f"{one.job.id} has no label {lacking[0]!r}")
         parts.setdefault(tuple(labels[name] for name in names), []).append(one)

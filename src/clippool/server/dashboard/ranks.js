@@ -20,8 +20,8 @@ const REASONS = { replaced: "A later job carries it on.", running: "It is still 
 const groups = (jobs, keyOf) => [...Map.groupBy(jobs, (job) => JSON.stringify(keyOf(job))).values()];
 const cellOf = (job, { rows, within }) => [rows ? labelOf(job, rows) : job.id, ...within.map((name) => labelOf(job, name))];
 
-// A condition is a label, such as a benchmark or a seed, that varies within a row and that rows share. Jobs meet
-// only if they agree on every condition, or a lead could be that of an easier benchmark.
+// A condition is a label, such as a benchmark or a seed, that varies within a row and that rows share. Unless the
+// columns are known, jobs meet only if they agree on every condition, or a lead could be that of an easier benchmark.
 function axesOf(query, jobs) {
   const names = varyingLabels(jobs);
   const rows = query.get("rows") ?? (names.includes("model") ? "model" : "");
@@ -30,8 +30,19 @@ function axesOf(query, jobs) {
     return groups(having, (job) => labelOf(job, other)).some((own) => varies(own, (job) => labelOf(job, name)));
   }
   const conditions = names.filter((name) => variesWithin(name, rows) && variesWithin(rows, name));
-  const columns = query.get("columns") ?? conditions[0] ?? "";
-  return { rows, columns, within: distinct([columns, ...conditions]).filter(Boolean) };
+  const chosen = query.get("columns") ?? names.find((name) => name === "benchmark" && name !== rows);
+  const within = chosen ? [chosen, ...subdivisions(jobs, rows, chosen, conditions)] : conditions;
+  return { rows, columns: chosen ?? conditions[0] ?? "", within };
+}
+
+// The conditions that split chosen columns further. One that tells no jobs of a cell apart, such as a day, would
+// only part rivals.
+function subdivisions(jobs, rows, columns, conditions) {
+  const placed = jobs.filter((job) => !cellOf(job, { rows, within: [columns] }).includes(undefined));
+  const all = conditions.filter((name) => name !== columns && placed.some((job) => labelOf(job, name) !== undefined));
+  const cells = (names) => groups(placed, (job) => cellOf(job, { rows, within: [columns, ...names] })).length;
+  const needed = all.filter((name) => name === "benchmark" || cells(all.filter((other) => other !== name)) < cells(all));
+  return cells(needed) === cells(all) ? needed : all;
 }
 
 // The newest job of each cell, and why each of the others is left out. The node has chosen as `clippool rank` does.
@@ -40,7 +51,7 @@ function choose(page, query) {
   const remaining = () => page.jobs.filter(({ id }) => !leftOut.has(id));
   const [names, axes] = [varyingLabels(remaining()), axesOf(query, remaining())];
   for (const job of remaining())
-    if (cellOf(job, axes).includes(undefined)) leftOut.set(job.id, "It lacks a label of the rows or the columns.");
+    if (cellOf(job, axes).slice(0, 2).includes(undefined)) leftOut.set(job.id, "It lacks a label of the rows or the columns.");
   for (const [newest, ...older] of groups(remaining(), (job) => cellOf(job, axes)))
     for (const { id } of older) leftOut.set(id, `${newest.id} is newer, and has the same cell.`);
   return { names, axes, leftOut, jobs: remaining() };
