@@ -1,6 +1,7 @@
 """Handovers of ledger seats that overlap never give partitions back to a node that leaves."""
 
 import asyncio
+import json
 import os
 import signal
 
@@ -30,6 +31,11 @@ def operating(cluster, steps):
 def has_three_replicas(cluster):
     latest = operating(cluster, lambda operator: read_map(operator.ledger))
     return all(len(one.slots) == 3 and not is_moving(one) for one in latest.placements)
+
+
+def names_known_to(cluster, name):
+    known = json.loads((cluster.data_dir(name) / "known.json").read_text())
+    return {node["name"] for node in known["nodes"] + known["roster"]["voters"]}
 
 
 def test_a_remove_first_finishes_the_handover_that_another_began(tmp_path):
@@ -67,6 +73,8 @@ def test_partitions_that_wait_for_a_removed_node_are_freed_after_a_power_cut(tmp
         for pid in reducers:  # or they would mend the map before the power cut
             os.kill(pid, signal.SIGSTOP)
         operating(own, drop_n1_as_0_12_did)
+        for name in own.names:  # as after a real `remove`. Or the ledger too would wait for n1
+            eventually(lambda name=name: "n1" not in names_known_to(own, name))
         own.kill("n1")
         own.power_off(*own.names)
         own.start(*own.names)
