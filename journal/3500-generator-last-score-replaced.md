@@ -6,4 +6,6 @@
 
 **Fix.** With its last score, the process now tells the worker how the attempt would end (`Progress.if_cut_short`). The worker uses that after an error, a crash, a time-out or a stop. Clean-up gets `cleanup_s` beyond the rollout's limit. We did not send the draw to the scheduler at once, since the shard would be saved and its clean-up stopped.
 
+An independent test of this fix, run by a model, found that a generator which yields many scores for one seed lost all but the first to an error (`again-tasks-first-score-stands-for-shard`). So a score is the last only if the job gives a number of rollouts.
+
 **Test.** `tests/worker/test_outside_rollouts.py`.

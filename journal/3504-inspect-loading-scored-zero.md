@@ -8,4 +8,6 @@
 
 The cost: the scheduler's rests double, so a worker may idle after a load for about as long again, up to a minute. A shard function that needs two loads in a row does the second inside its draw, or two jobs could take turns at loading for ever.
 
+An independent test of this fix, run by a model, found that nothing stops a load that hangs (`again-tasks-hung-load-wedges-worker`). That stall is open. We kept the fix, since the old bug gave wrong answers.
+
 **Test.** `tests/harnesses/test_inspect_options.py` and `test_lm_eval.py`.

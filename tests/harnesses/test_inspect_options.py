@@ -101,13 +101,29 @@ def test_a_task_that_cannot_load_tells_its_job():
 
 
 @pytest.mark.parametrize("metrics", [["grader"], []])
-def test_a_grader_that_raises_after_another_scorer_fails_its_rollout(metrics):
+def test_a_grader_that_raises_fails_its_rollout_only_if_it_has_the_first_metric(metrics):
     async def grade(state):
         raise ConnectionError("the grader is down")
 
     function = planned(lambda: task_with(scorer=[match(), grader(grade)]), metrics=metrics)
-    with pytest.raises(RuntimeError, match="the grader is down"):
-        asyncio.run(once_ready(function))
+    if metrics:
+        with pytest.raises(RuntimeError, match="the grader is down"):
+            asyncio.run(once_ready(function))
+    else:
+        assert list(asyncio.run(once_ready(function))) == ["match"]
+
+
+def test_a_model_that_a_task_has_cached_is_still_the_jobs_own():
+    def make():
+        held.append(get_model())
+
+        async def grade(state):
+            return (await held[0].generate("q")).completion == "yes"
+
+        return task_with(grade=grade)
+
+    held = []
+    assert asyncio.run(once_ready(planned(make))) == {"grader": 1}
 
 
 def test_a_rollout_can_be_stopped_while_it_is_scored():

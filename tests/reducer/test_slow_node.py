@@ -122,6 +122,7 @@ def test_a_reducer_that_its_schedulers_keep_busy_does_not_pass_them_on():
 def test_a_reducer_that_is_starved_again_gives_up_its_schedulers_again_and_for_longer():
     has_them = with_schedulers(core_share=0.07)
     moves = [now for now in range(1, 3600) if has_them[now] < has_them[now - 1]]
+    assert len(moves) > 2
     assert sum(has_them) < 36 and all(later - one > 600 for one, later in pairwise(moves[1:]))
 
 

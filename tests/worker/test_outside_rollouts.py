@@ -103,3 +103,17 @@ def test_an_async_rollout_behind_a_plain_decorator_cleans_up_before_its_slot_is_
         assert (tmp_path / "tidied").exists()
 
     with_slot(f"{__name__}:wrapped", scenario, concurrency=2)
+
+
+def yields_more_than_its_seeds(shard):
+    yield shard.rollout_seeds[0] % 2
+    raise ConnectionError
+
+
+@pytest.mark.parametrize("is_single", [False, True])
+def test_a_first_score_is_a_shards_last_only_if_the_job_says_so(is_single):
+    async def scenario(slot, run):
+        await slot.outcome(id := await slot.start(None, rollouts=1, is_single=is_single))
+        assert bool(slot.heard[id][-1].if_cut_short) == is_single
+
+    with_slot(f"{__name__}:yields_more_than_its_seeds", scenario)

@@ -194,9 +194,7 @@ class _Rollouts(_Suite):
         epochs, uri = await self._feeder.run(partial(self.task_of, one.params), sample, numbers, one)
         one.set_uri(uri)
         scores, error = plan.scores(epochs) if epochs[-1].numbers else None, first_error(epochs)
-        if scores is None or (
-            plan.is_faulty(epochs, scores) and (error or plan.rules.metrics[0] not in scores)
-        ):
+        if scores is None or (plan.rules.metrics[0] not in scores and plan.is_faulty(epochs, scores)):
             raise RuntimeError(error or "the sample has no score")
         return scores
 

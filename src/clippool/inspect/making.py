@@ -28,6 +28,12 @@ class _AnyModel(Model):
         self.is_asked_for = True
         return True
 
+    async def generate(self, *arguments: Any, **keywords: Any) -> Any:
+        """A cached part of a task keeps this model, though the task is made again."""
+        if (model := get_model()) is self:
+            raise Invalid("a task cannot call its model while it is made, since each job chooses its own")
+        return await model.generate(*arguments, **keywords)
+
 
 class Maker:
     """A task is made once, unless it takes hold of its model. Then it is made again for each."""

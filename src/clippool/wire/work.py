@@ -97,6 +97,9 @@ class Assignment(Struct, omit_defaults=True, gc=False):
     lazy_s: float = 0
     needs_draws: bool = False  # the shard has scores already, so one record of it all would replace them
     reach: int | None = None  # as in an `Order`
+    is_single: bool = (
+        False  # the job says that a shard has one rollout. If it says nothing, there may be more
+    )
 
 
 class Draw(Struct, frozen=True, omit_defaults=True, gc=False):

@@ -55,7 +55,7 @@ class Cursor:
         progress = Progress(self._id, steps, self._started, self._end, draw, outcome)
         if self._form == "shard":
             progress.is_between = self._started is not None and self._seeds_read == self.position
-            if self._last:
+            if self._last and (self._given.rollouts > 1 or self._given.is_single):
                 ended = Outcome(self._record())
                 progress.if_cut_short = Progress(
                     self._id, self.position, self._started, self._end, self._last, ended

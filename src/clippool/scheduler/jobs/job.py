@@ -129,6 +129,7 @@ class TaskJob(JobState):
             cleanup_s=spec.cleanup_s,
             needs_draws=dealt.needs_draws,
             reach=dealt.reach,
+            is_single=spec.most_rollouts == 1,
         )
 
     def tick(self, fleet: Census, has_backlog: bool, missing: Set[str], now: float) -> None:
