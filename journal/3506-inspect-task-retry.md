@@ -8,4 +8,6 @@
 
 **The script is wrong in one step.** It calls `run` twice, and needs the job to be open after the first call. That held only because a score was dropped. The first call now finishes the job, so the second raises `Conflict`, as the manual says. The script with `exist_ok=True` added, and no other change, passes here and fails on 0.12.0.
 
+An independent test of this fix, run by a model, agreed on the script. It also found a sample reduced over only some of its epochs (`again-tasks-task-retry-with-reducer`). A rollout with an epoch that started, and was not heard to end, now fails and is run by the next call.
+
 **Test.** `tests/harnesses/test_inspect_options.py`.

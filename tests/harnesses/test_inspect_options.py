@@ -15,6 +15,7 @@ from inspect_ai.util import sandboxenv
 from inspect_ai.util._sandbox.local import LocalSandboxEnvironment
 
 import clippool.inspect
+from clippool.inspect.evaluating import _Gate
 from clippool.inspect.plan import Plan
 from tests.harnesses.agent import MODEL, noted, options, run, task
 
@@ -224,3 +225,13 @@ def test_a_job_is_carried_on_with_other_limits_only_if_the_team_says_so(client, 
         run(task(), f"{name}-2", spec=spec, **more)
     spec["params"] = {"limits": first.spec.params["limits"]}
     assert run(task(), f"{name}-2", spec=spec, **more).result(60).rollouts == 16
+
+
+def test_a_sample_is_not_reduced_without_an_epoch_whose_end_was_not_heard(client, name, monkeypatch):
+    end = _Gate.end
+    with monkeypatch.context() as patch:
+        patch.setattr(_Gate, "end", lambda gate, one: (one.id, one.epoch) == (1, 1) or end(gate, one))
+        job = run(task("max"), name, client=client)
+    assert 0 not in [one.shard for one in job.rollouts()]
+    result = run(task("max"), name, client=client).result(60)
+    assert (result.plain_mean, result.redrawn) == (7 / 8, {"retried": 1})

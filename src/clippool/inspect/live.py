@@ -67,7 +67,12 @@ class _Evaluation:
         stamp = {"job": job.id, "from_job": job.spec.from_job}
         is_whole = evaluate(task, options, stamp, self._admit, self._add).status == "success"
         for place in self._open.keys() - self._unwanted if is_whole else ():
-            self._end(place)  # the task's own early stopping skipped some of its epochs
+            if any(
+                self._starts[run] and run[1] not in self._open[place] for run in self._plan.runs_of(*place)
+            ):
+                self._fail(place[0], "Inspect did not tell of an epoch's end")
+            else:  # the task's own early stopping skipped some of its epochs
+                self._end(place)
         for place, (outcome, _) in self._faulty.items():
             if is_whole or outcome.scores:
                 self._saver.hold(place, outcome)
