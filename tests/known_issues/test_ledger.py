@@ -2,14 +2,11 @@
 
 import asyncio
 import contextlib
-import os
-import subprocess
 from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
-import clippool
 from clippool.ledger.amendments import _writes
 from clippool.model.amendments import Amendment
 from clippool.model.spec import key_of
@@ -18,10 +15,7 @@ from clippool.node.etcd import ledger_process
 from clippool.node.guard import Announcement, MemberReport, Roster, Start
 from clippool.protocol.placement.layout import plan
 from clippool.protocol.placement.partitions import PartitionMap
-from tests.migration.releases import python_of
-from tests.migration.test_rolling import cluster_of, restart
 from tests.node import test_seats
-from tests.node.harness import cli
 from tests.node.test_seats import NODES
 from tests.node.test_stuck_ledger import spare  # noqa: F401
 from tests.reducer import staging
@@ -136,21 +130,3 @@ def test_removing_a_label_does_not_store_the_others_again():
         (1, 1), Amendment(labels=large | {"a": "b"}, number=1), Amendment(labels=large, number=2)
     )
     assert sum(map(len, puts.values())) < 60_000
-
-
-@known("its doubt has a cause that release 0.9 does not know")
-def test_release_0_9_reads_a_result_with_a_rerun_from_a_held_upgrade(tmp_path):
-    with cluster_of("0.9.0", tmp_path) as cluster:
-        cli("cluster", "upgrade", "hold", cluster.dir)
-        for name in cluster.names:
-            restart(cluster, name, old=False, end=cluster.stop)
-            cluster.wait_healthy()
-        with clippool.Client(cluster.urls, cluster.token) as client, client.reporter() as reporter:
-            job = client.submit("job", shards=40, value_range=(0, 1), deadline_s=600)
-            for shard in range(40):
-                reporter.report("job", shard, 0.3 + shard % 10 / 25, 80, 20, attempt=int(shard == 7))
-            job.result(timeout=60)
-        read = subprocess.run(
-            python_of("0.9.0", "-m", "clippool", "result", "job"), env=os.environ | cluster.env()
-        )
-    assert read.returncode == 0

@@ -278,3 +278,20 @@ def test_the_checkers_reporters_run_on_the_old_sdk(cluster):
     command, env = python_of(OLD, reporters.__file__), os.environ | cluster.env()
     receipt = subprocess.check_output(command, input=batch + "\n", env=env, text=True)
     assert json.loads(receipt) == ["w", {"saved": 1, "refused": []}]
+
+
+def test_release_0_9_reads_a_result_with_a_rerun_from_a_held_upgrade(tmp_path):
+    with cluster_of("0.9.0", tmp_path) as cluster:
+        cli("cluster", "upgrade", "hold", cluster.dir)
+        for name in cluster.names:
+            restart(cluster, name, old=False, end=cluster.stop)
+            cluster.wait_healthy()
+        with clippool.Client(cluster.urls, cluster.token) as client, client.reporter() as reporter:
+            job = client.submit("job", shards=40, value_range=(0, 1), deadline_s=600)
+            for shard in range(40):
+                reporter.report("job", shard, 0.3 + shard % 10 / 25, 80, 20, attempt=int(shard == 7))
+            assert job.result(timeout=60).redrawn and verify(job.status(), list(job.reports())).matches
+        read = subprocess.run(
+            python_of("0.9.0", "-m", "clippool", "result", "job"), env=os.environ | cluster.env()
+        )
+    assert read.returncode == 0

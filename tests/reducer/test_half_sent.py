@@ -68,7 +68,8 @@ def test_a_body_that_there_is_no_room_for_is_refused_and_only_a_stalled_one_is_d
         links, dropped = [await asyncio.open_connection(*address) for _ in range(3)], arriving.dropped
         for count, (_, writer) in enumerate(links, 1):
             writer.write(head + half)
-            await until(lambda: arriving.held_bytes >= count * len(half) or arriving.dropped > dropped)  # noqa: B023
+            # Not `>=`: until its handler has taken the body, a connection also holds its parsed head.
+            await until(lambda: arriving.held_bytes // 1000 == count * 10 or arriving.dropped > dropped)  # noqa: B023
         return links
 
     async def scenario(arriving, address):

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 from clippool.model.coverage import total_unscored
 from clippool.model.errors import Conflict, Invalid
 from clippool.model.job import Job
+from clippool.model.older_causes import with_older_causes
 from clippool.model.report import CountedReport, Measure
 from clippool.model.result import MetricResult, Result
 from clippool.model.scores import NO_SCORE
@@ -98,6 +99,8 @@ def verify(job: Job, reports: Sequence[CountedReport], baseline: Counted | None 
         job.spec, reports, to_goal=to_goal, doubted=job.result.doubted_workers, partial=job.result.partial
     )
     pooled = with_unused(pooled, job.result.unused)
+    if job.result.untracked_draws is True and job.result == with_older_causes(job.result):
+        pooled = with_older_causes(pooled)
     if job.status == "final" and has_formulas:
         stored, recomputed = dict(_fields(job.result)), dict(_fields(pooled))
     else:

@@ -142,8 +142,7 @@ def _goes_singly(part: Part, source: Provenance) -> bool:
     """Whether several workers ran the shard, and its job can take each rollout and still tell its task."""
     if not (source.ran_by and part.job) or why_no_single_rollouts(spec := part.job.spec):
         return False
-    is_named = bool(spec.shard_names) or not part.reports.plan.of("task")
-    return is_named and len(source.ran_by) == 4 * (spec.planned_rollouts or 0)
+    return bool(spec.shard_names) and len(source.ran_by) == 4 * (spec.planned_rollouts or 0)
 
 
 async def _send(

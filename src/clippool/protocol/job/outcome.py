@@ -12,6 +12,7 @@ from clippool.model.codec import to_json
 from clippool.model.coverage import are_short, metric_coverages, rollouts_run, total_unscored
 from clippool.model.job import Cause, Job, JobSummary, Result, Status
 from clippool.model.note import Note
+from clippool.model.older_causes import with_older_causes
 from clippool.model.provenance import PROVENANCE_FORMAT
 from clippool.model.result import MetricResult, Redone
 from clippool.model.rollouts import ROLLOUTS_FORMAT
@@ -173,6 +174,8 @@ def conclude(sealed: Sealed, closed_ms: int) -> Closed | GoalUnmet:
         rollouts_run=_rollouts_run(sealed),
         untracked_draws=entry.stored.format < PROVENANCE_FORMAT or entry.untracked_draws or msgspec.UNSET,
     )
+    if entry.stored.format < PROVENANCE_FORMAT:
+        result = with_older_causes(result)
     job = replace(running(entry), status=status, result=result)
     workers = worker_keys(reports) if entry.spec.task else b""
     closed = Closed(
