@@ -20,7 +20,7 @@ from clippool.ledger.store import PAST_ALL, Txn
 from clippool.model import limits
 from clippool.model.errors import Conflict, Unavailable
 from clippool.model.note import Note
-from clippool.model.provenance import Source, fitted
+from clippool.model.provenance import LOST_BY_FORMAT, Source, fitted, without_losers
 from clippool.model.ranges import ranges_of
 from clippool.model.report import Refusal, packed
 from clippool.model.rollouts import ReportedRollout
@@ -30,7 +30,7 @@ from clippool.protocol.messages import Letters, Reconcile
 from clippool.protocol.reports import values
 from clippool.protocol.reports.values import Closed, Decision, Entry, Search
 from clippool.protocol.timing import FAILURE_TIMEOUT_S, TICK_S
-from clippool.reducer.jobs import MAX_INLINE_FOLD_BYTES, owner_of
+from clippool.reducer.jobs import MAX_INLINE_FOLD_BYTES, format_of, owner_of
 from clippool.reducer.process import Reducer
 from clippool.scheduler.messages import KEEPS_JOBS_S, LEASE_S
 
@@ -261,7 +261,9 @@ class ScheduledJobs:
         return await self._reducer.ports.offload(work) if is_large else work()
 
     async def save(self, job: str, sources: Sequence[Source], rows: bytes) -> list[Refusal]:
-        metrics = (spec := (await self._jobs.find_even_deleted(job)).spec).metric_names
+        metrics = (spec := (found := await self._jobs.find_even_deleted(job)).spec).metric_names
+        if format_of(found) < LOST_BY_FORMAT:
+            sources = list(map(without_losers, sources))
         size, refused, left = packed(len(metrics) or 1).size, list[Refusal](), len(sources)
         settled = asyncio.Event()
 

@@ -17,6 +17,11 @@ def has_age(loss: LostDraw) -> bool:
     return loss.cause in CENSORING_CAUSES and loss.age_s > MIN_AGE_S
 
 
+def ageless(loss: LostDraw) -> LostDraw:
+    """The same draw, with an age that says nothing of its outcome. An unknown one stays unknown."""
+    return replace(loss, age_s=min(loss.age_s, MIN_AGE_S) if loss.cause in CENSORING_CAUSES else 0)
+
+
 def first_censored(lost: Iterable[LostDraw]) -> set[int]:
     """The place of each rollout's first censored draw. Only that one's worker is saved with a report."""
     firsts = dict[int, int]()

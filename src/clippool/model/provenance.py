@@ -13,6 +13,7 @@ from itertools import chain
 from typing import Literal, TypeVar
 
 import msgspec
+from msgspec import UNSET, UnsetType
 from msgspec.structs import force_setattr, replace
 
 from clippool.model import limits
@@ -20,6 +21,7 @@ from clippool.model.errors import Invalid
 from clippool.model.spec import key_of
 
 PROVENANCE_FORMAT = 8  # an earlier release can read only a worker's name
+LOST_BY_FORMAT = 12  # an earlier release would drop a lost draw's worker, and so change its report's key
 
 LossCause = Literal[
     "preempted",  # its machine went with notice, or in a wave
@@ -37,16 +39,24 @@ CENSORING_CAUSES: frozenset[LossCause] = frozenset({"preempted", "slow_worker"})
 
 
 class LostDraw(msgspec.Struct, frozen=True, gc=False):
-    """A draw that gave no score. `age_s` is how long it is known to have run."""
+    """A draw that gave no score. `age_s` is how long it is known to have run.
+
+    `lost_by` is the name of its worker, and that worker's team or "". Only the service sets it.
+    """
 
     rollout: int
     cause: LossCause
     age_s: float = 0.0
+    lost_by: tuple[str, str] | UnsetType = UNSET
 
     def __post_init__(self) -> None:
         # Ages of 0, 0.0 and -0.0 are equal, so they must be hashed, stored and shown as the same bytes.
         if isinstance(self.age_s, (int, float)):
             force_setattr(self, "age_s", float(self.age_s) + 0.0)
+
+    def __repr__(self) -> str:
+        lost_by = f", lost_by={self.lost_by!r}" if self.lost_by else ""
+        return f"LostDraw(rollout={self.rollout!r}, cause={self.cause!r}, age_s={self.age_s!r}{lost_by})"
 
 
 EVERY_ROLLOUT = -1  # as a `LostDraw.rollout`: all of the report's rollouts were lost together
@@ -83,7 +93,7 @@ RolloutScores = Numbers | dict[str, Numbers]  # of the one unnamed metric, or by
 S = TypeVar("S", Provenance, Source)
 
 _encode = msgspec.msgpack.Encoder().encode
-_FIXED_BYTES, _LOST_DRAW_BYTES = 64, 48  # at most, once encoded
+_FIXED_BYTES, _LOST_DRAW_BYTES, _LOST_BY_BYTES = 64, 48, 16  # at most, once encoded
 
 
 def worker_of(source: Source) -> str:
@@ -125,6 +135,17 @@ def _hashed(provenance: Provenance) -> int:
 _hashed_once = lru_cache(maxsize=16_384)(_hashed)
 
 
+def without_losers(source: S) -> S:
+    """The source with no `lost_by`.
+
+    >>> without_losers(Provenance("a", lost=(LostDraw(0, "error", 2, ("b", "")),))).lost
+    (LostDraw(rollout=0, cause='error', age_s=2.0),)
+    """
+    if isinstance(source, str) or not (source.lost and any(one.lost_by for one in source.lost)):
+        return source
+    return replace(source, lost=tuple(replace(one, lost_by=UNSET) for one in source.lost))
+
+
 def stamped(source: Source, token: str) -> Source:
     """The source with the name of the token that sent it, whatever the sender claimed.
 
@@ -133,6 +154,7 @@ def stamped(source: Source, token: str) -> Source:
     """
     if isinstance(source, str):
         return _with_token(source, token) if token else source
+    source = without_losers(source)
     is_true = source.token == token and not (
         source.teams or source.ran_by or source.dealt_to or source.untold
     )
@@ -156,6 +178,7 @@ def extra_bytes(source: Source) -> int:
     size = len(source.seconds) + len(source.scores) + len(source.ran_by) + len(source.uri)
     if source.lost:
         size += _LOST_DRAW_BYTES * len(source.lost)
+        size += sum(_LOST_BY_BYTES + sum(map(len, one.lost_by)) for one in source.lost if one.lost_by)
     if source.uris:
         size += sum(map(len, source.uris)) + 2 * len(source.uris)
     if source.others:
@@ -179,6 +202,8 @@ def fitted(source: S, shards: int = 1) -> S:
     is_over_share = listed_bytes > limits.MAX_JOB_DRAWS_BYTES // shards
     if is_over_share or extra_bytes(source) > limits.MAX_PROVENANCE_BYTES:
         source = replace(source, seconds=b"", scores=b"", ran_by=b"")
+    if extra_bytes(source) > limits.MAX_PROVENANCE_BYTES:
+        source = without_losers(source)
     if source.lost and extra_bytes(source) > limits.MAX_PROVENANCE_BYTES:
         source = replace(source, lost=(RETRIED,))
     return source

@@ -10,10 +10,12 @@ from collections.abc import Sequence
 from functools import lru_cache, partial
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from clippool.model import limits
 from clippool.model.amendments import why_not_kept
 from clippool.model.errors import ClippoolError, Invalid
-from clippool.model.provenance import LostDraw, Provenance, Source, source_key, stamped
+from clippool.model.provenance import LOST_BY_FORMAT, Provenance, Source, source_key, stamped, without_losers
 from clippool.model.report import Receipt, Refusal, RefusalCode
 from clippool.model.rollouts import (
     CountedRollout,
@@ -51,6 +53,7 @@ class _Target(NamedTuple):
     accepted: tuple[int, int]  # tells it from another job that had its id
     packer: Packer
     metrics: tuple[str, ...]
+    names_losers: bool
 
 
 class Rollouts:
@@ -124,7 +127,8 @@ class Rollouts:
             return "invalid", why
         if len(self._targets) >= MAX_PACKERS:
             self._targets.clear()
-        target = self._targets[key] = _Target(accepted, Packer(key, job.spec), job.spec.metric_names)
+        packer, names_losers = Packer(key, job.spec), format_of(job) >= LOST_BY_FORMAT
+        target = self._targets[key] = _Target(accepted, packer, job.spec.metric_names, names_losers)
         return target
 
     # Reading
@@ -212,6 +216,8 @@ def _packed(
             refused.append(Refusal(index, "not_assigned", grant.why_not))
         else:
             source = _source(one, caller)
+            if one.lost and (caller or not target.names_losers):
+                source = without_losers(source)
             try:
                 row = target.packer.pack(one, _likeness(source) if one.uri else 0)
             except Invalid as error:
@@ -223,7 +229,7 @@ def _packed(
 
 def _source(one: ReportedRollout, caller: Caller | None) -> Source:
     """Pending losses are nobody's, so that no worker's redo hides them."""
-    lost = one.lost and tuple(LostDraw(one.rollout, draw.cause, draw.age_s) for draw in one.lost)
+    lost = one.lost and tuple(replace(draw, rollout=one.rollout) for draw in one.lost)
     if one.is_pending:
         return Provenance("", lost=lost, dealt_to=None if caller else one.dealt_to)
     worker, team, token, dealt_to = one.worker, one.team, one.token, one.dealt_to

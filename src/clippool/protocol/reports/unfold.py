@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterator, Mapping
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from clippool.model.coverage import rollouts_run, with_plan
@@ -113,7 +114,7 @@ def _sources(whole: Provenance, size: int, ran_by: bytes, uris: tuple[str, ...])
     for rollout in range(size if ran_by or whole.lost or uris else 1):
         uri = uris[rollout] if rollout < len(uris) else ""
         lost = whole.lost and tuple(
-            LostDraw(rollout, one.cause, one.age_s) for _, one in sorted(of_all + by_rollout.get(rollout, []))
+            replace(one, rollout=rollout) for _, one in sorted(of_all + by_rollout.get(rollout, []))
         )
         if ran_by:
             at = places[rollout]
