@@ -13,6 +13,8 @@ import sys
 import time
 from typing import Any
 
+from clippool import sealing
+
 VARIABLE = "CLIPPOOL_PROGRAM"
 FOLDER_PREFIX = "clippool-spool-"
 MAX_ANCESTORS = 8  # that a file's name lists: the first process, and the nearest ones
@@ -86,18 +88,20 @@ def has_living_ancestor() -> bool:
     return any(map(is_running, lineage[:-1]))
 
 
-def _inherited() -> tuple[str, tuple[str, ...], str] | None:
-    """The key, ancestors and folder that this process's own parent has left in the environment."""
-    key, _, rest = os.environ.get(VARIABLE, "").partition(":")
+def _inherited() -> tuple[list[bytes], tuple[str, ...], str] | None:
+    """The public keys, ancestors and folder that this process's own parent has left in the environment."""
+    theirs, _, rest = os.environ.get(VARIABLE, "").partition(":")
     names, _, path = rest.partition(":")
     ancestors = tuple(names.split("-"))
     is_from_parent = is_child() and ancestors[-1].startswith(f"{os.getppid()}x")
     is_from_fork_server = any("multiprocessing.forkserver import main" in one for one in sys.orig_argv)
-    return (key, ancestors, path) if path and (is_from_parent or is_from_fork_server) else None
+    if not (path and (is_from_parent or is_from_fork_server)):
+        return None
+    return list(map(bytes.fromhex, theirs.split("-"))), ancestors, path
 
 
 def _publish() -> None:
-    os.environ[VARIABLE] = f"{key}:{'-'.join(lineage)}:{folder}"
+    os.environ[VARIABLE] = f"{'-'.join(map(bytes.hex, keys))}:{'-'.join(lineage)}:{folder}"
 
 
 def _after_fork() -> None:
@@ -108,13 +112,14 @@ def _after_fork() -> None:
 
 
 is_forked, _forked_by, _name = _was_forked(), os.getppid(), _new_name()
-# `key` hides the tokens in the folder's files. It is never on disk, so no token outlasts the program there.
-key, _ancestors, folder = _inherited() or (
-    os.urandom(16).hex(),
+_keys, _ancestors, folder = _inherited() or (
+    [],
     (),
     os.path.join(home(), f"{FOLDER_PREFIX}{time.strftime('%Y%m%d-%H%M%S')}-{_name}"),
 )
 lineage: tuple[str, ...] = (*_ancestors, _name)  # from the program's first process to this one
+# The public keys of those processes. Tokens in the folder are sealed for them, so none outlasts the program.
+keys = [*_keys, sealing.public_key]
 _publish()
 if hasattr(os, "register_at_fork"):
     os.register_at_fork(after_in_child=_after_fork)

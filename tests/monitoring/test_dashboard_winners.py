@@ -80,6 +80,46 @@ def test_models_that_each_ran_one_benchmark_meet_only_there(page, cluster, clien
     expect(region(page, "The best on each").locator(".badge")).to_have_text(["no rival", "real"])
 
 
+@pytest.mark.parametrize(
+    ("runs", "best"),
+    [
+        (
+            [("good", "hard", 0.3, "mon"), ("mid", "hard", 0.2, "mon"), ("poor", "easy", 0.7, "mon")],
+            "poor good",
+        ),
+        ([("good", "hard", 0.3, "mon"), ("poor", "easy", 0.7, "mon")], "poor good"),
+        (
+            [
+                (model, suite, level, "mon" if (model == "good") == (suite == "x") else "tue")
+                for model, level in [("good", 0.8), ("poor", 0.3), ("bad", 0.1)]
+                for suite in "xy"
+            ],
+            "good good",
+        ),
+    ],
+    ids=["one benchmark each", "one model each", "two days"],
+)
+def test_no_leader_is_named_until_the_benchmarks_label_is_known(page, cluster, client, name, runs, best):
+    for model, suite, level, day in runs:
+        score(client, f"{name}-{model}-{suite}", level, model=model, suite=suite, day=day)
+    sign_in(page, cluster, f"rank?search={name}")
+    for _ in range(2):  # asking again is no choice
+        expect(page.get_by_text("may be of different benchmarks")).to_be_visible()
+        assert set(leaders(page).all_inner_texts()) == {""}
+        page.get_by_role("button", name="Rank", exact=True).click()
+    page.get_by_label("Columns").select_option("suite")
+    page.get_by_role("button", name="Rank", exact=True).click()
+    expect(leaders(page)).to_have_text(best.split())
+
+
+@pytest.mark.parametrize(("rows", "suites"), [("model", "xy"), ("agent", "x")])
+def test_jobs_that_differ_only_in_their_row_have_a_leader(page, cluster, client, name, rows, suites):
+    for (model, level), suite in product([("good", 0.8), ("poor", 0.3)], suites):
+        score(client, f"{name}-{suite}-{model}", level, suite=suite, **{rows: model})
+    sign_in(page, cluster, f"rank?search={name}")
+    expect(leaders(page)).to_contain_text(["good"] * len(suites))
+
+
 def test_an_incomplete_job_is_named_as_left_out(page, cluster, client, name):
     best = client.submit(f"{name}-best", shards=30, deadline_s=1)
     for level in 0.1, 0.3:

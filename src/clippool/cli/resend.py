@@ -67,6 +67,7 @@ def resend(
         return
     logging.getLogger("clippool.reporter").setLevel(logging.CRITICAL)  # the summary says it once
     with clippool.Client() as client:
+        client._start()._takes_any_spool = any_cluster
         parts, left = leftovers.make_sendable(folder, None if any_cluster else Origin.of(client._access))
         sent = _Sent(left=left)
         try:

@@ -107,6 +107,10 @@ class Layout(NamedTuple):
     def cell(self, shard: int, rollout: int, is_pending: bool = False) -> int:
         return (self.losses_from if is_pending else self.shards) + shard * self.per_shard + rollout
 
+    def failure_cell(self, shard: int) -> int:
+        """No table has it. Among a closed job's late reports, it stands for a failure of that shard."""
+        return self.cells + shard
+
     def parts(self, first: int, end: int) -> list[range]:
         """The cells that bear on the rollouts with the numbers from `first` up to `end`."""
         whole = range(first // self.per_shard, (end - 1) // self.per_shard + 1)

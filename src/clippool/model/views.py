@@ -24,7 +24,10 @@ class Close(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
 
 
 class FailedAttempt(Failure, frozen=True):
-    """Why an attempt at a shard gave no report. A redo of the shard past `generation` undoes it."""
+    """Why an attempt at a shard gave no report. A redo of the shard past `generation` undoes it.
+
+    A dry run with `at_ms`, a Unix time, learns the generation that the job had then.
+    """
 
     generation: Generation | None = None  # by default the job's, when the call arrives
     dry_run: bool = False  # record nothing, and only answer
@@ -34,7 +37,7 @@ class Noted(msgspec.Struct, frozen=True, omit_defaults=True):
     """The answer to a `close` or a failure."""
 
     later_generation: int | None = None  # the job's, if a redo has passed the one that the call named
-    late: bool = False  # the job has closed with neither this failure nor all of its shard
+    late: bool = False  # the job has closed without allowing for this failure, and a `from_job` will
 
 
 class Redo(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):

@@ -7,7 +7,7 @@ import itertools
 from collections.abc import Callable, Sequence
 from contextlib import AbstractAsyncContextManager, nullcontext, suppress
 from functools import partial
-from itertools import chain
+from itertools import chain, takewhile
 from typing import cast
 
 from msgspec.structs import replace
@@ -61,6 +61,7 @@ from clippool.protocol.register import Proposal
 from clippool.protocol.reports import values
 from clippool.protocol.reports.duplicates import Outdated
 from clippool.protocol.reports.fold import folded
+from clippool.protocol.reports.late_failures import apart
 from clippool.protocol.reports.redone import fields_of
 from clippool.protocol.reports.reruns import FailedShards
 from clippool.protocol.reports.singles import has_singles
@@ -352,7 +353,7 @@ class Jobs:
         if spec.from_job:
             old = await self.decoded(closed := await self._closed(spec.from_job, "from_job"))
             spec = replace(spec, earlier_results=earlier_results(spec, old))
-            failed.merge(closed.failed if taken.failed is None else taken.failed)
+            failed.merge(taken.failed)
             if spec.task:
                 checkpoints = closed.checkpoints
             elif closed.checkpoints and old.result:  # no scheduler will say which draws those shards lost
@@ -420,7 +421,7 @@ class Jobs:
             why = "is still running; cancel it first" if old[0].step else "does not exist"
             raise Invalid(f"from_job: job {old_id} {why}")
         await self._confirm_not_deleted(old)
-        counted, late = await self.stored(old), await self.late(old)
+        counted, (late, failed_late) = await self.stored(old), await self._with_failures(old)
         self.check_not_deleted(old)  # or its late reports may have been erased meanwhile
         known_format = self._maps.current.known_format
 
@@ -429,8 +430,13 @@ class Jobs:
             spec = spec_taking_over(asked, old.spec, on_offer)
             tops_up = adds_rollouts(spec, old.spec, [counted.array, late.array], known_format)
             spec = replace(spec, top_ups=old.spec.top_ups + tops_up)
-            taken = taken_over(spec, counted, late, Outdated(old.outdated), old.spec, old.failed)
-            taken = taken._replace(losses=losses_left_out(spec, old.spec, counted))
+            (failed := FailedShards()).merge(old.failed)
+            failed.add(failed_late)
+            taken = taken_over(spec, counted, late, Outdated(old.outdated), old.spec, failed.packed)
+            taken = taken._replace(
+                losses=losses_left_out(spec, old.spec, counted),
+                failed=failed.packed if taken.failed is None else taken.failed,
+            )
             return spec, taken, task_code_of(old, taken.workers)
 
         return *await self._offload(take), self._state.doubts.in_job(old.summary.owner, sources_in(counted))
@@ -540,18 +546,27 @@ class Jobs:
         answer = await self._quorum.ask(key, lambda version: AddNote(version, key, named, True))
         return answer if isinstance(answer, Closed) else int(max(one.generation for one in answer))
 
-    async def _note_in(self, key: int, note: Note, generation: int | None, presence: Presence) -> int | None:
-        """Returns the job's generation, if that is later than the one that a client named."""
+    async def _note_in(
+        self, key: int, note: Note, generation: int | None, presence: Presence
+    ) -> Closed | int | None:
+        """Returns the job if it has closed, or its generation if that is past the one that a client named."""
         named = generation or 0
         if generation != 0:
             if isinstance(states := await self.look(key, "count"), Closed):
-                return None
+                return states
             present = len(redone(states[0].redos))
             if (named := present if generation is None else generation) > present:
                 raise Invalid(f"generation is {generation}, and the job's is only {present}")
         await presence.confirm(is_thorough=generation is None)
         found = await self._add(key, note, named)
-        return found if generation is not None and isinstance(found, int) and found > generation else None
+        return found if isinstance(found, Closed) or (generation is not None and found > generation) else None
+
+    async def generation_at(self, job_id: str, at_ms: int) -> int:
+        """How many redos the job had at that Unix time, or 0 if it has closed."""
+        if isinstance(states := await self.look(key_of(job_id), "count"), Closed):
+            return 0
+        shared_ms = at_ms + self._peers.clock.ms() - self._clock.wall_ns() // 10**6
+        return len(redone(list(takewhile(lambda redo: redo.asked_ms < shared_ms, states[0].redos))))
 
     async def end_map(
         self,
@@ -564,7 +579,8 @@ class Jobs:
         check_expected(expect, found.spec.shards)
         if isinstance(found, Closed):
             return None
-        return await self._note_in(key_of(job_id), Note(map_ended=True, expect=expect), generation, presence)
+        later = await self._note_in(key_of(job_id), Note(map_ended=True, expect=expect), generation, presence)
+        return None if isinstance(later, Closed) else later
 
     async def record_failure(
         self,
@@ -574,7 +590,7 @@ class Jobs:
         *,
         dry_run: bool = False,
         presence: Presence = PRESENT,
-    ) -> int | None:
+    ) -> Closed | int | None:
         check_shard((await self.find(job_id)).spec, failure.shard)
         if not 0 <= failure.attempt <= limits.MAX_ATTEMPT:
             raise Invalid(f"attempt must be from 0 to {limits.MAX_ATTEMPT}, not {failure.attempt}")
@@ -734,10 +750,16 @@ class Jobs:
 
     async def late(self, closed: Closed, shard: int | None = None) -> Reports:
         """The job's late reports, `ranked`, from a quorum. Each was saved on one before it was answered."""
+        return (await self._with_failures(closed, shard))[0]
+
+    async def _with_failures(self, closed: Closed, shard: int | None = None) -> tuple[Reports, list[int]]:
+        """The same, and the shards of its late failures."""
         job_id = closed.summary.id
         if self._has_expired(closed):
             raise Expired(f"any late reports of job {job_id} are past the cluster's keep_reports_s")
-        return await self._late.read(key_of(job_id), closed, shard)
+        late = await self._late.read(key_of(job_id), closed, shard)
+        work = partial(apart, closed.spec, late)
+        return await self._offload(work) if len(late.rows) > MAX_INLINE_FOLD_BYTES else work()
 
     async def _fetch(self, holder: str, closed: Closed, fetch: Fetch) -> Fetched | None:
         timeout_s = CALL_TIMEOUT_S + _transfer_s(closed.spec)

@@ -13,32 +13,29 @@ from msgspec.structs import replace
 from clippool.model import labels_filter, limits
 from clippool.model.choosing import left_out
 from clippool.model.codec import from_json, to_json
-from clippool.model.errors import Conflict, Forbidden, Invalid, Overloaded, Unavailable
-from clippool.model.grants import why_ended
-from clippool.model.job import Failure, Job, Status
+from clippool.model.errors import Conflict, Invalid, Overloaded, Unavailable
+from clippool.model.job import Job, Status
 from clippool.model.rollouts import Layout
 from clippool.model.spec import Spec, key_of
 from clippool.model.submission import Submission
-from clippool.model.tokens import may_report, why_not_theirs
-from clippool.model.views import Close, FailedAttempt, Noted, Redo
+from clippool.model.views import Close, Noted, Redo
 from clippool.protocol.job.outcome import without_unused
 from clippool.protocol.job.verdicts import teams_request
-from clippool.protocol.reports.reruns import have_failed, with_reruns
+from clippool.protocol.reports.reruns import with_reruns
 from clippool.protocol.reports.values import Closed, Entry, Search
 from clippool.reducer.jobs import owner_of
 from clippool.reducer.listing import page_json
 from clippool.reducer.process import Reducer
 from clippool.reducer.sharing import SharedReads
-from clippool.server import rendering, rollout_reads
+from clippool.server import failures, rendering, rollout_reads
 from clippool.server.access import Access
 from clippool.server.auth import REPORTERS
 from clippool.server.bodies import Body, LargeBody, Turns
-from clippool.server.job_tokens import redone_workers
 from clippool.server.offload import work_on
 from clippool.server.questions import Questions
 from clippool.server.reading import JobReader, with_progress
 from clippool.server.routing import Request, Response, Route
-from clippool.server.wanted import LOOP_FORMAT, MAX_POSITION, Loop
+from clippool.server.wanted import MAX_POSITION, Loop
 
 DEFAULT_PAGE_JOBS = 50
 CLOSE_S = 1.0  # how long `wanted` waits for a job that should be closing
@@ -185,34 +182,6 @@ def routes(reducer: Reducer, reading: JobReader, access: Access) -> list[Route]:
         )
         return Response(to_json(done))
 
-    async def fail(request: Request) -> Response:
-        job_id, one, team = request.params["id"], from_json(request.body, FailedAttempt), request.caller.team
-        if grant := request.caller.grant:
-            if not grant.covers(key_of(job_id), one.shard):
-                raise Forbidden(grant.why_not)
-            if not one.dry_run and (
-                why := why_ended(grant.id, grant.worker, await redone_workers(jobs, job_id))
-            ):
-                raise Forbidden(why)
-            one = replace(one, worker=grant.worker)
-        if team and not may_report(team, owner_of(await jobs.find(job_id))):
-            raise Forbidden(why_not_theirs(job_id))
-        failure = Failure(one.shard, one.error, one.worker, one.attempt)
-        if reducer.maps.current.known_format >= LOOP_FORMAT:
-            failure = replace(failure, at_ms=reducer.peers.clock.ms())
-        later = await jobs.record_failure(
-            job_id, failure, one.generation, dry_run=one.dry_run, presence=request.presence
-        )
-        return Response(to_json(Noted(later, await is_late(job_id, one.shard))), 202)
-
-    async def is_late(job_id: str, shard: int) -> bool:
-        """Whether a job that carries this one on would take the shard's rerun for its first run."""
-        if not isinstance(found := await jobs.find(job_id), Closed) or found.failed is None:
-            return False
-        result = (await jobs.decoded(found)).result
-        is_whole = result and shard in result.counted and shard not in result.short
-        return not (is_whole or have_failed(found.failed, found.spec.shards)[shard])
-
     async def counted(request: Request) -> Response:
         closed = await reading.with_reports(job_id := request.params["id"])
         run = f"{job_id} {closed.closed_ms} {closed.digest.hex()}"  # a lost job's id can be used again
@@ -271,7 +240,7 @@ def routes(reducer: Reducer, reading: JobReader, access: Access) -> list[Route]:
         Route("POST", "/v1/jobs/{id}/close", "submit", close),
         Route("POST", "/v1/jobs/{id}/cancel", "submit", cancel),
         Route("POST", "/v1/jobs/{id}/redo", "submit", redo),
-        Route("POST", "/v1/jobs/{id}/failures", REPORTERS, fail),
+        Route("POST", "/v1/jobs/{id}/failures", REPORTERS, partial(failures.fail, reducer)),
         Route("GET", "/v1/jobs/{id}/reports", "read", counted, bulky=True),
         Route("GET", "/v1/jobs/{id}/peek", ("read", "submit"), peek, bulky=True),
         Route(

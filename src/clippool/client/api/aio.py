@@ -44,7 +44,9 @@ from clippool.client.reporting.reporter import AsyncReporter, worker_name
 from clippool.client.reporting.sender import OnRecords, OnRollouts, Sender
 from clippool.client.spool import leftovers
 from clippool.client.spool.default_spool import ReporterLog
+from clippool.client.spool.failing import Failing
 from clippool.client.spool.locks import HAS_LOCKS
+from clippool.client.spool.origins import Destination, Origin
 from clippool.client.spool.report_log import Identity, Opened, new_number
 from clippool.client.spool.synced import Spool
 from clippool.client.transport.address import Access
@@ -133,6 +135,7 @@ class AsyncClient(AsyncClosesOnExit):
         self._channel = Channel(access.addresses())
         self._access = access._replace(ca=access.ca and os.path.abspath(access.ca))
         self._senders: set[Sender] = set()
+        self._takes_any_spool = False  # as for `clippool resend --any-cluster`
         self._next_attempts = OrderedDict[tuple[int, int], int]()
         self._channel.on_new_loop = partial(_resume, self._senders)
         self._waits = Waits()
@@ -391,9 +394,11 @@ class AsyncClient(AsyncClosesOnExit):
             raise ClippoolError("the client is closed")
         if on_receipt and on_records:
             raise Invalid("give on_receipt or on_records, not both")
+        origin, channel = Origin.of(self._access), self._channel
+        to = Destination(origin, lambda: channel.reached, self._takes_any_spool)
         sender = Sender(
             self._channel,
-            Outbox(worker_name(worker), None if spool is None or spool is False else Spool(spool)),
+            Outbox(worker_name(worker), None if spool is None or spool is False else Spool(spool, to=to)),
             _as_rows(on_receipt) if on_receipt else on_records,
             self.timeout,
             self.timeout / 2 if wait_for_job_s is None else wait_for_job_s,
@@ -402,6 +407,8 @@ class AsyncClient(AsyncClosesOnExit):
         # A driver may have a reporter for each worker, and rerun one's failed shard on another.
         self._next_attempts.update(sender.failures.next_attempts)
         sender.failures.next_attempts = self._next_attempts
+        if HAS_LOCKS and spool is not False:
+            sender.outbox.failing = Failing(origin)
         # Beside a named spool, the default one only lets an ancestor answer for this process.
         if HAS_LOCKS and spool is not False and (spool is None or program.has_living_ancestor()):
             identity = identity or Identity(new_number())

@@ -17,6 +17,7 @@ from clippool.client.reporting.failures import Failures, Listener, Queued
 from clippool.client.reporting.outbox import Batch, records_per_batch
 from clippool.client.reporting.sender import Sender, log
 from clippool.client.reporting.unsent import refused_in, summary_of_refused, unsaved_failure
+from clippool.client.spool import failing
 from clippool.client.spool.default_spool import append_to, is_private
 from clippool.client.spool.locks import is_locked
 from clippool.client.spool.report_log import START_BYTES, SUFFIX, Account, Contents, Failed, Settled, pack
@@ -146,6 +147,9 @@ class ChildsReporter(msgspec.Struct, eq=False):
 
     def give_up(self) -> None:
         self.is_given_up = True
+        for one in self.account.failures.values() if self.has_ended else ():
+            assert one.failure
+            failing.discard(one.job, one.failure.shard)
         self.recall()
 
     def catch_up(self, account: Account) -> None:

@@ -30,6 +30,7 @@ from clippool.client.reporting.sender import Sender, request_for, without
 from clippool.client.reporting.unsent import Unsent, refused_in, undelivered, unsaved_failure
 from clippool.client.spool.default_spool import lock_in_folder, remove, remove_log
 from clippool.client.spool.locks import unlock
+from clippool.client.spool.origins import Destination
 from clippool.client.spool.report_log import Contents, Opened, Settled
 from clippool.client.spool.synced import Spool
 from clippool.client.transport.address import Access
@@ -333,7 +334,8 @@ async def _sweep(opened: Opened, folder: str, authors: set[str]) -> None:
     """Send these authors' files again, as the next reporter would. That leaves only what is refused."""
     if os.path.isdir(folder):
         with suppress(ClippoolError), closing(Channel(opened.access().addresses())) as channel:
-            await Sender(channel, Outbox("", Spool(folder, authors)), None, opened.timeout_s, 0).close(None)
+            spool = Spool(folder, authors, Destination(opened.origin, lambda: channel.reached))
+            await Sender(channel, Outbox("", spool), None, opened.timeout_s, 0).close(None)
 
 
 _current: Children | None = None

@@ -7,10 +7,11 @@ from functools import partial
 from typing import NamedTuple
 
 import msgspec
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from clippool.client.errors import Unsaved, error_of
 from clippool.client.reporting.unsent import unsaved_failure
+from clippool.client.spool import failing
 from clippool.client.transport.channel import Channel, Outcome, Request
 from clippool.model import limits
 from clippool.model.codec import from_json, to_json
@@ -33,6 +34,8 @@ class Queued(msgspec.Struct, eq=False):
     tag: int  # by which the spools know it
     # A dry run learns it. Every later try names it, so that none can act after a redo.
     generation: int | None = None
+    at_ms: int = 0  # when it failed, by its machine's clock
+    is_left_over: bool = False  # by an earlier reporter, so its generation is the one of that time
     added_at: float = msgspec.field(default_factory=time.monotonic)
 
 
@@ -119,7 +122,10 @@ class Failures:
         while self._waiting and len(self._in_flight) < MAX_IN_FLIGHT and not self._channel.closed:
             queued = self._waiting.popleft()
             generation, dry_run = queued.generation or 0, queued.generation is None
-            body = to_json(FailedAttempt(**asdict(queued.failure), generation=generation, dry_run=dry_run))
+            failure = queued.failure
+            if dry_run and queued.is_left_over:
+                failure = replace(failure, at_ms=queued.at_ms)
+            body = to_json(FailedAttempt(**asdict(failure), generation=generation, dry_run=dry_run))
             self._ask(queued, Call(0, "POST", f"/v1/jobs/{queued.job}/failures", body), None, after_s)
 
     def _ask(self, queued: Queued, message: Call | Records, denial: Forbidden | None, after_s: float) -> None:
@@ -163,5 +169,6 @@ class Failures:
         self.error = None
         self.send_next()
         del self._unsettled[queued]
+        failing.discard(queued.job, queued.failure.shard)
         refusal = unsaved_failure(queued.job, queued.failure, code, detail) if code else None
         self._listener.on_settled(queued, refusal)

@@ -12,6 +12,7 @@ from clippool.client.names import job_id_of, job_key, plain
 from clippool.client.records import Source, by_job, record_bytes, take_one
 from clippool.client.spool.default_spool import ReporterLog
 from clippool.client.spool.failed import Failed
+from clippool.client.spool.failing import Failing
 from clippool.client.spool.synced import Spool
 from clippool.model.errors import ClippoolError, Overloaded
 
@@ -108,6 +109,7 @@ class Outbox:
         self.closed = False
         self.spool = spool
         self.log: ReporterLog | None = None  # in the default spool
+        self.failing: Failing | None = None
         self.is_logged = False  # whether that has the latest report
         self.fresh = Batcher()
         self.in_flight: list[Batch] = []
@@ -188,6 +190,8 @@ class Outbox:
         self.check_room(len(records), source)
         if not records:
             return False
+        if self.failing:
+            records = self.failing.as_reruns(records, source)
         if self.log:  # before the sender can settle them
             self.is_logged = self.log.take(source, job, records)
         self.arrive(job, records, source)

@@ -444,7 +444,9 @@ class Reporting:
         assert outbox.spool
         if (one := outbox.spool.read_failure(path)) is None:
             return 0
-        one.job, one.generation = to or one.job, one.generation if generation is None else generation
+        one.job = to or one.job
+        if generation is not None:
+            one.generation, one.at_ms = generation, 0
         if copy := outbox.spool.keep_failure(one):
             outbox.spool.settle_failure(path, one.job, "")
         outbox.expect_earlier_failure(one.job)

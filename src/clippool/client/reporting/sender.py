@@ -25,7 +25,7 @@ from clippool.client.records import Metrics, Source, by_job, message_of, pick, r
 from clippool.client.reporting.failures import Failures, Listener, Queued
 from clippool.client.reporting.outbox import Batch, Outbox, entries_of
 from clippool.client.reporting.unsent import Unsent, refused_in, summary_of_refused, undelivered, unsaved_at
-from clippool.client.spool import default_spool
+from clippool.client.spool import default_spool, failing
 from clippool.client.spool.failed import Failed
 from clippool.client.transport.channel import Channel, Outcome, Request
 from clippool.client.transport.plain import SLOWEST_BYTES_PER_S
@@ -246,25 +246,30 @@ class Sender:
         if outbox.closed:
             raise ClippoolError("the reporter is closed, and did not take this failure")
         self.failures.check_room()
-        self._spool_failure(tag, Failed(1, job, failure))
-        is_logged = bool(outbox.log and outbox.log.fail(tag, job, failure))
-        self.failures.add(Queued(job, failure, tag))
+        self._spool_failure(queued := Queued(job, failure, tag, at_ms=time.time_ns() // 10**6))
+        is_logged = bool(outbox.log and outbox.log.fail(tag, job, failure, queued.at_ms))
+        if outbox.failing:  # before the sender can settle it
+            outbox.failing.add(job, failure.shard)
+        self.failures.add(queued)
         if outbox.closed:  # so its last flush may have missed it
             raise ClippoolError("the reporter was closed during this failure, which may not be saved")
         return is_logged
 
-    def _spool_failure(self, tag: int, one: Failed) -> None:
-        if self.outbox.spool and (path := self.outbox.spool.keep_failure(one)):
-            self._failure_files[tag] = path
+    def _spool_failure(self, one: Queued) -> None:
+        spool = self.outbox.spool
+        if spool and (path := spool.keep_failure(Failed.of(one.job, one.failure, one.generation, one.at_ms))):
+            self._failure_files[one.tag] = path
 
     def adopt_failure(self, path: Path, one: Failed) -> None:
         """Add one from the named spool. It gets a negative tag, and is not in the default spool."""
         self._failure_files[tag := ~next(self._tags)] = path
         self.failures.remember(job_key(one.job), one.failure)
-        self.failures.add(Queued(one.job, one.failure, tag, one.generation))
+        self.failures.add(
+            Queued(one.job, one.failure, tag, None if one.at_ms else one.generation, one.at_ms, True)
+        )
 
     def _log_generation(self, one: Queued) -> None:
-        if self.outbox.log:
+        if self.outbox.log and one.tag >= 0:
             self.outbox.log.note_generation(one.tag, one.generation)
 
     def _settle_failure(self, one: Queued, refusal: Unsaved | None) -> None:
@@ -406,7 +411,7 @@ class Sender:
             )  # moved ones are still in the files that they came from
             for one in self.failures.unsettled(math.inf):
                 if one.tag not in self._failure_files:
-                    self._spool_failure(one.tag, Failed(1, one.job, one.failure, one.generation or 0))
+                    self._spool_failure(one)
 
     async def wait_for_answers(self, timeout_s: float | None) -> Position:
         """Returns the position that it waited for, which a time-out leaves unsettled."""
@@ -465,6 +470,9 @@ class Sender:
     def leave(self) -> None:
         """Do what must be done before the process ends."""
         self._left_at = self.position()
+        if self._stopped or not program.has_living_ancestor():
+            for one in self.failures.unsettled(math.inf):
+                failing.discard(one.job, one.failure.shard)
         if self.outbox.spool:
             self._make_spool_whole()
             paths = list(self._failure_files.values())

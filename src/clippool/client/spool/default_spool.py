@@ -48,27 +48,28 @@ log = logging.getLogger("clippool.reporter")
 
 
 @cache
-def _libc() -> ctypes.PyDLL:
-    libc = ctypes.PyDLL(None, use_errno=True)
-    libc.write.argtypes = ctypes.c_int, ctypes.c_char_p, ctypes.c_size_t
-    libc.write.restype = ctypes.c_ssize_t
-    return libc
+def libc() -> ctypes.PyDLL:
+    """Its calls keep the GIL. Beside a thread that computes, those in `os` wait 5 ms to get it back."""
+    calls = ctypes.PyDLL(None, use_errno=True)
+    calls.write.argtypes = ctypes.c_int, ctypes.c_char_p, ctypes.c_size_t
+    calls.readlink.argtypes = ctypes.c_char_p, ctypes.c_char_p, ctypes.c_size_t
+    calls.write.restype = calls.readlink.restype = ctypes.c_ssize_t
+    return calls
 
 
 def append_to(path: bytes, data: bytes) -> None:
     """Append to an existing file in one write, or raise `OSError`.
 
-    The file is opened each time, since a daemon may close or reuse any descriptor. The calls keep the GIL:
-    beside a thread that computes, each of those in `os` would wait 5 ms to get it back.
+    The file is opened each time, since a daemon may close or reuse any descriptor.
     """
-    libc = _libc()
-    if (descriptor := libc.open(path, os.O_WRONLY | os.O_APPEND | os.O_CLOEXEC)) < 0:
+    calls = libc()
+    if (descriptor := calls.open(path, os.O_WRONLY | os.O_APPEND | os.O_CLOEXEC)) < 0:
         raise OSError(code := ctypes.get_errno(), os.strerror(code))
     try:
-        if (written := libc.write(descriptor, data, len(data))) < 0:
+        if (written := calls.write(descriptor, data, len(data))) < 0:
             raise OSError(code := ctypes.get_errno(), os.strerror(code))
     finally:
-        libc.close(descriptor)
+        calls.close(descriptor)
     if written < len(data):
         raise OSError("the disk is full")
 
@@ -79,7 +80,7 @@ def is_private(folder: str | Path, others: int = 0o022) -> bool:
     return stat.S_ISDIR(status.st_mode) and status.st_uid == os.geteuid() and not status.st_mode & others
 
 
-def _make_folder() -> None:
+def make_folder() -> None:
     os.makedirs(program.folder, 0o700, exist_ok=True)
     if not is_private(program.folder):
         raise PermissionError("another user can write to it")
@@ -89,7 +90,7 @@ def lock_in_folder(name: str) -> FileIO:
     """Create and lock a file in the program's folder. Another process may remove that while it is empty."""
     for _ in range(CREATE_TRIES):
         with suppress(FileNotFoundError, FileExistsError):
-            _make_folder()
+            make_folder()
             if file := lock(Path(program.folder, name), os.O_CREAT):
                 return file
     raise OSError("it cannot be created")
@@ -236,10 +237,10 @@ class ReporterLog:
             file.taken, self._taken = file.taken + count, self._taken + count
             return file.append_for_caller(self._opened, Taken(self._number, source, job, records))
 
-    def fail(self, number: int, job: str, failure: Failure) -> bool:
+    def fail(self, number: int, job: str, failure: Failure, at_ms: int) -> bool:
         """Whether the file has this failure."""
         with (file := self._file).callers:
-            entry = self._failures[number] = Failed(self._number, number, job, failure)
+            entry = self._failures[number] = Failed(self._number, number, job, failure, at_ms=at_ms)
             file.taken, self._taken = file.taken + 1, self._taken + 1
             return file.append_for_caller(self._opened, entry)
 
@@ -277,7 +278,7 @@ class ReporterLog:
         for source, records in unsent:
             account.apply(Taken(self._number, source, "", records))
         try:
-            _make_folder()
+            make_folder()
             write_log(self._file.path.with_stem(f"closed-{os.urandom(8).hex()}"), [account])
         except OSError:
             return False

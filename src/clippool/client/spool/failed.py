@@ -11,6 +11,7 @@ from typing import Literal
 
 import msgspec
 
+from clippool.client.spool.origins import Origin
 from clippool.client.spool.segments import write_all
 from clippool.model.codec import from_json, to_json
 from clippool.model.result import Failure
@@ -19,11 +20,17 @@ from clippool.model.spec import check_job_id
 SUFFIX = ".failed"
 
 
-class Failed(msgspec.Struct):
+class Failed(msgspec.Struct, omit_defaults=True):
     version: Literal[1]
     job: str
     failure: Failure
     generation: int = 0  # that its job had surely reached. A later redo of the shard undoes it
+    at_ms: int = 0  # when it failed, if its generation is not known. The cluster can tell that from this
+    origin: Origin | None = None  # as in a segment
+
+    @classmethod
+    def of(cls, job: str, failure: Failure, generation: int | None, at_ms: int) -> "Failed":
+        return cls(1, job, failure, generation or 0, at_ms if generation is None else 0)
 
 
 def add(unlisted: Path, failed: Failed) -> Path:

@@ -16,7 +16,7 @@ from typing import NamedTuple
 from clippool import program
 from clippool.client.names import job_id_of, job_name
 from clippool.client.records import Source, by_job
-from clippool.client.spool import failed, origins, refused
+from clippool.client.spool import failed, failing, origins, refused
 from clippool.client.spool.default_spool import is_private, remove, remove_log, write_log
 from clippool.client.spool.locks import HAS_LOCKS, is_locked
 from clippool.client.spool.origins import Origin
@@ -81,8 +81,15 @@ def _unsent_in(path: Path) -> list[Account]:
 
 def _leftover_in(folder: Path, paths: list[Path]) -> Leftover | None:
     accounts = [account for path in paths if path.suffix == SUFFIX for account in _unsent_in(path)]
-    has_others = any(path.suffix not in (SUFFIX, ".lock", ".new") for path in paths)
+    has_others = any(
+        path.suffix not in (SUFFIX, ".lock", ".new") and path.name != failing.NAME for path in paths
+    )
     return Leftover(folder, accounts) if accounts or has_others else None
+
+
+def _remove_all(folder: Path, paths: list[Path]) -> None:
+    failing.clear(folder)
+    remove(*paths) if paths else folder.rmdir()
 
 
 def find() -> Iterator[Leftover]:
@@ -99,7 +106,7 @@ def find() -> Iterator[Leftover]:
             if leftover := _leftover_in(folder, paths):
                 yield leftover
             elif program.pid_in(first) == os.getpid() or not program.is_running(first):
-                remove(*paths) if paths else folder.rmdir()
+                _remove_all(folder, paths)
 
 
 @cache
@@ -142,7 +149,7 @@ def make_sendable(folder: Path, cluster: Origin | None) -> tuple[list[Path], lis
         except (OSError, Invalid) as error:
             left.append(f"{part} is left unsent, since it cannot say which cluster it is for: {error}")
         else:
-            left += [_for_another(part, one) for one in others[:1]]
+            left += [origins.for_another(part, one) for one in others[:1]]
             parts += [] if others else [part]
     if not (logs := sorted(folder.glob(f"*{SUFFIX}"))):
         return parts, left
@@ -162,11 +169,6 @@ def make_sendable(folder: Path, cluster: Origin | None) -> tuple[list[Path], lis
     return parts, left
 
 
-def _for_another(path: Path, origin: Origin) -> str:
-    urls = ",".join(origin.urls)
-    return f"{path} has reports for another cluster, {urls}. To send them to this one, add --any-cluster"
-
-
 def _move(path: Path, spool: Spool, cluster: Origin | None) -> list[str]:
     if is_locked(path.with_suffix(".lock")):
         return [f"{path} is left to the running process that has locked it"] if _unsent_in(path) else []
@@ -181,7 +183,7 @@ def _move(path: Path, spool: Spool, cluster: Origin | None) -> list[str]:
         remove_log(path)
         return []
     write_log(path, others)
-    return [_for_another(path, others[0].opened.origin)]
+    return [origins.for_another(path, others[0].opened.origin)]
 
 
 def _copy(account: Account, spool: Spool) -> bool:
@@ -190,7 +192,7 @@ def _copy(account: Account, spool: Spool) -> bool:
     except OSError:
         return False
     return all(
-        one.failure and spool.keep_failure(failed.Failed(1, one.job, one.failure, one.generation or 0))
+        one.failure and spool.keep_failure(failed.Failed.of(one.job, one.failure, one.generation, one.at_ms))
         for one in account.failures.values()
     ) and all(
         spool.append(source, job_id_of(key) or "", records) for source, key, records in _by_job(account)
@@ -202,7 +204,7 @@ def remove_if_sent(folder: Path) -> None:
     with suppress(OSError):
         for part in folder.glob(PARTS):
             remove_if_sent(part)
-        paths = list(folder.iterdir())
+        paths = [one for one in folder.iterdir() if one.name != failing.NAME]
         is_spent = all(one.suffix in (origins.SUFFIX, ".lock") and not is_locked(one) for one in paths)
         if is_spent and (folder.name.startswith(program.FOLDER_PREFIX) or folder.match(PARTS)):
-            remove(*paths) if paths else folder.rmdir()
+            _remove_all(folder, paths)

@@ -11,7 +11,8 @@ from pathlib import Path
 
 from clippool.client.names import job_id_of, job_key
 from clippool.client.records import Source
-from clippool.client.spool.segments import MAGIC, pack_entry, write_all
+from clippool.client.spool.origins import Origin
+from clippool.client.spool.segments import MAGIC, pack_entry, pack_origin, write_all
 
 SUFFIX, FAILURE_SUFFIX = ".refused", ".unrecorded"
 
@@ -29,7 +30,9 @@ def add_failure(path: Path, job: str, code: str) -> None:
     path.rename(path.with_name(f"{job}@{unique}{_tag(code)}-{job_key(job):016x}{FAILURE_SUFFIX}"))
 
 
-def add(folder: Path, source: Source, key: int, code: str, records: bytes) -> bool:
+def add(
+    folder: Path, source: Source, key: int, code: str, records: bytes, origin: Origin | None = None
+) -> bool:
     """Write and sync one job's reports. True if the file is new. Raises `OSError`."""
     from clippool.client.spool.locks import lock, unlock  # some systems have no `fcntl`
 
@@ -47,7 +50,7 @@ def add(folder: Path, source: Source, key: int, code: str, records: bytes) -> bo
         spare = f"@{time.time_ns()}"
     try:
         size = os.fstat(file.fileno()).st_size
-        write_all(file, MAGIC[size:] + pack_entry(source, job, records))
+        write_all(file, MAGIC[size:] + pack_origin(origin) + pack_entry(source, job, records))
         os.fsync(file.fileno())
     finally:
         unlock(file)

@@ -5,7 +5,6 @@ A file is `MAGIC`, a random edition that changes when the file is rewritten, and
 disk or a kill may tear one, and a reader then goes on from the next mark.
 """
 
-import hashlib
 import json
 import os
 import struct
@@ -15,7 +14,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from clippool import program
+from clippool import program, sealing
 from clippool.client.names import job_id_of, job_key
 from clippool.client.records import Source, pick
 from clippool.client.spool.backlog import Backlog
@@ -30,12 +29,6 @@ SUFFIX = ".reports"
 
 _MARK = b"\xc1log"
 _HEAD = struct.Struct("<4sII")
-_NONCE_BYTES = 12
-
-
-def _masked(text: bytes, nonce: bytes) -> bytes:
-    mask = hashlib.shake_256(program.key.encode() + nonce).digest(len(text))
-    return (int.from_bytes(text) ^ int.from_bytes(mask)).to_bytes(len(text))
 
 
 def new_number() -> int:
@@ -69,8 +62,8 @@ class Opened(_Entry):
 
     @classmethod
     def of(cls, identity: Identity, access: Access, wait_for_job_s: float, timeout_s: float) -> "Opened":
-        nonce, text = os.urandom(_NONCE_BYTES), json.dumps([access.token, access.ca]).encode()
-        cluster = *Origin.of(access), nonce + _masked(text, nonce)
+        text = json.dumps([access.token, access.ca]).encode()
+        cluster = *Origin.of(access), _encode(sealing.seal(text, program.keys))
         return cls(identity.reporter, identity, float(wait_for_job_s), float(timeout_s), *cluster)
 
     @property
@@ -79,9 +72,9 @@ class Opened(_Entry):
         return self.identity.is_inherited or bool(self.identity.likeness)
 
     def access(self) -> Access:
-        """Only a process of the same program can read the token."""
-        nonce, text = self.secrets[:_NONCE_BYTES], self.secrets[_NONCE_BYTES:]
-        return Access(self.urls, *json.loads(_masked(text, nonce)))
+        """Only its own process and that one's ancestors can read the token."""
+        text = sealing.unseal(msgspec.msgpack.decode(self.secrets, type=sealing.Sealed))
+        return Access(self.urls, *(json.loads(text) if text else ("", None)))
 
     @property
     def origin(self) -> Origin:
@@ -117,6 +110,7 @@ class Failed(_Entry):
     failure: Failure | None
     generation: int | None = None
     refusal: tuple[str, str] | None = None  # its code and detail
+    at_ms: int = 0  # when it failed, by its machine's clock
 
 
 class Raised(_Entry):

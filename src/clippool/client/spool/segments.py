@@ -3,6 +3,7 @@
 A file is `MAGIC`, then entries: the length and CRC-32 of a payload, as two little-endian 32-bit numbers, then
 the payload, a msgpack `Entry`. Version 1 had no `metrics`, and held reports as `model.report.PACKED`.
 Version 2 had no `unscored_of`, and version 3 no `provenance_bytes` or `are_rollouts`.
+An entry with no records has an `Origin` as JSON in place of its worker: the cluster that the file is for.
 """
 
 import struct
@@ -14,6 +15,8 @@ from pathlib import Path
 import msgspec
 
 from clippool.client.records import Metrics, Source, records_of_rows
+from clippool.client.spool.origins import Origin
+from clippool.model.codec import from_json, to_json
 
 MAGIC = b"clippool spool 4\n"
 OLDER_MAGICS = b"clippool spool 1\n", b"clippool spool 2\n", b"clippool spool 3\n"
@@ -46,6 +49,10 @@ def pack_entry(source: Source, job: str, records: bytes) -> bytes:
     return _HEAD.pack(len(payload), zlib.crc32(payload)) + payload
 
 
+def pack_origin(origin: Origin | None) -> bytes:
+    return pack_entry(Source(to_json(origin).decode(), ()), "", b"") if origin else b""
+
+
 def write_all(file: FileIO, data: bytes) -> None:
     while data:
         data = data[file.write(data) :]
@@ -55,8 +62,13 @@ def is_readable(data: bytes) -> bool:
     return any(magic.startswith(data[: len(magic)]) for magic in (MAGIC, *OLDER_MAGICS))
 
 
-def read_entries(data: bytes, path: Path, warn: Callable[[str], None] = lambda _: None) -> Iterator[Entry]:
-    """Every intact entry. A file with any other bytes is also copied aside, for a person to look at."""
+def read_entries(
+    data: bytes,
+    path: Path,
+    warn: Callable[[str], None] = lambda _: None,
+    on_origin: Callable[[Origin], None] = lambda _: None,
+) -> Iterator[Entry]:
+    """Each intact entry of reports. A file with any other bytes is also copied aside, for a person to see."""
     at, skipped = len(MAGIC), 0
     while at < len(data):
         payload = _payload_at(data, at)
@@ -67,7 +79,10 @@ def read_entries(data: bytes, path: Path, warn: Callable[[str], None] = lambda _
         # Tell the version by the payload, since no checksum covers `MAGIC`.
         if payload[:1] == _STARTS[0]:
             entry.records = records_of_rows(entry.records)
-        yield entry
+        if entry.records:
+            yield entry
+        elif entry.worker.startswith("[["):
+            on_origin(from_json(entry.worker.encode(), Origin))
         at += _HEAD.size + len(payload)
     if skipped:
         copy = path.with_suffix(".damaged")

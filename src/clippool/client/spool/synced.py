@@ -20,11 +20,21 @@ from pathlib import Path
 from weakref import WeakValueDictionary
 
 import msgspec
+from msgspec.structs import replace
 
 from clippool.client.records import Source
 from clippool.client.spool import failed, refused
 from clippool.client.spool.locks import HAS_LOCKS, count_held, lock, unlock
-from clippool.client.spool.segments import MAGIC, Entry, is_readable, pack_entry, read_entries, write_all
+from clippool.client.spool.origins import Destination, Origin, for_another
+from clippool.client.spool.segments import (
+    MAGIC,
+    Entry,
+    is_readable,
+    pack_entry,
+    pack_origin,
+    read_entries,
+    write_all,
+)
 from clippool.client.spool.syncing import Syncer
 from clippool.model.errors import Invalid
 from clippool.model.files import sync_folder
@@ -45,6 +55,7 @@ class Segment(msgspec.Struct, eq=False, weakref=True):
     size: int = 0
     end: float = math.inf  # a position of the outbox that is past this segment's last report
     is_listed: bool = False  # its name is synced
+    has_origin: bool = False
 
     def unlock(self) -> None:
         unlock(self.file)
@@ -67,12 +78,19 @@ class Spool:
     that the outbox has yet to get.
     """
 
-    def __init__(self, folder: str | os.PathLike[str], authors: Container[str] | None = None) -> None:
+    def __init__(
+        self,
+        folder: str | os.PathLike[str],
+        authors: Container[str] | None = None,
+        to: Destination | None = None,
+    ) -> None:
         """With `authors`, it takes over only the files that those wrote."""
         if not HAS_LOCKS:
             raise Invalid("a spool needs the file locks of Linux or macOS")
         self.author = os.urandom(6).hex()  # ends the names of its files
         self.folder = Path(folder).absolute()
+        self._to = to
+        self._earlier: Origin | None = None  # of a file that it has taken over
         self.left: list[str] = []  # why files, or parts of them, could not be sent
         self._writing = threading.RLock()  # a signal's handler may report
         self.syncer = Syncer(self._sync_appended)
@@ -103,6 +121,19 @@ class Spool:
             pass
         except OSError as error:
             self.leave(f"{self.folder} cannot be listed, so it is left unsent: {error.strerror}")
+
+    @property
+    def _origin(self) -> Origin | None:
+        return self._to.origin if self._to and self._to.has_answered() else self._earlier
+
+    def _is_anothers(self, path: Path, origins: Iterable[Origin | None]) -> bool:
+        """Whether the file was made for another cluster, in which a job of the same id is another run."""
+        for origin in origins:
+            if origin and self._to and not (self._to.takes_any or origin.is_like(self._to.origin)):
+                self.leave(for_another(path, origin))
+                return True
+            self._earlier = origin or self._earlier
+        return False
 
     def _new_path(self) -> Path:
         return self.folder / f"{time.time_ns()}-{os.urandom(2).hex()}-{self.author}.new"
@@ -137,6 +168,8 @@ class Spool:
         with self._writing:
             try:
                 segment = self._open = self._open or self._create()
+                if not segment.has_origin and (origin := self._origin):
+                    entry, segment.has_origin = pack_origin(origin) + entry, True
                 segment.size += len(entry)
                 with suppress(ValueError):  # the reporter has just been closed, which its caller will hear
                     if file := segment.file:
@@ -186,9 +219,13 @@ class Spool:
             if path in _unlocked or (file := lock(path)) is None:
                 self._note_busy(path)
                 return None
-            if is_readable(data := file.readall()):
-                return Segment(path, file, len(data)), list(read_entries(data, path, self.leave))
-            self.leave(f"{path} is not a spool of this version, so it is left unsent")
+            if not is_readable(data := file.readall()):
+                self.leave(f"{path} is not a spool of this version, so it is left unsent")
+            else:
+                origins = list[Origin]()
+                entries = list(read_entries(data, path, self.leave, origins.append))
+                if not self._is_anothers(path, origins):
+                    return Segment(path, file, len(data)), entries
         except FileNotFoundError:
             pass
         except PermissionError:
@@ -241,7 +278,7 @@ class Spool:
             with self._unless_writing() as is_free:
                 if is_free and (last := self._open) and last.file and last.size and is_all_settled():
                     last.file.truncate(len(MAGIC))
-                    last.size = 0
+                    last.size, last.has_origin = 0, False
         except OSError as error:
             log.warning(
                 "cannot trim the spool in %s; saved reports may be sent again: %s", self.folder, error
@@ -283,7 +320,7 @@ class Spool:
     def _add_copy(self, unsettled: Iterable[tuple[Source, str, bytes]], end: int) -> None:
         copy = self._create()
         try:
-            data = b"".join(pack_entry(*entry) for entry in unsettled)
+            data = pack_origin(self._origin) + b"".join(pack_entry(*entry) for entry in unsettled)
             assert copy.file
             write_all(copy.file, data)
             os.fsync(copy.file.fileno())
@@ -297,7 +334,7 @@ class Spool:
     def keep_refused(self, source: Source, key: int, code: str, records: bytes) -> None:
         """Keep one job's refused reports for `resend`. If that fails, the segments keep them."""
         try:
-            if refused.add(self.folder, source, key, code, records):
+            if refused.add(self.folder, source, key, code, records, self._origin):
                 self._sync_names()
         except OSError as error:
             log.error(
@@ -309,7 +346,7 @@ class Spool:
         """Its synced file. A disk error is logged, not raised: the failure will be sent from memory."""
         path = None
         try:
-            path = failed.add(self._new_path(), one)
+            path = failed.add(self._new_path(), replace(one, origin=self._origin))
             self._sync_names()
         except OSError as error:
             self._note_failing(error)
@@ -326,7 +363,8 @@ class Spool:
 
     def read_failure(self, path: Path) -> failed.Failed | None:
         try:
-            return failed.read(path)
+            one = failed.read(path)
+            return None if self._is_anothers(path, [one.origin]) else one
         except FileNotFoundError:
             pass
         except (OSError, Invalid) as error:

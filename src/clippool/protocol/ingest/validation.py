@@ -112,6 +112,10 @@ class Judge:
             detail = f"ticket: job {named.id} has a task, so it takes only the reports of assigned shards"
             return RowVotes(Vote.NOT_ASSIGNED, detail)
         if self._has_rollouts:
+            if 0 <= shard - Layout.of(spec).failure_cell(0) < spec.shards:
+                # A late failure. Its sender knows that the job has closed, and this replica may not yet.
+                is_late = isinstance(job, ClosedFacts) and not job.is_past(frame)
+                return RowVotes(_LATE, f"job {named.id} had closed", job) if is_late else _RETRY
             if not self._is_rollout_of(spec, place):
                 return RowVotes(Vote.INVALID, "the rollout was packed for another job with this id")
         elif detail := why_malformed(row, frame.metrics) or _why_unfit(job, frame.metrics, row):
@@ -195,7 +199,8 @@ class Judge:
                 elif end - start > 1 and isinstance(job, JobReplica):
                     states[start:end] = job.table.floors(shards[start:end])
             sizes = np.array(list(map(self._cells_of, jobs)))
-            states[shards >= sizes.repeat(counts)] = -1
+            is_beyond = shards >= sizes.repeat(counts)
+            states[is_beyond] = -1 - self._are_failures(jobs, counts, shards)[is_beyond]
             columns += states, rows["generation"][by_job], self._checks(jobs, counts, rows["values"][by_job])
             if bad := malformed(rows.tobytes(), len(frame.metrics) or 1, False, self._has_rollouts):
                 columns.append(np.isin(by_job, bad))
@@ -210,6 +215,12 @@ class Judge:
         for column in columns:
             is_first[1:] |= column[1:] != column[:-1]
         return by_job, is_first
+
+    def _are_failures(self, jobs: list[Job | RowVotes], counts: Numbers, cells: NDArray[Any]) -> Numbers:
+        layouts = [Layout(0, 0) if isinstance(job, RowVotes) else Layout.of(job.spec) for job in jobs]
+        first, end = np.array([(one.failure_cell(0), one.failure_cell(one.shards)) for one in layouts]).T
+        found: Numbers = ((first.repeat(counts) <= cells) & (cells < end.repeat(counts))).astype(np.int64)
+        return found * self._has_rollouts
 
     def _cells_of(self, job: Job | RowVotes) -> int:
         if isinstance(job, RowVotes):

@@ -10,6 +10,10 @@ const MAX_JOBS = 200;
 const MAX_NAMED = 3;
 const FIRST_ROWS = 50;
 const LOWER_IN = "lower-in:"; // and a column's name, in the page's address
+const UNCHOSEN = "?"; // as the columns
+const UNKNOWN_BENCHMARKS =
+  "These jobs may be of different benchmarks, so a column names a leader only if every row ran the same in it. " +
+  "Choose the rows, and as the columns the label of the benchmarks, or the jobs' groups if there is only one.";
 const UNEVEN =
   "Jobs in one column have different numbers of tasks, so their estimates do not compare. " +
   "Paired jobs are ranked only on the tasks that both have.";
@@ -20,8 +24,7 @@ const REASONS = { replaced: "A later job carries it on.", running: "It is still 
 const groups = (jobs, keyOf) => [...Map.groupBy(jobs, (job) => JSON.stringify(keyOf(job))).values()];
 const cellOf = (job, { rows, within }) => [rows ? labelOf(job, rows) : job.id, ...within.map((name) => labelOf(job, name))];
 
-// A condition is a label, such as a benchmark or a seed, that varies within a row and that rows share. Unless the
-// columns are known, jobs meet only if they agree on every condition, or a lead could be that of an easier benchmark.
+// A condition is a label, such as a benchmark or a seed, that varies within a row and that rows share.
 function axesOf(query, jobs) {
   const names = varyingLabels(jobs);
   const rows = query.get("rows") ?? (names.includes("model") ? "model" : "");
@@ -30,17 +33,28 @@ function axesOf(query, jobs) {
     return groups(having, (job) => labelOf(job, other)).some((own) => varies(own, (job) => labelOf(job, name)));
   }
   const conditions = names.filter((name) => variesWithin(name, rows) && variesWithin(rows, name));
-  const chosen = query.get("columns") ?? names.find((name) => name === "benchmark" && name !== rows);
-  const within = chosen ? [chosen, ...subdivisions(jobs, rows, chosen, conditions)] : conditions;
-  return { rows, columns: chosen ?? conditions[0] ?? "", within };
+  const hasBenchmarks = rows !== "benchmark" && jobs.some((job) => labelOf(job, "benchmark") !== undefined);
+  const usual = !hasBenchmarks ? UNCHOSEN : names.includes("benchmark") ? "benchmark" : "";
+  const columns = [query.get("columns"), usual].find((name) => name !== null && name !== UNCHOSEN) ?? UNCHOSEN;
+  if (columns === UNCHOSEN) return { rows, columns, within: possibleBenchmarks(jobs, rows, names) };
+  const chosen = columns ? [columns] : [];
+  return { rows, columns, within: [...chosen, ...subdivisions(jobs, rows, chosen, conditions)] };
+}
+
+// Until the columns are known, any label but the rows' may name the benchmark. Those that most jobs have come first.
+function possibleBenchmarks(jobs, rows, names) {
+  const valuesOf = (name) => jobs.map((job) => labelOf(job, name)).filter((value) => value !== undefined);
+  const found = names.filter((name) => name !== rows && distinct(valuesOf(name)).length > 1);
+  const namesTheRows = !rows && found.length === 1 && distinct(valuesOf(found[0])).length === jobs.length;
+  return namesTheRows ? [] : found.sort((a, b) => valuesOf(b).length - valuesOf(a).length);
 }
 
 // The conditions that split chosen columns further. One that tells no jobs of a cell apart, such as a day, would
 // only part rivals.
 function subdivisions(jobs, rows, columns, conditions) {
-  const placed = jobs.filter((job) => !cellOf(job, { rows, within: [columns] }).includes(undefined));
-  const all = conditions.filter((name) => name !== columns && placed.some((job) => labelOf(job, name) !== undefined));
-  const cells = (names) => groups(placed, (job) => cellOf(job, { rows, within: [columns, ...names] })).length;
+  const placed = jobs.filter((job) => !cellOf(job, { rows, within: columns }).includes(undefined));
+  const all = conditions.filter((name) => !columns.includes(name) && placed.some((job) => labelOf(job, name) !== undefined));
+  const cells = (names) => groups(placed, (job) => cellOf(job, { rows, within: [...columns, ...names] })).length;
   const needed = all.filter((name) => name === "benchmark" || cells(all.filter((other) => other !== name)) < cells(all));
   return cells(needed) === cells(all) ? needed : all;
 }
@@ -50,11 +64,12 @@ function choose(page, query) {
   const leftOut = new Map(Object.entries(page.unranked).map(([id, why]) => [id, REASONS[why] ?? `It is ${why}.`]));
   const remaining = () => page.jobs.filter(({ id }) => !leftOut.has(id));
   const [names, axes] = [varyingLabels(remaining()), axesOf(query, remaining())];
+  const rowCount = groups(remaining(), (job) => cellOf(job, axes)[0]).length;
   for (const job of remaining())
     if (cellOf(job, axes).slice(0, 2).includes(undefined)) leftOut.set(job.id, "It lacks a label of the rows or the columns.");
   for (const [newest, ...older] of groups(remaining(), (job) => cellOf(job, axes)))
     for (const { id } of older) leftOut.set(id, `${newest.id} is newer, and has the same cell.`);
-  return { names, axes, leftOut, jobs: remaining() };
+  return { names, axes, leftOut, rowCount, jobs: remaining() };
 }
 
 function leftOutCard(view, leftOut) {
@@ -63,7 +78,7 @@ function leftOutCard(view, leftOut) {
 }
 
 function axisField(name, label, none, names, chosen) {
-  const option = (value) => html("option", { value, ...(value === chosen && { selected: "" }) }, value || none);
+  const option = (value) => html("option", { value, ...(value === chosen && { selected: "" }) }, value === UNCHOSEN ? "Not chosen" : value || none);
   return html("label", {}, label, html("select", { name }, distinct(["", ...names, chosen]).map(option)));
 }
 
@@ -79,7 +94,8 @@ function compareLink(query, metric, a, b, text) {
 }
 
 function leadsCard(view, query, columns, nameOf) {
-  const rows = columns.map(({ title, standings: [first, ...rest], metric }) => {
+  const rows = columns.map(({ title, standings: [first, ...rest], metric, isUnsure }) => {
+    if (isUnsure) return { key: title, cells: [title, "", "", badge("unknown", "warn"), ""] };
     const rivals = rest.filter(({ best }) => best === 1);
     const others = rivals.length > MAX_NAMED ? `any of ${rivals.length + 1}` : rivals.map(nameOf).join(" or ");
     const verdict = !rest.length
@@ -120,7 +136,7 @@ const lowerIn = (query) => [...query.keys()].filter((key) => key.startsWith(LOWE
 export function ranksPage(query) {
   const [ranked, fleet, loadCrews] = [question("rank"), barredWorkers(), crewLoader()];
   const isAsked = ["label", "search", "rows"].some((name) => query.has(name));
-  let page, names, axes, leftOut, jobs;
+  let page, names, axes, leftOut, rowCount, jobs;
 
   function whyNot() {
     if (!isAsked) return "Search above for the jobs to rank, as by a sweep's label, or choose the rows and columns.";
@@ -130,7 +146,7 @@ export function ranksPage(query) {
 
   async function load(view) {
     const [listed] = await Promise.all([getJobs(query, { limit: JOBS_LISTED, status: "", unranked: 1 }), fleet.refresh(view)]);
-    ({ names, axes, leftOut, jobs } = choose((page = listed), query));
+    ({ names, axes, leftOut, rowCount, jobs } = choose((page = listed), query));
     if (whyNot()) return true;
     loadCrews(view, fleet, jobs);
     const options = { within: axes.within, lower_is_better: query.has("lower") || lowerIn(query), ...commonOptions(query) };
@@ -145,8 +161,11 @@ export function ranksPage(query) {
       .map((one) => ({ ...one, title: `${one.title} (${[one.metric, one.way].filter(Boolean).join(", ")})` }));
     const sizes = new Map(jobs.map(({ id, shards }) => [id, shards]));
     const isUneven = ({ standings }) => distinct(standings.map(({ job }) => sizes.get(job))).length > 1;
+    for (const one of columns)
+      one.isUnsure = axes.columns === UNCHOSEN && (isUneven(one) || (axes.within.length > 0 && one.standings.length < rowCount));
+    const doubts = [columns.some(isUneven) && UNEVEN, columns.some(({ isUnsure }) => isUnsure) && UNKNOWN_BENCHMARKS].filter(Boolean);
     return [
-      columns.some(isUneven) && warning(UNEVEN),
+      doubts.length && warning(doubts.join(" ")),
       ranked.answer.lacking_metric.length && warning(`Not ranked, for lack of that metric: ${ranked.answer.lacking_metric.join("; ")}.`),
       barredCard(fleet, jobs.map(({ id }) => id)),
       leadsCard(view, query, columns, nameOf),
