@@ -17,6 +17,9 @@
 #ifndef WATCHED
 #define WATCHED 7 /* the reports whose votes are counted */
 #endif
+#ifndef TOKENS
+#define TOKENS 0 /* the workers that report with job tokens, which their redo ends */
+#endif
 #ifndef RESTARTS
 #define RESTARTS 0
 #endif
@@ -26,6 +29,7 @@
 #define IS_QUORUM(set) (2 * SIZE(set) > SLOTS)
 #define FIRST(set) ((set) & -(set))
 #define BEST(set, at) (((set) & ~redone[at]) -> FIRST((set) & ~redone[at]) : FIRST(set))
+#define ENDED(at) (redone[at] & TOKENS)
 
 byte held[SLOTS], winner[SLOTS], step[SLOTS];
 byte sealed;            /* the replicas that have promised at their own step */
@@ -36,11 +40,15 @@ byte promised, offered; /* at the latest step: who has promised, and their winne
 byte vouched, bar;      /* at replica 0's step: who has told it its winner, and the worst of those */
 byte restarts;
 bool is_over, is_unsure;
-hidden byte i, best_saved_counts;
+hidden byte i, best_saved_counts, ended_never_counts;
 
 inline take(n, reports) {
+#ifdef BUG_ENDED_MERGED
     held[n] = held[n] | reports;
-    winner[n] = BEST(winner[n] | reports, step[n]);
+#else
+    held[n] = held[n] | (reports & ~ENDED(step[n]));
+#endif
+    winner[n] = BEST((winner[n] | reports) & held[n], step[n]);
 #ifdef BUG_OUTRANKED_DROPPED
     held[n] = winner[n]
 #endif
@@ -57,6 +65,9 @@ inline learn(n, at) {
     :: at > step[n] ->
         if :: n == 0 -> vouched = 0; bar = 0 :: else fi;
         step[n] = at; sealed = sealed & ~BIT(n);
+#ifndef BUG_ENDED_KEPT
+        held[n] = held[n] & ~ENDED(step[n]);
+#endif
 #ifndef BUG_NOT_RANKED_AGAIN
         winner[n] = BEST(held[n], step[n])
 #endif
@@ -106,12 +117,14 @@ inline close() {
     is_over = true; best_saved_counts = true;
     for (i : 0 .. WORKERS - 1) {
         best_saved_counts = best_saved_counts &&
-            (!IS_QUORUM(votes[i]) || BEST(offered | BIT(i), steps) == BEST(offered, steps))
+            (!IS_QUORUM(votes[i]) || (ENDED(steps) & BIT(i)) || BEST(offered | BIT(i), steps) == BEST(offered, steps))
     }
-    assert(best_saved_counts)
+    ended_never_counts = !(offered & ENDED(steps));
+    assert(best_saved_counts); assert(ended_never_counts)
 }
 
-#define ON_REPORT(w) d_step { w < WORKERS && !is_over && !(sealed & BIT(_pid)) -> confirm(_pid, w % WORKERS) }
+#define ON_REPORT(w) d_step { w < WORKERS && !is_over && !(sealed & BIT(_pid)) && !(ENDED(step[_pid]) & BIT(w)) -> \
+    confirm(_pid, w % WORKERS) }
 /* A pull or a promise brings only the winner, and a seal does not stop it. */
 #define ON_COPY(m) d_step { m < SLOTS && !is_over -> learn(_pid, step[m % SLOTS]); take(_pid, winner[m % SLOTS]) }
 #define ON_WIPE(m) d_step { m < SLOTS && !is_over && restarts < RESTARTS -> recover(_pid, m) }

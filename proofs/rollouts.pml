@@ -32,9 +32,20 @@ byte votes[3], saved;
 byte steps, voided[REDOS + 1];
 byte promised, offered; /* at the latest step */
 byte condemned;         /* the bad worker's rows that were saved before its redo, and its whole report of those */
+byte outdated_at;       /* the first step that redid the bad worker */
 byte named_at;          /* the first step that redid the whole shard */
 bool is_over;
-hidden byte saved_rollout_counts, void_never_counts, redone_worker_never_counts, redo_spares_others;
+hidden byte saved_rollout_counts, void_never_counts, redone_worker_never_counts, redo_spares_others, outdated_comes_last;
+
+#define IS_OUTDATED(at) ((THEIRS & WHOLE) && outdated_at && outdated_at <= (at))
+
+/* A redone worker's whole report would hide a sound worker's rollout. */
+inline drop_beaten(rows, at) {
+#ifndef BUG_OUTDATED_WHOLE_WINS
+    rows = (IS_OUTDATED(at) && (rows & SOUND) -> rows & ~WHOLE : rows);
+#endif
+    skip
+}
 
 /* A redo of the shard may come before the table has its rollouts' cells. */
 inline grow(n) {
@@ -47,6 +58,7 @@ inline grow(n) {
 inline take(n, rows) {
     if :: rows & ~WHOLE -> grow(n) :: else fi;
     held[n] = held[n] | (rows & ~floors[n]);
+    drop_beaten(held[n], step[n]);
 #ifdef BUG_BEATEN_ROLLOUTS_DROPPED
     held[n] = COUNTED(held[n])
 #endif
@@ -65,7 +77,8 @@ inline learn(n, at) {
         named = named | (named_at && named_at <= at -> BIT(n) : 0);
         if :: voided[step[n]] && !(named & BIT(n)) -> grow(n) :: else fi;
         floors[n] = floors[n] | (voided[step[n]] & (grown & BIT(n) -> EVERY : WHOLE));
-        held[n] = held[n] & ~floors[n]
+        held[n] = held[n] & ~floors[n];
+        drop_beaten(held[n], step[n])
     :: else
     fi
 }
@@ -81,6 +94,7 @@ inline redo(cells) {
 }
 
 inline redo_worker() {
+    outdated_at = (outdated_at -> outdated_at : steps + 1);
     condemned = condemned | (saved & BAD -> THEIRS : saved & THEIRS);
 #if defined(BUG_BEATEN_ROLLOUTS_SPARED)
     redo((COUNTED(offered) & THEIRS));
@@ -95,10 +109,12 @@ inline redo_worker() {
 
 inline close() {
     is_over = true;
-    saved_rollout_counts = (offered & WHOLE) || !(saved & ~voided[steps] & ~offered);
+    saved_rollout_counts = (offered & WHOLE) || !(saved & ~voided[steps] & ~offered & ~(IS_OUTDATED(steps) -> WHOLE : 0));
+    outdated_comes_last = !(IS_OUTDATED(steps) && (offered & WHOLE) && (saved & SOUND & ~voided[steps]));
     void_never_counts = !(offered & voided[steps]);
     redone_worker_never_counts = !(COUNTED(offered) & condemned);
-    assert(saved_rollout_counts); assert(void_never_counts); assert(redone_worker_never_counts)
+    assert(saved_rollout_counts); assert(void_never_counts); assert(redone_worker_never_counts);
+    assert(outdated_comes_last)
 }
 
 #define ON_ROW(cell) d_step { !is_over && !(sealed & BIT(_pid)) -> confirm(_pid, cell) }
@@ -111,7 +127,8 @@ end:
     :: ON_COPY(0) :: ON_COPY(1) :: ON_COPY(2)
     :: d_step { !is_over && step[_pid] < steps -> learn(_pid, step[_pid] + 1) }
     :: d_step { !is_over && step[_pid] == steps ->
-        sealed = sealed | BIT(_pid); promised = promised | BIT(_pid); offered = offered | held[_pid] }
+        sealed = sealed | BIT(_pid); promised = promised | BIT(_pid); offered = offered | held[_pid];
+        drop_beaten(offered, steps) }
     od
 }
 

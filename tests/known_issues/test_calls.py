@@ -61,14 +61,6 @@ async def test_no_try_of_a_submit_that_was_over_quota_makes_its_job(world):
     assert not any(isinstance(one, Response) for one in answers)
 
 
-@known("a shard whose rollouts all lack a score is counted in progress, and missing in the result")
-@scenario
-async def test_progress_and_the_result_count_the_same_shards(world):
-    team = await Team(world).submit()
-    await team.send(pairs([0]), scores=None)
-    assert list((await team.read()).progress.counted) == list((await team.call("cancel")).job.result.counted)
-
-
 @known("nodes that are cut off together stay ready while they have a quorum of any partition")
 def test_the_small_side_of_a_split_is_not_ready():
     async def split(world):
@@ -80,19 +72,6 @@ def test_the_small_side_of_a_split_is_not_ready():
         assert world.processes["n4/0"].reducer.status.why_unready()
 
     run(split, nodes=5)
-
-
-@known("a replica that has missed a redo keeps an ended job token's report, which then spreads")
-@scenario
-async def test_a_cut_off_replica_brings_no_report_of_an_ended_token(world):
-    team, liar = await Team(world).submit(close="hold"), Provenance("liar", token="red/0123456789ab.0")
-    await team.report([0], worker=liar)
-    world.cuts.update(links_of(world, "n2"))
-    await team.call("redo", [], ["liar"])
-    await Team(world, via="n2/0").report([1], worker=liar)
-    world.cuts.clear()
-    await asyncio.sleep(10)
-    assert not (await team.call("cancel")).job.result.counted
 
 
 @known("beside a team's own worker, a broken shared one is convicted only for that team")

@@ -24,13 +24,13 @@ class Progress(msgspec.Struct, frozen=True, kw_only=True):
     slow_workers: list[str] = []
     workers: int | None = None  # the live ones that run the job's task, if it has one
     rollout_coverage: float | None = None  # None from a release that does not count unscored rollouts
-    short: ShardSet = msgspec.field(default_factory=ShardSet)  # counted, with rollouts that gave no score
+    short: ShardSet = msgspec.field(default_factory=ShardSet)  # all in, with rollouts that gave no score
     generation: int = 0  # how many redos there have been
     waiting_for: str | None = None  # what the job needs besides reports, in a sentence
     metric_coverage: dict[str, float] = {}  # each named metric's `rollout_coverage`
     void: ShardSet = msgspec.field(default_factory=ShardSet)  # missing, since a redo voided their reports
     ever_failed: ShardSet = msgspec.field(default_factory=ShardSet)  # also in a `from_job`, or before a redo
-    partial: ShardSet = msgspec.field(default_factory=ShardSet)  # missing, with some of their single rollouts
+    partial: ShardSet = msgspec.field(default_factory=ShardSet)  # missing, though they have single rollouts
     deadline_s: float | msgspec.UnsetType = msgspec.UNSET  # in place of the spec's, once it is lengthened
 
 

@@ -221,6 +221,7 @@ def _waiting_for_scheduler(spec: Spec, fleet: FleetView) -> str | None:
 def with_progress(entry: Entry, states: list[JobState], fleet: FleetView = NO_FLEET) -> Job:
     """The running job, from the `states` of a quorum of its replicas, or from none if it is new."""
     spec, counted, short, void, begun = entry.spec, ShardSet(), ShardSet(), ShardSet(), ShardSet()
+    ended = counted  # with the shards that have all of their rollouts, and no score
     redos = redone(states[0].redos) if states else []
     note, first = add_up([one.note for one in states]), headline_column(spec)
     lost = [0.0] * (len(spec.metric_names) or 1)  # by metric: the share of the job that `short` lacks
@@ -230,7 +231,7 @@ def with_progress(entry: Entry, states: list[JobState], fleet: FleetView = NO_FL
             reports_in(states).array,
         )
         complete, rows = are_complete(layout, seen), stored[stored["shard"] < spec.shards]
-        counted = ShardSet.of_sorted(complete.nonzero()[0])
+        counted = ended = ShardSet.of_sorted(complete.nonzero()[0])
         if redos:
             void = ShardSet.of_sorted((are_redone(spec, redos) & ~complete).nonzero()[0])
         if len(rows := rows[are_short(*counts_of(spec, rows))]):
@@ -244,17 +245,24 @@ def with_progress(entry: Entry, states: list[JobState], fleet: FleetView = NO_FL
             lost = [whole + singly - share for whole, share in zip(lost, scored, strict=True)]
             is_short = complete & ~seen[: spec.shards]
             is_short[shards[~are_short(n, unscored)]], is_short[rows["shard"]] = False, True
-            short, begun = (
-                ShardSet.of_sorted(one.nonzero()[0]) for one in (is_short, are_partial(layout, seen))
+            has_score = seen[: spec.shards].copy()
+            has_score[shards] = True
+            short, begun, counted = (
+                ShardSet.of_sorted(one.nonzero()[0])
+                for one in (
+                    is_short,
+                    are_partial(layout, seen) | (complete & ~has_score),
+                    complete & has_score,
+                )
             )
-    count, failed = len(counted), failed_before(entry, note) or entry.failed
+    count, failed = len(ended), failed_before(entry, note) or entry.failed
     shares = [count / spec.shards - share for share in lost]
     progress = Progress(
-        coverage=count / spec.shards,
+        coverage=len(counted) / spec.shards,
         counted=counted,
         missing=counted.complement(spec.shards),
         map_ended=note.map_ended,
-        failures=[untimed(failure) for failure in note.failures if failure.shard not in counted],
+        failures=[untimed(failure) for failure in note.failures if failure.shard not in ended],
         slow_workers=fleet.slow_workers,
         workers=fleet.workers,
         rollout_coverage=shares[first],

@@ -19,6 +19,7 @@ from clippool.protocol.consensus.carrying_on import in_new_cells, with_reruns_ma
 from clippool.protocol.consensus.state import column_ranges
 from clippool.protocol.reports import values
 from clippool.protocol.reports.duplicates import Outdated, differ
+from clippool.protocol.reports.ended import beaten_by_rollouts
 from clippool.protocol.reports.names import Introductions
 from clippool.protocol.reports.packing import pack_slice
 from clippool.protocol.reports.reruns import Failed, losses_listed_in
@@ -75,10 +76,13 @@ def taken_over(
         allowed = _without_spent(before, shards, attempts, are_scored, allowed, late_from)
     best_first = allowed
     if late.rows and outdated and outdated.generations:
-        is_last = np.append(
-            np.zeros(late_from, bool), outdated.knowing(late.names.get).are_older(late.array)
+        are_older = np.concatenate(
+            [outdated.knowing(one.names.get).are_older(one.array) for one in (counted, late) if one.rows]
         ).take(allowed)
-        best_first = np.append(allowed[~is_last], allowed[is_last])
+        are_late = allowed >= late_from
+        stays = ~(are_late & beaten_by_rollouts(before, shards.take(allowed), are_older))
+        is_last = are_late & are_older
+        best_first, allowed = np.append(allowed[~is_last], allowed[is_last & stays]), allowed[stays]
     places = best_first.take(np.unique(shards.take(best_first), return_index=True)[1])
     disputed = _disputed(late.array, allowed[allowed >= late_from] - late_from)
     known = ChainMap[int, Source](counted.names, late.names, {0: ""})  # type: ignore[arg-type]  # only read

@@ -1,16 +1,17 @@
 """Refuses the reports of job tokens whose worker has been redone since they were made.
 
-Replicas do this, since only they know of every redo at the moment when they take a report.
+Replicas do this, since only they know of every redo at the moment when they take a report. One that has
+missed the redo drops the report later. See `reports.ended`.
 """
 
 from msgspec.structs import replace
 
-from clippool.model.grants import why_ended
 from clippool.model.provenance import Provenance, source_key
 from clippool.protocol._place import without
 from clippool.protocol.consensus.replica import Replica
 from clippool.protocol.ingest.validation import Judge
 from clippool.protocol.messages import Ack, Append, Vote
+from clippool.protocol.reports.ended import why_token_ended
 
 
 def refusals_in(replica: Replica, frame: Append) -> dict[int, str]:
@@ -29,8 +30,7 @@ def refusals_in(replica: Replica, frame: Append) -> dict[int, str]:
     return {
         place: why
         for place, (key, worker) in enumerate(zip(keys, workers, strict=True))
-        if (source := by_key.get(worker))
-        and (why := why_ended(source.token.partition("/")[2], source.worker, redone[key]))
+        if (why := why_token_ended(by_key.get(worker), redone[key]))
     }
 
 

@@ -129,6 +129,8 @@ class JobReplica:
             self.looks.on_unsealed()
         if self.table.generation > before:
             self.table.outdate(Outdated.by(redos, before + 1))
+            if workers := [name for one in redos if one.ends for name in one.without]:
+                self.table.drop_ended(workers, Outdated.by(redos, before + 1, only_ending=True))
             self.notes.drop_redos(self.redos)
             self.notes.failures.drop(lambda shards: self._are_failures_void(shards, before))
             self.job_errors.clear()

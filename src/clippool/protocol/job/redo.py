@@ -20,6 +20,7 @@ from clippool.model.shardset import ShardSet
 from clippool.protocol.job.job import JobReplica
 from clippool.protocol.job.verdicts import OWN_REDO, Rulings
 from clippool.protocol.register import Proposal
+from clippool.protocol.reports.ended import ENDED_FORMAT
 from clippool.protocol.reports.names import Names, distinct
 from clippool.protocol.reports.redone import fields_of, pack_ranges, paint, shards_of
 from clippool.protocol.reports.reruns import losses_listed_in
@@ -51,7 +52,9 @@ class Holders(NamedTuple):
         return cls(has, worker)
 
 
-def decide_redos(job: JobReplica, names: Names, promised: list[Holders], rulings: Rulings) -> Proposal:
+def decide_redos(
+    job: JobReplica, names: Names, promised: list[Holders], rulings: Rulings, known_format: int
+) -> Proposal:
     """The waiting redo requests as one decision, with the same effect as deciding each in turn.
 
     The job's table has every report of the replicas that promised. A redone worker's saved report may have
@@ -107,6 +110,7 @@ def decide_redos(job: JobReplica, names: Names, promised: list[Holders], rulings
                 rollouts=pack_ranges(rollouts),
                 reopened=pack_ranges(reopened),
                 losses=losses,
+                ends=known_format >= ENDED_FORMAT and not job.spec.task,
             )
         )
         work += (

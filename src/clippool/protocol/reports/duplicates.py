@@ -27,10 +27,11 @@ class Outdated(NamedTuple):
     end: int = 2**62
 
     @classmethod
-    def by(cls, redos: Iterable[RedoDecision], first: int = 1) -> "Outdated":
+    def by(cls, redos: Iterable[RedoDecision], first: int = 1, *, only_ending: bool = False) -> "Outdated":
         """`first` is the generation that the first of them began."""
         began = enumerate((one for one in redos if one.request), first)
-        return cls({source_key(name): at for at, one in began if one.outdates for name in one.without})
+        wanted = ((at, one) for at, one in began if (one.ends if only_ending else one.outdates))
+        return cls({source_key(name): at for at, one in wanted for name in one.without})
 
     def knowing(self, source_of: Callable[[int], Source | None]) -> "Outdated":
         return self._replace(source_of=source_of)

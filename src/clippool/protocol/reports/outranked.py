@@ -14,12 +14,12 @@ A job from before `THINNING_FORMAT` drops them at once, as its log and its other
 """
 
 from bisect import bisect_left
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
 
-from clippool.model.provenance import extra_bytes, workers_of
+from clippool.model.provenance import extra_bytes, token_of, workers_of
 from clippool.model.shardset import ShardSet
 from clippool.protocol.reports.duplicates import Cells, Outdated, are_alike, rank_keys
 from clippool.protocol.reports.redone import paint
@@ -103,12 +103,13 @@ class Outranked:
         return is_full
 
     def _without_repeats(self, ranked: Cells, outdated: Outdated) -> bytes:
-        """The first of those that have the same shard, generation and workers."""
+        """The first of those that have the same shard, generation, workers and token."""
         rows, crews = self._rows(ranked), dict[object, int]()
         keys, places = np.unique(rows["worker"], return_inverse=True)
         sources = ((key, outdated.source_of(key)) for key in keys.tolist())
         numbers = [
-            crews.setdefault(key if one is None else workers_of(one), len(crews)) for key, one in sources
+            crews.setdefault(key if one is None else (workers_of(one), token_of(one)), len(crews))
+            for key, one in sources
         ]
         kinds = np.stack([np.array(numbers, np.uint32).take(places), rows["generation"], rows["shard"]])
         order = np.lexsort(kinds)
@@ -211,6 +212,16 @@ class Outranked:
             if (may_win := newly.are_older(self._rows(held.take(self._rows(cells)["shard"])))).any():
                 packed[:] = cells.compress(~may_win).tobytes()
                 yield self._ranked(cells.compress(may_win), outdated)
+
+    def take(self, where: Callable[[Cells], NDArray[np.bool_]], near: Iterable[int] | None = None) -> Cells:
+        """Take out those whose rows are wanted, from all slices or from the slices of these cells."""
+        taken, slices = [], self._by_slice.keys()
+        for number in slices if near is None else slices & {one // self._slice_shards for one in near}:
+            cells = self._cells(packed := self._by_slice[number])
+            if (is_wanted := where(self._rows(cells))).any():
+                packed[:] = cells.compress(~is_wanted).tobytes()
+                taken.append(cells.compress(is_wanted).tobytes())
+        return self._cells(b"".join(taken))
 
     def within(self, shards: range) -> Cells:
         """With their fields."""

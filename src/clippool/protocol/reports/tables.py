@@ -27,13 +27,14 @@ from clippool.protocol._place import gather, malformed, place
 from clippool.protocol.reports import values
 from clippool.protocol.reports.columns import SMALL_PAGES_FROM_BYTES, Column
 from clippool.protocol.reports.duplicates import Cells, Outdated, resolve
+from clippool.protocol.reports.ended import beaten_by_rollouts, of_ended_tokens
 from clippool.protocol.reports.many_sources import Sources, with_room
 from clippool.protocol.reports.names import Names, distinct, distinct_in_parts, names_of
 from clippool.protocol.reports.outranked import Outranked, Step
 from clippool.protocol.reports.recent_counts import RecentCounts
 from clippool.protocol.reports.redone import paint
 from clippool.protocol.reports.shortfall import Shortfall
-from clippool.protocol.reports.singles import by_rollout, starts_with_rollout
+from clippool.protocol.reports.singles import by_rollout, shards_of_cells, starts_with_rollout
 from clippool.protocol.reports.values import RedoDecision, Reports, row_dtype
 
 NEVER = 2**62
@@ -106,6 +107,7 @@ class Tables:
         self._with_duplicates: set[int] = set()  # the handles of those tables
         self.to_thin: set[int] = set()  # the keys of tables that may have too many outranked reports
         self._large: dict[int, Table] = {}  # by key: those that have a `Shortfall`
+        self._with_ended: dict[int, Table] = {}  # likewise, those that drop the rows that a redo has ended
         self._floors = Column(np.dtype("<u4"), cells)  # the least generation that is not void
         self._filled = Column(np.dtype("<u4"), cells)  # in a shard's own cell: its count of single rollouts
         self._free = [(0, cells)]
@@ -177,6 +179,7 @@ class Tables:
         self.recent.forget(handle)
         del self.by_handle[handle]
         self._large.pop(table.key, None)
+        self._with_ended.pop(table.key, None)
         self.to_thin.discard(table.key)
         self._spare_handles.append(handle)
         self._vacate(table)
@@ -321,6 +324,10 @@ class Tables:
             self._with_duplicates.add(handle)
         if len(self._duplicates) > MAX_DUPLICATES:
             self._settle()
+        if self._with_ended:
+            offered = np.frombuffer(rows, self.dtype)
+            for key in self._with_ended.keys() & distinct(offered["worker"]).tolist():
+                self._with_ended[key]._drop_beaten(offered["shard"][offered["worker"] == key])
         return left, conflicting
 
     def _settle(self) -> None:
@@ -370,6 +377,7 @@ class Table:
     """One job's cells. It hands out copies, since the cells may move."""
 
     __slots__ = (
+        "_ending",
         "_extent",
         "_packed",
         "_redone",
@@ -397,6 +405,7 @@ class Table:
         self.shards = self.cells = self.room = shards = layout.shards  # it has room for more than are in use
         self.generation, self.planned = 0, planned
         self.outdated = Outdated({}, tables.names.get, base, base + shards)
+        self._ending = Outdated({}, tables.names.get)  # by the redos that end rows. See `ended`
         self.outranked = Outranked(tables.cell_dtype, min(shards, self._slice_shards))
         self._shortfall: Shortfall | None = None
         self._redone: NDArray[np.uint32] | None = None  # the shards' floors, but for reopenings
@@ -551,6 +560,52 @@ class Table:
         for cells in self.outranked.take_challengers(self._own(self.tables._cells), self.outdated, more):
             self._resolve(cells)
 
+    def drop_ended(self, workers: Iterable[str], redone: Outdated) -> None:
+        """From now on, hold none of the rows that these workers' redos end. Call after `outdate`."""
+        self._ending.generations.update(redone.generations)
+        self.tables._with_ended[self.key], keys = self, self.tables.names.keys_of(workers)
+
+        def are_ended(rows: Rows) -> NDArray[np.bool_]:
+            return of_ended_tokens(self.layout, rows, self._ending)
+
+        self.outranked.take(are_ended)
+        cells = self._own(self.tables._seen).nonzero()[0][np.isin(self.column("worker"), keys)]
+        if len(rivals := self._empty(cells[are_ended(self._rows_at(cells))])):
+            self._merge(rivals, self.changed_at)
+        self._drop_beaten(cells)
+
+    def _drop_beaten(self, near: NDArray[np.integer]) -> None:
+        """The outdated whole reports that would hide sound rollouts, in the shards of these cells."""
+        if not self.has_singles:
+            return
+        layout, seen, filled = self.layout, self._own(self.tables._seen), self._own(self.tables._filled)
+        shards = distinct(shards_of_cells(layout, near))
+        if not len(shards := shards[seen[shards] & (filled[shards] % MAY_BE_SHORT > 0)]):
+            return
+        shards = shards[self._ending.are_older(self._rows_at(shards))]
+        singles = (self.shards + layout.per_shard * shards[:, None] + np.arange(layout.per_shard)).ravel()
+        rows = self._rows_at(np.append(shards, singles[seen[singles]]))
+        self._empty(rows["shard"][beaten_by_rollouts(layout, rows["shard"], self.outdated.are_older(rows))])
+
+    def _rows_at(self, cells: NDArray[np.integer]) -> Rows:
+        self._settle()
+        rows: Rows = self._held().take(cells).view(self.tables.cell_dtype)["row"]
+        return rows
+
+    def _empty(self, cells: NDArray[np.integer]) -> Cells:
+        """Drop the rows of these distinct cells, which hold scores. Takes out those that they outranked."""
+        tables, seen = self.tables, self._own(self.tables._seen)
+        if len(cells):
+            seen[cells] = False
+            shards = shards_of_cells(self.layout, cells[cells >= self.shards])
+            np.subtract.at(self._own(tables._filled), shards, np.uint32(1))
+            if self._shortfall:
+                self._shortfall.keep_only(seen[: self.shards])
+            tables._edit += 1
+            tables.count[self.handle] -= len(cells)
+            tables.edits[self.handle] = tables._edit
+        return self.outranked.take(lambda rows: np.isin(rows["shard"], cells), cells.tolist())
+
     def _resolve(self, duplicates: Cells) -> None:
         tables = self.tables
         outranked, _ = resolve(tables._cells.array, tables.cell_dtype, duplicates, self.base, [self.outdated])
@@ -613,16 +668,20 @@ class Table:
 
     def merge(self, reports: Reports, now: float) -> None:
         """Rows with no stamps were taken over from an earlier job, and come before all others."""
-        if not reports.rows:
-            return
+        if reports.rows:
+            self._merge(_cells_of(reports), now)
+
+    def _merge(self, cells: Cells, now: float) -> None:
         self._settle()  # a tie goes to the first to arrive, which a replay of the log has to reproduce
-        tables, cells = self.tables, _cells_of(reports)
+        tables = self.tables
         shards = (rows := cells.view(tables.cell_dtype)["row"])["shard"]
         if self.layout.per_shard:
             self.grow_to(int(shards.max(initial=0)))
         seen = self._own(tables._seen)
         if self.generation:
             is_valid = rows["generation"] >= self._own(tables._floors)[shards]
+            if self._ending.generations:
+                is_valid &= ~of_ended_tokens(self.layout, rows, self._ending)
             cells, shards = cells[is_valid], shards[is_valid]
         is_duplicate = seen[shards]
         if (shards[1:] <= shards[:-1]).any():  # a shard may come twice
@@ -644,6 +703,8 @@ class Table:
         tables.recent.before_change(tables.count, now)
         tables.count[self.handle] += np.count_nonzero(is_new)
         tables.edits[self.handle], tables.changed_at[self.handle] = tables._edit, now
+        if self._ending.generations:
+            self._drop_beaten(shards)
 
     def _count_singles(self, offered: Rows, is_new: NDArray[np.bool_]) -> None:
         """As `place` does."""

@@ -134,6 +134,7 @@ class RedoDecision(msgspec.Struct, frozen=True, tag=2):
     rollouts: bytes = b""  # the numbers of the void single rollouts of other shards. See `redone.pack_ranges`
     reopened: bytes = b""  # as in `Redone`, and packed likewise
     losses: Losses = {}  # listed in the reports of `without`
+    ends: bool = False  # some of those earlier reports, wherever they turn up. See `ended`
 
 
 class _WithSpec(msgspec.Struct):

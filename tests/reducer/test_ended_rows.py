@@ -1,0 +1,123 @@
+"""A worker's redo also ends rows that its quorum never saw, whichever replica takes them."""
+
+import asyncio
+import itertools
+
+import pytest
+
+from clippool.model.provenance import Provenance
+from clippool.model.rollouts import ReportedRollout
+from clippool.protocol.job import redo
+from tests.reducer.staging import links_of, restart, run, until
+from tests.reducer.test_generations import scenario
+from tests.reducer.test_single_rollouts import Team, pairs
+
+pytestmark = pytest.mark.slow
+
+LIAR = Provenance("liar", token="red/0123456789ab.0")
+
+
+async def redo_while_cut_off(world, worker=LIAR):
+    """Gives the team, and the same team at the replica that misses the redo."""
+    team = await Team(world).submit(close="hold")
+    await team.report([0], worker=worker)
+    world.cuts.update(links_of(world, "n2"))
+    await team.call("redo", [], ["liar"])
+    return team, Team(world, via="n2/0")
+
+
+async def heal(team):
+    team.world.cuts.clear()
+    await asyncio.sleep(10)
+    assert len({job.table.checksum() for job in team.replicas()}) == 1
+
+
+async def workers_at_close(team):
+    closed = await team.call("cancel")
+    stored = await team.ask(lambda reducer: reducer.jobs.stored(closed))
+    sources = map(stored.names.get, stored.array["worker"].tolist())
+    return [getattr(one, "worker", one) for one in sources]
+
+
+@scenario
+async def test_a_cut_off_replica_brings_no_score_of_an_ended_token(world):
+    team, cut_off = await redo_while_cut_off(world)
+    await cut_off.report([1], worker=LIAR)
+    await cut_off.send(pairs([2]), worker=LIAR.worker, token=LIAR.token)
+    assert team.replicas()[2].table.count == 6
+    await heal(team)
+    assert [job.table.extent.begun for job in team.replicas()] == [0, 0, 0]
+    assert await workers_at_close(team) == []
+
+
+@scenario
+async def test_the_report_that_an_ended_one_had_outranked_takes_its_place_and_a_restart_agrees(world):
+    team, cut_off = await redo_while_cut_off(world)
+    await cut_off.report([1], worker=LIAR)
+    await cut_off.report([1], worker="liar")  # with the team's own token, so it only comes last
+    await heal(team)
+    restart(world, "n2")
+    await until(lambda: not world.waiting())
+    await heal(team)
+    stored = team.replicas()[2].table.snapshot(world.processes["n2/0"].reducer.state.names)[0]
+    assert [stored.names[key] for key in stored.array["worker"].tolist()] == ["liar"]
+
+
+@scenario
+async def test_a_token_that_was_made_after_the_redo_counts(world):
+    team, _ = await redo_while_cut_off(world)
+    assert await team.report([1], worker=Provenance("liar", token="red/ba9876543210.1")) == []
+    await heal(team)
+    assert await workers_at_close(team) == ["liar"]
+
+
+@pytest.mark.parametrize("order", list(itertools.permutations(range(2))))
+@pytest.mark.parametrize("is_cut_off", [False, True])
+def test_a_redone_workers_old_whole_report_loses_to_anothers_rollouts(order, is_cut_off):
+    async def race(world):
+        team, cut_off = await redo_while_cut_off(world, "liar")
+        sends = (
+            lambda: (cut_off if is_cut_off else team).report([1], worker="liar"),
+            lambda: team.send(pairs([1], range(2)), worker="sound"),
+        )
+        for at in order:
+            await sends[at]()
+        await heal(team)
+        progress = (await team.read()).progress
+        assert (list(progress.counted), list(progress.partial)) == ([], [1])
+        assert await workers_at_close(team) == ["sound"] * 2
+
+    run(race)
+
+
+@scenario
+async def test_its_whole_report_counts_beside_its_own_old_rollouts_and_in_a_later_generation(world):
+    team, _ = await redo_while_cut_off(world, "liar")
+    await team.send([(1, 0)], worker="liar")
+    await team.send([(2, 0)], worker="sound")
+    await team.report([1], worker="liar")
+    await team.report([2], worker="liar", generation=1)
+    await heal(team)
+    assert list((await team.read()).progress.counted) == [1, 2]
+
+
+@scenario
+async def test_its_late_whole_report_hides_no_rollout_from_the_next_job(world):
+    team, _ = await redo_while_cut_off(world, "liar")
+    await team.save([ReportedRollout("job", 1, 0, 1, worker="sound")])
+    await heal(team)
+    await team.call("cancel")
+    await team.report([1, 2], worker="liar")
+    progress = (await (await Team(world, "next").submit(from_job="job")).read()).progress
+    assert (list(progress.counted), list(progress.partial)) == ([2], [1])
+
+
+def test_no_replica_drops_a_row_until_all_would(monkeypatch):
+    async def mixed(world):
+        team, cut_off = await redo_while_cut_off(world)
+        await cut_off.report([1], worker=LIAR)
+        await heal(team)
+        assert await workers_at_close(team) == ["liar"]
+
+    monkeypatch.setattr(redo, "ENDED_FORMAT", 10**6)
+    run(mixed)
