@@ -15,7 +15,6 @@ from tests.reducer.staging import links_of, run
 from tests.reducer.test_generations import scenario
 from tests.reducer.test_rollout_memory import limit, send_bulky
 from tests.reducer.test_single_rollouts import Team, pairs
-from tests.scheduler.test_identities import scopes_of_conviction
 
 pytestmark = pytest.mark.slow
 
@@ -72,8 +71,3 @@ def test_the_small_side_of_a_split_is_not_ready():
         assert world.processes["n4/0"].reducer.status.why_unready()
 
     run(split, nodes=5)
-
-
-@known("beside a team's own worker, a broken shared one is convicted only for that team")
-def test_three_sound_shared_workers_convict_a_broken_one_for_all():
-    assert None in scopes_of_conviction()
