@@ -1,6 +1,7 @@
 """A change's first try is held back, with its hang-up, until after the opposite call."""
 
 import asyncio
+import re
 from contextlib import closing, suppress
 from types import SimpleNamespace
 from urllib.parse import urlsplit
@@ -29,6 +30,8 @@ class Line:
 
 class Proxy:
     """It holds back each connection from when that carries `mark`. No node ever sees such a one end."""
+
+    timeout_s = 0.05  # in which a client can send a try
 
     def __init__(self, url):
         self._node, self._lines = urlsplit(url), []
@@ -67,6 +70,25 @@ class Proxy:
         for line in held:
             line.to_node.write(line.held)
             await asyncio.wait_for(line.is_read.wait(), 60)
+
+
+class PlainProxy(Proxy):
+    """It also passes on no upgrade, so the SDK falls back on plain HTTP."""
+
+    timeout_s = 2
+
+    async def _up(self, from_client, line):
+        async def read(size):
+            return re.sub(rb"(?i)\r\n(connection: )?upgrade[^\r]*", b"", await from_client.read(size))
+
+        await super()._up(SimpleNamespace(read=read), line)
+
+    async def _down(self, from_node, to_client, line):
+        while data := await from_node.read(2**16):
+            if not line.held:
+                to_client.write(data)
+            elif b"\r\n\r\n" in data:
+                line.is_read.set()
 
 
 @pytest.fixture(scope="module")
@@ -120,18 +142,29 @@ async def refused_submit(proxy, client, job):
     assert (await client.call("GET", f"/v1/jobs/{job.id}-2")).status == 404
 
 
+async def lifted_quota(proxy, client, job):
+    await client.set_quota("red", open_jobs=0)
+    proxy.mark = b"PUT"
+    with pytest.raises(clippool.OverQuota):
+        await client.submit(f"{job.id}-2", **SPEC)
+    await client.set_quota("red")
+    await proxy.release()
+    assert (await client.call("GET", f"/v1/jobs/{job.id}-2")).status == 404
+
+
 def timed_out(verb, body):
     async def story(proxy, client, job):
         async def state():
             return (
                 (await job.status()).progress,
                 await client.limits(),
+                await job.shared_with(),
                 (await client.call("GET", "/v1/workers")).body,
             )
 
         before, proxy.mark, proxy.holds_all = await state(), b"POST", True
         with pytest.raises(clippool.Unavailable):
-            await client.call("POST", f"/v1/{verb}".format(job.id), body, timeout=0.05)
+            await client.call("POST", f"/v1/{verb}".format(job.id), body, timeout=proxy.timeout_s)
         await proxy.release()
         assert await state() == before
 
@@ -147,15 +180,18 @@ def timed_out(verb, body):
         timed_out("jobs/{}/cancel", b""),
         timed_out("jobs/{}/deadline", b'{"deadline_s": 900}'),
         timed_out("jobs/{}/redo", b'{"shards": [0], "request": "r"}'),
+        timed_out("jobs/{}/share", b'{"teams": ["blue"]}'),
         timed_out("limits/set", b'{"name": "api", "max_running": 1}'),
         timed_out("workers/ban", b'{"worker": "w"}'),
         refused_submit,
+        lifted_quota,
         quota,
     ],
 )
-def test_it_does_nothing(site, name, story):
+@pytest.mark.parametrize("kind", [Proxy, PlainProxy])
+def test_it_does_nothing(site, name, story, kind):
     async def main():
-        with closing(await asyncio.start_server((proxy := Proxy(site[0])).serve, "127.0.0.1")) as server:
+        with closing(await asyncio.start_server((proxy := kind(site[0])).serve, "127.0.0.1")) as server:
             url = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
             async with clippool.AsyncClient(url, site[1]) as client:
                 await story(proxy, client, await client.submit(name, **SPEC))
@@ -185,6 +221,16 @@ def test_nor_over_plain_http_if_the_tries_have_one_nonce(site, first, opposite, 
 
     marked = *first, {stream.NONCE_HEADER: job}
     assert state_after(*marked) != state_after(*opposite) == state_after(*marked)
+
+
+def test_any_client_can_say_when_its_try_expires(site):
+    api = Api(SimpleNamespace(urls=[site[0]], token=site[1]))
+    job, now_ms = api.submit(), int(api("GET", "/healthz").headers[stream.CLOCK_HEADER])
+    statuses = [
+        api("POST", f"/v1/jobs/{job}/cancel", headers={stream.EXPIRES_HEADER: str(at)}).status
+        for at in ("soon", now_ms, now_ms + 600_000)
+    ]
+    assert statuses == [422, 503, 200]
 
 
 def test_the_sdk_sends_no_deletion_of_a_job_that_it_finds_running(site, name, monkeypatch):

@@ -5,11 +5,6 @@ import asyncio
 import pytest
 
 from clippool.model.provenance import LostDraw, Provenance, extra_bytes
-from clippool.model.quotas import Quota
-from clippool.model.tokens import Caller
-from clippool.server import jobs
-from clippool.server.access import Access
-from clippool.server.routing import Request, Response
 from tests.known_issues.test_bounds import known
 from tests.reducer.staging import links_of, run
 from tests.reducer.test_generations import scenario
@@ -41,23 +36,6 @@ async def test_whole_reports_stay_within_the_memory_limit(world):
     await asyncio.sleep(3)
     table = team.replicas()[0].table
     assert sum(extra_bytes(table.tables.names.get(key)) for key in table.workers().tolist()) < 4 * 64 * 1000
-
-
-@known("a refusal over quota is not stored, so over plain HTTP only a hang-up stops another try")
-@scenario
-async def test_no_try_of_a_submit_that_was_over_quota_makes_its_job(world):
-    def try_with(quota):
-        caller = Caller(frozenset(["submit"]), "red", quota=quota)
-        request = Request({"id": "j"}, {}, b'{"shards": 1, "deadline_s": 60}', caller, nonce="one call")
-
-        def handle(reducer):
-            routes = jobs.routes(reducer, reducer.reading, Access(reducer))
-            return next(one for one in routes if one.method == "PUT").handler(request)
-
-        return world.call(handle, "n0/0")
-
-    answers = [await try_with(Quota(open_jobs=most)) for most in (0, 1)]
-    assert not any(isinstance(one, Response) for one in answers)
 
 
 @known("nodes that are cut off together stay ready while they have a quorum of any partition")

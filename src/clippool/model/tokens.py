@@ -46,6 +46,7 @@ class Caller:
     grant: Grant | None = field(default=None, compare=False)
     sha256: bytes = field(default=b"", compare=False, repr=False)  # of its token, unless that is a job token
     quota: Quota | None = field(default=None, compare=False)
+    has_had_quota: bool = field(default=False, compare=False)
 
     def owns(self, owner: str | None) -> bool:
         return self.name == owner or "admin" in self.roles

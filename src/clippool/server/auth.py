@@ -54,7 +54,9 @@ class Auth:
 
     def set_named(self, tokens: Mapping[str, NamedToken]) -> None:
         self._callers = {
-            sha256: Caller(_with_implied(one.roles), name, one.teams, sha256=sha256, quota=one.quota)
+            sha256: Caller(
+                _with_implied(one.roles), name, one.teams, None, sha256, one.quota, bool(one.quota_ms)
+            )
             for name, one in tokens.items()
             for sha256 in one.hashes
         } | self._own

@@ -3,7 +3,9 @@
 import asyncio
 import logging
 import math
+import re
 import time
+from collections.abc import Callable
 from functools import partial
 from itertools import starmap
 from typing import Any, cast
@@ -12,19 +14,20 @@ from aiohttp import web
 from aiohttp.http import HttpProcessingError
 
 from clippool.model import limits
-from clippool.model.errors import Malformed, TooLarge
+from clippool.model.errors import Invalid, Malformed, TooLarge
 from clippool.server.auth import credential_in
 from clippool.server.bodies import SLICE_BYTES, Body, slices
 from clippool.server.buffers import Buffers
 from clippool.server.calls import no_room
 from clippool.server.presence import AwaitingHttp
 from clippool.server.routing import Router, problem
-from clippool.wire.stream import FIRST_TRY_HEADER, NONCE_HEADER
+from clippool.wire.stream import CLOCK_HEADER, EXPIRES_HEADER, FIRST_TRY_HEADER, NONCE_HEADER
 
 BODY_TIMEOUT_S = 30
 REFUSED_STALL_S = 2  # a body that there was no room for may pause so long before its connection is dropped
 KEEP_ALIVE_S = 75
 PARSED_BYTES, FIELD_BYTES = 2048, 256  # what a pipelined request, and each header, takes beside its text
+_EXPIRES = re.compile(r"[0-9]{1,18}|inf")
 
 logger = logging.getLogger(__name__)
 
@@ -84,8 +87,8 @@ class _Connection(web.RequestHandler):
 
 
 class Http:
-    def __init__(self, router: Router) -> None:
-        self._router = router
+    def __init__(self, router: Router, clock_ms: Callable[[], int] = lambda: 0) -> None:
+        self._router, self._clock_ms = router, clock_ms
         self.protocol = partial(
             _Connection,
             router.arriving,
@@ -101,22 +104,29 @@ class Http:
         method = "GET" if request.method == "HEAD" else request.method
         body = partial(self._read, request) if request.body_exists else b""
         nonce = request.headers.get(NONCE_HEADER, "")
-        presence = AwaitingHttp(request.transport, connection.answered_at)
-        response = await self._router.serve(
-            credential,
-            method,
-            request.raw_path,
-            body,
-            nonce=nonce,
-            head_bytes=head_bytes,
-            presence=presence,
-            is_first=request.headers.get(FIRST_TRY_HEADER) == "1",
-            address=request.remote or "",
+        expires = request.headers.get(EXPIRES_HEADER, "inf")
+        presence = AwaitingHttp(
+            request.transport, connection.answered_at, lambda: self._clock_ms() >= float(expires)
         )
+        if not _EXPIRES.fullmatch(expires):
+            response = problem(Invalid(f"{EXPIRES_HEADER} must be a time in ms, as {CLOCK_HEADER} gives it"))
+        else:
+            response = await self._router.serve(
+                credential,
+                method,
+                request.raw_path,
+                body,
+                nonce=nonce,
+                head_bytes=head_bytes,
+                presence=presence,
+                is_first=request.headers.get(FIRST_TRY_HEADER) == "1",
+                address=request.remote or "",
+            )
         connection.answered_at = time.monotonic()
         if sent_bytes := presence.begin_answer():
             _leave_out(request, sent_bytes)
         headers = {"Content-Type": response.content_type, "X-Content-Type-Options": "nosniff"}
+        headers[CLOCK_HEADER] = str(self._clock_ms())
         if response.retry_after_s is not None:
             headers["Retry-After"] = str(math.ceil(response.retry_after_s))
         if response.status == 401:

@@ -142,7 +142,7 @@ def routes(reducer: Reducer, reading: JobReader, access: Access) -> list[Route]:
                 asked,
                 caller.name,
                 _nonce(request),
-                request.presence,
+                request.presence.thoroughly() if caller.has_had_quota else request.presence,
                 is_first=request.is_first,
                 room_for=room_for,
             )

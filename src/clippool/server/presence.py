@@ -15,7 +15,7 @@ from clippool.model.errors import Unavailable
 from clippool.model.presence import Presence
 from clippool.reducer.tasks import resolve, within
 from clippool.wire.sockets import reset_at_close
-from clippool.wire.stream import ANY_ANSWER, PROMPT, Call, Waiting, encode
+from clippool.wire.stream import ANY_ANSWER, EXPIRES_HEADER, PROMPT, Call, Waiting, encode
 
 FIRST_LOOK_S = 0.001
 MAX_WAIT_S = 30  # an acknowledgement may queue behind all that its machine uploads
@@ -116,10 +116,23 @@ class AwaitingHttp(_Connected):
     """The round trip is a byte of the answer, sent early. An open socket acknowledges it, and a closed one
     resets the connection. To a client or proxy it is an answer that comes slowly."""
 
-    def __init__(self, transport: asyncio.Transport | None, answered_at: float = -math.inf) -> None:
-        """The call began after the connection's last answer, which is no older than `answered_at`."""
+    def __init__(
+        self,
+        transport: asyncio.Transport | None,
+        answered_at: float = -math.inf,
+        has_expired: Callable[[], bool] = lambda: False,
+    ) -> None:
+        """The call began after the connection's last answer, which is no older than `answered_at`.
+
+        A proxy may acknowledge for a caller that has gone, so a caller can also say when its try expires.
+        """
         super().__init__(transport)
-        self._answered_at, self.sent_bytes = answered_at, 0
+        self._answered_at, self._has_expired, self.sent_bytes = answered_at, has_expired, 0
+
+    def _check(self) -> asyncio.Transport:
+        if self._has_expired():
+            raise Unavailable(f"this try is past its {EXPIRES_HEADER}", 0)
+        return super()._check()
 
     def is_recent(self) -> bool:
         if self.sent_bytes:  # a caller who had gone would not have acknowledged them

@@ -72,6 +72,8 @@ class Rollouts(Records, tag=7):
 
 NONCE_HEADER = "Clippool-Nonce"  # carries `Call.nonce` over plain HTTP
 FIRST_TRY_HEADER = "Clippool-First-Try"  # with the value 1, it is `Call.is_first`
+CLOCK_HEADER = "Clippool-Clock"  # in a node's answer over plain HTTP: the cluster's time, in ms
+EXPIRES_HEADER = "Clippool-Expires"  # in a request: a time of that clock, from which no node acts on it
 ANY_ANSWER = b"HTTP/1."  # begins with this, which a node may send before it acts
 
 

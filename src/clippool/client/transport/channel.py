@@ -20,6 +20,7 @@ from http import HTTPStatus
 
 from clippool.client.errors import error_of
 from clippool.client.transport.address import Address
+from clippool.client.transport.leases import Leases
 from clippool.client.transport.link import PING_ID, Link, Transport
 from clippool.client.transport.plain import SLOWEST_BYTES_PER_S, USUAL_BYTES_PER_S
 from clippool.client.transport.ticker import Ticker, ticker_of
@@ -167,7 +168,7 @@ class Channel:
         self._home_at = time.monotonic()  # when it last used or tried its first node
         self._slow_ping_s, self._slow_ping_at = 0.0, 0.0
         self._usual_s = self._granted_s = self._granted_at = 0.0
-        self._tries = OpenTries()
+        self._tries, self.leases = OpenTries(), Leases(self._deadline_of)
         self._results = deque[tuple[str, int]](maxlen=REMEMBERED_RESULTS)  # a job's path, and `_last_id` then
         self.due = 0.0
         self.closed = False
@@ -223,6 +224,9 @@ class Channel:
             self._beside, self._aside._beside = self._aside._nodes, self._nodes
         self._aside.reached |= self.reached
         return self._aside
+
+    def _deadline_of(self, call_id: int) -> float:
+        return request.deadline if (request := self._requests.get(call_id)) else 0
 
     def abandon(self, request: Request) -> None:
         if self._requests.pop(request.message.id, None):

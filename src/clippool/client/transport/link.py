@@ -13,7 +13,8 @@ import msgspec
 from clippool.client.errors import error_of
 from clippool.client.transport.address import Address
 from clippool.client.transport.dial import Headers, Http, dial, hang_up, unsent_bytes
-from clippool.client.transport.plain import GATEWAY_STATUSES, PlainHttp, problem
+from clippool.client.transport.leases import Leases
+from clippool.client.transport.plain import CLOCK_FIELD, GATEWAY_STATUSES, PlainHttp, problem
 from clippool.model import limits
 from clippool.model.errors import ClippoolError, Unauthorized, Unavailable
 from clippool.wire.frames import LENGTH, Framed, with_length
@@ -52,6 +53,8 @@ class _NoNode(Unavailable):
 
 
 class Owner(Protocol):
+    leases: Leases
+
     def link_ready(self, link: "Link") -> None: ...
     def link_answered(self, link: "Link", answer: Saved | Answer) -> None: ...
     def link_checked(self, link: "Link", marks: list[bytes]) -> None: ...
@@ -147,6 +150,7 @@ class Link:
         self.is_announced = False
         self.pinged_at = -math.inf
         self._owner: Owner | None = owner
+        self._leases = owner.leases
         self._pinging = False
         self._quiet_since = now
         self._unsent_bytes, self._looked_at = 0, now
@@ -280,4 +284,5 @@ class Link:
             raise _NoNode(f"{url} is not a clippool node: {error}")
         if self.address.prefix and path in str(error):  # the node itself got the prefix
             raise Unavailable(f"{url} has a path that no proxy removes: leave {self.address.prefix} out")
-        return PlainHttp(self.address, self.answered)
+        self._leases.hear(fields.get(CLOCK_FIELD, b""))
+        return PlainHttp(self.address, self.answered, self._leases)

@@ -11,15 +11,19 @@ import asyncio
 import re
 import time
 from collections.abc import Callable
+from http import HTTPStatus
 
 import h11
 import msgspec
 
 from clippool.client.transport.address import Address
 from clippool.client.transport.dial import Http, dial, hang_up, unsent_bytes
+from clippool.client.transport.leases import Leases
 from clippool.model.errors import Invalid, Overloaded, Unavailable
 from clippool.wire.stream import (
     ANY_ANSWER,
+    CLOCK_HEADER,
+    EXPIRES_HEADER,
     NONCE_HEADER,
     Answer,
     Call,
@@ -31,6 +35,7 @@ from clippool.wire.stream import (
 )
 
 HEALTH = "/healthz"
+CLOCK_FIELD = CLOCK_HEADER.lower().encode()
 GATEWAY_STATUSES = (502, 504)
 MAX_IDLE_CONNECTIONS = 256
 MIN_HOLD_S, MAX_HOLD_S, MAX_WAITS_PER_S = 0.5, 5, 500
@@ -46,8 +51,10 @@ LATE_S, USUAL_MARGIN = 0.2, 3  # a request is late after this, or that many time
 class PlainHttp:
     min_ping_gap_s = 1  # each is a line in the proxy's log
 
-    def __init__(self, address: Address, answered: Callable[[Saved | Answer], None]) -> None:
-        self._address = address
+    def __init__(
+        self, address: Address, answered: Callable[[Saved | Answer], None], leases: Leases | None = None
+    ) -> None:
+        self._address, self._leases = address, leases or Leases()
         self._answered = answered
         self._idle: list[Http] = []
         self._tasks: set[asyncio.Task[None]] = set()
@@ -94,7 +101,7 @@ class PlainHttp:
 
     async def _call(self, call: Call) -> Answer:
         timeout_s = self._timeouts_s.pop(call.id, FIRST_TIMEOUT_S)
-        hold_s = _hold_s(call)
+        hold_s, follows_another = _hold_s(call), self._leases.left_s(call.id) > 0
         busy: list[Http] = []  # the copies' connections
         copies = [asyncio.create_task(self._try(call, timeout_s, hold_s, busy))]
         try:
@@ -108,8 +115,11 @@ class PlainHttp:
                     copies.append(asyncio.create_task(self._try(call, timeout_s, hold_s, busy)))
                     wait_s += hold_s
             answer = min(done, key=lambda copy: copy.exception() is not None).result()
-            if call.method == "PUT" and answer.status == Overloaded.status and len(copies) > 1:
-                raise Unavailable("a copy of the submit was refused while another had no answer")
+            is_refused = call.confirms and HTTPStatus.BAD_REQUEST <= answer.status <= Overloaded.status
+            if is_refused and (follows_another or len(copies) > 1 or self._leases.left_s(call.id)):
+                while left_s := self._leases.left_s(call.id):
+                    await asyncio.sleep(min(left_s, LATE_S))
+                raise Unavailable("a try of the call was refused while another had no answer")
             return answer
         finally:
             for copy in copies:
@@ -119,10 +129,12 @@ class PlainHttp:
     async def _try(self, call: Call, timeout_s: float, hold_s: float, busy: list[Http]) -> Answer:
         began = time.monotonic()
         headers = self._address.headers + ([(NONCE_HEADER, call.nonce)] if call.nonce else [])
-        http = None
+        http, attempt, limit_s = None, object(), timeout_s + len(call.body) / SLOWEST_BYTES_PER_S
         try:
-            async with asyncio.timeout(timeout_s + len(call.body) / SLOWEST_BYTES_PER_S) as timeout:
+            async with asyncio.timeout(limit_s) as timeout:
                 busy.append(http := await self._connection())
+                if call.confirms and (ends_ms := self._leases.begin(attempt, call.id, limit_s)) is not None:
+                    headers.append((EXPIRES_HEADER, str(ends_ms)))
                 http.on_data = lambda: _put_off(timeout, timeout_s)
                 status, fields, body = await http.exchange(
                     call.method, self._address.prefix + call.target, headers, call.body
@@ -136,6 +148,11 @@ class PlainHttp:
         if not hold_s and call.target != HEALTH:
             self._usual_s += (time.monotonic() - began - self._usual_s) / 4
         is_proxys = not fields.get(b"content-type", b"").startswith(b"application/problem+json")
+        self._leases.hear(fields.get(CLOCK_FIELD, b""))
+        if not is_proxys or status < HTTPStatus.INTERNAL_SERVER_ERROR:
+            self._leases.end(attempt)
+        if status == Unavailable.status and time.monotonic() - began > limit_s:  # it outlasted its lease
+            self._timeouts_s[call.id] = min(2 * timeout_s, MAX_TIMEOUT_S)
         if status in GATEWAY_STATUSES or (status == 404 and is_proxys):  # it had a route to a node before
             raise Unavailable(f"the proxy at {self._address.url} reaches no node (HTTP {status})")
         retry_after = fields.get(b"retry-after", b"")

@@ -1,0 +1,45 @@
+"""Over plain HTTP a node cannot ask whether its caller still waits, and a proxy can hold back a hang-up.
+
+So each try of a change says until when a node may act on it. That time is on the cluster's clock, which each
+answer gives, so no wall clock matters. It is never past the call's deadline, and a refusal is believed only
+once no other try of the call can act.
+"""
+
+import math
+import time
+from collections.abc import Callable
+
+DRIFT = 1e-3  # the most by which this machine's clock runs faster than the cluster's
+
+
+class Leases:
+    """Times are on `time.monotonic`. `deadline_of` takes a call's id."""
+
+    def __init__(self, deadline_of: Callable[[int], float] = lambda call_id: math.inf) -> None:
+        self._deadline_of = deadline_of
+        self._heard: tuple[float, int] | None = None  # when, and the cluster's time shortly before that
+        self._unanswered: dict[object, tuple[int, float]] = {}  # by try: its call, and its lease's end
+
+    def hear(self, clock_ms: bytes) -> None:
+        """A node before 0.14 gives none, and heeds no lease."""
+        if clock_ms.isdigit():
+            self._heard = time.monotonic(), int(clock_ms)
+
+    def begin(self, attempt: object, call_id: int, seconds: float) -> int | None:
+        """When the try's lease ends, on the cluster's clock."""
+        if not self._heard:
+            return None
+        (heard_at, clock_ms), now = self._heard, time.monotonic()
+        ends_at = min(now + seconds, self._deadline_of(call_id))
+        self._unanswered = {one: lease for one, lease in self._unanswered.items() if lease[1] > now}
+        self._unanswered[attempt] = call_id, ends_at
+        return max(clock_ms + int(1000 * (ends_at - heard_at) * (1 - DRIFT)), 0)
+
+    def end(self, attempt: object) -> None:
+        """A node has answered it."""
+        self._unanswered.pop(attempt, None)
+
+    def left_s(self, call_id: int) -> float:
+        """For how long a node may still act on an unanswered try of that call."""
+        ends = (ends_at for own, ends_at in self._unanswered.values() if own == call_id)
+        return max(max(ends, default=0) - time.monotonic(), 0)
