@@ -7,10 +7,10 @@ from dataclasses import dataclass, field
 import numpy as np
 from msgspec.structs import replace
 
-from clippool.model.censoring import afresh
+from clippool.model.censoring import afresh, relisted, with_first_loser
 from clippool.model.folding import CountedDraw, fold
 from clippool.model.note import Note
-from clippool.model.provenance import Provenance, workers_of
+from clippool.model.provenance import Provenance, without_losers, workers_of
 from clippool.model.report import Refusal
 from clippool.model.rollouts import Packer, why_no_single_rollouts
 from clippool.model.spec import Spec, key_of
@@ -18,8 +18,8 @@ from clippool.protocol.job.checkpoints import merge_into
 from clippool.protocol.reports.reruns import lost_with
 from clippool.scheduler.jobs import saving
 from clippool.scheduler.jobs.checkpoints import WriteCheckpoints
-from clippool.scheduler.jobs.loading import Saved
 from clippool.scheduler.jobs.outbox import Read, RedoShards, RedoWorkers, Save, ShardReport
+from clippool.scheduler.jobs.saved import Saved
 
 
 def _source(one):
@@ -47,6 +47,7 @@ class Replicas:
     voided_losses: dict = field(default_factory=dict)  # by generation and shard
     named_in: dict = field(default_factory=dict)  # by shard: a generation
     names_all_workers: bool = True
+    names_losers: bool = True  # as in a job of format 12
     restarted_in: int = 0
     redone_workers: set = field(default_factory=set)
     failures: dict = field(default_factory=dict)
@@ -87,10 +88,11 @@ class Replicas:
             if report.generation < self.void_before.get(report.shard, 0):
                 refused.append(Refusal(index, "void", ""))
             elif report.shard not in self.reports:
-                self.reports[report.shard] = report._replace(draws=None)
+                self.reports[report.shard] = report._replace(draws=None, source=self._stored(report.source))
                 self.rollouts.pop(report.shard, None)
         for index, one in enumerate(rollouts, len(reports)):
             packer.pack(one)
+            one = replace(one, lost=self._stored(_source(one)).lost)
             if any(
                 one.generation < self.void_before.get(key, 0) for key in (one.shard, (one.shard, one.rollout))
             ):
@@ -106,10 +108,13 @@ class Replicas:
                     self.reports[one.shard] = self._folded([own[at] for at in sorted(own)])
         return refused
 
+    def _stored(self, source):
+        return source if self.names_losers else without_losers(source)
+
     def _relist(self, pending):
         own = self.rollouts.get(pending.shard, {})
-        if (one := own.get(pending.rollout)) and one.dealt_to == pending.dealt_to:
-            own[one.rollout] = replace(one, lost=pending.lost)
+        if one := own.get(pending.rollout):
+            own[one.rollout] = replace(one, lost=relisted(one.lost, pending.lost))
             if one.shard in self.reports:
                 self.reports[one.shard] = self._folded([own[at] for at in sorted(own)])
 
@@ -185,7 +190,10 @@ class Replicas:
             [set(self.void_before)],
             runners=[*whole, *map(_source, singles)],
             stand_ins=[
-                replace(one, scores=None, worker="", is_pending=True) for one in singles if one.dealt_to
+                replace(one, scores=None, worker="", is_pending=True, lost=lost, dealt_to=loser)
+                for one in singles
+                for lost in [with_first_loser(one.lost, one.dealt_to)]
+                if (loser := next((loss.lost_by for loss in lost if loss.lost_by), None))
             ],
             redone_in={
                 at if isinstance(at, int) else at[0]: last
@@ -194,6 +202,7 @@ class Replicas:
             named_in=dict(self.named_in),
             restarted_in=self.restarted_in,
             names_all_workers=self.names_all_workers,
+            without=self.without,
         )
 
     def take_step(self, job, step, now):
@@ -207,7 +216,6 @@ class Replicas:
                 self._note(step.note)
             saving.saved(job, step, self.save(step.reports, step.rollouts), now)
         elif isinstance(step, Read):
-            job.keep_out(self.without)
             list(saving.read(job, self.read(now), lambda: now))
         else:
             if isinstance(step, RedoWorkers):

@@ -4,6 +4,7 @@ import math
 
 import pytest
 
+from clippool.model.censoring import MIN_AGE_S
 from clippool.model.provenance import unpack_scores
 from tests.scheduler.agents import AgentFleet, losses_of, mean_of
 from tests.scheduler.fleet import Fleet, Machine, OneJob, Plan
@@ -31,7 +32,11 @@ def test_a_quick_group_sets_no_limit_for_a_slow_one():
 def test_a_rare_hang_is_stopped_at_the_learnt_limit_and_reported(function, policy):
     fleet = AgentFleet([2] * 3, function, except_first([(7, 1)], (1.0, math.inf), coin(0.2, 0.3)))
     job = fleet.submit(shards=8, rollouts_per_shard=3, value_range=(0, 1), redundancy=policy)
-    assert fleet.run() and 60 < job.closed_at < 140 and losses_of(job) == {"timeout": 1}
+    assert fleet.run() and 60 < job.closed_at < 140
+    lost = [loss for report in job.reports.values() for loss in report.source.lost]
+    assert [loss.cause for loss in lost if loss.age_s != MIN_AGE_S] == [
+        "timeout"
+    ]  # the rest were only granted
 
 
 @pytest.mark.slow

@@ -11,7 +11,7 @@ def join_old(fleet, slots):
     function, fleet.function = fleet.function, "list"
     fleet.join(slots)
     fleet.function, uplink = function, fleet.workers[-1].machine._uplinks["t"]
-    uplink.info = replace(uplink.info, form="record", can_be_quiet=False)
+    uplink.info = replace(uplink.info, form="record", can_be_quiet=False, keeps_to_reach=False)
 
 
 @pytest.mark.parametrize("redundancy", ["hedge", "replicate:2"])

@@ -6,14 +6,22 @@ import pytest
 
 from clippool.model.provenance import EVERY_ROLLOUT, unpack_scores
 from clippool.scheduler import letters, quiet
-from clippool.scheduler.jobs import checkpoints
+from clippool.scheduler.jobs import accounting, checkpoints, clearance
 from clippool.scheduler.jobs.draws import OpenShard
+from clippool.scheduler.jobs.shards import Shards
 from clippool.scheduler.messages import FIRST_TRIAL
+from clippool.wire.work import MAX_BEAT_S
 from tests.scheduler.spread import SpreadFleet
 
 pytestmark = pytest.mark.slow
 
-TOGETHER_S = 0.3  # a host cannot tell which of two such starts came first
+TOGETHER_S = 0.3  # a host cannot tell which of two such events came first
+
+
+def listed_in(encoded, index, rollouts, saved):
+    shard, checkpoint = OpenShard(index, 0, rollouts, rollouts, counted=saved), checkpoints.decode(encoded)
+    left = (loss for each in checkpoint.attempts for loss in accounting.left_by(shard, each, True))
+    return {loss.rollout for loss in (*checkpoint.losses, *left)}
 
 
 class Troubled(SpreadFleet):
@@ -21,27 +29,43 @@ class Troubled(SpreadFleet):
 
     def __init__(self, draw_s, function, seed, loss):
         def draw(_worker, given, rollout):
-            assert given.attempt >= FIRST_TRIAL or self.is_granted(given, rollout)
             score = random.random()
-            self.draws.setdefault((given.shard, rollout), []).append((given.attempt, self.now, score))
+            if given.attempt < FIRST_TRIAL:
+                self.draws.setdefault((given.shard, rollout), []).append((given.attempt, self.now, score))
+                self.unsaved.setdefault(given.shard, set()).add(rollout)
             return score, draw_s * random.uniform(0.3, 1.7)
 
         random, self.draws, self.unheard = Random(seed), {}, set()
+        self.unsaved, self.checked = {}, {}  # by shard: its begun rollouts, and what was last checked
         super().__init__([], draw, seed, loss)
         self.function = function
         for _ in range(5):
             self.join(2)
 
-    def is_granted(self, given, rollout):
-        """Whether a host that read the job now would list this rollout as lost, unless it has its score."""
-        job = self.jobs[given.job]
-        if given.shard in job.reports or rollout in (saved := job.rollouts.get(given.shard, {})):
-            return True
-        shard = OpenShard(given.shard, 0, given.rollouts, given.rollouts, counted=saved)
-        lost = (checkpoint := checkpoints.decode(job.checkpoints[given.shard][1])).losses
-        for listed in checkpoint.attempts:
-            lost += [*listed.lost, *shard.unseen(listed, "retried", True), *shard.cleared_after(listed, [])]
-        return any(loss.rollout in (rollout, EVERY_ROLLOUT) for loss in lost)
+    def _validate(self):
+        """After every event, a host that read the job would list each begun rollout that has no score."""
+        super()._validate()
+        for job in self.jobs.values():
+            self.unsaved = {shard: begun for shard, begun in self.unsaved.items() if shard not in job.reports}
+            for shard, begun in self.unsaved.items():
+                saved, checkpoint = job.rollouts.get(shard, {}), job.checkpoints.get(shard)
+                state = len(begun), len(saved), checkpoint
+                if self.checked.get(shard) != state and (waiting := begun - saved.keys()):
+                    self.checked[shard] = state
+                    listed = listed_in(checkpoint[1], shard, job.spec.rollouts_per_shard, saved)
+                    assert EVERY_ROLLOUT in listed or waiting <= listed, (self.now, shard, waiting, listed)
+
+    def watch_grants(self, monkeypatch):
+        """Returns when a host first let each attempt start each rollout."""
+        granted_at, start, clear = {}, Shards.start, clearance.clear
+
+        def note(attempt):
+            for rollout in range(attempt.first, attempt.reach):
+                granted_at.setdefault((attempt.shard, attempt.number, rollout), self.now)
+
+        monkeypatch.setattr(Shards, "start", lambda *given: (start(*given), note(given[2]))[0])
+        monkeypatch.setattr(clearance, "clear", lambda *given: (clear(*given), note(given[2]))[0])
+        return granted_at
 
     def delay_s(self, sender, to, letter):
         is_lost = isinstance(letter, letters.Told) and int(letter.worker.name) in self.unheard
@@ -58,9 +82,11 @@ class Troubled(SpreadFleet):
             self.at(at + lasts_s, lambda: workers.discard(worker))
 
 
-@pytest.mark.parametrize("seed", [*range(8), 25, 31, 40, 57, 1025])
+@pytest.mark.parametrize("seed", [*range(8), 25, 31, 40, 57, 210, 307, 1025])
 def test_every_rerun_is_listed(seed, monkeypatch):
-    """The two copies of `replicate:2` are no reruns: they count in the order of their dealing."""
+    """A host cannot see when its orders arrive. So another draw may begin first only if that was granted
+    together with the one that counts, or if both are copies that were dealt before either began.
+    """
     random = Random(seed)
     if random.random() < 0.5:
         monkeypatch.setattr(quiet, "MIN_ATTEMPTS", 0)
@@ -74,11 +100,18 @@ def test_every_rerun_is_listed(seed, monkeypatch):
     for _ in range(random.randint(1, 3)):
         at, kind = round(random.uniform(2, 16), 2), random.choice(["kill", "cut", "unheard", "host"])
         fleet.add_fault(job, at, kind, random.randrange(5), random.choice([2, 6, 12, 25]))
+    granted_at = fleet.watch_grants(monkeypatch)
     assert fleet.run(until=900) and job.closed_at
     for shard, report in job.reports.items():
         lost = {loss.rollout for loss in report.source.lost}
         for rollout, counted in enumerate(unpack_scores(report.source.scores)):
             first, first_at, _ = (draws := fleet.draws[shard, rollout])[0]
             attempt, at = next((number, at) for number, at, score in draws if abs(score - counted) < 1e-6)
-            if attempt > max(first, spec["redundancy"] == "replicate:2") and at > first_at + TOGETHER_S:
-                assert {rollout, EVERY_ROLLOUT} & lost, (shard, rollout, draws)
+            if attempt != first and not {rollout, EVERY_ROLLOUT} & lost:
+                own, other = (granted_at[shard, number, rollout] for number in (attempt, first))
+                dealt_at = min(when for key, when in granted_at.items() if key[:2] == (shard, attempt))
+                assert (
+                    at < first_at + TOGETHER_S
+                    or other - MAX_BEAT_S < own < first_at + TOGETHER_S
+                    or (spec["redundancy"] == "replicate:2" and dealt_at < first_at)
+                ), (shard, rollout, draws)

@@ -104,16 +104,41 @@ def test_a_worker_takes_its_censored_draws_with_it_after_their_stand_ins_were_re
     assert fleet.run(until=300) and job.closed_at and not aged(job)
 
 
-def ages_after_the_redo_of(worker):
-    """Workers 0 and 1 each lose a draw of one rollout. Returns whether each of those keeps its age."""
-    fleet = AgentFleet([1], "rollout", lambda _, __, at: (1.0, 100 if at else 10))
-    job = fleet.submit(shards=1, rollouts_per_shard=2, redundancy="none")
+def losses_after_redos_of(workers, moves, **replicas):
+    """Workers 0 and 1 lose draws of one rollout at ages of 2 and 7 s, and worker 2 stands in."""
+
+    fleet = AgentFleet(
+        [1], "rollout", lambda _, given, __: (1.0, 10 if first in (None, given.shard) else 500)
+    )
+    job = fleet.submit(shards=2, rollouts_per_shard=1, redundancy="none")
+    vars(job).update(replicas)
+    first = None
+    first = fleet.run(until=0.5).given[0][1]
     for number, at in enumerate([2, 9]):
         fleet.run(until=at).workers[number].feed(fleet.workers[number].machine.abandon)
         fleet.join(1)
-    redo_worker(fleet.run(until=40), job, worker)
-    return [has_age(loss) for loss in fleet.run().jobs[job.id].reports[0].source.lost]
+    fleet.run(until=15).join(3)
+    for worker in workers:
+        assert first in fleet.run(until=fleet.now + 40).jobs[job.id].reports
+        redo_worker(fleet, job, worker)
+        if moves:
+            fleet.move_scheduler()
+    assert fleet.run().jobs[job.id].closed_at
+    return job.reports[first].source.lost
 
 
-def test_a_redone_worker_leaves_the_ages_of_other_workers_draws():
-    assert ages_after_the_redo_of("0") == [False, True]
+@MOVES
+@pytest.mark.parametrize("is_whole", [False, True], ids=["saved singly", "saved whole"])
+@pytest.mark.parametrize("workers", ["0", "1", "01", "10", "20", "21", "12", "02"])
+def test_redos_take_away_the_ages_of_just_their_workers_draws(workers, is_whole, moves):
+    lost = losses_after_redos_of(workers, moves, takes_rollouts=not is_whole)
+    assert {loss.lost_by[0] for loss in lost if has_age(loss)} == {"0", "1"} - set(workers)
+
+
+@MOVES
+@pytest.mark.parametrize("workers", ["0", "1", "20", "21"])
+def test_in_a_job_from_before_format_12_an_age_that_may_be_a_redone_workers_is_unknown(workers, moves):
+    lost = losses_after_redos_of(workers, moves, names_losers=False)
+    sound_age_s = {"0": 7, "1": 2}[workers[-1]]
+    assert all(loss.age_s == pytest.approx(sound_age_s, abs=1) for loss in lost if has_age(loss))
+    assert any(has_age(loss) or not loss.age_s for loss in lost)

@@ -11,4 +11,4 @@ def test_a_whole_report_keeps_the_uris_of_its_saved_rollouts(uris):
     shard = OpenShard(0, 0, most=4, size=2)
     for at, uri in enumerate(uris):
         shard.recall(single(at, (1.0,), uri=uri), metrics=1)
-    assert shard.fold((), lambda _: 1).provenance.uris == (uris if any(uris) else ())
+    assert shard.fold((), lambda _: 1, ()).provenance.uris == (uris if any(uris) else ())

@@ -16,7 +16,6 @@ from clippool.dispatch.port import SchedulingPort
 from clippool.model.errors import Unavailable
 from clippool.scheduler.jobs import saving
 from clippool.scheduler.jobs.job import TaskJob
-from clippool.scheduler.jobs.loading import Saved
 from clippool.scheduler.jobs.outbox import Read
 
 READS_AT_ONCE = 4
@@ -85,9 +84,7 @@ class Loader:
                 if not is_wanted():
                     return
                 if not work:
-                    job.keep_out(seen.without)
-                    saved = Saved(*(getattr(seen, name) for name in Saved._fields))
-                    work = saving.read(job, saved._replace(age_s=seen.age_s + port.now() - read_at), port.now)
+                    work = saving.read(job, seen._replace(age_s=seen.age_s + port.now() - read_at), port.now)
                 is_done = await port.in_turn(partial(_ends, work, is_wanted))
 
 

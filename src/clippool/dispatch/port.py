@@ -4,21 +4,21 @@ Any call that waits may raise `Unavailable`, and is then safe to repeat. A call 
 raises `Conflict`, and one about a job that never was raises `NotFound`.
 """
 
-from collections.abc import Callable, Collection, Container, Coroutine, Mapping, Sequence
-from typing import Any, NamedTuple, Protocol, TypeVar
+from collections.abc import Callable, Collection, Coroutine, Sequence
+from typing import Any, Protocol, TypeVar
 
 import msgspec
 
 from clippool.dispatch.places import Places
 from clippool.dispatch.verdicts import Verdicts
 from clippool.model.note import Note
-from clippool.model.provenance import LostDraw, Source
+from clippool.model.provenance import Source
 from clippool.model.report import Refusal
 from clippool.model.rollouts import ReportedRollout
-from clippool.model.rows import Rows
 from clippool.model.spec import Spec
 from clippool.model.views import RunningRollout
 from clippool.record.doubts import Doubts
+from clippool.scheduler.jobs.saved import Saved
 
 T = TypeVar("T")
 
@@ -32,38 +32,6 @@ class OpenJob(msgspec.Struct, frozen=True):
     taken_over: int = 0  # reports, from an earlier job
     doubted: tuple[str, ...] = ()  # the workers of those reports that were in doubt
     deadline_s: float = 0  # if it was lengthened
-
-
-class SoFar(NamedTuple):
-    """A quorum's view of an open job: every saved report that is not void, by its shard and its worker.
-
-    A shard whose rollouts were all saved singly is there too, folded into a report, unless none has a score.
-    """
-
-    generation: int
-    shards: Sequence[int]
-    workers: Sequence[str]
-    age_s: float
-    without: Sequence[str] = ()  # the workers that the job's team named in a redo
-    rows: Rows | None = None  # each one's `worker` is the key of its name in `workers`
-    sources: Sequence[Source] = ()
-    # Those saved singly, by each other shard that has any, with all their lost draws. Some are only pending.
-    rollouts: Mapping[int, Sequence[ReportedRollout]] = {}
-    checkpoints: Mapping[int, tuple[int, bytes]] = {}
-    checkpoints_version: int = 0
-    unsure: Sequence[tuple[int, int]] = ()  # the shard and index of each of `rollouts` that a quorum may lack
-    takes_rollouts: bool = False  # singly. If not, its shards are saved whole
-    # By generation and then by shard: the lost draws that were listed in the reports that it left out.
-    voided_losses: Sequence[Mapping[int, Sequence[LostDraw]]] = ()
-    redone_shards: Sequence[Container[int]] = ()  # by redo: the shards that it made void as a whole
-    deadline_s: float = 0  # if it was lengthened
-    runners: Collection[Source] = ()  # of the saved rows, so a redo of one of their workers voids something
-    # The saved rollouts whose lost draws can be listed anew, as the pending lists that would change nothing.
-    stand_ins: Sequence[ReportedRollout] = ()
-    redone_in: Mapping[int, int] = {}  # by shard: the generation of the last redo that voided any of it
-    named_in: Mapping[int, int] = {}  # likewise, of the last in which the job's team named it
-    names_all_workers: bool = True  # of a report. If not, a redo finds it only by the first
-    restarted_in: int = 0  # the generation of the last redo that spared no report
 
 
 class FleetView(msgspec.Struct, frozen=True):
@@ -143,7 +111,7 @@ class SchedulingPort(Protocol):
     async def spec_and_owner(self, job: str) -> tuple[Spec, str | None]:
         """Of a closed job too."""
 
-    async def so_far(self, job: str) -> SoFar: ...
+    async def so_far(self, job: str) -> Saved: ...
 
     async def save(self, job: str, sources: Sequence[Source], rows: bytes) -> list[Refusal]:
         """Save assigned reports of one job, each with its source.
@@ -164,7 +132,7 @@ class SchedulingPort(Protocol):
     async def redo(self, job: str, workers: Sequence[str], request: str, shards: Sequence[int] = ()) -> None:
         """Void the reports of these workers and shards. A repeat of `request` changes nothing.
 
-        The workers do not join `SoFar.without`, since a verdict can be lifted.
+        The workers do not join `Saved.without`, since a verdict can be lifted.
         """
 
     async def closed_jobs_counting(self, workers: Sequence[str], since_ms: int) -> dict[str, list[str]]:

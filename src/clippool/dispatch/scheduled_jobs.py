@@ -12,7 +12,7 @@ import msgspec
 from msgspec.structs import replace
 
 from clippool.dispatch.places import Places
-from clippool.dispatch.port import FleetView, Listener, OpenJob, SoFar, T
+from clippool.dispatch.port import FleetView, Listener, OpenJob, T
 from clippool.dispatch.so_far import so_far_of
 from clippool.dispatch.verdicts import Verdicts
 from clippool.ledger.limits import read_limits
@@ -32,6 +32,7 @@ from clippool.protocol.reports.values import Closed, Decision, Entry, Search
 from clippool.protocol.timing import FAILURE_TIMEOUT_S, TICK_S
 from clippool.reducer.jobs import MAX_INLINE_FOLD_BYTES, format_of, owner_of
 from clippool.reducer.process import Reducer
+from clippool.scheduler.jobs.saved import Saved
 from clippool.scheduler.messages import KEEPS_JOBS_S, LEASE_S
 
 STORE_PREFIX = "scheduling/"
@@ -236,7 +237,7 @@ class ScheduledJobs:
     async def spec_and_owner(self, job: str) -> tuple[Spec, str | None]:
         return (found := await self._jobs.find_even_deleted(job)).spec, owner_of(found)
 
-    async def so_far(self, job: str) -> SoFar:
+    async def so_far(self, job: str) -> Saved:
         """The shards whose reports are sure to count, so that their workers can be let go.
 
         One on a single disk may yet be lost. One that a replica copied from another after it had sealed may

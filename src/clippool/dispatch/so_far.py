@@ -2,10 +2,11 @@
 
 import numpy as np
 
-from clippool.dispatch.port import SoFar
+from clippool.model import limits
+from clippool.model.censoring import with_first_loser
 from clippool.model.note import Note
-from clippool.model.provenance import PROVENANCE_FORMAT, Provenance, worker_of
-from clippool.model.rollouts import RELISTING_FORMAT, Layout, ReportedRollout, why_no_single_rollouts
+from clippool.model.provenance import PROVENANCE_FORMAT, LostDraw, Provenance
+from clippool.model.rollouts import Layout, ReportedRollout, why_no_single_rollouts
 from clippool.model.shardset import ShardSet
 from clippool.protocol.job.notes import add_up
 from clippool.protocol.job.outcome import redone
@@ -16,11 +17,12 @@ from clippool.protocol.reports.listing import SavedRollouts
 from clippool.protocol.reports.redone import paint, shards_of, unpack_ranges
 from clippool.protocol.reports.singles import Flags, Ranges, losses_of, seen_in, shards_of_cells
 from clippool.protocol.reports.sources import for_pooling
-from clippool.protocol.reports.values import Entry, RedoDecision, Reports
+from clippool.protocol.reports.values import CONFLICTING, Entry, RedoDecision, Reports
 from clippool.reducer.looking import reports_in
+from clippool.scheduler.jobs.saved import Saved
 
 
-def so_far_of(entry: Entry, states: list[JobState]) -> SoFar:
+def so_far_of(entry: Entry, states: list[JobState]) -> Saved:
     """With the shards that all of these replicas have complete, and the other rollouts that any has."""
     spec, layout, stored = entry.spec, Layout.of(entry.spec), reports_in(states)
     cells, on_all = stored.array["shard"], seen_in(layout, [one.seen for one in states], by_all=True)
@@ -34,14 +36,12 @@ def so_far_of(entry: Entry, states: list[JobState]) -> SoFar:
     redos, brief = redone(states[0].redos), for_folding(spec, stored)
     decisions = [one for one in states[0].redos if one.request]
     redone_in, named_in = _last_redos(layout, decisions)
-    return SoFar(
+    return Saved(
         len(redos),
         reports.array["shard"].tolist(),
-        list(map(worker_of, sources)),
-        max(one.age_s for one in states),
-        kept_out(states[0].redos),
-        for_pooling(spec, reports).rows,
         sources,
+        max(one.age_s for one in states),
+        for_pooling(spec, reports).rows,
         SavedRollouts(entry.id, spec, singles),
         add_up([Note(checkpoints=one.note.checkpoints) for one in states]).checkpoints,
         max(one.note.checkpoints_version for one in states),
@@ -51,42 +51,49 @@ def so_far_of(entry: Entry, states: list[JobState]) -> SoFar:
         redone_shards=[one.shards for one in redos if one.shards],
         deadline_s=max(one.note.deadline_s for one in states),
         runners=[*brief.names.values()] if is_single.any() else sources,
-        stand_ins=_stand_ins(entry, brief)
-        if entry.stored.format >= RELISTING_FORMAT and is_single.any()
-        else (),
+        stand_ins=_stand_ins(entry, brief) if is_single.any() else (),
         redone_in=redone_in,
         named_in=named_in,
         restarted_in=max((at for at, one in enumerate(decisions, 1) if not one.kept), default=0),
         names_all_workers=entry.stored.format >= PROVENANCE_FORMAT,
+        without=kept_out(states[0].redos),
     )
 
 
 def _stand_ins(entry: Entry, stored: Reports) -> list[ReportedRollout]:
-    """Those that say which worker lost their first draw."""
+    """Each has an attempt just under that of its rollout's pending list, so that it would take its place."""
     spec, layout, names = entry.spec, Layout.of(entry.spec), stored.names
-    dealt_to = {
-        key: one.dealt_to for key, one in names.items() if isinstance(one, Provenance) and one.dealt_to
+    losers = {
+        key: loser
+        for key, one in names.items()
+        if isinstance(one, Provenance) and one.lost and (loser := one.dealt_to or _first_loser(one.lost))
     }
     ranges = Ranges.of(layout, stored.array)
-    rows = ranges.scores[np.isin(ranges.scores["worker"], np.fromiter(dealt_to, np.uint64))]
+    rows = ranges.scores[np.isin(ranges.scores["worker"], np.fromiter(losers, np.uint64))]
     keys, numbers = rows["worker"].tolist(), (rows["shard"] - layout.shards).tolist()
     lost = losses_of(spec, ranges._replace(scores=rows), names, keys, np.arange(len(keys))).by_number
+    pending = ranges.losses["shard"] - layout.losses_from, ranges.losses["attempt"] % CONFLICTING
+    attempts = dict(zip(*(column.tolist() for column in pending), strict=True))
     return [
         ReportedRollout(
             entry.id,
             at // layout.per_shard,
             at % layout.per_shard,
-            lost=lost[at],
+            attempt=attempts.get(at, limits.MAX_ATTEMPT - len(lost[at])) - 1,
+            lost=with_first_loser(lost[at], losers[key]),
             is_pending=True,
-            dealt_to=dealt_to[key],
+            dealt_to=losers[key],
         )
         for at, key in zip(numbers, keys, strict=True)
-        if at in lost
     ]
 
 
+def _first_loser(lost: tuple[LostDraw, ...]) -> tuple[str, str] | None:
+    return next((one.lost_by for one in lost if one.lost_by), None)
+
+
 def _last_redos(layout: Layout, redos: list[RedoDecision]) -> list[dict[int, int]]:
-    """`SoFar.redone_in` and `named_in`."""
+    """`Saved.redone_in` and `named_in`."""
     if not redos:
         return [{}, {}]
     voided, named = both = np.zeros((2, layout.shards), np.int64)

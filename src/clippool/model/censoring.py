@@ -1,34 +1,56 @@
-"""What a redo makes of censored draws, which say that their rollouts were slow.
+"""What a redo makes of lost draws with an age, which says that their rollouts were slow.
 
-A redo draws the finished rollouts afresh, and those are the quick outcomes. If the censored draws beside them
+A redo draws the finished rollouts afresh, and those are the quick outcomes. If the lost draws beside them
 kept their ages, the job would lean to slow ones.
 """
 
 from collections.abc import Iterable
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
-from clippool.model.provenance import CENSORING_CAUSES, LostDraw
+from clippool.model.provenance import CENSORING_CAUSES, LostDraw, Provenance
 
 MIN_AGE_S = 1e-3  # an age that says nothing. One of 0 would make the draw unknown
 
 
 def has_age(loss: LostDraw) -> bool:
-    return loss.cause in CENSORING_CAUSES and loss.age_s > MIN_AGE_S
+    """Whether the estimate is corrected for its age."""
+    return loss.age_s > MIN_AGE_S and (loss.cause in CENSORING_CAUSES or loss.cause == "crashed")
 
 
 def ageless(loss: LostDraw) -> LostDraw:
     """The same draw, with an age that says nothing of its outcome. An unknown one stays unknown."""
-    return replace(loss, age_s=min(loss.age_s, MIN_AGE_S) if loss.cause in CENSORING_CAUSES else 0)
+    return replace(loss, age_s=MIN_AGE_S * (loss.cause in CENSORING_CAUSES)) if has_age(loss) else loss
 
 
-def first_censored(lost: Iterable[LostDraw]) -> set[int]:
-    """The place of each rollout's first censored draw. Only that one's worker is saved with a report."""
-    firsts = dict[int, int]()
-    for place, loss in enumerate(lost):
-        if loss.cause in CENSORING_CAUSES:
-            firsts.setdefault(loss.rollout, place)
-    return set(firsts.values())
+def with_first_loser(lost: tuple[LostDraw, ...], dealt_to: tuple[str, str] | None) -> tuple[LostDraw, ...]:
+    """A list from before format 12 has no `lost_by`. Its rollout's `dealt_to` lost the first censored one."""
+    place = next((at for at, one in enumerate(lost) if one.cause in CENSORING_CAUSES), None)
+    if place is None or not dealt_to or any(one.lost_by for one in lost):
+        return lost
+    return *lost[:place], replace(lost[place], lost_by=dealt_to), *lost[place + 1 :]
+
+
+def losses_of(source: Provenance) -> tuple[LostDraw, ...]:
+    """With their workers, as far as it shows them. A timed report is charged to its first rollout's loser."""
+    lost = source.lost or ()
+    first = next((one for one in lost if one.cause in CENSORING_CAUSES), None)
+    if source.seconds and first and first.rollout <= 0:
+        return with_first_loser(lost, (source.worker, source.teams[0] if source.teams else source.token))
+    return with_first_loser(lost, source.dealt_to)
+
+
+def relisted(own: tuple[LostDraw, ...], anew: tuple[LostDraw, ...]) -> tuple[LostDraw, ...]:
+    """A saved rollout's list, less the ages that a later list of the same draws has taken away."""
+    if len(own) != len(anew) or not all(
+        old.cause == new.cause and old.lost_by in (UNSET, new.lost_by)
+        for old, new in zip(own, anew, strict=True)
+    ):
+        return own
+    return tuple(
+        old if has_age(new) else replace(old, age_s=new.age_s) for old, new in zip(own, anew, strict=True)
+    )
 
 
 def afresh(lost: Iterable[LostDraw], *, is_restart: bool) -> list[LostDraw]:

@@ -3,8 +3,16 @@
 from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
+from clippool.model.censoring import has_age
 from clippool.model.fleet import Subject
-from clippool.model.provenance import LostDraw, Provenance, pack_ran_by, pack_scores, pack_seconds
+from clippool.model.provenance import (
+    CENSORING_CAUSES,
+    LostDraw,
+    Provenance,
+    pack_ran_by,
+    pack_scores,
+    pack_seconds,
+)
 from clippool.model.report import summarize
 from clippool.model.scores import NO_SCORE
 
@@ -22,9 +30,14 @@ class Folded(NamedTuple):
     provenance: Provenance
 
 
+def losers_in(lost: Iterable[LostDraw]) -> set[tuple[str, str]]:
+    """A whole report lists these among its `others`, since a redo of one must take its draws' ages away."""
+    return {one.lost_by for one in lost if one.lost_by and one.cause in CENSORING_CAUSES and has_age(one)}
+
+
 def fold(
     draws: Mapping[int, CountedDraw],
-    lost: Iterable[LostDraw],
+    lost: Sequence[LostDraw],
     rollouts: int,
     metrics: Sequence[str],
     worker: Subject,
@@ -49,6 +62,7 @@ def fold(
     others = sorted(
         (name, team or "") for name, team in {draw.worker for draw in in_order if draw} - {worker}
     )
+    others += sorted(losers_in(lost) - {(worker[0], worker[1] or ""), *others})
     index = {(name, team or None): at for at, (name, team) in enumerate(others, 1)}
     uris = tuple(draw.uri if draw else "" for draw in in_order)
     provenance = Provenance(
@@ -56,7 +70,7 @@ def fold(
         others=tuple(name for name, _ in others),
         teams=(worker[1] or "", *(team for _, team in others)),
         token=token,
-        ran_by=pack_ran_by(index.get(draw.worker, 0) if draw else 0 for draw in in_order),
+        ran_by=pack_ran_by((index.get(draw.worker, 0) if draw else 0 for draw in in_order), bool(others)),
         lost=tuple(lost),
         seconds=pack_seconds([draw.seconds if draw else None for draw in in_order]),
         scores=pack_scores([row[column] for row in rows for column in columns]),

@@ -67,7 +67,7 @@ class Provenance(msgspec.Struct, frozen=True, omit_defaults=True, gc=False, cach
     """What a stored report's `worker` key stands for, when that is more than one worker's name."""
 
     worker: str  # the shard was dealt to this one, or it ran the lowest-numbered rollout that counts
-    others: tuple[str, ...] = ()  # ran some of its rollouts, so a redo of any of them voids the report too
+    others: tuple[str, ...] = ()  # ran or lost some of its draws, so a redo of any voids the report too
     token: str = ""  # the name of the token that sent it
     # In the order of their starts. None if the sender did not say, and empty if it says that none was lost.
     lost: tuple[LostDraw, ...] | None = None
@@ -76,7 +76,7 @@ class Provenance(msgspec.Struct, frozen=True, omit_defaults=True, gc=False, cach
     # The team of `worker` and of each of `others`, or "" for a shared worker. Only a scheduler may say.
     teams: tuple[str, ...] = ()
     # A little-endian uint32 for each rollout of `scores`: its worker's index in `(worker, *others)`, or 0 if
-    # it has none. Empty if `worker` ran them all, or if that is not known. Only the service may say.
+    # it has none. Empty if there are no `others`, or if that is not known. Only the service may say.
     ran_by: bytes = b""
     uri: str = ""  # of a single rollout's transcript. It is the user's text, and is never opened
     # Of a single rollout: the name and team of the worker that lost its first draw through no fault of the
@@ -242,14 +242,14 @@ def check_provenance(provenance: Provenance, metrics: int = 1) -> None:
         raise Invalid("ran_by must give the index of one of the report's workers for each of its scores")
 
 
-def pack_ran_by(indexes: Iterable[int]) -> bytes:
+def pack_ran_by(indexes: Iterable[int], has_others: bool = False) -> bytes:
     """Packs `Provenance.ran_by`.
 
-    >>> unpack_ran_by(pack_ran_by([0, 2, 1])), pack_ran_by([0, 0, 0])
-    ((0, 2, 1), b'')
+    >>> unpack_ran_by(pack_ran_by([0, 2, 1])), pack_ran_by([0, 0, 0]), len(pack_ran_by([0], has_others=True))
+    ((0, 2, 1), b'', 4)
     """
     packed = array("I", indexes)
-    return packed.tobytes() if any(packed) else b""
+    return packed.tobytes() if has_others or any(packed) else b""
 
 
 def unpack_ran_by(ran_by: bytes) -> tuple[int, ...]:

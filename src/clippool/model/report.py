@@ -87,7 +87,7 @@ class CountedReport(msgspec.Struct, frozen=True, omit_defaults=True):
         if self.lost is None and not (self.others or self.token or self.seconds or self.scores):
             return None
         seconds, scores = pack_seconds(self.seconds or ()), pack_scores(self.scores or ())
-        ran_by = pack_ran_by(self.ran_by)
+        ran_by = pack_ran_by(self.ran_by, bool(self.others))
         return Provenance(self.worker, self.others, self.token, self.lost, seconds, scores, ran_by=ran_by)
 
 

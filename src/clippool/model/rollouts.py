@@ -19,7 +19,6 @@ from clippool.model.scores import Score
 from clippool.model.spec import Spec
 
 ROLLOUTS_FORMAT = 8  # an earlier release has no cells for them
-RELISTING_FORMAT = 11  # an earlier release lets no pending list replace a rollout's own
 
 # A packed rollout has one of these in place of each metric's n. No report can be taken for one.
 SCORED, UNSCORED = -(2.0**64), -(2.0**65)
@@ -47,8 +46,8 @@ class ReportedRollout(msgspec.Struct, frozen=True, omit_defaults=True, gc=False)
     sample: int = 0  # `key_of` the name of its shard's task
     team: str | None = None  # its worker's, or "" for a shared worker. Only a scheduler may say
     token: str = ""  # the name of the token that sent it. Only a scheduler may say
-    # As in `Provenance`, and only a scheduler may say. A pending list that has it replaces the own list of a
-    # saved rollout that has the same.
+    # As in `Provenance`, and only a scheduler may say. A pending list that has it takes ages away from a
+    # saved rollout's own list, and ranks by its `attempt`.
     dealt_to: tuple[str, str] | None = None
 
 
@@ -176,8 +175,9 @@ class Packer:
                 raise Invalid(self._why_bad(score, self._declared[place], low, high))
         values[1] = likeness >> 2  # so that its bits are those of a finite float
         cell = self.layout.cell(one.shard, one.rollout, one.is_pending)
-        rank = len(one.lost or ()) + bool(one.dealt_to)
-        attempt = limits.MAX_ATTEMPT - rank if one.is_pending else one.attempt
+        attempt = (
+            limits.MAX_ATTEMPT - len(one.lost or ()) if one.is_pending and not one.dealt_to else one.attempt
+        )
         seconds = _NAN if one.seconds is None else one.seconds
         return self._pack(self._key, cell, attempt, one.generation, seconds, one.sample, *values)
 

@@ -52,6 +52,8 @@ class WorkerInfo(Struct, frozen=True, omit_defaults=True, gc=False):
     token: str = ""
     # It sends a heartbeat of its own each second, and knows the orders `retell` and `confirm`.
     can_be_quiet: bool = False
+    keeps_to_reach: bool = False  # it starts no rollout past an order's `reach`
+    zone_is_host: bool | None = None  # whether `zone` is the name of its own machine. None before 0.14
 
 
 class Take(Struct, gc=False):

@@ -12,7 +12,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from clippool.model.censoring import first_censored
+from clippool.model.censoring import losses_of
 from clippool.model.note import Note
 from clippool.model.provenance import (
     PROVENANCE_FORMAT,
@@ -98,14 +98,15 @@ def failed_at_close(entry: Entry, note: Note, counted: Reports) -> Failed:
 def lost_with(source: Source, without: Container[str] = ()) -> tuple[LostDraw, ...]:
     """The draws that are lost once this report is left out: those that it lists, and other workers' in it.
 
-    `without` has the workers that are left out. Their quick outcomes go, so their censored draws must too.
+    `without` has the workers that are left out. Their quick outcomes go, so their lost draws must too.
     """
     if isinstance(source, str):
         return ()
-    is_one_draw, lost = source.seconds and not source.scores, source.lost or ()
-    if (source.dealt_to and source.dealt_to[0] in without) or (source.seconds and source.worker in without):
-        theirs = first_censored(lost)
-        lost = tuple(loss for place, loss in enumerate(lost) if place not in theirs)
+    is_one_draw, both = (
+        source.seconds and not source.scores,
+        zip(source.lost or (), losses_of(source), strict=True),
+    )
+    lost = (loss for loss, named in both if not (named.lost_by and named.lost_by[0] in without))
     return (*lost, *[RETRIED] * bool(source.others and not is_one_draw))
 
 

@@ -7,6 +7,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from clippool.model.censoring import relisted
 from clippool.model.provenance import LostDraw, Provenance, Source
 from clippool.model.report import packed
 from clippool.model.rollouts import AVERAGED, SCORED, UNSCORED, Layout
@@ -187,16 +188,10 @@ def losses_of(
     return losses_in(spec, ranges, names, Lists.of(spec, names, keys), places)
 
 
-def _replaces(pending: Source, own: Source) -> bool:
-    if isinstance(pending, str) or isinstance(own, str):
-        return False
-    return own.dealt_to is not None and pending.dealt_to == own.dealt_to
-
-
 def losses_in(spec: Spec, ranges: Ranges, names: Mapping[int, Source], lists: Lists, places: Ints) -> Losses:
     """A rollout's own list of lost draws is believed. Without one, the last that was pending applies.
 
-    Only a scheduler can replace an own list, as `ReportedRollout.dealt_to` says.
+    Only a scheduler can change an own list, as `ReportedRollout.dealt_to` says.
     As with reports, a `seeded` job with no task loses nothing by a rerun, unless the scores differ.
     """
     layout, rows = Layout.of(spec), ranges.scores
@@ -208,11 +203,12 @@ def losses_in(spec: Spec, ranges: Ranges, names: Mapping[int, Source], lists: Li
         pending = ranges.losses["shard"].astype(np.int64) - layout.losses_from
         applies = ~np.isin(pending, numbers[are_told])
         if spec.task:
-            _, theirs, ours = np.intersect1d(pending, numbers[at], True, return_indices=True)
-            keys = zip(
-                ranges.losses["worker"][theirs].tolist(), rows["worker"][at[ours]].tolist(), strict=True
-            )
-            applies[theirs] = [_replaces(names[one], names[other]) for one, other in keys]
+            has_own = np.isin(pending, numbers[at])
+            for number, key in zip(
+                pending[has_own].tolist(), ranges.losses["worker"][has_own].tolist(), strict=True
+            ):
+                if isinstance(anew := names[key], Provenance) and anew.dealt_to and anew.lost:
+                    found[number] = relisted(found[number], anew.lost)
         sources = map(names.__getitem__, ranges.losses["worker"][applies].tolist())
         for number, source in zip(pending[applies].tolist(), sources, strict=True):
             found[number] = (isinstance(source, Provenance) and source.lost) or ()

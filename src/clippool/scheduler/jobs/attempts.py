@@ -53,6 +53,13 @@ class Grant(NamedTuple):
 NO_GRANT = Grant()
 
 
+class Ending(NamedTuple):
+    """Why an attempt's running draws gave no score, and how long they are known to have run."""
+
+    cause: LossCause
+    age_s: float = 0
+
+
 class Listed(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """An attempt as a checkpoint lists it. It may have drawn the rollouts from `first` up to `end`."""
 
@@ -70,6 +77,7 @@ class Listed(msgspec.Struct, frozen=True, array_like=True, gc=False):
     window: int = 0
     held_to: int = 0  # as in a `Grant`
     waited_s: float = 0  # between its draws
+    keeps_to_reach: bool = False  # as in an `Attempt`
 
     @property
     def grant(self) -> Grant:
@@ -99,7 +107,9 @@ class Attempt:
     state: State = "dealt"
     draws: list[Draw] = field(default_factory=list)
     starts: list[float] = field(default_factory=list)  # of each of `draws`
-    lost: Losses = NO_LOSSES
+    lost: Losses = NO_LOSSES  # derived. Only `Shards.account` sets it
+    ending: Ending | None = None
+    denied_from: int = OPEN_END  # its worker has said that it began no rollout from here on
     record: Record | None = None  # the whole shard as one draw, in place of `draws`
     drawn_s: float = 0  # the total length of `draws`
     waited_s: float = 0  # between them, to be cleared
@@ -117,10 +127,10 @@ class Attempt:
     began_s: float | None = None  # as an earlier scheduler's checkpoint has it
     is_delivered: bool = False  # some scheduler has had news of it
     is_trimmed: bool = False
-    stopped_for: LossCause | None = None  # even if no draw was known to be running then
     returned: tuple[int, float] | None = None  # after it was given up: its first unstarted rollout, and when
     is_recalled: bool = False  # it only stands for one saved rollout
     reach: int = 0  # it is cleared to start the rollouts before this one
+    keeps_to_reach: bool = False  # or else its worker may start any rollout of its range
     grant: Grant = NO_GRANT
     saved_grant: Grant = NO_GRANT  # the least that a later scheduler would find in its checkpoint
     starts_on_answer: bool = False  # its running draw began only once its last news had been answered
@@ -152,8 +162,14 @@ class Attempt:
         return self.first + len(self.draws)
 
     @property
-    def loss_cause(self) -> LossCause | None:
-        return self.lost.draws[-1].cause if self.lost else self.stopped_for
+    def subject(self) -> tuple[str, str]:
+        """As `LostDraw.lost_by` names its worker."""
+        name, team = subject_of(self.worker.id)
+        return name, team or ""
+
+    @property
+    def granted_to(self) -> int:
+        return min(self.reach, self.end) if self.keeps_to_reach else self.end
 
     def apply(self, event: Event) -> None:
         self.state = TRANSITIONS[self.state][event]
@@ -170,7 +186,7 @@ class Attempt:
             return (
                 _BEFORE_THIS_SCHEDULER
                 + self.began_s
-                + self.drawn_s * (not self.is_batch)
+                + (self.drawn_s + self.waited_s) * (not self.is_batch)
                 + 1e-3 * self.number
             )
         dealt_at = self.dealt_at + 1e-6 * self.number  # copies may be dealt at one instant

@@ -69,6 +69,7 @@ def _listed(
         attempt.state in LIVE,
         *attempt.grant,
         float(attempt.waited_s),
+        attempt.keeps_to_reach,
     )
 
 
@@ -173,7 +174,7 @@ class Checkpointer:
                 self._job_key,
                 shard.next_attempt,
                 attempts,
-                [*shard.earlier_losses.draws],
+                [*shard.carried.draws],
                 watch,
                 self.draws_differ,
             )

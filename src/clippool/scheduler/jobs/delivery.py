@@ -6,7 +6,6 @@ that it never had the attempt, and will never start it.
 """
 
 from clippool.scheduler import tickets
-from clippool.scheduler.jobs.losses import NO_LOSSES
 from clippool.scheduler.jobs.state import JobState
 from clippool.scheduler.messages import Profile
 from clippool.wire.work import AttemptRef, Order
@@ -43,8 +42,10 @@ def hear_denial(secret: str, job: JobState, worker: Profile, denied: AttemptRef,
     ):
         return
     if attempt.state == "dealt":
+        attempt.denied_from = attempt.first
         job.shards.move(shard, attempt, "fall_silent")
     elif attempt.state == "silent" and not any(loss.rollout in shard.counted for _, loss in attempt.lost):
-        attempt.lost = NO_LOSSES
+        attempt.denied_from = attempt.first
+        job.shards.account(shard, attempt)
         job.shards.note_change(shard)
     job.settle(now)

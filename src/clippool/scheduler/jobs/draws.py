@@ -8,21 +8,20 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from clippool.model import limits
-from clippool.model.censoring import MIN_AGE_S, first_censored
-from clippool.model.folding import CountedDraw, Folded, fold
+from clippool.model.censoring import with_first_loser
+from clippool.model.folding import CountedDraw, Folded, fold, losers_in
 from clippool.model.provenance import (
     CENSORING_CAUSES,
     EVERY_ROLLOUT,
-    LossCause,
     LostDraw,
     Provenance,
     pack_seconds,
 )
 from clippool.model.rollouts import ReportedRollout
 from clippool.scheduler.identities import subject_of
-from clippool.scheduler.jobs.attempts import NO_GRANT, OPEN_END, Attempt, AttemptId, Listed
+from clippool.scheduler.jobs.attempts import OPEN_END, Attempt, AttemptId
 from clippool.scheduler.jobs.losses import NO_LOSSES, Dated, Losses
-from clippool.wire.work import MAX_BEAT_S, Draw
+from clippool.wire.work import Draw
 
 Range = tuple[int, int]
 
@@ -37,15 +36,6 @@ def without(ranges: Sequence[Range], first: int, end: int) -> list[Range]:
         return list(ranges)
     parts = (part for low, high in ranges for part in ((low, min(high, first)), (max(low, end), high)))
     return [(low, high) for low, high in parts if low < high]
-
-
-def _unheard(rollout: int, cause: LossCause) -> LostDraw:
-    """A draw that was given up before it was known to have begun. Its age must say nothing."""
-    return LostDraw(rollout, cause if cause in CENSORING_CAUSES else "preempted", MIN_AGE_S)
-
-
-def _may_not_have_begun(attempt: Attempt, loss: LostDraw) -> bool:
-    return loss.rollout >= attempt.started and loss.age_s == MIN_AGE_S
 
 
 class Earliest(NamedTuple):
@@ -79,8 +69,7 @@ class OpenShard:
     awaits_redo: bool = False  # of a worker that ran some of it. Until then nothing more is dealt or counted
     is_saved_whole: bool = False
     whole: Attempt | None = None  # the earliest attempt that gave a record
-    earlier_losses: Losses = NO_LOSSES  # of attempts that are no longer kept
-    earlier_losers: dict[LostDraw, str] = field(default_factory=dict)  # the workers of those, where known
+    carried: Losses = NO_LOSSES  # the lost draws that no attempt here accounts for
     gaps: list[Range] = field(default_factory=list)  # the rollouts that need an attempt now
     has_stale_gaps: bool = True
     losers: dict[Attempt, None] = field(default_factory=dict)  # the attempts that have ever lost a draw
@@ -110,8 +99,9 @@ class OpenShard:
         """Count a rollout that the replicas hold."""
         self.recalled.append(attempt := Attempt.recalled(saved, metrics))
         if saved.lost:
+            saved = replace(saved, lost=with_first_loser(saved.lost, saved.dealt_to))
             attempt.lost = Losses(
-                (attempt.starts[0], replace(each, rollout=saved.rollout)) for each in saved.lost
+                (attempt.starts[0], replace(each, rollout=saved.rollout)) for each in saved.lost or ()
             )
         self.earliest[saved.rollout] = Earliest(attempt.starts[0], attempt.draws[0], attempt)
         self.counted[saved.rollout] = saved
@@ -134,25 +124,14 @@ class OpenShard:
     def valid(self) -> list[Attempt]:
         return [attempt for attempt in self.attempts.values() if attempt.state != "void"]
 
-    def lose(self, attempt: Attempt, lost: Sequence[LostDraw]) -> None:
-        attempt.lost = Losses((attempt.start_of(attempt.steps), loss) for loss in lost)
-        self.losers[attempt] = None
-
-    def keep_losses(self, lost: Iterable[LostDraw]) -> None:
+    def carry(self, lost: Iterable[LostDraw]) -> None:
         """These draws stay lost, whatever becomes of the attempts."""
         if more := [(-math.inf, loss) for loss in lost]:
-            self.earlier_losses = Losses([*self.earlier_losses, *more])
+            self.carried = Losses([*self.carried, *more])
 
-    def _named(self, rollouts: range) -> Sequence[int]:
-        """As losses name them. A worker may claim any number, which only a shard's size would bound."""
-        is_unbounded = self.most > limits.MAX_SINGLE_ROLLOUTS and len(rollouts) > limits.MAX_LOST_DRAWS
-        return [EVERY_ROLLOUT] if is_unbounded else rollouts
-
-    def date(self, attempt: Attempt, began_s: float) -> None:
-        """Say when an earlier scheduler's attempt began, which moves its draws and its losses."""
-        attempt.note_beginning(began_s)
-        if attempt.lost:
-            self.lose(attempt, attempt.lost.draws)
+    def recarry(self, lost: Iterable[LostDraw]) -> None:
+        self.carried = NO_LOSSES
+        self.carry(lost)
 
     def date_unlisted(self) -> None:
         """An earlier scheduler's attempt that no checkpoint lists began after those dealt before it."""
@@ -162,119 +141,7 @@ class OpenShard:
                 one for one in valid if (one.generation, one.number) < (attempt.generation, attempt.number)
             )
             if known := [each.began_s for each in before if each.began_s is not None]:
-                self.date(attempt, max(known))
-
-    def is_outlived(self, attempt: Attempt, shortest_s: float, now: float) -> bool:
-        """Whether a draw that it lost has a stand-in that is running, and has got past the lost draw's age.
-
-        Such a stand-in would have been believed, had it ended by now. So it must count now too, or only the
-        quick ones would. A younger one that has ended is not believed, and the estimator allows for that.
-        One that is under `shortest_s` old could hardly have ended, so nothing was chosen by its length.
-        """
-        return any(
-            each.number > attempt.number
-            and each.steps == loss.rollout < each.started
-            and each.age_at(now) >= max(loss.age_s, shortest_s)
-            for _, loss in attempt.lost
-            if loss.cause in CENSORING_CAUSES and not _may_not_have_begun(attempt, loss)
-            for each in self.live
-        )
-
-    def lose_late_starts(self, attempt: Attempt, started: int, cause: LossCause) -> None:
-        """A stopped attempt went on to the rollout before `started`, while the order was on its way."""
-        start = min((at for at, _ in attempt.lost), default=attempt.start_of(attempt.steps))
-        late = range(attempt.started, min(started, attempt.end, self.size))
-        kept = (each for each in attempt.lost if each[1].rollout not in late)
-        attempt.lost = Losses([*kept, *((start, _unheard(rollout, cause)) for rollout in self._named(late))])
-        attempt.started += len(late)
-
-    def lose_cleared(self, attempt: Attempt) -> None:
-        """Add to an attempt's losses the draws that it was cleared for, and may have begun unheard."""
-        if not (cause := attempt.loss_cause):
-            return
-        if attempt.listed:
-            cleared = self.cleared_after(attempt.listed, attempt.lost.draws)
-        else:
-            end = min(attempt.reach, attempt.end)
-            cleared = self._not_among(attempt.lost.draws, range(attempt.started, end), cause)
-        attempt.lost = Losses([*((attempt.start_of(loss.rollout), loss) for loss in cleared), *attempt.lost])
-
-    def _reach_of(self, listed: Listed) -> int:
-        """The most that an earlier scheduler can have cleared an attempt for."""
-        saved_to = (each + 1 for each in self.counted if each < listed.end)
-        return min(listed.grant.reach_from(max(listed.first, listed.held_to, *saved_to)), listed.end)
-
-    def take_up_grant(self, attempt: Attempt, listed: Listed) -> None:
-        """Its worker keeps what an earlier scheduler cleared it for."""
-        attempt.grant, attempt.saved_grant = listed.grant, listed.grant if listed.is_live else NO_GRANT
-        attempt.reach = max(
-            attempt.reach, self._reach_of(listed), *(loss.rollout + 1 for loss in listed.lost)
-        )
-        self.lose_cleared(attempt)
-
-    def cleared_after(self, listed: Listed, lost: Sequence[LostDraw]) -> list[LostDraw]:
-        """The draws that an earlier scheduler's attempt may have begun besides these, its `unseen` ones."""
-        return self._not_among(lost, range(listed.first, self._reach_of(listed)), "preempted")
-
-    def _not_among(self, lost: Sequence[LostDraw], rollouts: range, cause: LossCause) -> list[LostDraw]:
-        known = {loss.rollout for loss in lost} | self.counted.keys()
-        if EVERY_ROLLOUT in known:
-            return []
-        return [
-            _unheard(each, cause) for each in self._named(rollouts) if each < self.size and each not in known
-        ]
-
-    def keep_overtaken_losses(self, attempt: Attempt) -> None:
-        """A silent attempt is back. Its unheard draws give way to those that others may have begun.
-
-        Its news may be old, so that cannot show that it never began them.
-        """
-        others = [each for each in self.valid() if each.number > attempt.number]
-        self.keep_losses(
-            loss
-            for loss in attempt.lost.draws
-            if _may_not_have_begun(attempt, loss)
-            and max(attempt.started, attempt.inherited) <= loss.rollout
-            and loss.rollout not in self.counted
-            and any(
-                each.first <= loss.rollout < max(each.started, min(each.reach, each.end)) for each in others
-            )
-        )
-
-    def list_overtaken_start(self, attempt: Attempt) -> None:
-        """Its first news of a draw comes after a stand-in was dealt, so its order may have been late too.
-
-        The stand-in may then be the first draw, and gives way whatever its outcome.
-        """
-        rollout, late_at = attempt.steps, attempt.heard_at + MAX_BEAT_S
-        if rollout not in self.counted and any(
-            each.dealt_at > late_at and each.first <= rollout < each.started
-            for each in self.attempts.values()
-        ):
-            self.keep_losses([_unheard(rollout, "preempted")])
-
-    def running_as_lost(self, attempt: Attempt, cause: LossCause, age_s: float) -> list[LostDraw]:
-        if attempt.may_be_batch and self.counted:  # a batch's age says nothing of one rollout's
-            return [LostDraw(each, cause) for each in range(attempt.steps, min(attempt.end, self.size))]
-        rollouts = self._named(range(attempt.steps, attempt.started))
-        if len(rollouts) == self.size > 1:
-            rollouts = [EVERY_ROLLOUT]
-        return [LostDraw(rollout, cause, max(age_s, MIN_AGE_S)) for rollout in rollouts]
-
-    def unseen(self, listed: Listed, cause: LossCause, is_saved_singly: bool) -> list[LostDraw]:
-        """The losses of an attempt that nobody is left to tell of.
-
-        If its scores were saved as they came, it lost those that were held, and the draw after each run of
-        held or saved ones. Any that it started after that one are dropped whatever their own outcomes, so
-        their reruns are fair draws.
-        """
-        rollouts = self._named(range(listed.first, min(listed.end, self.size)))
-        if is_saved_singly and not listed.may_be_batch:
-            running = max(listed.first, listed.held_to)
-            rollouts = [each for each in rollouts if each <= running or each - 1 in self.counted]
-        elif rollouts and (self.size == OPEN_END or (len(rollouts) == self.size > 1 and not self.counted)):
-            rollouts = [EVERY_ROLLOUT]
-        return [LostDraw(rollout, cause) for rollout in rollouts if rollout not in self.counted]
+                attempt.note_beginning(max(known))
 
     def unstarted(self, attempt: Attempt) -> int:
         return 0 if self.size == OPEN_END else max(min(attempt.end, self.size) - attempt.started, 0)
@@ -381,7 +248,7 @@ class OpenShard:
         return sorted(lost, key=lambda each: each[0])
 
     def _lost_before(self, rollout: int, start: float) -> list[LostDraw]:
-        dated = *self.earlier_losses.of(rollout), *self._attempts_losses(rollout)
+        dated = *self.carried.of(rollout), *self._attempts_losses(rollout)
         lost = [replace(loss, rollout=rollout) for at, loss in dated if at < start]
         return lost if len(lost) <= limits.MAX_LOST_DRAWS else [LostDraw(rollout, "retried")]
 
@@ -392,7 +259,7 @@ class OpenShard:
 
     def losses(self) -> list[LostDraw]:
         """The lost draws that started before the draws that count. Each rollout's are in order."""
-        lost, found = self._attempts_losses(), [*self.earlier_losses.draws]
+        lost, found = self._attempts_losses(), [*self.carried.draws]
         if self.whole:
             found += [loss for start, loss in dict(lost).items() if start < self.whole.start_of(0)]
             found += [loss for attempt in self.recalled for _, loss in attempt.lost]
@@ -400,7 +267,7 @@ class OpenShard:
             if (has_scores or self.counted) and not found:
                 found.append(LostDraw(EVERY_ROLLOUT, "retried"))  # the record replaces earlier scores
             is_one_draw = not self.earliest  # or else the age of a single rollout is not the record's
-            return [LostDraw(EVERY_ROLLOUT, loss.cause, loss.age_s * is_one_draw) for loss in found]
+            return [replace(loss, rollout=EVERY_ROLLOUT, age_s=loss.age_s * is_one_draw) for loss in found]
         for start, loss in lost:
             counted = self.earliest.get(self.size - 1 if loss.rollout == EVERY_ROLLOUT else loss.rollout)
             if loss.rollout < self.size and (not counted or start < counted.start):
@@ -433,12 +300,10 @@ class OpenShard:
                 )
                 or self.recalled[0],
             )
-        lost = self._lost_before(rollout, start) if self.losers or self.earlier_losses else []
+        lost = self._lost_before(rollout, start) if self.losers or self.carried else []
         info, first = by.worker.info, self._dealt_first(rollout, by) if lost and draw else by
-        loser = (
-            next((self.earlier_losers.get(lost[at]) for at in first_censored(lost)), None) if lost else None
-        )
-        name, team = subject_of(loser) if loser else (first.worker.info.name, first.worker.info.team)
+        carried = (loss for _, loss in self.carried.of(rollout) if loss.cause in CENSORING_CAUSES)
+        loser = next((loss.lost_by for loss in carried if loss.lost_by), None)
         return ReportedRollout(
             job,
             self.index,
@@ -452,24 +317,22 @@ class OpenShard:
             tuple(lost),
             team=info.team or "",
             token=info.token,
-            dealt_to=(name, team or "") if loser or first is not by else None,
+            dealt_to=loser or (first.subject if first is not by else None),
         )
 
-    def with_workers(self, lost: Sequence[LostDraw]) -> list[tuple[LostDraw, str | None]]:
-        """Each of its `losses`, with the id of the worker that lost it, if that is known."""
-        workers = {loss: attempt.worker.id for attempt in self.valid() for _, loss in attempt.lost}
-        return [(loss, workers.get(loss) or self.earlier_losers.get(loss)) for loss in lost]
-
     def fold(
-        self, metrics: tuple[str, ...], slowness: Callable[[str], float], *, with_losses: bool = True
+        self, metrics: tuple[str, ...], slowness: Callable[[str], float], lost: Sequence[LostDraw] | None
     ) -> Folded:
-        """Its report. Lengths are divided by each worker's `slowness`, as the ages of lost draws are."""
-        first, lost = self.counted_attempts()[0], self.losses() if with_losses else []
+        """Its report. Lengths are divided by each worker's `slowness`, as the ages of lost draws are.
+
+        `lost` is None if a rerun is as good as the first draw.
+        """
+        first, with_losses, lost = self.counted_attempts()[0], lost is not None, lost or ()
         info = (self.charged() if with_losses else first).worker.info
         if record := first.record:
             seconds = pack_seconds([first.elapsed_s / slowness(first.worker.id)])
             named = dict.fromkeys((each.name, each.team or "") for each in (info, first.worker.info))
-            names, teams = zip(*named, strict=True)
+            names, teams = zip(*named, *sorted(losers_in(lost) - named.keys()), strict=True)
             provenance = Provenance(
                 info.name, others=names[1:], teams=teams, token=info.token, lost=tuple(lost), seconds=seconds
             )

@@ -5,12 +5,11 @@ from typing import NamedTuple
 from clippool.model.provenance import LossCause
 from clippool.model.spec import Spec
 from clippool.scheduler import tickets
-from clippool.scheduler.jobs import clearance, hangs, retries
-from clippool.scheduler.jobs.attempts import NO_GRANT, OPEN_END, TRANSITIONS, Attempt
+from clippool.scheduler.jobs import accounting, clearance, hangs, retries
+from clippool.scheduler.jobs.attempts import NO_GRANT, OPEN_END, TRANSITIONS, Attempt, Ending
 from clippool.scheduler.jobs.closing import PASS_FAIL
 from clippool.scheduler.jobs.draws import OpenShard
 from clippool.scheduler.jobs.lengths import MIN_SLOW_S, SLOW
-from clippool.scheduler.jobs.losses import NO_LOSSES
 from clippool.scheduler.jobs.state import JobState, why_unfit
 from clippool.scheduler.jobs.trials import Outcomes
 from clippool.scheduler.messages import FIRST_TRIAL, PATIENCE, Ended, Profile, Recovered
@@ -46,10 +45,13 @@ def hear(job: JobState, worker: Profile, news: News, now: float) -> Reply:
     attempt = shard.attempts.get((news.attempt, generation, worker.info.name))
     if not attempt or (attempt.listed and "hear" in TRANSITIONS[attempt.state]):
         attempt = _inherit(job, shard, attempt, worker, news, now)
-    if attempt.state == "silent" and shard.is_outlived(
-        attempt, job.lengths.shortest_s(shard.group, RARE), now
+    if attempt.state == "silent" and accounting.is_outlived(
+        shard, attempt, job.lengths.shortest_s(shard.group, RARE), now
     ):
         job.shards.move(shard, attempt, "stop")
+    if attempt.keeps_to_reach and news.state == "running" and not worker.info.keeps_to_reach:
+        attempt.keeps_to_reach = False  # the node of an earlier release that relays its orders drops that
+        job.outbox.checkpoints.note_change(shard)
     if "hear" in TRANSITIONS[attempt.state]:
         _hear_progress(job, shard, attempt, news, now)
         if news.state != "running" and not _has_more_draws(attempt, news):
@@ -60,11 +62,9 @@ def hear(job: JobState, worker: Profile, news: News, now: float) -> Reply:
             if shard.uncounted:  # another attempt may now be known to have started first
                 job.count(shard)
         job.settle(now)
-    elif (
-        attempt.state == "stopped" and attempt.loss_cause and news.started and news.started > attempt.started
-    ):
-        shard.lose_late_starts(attempt, news.started, attempt.loss_cause)
-        job.outbox.checkpoints.note_change(shard)
+    elif attempt.state == "stopped" and news.started and news.started > attempt.reach:
+        attempt.reach = news.started  # under a grant that no checkpoint shows
+        job.shards.account(shard, attempt)
     if shard.index in job.shards.done:
         return _reply_once_done(job, news)
     if attempt.state == "running":
@@ -144,11 +144,12 @@ def _begun(job: JobState, news: News) -> int:
 
 def _hear_progress(job: JobState, shard: OpenShard, attempt: Attempt, news: News, now: float) -> None:
     worker, had, end = attempt.worker.id, len(attempt.draws), attempt.end
-    if not attempt.is_delivered or attempt.starts_on_answer:
-        shard.list_overtaken_start(attempt)
+    if lost := accounting.overtaken(shard, attempt):
+        shard.carry(lost)
+        job.outbox.checkpoints.note_change(shard)
     if attempt.state == "silent":
-        shard.keep_overtaken_losses(attempt)
-        attempt.lost, attempt.returned = NO_LOSSES, (max(attempt.started, attempt.inherited), now)
+        attempt.ending, attempt.denied_from = None, OPEN_END
+        attempt.returned = max(attempt.started, attempt.inherited), now
         attempt.saved_grant = NO_GRANT  # its checkpoint says that it has ended
         if worker in shard.died_on:
             shard.died_on.remove(worker)
@@ -184,17 +185,18 @@ def _hear_end(job: JobState, shard: OpenShard, attempt: Attempt, news: News, now
     if news.state == "finished" and (news.record or news.steps <= attempt.steps):
         _finish(job, shard, attempt, news, now)
         return
+    # Its last news denies the rollouts that it had not begun. With no free slot it began none.
+    is_released = news.state == "released" or news.cause == "preempted"
+    had_no_slot = is_released and news.started is None and news.elapsed_s <= MIN_BEAT_S
+    attempt.denied_from = attempt.steps if news.retry_s is not None or had_no_slot else attempt.started
+    if is_released:
+        attempt.ending = Ending("preempted", attempt.age_s / job.members[attempt.worker.id].slowness)
     job.shards.move(shard, attempt, "fail")
     if news.retry_s is not None:  # the team's word that nothing was drawn
         job.shards.delay(shard, retries.affected(attempt), now + news.retry_s)
         job.members[attempt.worker.id].rest(now, job.retries.longest_wait_s)
         job.note_failure(attempt, news.error)
-    elif news.state == "released" or news.cause == "preempted":
-        if news.started is not None or news.elapsed_s > MIN_BEAT_S:  # or else it found no free slot
-            job.shards.lose(
-                shard, attempt, "preempted", attempt.age_s / job.members[attempt.worker.id].slowness
-            )
-    else:
+    elif not is_released:
         fail(
             job,
             shard,
@@ -221,6 +223,7 @@ def _finish(job: JobState, shard: OpenShard, attempt: Attempt, news: News, now: 
     job.longest_attempt_s = max(job.longest_attempt_s, attempt.elapsed_s)
     if attempt.record and _has_valid_score(job, news, attempt.draws):
         job.retries.note_success(job.members[worker], now)
+    attempt.denied_from = attempt.steps
     job.shards.move(shard, attempt, "finish")
     shard.take(attempt, len(attempt.draws))
 
@@ -264,13 +267,15 @@ def fail(
     if scores and ran_alone:
         job.retries.note_success(job.members[worker], now)
         attempt.add(Draw(rollout, attempt.age_s, scores))
+        job.shards.account(shard, attempt)
         shard.take(attempt, len(attempt.draws) - 1)
         job.note_speed(shard.index, worker, [attempt.age_s], 1, now)
         if is_replay and attempt.worker.info.form != "rollout":  # it may never get past this rollout
             job.retries.strike(shard, attempt, now)
         job.note_failure(attempt, error)
         return
-    job.shards.lose(shard, attempt, cause, attempt.age_s)
+    attempt.ending = Ending(cause, attempt.age_s)
+    job.shards.account(shard, attempt)
     was_waiting = bool(attempt.draws) and attempt.started == rollout  # to be cleared
     shard.crashed += [rollout] * (cause == "crashed")
     if not (is_replay or was_waiting) or attempt.worker.info.form != "rollout":

@@ -12,7 +12,6 @@ from clippool.model.codec import to_json
 from clippool.model.fleet import Subject
 from clippool.model.provenance import (
     EVERY_ROLLOUT,
-    LostDraw,
 )
 from clippool.model.spec import Spec
 from clippool.scheduler import tickets
@@ -21,9 +20,9 @@ from clippool.scheduler.jobs import hangs
 from clippool.scheduler.jobs.attempts import OPEN_END
 from clippool.scheduler.jobs.dealing import Dealer, Dealt
 from clippool.scheduler.jobs.outbox import ShardReport
-from clippool.scheduler.jobs.redone import relisted
+from clippool.scheduler.jobs.redone import is_kept_out
 from clippool.scheduler.jobs.reserves import Reserves
-from clippool.scheduler.jobs.state import JobState
+from clippool.scheduler.jobs.state import ANY_TEAM, FAILED_WHOLE, JobState, subjects_of
 from clippool.scheduler.jobs.timing import Timer
 from clippool.scheduler.messages import (
     Census,
@@ -38,7 +37,6 @@ from clippool.wire.work import Assignment
 
 MAX_TICK_S = 0.25
 AWAITED_SHIFT = 1 / 6  # standard errors. Workers that are yet to be found add to it, so it is under a quarter
-ANY_TEAM = " "  # of a worker whose report does not say. No token has this name
 
 
 class TaskJob(JobState):
@@ -236,8 +234,7 @@ class TaskJob(JobState):
             self.note_failure(counted[0], error)
             self.shards.reopen(shard)
             shard.given_up = {EVERY_ROLLOUT}
-            shard.keep_losses([LostDraw(EVERY_ROLLOUT, "error")])
-            self.void(shard, shard.valid(), now)
+            self.void(shard, shard.valid(), now, leaving=[FAILED_WHOLE])
             self.settle(now)
 
     def drop_kept_out(self, now: float) -> None:
@@ -246,10 +243,7 @@ class TaskJob(JobState):
             return
         excludes = self.eligibility.excludes
         for index, report in list(self.outbox.unsaved.items()):
-            if any(
-                excludes(*subject_of(each.worker.id))
-                for each in (report.draws.charged(), *report.draws.counted_attempts())
-            ):
+            if any(excludes(*each) for each in subjects_of(report.source)):
                 del self.outbox.unsaved[index]
                 self.shards.reopen(report.draws)
                 self.waived.pop(index, None)
@@ -265,15 +259,15 @@ class TaskJob(JobState):
                     self.contributors.update(subject_of(shard.earliest[at].attempt.worker.id) for at in gone)
                     self.uncount(shard, gone)
                     shard.awaits_redo = True  # or their reruns would be void as well
-                self.void(shard, attempts, now)
+                self.void(shard, attempts, now, leaving=())
         for rollout in [one for own in self.outbox.unsaved_rollouts.values() for one in own.values()]:
             if excludes(rollout.worker, rollout.team or None):
                 self.outbox.drop_rollout(rollout)
                 self.outbox.must_read = True  # which reopens its shard, as for the rollouts that were saved
             else:
-                self.outbox.unsaved_rollouts[rollout.shard][rollout.rollout] = relisted(
-                    rollout, self.eligibility
-                )
+                self.outbox.unsaved_rollouts[rollout.shard][rollout.rollout] = self.relisted(rollout)
+        if out := {each for each in self.losers if is_kept_out(each, self.eligibility)}:
+            self.losers, self.outbox.must_read = self.losers - out, True  # which lists their draws anew
         names = {name for name, _ in self.eligibility.without}
         for name, team in sorted((each for each in self.contributors if each[0] in names), key=str):
             if team == ANY_TEAM or excludes(name, team):

@@ -1,64 +1,35 @@
 """Brings a job into line with what its replicas hold: when a scheduler takes it up, and after each redo."""
 
 from collections import ChainMap
-from collections.abc import Callable, Collection, Container, Mapping, Sequence
-from itertools import islice, zip_longest
-from typing import NamedTuple
+from collections.abc import Callable, Sequence
+from itertools import islice
 
 from msgspec.structs import replace
 
-from clippool.model.censoring import afresh, has_age
-from clippool.model.fleet import Subject
+from clippool.model.censoring import afresh, losses_of
 from clippool.model.provenance import (
     EVERY_ROLLOUT,
     RETRIED,
     LostDraw,
-    Source,
     unpack_ran_by,
     unpack_scores,
     unpack_seconds,
-    workers_of,
 )
 from clippool.model.rollouts import ReportedRollout
-from clippool.model.rows import Rows
 from clippool.scheduler.identities import id_of, subject_of
-from clippool.scheduler.jobs import checkpoints
-from clippool.scheduler.jobs.attempts import Attempt
+from clippool.scheduler.jobs import accounting, checkpoints
+from clippool.scheduler.jobs.attempts import Attempt, Ending
 from clippool.scheduler.jobs.closing import PASS_FAIL
 from clippool.scheduler.jobs.draws import OpenShard
-from clippool.scheduler.jobs.job import ANY_TEAM, TaskJob
-from clippool.scheduler.jobs.losses import NO_LOSSES
-from clippool.scheduler.jobs.redone import relisted
+from clippool.scheduler.jobs.job import TaskJob
+from clippool.scheduler.jobs.redone import is_kept_out
+from clippool.scheduler.jobs.saved import Saved
 from clippool.scheduler.jobs.slices import Work, each_in_slices
+from clippool.scheduler.jobs.state import ANY_TEAM, subjects_of
 from clippool.scheduler.jobs.watching import NO_WATCH, Watch, run_of
 
 MAX_RECALLED_DRAWS = 4096
 LOAD_WEIGHT = 10  # of a shard in a slice, beside its rollouts
-
-
-class Saved(NamedTuple):
-    """What the replicas hold of an open job, less what is void."""
-
-    generation: int
-    shards: Sequence[int]  # the complete ones
-    sources: Sequence[Source]  # of their reports
-    age_s: float  # by the replicas, which close the job. It leaves out the time that they were down
-    rows: Rows | None = None
-    rollouts: Mapping[int, Sequence[ReportedRollout]] = {}  # by each other shard that has any
-    checkpoints: Mapping[int, tuple[int, bytes]] = {}  # by shard, each with its version
-    checkpoints_version: int = 0
-    unsure: Sequence[tuple[int, int]] = ()  # the shard and index of each of `rollouts` that a quorum may lack
-    takes_rollouts: bool = False
-    voided_losses: Sequence[Mapping[int, Sequence[LostDraw]]] = ()  # by generation and then by shard
-    redone_shards: Sequence[Container[int]] = ()  # by redo: those that it made void as a whole
-    deadline_s: float = 0  # if it was lengthened
-    runners: Collection[Source] = ()  # of the saved rows, so a redo of one of their workers voids something
-    # The saved rollouts whose lost draws can be listed anew, as the pending lists that would change nothing.
-    stand_ins: Sequence[ReportedRollout] = ()
-    redone_in: Mapping[int, int] = {}  # by shard: the generation of the last redo that voided any of it
-    named_in: Mapping[int, int] = {}  # likewise, of the last in which the job's team named it
-    names_all_workers: bool = True  # of a report. If not, a redo finds it only by the first
-    restarted_in: int = 0  # the generation of the last redo that spared no report
 
 
 def load(job: TaskJob, saved: Saved, clock: Callable[[], float]) -> Work:
@@ -76,7 +47,9 @@ def load(job: TaskJob, saved: Saved, clock: Callable[[], float]) -> Work:
     yield from each_in_slices(
         range(len(saved.shards)), lambda at: _learn_from(job, saved, at, is_first, clock())
     )
-    yield from each_in_slices(list(saved.runners), lambda source: job.contributors.update(_subjects(source)))
+    yield from each_in_slices(
+        list(saved.runners), lambda source: job.contributors.update(subjects_of(source))
+    )
     voided = _outlasting(saved, since=0 if is_first else job.generation + 1)
     named = {index: at for index, at in saved.named_in.items() if at > job.generation}
     is_restart, shards.restarted_in, shards.redone_in = (
@@ -102,11 +75,7 @@ def load(job: TaskJob, saved: Saved, clock: Callable[[], float]) -> Work:
     yield from each_in_slices(
         [*shards.open.values(), *shards.spent.values()], lambda each: _match(job, each, clock()), weight
     )
-    yield from each_in_slices(
-        redone,
-        lambda index: _reopen(job, index, None if index in named else voided.get(index, ()), clock()),
-        weight,
-    )
+    yield from each_in_slices(redone, lambda index: _reopen(job, index, clock()), weight)
     if is_first:
         watches = {0: NO_WATCH}  # by version
         yield from each_in_slices(
@@ -142,57 +111,43 @@ def _outlasting(saved: Saved, since: int) -> dict[int, list[LostDraw]]:
     return {index: lost for index, lost in found.items() if lost}
 
 
-def _cut_short(job: TaskJob, shard: OpenShard, attempt: Attempt) -> list[LostDraw]:
-    """What a team's redo loses with a running attempt. The shard may have been named for being slow."""
-    if job.shards.restarted_in > attempt.generation:
-        return []
-    if listed := attempt.listed:
-        return [
-            *afresh(listed.lost, is_restart=False),
-            *shard.unseen(listed, "retried", job.shards.saves_singly),
-        ]
-    return shard.running_as_lost(attempt, "retried", attempt.age_s)
-
-
 def _start_afresh(job: TaskJob, index: int, generation: int, is_restart: bool, now: float) -> None:
-    """The job's team named this shard in a redo, which voids its running draws with its finished ones."""
+    """The job's team named this shard in a redo, which voids its running draws with its finished ones.
+
+    It may have been named for being slow, so those are unknown, unless the redo spared no report.
+    """
     if index not in job.shards.done and (reported := job.reported_losses.get(index)):
-        job.reported_losses[index] = [
-            (one, id) for loss, id in reported for one in afresh([loss], is_restart=is_restart)
-        ]
+        job.reported_losses[index] = afresh(reported, is_restart=is_restart)
     if shard := job.shards.get(index):
-        lost, shard.earlier_losses = shard.losses(), NO_LOSSES
-        shard.keep_losses(afresh(lost, is_restart=is_restart))
-        for attempt in [each for each in shard.live if each.generation < generation]:
-            shard.keep_losses(_cut_short(job, shard, attempt))
+        for attempt in list(shard.live):
+            if job.shards.restarted_in <= attempt.generation < generation:
+                attempt.ending = Ending("retried")
+                job.shards.stop(attempt, None, now)
+        shard.recarry(afresh(shard.losses(), is_restart=is_restart))
         shard.counted = {at: one for at, one in shard.counted.items() if one.generation >= generation}
-        job.void(
-            shard, [one for one in (*shard.valid(), *shard.recalled) if one.generation < generation], now
-        )
+        earlier = [one for one in (*shard.valid(), *shard.recalled) if one.generation < generation]
+        job.void(shard, earlier, now, leaving=())
         job.shards.note_change(shard)
         job.settle(now)
 
 
 def _relist(job: TaskJob, stand_in: ReportedRollout) -> None:
-    if (anew := relisted(stand_in, job.eligibility)) is not stand_in:
+    if (anew := job.relisted(stand_in)) is not stand_in:
         unsaved = job.outbox.unsaved_rollouts.setdefault(anew.shard, {})
         unsaved.setdefault(anew.rollout, replace(anew, generation=job.generation))
+        if reported := job.reported_losses.get(anew.shard):  # or a lifted verdict would bring the ages back
+            job.reported_losses[anew.shard] = job.standing(reported)
 
 
 def _decide(job: TaskJob, index: int, now: float) -> None:
     """Catch up with what was heard of a shard while its job was being loaded."""
     job.shards.to_revisit.remove(index)
     if shard := job.shards.get(index):
+        if (lost := job.standing(shard.carried.draws)) != shard.carried.draws:
+            shard.recarry(lost)
+            job.outbox.checkpoints.note_change(shard)
         job.shards.touched[index] = shard
         job.settle(now)
-
-
-def _subjects(source: Source) -> list[Subject]:
-    names = workers_of(source)
-    teams = () if isinstance(source, str) else source.teams
-    return [
-        (name, team or None) for name, team in zip_longest(names, teams[: len(names)], fillvalue=ANY_TEAM)
-    ]
 
 
 def _learn_range(job: TaskJob, saved: Saved) -> None:
@@ -208,12 +163,12 @@ def _learn_from(job: TaskJob, saved: Saved, at: int, is_first: bool, now: float)
     """Recover from a saved report what an earlier scheduler knew: losses, shares, speeds and lengths."""
     shard, source, rollouts = saved.shards[at], saved.sources[at], job.shards.rollouts
     if not isinstance(source, str) and source.lost and shard not in job.reported_losses:
-        job.reported_losses[shard] = [(loss, None) for loss in source.lost]
+        job.reported_losses[shard] = losses_of(source)
     if not is_first:
         return
     if not (isinstance(source, str) or saved.takes_rollouts) and source.others:
         job.shared[shard] = source
-    name, team = _subjects(source)[0]
+    name, team = subjects_of(source)[0]
     member = job.members[worker := id_of(name, None if team == ANY_TEAM else team)]
     member.taken += not job.spec.from_job
     if not (isinstance(source, str) or job.spec.from_job):
@@ -238,12 +193,12 @@ def _amend(job: TaskJob) -> None:
     for shard in waived.values():
         shard.least_generation = job.generation
         if shard.is_saved_whole:
-            job.queue_report(shard, shard.fold(job.metrics, job.slowness))
+            job.queue_report(shard, job.fold(shard))
         else:
             for rollout in list(shard.counted.values()):
                 job.queue_rollout(shard, replace(rollout, generation=job.generation))
         if job.adviser and shard.index in job.shards.done:
-            job.adviser.add(shard.index, shard.fold(job.metrics, job.slowness))
+            job.adviser.add(shard.index, job.fold(shard))
 
 
 def _save_again(job: TaskJob, saved: Saved) -> None:
@@ -276,45 +231,35 @@ def _match(job: TaskJob, shard: OpenShard, now: float) -> None:
             shard.least_generation = job.generation  # other workers' copies of them may count
         job.uncount(shard, [one.rollout for one in gone])
         attempts = list({shard.earliest[one.rollout].attempt: None for one in gone})
-        for attempt in attempts:
-            if not (attempt.is_recalled or excludes(*subject_of(attempt.worker.id))):
-                shard.keep_losses(attempt.lost.draws)
-        job.void(shard, attempts, now)
+        sound = [one for one in attempts if not (one.is_recalled or excludes(*subject_of(one.worker.id)))]
+        for attempt in [one for one in sound if one in shard.live]:
+            job.shards.stop(attempt, "retried", now)
+        job.void(shard, attempts, now, leaving=[loss for one in sound for loss in one.lost.draws])
     for rollout in sorted(saved.keys() - shard.counted.keys()):
         job.shards.recall(shard, saved[rollout])
         job.shards.touch(shard)
     job.settle(now)
 
 
-def _reopen(job: TaskJob, index: int, staying: Collection[LostDraw] | None, now: float) -> None:
-    _keep_losses(job, index, staying)
+def _reopen(job: TaskJob, index: int, now: float) -> None:
+    """A redone shard's lost draws are still lost, but for those of a worker that is kept out."""
+    job.waived.pop(index, None)
+    reported = job.reported_losses.pop(index, ())
+    if lost := [one for one in reported if not (one.lost_by and is_kept_out(one.lost_by, job.eligibility))]:
+        shard = job.shards.opened(index)
+        shard.recarry(one for one in lost if one.rollout not in shard.counted)
+        job.shards.note_change(shard)
     _keep_sound_draws(job, index)
     job.settle(now)
 
 
-def _keep_losses(job: TaskJob, index: int, staying: Collection[LostDraw] | None) -> None:
-    """A redone shard's lost draws are still lost, but for those of a worker that is kept out.
-
-    Of the censored draws whose workers are not known here, a redo of workers says which are `staying`.
-    """
-    job.waived.pop(index, None)
-    lost, excludes = job.reported_losses.pop(index, ()), job.eligibility.excludes
-    kept = {loss for loss, _ in lost if staying is None or not has_age(loss)}.union(staying or ())
-    if losses := [
-        loss for loss, id in lost if (loss in kept if id is None else not excludes(*subject_of(id)))
-    ]:
-        (shard := job.shards.opened(index)).keep_losses(losses)
-        shard.earlier_losers |= {loss: id for loss, id in lost if id}
-        job.shards.note_change(shard)
-
-
 def _recall_losses(job: TaskJob, index: int, lost: Sequence[LostDraw], now: float) -> None:
-    """As `_keep_losses`, for reports that this scheduler never saw. A checkpoint may have some of these."""
+    """As `_reopen`, for reports that this scheduler never saw. A checkpoint may have some of these."""
     shard = job.shards.opened(index)
     listed = (loss for each in shard.valid() if each.listed for loss in each.listed.lost)
     known = {loss.rollout for loss in (*shard.losses(), *listed)}
     if EVERY_ROLLOUT not in known:
-        shard.keep_losses(loss for loss in lost if loss.rollout not in known)
+        shard.carry(loss for loss in lost if loss.rollout not in known)
     job.shards.note_change(shard)
     job.settle(now)
 
@@ -323,13 +268,13 @@ def _keep_sound_draws(job: TaskJob, index: int) -> None:
     """A redo of one worker voids all of a whole report. The other workers' draws in it still count."""
     if not (source := job.shared.pop(index, None)):
         return
-    workers = [(name, None if team == ANY_TEAM else team) for name, team in _subjects(source)]
+    workers = [(name, None if team == ANY_TEAM else team) for name, team in subjects_of(source)]
     are_out = [job.eligibility.excludes(*each) for each in workers]
     if all(are_out) or not any(are_out) or (source.seconds and not source.scores):  # the last was one draw
         return
     job.shards.note_change(shard := job.shards.opened(index))
     if not (source.scores and source.seconds):  # a large job's replicas keep none, so they are unknown
-        shard.keep_losses([RETRIED])
+        shard.carry([RETRIED])
         return
     columns = unpack_scores(source.scores, job.spec.metric_names)
     rows = zip(
@@ -364,35 +309,36 @@ def _restore(
 def _take_up(job: TaskJob, index: int, checkpoint: checkpoints.Checkpoint, now: float) -> None:
     """Take up another scheduler's attempts. Their workers have a lease in which to tell of them."""
     shards, shard = job.shards, job.shards.opened(index)
-    shard.earlier_losses = NO_LOSSES  # the checkpoint also has any that were saved as pending
-    shard.keep_losses(checkpoint.losses)
+    shard.recarry(checkpoint.losses)  # it also has any that were saved as pending
     shards.touch(shard)
     if checkpoint.job_key != job.key:  # its attempts ended with their job
         for each in checkpoint.attempts:
             if not job.eligibility.excludes(*subject_of(each.worker)):
-                lost = [*each.lost, *shard.unseen(each, "retried", shards.saves_singly)]
-                shard.keep_losses([*lost, *shard.cleared_after(each, lost)])
+                shard.carry(accounting.left_by(shard, each, shards.saves_singly))
         return
     shard.next_attempt = max(shard.next_attempt, checkpoint.next_attempt)
     for rollout, saved in shard.counted.items():
         job.closing.lengths.note(index, rollout, saved.seconds)
     for each in checkpoint.attempts:
         if each.generation < shards.void_before.get(index, 0):
-            shard.keep_losses(_cut_short(job, shard, Attempt.restored(index, each, now)))
+            if not (is_restart := shards.restarted_in > each.generation):
+                shard.carry(accounting.left_by(shard, each, shards.saves_singly))
+            shard.recarry(afresh(shard.carried.draws, is_restart=is_restart))
             continue
         is_saved = all(at in shard.counted for at in range(each.first, each.end))
         if (attempt := Attempt.restored(index, each, now)).id not in shard.attempts and (
             each.lost or not is_saved
         ):
             job.members[each.worker].taken += not shard.attempts
-            shard.take_up_grant(attempt, each)
+            accounting.take_up_grant(shard, attempt, each)
             shards.start(shard, attempt)
             if is_saved:
-                shard.lose(attempt, each.lost)
                 shards.move(shard, attempt, "fall_silent")
         elif heard := shard.attempts.get(attempt.id):
-            shard.date(heard, each.began_s)
-            shard.take_up_grant(heard, each)
+            accounting.take_up_grant(shard, heard, each)
+            heard.note_beginning(each.began_s)
     shard.date_unlisted()
+    for attempt in shard.valid():
+        shards.account(shard, attempt)
     if shard.uncounted:
         shard.take_all_again(len(job.metrics))

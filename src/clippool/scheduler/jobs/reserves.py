@@ -73,4 +73,4 @@ class Reserves:
                 and each is not counted
             ]
             if copies:
-                self._job.void(shard, copies, now)
+                self._job.void(shard, copies, now, leaving=())

@@ -6,8 +6,9 @@ from collections.abc import Callable, Sequence
 from clippool.model import limits
 from clippool.model.report import Refusal
 from clippool.scheduler.jobs.job import TaskJob
-from clippool.scheduler.jobs.loading import Saved, load
+from clippool.scheduler.jobs.loading import load
 from clippool.scheduler.jobs.outbox import Read, Save
+from clippool.scheduler.jobs.saved import Saved
 from clippool.scheduler.jobs.slices import Work
 
 MAX_HOLD = 0.5  # of the deadline
@@ -41,6 +42,7 @@ def saved(job: TaskJob, step: Save, refused: Sequence[Refusal], now: float) -> N
 
 
 def read(job: TaskJob, saved: Saved, clock: Callable[[], float]) -> Work:
+    job.keep_out(saved.without)
     if job.outbox.checkpoints.is_superseded_by(saved.checkpoints_version):
         job.is_superseded = True
         return

@@ -14,7 +14,8 @@ from msgspec.structs import replace
 from clippool.model.provenance import EVERY_ROLLOUT, LossCause
 from clippool.model.rollouts import ReportedRollout
 from clippool.model.spec import Spec
-from clippool.scheduler.jobs.attempts import LIVE, OPEN_END, Attempt, Event
+from clippool.scheduler.jobs import accounting
+from clippool.scheduler.jobs.attempts import LIVE, OPEN_END, Attempt, Ending, Event
 from clippool.scheduler.jobs.checkpoints import Checkpointer
 from clippool.scheduler.jobs.deck import Deck
 from clippool.scheduler.jobs.draws import OpenShard, without
@@ -95,7 +96,7 @@ class Shards:
                     pending += [replace(each, rollout=saved.rollout) for each in saved.lost or ()]
                 else:
                     self.recall(shard, saved)
-            shard.keep_losses(pending)
+            shard.carry(pending)
             self.open[index] = shard
             if self.deck:
                 self.deck.remove(index)
@@ -140,6 +141,7 @@ class Shards:
             self.stopped[shard.index, attempt.number] = attempt.begun
         if was_live != (attempt.state in LIVE):
             self._set_live(shard, attempt, not was_live)
+            self.account(shard, attempt)
         elif was_live:
             self.live.move_to_end(attempt)
 
@@ -157,21 +159,21 @@ class Shards:
         elif attempt.record or attempt.steps < min(attempt.end, shard.most):
             shard.has_stale_gaps = True
 
-    def lose(self, shard: OpenShard, attempt: Attempt, cause: LossCause, age_s: float) -> None:
-        """Record that the attempt's running draws will give no score."""
-        if listed := attempt.listed:
-            lost = [*listed.lost, *shard.unseen(listed, "unaccounted", self.saves_singly)]
-        else:
-            lost = shard.running_as_lost(attempt, cause, age_s)
-        shard.lose(attempt, lost)
+    def account(self, shard: OpenShard, attempt: Attempt) -> None:
+        """After any change to what is known of how the attempt ended, or of what it was granted."""
+        if attempt.state == "void":
+            return
+        was_lost, attempt.lost = attempt.lost, accounting.lost_draws(shard, attempt, self.saves_singly)
+        if attempt.lost:
+            shard.losers[attempt] = None
+        if attempt.lost.draws != was_lost.draws:
+            self._checkpoints.note_change(shard)
 
     def stop(self, attempt: Attempt, cause: LossCause | None, now: float, age_s: float | None = None) -> None:
         """Stop a live attempt. Under `none`, its rollouts wait until its worker has heard and cleaned up."""
         shard = self.live[attempt]
-        if cause:
-            attempt.stopped_for = cause
-            self.lose(shard, attempt, cause, attempt.age_at(now) if age_s is None else age_s)
-            shard.lose_cleared(attempt)
+        if cause and not attempt.listed:  # or else nothing is known of what it runs
+            attempt.ending = Ending(cause, attempt.age_at(now) if age_s is None else age_s)
         self.move(shard, attempt, "stop")
         if self._runs_once:
             self.delay(shard, EVERY_ROLLOUT, now + LEASE_S + (self._spec.cleanup_s or DEFAULT_CLEANUP_S))
@@ -284,6 +286,12 @@ class Shards:
             and live == {attempt: shard for shard in self.open.values() for attempt in shard.live},
             "an attempt keeps to its range": all(a.first <= a.steps <= a.end for a, _ in attempts),
             "a live attempt has lost nothing": not any(attempt.lost for attempt in live),
+            "an ended attempt lists each draw that it was granted and has not denied": all(
+                a.lost.of(at) or at in shard.counted
+                for a, shard in attempts
+                if a.state not in LIVE and a.state != "void" and not a.record
+                for at in range(a.steps, min(a.granted_to, a.denied_from, shard.size, self.rollouts))
+            ),
             "no decided shard stays open": not any(shard.is_decided for shard in current),
             "a counted rollout keeps its draw": all(
                 shard.counted.keys() == shard.earliest.keys() - shard.uncounted for shard in shards

@@ -3,18 +3,21 @@
 import logging
 import math
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from functools import cached_property
+from itertools import zip_longest
 from random import Random
 
 from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from clippool.model import limits
+from clippool.model.censoring import has_age
 from clippool.model.errors import Invalid
+from clippool.model.fleet import Subject
 from clippool.model.folding import Folded
 from clippool.model.job import Failure
-from clippool.model.provenance import EVERY_ROLLOUT, RETRIED, LostDraw, Provenance
+from clippool.model.provenance import EVERY_ROLLOUT, RETRIED, LostDraw, Provenance, Source, workers_of
 from clippool.model.ranges import ids_in
 from clippool.model.report import why_invalid
 from clippool.model.rollouts import ReportedRollout
@@ -28,7 +31,7 @@ from clippool.scheduler.jobs.draws import OpenShard
 from clippool.scheduler.jobs.lengths import Lengths
 from clippool.scheduler.jobs.members import Member
 from clippool.scheduler.jobs.outbox import JobOutbox, ShardReport
-from clippool.scheduler.jobs.redone import relisted
+from clippool.scheduler.jobs.redone import as_they_stand
 from clippool.scheduler.jobs.retries import Retries
 from clippool.scheduler.jobs.screening import Screening
 from clippool.scheduler.jobs.shards import Shards
@@ -37,7 +40,18 @@ from clippool.scheduler.jobs.trials import Seeding, Trial
 from clippool.scheduler.messages import Eligibility, Ended, Mail, Profile
 from clippool.wire.work import MAX_BEAT_S
 
+ANY_TEAM = " "  # of a worker whose report does not say. No token has this name
+FAILED_WHOLE = LostDraw(EVERY_ROLLOUT, "error")
+
 logger = logging.getLogger(__name__)
+
+
+def subjects_of(source: Source) -> list[Subject]:
+    names = workers_of(source)
+    teams = () if isinstance(source, str) else source.teams
+    return [
+        (name, team or None) for name, team in zip_longest(names, teams[: len(names)], fillvalue=ANY_TEAM)
+    ]
 
 
 def why_unfit(spec: Spec, values: Sequence[float]) -> str | None:
@@ -70,7 +84,8 @@ class JobState:
         self.retries = Retries(spec, self.shards)
         self.seeding = Seeding(spec)
         self.waived: dict[int, OpenShard] = {}  # a seeded job's shards that were saved without their losses
-        self.reported_losses: dict[int, list[tuple[LostDraw, str | None]]] = {}  # by shard, with workers
+        self.reported_losses: dict[int, Sequence[LostDraw]] = {}  # by shard
+        self.losers: set[tuple[str, str]] = set()  # the workers whose lost draws may be saved with their ages
         self.shared: dict[int, Provenance] = {}  # of the reports that several workers ran, by shard
         self.trials: dict[str, Trial] = {}  # by worker
         self.contributors: set[tuple[str, str | None]] = set()  # the name and team of each that a report has
@@ -171,7 +186,25 @@ class JobState:
             logger.warning("job %s is no longer taken as seeded: two runs of shard %d differ", self.id, shard)
             self.outbox.to_amend, self.outbox.checkpoints.draws_differ = sorted(self.waived), True
 
-    def void(self, shard: OpenShard, attempts: Sequence[Attempt], now: float) -> None:
+    def standing(self, lost: Iterable[LostDraw]) -> tuple[LostDraw, ...]:
+        """These lost draws as they may be saved now. Every list that is saved comes from here."""
+        lost = as_they_stand(lost, self.eligibility, bool(self.generation or self.spec.without_workers))
+        self.losers.update(one.lost_by for one in lost if one.lost_by and has_age(one))
+        return lost
+
+    def relisted(self, rollout: ReportedRollout) -> ReportedRollout:
+        """The same object, if its lost draws stand as they are."""
+        is_same = not rollout.lost or (lost := self.standing(rollout.lost)) == rollout.lost
+        return rollout if is_same else replace(rollout, lost=lost)
+
+    def fold(self, shard: OpenShard) -> Folded:
+        return shard.fold(self.metrics, self.slowness, self.standing(shard.losses()))
+
+    def void(
+        self, shard: OpenShard, attempts: Sequence[Attempt], now: float, *, leaving: Iterable[LostDraw]
+    ) -> None:
+        """Their draws go, lost or not. Unless that is blind to their outcomes, they must leave some loss."""
+        shard.carry(leaving)
         for attempt in attempts:
             if attempt in self.shards.live:
                 self.shards.stop(attempt, None, now)
@@ -183,10 +216,10 @@ class JobState:
         """These counted rollouts are void. The draws that were lost before them stay lost."""
         lost = list[LostDraw]()
         for rollout in rollouts:
-            saved = relisted(shard.counted.pop(rollout), self.eligibility)
+            saved = shard.counted.pop(rollout)
             if shard.earliest[rollout].attempt.is_recalled and shard.earliest[rollout].attempt.lost:
                 lost += (replace(loss, rollout=rollout) for loss in saved.lost or ())
-        shard.keep_losses(lost)
+        shard.carry(lost)
 
     def settle(self, now: float) -> None:
         """End each event: save what it has decided, and file the other shards that it has changed.
@@ -203,8 +236,7 @@ class JobState:
                     self.blocks.note_outcome(shard.index)
                     self.save_losses(shard, shard.losses())
             elif not self.shares_shards and (others := shard.attempts_of_helpers()):
-                shard.keep_losses([RETRIED])
-                self.void(shard, others, now)
+                self.void(shard, others, now, leaving=[RETRIED])
             elif reason := self._report(shard):
                 self._reject(shard, reason, now)
 
@@ -213,7 +245,7 @@ class JobState:
         if not shard.counted or self.seeding.holds:
             return
         by_rollout = defaultdict[int, list[LostDraw]](list)
-        for loss in lost:
+        for loss in self.standing(lost):
             for rollout in range(shard.size) if loss.rollout == EVERY_ROLLOUT else [loss.rollout]:
                 by_rollout[rollout].append(loss)
         for rollout in sorted(by_rollout.keys() - shard.counted.keys()):
@@ -252,7 +284,7 @@ class JobState:
             self.outbox.note_code(info.code, info.name)
 
     def queue_rollout(self, shard: OpenShard, rollout: ReportedRollout) -> None:
-        rollout = shard.counted[rollout.rollout] = relisted(rollout, self.eligibility)
+        rollout = shard.counted[rollout.rollout] = self.relisted(rollout)
         shard.uncounted.discard(rollout.rollout)
         self.closing.lengths.note(shard.index, rollout.rollout, rollout.seconds)
         if rollout.lost and self.seeding.holds:
@@ -269,7 +301,7 @@ class JobState:
         self.shared.pop(shard.index, None)
         if folded.provenance.others:
             self.shared[shard.index] = folded.provenance
-        self.contributors.add(subject_of(shard.charged().worker.id))
+        self.contributors.update(subjects_of(folded.provenance))
         for attempt in counted:
             self._note_contributor(attempt)
         self.outbox.unsaved[shard.index] = ShardReport(
@@ -287,17 +319,17 @@ class JobState:
         if not (counted := shard.counted_attempts()):
             return "no rollout has a score"
         try:
-            folded = shard.fold(self.metrics, self.slowness)
+            folded = self.fold(shard)
         except Invalid as error:
             return str(error)
         if reason := why_unfit(self.spec, folded.values):
             return reason
         self.reported_losses.pop(shard.index, None)
         if lost := folded.provenance.lost:
-            self.reported_losses[shard.index] = shard.with_workers(lost)
+            self.reported_losses[shard.index] = lost
             if self.seeding.holds:
                 self.waived[shard.index] = shard
-                folded = shard.fold(self.metrics, self.slowness, with_losses=False)
+                folded = shard.fold(self.metrics, self.slowness, None)
         if shard.whole or shard.uncounted or shard.size != shard.most or not self.shards.saves_singly:
             self.queue_report(shard, folded)
         else:
@@ -323,11 +355,10 @@ class JobState:
         drawn = [each for each in shard.counted_attempts() if not each.is_recalled]
         if not drawn and (shard.given_up or not shard.valid()):
             shard.given_up = {EVERY_ROLLOUT}
-            self.void(shard, [each for each in shard.valid() if each.state == "finished"], now)
+            self.void(shard, [each for each in shard.valid() if each.state == "finished"], now, leaving=())
             return
         last = (drawn or shard.valid())[-1]
-        shard.keep_losses([LostDraw(EVERY_ROLLOUT, "error")])
         shard.given_up &= {EVERY_ROLLOUT}
-        self.void(shard, shard.valid(), now)
+        self.void(shard, shard.valid(), now, leaving=[FAILED_WHOLE])
         self.retries.strike(shard, last, now, is_whole=True)
         self.blame(last, reason, now)

@@ -253,7 +253,7 @@ class Stragglers:
         elif TELLING_DRAWS <= backup.steps < first.steps and self._remaining_s(backup) > self._remaining_s(
             first
         ):
-            self._shards.stop(backup, None, now)
+            self._shards.stop(backup, "preempted", now)
 
     def _share_out(self, running: Running, idle_slots: int) -> None:
         """Ask for the tails of the longest ranges, for the slots that would otherwise be idle."""

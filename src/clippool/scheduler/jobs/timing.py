@@ -11,9 +11,9 @@ from functools import partial
 from itertools import chain, islice, takewhile
 
 from clippool.model.censoring import MIN_AGE_S
-from clippool.model.provenance import EVERY_ROLLOUT, LossCause, LostDraw
-from clippool.scheduler.jobs import hangs, hearing, retries
-from clippool.scheduler.jobs.attempts import Attempt, Listed
+from clippool.model.provenance import EVERY_ROLLOUT, LossCause
+from clippool.scheduler.jobs import accounting, hangs, hearing, retries
+from clippool.scheduler.jobs.attempts import Attempt, Ending, Listed
 from clippool.scheduler.jobs.draws import OpenShard
 from clippool.scheduler.jobs.lengths import Floats
 from clippool.scheduler.jobs.slices import SLICE, Work, in_slices
@@ -194,8 +194,7 @@ class Timer:
             return
         for attempt in attempts:
             if attempt.listed:
-                self._lose_unheard(attempt, attempt.listed, fate)
-                live[attempt].lose_cleared(attempt)
+                attempt.ending = self._ending_of_unheard(attempt, attempt.listed, fate)
                 job.shards.move(live[attempt], attempt, "fall_silent")
         attempts = [each for each in attempts if not each.listed]
         blamed = self._blamed(attempts) if fate.kind == "died" else None
@@ -205,17 +204,14 @@ class Timer:
             job.blame(blamed, f"the worker was not heard from for {LEASE_S:.0f} s", now)
         for attempt in attempts:
             shard = live[attempt]
-            if fate.kind == "alive" and not attempt.is_delivered:
-                job.shards.lose(shard, attempt, "unaccounted", 0)
-            else:
+            if fate.kind != "alive" or attempt.is_delivered:
                 cause: LossCause = "crashed" if attempt is blamed or fate.kind == "alive" else "preempted"
                 began_late = attempt.state == "dealt" or attempt.starts_on_answer
                 age_s = attempt.age_at(self._watched_until(attempt, fate) - fate.round_trip_s * began_late)
-                job.shards.lose(shard, attempt, cause, age_s / job.members[fate.worker].slowness)
+                attempt.ending = Ending(cause, age_s / job.members[fate.worker].slowness)
                 job.note_failure(attempt, f"the worker was not heard from for {LEASE_S:.0f} s")
                 if fate.kind == "alive":
                     job.retries.note_death(shard, fate.worker)
-            shard.lose_cleared(attempt)
             job.shards.move(shard, attempt, "fall_silent")
         if fate.kind != "alive" and not (member := job.members[fate.worker]).draws:
             member.first_dealt_at = None  # it will vouch for nobody
@@ -250,7 +246,7 @@ class Timer:
             blamed.started = max(blamed.started, reach[blamed])
         return blamed
 
-    def _lose_unheard(self, attempt: Attempt, listed: Listed, fate: Fate) -> None:
+    def _ending_of_unheard(self, attempt: Attempt, listed: Listed, fate: Fate) -> Ending | None:
         """An earlier scheduler's attempt, of which this one never heard.
 
         If its worker was preempted, the draw after its saved ones ran until then, or for as long as that
@@ -258,18 +254,19 @@ class Timer:
         """
         job, shard = self._job, self._job.shards.live[attempt]
         dealt_at = job.outbox.checkpoints.accepted_at + listed.began_s
-        job.shards.lose(shard, attempt, "unaccounted", 0)
         until = job.watcher.heard_at(attempt.worker)
         if fate.watched_until > -math.inf:
             until = min(until, fate.watched_until)
-        if fate.kind != "preempted" or until == -math.inf or not listed.is_live or len(attempt.lost) != 1:
-            return
-        rollout = attempt.lost.draws[0].rollout
+        unseen = accounting.unseen(shard, listed, job.shards.saves_singly)
+        if fate.kind != "preempted" or until == -math.inf or not listed.is_live or len(unseen) != 1:
+            return None
+        rollout = unseen[0]
         before = [shard.counted.get(each) for each in range(listed.first, rollout)]
         seconds = [one.seconds or 0 for one in before if one and one.attempt == listed.number]
         began_at = dealt_at + sum(seconds) + listed.waited_s
         if rollout != EVERY_ROLLOUT and len(seconds) == len(before) and job.shards.saves_singly:
-            shard.lose(attempt, [LostDraw(rollout, "preempted", max(until - began_at, MIN_AGE_S))])
+            return Ending("preempted", max(until - began_at, MIN_AGE_S))
+        return None
 
     def _compare_workers(self) -> Work:
         job, running = self._job, list[Floats]()
@@ -383,5 +380,8 @@ class Timer:
     def _save_running_as_lost(self, some: Sequence[OpenShard]) -> None:
         """The saved scores of open shards count at the deadline all the same, and they are the quick ones."""
         for shard in some:
-            running = (shard.running_as_lost(each, "overdue", each.age_at(self._now)) for each in shard.live)
+            running = (
+                accounting.running_as_lost(shard, each, Ending("overdue", each.age_at(self._now)))
+                for each in shard.live
+            )
             self._job.save_losses(shard, [*shard.losses(), *chain.from_iterable(running)])
