@@ -28,6 +28,7 @@ COMMITS = {
     "0.10.0": "eccf805",
     "0.11.0": "fef226d",
     "0.12.0": "bcee228",
+    "0.13.0": "4ae64b2",
 }
 ROOT = Path(__file__).parents[2]
 

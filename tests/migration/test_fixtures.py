@@ -16,9 +16,9 @@ from tests.plain_http import Api, report
 
 pytestmark = pytest.mark.integration
 
-RELEASES = "0.4", "0.5", "0.6", "0.7", "0.8", "0.9", "0.10", "0.11", "0.12"
+RELEASES = "0.4", "0.5", "0.6", "0.7", "0.8", "0.9", "0.10", "0.11", "0.12", "0.13"
 WITH_ROLLOUTS = RELEASES[RELEASES.index("0.10") :]  # and with deletions, labels and a continuous backup
-OTHER_ESTIMATORS = {"0.10": "clippool 0.10", "0.11": "clippool 0.11", "0.12": "clippool 0.12"}
+OTHER_ESTIMATORS = {release: f"clippool {release}" for release in WITH_ROLLOUTS}
 
 
 def check_closed(cluster, promised, jobs):
