@@ -111,20 +111,22 @@ def test_a_conviction_still_holds_for_its_teams_when_the_workers_token_serves_ot
 
 class WithOneOfRed(AgentFleet):
     def join(self, slots):
-        with patch.object(
-            agents, "WorkerInfo", partial(WorkerInfo, team="red" if len(self.workers) == 4 else None)
-        ):
+        team = "red" if len(self.workers) == 1 else None
+        with patch.object(agents, "WorkerInfo", partial(WorkerInfo, team=team)):
             super().join(slots)
 
 
-def scopes_of_conviction(**spec):
-    """Of a broken shared worker, beside three sound ones and one of red, in a job of red."""
+def scopes_of_conviction(workers):
+    """Of a broken shared worker, beside one of red and sound shared ones, in a job of red."""
     random = Random(0)
-    fleet = WithOneOfRed([4] * 5, "rollout", lambda worker, *_: (float(worker and random.random() < 0.7), 1))
-    fleet.submit(owner="red", shards=700, rollouts_per_shard=1, value_range=(0, 1), **spec)
+    fleet = WithOneOfRed(
+        [4] * workers, "rollout", lambda worker, *_: (float(worker and random.random() < 0.7), 1)
+    )
+    fleet.submit(owner="red", shards=700, rollouts_per_shard=1, value_range=(0, 1))
     return {one.team for one in fleet.run().verdicts.values() if one.worker == "0"}
 
 
 @pytest.mark.slow
-def test_a_broken_shared_worker_is_convicted_for_the_team_whose_job_showed_it():
-    assert "@red" in scopes_of_conviction()
+@pytest.mark.parametrize("workers", [4, 5, 9])
+def test_a_broken_shared_worker_is_convicted_for_the_team_whose_job_showed_it_and_then_for_all(workers):
+    assert scopes_of_conviction(workers) == {"@red", None}

@@ -73,6 +73,7 @@ class CrossCheck:
     moved_at: float  # when a replay was last dealt or heard of
     may_hand_on: bool = True  # to a check of one of its controls. Such a check may not
     suspicion: float = 0  # the log odds against the suspect from its counted draws. They never convict
+    is_wide: bool = False  # it follows a local conviction, with controls that serve all the suspect's teams
     odds: float = 1  # what the decided pairs have won
     odd_control: Worker | None = None  # the pairs with this one have won it all, so it is the likelier fault
     pairs: list[Pair] = field(default_factory=list)

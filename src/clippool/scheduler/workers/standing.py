@@ -43,6 +43,7 @@ class Standings:
         self._verdicts: dict[str, Verdict] = {}  # by the worker's id, as is `to_store`
         self._convicted_elsewhere = frozenset[Subject]()  # for some teams, by other tasks
         self._aliases: dict[str, dict[str, None]] = {}  # by the worker's id
+        self.to_widen: dict[str, Verdict] = {}  # by alias: local convictions that await a cross-check
 
     def set_verdicts(self, holding: Iterable[Verdict], now: float) -> None:
         """Every verdict that holds. Another task's team may only happen to use the name of a worker here."""
@@ -59,12 +60,15 @@ class Standings:
 
     def _set(self, id: str, verdict: Verdict | None, now: float) -> None:
         self.probation.end(id)
+        self.to_widen.pop(id, None)
         if verdict is None:
             del self._verdicts[id]
             return
         self._verdicts[self._noted(verdict.worker, verdict.team)] = verdict
         if verdict.kind == "convicted" and verdict.task == self._task:  # no other task shows the fault
             self.probation.begin(verdict, now)
+            if is_local(verdict.team):
+                self.to_widen[id] = verdict
 
     def _noted(self, name: str, scope: str | None) -> str:
         """The worker's id or alias for this scope."""
@@ -152,7 +156,8 @@ class Standings:
         """A test tells only who differs, so it never quarantines half of the workers that a job invites."""
         fleet = self._fleet
         live = sum(bool(one.info and invited.admits(one.info)) for one in fleet.live.values())
-        if 2 * (fleet.count(self.less_convicts(invited)).workers - 1) > live:
+        left = fleet.count(self.less_convicts(invited)).workers - (not self.is_out(id, invited.owner))
+        if 2 * left > live:
             name, team = subject_of(id)
             verdict = Verdict(
                 worker=name,

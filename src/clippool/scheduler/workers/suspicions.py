@@ -6,11 +6,13 @@ were not convicted. Those therefore cost at most `BUDGET` in the long run, whate
 
 A suspect is *likely broken* once its suspicion and its check together have odds that hardly any sound fleet
 of this size would show. Jobs then wait for the check. Until then it runs few pairs at once, to waste few.
+
+A local conviction starts a *wide* check, whose controls may all convict the worker for every team it serves.
 """
 
 import math
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
 from random import Random
@@ -20,7 +22,9 @@ import numpy as np
 from msgspec.structs import replace
 
 from clippool.model.fleet import Evidence
+from clippool.model.scopes import may_testify, team_in
 from clippool.model.spec import Spec, key_of
+from clippool.scheduler.identities import id_of
 from clippool.scheduler.jobs.attempts import OPEN_END
 from clippool.scheduler.jobs.dealing import Dealt
 from clippool.scheduler.jobs.hearing import declared_scores
@@ -29,7 +33,7 @@ from clippool.scheduler.messages import FIRST_REPLAY, LEASE_S, MIN_WORKERS, SHIF
 from clippool.scheduler.tickets import order_for
 from clippool.scheduler.workers.crosschecks import MAX_OPEN, ODDS, CrossCheck, Pair, Scores
 from clippool.scheduler.workers.fleet import Fleet, Worker
-from clippool.scheduler.workers.reputation import LIMIT, TILTS
+from clippool.scheduler.workers.reputation import LIMIT, SIGNS, TILTS
 from clippool.scheduler.workers.standing import MAX_EVIDENCE_SHARDS, Standings
 from clippool.wire.work import MAX_BEAT_S, Assignment, News, Order, WorkerInfo
 
@@ -155,6 +159,7 @@ class Suspicions:
         for id, alarm in sorted(self._alarms.items(), key=lambda item: -item[1].level):
             if alarm.job in self._jobs:
                 self._begin(id, self._alarms.pop(id), now)
+        self._widen(now)
         self._list_likely_broken(now)
         self._stopping = [(job, until) for job, until in self._stopping if now < until]
         self._count_toward_limits(now)
@@ -183,6 +188,27 @@ class Suspicions:
         packed = logs.astype(np.float32).tobytes()
         return check.job, Screened(check.group, check.metric, 0, [check.suspect.id], packed)
 
+    def _widen(self, now: float) -> None:
+        """A conviction waits here until the worker and enough controls are live.
+
+        It gives the check no head start, or one team's workers could make all teams' jobs wait.
+        """
+        for alias, verdict in list(self._standings.to_widen.items()):
+            worker = self._fleet.live.get(id_of(verdict.worker, team_in(verdict.team)))
+            job = self._jobs.get(verdict.exhibit.job) if verdict.exhibit else None
+            if not (worker and worker.is_sound and job and verdict.exhibit and SIGNS[verdict.bet]):
+                continue
+            if worker.verdict or worker.id in self.checks or job.params_digest != verdict.exhibit.params:
+                continue
+            group, shards = job.group_names.index(verdict.group), verdict.exhibit.shards
+            alarm = _Alarm(self._level_after(self._debt), SIGNS[verdict.bet], job.id, group, verdict.metric)
+            check = _check_of(worker, job, alarm, shards, now)
+            check.is_wide, check.may_hand_on = True, False
+            able = (other for other, _ in self._fleet.able(job.invited) if other is not worker)
+            if sum(self._is_trusted(check, other) for other in able) >= MIN_WORKERS - 1:
+                self.checks[worker.id] = check
+                del self._standings.to_widen[alias]
+
     def _begin(self, id: str, alarm: _Alarm, now: float) -> None:
         """At most a third of a job's workers are suspects, so that the rest can be their controls."""
         worker, job = self._fleet.live.get(id), self._jobs[alarm.job]
@@ -192,24 +218,18 @@ class Suspicions:
         if has_controls and alarm.level > self._level:
             own = np.flatnonzero(job.spec.group_index() == alarm.group)
             shards = own[self._random.sample(range(len(own)), min(len(own), MAX_EVIDENCE_SHARDS))].tolist()
-            rollouts = 1 if worker.info.form == "rollout" else SHARD_FUNCTION_ROLLOUTS
-            rollouts = min(rollouts, job.shards.rollouts)
-            self.checks[id] = CrossCheck(
-                worker,
-                job.id,
-                alarm.group,
-                alarm.metric,
-                alarm.sign,
-                shards,
-                rollouts,
-                now,
-                alarm.level < math.inf,
-                alarm.level,
-            )
+            self.checks[id] = _check_of(worker, job, alarm, shards, now)
 
-    def _is_trusted(self, owner: str | None, worker: Worker) -> bool:
+    def _is_out(self, check: CrossCheck, worker: Worker) -> bool:
+        if check.is_wide and worker is check.suspect:
+            return bool(worker.verdict)
+        return self._standings.is_out(worker.id, job.owner if (job := self._jobs[check.job]) else None)
+
+    def _is_trusted(self, check: CrossCheck, worker: Worker) -> bool:
+        if check.is_wide and not may_testify(worker.team, check.suspect.team):
+            return False
         is_in_doubt = worker.is_suspect or worker.is_too_fast or worker.id in self.checks
-        return not (is_in_doubt or self._standings.is_out(worker.id, owner))
+        return not (is_in_doubt or self._is_out(check, worker))
 
     def _judge(self, check: CrossCheck, now: float) -> None:
         worker, job, reputation = check.suspect, self._jobs[check.job], self._standings.reputation
@@ -218,17 +238,17 @@ class Suspicions:
         needed = min(ODDS, LIMIT / max(reputation.evidence(worker.id), 1))
         standings, owner = self._standings, job.owner if job else None
         is_over, bet = check.finding(
-            partial(self._is_trusted, owner), needed, min(self._prior(check), MAX_PRIOR)
+            partial(self._is_trusted, check), needed, min(self._prior(check), MAX_PRIOR)
         )
         self._standings.checked[worker.id] = check.odds
-        if job and bet is not None and not standings.is_out(worker.id, owner):
+        if job and bet is not None and not self._is_out(check, worker):
             tilt = TILTS.tolist().index(check.sign * PROBATION_TILTS[bet])
             evidence = Evidence(job.id, job.params_digest, tuple(check.shards), ())
             group = job.group_names[check.group]
             witnesses = standings.witnesses(job.invited, (one.id for one in check.controls))
-            accused = standings.accused(worker.id, witnesses, owner)
+            accused = worker.id if check.is_wide else standings.accused(worker.id, witnesses, owner)
             standings.convict(accused, check.metric, tilt, group, evidence, job.invited, now)
-        is_out = standings.is_out(worker.id, owner)
+        is_out = self._is_out(check, worker)
         has_gone = is_out or worker.id not in self._fleet.live or not worker.is_sound
         if is_over or has_gone or now - check.moved_at > STALLED_S:
             del self.checks[worker.id], self._standings.checked[worker.id]
@@ -260,7 +280,7 @@ class Suspicions:
         elif self._wanting and worker.is_sound and not worker.verdict:
             for check in list(self._wanting):
                 job = self._jobs[check.job]
-                is_fit = job and self._may_run(job, info) and self._is_trusted(job.owner, worker)
+                is_fit = job and self._may_run(job, info) and self._is_trusted(check, worker)
                 if job and is_fit and (pair := check.deal_control(worker)):
                     return self._assign(check, pair, job, worker.id, info, now)
                 if not check.unpaired:
@@ -296,6 +316,12 @@ class Suspicions:
         self._count_toward_limits(now)
         check.end_replay(replay.pair, worker, _scores_of(news, job, check) if job else None, now)
         return order_for(news, None) if news.state == "running" else None
+
+
+def _check_of(worker: Worker, job: TaskJob, alarm: _Alarm, shards: Sequence[int], now: float) -> CrossCheck:
+    rollouts = 1 if worker.info and worker.info.form == "rollout" else SHARD_FUNCTION_ROLLOUTS
+    what = job.id, alarm.group, alarm.metric, alarm.sign, shards, min(rollouts, job.shards.rollouts)
+    return CrossCheck(worker, *what, now, alarm.level < math.inf, alarm.level)
 
 
 def _is_limited(job: TaskJob) -> bool:
