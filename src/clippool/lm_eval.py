@@ -11,7 +11,8 @@ from lm_eval.evaluator_utils import get_sample_size
 from lm_eval.tasks import TaskManager
 
 from clippool.model.errors import Invalid
-from clippool.model.shard import Preparing, Shard
+from clippool.model.preparing import Preparing
+from clippool.model.shard import Shard
 
 DEFAULT_DEADLINE_S = 7 * 86_400
 FEWSHOT_SEED = 1234

@@ -95,6 +95,28 @@ def test_no_rollout_waits_while_its_task_loads():
     asyncio.run(scenario())
 
 
+def test_a_load_that_hangs_is_begun_again_for_the_next_job(monkeypatch):
+    def make():
+        if not is_begun.is_set():
+            is_begun.set()
+            is_over.wait()
+        return task_with()
+
+    async def scenario():
+        try:
+            with pytest.raises(clippool.RetryLater):
+                await function(clippool.Rollout("cancelled", 0, 0, None, 0, params))
+            await asyncio.to_thread(is_begun.wait)
+            assert await asyncio.wait_for(once_ready(function, params=params), 30) == {"grader": 1}
+        finally:
+            is_over.set()
+
+    monkeypatch.setattr("clippool.model.preparing.FIRST_PATIENCE_S", 0)
+    params, is_begun, is_over = planned(task_with).spec(MODEL)["params"], threading.Event(), threading.Event()
+    function = clippool.inspect.RolloutFunction(make, **options())
+    asyncio.run(scenario())
+
+
 def test_a_task_that_cannot_load_tells_its_job():
     params = planned(task_with).spec(MODEL)["params"]
     with pytest.raises(ZeroDivisionError):

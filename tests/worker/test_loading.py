@@ -1,32 +1,40 @@
-"""An open bug of workers. The task's process imports its function from this file."""
+"""A load belongs to no attempt, so it needs a limit of its own."""
 
-import threading
+import asyncio
 
 import pytest
 
-from clippool.model.shard import Preparing
+from clippool.model.preparing import FIRST_PATIENCE_S, Patience
+from clippool.scheduler.jobs.members import Member
 from tests.worker.test_slots import in_the_repository, with_slot  # noqa: F401
 
 
-class Hanging(Preparing):
-    def is_ready(self, params):
-        return params == "sound"
-
-    def prepare(self, params):
-        threading.Event().wait()
-
-    def __call__(self, shard):
-        return [1]
-
-
-run = Hanging()
-
-
 @pytest.mark.integration
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a load is no attempt, so nothing stops it")
-def test_a_load_that_hangs_does_not_outlast_its_job():
+@pytest.mark.parametrize("load", ["hangs", "is deaf"])
+def test_a_load_that_hangs_does_not_outlast_its_job(load):
     async def scenario(slot, run):
-        await slot.stop(await slot.start("hangs"))
-        assert (await run("sound")).record
+        assert (await run(load)).retry_s
+        async with asyncio.timeout(45):
+            while not (await slot.outcome(id := await slot.start("sound", job="next"))).record:
+                pass
+        assert (await slot.outcome(id)).record == (await run("sound")).record
 
-    with_slot(f"{__name__}:run", scenario)
+    with_slot("tests.worker.hanging:run", scenario)
+
+
+def test_a_load_goes_on_while_its_job_asks_and_each_one_that_is_given_up_doubles_the_wait():
+    now = 0
+    patience = Patience(lambda: now)
+    patience.note_start("slow")
+    member = Member()
+    for now in range(3600):
+        assert not patience.has_run_out("other")
+        if now >= member.rest_until:
+            assert not patience.has_run_out("slow")
+            member.rest(now)
+    for wait_s in FIRST_PATIENCE_S, 2 * FIRST_PATIENCE_S:
+        patience.note_start("gone")
+        now += wait_s - 1
+        assert not patience.has_run_out("other")
+        now += 1
+        assert patience.has_run_out("other")

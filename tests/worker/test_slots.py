@@ -40,9 +40,9 @@ class Slot:
                     self.running.result()
         return value
 
-    async def start(self, params, metrics=(), rollouts=2, **more):
+    async def start(self, params, metrics=(), rollouts=2, job="j", **more):
         await self.until(lambda: self.free)
-        given = Assignment("j", 0, 0, "ticket", 1, rollouts, Raw(encode(params)), 1, None, metrics, **more)
+        given = Assignment(job, 0, 0, "ticket", 1, rollouts, Raw(encode(params)), 1, None, metrics, **more)
         self.free -= 1
         self.runner.obey(Start(id := next(self._ids), self._task, given))
         return id

@@ -3,7 +3,7 @@
 import asyncio
 import json
 from collections.abc import Callable, Sequence
-from functools import cached_property, partial
+from functools import partial
 from typing import Any, ClassVar, Self
 
 from inspect_ai import Task
@@ -20,8 +20,9 @@ from clippool.inspect.making import ANY_MODEL, Maker, MakeTask
 from clippool.inspect.plan import DIFFERENCES, NO_SELECTION, Plan
 from clippool.inspect.submitting import sweep
 from clippool.model.errors import Invalid, RetryLater
+from clippool.model.preparing import PREPARING_RETRY_S, Patience, Preparing
 from clippool.model.scores import Score
-from clippool.model.shard import PREPARING_RETRY_S, Preparing, Rollout, Shard, rollout
+from clippool.model.shard import Rollout, Shard, rollout
 
 BUSY_RETRY_S = 5
 _HIDES_DRAWS = "would hide lost draws. The job's max_attempts retries a rollout"
@@ -53,10 +54,17 @@ class _Suite(Preparing):
         self.options: dict[str, Any] = {"display": "none", "fail_on_error": False} | options | {"model": None}
         self._of_making = self.options.copy()
         self.options.pop("task_args", None)
+        self._tasks: dict[str, tuple[Maker, Plan]] = {}  # `cached_property` would wait for a load that hangs
 
-    @cached_property
+    @property
     def tasks(self) -> dict[str, tuple[Maker, Plan]]:
         """By name. No plan depends on the model."""
+        if not self._tasks:
+            made = self._made()
+            self._tasks = self._tasks or made
+        return self._tasks
+
+    def _made(self) -> dict[str, tuple[Maker, Plan]]:
         found = {}
         for make in self._makers:
             task = (maker := Maker(make, self._of_making)).task
@@ -66,7 +74,7 @@ class _Suite(Preparing):
         return found
 
     def is_ready(self, params: dict[str, Any]) -> bool:
-        return "tasks" in vars(self) and self._named(params.get("task"))[0].has(_model_key(params))
+        return bool(self._tasks) and self._named(params.get("task"))[0].has(_model_key(params))
 
     def prepare(self, params: dict[str, Any]) -> None:
         self.plan_of(params)
@@ -150,6 +158,7 @@ class _Rollouts(_Suite):
             raise Invalid(f"retry_on_error {_HIDES_DRAWS}")
         self._feeder = Feeder(self.options | NO_SELECTION)
         self._preparing: asyncio.Future[None] | None = None
+        self._patience = Patience()
         self._errors: dict[str, Exception] = {}  # of preparing, by job, until a rollout has raised it
         self._running = 0
 
@@ -163,13 +172,18 @@ class _Rollouts(_Suite):
 
     @rollout
     async def run(self, one: Rollout) -> Scores:
-        if (other := _Rollouts._current) and other is not self and other._is_busy:
+        if (other := _Rollouts._current) and other._preparing and other._patience.has_run_out(one.job):
+            other._preparing.cancel()  # its thread cannot be stopped, and is left behind
+            other._preparing = None
+        if other and other is not self and other._is_busy:
             raise RetryLater(BUSY_RETRY_S)
         _Rollouts._current = self
         if error := self._errors.pop(one.job, None):
             raise error
         if not self.is_ready(one.params):  # a wait would count toward the rollout's time limit
-            self._preparing = self._preparing or asyncio.create_task(self._prepare_for(one))
+            if not self._preparing:
+                self._patience.note_start(one.job)
+                self._preparing = asyncio.create_task(self._prepare_for(one))
             raise RetryLater(PREPARING_RETRY_S)
         self._running += 1
         try:
@@ -182,6 +196,7 @@ class _Rollouts(_Suite):
             await asyncio.to_thread(self.prepare, one.params)
         except Exception as error:
             self._errors[one.job] = error
+        self._patience.note_end()
         self._preparing = None
 
     async def _run(self, one: Rollout) -> Scores:

@@ -29,3 +29,4 @@ MAX_WAIT_S = 60
 MAX_WANTED_SHARDS = 10_000  # in one answer
 MAX_PAGE_JOBS = 500
 MAX_FAILURE_CHARS = 1000
+MAX_REST_S = 60.0  # for which a job deals nothing to a worker that keeps handing its attempts back

@@ -3,7 +3,6 @@
 import functools
 import inspect
 import os
-from abc import ABC, abstractmethod
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any, TypeVar, cast
@@ -11,8 +10,6 @@ from typing import Any, TypeVar, cast
 from clippool.model.uri import checked_uri
 
 Function = TypeVar("Function", bound=Callable[..., Any])
-
-PREPARING_RETRY_S = 1
 
 _MARK = "__clippool_rollout__"
 
@@ -49,16 +46,6 @@ class Rollout:
     def set_uri(self, uri: str | os.PathLike[str] | None) -> None:
         """Say where this run's transcript is. The last one given is saved with the scores."""
         object.__setattr__(self, "uri", checked_uri(uri))
-
-
-class Preparing(ABC):
-    """A shard function that has something to load first, which a worker does outside any draw."""
-
-    @abstractmethod
-    def is_ready(self, params: Any) -> bool: ...
-
-    @abstractmethod
-    def prepare(self, params: Any) -> None: ...
 
 
 def rollout(function: Function) -> Function:

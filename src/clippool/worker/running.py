@@ -5,6 +5,7 @@ import contextlib
 import ctypes
 import inspect
 import json
+import os
 import queue
 import signal
 import threading
@@ -14,8 +15,9 @@ from functools import lru_cache, partial
 from typing import Any
 
 from clippool.model.errors import Invalid, RetryLater
+from clippool.model.preparing import PREPARING_RETRY_S, Patience, Preparing
 from clippool.model.scores import check_not_a_frame
-from clippool.model.shard import PREPARING_RETRY_S, Preparing, Rollout, Shard, is_rollout_function
+from clippool.model.shard import Rollout, Shard, is_rollout_function
 from clippool.worker.commands import Form, Outcome, Progress, Start
 from clippool.worker.cursor import Cursor
 from clippool.worker.scoring import failure_of, log_error, scores_of
@@ -43,13 +45,13 @@ class Run:
         self, start: Start, function: Callable[[Any], Any], send: Callable[[Progress], None]
     ) -> None:
         self.function, self.form, self.cleanup_s = function, form_of(function), start.cleanup_s
-        self._given, self._send = start.assignment, send
+        self.job, self._given, self._send = start.assignment.job, start.assignment, send
         self.params = (_shared_params if self.form == "rollout" else json.loads)(bytes(self._given.params))
         self._given.params = type(self._given.params)()
         self.cursor = Cursor(start, self.form, time.monotonic())
         self._rollout: Rollout | None = None  # that a rollout function is running
         self.lock = threading.RLock()
-        self.is_stopped = self._has_ended = False
+        self.is_stopped = self.has_ended = False
         self.interrupt: Callable[[], object] | None = None  # set while the team's code runs
         self._resume: Callable[[], object] | None = None  # set while it waits for its next rollout
 
@@ -114,7 +116,9 @@ class Run:
 
     def end(self, error: BaseException | None = None, stopped: Outcome = STOPPED) -> None:
         with self.lock:
-            self.interrupt, self._has_ended = None, True
+            if self.has_ended:
+                return
+            self.interrupt, self.has_ended = None, True
             if self.is_stopped:
                 last = self.cursor.progress(outcome=stopped)
             elif error:
@@ -128,7 +132,7 @@ class Run:
 
     def _tell(self, change: Callable[..., Progress | None], *arguments: object) -> None:
         with self.lock:
-            if not (self.is_stopped or self._has_ended) and (progress := change(*arguments)):
+            if not (self.is_stopped or self.has_ended) and (progress := change(*arguments)):
                 self._send(progress)
 
 
@@ -141,48 +145,61 @@ class OneAtATime:
         self._async = asyncio.Runner()  # one loop for all shards, as a team's shared clients expect
         self._main: asyncio.Task[Any] | None = None  # the running shard's
         self._shared_tasks: set[asyncio.Task[Any]] = set()  # that were there before it
-        self._is_preparing = self._has_just_prepared = False
+        self._loading: Run | None = None  # was handed back, and its job's load goes on
+        self._patience, self._has_just_prepared = Patience(), False
         signal.signal(STOP_SIGNAL, self._on_stop)
 
     def start(self, run: Run) -> None:
-        if self._is_preparing:
-            run.end(RetryLater(PREPARING_RETRY_S))
-        else:
+        if not (loading := self._loading):
             self._queue.put(run)
+            return
+        run.end(RetryLater(PREPARING_RETRY_S))
+        if self._patience.has_run_out(run.job):
+            if loading.is_stopped:  # and would not stop, so the worker must start another process
+                os._exit(1)
+            loading.stop()
+            self._queue.put(run)  # only for its load
 
     def _prepare_instead(self, run: Run) -> bool:
         """Never twice in a row, or two jobs that need different models would only ever load them."""
         function, may_prepare, self._has_just_prepared = run.function, not self._has_just_prepared, False
         if not (may_prepare and isinstance(function, Preparing)):
             return False
-        with _logging_errors():  # the next attempt meets it too, and tells the team
+        # The next attempt meets an error too, and tells the team.
+        with contextlib.suppress(_Stopped), _logging_errors():
             if not function.is_ready(run.params):
-                self._is_preparing = self._has_just_prepared = True
+                self._patience.note_start(run.job)
+                self._loading = run
                 self.start(run)
-                function.prepare(run.params)
-        self._is_preparing = False
-        return self._has_just_prepared
+                run.is_stopped = False  # a stop until now was for the attempt
+                self._stoppably(run, partial(function.prepare, run.params))
+                self._patience.note_end()
+        loaded, self._loading = self._loading, None
+        self._has_just_prepared = bool(loaded and not loaded.is_stopped)
+        return bool(loaded)
 
     def serve(self) -> None:
-        thread = threading.get_ident()
         while True:
             run, self._main = self._queue.get(), None
-            if self._prepare_instead(run):
+            if self._prepare_instead(run) or run.has_ended:
                 continue
             try:
-                try:
-                    self._stoppable = run
-                    run.interrupt = lambda: signal.pthread_kill(thread, STOP_SIGNAL)
-                    self._on_stop()
-                    self._run(run)
-                finally:
-                    self._stoppable = None
+                self._stoppably(run, partial(self._run, run))
             except _Stopped:
                 run.end(stopped=STOPPED if self._unwind() else SPENT)
             except (Exception, asyncio.CancelledError) as error:
                 run.end(error)
             else:
                 run.end()
+
+    def _stoppably(self, run: Run, work: Callable[[], None]) -> None:
+        try:
+            self._stoppable = run
+            run.interrupt = partial(signal.pthread_kill, threading.get_ident(), STOP_SIGNAL)
+            self._on_stop()
+            work()
+        finally:
+            self._stoppable = None
 
     def _on_stop(self, *_: object) -> None:
         if self._stoppable and self._stoppable.is_stopped:

@@ -2,8 +2,10 @@
 
 from dataclasses import dataclass, field
 
+from clippool.model.limits import MAX_REST_S
+
 RECENT_SHARDS = 4
-FIRST_REST_S, MAX_REST_S = 0.1, 60.0
+FIRST_REST_S = 0.1
 
 
 @dataclass(slots=True)

@@ -1,0 +1,50 @@
+"""What a function loads before its first draw, as a model, and when a worker gives up on that."""
+
+import time
+from abc import ABC, abstractmethod
+from collections.abc import Callable
+from typing import Any
+
+from clippool.model.limits import MAX_REST_S
+
+PREPARING_RETRY_S = 1
+FIRST_PATIENCE_S = 10.0
+
+
+class Preparing(ABC):
+    """A shard function that has something to load first, which a worker does outside any draw."""
+
+    @abstractmethod
+    def is_ready(self, params: Any) -> bool: ...
+
+    @abstractmethod
+    def prepare(self, params: Any) -> None: ...
+
+
+class Patience:
+    """Nothing tells a hung load from a slow one, so a load goes on for as long as its job asks for it.
+
+    A job asks less and less often: it may rest for as long as it has asked so far. The wait beyond that
+    doubles with each load that is given up, so that a slow one still ends among jobs that come and go.
+    """
+
+    def __init__(self, clock: Callable[[], float] = time.monotonic) -> None:
+        self._clock, self._wait_s = clock, FIRST_PATIENCE_S
+        self._job, self._started_at, self._due_at = "", 0.0, 0.0
+
+    def note_start(self, job: str) -> None:
+        self._job = job
+        self._started_at = self._due_at = self._clock()
+
+    def note_end(self) -> None:
+        self._wait_s = FIRST_PATIENCE_S
+
+    def has_run_out(self, waiting_job: str) -> bool:
+        """Call it whenever a job's attempt is handed back because of the load."""
+        now = self._clock()
+        if waiting_job == self._job:
+            self._due_at = now + min(now - self._started_at, MAX_REST_S)
+        elif now >= self._due_at + self._wait_s:
+            self._due_at, self._wait_s = now, 2 * self._wait_s
+            return True
+        return False
