@@ -26,6 +26,22 @@ def test_an_outage_costs_about_the_draws_that_were_running(function):
     assert job.closed_at and slots <= losses_of(job).total() < 1.5 * slots
 
 
+@pytest.mark.parametrize("shards", [1, 2])
+def test_an_outage_costs_a_job_of_few_long_shards_no_score(shards):
+    fleet = AgentFleet([16, 16], "rollout", lambda *_: (None, 0.01) if 3 <= fleet.now < 33 else (1.0, 1))
+    job = fleet.submit(shards=shards, rollouts_per_shard=300, deadline_s=3600)
+    fleet.run(until=600)
+    assert job.closed_at and losses_of(job).total() < 100
+    assert sum(one.values[2] for one in job.reports.values()) == 300 * shards
+
+
+def test_rollouts_that_always_fail_beside_sound_ones_are_given_up():
+    fleet = AgentFleet([16], "rollout", lambda _, __, rollout: (1.0 if rollout < 20 else None, 1))
+    job = fleet.submit(shards=1, rollouts_per_shard=40, deadline_s=3600)
+    fleet.run(until=600)
+    assert job.closed_at and job.reports[0].values[2] == 20
+
+
 def test_a_worker_that_scores_between_its_requests_to_wait_rests_only_briefly():
     random = Random(0)
     fleet = AgentFleet([1], "rollout", lambda *_: (None if random.random() < 0.2 else 1.0, 0.1))

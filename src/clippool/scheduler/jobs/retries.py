@@ -1,8 +1,9 @@
 """When and where a rollout is tried again after a failure, and when it is given up.
 
 A failure counts against its rollout. But a bad shard fails alone, so a streak of failed shards points to
-something wider: on one worker to that worker, and across the job to an outage. The workers in a streak get
-only trials, of shards that others could run. One that fails its trial too has its failures excused.
+something wider: on one worker to that worker, and across the job to an outage. A shard that has a score is
+not bad, so each of its rollouts adds to that streak. The workers in a streak get only trials, of shards that
+others could run. One that fails its trial too has its failures excused.
 """
 
 from clippool.model.provenance import EVERY_ROLLOUT
@@ -47,9 +48,8 @@ class Retries:
     def __init__(self, spec: Spec, shards: Shards) -> None:
         self.longest_wait_s = spec.deadline_s / RETRIES_PER_DEADLINE
         self._spec, self._shards = spec, shards
-        self._streak: list[
-            int
-        ] = []  # shards that have failed for the first time since the job's last success
+        self._streak: list[int] = []  # the shard of each first failure since the job's last success
+        self._failed: set[tuple[int, int]] = set()  # by shard and rollout, even if that was excused
         self._recovered_at = float("-inf")
 
     def note_success(self, member: Member, now: float) -> None:
@@ -77,9 +77,10 @@ class Retries:
             shard.given_up.add(rollout)
         else:
             self._shards.delay(shard, rollout, now + self._wait_s(len(earlier) + 1))
-        if not shard.has_failed:
+        if not shard.has_failed or (shard.counted and (shard.index, rollout) not in self._failed):
             shard.has_failed = True
             self._streak.append(shard.index)
+        self._failed.add((shard.index, rollout))
         if len(self._streak) >= STREAK or attempt.dealt_at < self._recovered_at:
             for index in (*self._streak[:STREAK], shard.index):
                 self._excuse(index)

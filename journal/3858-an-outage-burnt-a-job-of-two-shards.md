@@ -1,0 +1,13 @@
+# An outage burnt a job of two shards
+
+Seen once by an independent test of the connectors and workers, run by a model. It has no script.
+
+**How it showed.** In a job of one or two shards of 300 rollouts, an outage of 30 s lost 612 and 1,070 draws in virtual time, and rollouts were given up.
+
+**Cause.** An outage showed only when three shards failed in a row, since one bad shard fails in every rollout.
+
+**Fix.** A shard that has a score is not bad, so the first failure of each of its rollouts counts too.
+
+**What is left.** Before its first score, a job of two shards in an outage looks like one of two bad shards.
+
+**Test.** `test_an_outage_costs_a_job_of_few_long_shards_no_score`.
