@@ -81,6 +81,49 @@ def test_a_task_that_takes_its_models_as_it_is_made_gets_each_jobs_own(monkeypat
         assert of_shards(clippool.Shard("job", 0, 0, of_shards.spec(model)["params"], (0,))) == [110 + number]
 
 
+def test_what_a_task_keeps_of_one_model_does_not_serve_the_next():
+    def make():
+        async def grade(state):
+            kept.append(get_model())
+            return int(kept[0].name)
+
+        kept = []
+        return task_with(grade=grade)
+
+    function = planned(make)
+    for number in 1, 2, 1:
+        assert asyncio.run(once_ready(function, f"mockllm/{number}")) == {"grader": number}
+
+
+def test_each_new_model_is_loaded_outside_its_rollouts():
+    async def scenario():
+        for model in "mockllm/1", "mockllm/2":
+            with pytest.raises(clippool.RetryLater):
+                await function(clippool.Rollout(model, 0, 0, None, 0, function.spec(model)["params"]))
+            assert await once_ready(function, model) == {"grader": 1}
+
+    function = planned(task_with)
+    asyncio.run(scenario())
+
+
+def test_no_sample_spends_its_time_limit_waiting_for_a_connection():
+    async def act(state):
+        running.append(state)
+        most.append(len(running))
+        await asyncio.sleep(0.1)
+        running.remove(state)
+
+    def make():
+        return Task([Sample(str(n)) for n in range(6)], solver=doing(act), scorer=match(), time_limit=600)
+
+    async def scenario():
+        await asyncio.gather(*(once_ready(function, shard=shard) for shard in range(6)))
+
+    running, most, function = [], [], planned(make, max_connections=2)
+    asyncio.run(scenario())
+    assert len(most) == 6 and max(most) <= 2
+
+
 def test_no_rollout_waits_while_its_task_loads():
     async def scenario():
         loading = asyncio.create_task(function(clippool.Rollout("job", 0, 0, None, 0, params)))

@@ -57,3 +57,13 @@ def test_a_model_that_is_always_right_scores_one(client, name, start, tmp_path, 
     declared = {"rollout_timeout_s": 5, "score_on_timeout": 0} if way == "slow" else {}
     result = client.submit(name, task=task, **spec, **declared).result(120)
     assert (result.plain_mean, result.rollouts, result.redrawn) == (1, 4 if way == "chatting" else 8, {})
+
+
+def test_shards_have_one_name_only_if_they_have_the_same_documents(start, tmp_path, offline):
+    rows = ({"question": f"q{at}", "answer": "lol"} for at in range(12))
+    (tmp_path / "easy.jsonl").write_text("\n".join(map(json.dumps, rows)))
+    (tmp_path / "easy.yaml").write_text(TASK.format("easy"))
+    assert start("tests.harnesses.shard_names", **offline).wait() == 0
+    names = json.loads((tmp_path / "names.json").read_text())
+    assert names[0] == [f"easy/{at}" for at in range(12)]
+    assert len({name for some in names for name in some}) == 12 + 3 + 2

@@ -3,13 +3,17 @@
 import asyncio
 import json
 from collections.abc import Callable, Sequence
+from contextlib import AbstractAsyncContextManager, nullcontext
 from functools import partial
-from typing import Any, ClassVar, Self
+from typing import Any, ClassVar, Self, cast
 
 from inspect_ai import Task
 from inspect_ai._eval.task.images import capture_task_input_media, materialize_sample_input
+from inspect_ai._eval.task.run import create_sample_semaphore
+from inspect_ai.log import EvalConfig
 from inspect_ai.log._samples import ActiveSample
-from inspect_ai.model import GenerateConfig, get_model
+from inspect_ai.model import GenerateConfig, Model, get_model
+from inspect_ai.model._model import model_concurrency_key
 
 from clippool.formats import Rules
 from clippool.formats.readers.inspect_scores import Scores
@@ -160,6 +164,7 @@ class _Rollouts(_Suite):
         self._preparing: asyncio.Future[None] | None = None
         self._patience = Patience()
         self._errors: dict[str, Exception] = {}  # of preparing, by job, until a rollout has raised it
+        self._turns: dict[object, AbstractAsyncContextManager[Any]] = {}
         self._running = 0
 
     def spec(self, model: str, **keywords: Any) -> dict[str, Any]:
@@ -199,6 +204,17 @@ class _Rollouts(_Suite):
         self._patience.note_end()
         self._preparing = None
 
+    def _turn_for(self, params: dict[str, Any]) -> AbstractAsyncContextManager[Any]:
+        """Under a `time_limit`, start no more samples than Inspect would, or they spend it in a queue."""
+        if not (self.options.get("time_limit") or self._named(params.get("task"))[0].task.time_limit):
+            return nullcontext()
+        if (key := (params.get("task"), _model_key(params))) not in self._turns:
+            model, config = cast(Model, (task := self.task_of(params)).model), task.config
+            pool = model_concurrency_key(model.api), config.max_connections  # jobs may share connections
+            own = EvalConfig(max_samples=self.options.get("max_samples"))
+            self._turns[key] = self._turns.setdefault(pool, create_sample_semaphore(own, config, model.api))
+        return self._turns[key]
+
     async def _run(self, one: Rollout) -> Scores:
         _check_runs_singly(*self._named(one.params.get("task")))
         plan = self.plan_of(one.params)
@@ -206,7 +222,8 @@ class _Rollouts(_Suite):
         sample, numbers = plan.samples[runs[0][0]], [number for _, number in runs]
         # Inspect reads the pictures of a task's own samples, and leaves it to whoever adds one later.
         sample = await materialize_sample_input(sample, capture_task_input_media([sample]))
-        epochs, uri = await self._feeder.run(partial(self.task_of, one.params), sample, numbers, one)
+        async with self._turn_for(one.params):
+            epochs, uri = await self._feeder.run(partial(self.task_of, one.params), sample, numbers, one)
         one.set_uri(uri)
         scores, error = plan.scores(epochs) if epochs[-1].numbers else None, first_error(epochs)
         if scores is None or (plan.rules.metrics[0] not in scores and plan.is_faulty(epochs, scores)):

@@ -36,7 +36,7 @@ class _AnyModel(Model):
 
 
 class Maker:
-    """A task is made once, unless it takes hold of its model. Then it is made again for each."""
+    """A task is made once for its plan, and again for each model, since its parts may keep theirs."""
 
     def __init__(self, make: MakeTask, options: dict[str, Any]) -> None:
         self._make, self._options = make, options
@@ -47,17 +47,17 @@ class Maker:
         self._by_model: dict[str, Task] = {}
 
     def has(self, key: str) -> bool:
-        return not self._holds_model or key in self._by_model
+        return key in self._by_model
 
     def task_for(self, model: Model, key: str) -> Task:
         """`key` tells this model and its options from any other. The task's samples are not to be used."""
         if not self.has(key):
             task = self._made_with(model)
-            if _questions_of(task) != self._questions:
+            if self._holds_model and _questions_of(task) != self._questions:
                 raise Invalid(f"{task.name} has other samples for {model} than those that its spec describes")
             task.dataset = self.task.dataset  # so that only one is kept
             self._by_model[key] = task
-        return self._by_model.get(key, self.task)
+        return self._by_model[key]
 
     def _made_with(self, model: Model) -> Task:
         def make() -> Task:

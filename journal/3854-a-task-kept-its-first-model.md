@@ -1,0 +1,13 @@
+# An Inspect task kept its first model
+
+Found by an independent test of the connectors, run by a model: `harness-inspect-solver-keeps-first-model`.
+
+**How it showed.** A solver kept the model that it first resolved. Two models that score 0.8 and 0.2 both got 0.8, and the gate passed the worse.
+
+**Cause.** A worker made a task once for all models, unless it asked for its model while it was made.
+
+**Fix.** It is made again for each model, as Inspect does. Only the dataset is shared.
+
+**Cost.** A task's function runs once more for each model and set of options.
+
+**Test.** `test_what_a_task_keeps_of_one_model_does_not_serve_the_next`.
