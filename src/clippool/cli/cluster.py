@@ -437,6 +437,8 @@ def _print_summary(verb: str, summary: "Summary", as_json: bool) -> None:
             print(f"The backup was last whole at {summary.whole_at}.")
         if summary.open:
             print(f"Left out {count(len(summary.open), 'open job')}: {some(summary.open)}")
+        if summary.topped_up:
+            print(f"These jobs stay open, with what the backup has of them: {some(summary.topped_up)}")
         if summary.tokens_off:
             print(
                 f"These tokens are off, as any may have been revoked since: {some(summary.tokens_off)}. "

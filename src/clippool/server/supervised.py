@@ -19,7 +19,7 @@ import msgspec
 import numpy as np
 
 from clippool.ledger.amendments import amend_all
-from clippool.model.amendments import HELD_SHARES_FORMAT, Amendment
+from clippool.model.amendments import Amendment
 from clippool.model.cluster import BackupView
 from clippool.model.codec import to_json
 from clippool.model.errors import ClippoolError, Conflict
@@ -33,6 +33,7 @@ from clippool.reducer.jobs import owner_of, place_of
 from clippool.reducer.process import Reducer
 from clippool.server import changes
 from clippool.server.changes import ExportOpen, ListRecords, Survey
+from clippool.server.open_jobs import MergeOpen, merge_open
 from clippool.storage.archive import Item
 from clippool.storage.encoding import (
     PackedJob,
@@ -141,7 +142,18 @@ class ShowBackup(msgspec.Struct, tag="show_backup"):
         return msgspec.structs.replace(self.view, age_s=self.view.age_s + time.monotonic() - self.at)
 
 
-Request = ListJobs | Export | ExportBroken | Restore | Resume | ShowBackup | Survey | ListRecords | ExportOpen
+Request = (
+    ListJobs
+    | Export
+    | ExportBroken
+    | Restore
+    | MergeOpen
+    | Resume
+    | ShowBackup
+    | Survey
+    | ListRecords
+    | ExportOpen
+)
 # mended: the other replicas must be sent the job too. lacks: so too, and it may have lost other late reports
 Outcome = Literal["stands", "mended", "lacks", "conflicts"]
 
@@ -181,6 +193,8 @@ async def _answer(reducer: Reducer, request: Request) -> object:
             return await changes.list_records(reducer, request)
         if isinstance(request, ExportOpen):
             return await changes.export_open(reducer, request)
+        if isinstance(request, MergeOpen):
+            return await merge_open(reducer, request)
         if isinstance(request, Resume):
             return await _resume(reducer, request)
         if isinstance(request, Export):
@@ -189,7 +203,7 @@ async def _answer(reducer: Reducer, request: Request) -> object:
         if isinstance(request, ExportBroken):
             return await reducer.ports.archive.export_broken_late(request.keys, MAX_EXPORTED_BYTES)
         await reducer.amender.catch_up()  # with the deletions that the restore has just put in the ledger
-        if request.holds_shares and reducer.maps.current.known_format >= HELD_SHARES_FORMAT:
+        if request.holds_shares:
             await _hold_shares(reducer, request.jobs)
         if request.debts:
             await reducer.ports.archive.owe_late(request.debts)

@@ -23,7 +23,7 @@ from numpy.typing import NDArray
 
 from clippool.ledger.amendments import amend_all, amendments_in, read_after, read_held
 from clippool.ledger.partitions import read_map
-from clippool.model.amendments import Amendment, JobPlace
+from clippool.model.amendments import HELD_SHARES_FORMAT, Amendment, JobPlace
 from clippool.model.cluster import Node
 from clippool.model.errors import Unavailable
 from clippool.model.provenance import PROVENANCE_FORMAT, Provenance
@@ -83,6 +83,7 @@ class Summary(msgspec.Struct, dict=True):
     lacks: list[str] = []  # in words: what an outage kept out of the backup
     file: str | None = None  # in a backup: where it went
     interrupted: list[str] = []  # in a restore: they were open in the backup, and are now cancelled
+    topped_up: list[str] = []  # in a restore: open in the cluster, which now has the backup's reports of them
     whole_at: str | None = None  # a continuous backup has all that was confirmed by then
     shares_off: int = (
         0  # in a restore: jobs whose shares wait for their owners or an operator to confirm them
@@ -505,6 +506,8 @@ async def load(
     New jobs' shares are left off, unless `vouched` is given. Those of its jobs are then turned on.
     """
     holds_shares = vouched is None
+    if holds_shares and (await _cluster(operator))[1].known_format < HELD_SHARES_FORMAT:
+        jobs = _unshared(jobs, (await read_after(operator.ledger, 0))[1], summary)
     pages, turn, silent = _pages(jobs, summary), asyncio.Lock(), set[str]()
     settled = array("Q")  # the jobs that come with their late reports, or with word of their loss
     additions = list[CheckedJob]()  # one that overtook its job would decide it without its counted reports
@@ -535,6 +538,19 @@ async def load(
         await _send_debts(operator, debts_in(debts[at : at + PAGE_DEBTS]), silent)
     if summary.without_reports or summary.without_late:
         summary.excuse(take_all(Amendments(), (await read_after(operator.ledger, 0))[1]))
+
+
+def _unshared(
+    jobs: Iterator[CheckedJob | None], amended: Mapping[JobPlace, Amendment], summary: Summary
+) -> Iterator[CheckedJob | None]:
+    """The others wait for the upgrade's end, since an earlier release would turn their shares on."""
+    for job in jobs:
+        if job:
+            teams = amended.get((job.closed.accepted_ms, job.closed.key), Amendment()).teams
+            if job.closed.summary.shared_with if teams is None else teams:
+                summary.too_new += [job.closed.summary.id] * (not _is_addition(job))
+                continue
+        yield job
 
 
 def _is_addition(saved: CheckedJob) -> bool:

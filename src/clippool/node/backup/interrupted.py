@@ -18,7 +18,7 @@ from clippool.model.note import Note
 from clippool.model.provenance import LostDraw, Provenance, source_key
 from clippool.model.rollouts import AVERAGED, Layout, Packer, ReportedRollout
 from clippool.model.spec import Spec
-from clippool.node.backup import packs
+from clippool.node.backup import histories, packs
 from clippool.node.backup.packs import Piece, Standing
 from clippool.node.backup.series import OPEN, Series, path_of
 from clippool.protocol.consensus.state import State
@@ -74,10 +74,10 @@ def lacks_a_redo(pieces: list[Piece]) -> bool:
 
 
 def close_all(jobs: dict[int, list[Piece]], at_ms: int) -> Iterator[CheckedJob]:
-    """The pieces are merged as a replica would merge them."""
+    """The latest history's pieces are merged as a replica would merge them. Others add their redos."""
     state = State(lambda key: None)
-    for key, pieces in jobs.items():
-        if not (entry := entry_in(pieces)):
+    for key, every in jobs.items():
+        if not (entry := entry_in(pieces := histories.split(every)[-1])):
             continue
         job = state.merge(Copy(key, entry, [], Reports(), Note(), 0), 0)
         for redos, note in standings_in(pieces):
@@ -86,6 +86,9 @@ def close_all(jobs: dict[int, list[Piece]], at_ms: int) -> Iterator[CheckedJob]:
         sure = (one for one in pieces if one.kind == "reports" and one.redos >= least)
         for reports in (unpack_reports(one.value) for one in sure):
             state.merge(Copy(key, entry, [], reports, Note(), 0), 0)
+        done = {"", *(one.request for one in job.redos)}
+        others = {one.request: one for redos, _ in standings_in(every) for one in redos}
+        job.take_redos([one for one in others.values() if one.request not in done], 0)
         yield _close(job, entry, state.names, max(at_ms, pieces[-1].at_ms))
         state.drop(job)
         state.prune_names()

@@ -5,9 +5,13 @@ from collections.abc import Iterable, Iterator
 from typing import Literal, NamedTuple
 
 import msgspec
+import numpy as np
+from numpy.typing import NDArray
 
 from clippool.model.note import Note
-from clippool.protocol.reports.values import RedoDecision
+from clippool.protocol.reports.late import stamps_of
+from clippool.protocol.reports.names import names_of
+from clippool.protocol.reports.values import RedoDecision, Reports
 from clippool.storage.folder import verified, with_checksum
 
 PACK_BYTES = 8 * 2**20
@@ -23,10 +27,19 @@ class Piece(NamedTuple):
     key: int
     nonce: int
     kind: Literal["entry", "reports", "standing"]
-    replica: str  # its later `Standing` replaces its earlier one
+    replica: str  # its later `Standing` replaces its earlier one. In reports, a mark as in `histories`
     redos: int  # how many the job had
     at_ms: int
     value: bytes  # an `Entry` or a `Standing` as msgpack, or packed reports
+
+
+def only(reports: Reports, which: NDArray[np.bool_]) -> Reports:
+    if which.all():
+        return reports
+    rows = reports.array
+    kept = rows.view((np.void, rows.itemsize)).compress(which).tobytes()
+    stamps = stamps_of([reports])[which].tobytes()
+    return Reports(kept, names_of(rows["worker"][which], reports.names), reports.metrics, stamps)
 
 
 def pack(pieces: Iterable[Piece]) -> bytes:

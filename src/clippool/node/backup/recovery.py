@@ -13,10 +13,12 @@ from clippool.model.errors import NotFound, Unavailable
 from clippool.model.rows import Rows
 from clippool.model.spec import key_of
 from clippool.node.admin.operations import Operator
-from clippool.node.backup import backup_ledger, copying, interrupted, parts
+from clippool.node.backup import backup_ledger, copying, histories, interrupted, parts
 from clippool.node.backup.copying import Summary
+from clippool.node.backup.packs import Piece
 from clippool.node.backup.reach import reach
 from clippool.node.backup.series import CLOSED, LEDGER, MARKS, Series
+from clippool.node.backup.topping_up import top_up
 from clippool.protocol.job.outcome import iso_time
 from clippool.protocol.job.verdicts import kept_out
 from clippool.protocol.placement.layout import reducers_of
@@ -71,7 +73,8 @@ async def restore(
     await copying.load(operator, interrupted.close_all(jobs, last.at_ms), [], of_open, vouched)
     ids = {entry.id for key in jobs if (entry := entries[key])}
     summary.interrupted = sorted(ids.difference(of_open.conflicting, of_open.too_new))
-    summary.open, summary.too_new = sorted(of_open.conflicting), of_open.too_new
+    summary.too_new = of_open.too_new
+    await _top_up_all(operator, {id: jobs[key_of(id)] for id in sorted(of_open.conflicting)}, summary)
     if unsure := [
         entry.id for key in jobs if (entry := entries[key]) and interrupted.lacks_a_redo(jobs[key])
     ]:
@@ -98,6 +101,19 @@ async def restore(
         summary.lacks.append(f"what is in these objects, which are gone or damaged: {min(series.lost)}{more}")
     summary.shares_off = len(await read_held(operator.ledger))
     return summary
+
+
+async def _top_up_all(operator: Operator, jobs: dict[str, list[Piece]], summary: Summary) -> None:
+    """The series' open jobs, by the ids that the cluster has too."""
+    if not jobs:
+        return
+    now, short = await reach(operator.link, await operator.nodes()), list[str]()
+    for id, pieces in jobs.items():
+        entry = interrupted.entry_in(pieces)
+        taken = [entry and await top_up(operator, now, entry, some) for some in histories.split(pieces)]
+        (summary.open if None in taken else summary.topped_up if all(taken) else short).append(id)
+    if short:
+        summary.lacks.append(f"reports that these open jobs could not take: {', '.join(short)}")
 
 
 def resumed_id(job_id: str) -> str:

@@ -21,6 +21,7 @@ import numpy as np
 from clippool.model.errors import Unavailable
 from clippool.model.note import Note
 from clippool.node.backup import packs
+from clippool.node.backup.histories import mark_of, marks_of
 from clippool.node.backup.packs import PACK_BYTES, SPARE, Piece, Standing
 from clippool.node.backup.reach import Reach
 from clippool.node.backup.series import OPEN, Series
@@ -28,8 +29,6 @@ from clippool.node.link import Link
 from clippool.protocol.job.notes import add_up
 from clippool.protocol.placement.layout import reducers_of
 from clippool.protocol.placement.partitions import partition_of
-from clippool.protocol.reports.late import stamps_of
-from clippool.protocol.reports.names import names_of
 from clippool.protocol.reports.singles import padded
 from clippool.protocol.reports.values import Reports
 from clippool.server.changes import Change, Cursor, ExportOpen
@@ -51,20 +50,23 @@ class _Head(NamedTuple):
     size: int
     digest: int
     lasting: Note | None  # of a standing: the facts that every later one has too
+    history: frozenset[str]  # likewise, the marks of its redos
 
     @staticmethod
     def of(piece: Piece) -> "_Head":
-        lasting, sender = None, ""
+        lasting, sender, history = None, "", frozenset[str]()
         if piece.kind == "standing":
-            note, sender = msgspec.msgpack.decode(piece.value, type=Standing)[1], piece.replica
+            (redos, note), sender = msgspec.msgpack.decode(piece.value, type=Standing), piece.replica
+            history = marks_of(redos)
             lasting = Note(cancelled=note.cancelled, failed=note.failed, deadline_s=note.deadline_s)
         digest = hash((piece.key, piece.nonce, sender, piece.value))
-        return _Head(piece._replace(value=b""), len(piece.value), digest, lasting)
+        return _Head(piece._replace(value=b""), len(piece.value), digest, lasting, history)
 
     def follows(self, earlier: "_Head") -> bool:
         """False if the replica has forgotten something since that standing, as on an old disk."""
         own, theirs = self.lasting or Note(), earlier.lasting or Note()
-        return self.piece.redos >= earlier.piece.redos and add_up([own, theirs]) == own
+        has_its_redos = self.piece.redos >= earlier.piece.redos and self.history >= earlier.history
+        return has_its_redos and add_up([own, theirs]) == own
 
 
 @dataclass
@@ -92,11 +94,7 @@ class _Rows:
         self.hashes = padded(self.hashes, int(cells.max()) + 1)
         is_new = self.hashes[cells] != hashes
         self.hashes[cells] = hashes
-        if is_new.all():
-            return reports
-        kept = rows.view((np.void, rows.itemsize)).compress(is_new).tobytes()
-        stamps = stamps_of([reports])[is_new].tobytes()
-        return Reports(kept, names_of(rows["worker"][is_new], reports.names), reports.metrics, stamps)
+        return packs.only(reports, is_new)
 
 
 class OpenSaver:
@@ -157,7 +155,7 @@ class OpenSaver:
     def _miss(self, heads: list[_Head]) -> None:
         """Have these pieces saved again, unless some pack still has them."""
         present = {head.digest for head in self._heads()} if heads else ()
-        for piece, _, digest, _ in heads:
+        for piece, _, digest, *_ in heads:
             if digest in present:
                 continue
             if piece.kind != "standing":
@@ -221,7 +219,9 @@ class OpenSaver:
         for new in map(self._rows[blank[:2]].take_new, change.reports):
             if new.rows:
                 value = pack_reports(new, with_stamps=True)
-                self._unsaved.append(blank._replace(kind="reports", value=value))
+                self._unsaved.append(
+                    blank._replace(kind="reports", replica=mark_of(change.redos), value=value)
+                )
 
     def _take_standing(self, blank: Piece, standing: Standing) -> None:
         piece = blank._replace(kind="standing", value=msgspec.msgpack.encode(standing))
