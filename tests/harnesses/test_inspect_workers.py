@@ -72,7 +72,10 @@ def test_one_worker_runs_a_sweep_with_each_jobs_options_and_then_more_epochs(cli
 
 
 def first_rollout(run, attempt=0):
-    return clippool.Rollout("job", 0, 0, None, 0, run.spec(MODEL)["params"], attempt)
+    """Its model is loaded, so it is not handed back."""
+    rollout = clippool.Rollout("job", 0, 0, None, 0, run.spec(MODEL)["params"], attempt)
+    run.args[0].prepare(rollout.params)
+    return rollout
 
 
 def test_an_error_reaches_the_scheduler_and_a_rollout_can_run_twice_at_once(monkeypatch):

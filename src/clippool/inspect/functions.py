@@ -78,6 +78,7 @@ class _Suite(Preparing):
         return found
 
     def is_ready(self, params: dict[str, Any]) -> bool:
+        self._check(params.get("model_options", {}))
         return bool(self._tasks) and self._named(params.get("task"))[0].has(_model_key(params))
 
     def prepare(self, params: dict[str, Any]) -> None:
