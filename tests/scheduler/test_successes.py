@@ -42,14 +42,26 @@ def test_rollouts_that_always_fail_beside_sound_ones_are_given_up():
     assert job.closed_at and job.reports[0].values[2] == 20
 
 
-def test_a_worker_that_scores_between_its_requests_to_wait_rests_only_briefly():
-    random = Random(0)
-    fleet = AgentFleet([1], "rollout", lambda *_: (None if random.random() < 0.2 else 1.0, 0.1))
+def hand_back_for_crashes(fleet, retry_s):
     runner = fleet.workers[0].runner
-    end_rollout, later = runner._end_rollout, Outcome(error="later", retry_s=0.1)
+    end_rollout, later = runner._end_rollout, Outcome(error="later", retry_s=retry_s)
     runner._end_rollout = lambda sleeper, score: (
         end_rollout(sleeper, score) if score else runner._end(sleeper.cursor.progress(outcome=later))
     )
+
+
+def test_a_worker_that_asks_to_wait_is_tried_again_about_as_soon_as_it_asked():
+    fleet = AgentFleet([1], "rollout", lambda *_: (None if fleet.now < 200 else 1.0, 0.01))
+    hand_back_for_crashes(fleet, 1)
+    job = fleet.submit(shards=5, rollouts_per_shard=1, deadline_s=86_400)
+    fleet.run(until=600)
+    assert 200 < job.closed_at < 205
+
+
+def test_a_worker_that_scores_between_its_requests_to_wait_rests_only_briefly():
+    random = Random(0)
+    fleet = AgentFleet([1], "rollout", lambda *_: (None if random.random() < 0.2 else 1.0, 0.1))
+    hand_back_for_crashes(fleet, 0.1)
     job = fleet.submit(shards=2, rollouts_per_shard=64, deadline_s=3600)
     fleet.run(until=60)
     assert job.closed_at and not losses_of(job)

@@ -20,9 +20,13 @@ class Hanging(preparing.Preparing):
                 threading.Event().wait()
         if params == "hangs":
             threading.Event().wait()
+        if params == "raises":
+            raise OSError("no such model")
         self.loaded = params
 
     def __call__(self, shard):
+        if shard.params == "raises":
+            self.prepare(shard.params)
         return [float(self.loaded == shard.params)] * 2
 
 

@@ -22,6 +22,30 @@ def test_a_load_that_hangs_does_not_outlast_its_job(load):
     with_slot("tests.worker.hanging:run", scenario)
 
 
+@pytest.mark.integration
+def test_a_load_that_fails_tells_its_job():
+    async def scenario(slot, run):
+        async with asyncio.timeout(45):
+            while (outcome := await run("raises")).retry_s:
+                pass
+        assert "no such model" in outcome.error
+
+    with_slot("tests.worker.hanging:run", scenario)
+
+
+def test_what_is_loaded_is_kept_while_it_has_work_but_not_for_ever():
+    now = 0
+    patience = Patience(lambda: now)
+    assert not patience.is_in_use()
+    patience.note_start("job")
+    now = 4
+    patience.note_end()
+    assert patience.is_in_use()
+    for now in range(5, 100):
+        patience.note_use()
+        assert patience.is_in_use() == (now < 44)
+
+
 def test_a_load_goes_on_while_its_job_asks_and_each_one_that_is_given_up_doubles_the_wait():
     now = 0
     patience = Patience(lambda: now)

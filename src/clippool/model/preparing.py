@@ -1,5 +1,6 @@
 """What a function loads before its first draw, as a model, and when a worker gives up on that."""
 
+import math
 import time
 from abc import ABC, abstractmethod
 from collections.abc import Callable
@@ -9,6 +10,7 @@ from clippool.model.limits import MAX_REST_S
 
 PREPARING_RETRY_S = 1
 FIRST_PATIENCE_S = 10.0
+KEPT_FOR_LOADS, IDLE_S = 10, 1.0
 
 
 class Preparing(ABC):
@@ -24,20 +26,30 @@ class Preparing(ABC):
 class Patience:
     """Nothing tells a hung load from a slow one, so a load goes on for as long as its job asks for it.
 
-    A job asks less and less often: it may rest for as long as it has asked so far. The wait beyond that
+    A job that has failed here may rest for as long as it has asked so far. The wait beyond that
     doubles with each load that is given up, so that a slow one still ends among jobs that come and go.
     """
 
     def __init__(self, clock: Callable[[], float] = time.monotonic) -> None:
         self._clock, self._wait_s = clock, FIRST_PATIENCE_S
         self._job, self._started_at, self._due_at = "", 0.0, 0.0
+        self._kept_until = self._used_until = -math.inf
 
     def note_start(self, job: str) -> None:
         self._job = job
         self._started_at = self._due_at = self._clock()
 
     def note_end(self) -> None:
-        self._wait_s = FIRST_PATIENCE_S
+        now, self._wait_s = self._clock(), FIRST_PATIENCE_S
+        self._used_until = self._due_at + self._wait_s  # by then its job has asked again
+        self._kept_until = now + KEPT_FOR_LOADS * (now - self._started_at)
+
+    def note_use(self) -> None:
+        self._used_until = min(self._clock() + IDLE_S, self._kept_until)
+
+    def is_in_use(self) -> bool:
+        """Whether another load should wait, or jobs that take turns would leave time for little else."""
+        return self._clock() < self._used_until
 
     def has_run_out(self, waiting_job: str) -> bool:
         """Call it whenever a job's attempt is handed back because of the load."""

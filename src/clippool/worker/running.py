@@ -146,7 +146,8 @@ class OneAtATime:
         self._main: asyncio.Task[Any] | None = None  # the running shard's
         self._shared_tasks: set[asyncio.Task[Any]] = set()  # that were there before it
         self._loading: Run | None = None  # was handed back, and its job's load goes on
-        self._patience, self._has_just_prepared = Patience(), False
+        self._patience = Patience()
+        self._failed: set[str] = set()  # the jobs whose last load did
         signal.signal(STOP_SIGNAL, self._on_stop)
 
     def start(self, run: Run) -> None:
@@ -161,22 +162,33 @@ class OneAtATime:
             self._queue.put(run)  # only for its load
 
     def _prepare_instead(self, run: Run) -> bool:
-        """Never twice in a row, or two jobs that need different models would only ever load them."""
-        function, may_prepare, self._has_just_prepared = run.function, not self._has_just_prepared, False
-        if not (may_prepare and isinstance(function, Preparing)):
+        """Whether the attempt was handed back. After a load that failed, the next one meets the error."""
+        function = run.function
+        if not isinstance(function, Preparing) or (run.job in self._failed and not run.has_ended):
+            self._failed.discard(run.job)
             return False
-        # The next attempt meets an error too, and tells the team.
-        with contextlib.suppress(_Stopped), _logging_errors():
-            if not function.is_ready(run.params):
-                self._patience.note_start(run.job)
-                self._loading = run
-                self.start(run)
-                run.is_stopped = False  # a stop until now was for the attempt
-                self._stoppably(run, partial(function.prepare, run.params))
-                self._patience.note_end()
-        loaded, self._loading = self._loading, None
-        self._has_just_prepared = bool(loaded and not loaded.is_stopped)
-        return bool(loaded)
+        with contextlib.suppress(_Stopped):
+            try:
+                if function.is_ready(run.params):
+                    return False
+                if self._patience.is_in_use():
+                    run.end(RetryLater(PREPARING_RETRY_S))
+                else:
+                    self._load(run, function)
+            except Exception as error:
+                log_error(error)
+                if run.has_ended:
+                    self._failed.add(run.job)
+        self._loading = None
+        return run.has_ended
+
+    def _load(self, run: Run, function: Preparing) -> None:
+        self._patience.note_start(run.job)
+        self._loading = run
+        self.start(run)
+        run.is_stopped = False  # a stop until now was for the attempt
+        self._stoppably(run, partial(function.prepare, run.params))
+        self._patience.note_end()
 
     def serve(self) -> None:
         while True:
@@ -191,6 +203,7 @@ class OneAtATime:
                 run.end(error)
             else:
                 run.end()
+            self._patience.note_use()
 
     def _stoppably(self, run: Run, work: Callable[[], None]) -> None:
         try:

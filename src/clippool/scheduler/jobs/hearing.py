@@ -194,7 +194,8 @@ def _hear_end(job: JobState, shard: OpenShard, attempt: Attempt, news: News, now
     job.shards.move(shard, attempt, "fail")
     if news.retry_s is not None:  # the team's word that nothing was drawn
         job.shards.delay(shard, retries.affected(attempt), now + news.retry_s)
-        job.members[attempt.worker.id].rest(now, job.retries.longest_wait_s)
+        most_s = 2 * max(news.retry_s, 1)  # so that other workers get the first turn at it
+        job.members[attempt.worker.id].rest(now, min(most_s, job.retries.longest_wait_s))
         job.note_failure(attempt, news.error)
     elif not is_released:
         fail(
