@@ -5,6 +5,7 @@ import math
 
 import pytest
 
+from clippool.model.provenance import LostDraw, Provenance
 from clippool.model.report import packed
 from clippool.protocol.reports import crowding
 from clippool.protocol.reports.late import LateRows
@@ -92,6 +93,25 @@ def test_no_replica_keeps_what_a_full_shard_refused_and_other_shards_take_theirs
         assert await taken_over(world, without_workers=["looping"]) == {0: "first", 2: "sound"}
 
     monkeypatch.setattr(crowding, "MAX_RIVALS", 20)
+    run(scenario)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("restart_at", [None, 4])
+def test_a_closed_job_refuses_late_reports_with_long_lists_past_its_limit_in_bytes(restart_at, monkeypatch):
+    async def scenario(world):
+        await close_with_shard_0(world)
+        codes = []
+        for number in range(12):
+            if number == restart_at:
+                for node in NODES:
+                    restart(world, node)
+                await healthy(world)
+            codes += await send(world, Provenance("w", lost=(LostDraw(0, "error", number),) * 100), 1)
+        assert codes == ["closed"] * 6 + ["invalid"] * 6
+        assert await send(world, Provenance("w", lost=(LostDraw(0, "error"),)), 2) == ["closed"]
+
+    monkeypatch.setattr(crowding, "MAX_BULK_BYTES", 200_000)
     run(scenario)
 
 

@@ -1,9 +1,14 @@
-"""Single rollouts stay within a hard limit on memory, and the oldest jobs get the last of it."""
+"""Reports and rollouts stay within a hard limit on memory, and the oldest jobs get the last of it."""
 
 import asyncio
+from functools import partial
 
 import pytest
 
+from clippool.model.provenance import LostDraw, Provenance, extra_bytes
+from clippool.model.rollouts import ReportedRollout
+from clippool.protocol.ingest import memory
+from tests.reducer.staging import restart, run, until
 from tests.reducer.test_generations import scenario
 from tests.reducer.test_single_rollouts import Team, pairs
 
@@ -26,8 +31,82 @@ async def test_open_jobs_rollouts_stay_within_the_memory_for_them(world):
     answers = [await send_bulky(team, place) for place in pairs()]
     await asyncio.sleep(3)
     assert all(state.open_cells <= 2 * state.most_cells for state in states)
-    assert (answers[0], answers[-1]) == ([], ["unavailable"])
+    assert (answers[0], answers[-1]) == ([], ["invalid"])
     assert await team.send(pairs()[-1:]) == []  # with no uri, it takes only the cell that it has
+
+
+@scenario
+async def test_a_job_that_can_never_fit_says_so_at_the_next_try_and_can_then_finish(world):
+    team = await Team(world).submit()
+    limit(world, 100)
+    refused = []
+    for place in pairs():
+        if await send_bulky(team, place):
+            receipt = await team.save([ReportedRollout("job", *place, 1, uri="s3://a")])
+            assert [(one.code, one.detail) for one in receipt.refused] == [("invalid", memory.NO_ROOM)]
+            assert await team.send([place]) == []
+            refused.append(place)
+    assert refused and (await team.result()).rollout_coverage == 1
+    assert [at for at, one in (await team.rollouts()).items() if not one.uri] == refused
+
+
+@scenario
+async def test_a_schedulers_rollouts_are_saved_without_the_uris_that_can_never_fit(world):
+    team = await Team(world).submit(task="a:b")
+    limit(world, 100)
+    for place in pairs():
+        rollouts = [ReportedRollout("job", *place, 1, worker="w", uri=f"{place}" * 300)]
+        save = partial(team.ask, lambda one, own=rollouts: one.rollouts.save(own, assigned=True))
+        assert (await save()).saved or (await save()).saved
+    assert (await team.result()).rollout_coverage == 1
+
+
+def bulky(worker, number=0):
+    return Provenance(worker, lost=(LostDraw(0, "error", number),) * 1000)
+
+
+def held_bytes(team):
+    tables = (job.table for job in team.replicas())
+    return max(
+        sum(extra_bytes(one.tables.names.get(key)) for key in one.workers().tolist()) for one in tables
+    )
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    "report",
+    [
+        lambda at: ([0], bulky(f"w{at}")),
+        lambda at: ([2 * at + 1], bulky("w", at)),  # shards that a sample of every other one would miss
+        lambda at: ([0], Provenance(f"w{at}", scores=bytes(48_000))),
+    ],
+    ids=["rivals", "shards", "scores"],
+)
+def test_whole_reports_stay_within_the_memory_for_them_also_after_a_restart(report):
+    async def flood(world):
+        team = await Team(world).submit(shards=200, rollouts_per_shard=None)
+        await team.report(range(0, 200, 2))
+        for numbers in range(10), range(10, 20):
+            states = limit(world, 3000)
+            for shards, source in map(report, numbers):
+                await team.report(shards, worker=source)
+            assert 100_000 < held_bytes(team) < 2 * 64 * states[0].most_cells
+            assert await team.report([199]) == []
+            for node in world.machines:
+                restart(world, node)
+            await until(lambda: not world.waiting())
+
+    run(flood)
+
+
+@scenario
+async def test_a_redo_gives_back_the_memory_of_the_reports_that_it_voids(world):
+    team = await Team(world).submit()
+    limit(world, 3000)
+    assert [await team.report([at], worker=bulky("w", at)) for at in range(5)][-1]
+    await team.call("redo", [], ["w"])
+    await asyncio.sleep(memory.NO_ROOM_S + 1)
+    assert await team.report([0], generation=1, worker=bulky("other")) == []
 
 
 @scenario

@@ -21,6 +21,7 @@ from clippool.model.rows import report_dtype
 from clippool.protocol.consensus.fences import SendingClock
 from clippool.protocol.ingest.batch import VOTES, Batch, Routes
 from clippool.protocol.ingest.linger import MAX_GATHER_S, PAUSE_S, Linger, round_s
+from clippool.protocol.ingest.memory import NO_ROOM_S
 from clippool.protocol.ingest.tally import Part
 from clippool.protocol.messages import Ack, Forward, Nothing, Vote
 from clippool.protocol.placement.partitions import PartitionMap
@@ -105,6 +106,7 @@ class Ingest:
         self._parts: deque[tuple[Batch, Gathered]] = deque()  # of wide requests. Only the first is on its way
         self._retrying: set[Batch] = set()
         self._crowded: dict[int, bytes] = {}
+        self.without_room: dict[int, float] = {}  # by a job's key, until when. See `ingest.memory`
         self._is_gathering, self._sent_at = False, -math.inf
         self._last_batch: Batch | None = None
         self._forwarded_at: dict[str, float] = {}  # by sender
@@ -361,8 +363,8 @@ class Ingest:
             gathered.extra_bytes,
             kind[2],
         )
-        if self._crowded:
-            batch.refuse_for_full_shards(self._crowded)
+        if self._crowded or self.without_room:
+            batch.refuse_past_limits(self._crowded, self.without_room)
         self.backlog_bytes += batch.size_bytes
         if not gathered.is_forwarded:
             self.reports_received += len(batch.rows)
@@ -474,6 +476,10 @@ class Ingest:
         for batch, sent_at in list(self._window.items()):
             if self._now() - sent_at > FAILURE_TIMEOUT_S:
                 self._leave_window(batch)
+        if self.without_room:
+            self.without_room = {
+                key: until for key, until in self.without_room.items() if until > self._now()
+            }
         old = self._now() - TICK_S
         for batch in [one for one in self._batches if one.started_at < old and one not in self._retrying]:
             self._review(batch)
@@ -484,6 +490,8 @@ class Ingest:
         if batch.is_settled:
             del self._batches[batch]
             self.backlog_bytes -= batch.size_bytes
+            if batch.without_room:
+                self.without_room |= dict.fromkeys(batch.without_room, self._now() + NO_ROOM_S)
         callbacks = gathered.callbacks
         for number, refused, conflicting in batch.answers():
             if refused and not gathered.is_forwarded:

@@ -1,6 +1,7 @@
 """Tells senders which shards are full, and keeps a looping worker from outrunning that count.
 
-Late reports are counted as they are archived. So while many rivals wait for that, their answers wait too.
+Late reports are counted as they are archived. So while many rivals or long lists wait for that, their answers
+wait too.
 """
 
 import numpy as np
@@ -9,6 +10,7 @@ from clippool.protocol.consensus.state import State
 from clippool.protocol.ingest.validation import take_rows
 from clippool.protocol.messages import Ack, Append
 from clippool.protocol.reports import crowding
+from clippool.protocol.reports.bulk import bulk_of
 from clippool.protocol.reports.late import LateRows
 from clippool.protocol.reports.values import row_dtype
 from clippool.reducer.archiver import Archiver
@@ -23,11 +25,11 @@ class LateLimit:
     def __init__(self, state: State, archiver: Archiver, ports: Ports, tasks: Tasks) -> None:
         self._state, self._archiver, self._archive, self._tasks = state, archiver, ports.archive, tasks
         self._oldest: LateRows | None = None  # of the batches that waited at the last look
-        self._seen_rows = self._new_rows = self._rivals = 0
+        self._seen_rows = self._new_rows = self._rivals = self._bulk = 0
 
     def answer(self, frame: Append, reply: Reply, ack: Ack) -> None:
         """For a frame of which some rows were not counted. Call once `ack` is durable."""
-        if self._has_many_rivals(len(ack.rows)):
+        if self._has_many_rivals(len(ack.rows)) | self._has_much_bulk(frame):
             self._tasks.spawn(self._count_first(frame, reply, ack))
         else:
             self._send(frame, reply, ack)
@@ -53,11 +55,21 @@ class LateLimit:
             self._seen_rows, self._new_rows = len(places), 0
         return self._rivals >= most
 
+    def _has_much_bulk(self, frame: Append) -> bool:
+        if not (self._state.late and self._state.names.bulky):
+            return False
+        self._bulk += (bulk := crowding.late_bulk_of(frame.names))
+        return bulk > 0 and self._bulk >= UNCOUNTED_SHARE * crowding.MAX_BULK_BYTES
+
     async def _count_first(self, frame: Append, reply: Reply, ack: Ack) -> None:
+        bulk = self._bulk
         await self._archiver.archive_unless_stuck()
+        self._bulk = max(self._bulk - bulk, 0)
         self._send(frame, reply, ack)
 
     def _send(self, frame: Append, reply: Reply, ack: Ack) -> None:
         if crowded := self._archive.crowded:
-            ack.crowded = crowding.news_for(crowded, take_rows(frame, ack.rows))
+            ack.crowded = crowding.news_for(
+                crowded, take_rows(frame, ack.rows), has_bulk=any(map(bulk_of, frame.names))
+            )
         reply(ack)

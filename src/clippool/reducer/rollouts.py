@@ -84,6 +84,8 @@ class Rollouts:
             if start:
                 await asyncio.sleep(0)
             part = rollouts[start : start + MAX_JOBS]
+            if assigned and (full := self._ingest.without_room):  # a worker could not leave its `uri` out
+                part = [replace(one, uri="") if key_of(one.job) in full else one for one in part]
             await self._add_targets(targets, sorted({one.job for one in part} - targets.keys()), caller)
             for metrics, packed in _packed(part, start, targets, caller, refused).items():
                 indexes, rows, sources = zip(*packed, strict=True)

@@ -26,7 +26,8 @@ import numpy as np
 
 from clippool.model.provenance import Source
 from clippool.protocol.placement.partitions import PARTITIONS, partition_of
-from clippool.protocol.reports.crowding import full_shards
+from clippool.protocol.reports import crowding
+from clippool.protocol.reports.crowding import NO_BULK, full_shards, late_bulk_of
 from clippool.protocol.reports.late import Grouped, LateGaps, LateOfJob, LateRows, grouped, of_shards, ranked
 from clippool.protocol.reports.values import Reports
 from clippool.storage.index import MASK, Index, row_hashes
@@ -148,6 +149,7 @@ class LateReports:
         self._broken: dict[int, int] = {}  # by key, when the job closed
         self._seen = RecentlySeen()
         self.crowded: dict[int, bytes] = {}  # as in `crowding`. Replaced, never changed
+        self._bulk: dict[int, int] = {}  # by key, the `late_bulk_of` chains that have lately got some
         self._offered: set[int] = set()  # broken chains that a whole copy did not mend
         self._doubted_partitions = frozenset(() if store.intact else range(PARTITIONS))
         self._inherited = 0
@@ -457,12 +459,34 @@ class LateReports:
                 added = np.add.reduceat(hashes(group.rows, group.stamps), group.starts)
                 tags = (self.digests.get_many(group.keys) + added).tolist()
                 links = self._links(group)
+                self._count_bulk(group)
                 self._store(list(map(Record, group.keys.tolist(), group.closed_ms.tolist(), tags, links)))
             for key, one in seen.items():
                 if place := self.store.index.get(key):
                     self._seen.put(key, place, one)
-                if full := full_shards(one.shards):
+                if full := full_shards(one.shards) + NO_BULK * (
+                    self._bulk.get(key, 0) > crowding.MAX_BULK_BYTES
+                ):
                     self.crowded = self.crowded | {key: full}
+
+    def _count_bulk(self, group: Grouped) -> None:
+        """Call before its rows are stored. A record holds its own copy of each source."""
+        if not late_bulk_of(group.names.values()):
+            return
+        for key, (start, end) in zip(group.keys.tolist(), group.spans(), strict=True):
+            if more := late_bulk_of(
+                map(group.names.__getitem__, set(group.rows["worker"][start:end].tolist()))
+            ):
+                self._bulk[key] = (self._bulk.pop(key, 0) or self._stored_bulk(key)) + more
+        for key in list(self._bulk)[: -crowding.MAX_CROWDED_JOBS]:
+            del self._bulk[key]
+
+    def _stored_bulk(self, key: int) -> int:
+        """Up to a hole, if it has one."""
+        bulk, place = 0, self.store.index.get(key)
+        while place and (found := self._link(key, place)):
+            bulk, place = bulk + late_bulk_of(found[1].names.values()), found[1].previous
+        return bulk
 
     def _owe_expired(self, group: Grouped, before_ms: int) -> None:
         """They leave the group. Each is owed by itself, as it may repeat a row of a chain that is gone."""

@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter, OrderedDict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import lru_cache
@@ -20,7 +20,7 @@ from clippool.protocol.consensus.blobs import Blobs
 from clippool.protocol.job.amendments import Amendments
 from clippool.protocol.job.closed_facts import FactsCache
 from clippool.protocol.job.job import Disturbance, JobReplica, headline_column
-from clippool.protocol.job.work import LARGE_CELLS, OPENING_WORK, cells_in_use, cells_of, work_of
+from clippool.protocol.job.work import CELL_BYTES, LARGE_CELLS, OPENING_WORK, cells_in_use, cells_of, work_of
 from clippool.protocol.messages import Accept, Copy, Decide, Prepare
 from clippool.protocol.placement.partitions import partition_of
 from clippool.protocol.register import Proposal, Register
@@ -416,9 +416,16 @@ class State:
         return self.open_cells - taken + cells - job.charged_cells <= KEPT_SHARE * self.most_cells
 
     def reweigh(self, job: JobReplica) -> None:
-        """Call now and then for a changed job. It is weighed once its rows have grown by an eighth."""
-        if job.entry and self.names.has_extras and job.table.count > job.weighed_count * 9 // 8:
+        """Call now and then for a changed job. It is weighed once its rows or bulk grow by an eighth."""
+        if not (job.entry and self.names.has_extras):
+            return
+        if job.table.count > job.weighed_count * 9 // 8 or job.bulk.is_stale(job.table.generation):
             self.weigh(job)
+
+    def note_sources(self, job: JobReplica, keys: Iterable[int]) -> None:
+        """Of rows that the job has been given."""
+        for key in self.names.bulky.keys() & keys:
+            job.bulk.add(key, self.names.bulky[key])
 
     def weigh(self, job: JobReplica) -> None:
         """Count the memory that an open job takes now, if that is more than it was admitted with."""
@@ -427,6 +434,10 @@ class State:
             extra_bytes = table.row_bytes() - table.tables.dtype.itemsize
             if extra_bytes or table.has_singles:
                 cells = max(cells, cells_in_use(job.spec, table.cells, table.count, extra_bytes))
+            if job.bulk.is_stale(table.generation):
+                job.bulk.keep_only(table.workers(), table.generation)
+            if job.bulk.size_bytes:
+                cells = max(cells, cells_in_use(job.spec, table.cells) + job.bulk.size_bytes // CELL_BYTES)
             self._charge(job, entry.owner, cells)
 
     def _charge(self, job: JobReplica, owner: str | None, cells: int) -> None:
@@ -449,6 +460,8 @@ class State:
             job.take_redos(copy.redos[len(job.redos) :], now)
             self.names.add(copy.reports.names)
             job.table.merge(copy.reports, now)
+            if self.names.bulky:
+                self.note_sources(job, copy.reports.names)
             if job.table.cells > job.charged_cells:
                 self.weigh(job)
             job.table.outranked.workers.update(memoryview(copy.outranked_workers).cast("Q"))

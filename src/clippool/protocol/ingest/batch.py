@@ -6,23 +6,26 @@ since resending to a busy peer would only add to its load.
 
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
-from collections.abc import Iterator, Mapping, Sequence
-from functools import cached_property, lru_cache
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from functools import cached_property, lru_cache, partial
 from itertools import accumulate, compress, repeat
 from operator import attrgetter, mul, sub
 
 import numpy as np
+from numpy.typing import NDArray
 
 from clippool.model import limits
 from clippool.model.provenance import Source, source_key
 from clippool.model.report import Refusal, RefusalCode, packed
 from clippool.model.rows import report_dtype
 from clippool.protocol._place import split
+from clippool.protocol.ingest.memory import NO_ROOM, needs_room
 from clippool.protocol.ingest.tally import Part, Places, Votes
 from clippool.protocol.messages import Ack, Append, Forward, Reconcile, Vote
 from clippool.protocol.placement.health import PeerHealth, has_lost_quorum
 from clippool.protocol.placement.partitions import PARTITION_SHIFT, PartitionMap, Placement, majority
-from clippool.protocol.reports.crowding import FULL, Crowded, are_full
+from clippool.protocol.reports.bulk import bulk_of
+from clippool.protocol.reports.crowding import FULL, TOO_BULKY, Crowded, are_full, take_no_bulk
 from clippool.protocol.reports.names import distinct
 from clippool.protocol.reports.wellformed import malformed, why_malformed
 from clippool.protocol.timing import CALL_TIMEOUT_S, TAKEOVER_S, TICK_S
@@ -141,6 +144,7 @@ class Batch:
         self._unanswered: Sequence[int] = range(len(chunks))
         self._parts: dict[Part, None] = {}  # those that wait for votes
         self._has_news = False
+        self.without_room: set[int] = set()  # the keys of the jobs that turned its last try away as `NO_ROOM`
         self.unsent: list[Places] = [np.arange(len(self.rows))] if self._bytes else []
 
     # Sending
@@ -157,6 +161,7 @@ class Batch:
         """Route the unsent rows. Each reducer gets one frame."""
         places = self.unsent[0] if len(self.unsent) == 1 else np.sort(np.concatenate(self.unsent))
         self.unsent, self.tries, self._sent_ns = [], self.tries + 1, sent_ns
+        self.without_room.clear()
         if self.tries == 1:  # the replicas check too, but those of release 0.5.1 may still be running
             places = self._well_formed(places)
         if not len(places):
@@ -202,11 +207,24 @@ class Batch:
         self._refuse(bad, ["invalid"] * len(bad), details)
         return np.setdiff1d(places, bad, assume_unique=True)
 
-    def refuse_for_full_shards(self, crowded: Crowded) -> None:
+    def refuse_past_limits(self, crowded: Crowded, without_room: Collection[int]) -> None:
         """Call before the first try, so that no replica has what is refused."""
-        if len(full := are_full(crowded, self.rows).nonzero()[0]):
-            self._refuse(full.tolist(), ["invalid"] * len(full), [FULL] * len(full))
-            self.unsent = [np.delete(self.unsent[0], full)]
+        self._refuse_unsent(are_full(crowded, self.rows), FULL)
+        if self._has_extras:
+            self._refuse_unsent(self._are_from(bulk_of) & take_no_bulk(crowded, self.rows), TOO_BULKY)
+        if self._has_extras and without_room and not self._assigned:
+            is_needy = self._are_from(partial(needs_room, is_rollout=self._are_rollouts, is_assigned=False))
+            keys = np.fromiter(without_room, np.uint64, len(without_room))
+            self._refuse_unsent(is_needy & np.isin(self.rows["job"], keys), NO_ROOM)
+
+    def _are_from(self, test: Callable[[Source], object]) -> NDArray[np.bool_]:
+        return np.array([bool(test(one)) for one in self._names]).repeat(self._name_counts)
+
+    def _refuse_unsent(self, are_refused: NDArray[np.bool_], detail: str) -> None:
+        if are_refused.any():
+            places = self.unsent[0][are_refused[self.unsent[0]]].tolist()
+            self._refuse(places, ["invalid"] * len(places), [detail] * len(places))
+            self.unsent = [self.unsent[0][~are_refused[self.unsent[0]]]]
 
     def _appends(
         self, version: int, rows: bytes, keys: bytes, teams: bytes, runs: list[tuple[Part, int, int]]
@@ -280,6 +298,11 @@ class Batch:
             return _NO_PLACES
         if _RETRY in votes.votes:
             part.why_retried = votes.details[votes.votes.index(_RETRY)]
+            if NO_ROOM in votes.details:
+                full = [
+                    row for row, detail in zip(votes.rows, votes.details, strict=True) if detail == NO_ROOM
+                ]
+                self.without_room.update(self.rows["job"][part.places.take(full)].tolist())
         places, codes, details = (
             part.places.take(votes.rows),
             list(map(REFUSALS.get, votes.votes)),

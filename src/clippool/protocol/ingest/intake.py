@@ -55,7 +55,10 @@ def merge_frame(state: State, frame: Append, now: float, *, replaying: bool) -> 
     # A logged row was already accepted, so a seal must not stop its replay.
     version = NEVER if replaying else frame.version
     wanted = kind_of(frame.metrics, frame.assigned), int(frame.assigned), version
-    return tables.place(frame.rows, frame.workers, frame.stamp, wanted, now, frame.teams)
+    left, conflicting = tables.place(frame.rows, frame.workers, frame.stamp, wanted, now, frame.teams)
+    if state.names.bulky:
+        memory.note_bulk(state, frame, left)
+    return left, conflicting
 
 
 def take_frames(replica: Replica, frames: Sequence[Append], now: float) -> list[Ack | Nothing]:
@@ -67,7 +70,7 @@ def take_frames(replica: Replica, frames: Sequence[Append], now: float) -> list[
 
 
 def _take_within_memory(replica: Replica, frame: Append, now: float) -> Ack | Nothing:
-    if memory.is_tight(replica.state) and starts_with_rollout(frame.rows):
+    if memory.is_tight(replica.state):
         with memory.within_limit(replica, frame):
             return _take_frame(replica, frame, now)
     return _take_frame(replica, frame, now)

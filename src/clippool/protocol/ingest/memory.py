@@ -1,27 +1,40 @@
-"""Bounds the memory that single rollouts take with their `uri`s and lost draws, which no spec can foretell.
+"""Bounds the memory that reports and rollouts take with `uri`s and lost draws, which no spec can foretell.
 
 Past `State.most_cells`, a job's first rollouts wait. The memory from there to the hard limit is kept for the
 oldest jobs, as many as could finish in it, which then close and free theirs. If all shared it, all would stop
 half way. See journal/2631 and journal/2890.
+
+If even the oldest job has no room, waiting would not help. Its replicas then say `NO_ROOM`, and a reducer
+that fails to save rows for that reason refuses their next try, before any replica has it. The job can then
+finish with rows that bring nothing more.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 
 import numpy as np
 
-from clippool.model.provenance import extra_bytes, source_key
+from clippool.model.provenance import Source, extra_bytes, source_key
 from clippool.model.rollouts import Layout
-from clippool.model.rows import report_dtype
+from clippool.model.rows import Rows, report_dtype
 from clippool.protocol.consensus.replica import Replica
 from clippool.protocol.consensus.state import State
 from clippool.protocol.job.job import JobReplica
 from clippool.protocol.job.work import CELL_BYTES, cells_in_use
 from clippool.protocol.messages import Append
+from clippool.protocol.reports.bulk import BULKY_BYTES, bulk_of, unforeseen_bytes
+from clippool.protocol.reports.singles import starts_with_rollout
 
 HARD_LIMIT = 4 / 3  # times `most_cells`
 WATCHED_FROM = 1 / 4  # of `most_cells`. Below it, weighing jobs a few times a second is enough
 MOST_HELD_PER_BYTE = 5  # of a source's `extra_bytes`, as in `cells_in_use`
+NO_ROOM_S = 30.0  # for how long a reducer refuses such rows before it lets the replicas judge again
+
+NO_MEMORY = "its job's replicas have no memory for it until other jobs close"
+NO_ROOM = (
+    "its job's uris and lists of lost draws fill the memory that max_open_shards_per_reducer allows. "
+    "Send it with no uri, and with an attempt in place of lost, or have that setting raised"
+)
 
 
 def is_tight(state: State) -> bool:
@@ -30,47 +43,89 @@ def is_tight(state: State) -> bool:
     return state.open_cells + unweighed > WATCHED_FROM * state.most_cells
 
 
+def note_bulk(state: State, frame: Append, left: list[int]) -> None:
+    """The frame's rows have been taken, but for those `left`."""
+    workers = memoryview(frame.workers).cast("Q")
+    if not state.names.bulky.keys().isdisjoint(workers):
+        keys, refused = _rows_of(frame)["job"].tolist(), set(left)
+        for at, worker in enumerate(workers):
+            if worker in state.names.bulky and at not in refused:
+                state.note_sources(state.jobs[keys[at]], [worker])
+
+
+def _rows_of(frame: Append) -> Rows:
+    return np.frombuffer(frame.rows, report_dtype(len(frame.metrics) or 1))
+
+
+def needs_room(source: Source, *, is_rollout: bool, is_assigned: bool) -> bool:
+    """Whether it brings what its job's spec does not bound. A scheduler's lists of lost draws are short."""
+    if isinstance(source, str):
+        return False
+    if is_assigned:
+        return bool(source.uri)
+    return extra_bytes(source) > 0 if is_rollout else unforeseen_bytes(source) > BULKY_BYTES
+
+
 def _enlarged_by(state: State, frame: Append) -> list[JobReplica]:
-    bulky = np.array([source_key(one) for one in frame.names if extra_bytes(one)], np.uint64)
-    keys = np.frombuffer(frame.rows, report_dtype(len(frame.metrics) or 1))["job"]
-    keys = np.unique(keys[np.isin(np.frombuffer(frame.workers, np.uint64), bulky)])
-    return [job for job in map(state.jobs.get, keys.tolist()) if job and job.entry]
+    """Also by a bulky rival, since a spec bounds only the lists of one report for each shard."""
+
+    def rows_from(sources: Iterable[Source]) -> Rows:
+        keys = np.array(list(map(source_key, sources)), np.uint64)
+        return rows[np.isin(np.frombuffer(frame.workers, np.uint64), keys)]
+
+    if not (names := list(filter(extra_bytes, frame.names))):
+        return []
+    rows, is_rollout = _rows_of(frame), starts_with_rollout(frame.rows)
+    needy = rows_from(
+        one for one in names if needs_room(one, is_rollout=is_rollout, is_assigned=frame.assigned)
+    )
+    keys = set(np.unique(needy["job"]).tolist())
+    for key, shard in rows_from(filter(bulk_of, names))[["job", "shard"]].tolist():
+        if (job := state.jobs.get(key)) and job.entry and shard < job.spec.shards and job.table.has(shard):
+            keys.add(key)
+    return [job for job in map(state.jobs.get, sorted(keys)) if job and job.entry]
 
 
 def _cells_to_come(job: JobReplica) -> float:
-    """What its other rollouts will take, if they are like those so far."""
+    """What its other rows will take, if they are like those so far."""
     per_row = (job.charged_cells - cells_in_use(job.spec, job.table.cells)) / max(job.weighed_count, 1)
-    return max(per_row, 0) * max(Layout.of(job.spec).rollouts - job.weighed_count, 0)
+    rows = Layout.of(job.spec).rollouts if job.table.has_singles else job.spec.shards
+    return max(per_row, 0) * max(rows - job.weighed_count, 0)
 
 
-def _must_wait(state: State, jobs: list[JobReplica]) -> list[JobReplica]:
+def _why_shut(state: State, jobs: list[JobReplica]) -> dict[JobReplica, str]:
     if not (jobs := [job for job in jobs if not state.may_grow(job)]):
-        return []
-    free, growing = HARD_LIMIT * state.most_cells - state.open_cells, set[int]()
+        return {}
+    free, growing = (hard_limit := HARD_LIMIT * state.most_cells) - state.open_cells, set[int]()
     begun = sorted(
-        (job.entry.accepted_ms, key) for key, job in state.jobs.items() if job.entry and job.table.has_singles
+        (job.entry.accepted_ms, key)
+        for key, job in state.jobs.items()
+        if job.entry and (job.table.has_singles or job.bulk.size_bytes)
     )
     for _, key in begun if free > 0 else ():
         if (free := free - _cells_to_come(state.jobs[key])) < 0 and growing:
             break
         growing.add(key)
-    if begun and state.jobs[oldest := begun[0][1]].charged_cells < state.oldest_job_share * state.most_cells:
-        growing.add(oldest)
-    return [job for job in jobs if job.key not in growing]
+    oldest = state.jobs[begun[0][1]] if begun else None
+    if oldest and oldest.charged_cells < state.oldest_job_share * state.most_cells:
+        growing.add(oldest.key)
+    is_full = sum(state.jobs[key].charged_cells for _, key in begun) >= hard_limit  # all wait for the oldest
+    return {
+        job: NO_ROOM if is_full and job is oldest else NO_MEMORY for job in jobs if job.key not in growing
+    }
 
 
-def _shut(replica: Replica, jobs: list[JobReplica], lacks_memory: bool) -> None:
-    for job in jobs:
-        job.lacks_memory = lacks_memory
+def _shut(replica: Replica, why: dict[JobReplica, str]) -> None:
+    for job in why:
+        job.lacks_memory = why[job]
         replica.touch(job)
 
 
 @contextmanager
 def within_limit(replica: Replica, frame: Append) -> Iterator[None]:
-    """Take a frame of single rollouts inside this. The jobs that may not grow turn its rows away."""
-    waiting = _must_wait(replica.state, jobs := _enlarged_by(replica.state, frame))
-    _shut(replica, waiting, True)
+    """Take a frame inside this. The jobs that may not grow turn its rows away."""
+    _shut(replica, shut := _why_shut(replica.state, jobs := _enlarged_by(replica.state, frame)))
     yield
-    _shut(replica, waiting, False)
+    _shut(replica, dict.fromkeys(shut, ""))
     for job in jobs:
         replica.state.reweigh(job)

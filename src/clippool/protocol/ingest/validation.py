@@ -23,6 +23,7 @@ from clippool.model.spec import Spec
 from clippool.model.tokens import team_key, why_not_theirs
 from clippool.protocol.consensus.replica import Replica
 from clippool.protocol.consensus.state import column_ranges
+from clippool.protocol.ingest.memory import NO_MEMORY
 from clippool.protocol.job.closed_facts import ClosedFacts
 from clippool.protocol.job.job import JobReplica
 from clippool.protocol.messages import Append, Vote
@@ -50,7 +51,6 @@ class RowVotes(msgspec.Struct, frozen=True, gc=False):
 
 
 ABSTAIN, _RETRY, _COUNTED = RowVotes(Vote.RETRY), RowVotes(Vote.RETRY), RowVotes(Vote.COUNTED)
-_NO_MEMORY = RowVotes(Vote.RETRY, "its job's replicas have no memory for its rollouts until other jobs close")
 NO_SUCH_JOB = "job: no job has this id"
 _UNKNOWN = RowVotes(Vote.UNKNOWN, NO_SUCH_JOB)
 
@@ -132,7 +132,7 @@ class Judge:
             self._replica.out.wanted.add(job.key)
             return RowVotes(Vote.AHEAD, f"generation must be 0 or one that redo returned, not {generation}")
         if shard >= job.table.cells or job.lacks_memory:
-            return _NO_MEMORY
+            return RowVotes(Vote.RETRY, job.lacks_memory or NO_MEMORY)
         if generation < (floor := job.table.floor(shard)):
             return _void(named.id, floor)
         return RowVotes(Vote.SAVED, "", job) if job.takes_reports else _RETRY

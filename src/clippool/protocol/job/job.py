@@ -26,6 +26,7 @@ from clippool.protocol.job.notes import Notes
 from clippool.protocol.messages import Copy, encode
 from clippool.protocol.placement.partitions import partition_of
 from clippool.protocol.register import Proposal, Register
+from clippool.protocol.reports.bulk import Bulk
 from clippool.protocol.reports.duplicates import Outdated
 from clippool.protocol.reports.names import Names, distinct
 from clippool.protocol.reports.outranked import THINNING_FORMAT
@@ -74,7 +75,8 @@ class JobReplica:
         self.first_vote_in = 0  # the map version of this replica's first vote on the job, if that is known
         self.notes, self.noted_at = Notes(), -math.inf
         self.is_backed_up = False  # with outranked reports that it cannot drop yet
-        self.lacks_memory = False  # for the frame of rollouts that is being taken
+        self.lacks_memory = ""  # why it turns away the frame that is being taken, if it does
+        self.bulk = Bulk()
         self.charged_cells = self.weighed_count = 0  # its memory for admission, and its rows by then
         self.segment: float = math.inf  # the oldest log segment that it needs
 

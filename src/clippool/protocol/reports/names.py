@@ -13,6 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from clippool.model.provenance import Provenance, Source, extra_bytes, source_key, workers_of
+from clippool.protocol.reports.bulk import BULKY_BYTES, bulk_of
 from clippool.protocol.reports.many_sources import Sources, parts_of, with_room
 
 MIN_NAMES_TO_PRUNE = 100_000
@@ -72,6 +73,7 @@ class Names:
     def __init__(self, known: Mapping[int, Source] | None = None) -> None:
         self.by_key: Sources = {0: ""}
         self.has_extras = False  # whether any source has had `extra_bytes`
+        self.bulky: dict[int, int] = {}  # by key, the `bulk_of` each source that has any
         self._provenance_keys = defaultdict[str, "array[int]"](partial(array, "Q"))  # by each of its workers
         self._hashed: set[Source] = set()
         self._prune_at, self.added_bytes = MIN_NAMES_TO_PRUNE, 0
@@ -99,7 +101,9 @@ class Names:
             if key not in self.by_key:
                 self.by_key[key] = source
                 if isinstance(source, Provenance):
-                    self.added_bytes += extra_bytes(source)
+                    self.added_bytes += (size := extra_bytes(source))
+                    if size > BULKY_BYTES and (bulk := bulk_of(source)):
+                        self.bulky[key] = bulk
                     for worker in workers_of(source):
                         self._provenance_keys[worker].append(key)
         self.has_extras |= self.added_bytes > 0
@@ -181,6 +185,7 @@ class Names:
         self._recent = _NO_RECENT
         for key in keys:
             if isinstance(source := self.by_key.pop(key), Provenance):
+                self.bulky.pop(key, None)
                 for worker in workers_of(source):
                     dropped[worker].append(key)
 
