@@ -136,3 +136,10 @@ def test_a_token_outlasts_a_restart_and_its_revocation_reaches_an_open_stream(ow
 @pytest.mark.parametrize("query", ["labels=a", "status=final&status=running", "wait=1", "state"])
 def test_a_query_that_would_be_ignored_is_refused(api, query):
     assert_problem(api("GET", f"/v1/jobs?{query}"), 422, "invalid", query.partition("=")[0])
+
+
+def test_no_token_records_a_failure_in_a_job_with_a_task(api):
+    job, failure = api.submit(task="nobody:runs"), {"shard": 0, "error": "out of memory"}
+    assert_problem(api("POST", f"/v1/jobs/{job}/failures", failure), 403, "forbidden", "has a task")
+    assert not api.read(job)["progress"]["ever_failed"]
+    api("POST", f"/v1/jobs/{job}/cancel")

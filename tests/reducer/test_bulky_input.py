@@ -1,14 +1,21 @@
 """Input within the stated limits takes bounded memory."""
 
+import asyncio
 import math
+
+import pytest
 
 from clippool.model.provenance import RETRIED, LostDraw, Provenance, extra_bytes, pack_scores
 from clippool.model.report import packed
 from clippool.model.spec import Spec, key_of
-from clippool.protocol.reports import outranked
+from clippool.protocol.reports import outranked, values
+from clippool.reducer import rollouts
 from clippool.server import jobs
+from tests.reducer import test_single_rollouts
 from tests.reducer.staging import run
+from tests.reducer.test_blobs import spy_on
 from tests.reducer.test_generations import Team, scenario
+from tests.seeded import fakes
 
 
 def test_a_workers_repeats_with_other_lost_draws_are_not_all_kept(monkeypatch):
@@ -39,3 +46,23 @@ async def test_lost_draws_of_all_rollouts_are_not_copied_to_each_without_bound(w
 
 def test_reads_of_a_job_with_very_many_rollouts_take_turns():
     assert [jobs._is_large(Spec(2000, 60, rollouts_per_shard=each)) for each in (20, 1000)] == [False, True]
+
+
+@pytest.mark.slow
+def test_pages_of_rollouts_and_the_answers_behind_them_are_bounded_in_bytes(monkeypatch):
+    async def scenario(world):
+        team = await test_single_rollouts.Team(world).submit(close="hold")
+        for shard in range(10):
+            await team.send(test_single_rollouts.pairs([shard]), lost=(LostDraw(0, "error", shard),) * 50)
+        await asyncio.sleep(1)
+        frames = spy_on(monkeypatch, fakes.Network, "send")
+        assert len((await team.ask(lambda one: one.rollouts.listing("job"))).lost) == 40
+        assert max(map(len, frames)) < 4 * values.SLICE_BYTES
+        for _ in "open", "closed":
+            assert 0 < len((await team.ask(lambda one: one.rollouts.page("job"))).rollouts) <= 4
+            assert list(await team.rollouts()) == test_single_rollouts.pairs()
+            await team.call("cancel")
+
+    monkeypatch.setattr(values, "SLICE_BYTES", 4000)
+    monkeypatch.setattr(rollouts, "MAX_PAGE_DRAWS", 200, raising=False)
+    run(scenario)

@@ -1,6 +1,7 @@
 """A result that no replica can read costs that job alone, and is never taken for an unknown job."""
 
 import asyncio
+import itertools
 from unittest import mock
 
 import pytest
@@ -9,13 +10,14 @@ from msgspec.structs import replace
 from clippool.model.errors import Unavailable
 from clippool.model.spec import key_of
 from clippool.node.backup import backup_file, copying
+from clippool.protocol.placement.partitions import partition_of
 from clippool.protocol.reports.values import Entry
 from clippool.storage.encoding import PackedJob, pack_closed
 from clippool.storage.repair import Repair
 from clippool.storage.results import Results
 from clippool.storage.segment import HEADER_BYTES, MARK_BYTES
 from tests.node.test_backup_late import back_up, operator_of
-from tests.reducer.staging import finish, report, restart, run, submit
+from tests.reducer.staging import finish, report, restart, run, submit, until
 from tests.reducer.test_late_gaps import healthy
 from tests.reducer.test_late_reports import NODES, drop_logs
 
@@ -224,5 +226,41 @@ def test_the_others_decide_again_a_result_that_only_one_disk_had(monkeypatch, ha
         await asyncio.sleep(15)
         for node in NODES:
             assert await found(world, "rotten", node) == closed
+
+    run(scenario)
+
+
+def test_two_disks_that_each_lose_the_only_copy_of_another_job_of_one_partition_lose_neither(monkeypatch):
+    names = (f"rotten{number}" for number in itertools.count())
+    job_ids = (
+        "rotten",
+        next(one for one in names if partition_of(key_of(one)) == partition_of(key_of("rotten"))),
+    )
+
+    async def scenario(world):
+        closed, states = {}, {node: world.processes[f"{node}/0"].reducer.state for node in NODES}
+        for job_id in job_ids:
+            await submit(world, job_id, shards=1)
+        await asyncio.sleep(1)
+        with monkeypatch.context() as patch:
+            patch.setattr(Repair, "copy_results", mock.AsyncMock())
+            patch.setattr(Repair, "copy_jobs", mock.AsyncMock())
+            keepers = dict(zip(map(key_of, job_ids), NODES[:2], strict=True))
+            for node, state in states.items():
+                patch.setattr(state, "can_decide", lambda decide, own=node: keepers[decide.key] == own)
+            for job_id in job_ids:
+                assert await report(world, job_id, 0) == []
+            await until(lambda: all(states[node].closed(key) for key, node in keepers.items()))
+            for job_id, node in zip(job_ids, NODES[:2], strict=True):
+                closed[job_id] = states[node].closed(key_of(job_id))
+                await world.call(lambda reducer: reducer.archiver.archive(), f"{node}/0")
+                world.processes[f"{node}/0"].reducer.ports.archive._results.store.seal()
+                rot(world, node, with_header=True)
+            for node in NODES:
+                restart(world, node)
+        await recovered(world)
+        await asyncio.sleep(15)
+        for job_id, node in itertools.product(job_ids, NODES):
+            assert await found(world, job_id, node) == closed[job_id]
 
     run(scenario)

@@ -4,10 +4,12 @@ import asyncio
 
 import pytest
 
-from clippool.model.errors import Deleted, Unavailable
+from clippool.dispatch.scheduled_jobs import ScheduledJobs
+from clippool.model.errors import Conflict, Deleted, Unavailable
+from clippool.model.presence import Presence
 from clippool.model.report import packed
 from clippool.model.rollouts import Packer, ReportedRollout
-from clippool.model.spec import Spec
+from clippool.model.spec import Spec, key_of
 from clippool.model.submission import Submission
 from clippool.protocol.reports.values import Search
 from clippool.reducer.jobs import place_of
@@ -130,5 +132,43 @@ def test_reports_and_rollouts_hear_that_their_job_was_deleted():
             refused += (await world.call(save, "n1/0")).refused
         said = [(refusal.code, refusal.detail) for refusal in refused]
         assert said == [("closed", "job j was deleted, so it keeps no reports")] * 4
+
+    run(scenario)
+
+
+def test_a_deleted_job_that_only_old_disks_have_is_never_scheduled_and_is_erased():
+    async def scenario(world):
+        asked = Submission.of(Spec(1, 3600, task="a:b", params={"key": "a secret"}))
+        _, entry = await world.call(lambda one: one.jobs.submit("j", asked), "n0/0")
+        await delete(world, entry, "n0/0")  # as if the disks that had closed it were lost
+        assert isinstance(await world.call(lambda one: ScheduledJobs(one).so_far("j"), "n0/0"), Conflict)
+        await asyncio.sleep(30)
+        for process in world.processes.values():
+            assert not process.reducer.state.jobs
+            assert process.reducer.ports.archive.lookup(key_of("j")).is_deleted
+
+    run(scenario)
+
+
+@pytest.mark.parametrize("is_copying", [False, True])
+def test_a_deletion_says_if_a_copy_of_its_job_may_be_on_its_way(is_copying):
+    async def scenario(world):
+        closed, go_on, waits = await finish(world, "j"), [], []
+
+        class Slow(Presence):
+            async def confirm(self, *, is_thorough=True):
+                waits.append(self)
+                await until(lambda: go_on or not is_copying)
+
+        asked = Submission.of(Spec(1, 600, from_job="j"))
+        copy = asyncio.create_task(
+            world.call(lambda one: one.jobs.submit("copy", asked, presence=Slow()), "n2/0")
+        )
+        await until(lambda: waits)
+        await asyncio.sleep(1)
+        await delete(world, closed, "n0/0")
+        assert await world.call(lambda one: one.jobs.copies.may_be_coming("j"), "n0/0") == is_copying
+        go_on.append(True)
+        assert (await copy)[0]
 
     run(scenario)

@@ -37,6 +37,7 @@ from clippool.scheduler.messages import KEEPS_JOBS_S, LEASE_S
 
 STORE_PREFIX = "scheduling/"
 MAX_ANNOUNCED_JOBS = 200  # in one call, which also ends once its specs fill a slice
+LISTINGS_AT_ONCE = 32
 MAX_READS = 4  # while replicas fill each other's gaps; a shard that is still in doubt is run again
 PATIENCE_LAGS = 10  # a silent reducer keeps its jobs for longer, by so many times its event loop's lag
 CONFIRM_EVERY_S = 4 * FAILURE_TIMEOUT_S
@@ -229,10 +230,17 @@ class ScheduledJobs:
         return await self._peers.call_extension(reducer, "scheduling", body, timeout_s)
 
     async def look_up(self, job: str) -> OpenJob:
-        found, answer = await self._jobs.find_even_deleted(job), await self._jobs.look(key_of(job), "count")
-        if isinstance(found, Closed) or isinstance(answer, Closed):
+        found = await self._open_entry(job)
+        if isinstance(answer := await self._jobs.look(key_of(job), "count"), Closed):
             raise Conflict(f"job {job} is closed")
         return _open_job(found, len(redone(answer[0].redos)))
+
+    async def _open_entry(self, job: str) -> Entry:
+        """A deleted job is open again if only an old disk is left of it, until its replicas cancel it."""
+        found = await self._jobs.find_even_deleted(job)
+        if isinstance(found, Closed) or self._jobs.amendments.is_deleted(key_of(job), found):
+            raise Conflict(f"job {job} is closed")
+        return found
 
     async def spec_and_owner(self, job: str) -> tuple[Spec, str | None]:
         return (found := await self._jobs.find_even_deleted(job)).spec, owner_of(found)
@@ -243,9 +251,7 @@ class ScheduledJobs:
         One on a single disk may yet be lost. One that a replica copied from another after it had sealed may
         be left out of the result.
         """
-        key, entry = key_of(job), await self._jobs.find_even_deleted(job)
-        if isinstance(entry, Closed):
-            raise Conflict(f"job {job} is closed")
+        key, entry = key_of(job), await self._open_entry(job)
         for tries_left in reversed(range(MAX_READS)):
             if isinstance(found := await self._jobs.look(key, "reports"), Closed):
                 raise Conflict(f"job {job} is closed")
@@ -303,10 +309,14 @@ class ScheduledJobs:
         await self._jobs.redo(job, ranges_of(shards), workers, request)
 
     async def closed_jobs_counting(self, workers: Sequence[str], since_ms: int) -> dict[str, list[str]]:
-        found = {}
-        for worker in workers:
+        async def jobs_of(worker: str) -> list[str]:
             search = Search(limits.MAX_PAGE_JOBS, status="final", since_ms=since_ms, worker=key_of(worker))
-            found[worker] = [job.id for job in (await self._reducer.listing.page(search)).jobs]
+            return [job.id for job in (await self._reducer.listing.page(search)).jobs]
+
+        found = dict[str, list[str]]()
+        for start in range(0, len(workers), LISTINGS_AT_ONCE):
+            some = workers[start : start + LISTINGS_AT_ONCE]
+            found |= zip(some, await asyncio.gather(*map(jobs_of, some)), strict=True)
         return found
 
     async def limits(self, *, is_fresh: bool) -> dict[str, int | None]:

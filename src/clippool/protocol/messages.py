@@ -258,6 +258,7 @@ class ReadJob(Message, tag=13):
     refused_ms: int = 0  # a submit of that time was refused, so if the job is unknown, fence its id
     workers: list[str] = []  # for `knows_workers`
     rollouts: tuple[int, int] | None = None  # with "reports": only the cells of `Layout.parts` for these
+    # With `rollouts` and a `start` of 0, a bulky answer ends at the rollout `JobState.next`.
 
 
 class JobState(Message, tag=14):
@@ -275,6 +276,9 @@ class JobState(Message, tag=14):
     is_sealed: bool = False  # then it may hold reports that the coming result leaves out
     job_error: str = ""  # with "progress": an error of the service's that holds the job up
     knows_workers: bool = False  # it has had a report from one of those that were asked about
+    quiet_s: float | None = (
+        None  # since its table last changed. An earlier release gives none, and ignores it
+    )
 
 
 class Watch(Message, tag=15):

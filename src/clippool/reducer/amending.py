@@ -1,7 +1,7 @@
 """Follows the ledger's amendments, erases deleted jobs from this disk, and expired reports from its log."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
 from msgspec.msgpack import encode
@@ -9,6 +9,7 @@ from msgspec.msgpack import encode
 from clippool.ledger.amendments import amend, read_after
 from clippool.model.amendments import AMENDMENTS_FORMAT, Amendment, JobPlace
 from clippool.model.errors import Unavailable
+from clippool.model.note import Note
 from clippool.model.presence import PRESENT, Presence
 from clippool.model.spec import key_of
 from clippool.protocol.consensus.state import State
@@ -36,7 +37,9 @@ class Amender:
         ports: Ports,
         tasks: Tasks,
         keep_reports_s: float,
+        note: Callable[[int, Note], Awaitable[object]],
     ) -> None:
+        self._note = note
         self._state, self._archiver, self._maps, self._peers = state, archiver, maps, peers
         self._store, self._archive, self._tasks = ports.store, ports.archive, tasks
         self._known = ports.archive.amendments = state.amendments
@@ -87,8 +90,11 @@ class Amender:
         await self._deletions.announce(job, deletion)
 
     async def _erase(self) -> None:
-        """A job that is still open here waits until its siblings have sent its tombstone."""
+        """A job that is still open here is cancelled first. Its siblings may have lost its tombstone."""
         unerased, state = self._known.unerased, self._state
+        for key in self._known.deleted.keys() & state.jobs.keys():
+            if (entry := state.jobs[key].entry) and self._known.is_deleted(key, entry):
+                self._tasks.once(("cancelling", key), self._cancel, key)
         if not (
             keys := {key for key in unerased.copy() if key not in state.jobs and key not in state.unarchived}
         ):
@@ -101,6 +107,10 @@ class Amender:
         unerased |= left
         if left != keys:
             self._renew_log_soon()
+
+    async def _cancel(self, key: int) -> None:
+        with suppress(Unavailable):
+            await self._note(key, Note(cancelled=True))
 
     def _term(self) -> int:
         """By the wall clock, so that restarts put off no renewal. Each reducer's terms end at other times."""

@@ -77,6 +77,7 @@ from clippool.protocol.timing import (
     backoff_s,
 )
 from clippool.record.doubts import NOBODY
+from clippool.reducer.copies import Copies
 from clippool.reducer.deletions import Deletions
 from clippool.reducer.late import LateReads
 from clippool.reducer.looking import look
@@ -156,7 +157,7 @@ class Jobs:
         self._decodings: dict[bytes, asyncio.Task[Job]] = {}
         self._decoding_turn = asyncio.Lock()
         self._late, self._refusals = late, Refusals(ports.clock)
-        self.door = Door()
+        self.door, self.copies = Door(), Copies(state, peers)
         peers.on_heartbeat = self._refusals.hear
 
     # Finding
@@ -288,14 +289,14 @@ class Jobs:
                 raise Unavailable(
                     f"job {job_id} is still taking over its reports", 1
                 )  # do not send them again
+            # No refusal over quota is stored, so only the caller knows if another try got one.
+            presence, source = presence.thoroughly() if room_for else presence, asked.spec.from_job
             try:
-                proposal = await self._proposal(job_id, asked, owner, nonce)
-                entry = cast(Entry, proposal.value)
-                async with room_for(key, entry.spec.shards) if room_for else nullcontext():
-                    # No refusal over quota is stored, so only the caller knows if another try got one.
-                    found = await self._offer(
-                        key, proposal, presence.thoroughly() if room_for else presence, is_first
-                    )
+                with self.copies.making(source) if source else nullcontext():
+                    proposal = await self._proposal(job_id, asked, owner, nonce)
+                    entry = cast(Entry, proposal.value)
+                    async with room_for(key, entry.spec.shards) if room_for else nullcontext():
+                        found = await self._offer(key, proposal, presence, is_first)
             except (Expired, Invalid, OverQuota):  # a repeat of an existing job must not be refused
                 if not (found := await self._look_up(key)):
                     raise

@@ -1,5 +1,7 @@
 """Reads an open job from a quorum. Its reports come a slice at a time, so other jobs are not held up."""
 
+from functools import partial
+
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
@@ -56,11 +58,24 @@ async def look(quorum: Quorum, key: int, detail: Detail, shard: int | None) -> C
                 page = more
 
 
-async def look_at_rollouts(quorum: Quorum, key: int, first: int, end: int) -> Closed | list[JobState]:
-    """With the rows that bear on the rollouts with these numbers, which must be few."""
-    return await quorum.ask(
-        key, lambda version: ReadJob(version, key, "reports", rollouts=(first, end)), _step_of
-    )
+async def look_at_rollouts(
+    quorum: Quorum, key: int, first: int, end: int, *, may_cut: bool = False
+) -> tuple[Closed | list[JobState], int]:
+    """With the rows that bear on the rollouts with these numbers, which must be few. Also gives their end.
+
+    Bulky ones take several answers from each replica. One that `may_cut` stops after the first.
+    """
+    states, start = list[JobState](), first
+    while True:
+        request = partial(ReadJob, key=key, detail="reports", start=0, rollouts=(start, end))
+        if isinstance(page := await quorum.ask(key, request, _step_of), Closed):
+            return page, end
+        if states and page[0].step != states[0].step:  # after a redo, it starts again
+            states, start = [], first
+            continue
+        states += page
+        if (start := min(one.next or end for one in page)) == end or may_cut:
+            return states, start
 
 
 def _times_held(states: list[JobState]) -> NDArray[np.uint8]:

@@ -107,7 +107,15 @@ class Reducer:
         self.rollouts = Rollouts(self.jobs, self.ingest, self.quorum, ports)
         self.listing = JobLister(self.jobs, maps, peers)
         self.amender = Amender(
-            state, self.jobs.deletions, archiver, maps, peers, ports, tasks, tuning.keep_reports_s
+            state,
+            self.jobs.deletions,
+            archiver,
+            maps,
+            peers,
+            ports,
+            tasks,
+            tuning.keep_reports_s,
+            self.jobs.note,
         )
         self.quotas = QuotaKeeper(self.replica, peers, ports, tasks)
         self._answers = Answers(driver, self.admission, late, peers, ports)

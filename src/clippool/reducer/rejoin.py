@@ -6,12 +6,13 @@ import math
 from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping
 from contextlib import suppress
 from functools import cache, partial
+from itertools import starmap
 
 from msgspec.structs import replace
 
 from clippool.model.errors import Unavailable
 from clippool.protocol.messages import Decide, Donation, Recover
-from clippool.protocol.placement.partitions import PartitionMap, Placement, node_of
+from clippool.protocol.placement.partitions import PartitionMap, Placement, node_of, partition_of
 from clippool.protocol.placement.recovery import (
     Disk,
     DiskHistory,
@@ -70,6 +71,7 @@ class Rejoin:
         self._maps, self._peers, self._ports, self._tasks = maps, peers, ports, tasks
         self._reasons: dict[Placement, str] = {}
         self._failed_at: dict[str, float] = {}  # the donors whose last copy failed
+        self._ungiven: dict[object, dict[str, set[int]]] = {}  # by recovery and donor: see `OnlyVotesLeft`
         self._on_recovered = on_recovered
         self._repair.is_being_rebuilt = self._is_being_rebuilt
         self._copying = 0  # how many recoveries have found their donors
@@ -168,6 +170,7 @@ class Rejoin:
         given: Mapping[str, Donation],
         partition_map: PartitionMap | None = None,
     ) -> list[Readiness]:
+        """A donor's disk counts as lost for each job that it could not give, and as it is for the others."""
         name, remembers_from = self._replica.name, self._history.remembers_from
         tellers = {donor: one for donor, one in given.items() if one.voted_since}
         starts = [remembers_from, *(one.remembers_from for one in tellers.values())]
@@ -190,11 +193,21 @@ class Rejoin:
         own_votes = map(self._history.voted_since, partitions)
         votes = zip(own_votes, *(one.voted_since for one in tellers.values()), strict=True)
         given_marks = (one.marks or [0] * len(partitions) for one in tellers.values())
-        return list(map(verdict, disks, votes, zip(self._marks(partitions), *given_marks, strict=True)))
+        facts = list(zip(disks, votes, zip(self._marks(partitions), *given_marks, strict=True), strict=True))
+        verdicts, ungiven = list(starmap(verdict, facts)), self._ungiven.get(placement.slots, {})
+        for key in {key for donor in given for key in ungiven.get(donor, ())}:
+            (own, *theirs), *rest = facts[at := partitions.index(partition_of(key))]
+            left = (
+                Disk.INCOMPLETE if key in ungiven.get(donor, ()) else disk
+                for donor, disk in zip(given, theirs, strict=True)
+            )
+            verdicts[at] = min(verdicts[at], verdict((own, *left), *rest))
+        return verdicts
 
     async def _recover(self, placement: Placement, partitions: list[int]) -> None:
         replica = self._replica
         epoch, tenure = replica.map.epoch(placement), replica.tenure(placement)
+        self._ungiven.pop(placement.slots, None)
         probed = await self._probe(donors(placement, replica.name), partitions)
         verdicts = self._verdicts(placement, partitions, probed)
         if Readiness.VOTE not in verdicts:
@@ -312,9 +325,8 @@ class Rejoin:
                 break
             try:
                 await copy(name, partitions)
-            except OnlyVotesLeft as error:  # the donor's disk counts as lost, and the others decide again
-                disks = zip(partitions, probed[name].disks, strict=True)
-                probed[name].disks = [Disk.INCOMPLETE if p in error.partitions else disk for p, disk in disks]
+            except OnlyVotesLeft as error:  # the others decide those jobs again
+                self._ungiven.setdefault(placement.slots, {})[name] = error.keys
                 copied[name] = probed[name]
             except Unavailable:
                 self._failed_at[name] = self._ports.clock.now()

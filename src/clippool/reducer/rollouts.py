@@ -5,9 +5,11 @@ it goes the way of a report.
 """
 
 import asyncio
+from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Sequence
 from functools import lru_cache, partial
+from itertools import accumulate
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -18,7 +20,6 @@ from clippool.model.errors import ClippoolError, Invalid
 from clippool.model.provenance import LOST_BY_FORMAT, Provenance, Source, source_key, stamped, without_losers
 from clippool.model.report import Receipt, Refusal, RefusalCode
 from clippool.model.rollouts import (
-    CountedRollout,
     CountedRollouts,
     Layout,
     Packer,
@@ -42,6 +43,7 @@ from clippool.reducer.tasks import resolve
 from clippool.reducer.wide import MAX_JOBS
 
 MAX_PACKERS = 30_000
+MAX_PAGE_DRAWS = 100_000  # lost ones, past which a page ends early
 KEEP_READ_S = 3.0  # for a closed job's next page
 
 Why = tuple[RefusalCode, str]
@@ -142,25 +144,31 @@ class Rollouts:
         planned = (await self._layout(job_id)).rollouts
         if (end := min(start + limit, planned)) <= start:
             return CountedRollouts([])
-        return CountedRollouts(await self._counted(job_id, start, end), end if end < planned else None)
-
-    async def _counted(self, job_id: str, first: int, end: int) -> list[CountedRollout]:
-        listing = await self.listing(job_id, first, end)
-        return await self._offload(listing.counted) if len(listing.rows) > MAX_JOBS else listing.counted()
+        listing, end = await self._listing(job_id, start, end, may_cut=True)
+        draws = accumulate(len(listing.lost.get(number, ())) for number in listing.numbers.tolist())
+        if listing.lost and (count := bisect_right(list(draws), MAX_PAGE_DRAWS) or 1) < len(listing.rows):
+            listing, end = listing._replace(rows=listing.rows[:count]), int(listing.numbers[count])
+        counted = await self._offload(listing.counted) if len(listing.rows) > MAX_JOBS else listing.counted()
+        return CountedRollouts(counted, end if end < planned else None)
 
     async def listing(self, job_id: str, first: int = 0, end: int | None = None) -> Listing:
         """The counted rollouts with these numbers, or all, as columns. The job may be open or closed."""
+        return (await self._listing(job_id, first, end, may_cut=False))[0]
+
+    async def _listing(
+        self, job_id: str, first: int, end: int | None, *, may_cut: bool
+    ) -> tuple[Listing, int]:
+        """Also gives where it ends, which is sooner only if it `may_cut` and they are bulky."""
         planned, found = (await self._layout(job_id)).rollouts, await self._jobs.find(job_id)
         key, end = key_of(job_id), planned if end is None else min(end, planned)
         if isinstance(found, Entry):
             is_part = end - first <= limits.MAX_PAGE_ROLLOUTS and not why_no_single_rollouts(
                 found.spec, format_of(found)
             )
-            states = await (
-                look_at_rollouts(self._quorum, key, first, end)
-                if is_part
-                else self._jobs.look(key, "reports")
-            )
+            if is_part:
+                states, end = await look_at_rollouts(self._quorum, key, first, end, may_cut=may_cut)
+            else:
+                states = await self._jobs.look(key, "reports")
             if isinstance(states, Closed):
                 found = states
             else:
@@ -168,7 +176,7 @@ class Rollouts:
         if isinstance(found, Closed):
             reports, failed = await self._shared_read(found), found.failed
         work = partial(listing_of, found.spec, reports, failed, first, end)
-        return await self._offload(work) if end - first > MAX_JOBS else work()
+        return await self._offload(work) if end - first > MAX_JOBS else work(), end
 
     async def reports_with(self, closed: Closed, shard: int) -> Reports:
         """As `Jobs.counted`, but it may have only this shard's."""

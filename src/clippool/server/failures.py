@@ -32,8 +32,10 @@ async def fail(reducer: Reducer, request: Request) -> Response:
         if not one.dry_run and (why := why_ended(grant.id, grant.worker, await redone_workers(jobs, job_id))):
             raise Forbidden(why)
         one = replace(one, worker=grant.worker)
-    if team and not may_report(team, owner_of(await jobs.find(job_id))):
+    if not may_report(team, owner_of(job := await jobs.find(job_id))):
         raise Forbidden(why_not_theirs(job_id))
+    if job.spec.task and not one.dry_run:
+        raise Forbidden(f"job {job_id} has a task, so only its scheduler records failures")
     failure = Failure(one.shard, one.error, one.worker, one.attempt)
     if reducer.maps.current.known_format >= LOOP_FORMAT:
         failure = replace(failure, at_ms=reducer.peers.clock.ms())

@@ -209,7 +209,9 @@ def routes(reducer: Reducer, reading: JobReader, access: Access) -> list[Route]:
         return Response(to_json(answer))
 
     async def doubted(request: Request) -> Response:
-        return Response(to_json(await reading.doubted(request.params["id"], request.caller.team)))
+        caller = request.caller
+        team = caller.team or (None if caller.reads_all else caller.name)
+        return Response(to_json(await reading.doubted(request.params["id"], team)))
 
     async def explain(request: Request) -> Response:
         if not re.fullmatch(r"[0-9]{1,9}", shard := request.params["shard"]):

@@ -29,7 +29,7 @@ from clippool.protocol.reports.singles import are_complete, are_partial, seen_in
 from clippool.protocol.reports.sources import sources_in
 from clippool.protocol.reports.values import Closed, Entry, Reports
 from clippool.protocol.timing import TICK_S
-from clippool.reducer.jobs import check_shard, owner_of
+from clippool.reducer.jobs import MAX_INLINE_FOLD_BYTES, check_shard, owner_of
 from clippool.reducer.late import LateLost
 from clippool.reducer.looking import failed_in, reports_in
 from clippool.reducer.process import Reducer
@@ -120,8 +120,7 @@ class JobReader:
         if isinstance(answer, Closed) or isinstance(found, Closed):
             return Wanted(done=True)
         reports, now = reports_in(answer), self._clock.now()
-        count, newest_ns = len(reports.array), int(np.frombuffer(reports.stamps, np.uint64).max(initial=0))
-        quiet_s = max(self._clock.wall_ns() - newest_ns, 0) / 1e9
+        count, quiet_s = len(reports.array), _quiet_s(answer, reports, self._clock.wall_ns())
         cursor = Cursor(job_id, loop.start, loop.generation)
         guess_s = guess_longest_s(
             age_s := max(one.age_s for one in answer), _with_deadline(spec, answer).deadline_s
@@ -174,17 +173,23 @@ class JobReader:
             reports = reports and late_as_reports(spec, reports)
             return explaining.explain_closed(job, shard, reports, Outdated(answer.outdated), answer.failed)
         failures = list(map(untimed, add_up([one.note for one in answer]).failures))
-        explanation = explaining.explain_open(
-            job_id,
-            spec,
-            shard,
-            folded(spec, reports_in(answer), only_complete=True),
-            failures,
-            redone(answer[0].redos),
-            _failed_before(found, answer),
-        )
+        facts = failures, redone(answer[0].redos), _failed_before(found, answer)
+
+        def work() -> Explanation:
+            report = folded(spec, reports_in(answer), only_complete=True)
+            return explaining.explain_open(job_id, spec, shard, report, *facts)
+
+        is_large = any(one.reports and one.reports.size_bytes > MAX_INLINE_FOLD_BYTES for one in answer)
+        explanation = await self._offload(work) if is_large else work()
         running = (await self._fleet(job_id, spec, shard)).running if spec.task else []
         return replace(explanation, running=running)
+
+
+def _quiet_s(states: list[JobState], reports: Reports, wall_ns: int) -> float:
+    """Since the newest report. Its stamp is of another node's clock, so that serves only in an upgrade."""
+    if timed := [one.quiet_s for one in states if one.quiet_s is not None]:
+        return min(timed)
+    return max(wall_ns - int(np.frombuffer(reports.stamps, np.uint64).max(initial=0)), 0) / 1e9
 
 
 def _failed_before(found: Entry | Closed, states: list[JobState]) -> Failed:

@@ -84,7 +84,7 @@ async def with_rollouts(reducer: Reducer, explanation: Explanation) -> Explanati
     except (Invalid, Expired):
         return explanation
     text = explanation.text
-    if page.rollouts and not explanation.report and most == per_shard:
+    if page.rollouts and not explanation.report and page.next in (None, (explanation.shard + 1) * per_shard):
         text += f" Of its {per_shard:,} rollouts, {len(page.rollouts):,} came in"
         text += "." if any(map(_has_score, page.rollouts)) else ", and none has a score."
     return replace(explanation, rollouts=page.rollouts, text=text)

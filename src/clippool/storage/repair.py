@@ -149,9 +149,9 @@ class News(msgspec.Struct):
 class OnlyVotesLeft(Unavailable):
     """A donor gave all but some damaged results, each of which resembles a vote of this replica."""
 
-    def __init__(self, reason: str, partitions: set[int]) -> None:
+    def __init__(self, reason: str, keys: set[int]) -> None:
         super().__init__(reason)
-        self.partitions = partitions
+        self.keys = keys
 
 
 Holders = Callable[[int], Sequence[str]]  # of a partition
@@ -494,7 +494,7 @@ class Repair:
         if refused:
             reason = f"{donor} cannot read {len(refused)} of its closed jobs"
             if all(self._resemble_a_vote(self._told_remains.get((donor, key))) for key in refused):
-                raise OnlyVotesLeft(reason, {key >> PARTITION_SHIFT for key in refused})
+                raise OnlyVotesLeft(reason, set(refused))
             raise Unavailable(reason)
 
     async def missing_jobs(self, donor: str, partitions: Sequence[int]) -> AsyncIterator[list[int]]:

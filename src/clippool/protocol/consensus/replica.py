@@ -45,6 +45,7 @@ from clippool.protocol.reports.tables import NEVER, WHOLE
 from clippool.protocol.reports.values import CONFLICTING, Closed, Decision, Entry, Reports, Unreadable
 
 SCANNED_SLICES = 16  # of a table, in one look for its short reports
+READ_SLICES = 4  # of bulky sources in one answer about rollouts. One whole report may take two
 
 
 @dataclass
@@ -351,7 +352,7 @@ class Replica:
             entry = job.entry if look.detail == "entry" else None
             redos = [] if look.detail.startswith("more") else job.redos[:]  # the first slice had them
             state = JobState(job.step, entry, redos, table.extent.complete, job.age_s(now))
-            state.is_sealed = job.is_sealed
+            state.is_sealed, state.quiet_s = job.is_sealed, now - table.changed_at
             if named := set(look.workers):
                 was_voided = any(not named.isdisjoint(redo.workers) for redo in job.redos)
                 state.knows_workers = was_voided or table.has_heard_from(named)
@@ -361,7 +362,10 @@ class Replica:
                 state.note = job.note(look.shard, with_checkpoints=is_whole)
                 state.job_error = job.job_errors.describe()
             if look.rollouts:
-                state.reports = table.copy_parts(self.state.names, table.layout.parts(*look.rollouts))
+                first, end = look.rollouts
+                if look.start is not None and (cut := self._fitting_end(job, first, end)) < end:
+                    state.next = end = cut
+                state.reports = table.copy_parts(self.state.names, table.layout.parts(first, end))
             elif look.shard is not None:
                 state.reports = table.copy_parts(self.state.names, table.layout.parts_of_shard(look.shard))
             elif look.detail not in ("entry", "count"):
@@ -379,6 +383,21 @@ class Replica:
             return state
 
         return self._ask(look.key, look.version, describe)
+
+    def _fitting_end(self, job: JobReplica, first: int, end: int) -> int:
+        """Of the rollouts from `first` on whose bulky sources fit one answer."""
+
+        def bulk_before(end: int) -> int:
+            parts = (slice(one.start, one.stop) for one in job.table.layout.parts(first, end))
+            keys = {key for part in parts for key in job.table.column("worker", part).tolist()}
+            return sum(self.state.names.bulky.get(key, 0) for key in keys)
+
+        most_bytes = READ_SLICES * values.SLICE_BYTES
+        while (
+            job.bulk.size_bytes > most_bytes and end - first > 1 and (size := bulk_before(end)) > most_bytes
+        ):
+            end = first + max((end - first) * most_bytes // size * 3 // 4, 1)
+        return end
 
 
 def next_slice(wanted: NDArray[np.bool_], start: int, row_bytes: int) -> int:

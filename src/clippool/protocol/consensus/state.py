@@ -256,6 +256,10 @@ class State:
             self._open(job, value, now)
         else:
             self.unarchived[job.key] = Unarchived(value, self._reports_for(job, value.digest), job.segment)
+            if job.entry and self.amendments.is_deleted(
+                job.key, job.entry
+            ):  # perhaps copied since its erasure
+                self.amendments.unerased.add(job.key)
             if job.entry:
                 self._closed_work += work_of(job.spec, job.table.count)
             may_get_more = job.entry and job.table.extent.complete < job.spec.shards
