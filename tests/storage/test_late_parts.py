@@ -10,11 +10,11 @@ from msgspec.structs import replace
 from clippool.model.errors import Unavailable
 from clippool.protocol.placement.partitions import partition_of
 from clippool.protocol.reports import values
-from clippool.protocol.reports.late import LateRows, ranked
-from clippool.protocol.reports.values import Unreadable
+from clippool.protocol.reports.late import LateRows, are_awaited, ranked
+from clippool.protocol.reports.values import Reports, Unreadable
 from clippool.storage import archive as stored_archive
+from clippool.storage import encoding, late_parts, segment
 from clippool.storage import late as stored
-from clippool.storage import late_parts, segment
 from clippool.storage.archive import DiskArchive
 from clippool.storage.late_packed import tag_in, union
 from clippool.storage.late_seen import RecentlySeen
@@ -54,7 +54,7 @@ async def lose_some(archive):
     await archive.note_lost_late([(KEY, CLOSED.closed_ms, 12345)])
 
 
-def copy(donor, receiver, before_page=None, *, is_old=False, inherits=False):
+def copy(donor, receiver, before_page=None, *, is_old=False, inherits=False, takes_early_last=True):
     """Returns how many pages of parts were asked for."""
     pages = []
 
@@ -63,8 +63,9 @@ def copy(donor, receiver, before_page=None, *, is_old=False, inherits=False):
             pages.append(request)
             if before_page and len(pages) == 2:
                 await before_page()
-        if is_old and isinstance(request, FetchItems):
-            request.takes_outlines = False
+        if isinstance(request, FetchItems):
+            request.takes_outlines &= not is_old
+            request.takes_early_last &= takes_early_last
         return await giver.answer(seal(request))
 
     giver = Repair(donor, None)
@@ -137,9 +138,35 @@ def test_a_damaged_replica_is_mended_by_a_whole_copy(small_parts):
     assert copy(donor, receiver) == 0 and held(receiver) == held(donor)
 
 
-def test_a_restored_jobs_late_reports_arrive_all_at_once(small_parts):
-    donor, receiver = archive_with(BATCHES, replace(CLOSED, late_before_ns=2)), MemoryArchive()
-    assert copy(donor, receiver) == 0 and held(receiver) == held(donor)
+def watch_for_early_rows(archive, monkeypatch):
+    """After each write: whether it has a row that stands for all of `RESTORED`, and how many rows it has."""
+    states, store = [], archive._late._store
+
+    def watched(records):
+        store(records)
+        late = found.reports if (found := archive._late.read(KEY)) else Reports()
+        states.append((not are_awaited(2, late), len(late.array)))
+
+    monkeypatch.setattr(archive._late, "_store", watched)
+    return states
+
+
+RESTORED = [*BATCHES, late_reports([150, 399], [1, 1], [1, 1])]  # the earliest rows are in three parts
+
+
+@pytest.mark.parametrize("way", ["restore", "copy", "copy to an earlier release"])
+def test_a_restored_jobs_earliest_late_reports_arrive_only_with_all_the_others(small_parts, monkeypatch, way):
+    monkeypatch.setattr(late_parts, "PAGE_SLICES", 2)
+    donor, receiver = archive_with(RESTORED, replace(CLOSED, late_before_ns=2)), MemoryArchive()
+    states = watch_for_early_rows(receiver, monkeypatch)
+    if way == "restore":
+        monkeypatch.setattr(encoding, "SLICE_BYTES", 1000)
+        asyncio.run(receiver.restore_late([(KEY, CLOSED.closed_ms, exported(donor))], {}))
+    else:
+        copy(donor, receiver, takes_early_last=way == "copy")
+    assert {count for has_early, count in states if has_early} == {402}
+    assert (len(set(states)) > 3) == (way != "copy to an earlier release")
+    assert held(receiver) == held(donor)
 
 
 def with_one_resend():
@@ -202,3 +229,13 @@ def test_no_repair_backup_or_new_report_after_a_restart_holds_all_rows(tmp_path,
         assert peak_bytes(lambda: tag_in(union(exported(behind), exported(donor)))) < size_bytes
         assert peak_bytes(lambda: copy(donor, behind)) < size_bytes / 2
         assert behind.index("late").get(KEY) == donor.index("late").get(KEY)
+
+
+@pytest.mark.slow
+def test_no_restore_holds_all_rows(tmp_path, monkeypatch):
+    monkeypatch.setattr(late_parts, "PAGE_SLICES", 1)
+    late = late_reports(np.arange(80_000), np.arange(80_000) + 1, metrics=16)
+    item = KEY, CLOSED.closed_ms, encoding.pack_reports(late, with_stamps=True)
+    with closing(DiskArchive(tmp_path, lambda: None)) as archive:
+        assert peak_bytes(lambda: asyncio.run(archive.restore_late([item], {}))) < len(late.rows)
+        assert asyncio.run(archive.late(KEY)) == late

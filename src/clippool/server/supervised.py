@@ -45,6 +45,7 @@ from clippool.storage.encoding import (
     unpack_reports,
 )
 from clippool.storage.late_owed import Debt
+from clippool.storage.late_packed import earliest_in
 from clippool.storage.late_tags import UNKNOWN_TAG, unfound
 from clippool.wire.frames import LENGTH, with_length
 
@@ -375,10 +376,8 @@ async def _offer(reducer: Reducer, job: PackedJob) -> _Offer:
             await archive.put([(key, closed, reports)])
         return _Offer(key, job, closed, reports, was_here=True, was_lost=was_lost)
     if job.late:
-        late_reports = partial(unpack_reports, job.late)
-        closed = awaiting(
-            closed, late_reports() if is_one_slice(job.late) else await asyncio.to_thread(late_reports)
-        )
+        earliest = partial(earliest_in, job.late)
+        closed = awaiting(closed, earliest() if is_one_slice(job.late) else await asyncio.to_thread(earliest))
     return _Offer(key, job, msgspec.structs.replace(closed, is_restored=True), reports)
 
 

@@ -25,6 +25,7 @@ from pathlib import Path
 from typing import Literal, Protocol, TypeVar, get_args
 
 import numpy as np
+from msgspec.structs import replace
 
 from clippool.model.files import is_for_lack_of_room, why_unwritable
 from clippool.model.rows import Rows
@@ -33,13 +34,22 @@ from clippool.protocol.reports import values
 from clippool.protocol.reports.crowding import Crowded
 from clippool.protocol.reports.late import LateGaps, LateOfJob, LateRows
 from clippool.protocol.reports.values import NO_REPORTS, Closed, Reports, Search, Unreadable
+from clippool.storage import late_parts
 from clippool.storage.counted import Counted
-from clippool.storage.encoding import PackedJob, pack_closed, pack_reports, unpack_closed, unpack_reports
+from clippool.storage.encoding import (
+    PackedJob,
+    pack_closed,
+    pack_reports,
+    split_slices,
+    unpack_closed,
+    unpack_reports,
+)
 from clippool.storage.folder import DiskFolder, Folder
 from clippool.storage.index import Index, Keys
 from clippool.storage.late import Chain, Doubts, LateReports, Skimmed
 from clippool.storage.late_owed import Debt
-from clippool.storage.late_parts import Digests, Outline, digests_in
+from clippool.storage.late_packed import earliest_in, pages_of
+from clippool.storage.late_parts import Digests, EarlyLast, Outline, digests_in
 from clippool.storage.old_rows import have_digest
 from clippool.storage.results import LostResult, Matches, Remains, Results
 from clippool.storage.segment import MARK_BYTES, TABLE, Record, Slice
@@ -393,8 +403,10 @@ class Archive:
         for key, found in zip(keys, self._late.skim_many(keys), strict=True):
             if not isinstance(found, Skimmed):
                 yield found
-            elif self._keeps_late_of(found.closed_ms) and self._is_never_restored(key):
-                outlines[key] = found.outline()
+            elif (
+                self._keeps_late_of(found.closed_ms) and (before_ns := self._late_before_ns(key)) is not None
+            ):
+                outlines[key] = replace(found.outline(), before_ns=before_ns)
                 yield None
             else:
                 yield self._late.read(key)
@@ -402,11 +414,12 @@ class Archive:
     def _keeps_late_of(self, closed_ms: int) -> bool:
         return closed_ms >= max(self._expired_before_ms, self.late_from_ms)
 
-    def _is_never_restored(self, key: int) -> bool:
-        """A few late reports of a restored job stand for all of its backup's, so they must arrive at once."""
+    def _late_before_ns(self, key: int) -> int | None:
+        """For `EarlyLast`. It is 0 only for a job that came from no backup, and None if that is unknown."""
         with suppress(Unreadable):
-            return bool((closed := self.lookup(key)) and not closed.is_from_backup)
-        return False
+            if closed := self.lookup(key):
+                return max(closed.late_before_ns, closed.is_from_backup)
+        return None
 
     async def held_late_parts(self, key: int, closed_ms: int) -> Digests | None:
         """None if this job's late reports may only be copied here whole."""
@@ -423,17 +436,28 @@ class Archive:
         async with self._exporting_late:
             return await self._read(export)
 
-    async def absorb_late_parts(self, item: Item, digests: Digests) -> bool:
+    async def absorb_late_parts(self, item: Item, digests: Digests, early: EarlyLast) -> bool:
         """Append the rows that are new, unless they are not the parts with these digests."""
         key, closed_ms, packed = item
 
         def checked() -> LateRows | None:
             reports = unpack_reports(packed)
-            return LateRows.of(key, closed_ms, reports) if digests_in(reports) == digests else None
+            return (
+                LateRows.of(key, closed_ms, early.rest_of(reports))
+                if digests_in(reports) == digests
+                else None
+            )
 
         if rows := await self._read(checked):
             await self.put_late([rows])
         return rows is not None
+
+    async def end_late_parts(self, key: int, closed_ms: int, early: EarlyLast) -> bool:
+        """Call once all pages are stored. Returns False if damage has been found meanwhile."""
+        if early.held:
+            await self.put_late([LateRows.of(key, closed_ms, one) for one in early.held])
+        await self.drop_late_repeats([key])
+        return not self.doubts_late_of(key)
 
     async def search(self, search: Search) -> Matches:
         return await self._read(lambda: self._results.search(search, self.amendments))
@@ -493,7 +517,22 @@ class Archive:
 
     async def restore_late(self, items: Sequence[Item], tags: Mapping[int, Sequence[int]]) -> None:
         """Each item is all of a job's late reports, as a backup has them. `tags` is as in `merge`."""
-        await self._write(lambda: self._late.merge(_unpacked(items), backup_tags=tags))
+        rest = [item for item in items if not await self._restore_in_pages(*item)]
+        await self._write(lambda: self._late.merge(_unpacked(rest), backup_tags=tags))
+
+    async def _restore_in_pages(self, key: int, closed_ms: int, packed: bytes) -> bool:
+        """False unless they are many, and their chain is plain. Only a whole copy can mend a hole."""
+        if (
+            len(split_slices(packed)) <= late_parts.PAGE_SLICES
+            or await self.held_late_parts(key, closed_ms) is None
+        ):
+            return False
+        earliest, before_ns = await self._read(lambda: (earliest_in(packed), self._late_before_ns(key)))
+        early = EarlyLast(max((earliest or 0) + 1, before_ns or 0))
+        pages = (LateRows.of(key, closed_ms, early.rest_of(page)) for page in pages_of(packed))
+        while rows := await self._read(lambda: next(pages, None)):
+            await self.put_late([rows])
+        return await self.end_late_parts(key, closed_ms, early)
 
     async def expire(self, before_ms: int) -> None:
         """Drop the reports of jobs closed before then, and give their disk space back."""

@@ -4,14 +4,16 @@ A large job's slices are in no order, and may repeat a row. Whoever stores them 
 """
 
 from collections.abc import Iterable, Iterator
+from itertools import islice
 
 import numpy as np
 
 from clippool.model.provenance import Source
 from clippool.protocol.reports import values
-from clippool.protocol.reports.late import ranked, where
+from clippool.protocol.reports.late import ranked, stamps_of, where
 from clippool.protocol.reports.packing import unpack_slice
 from clippool.protocol.reports.values import Reports
+from clippool.storage import late_parts
 from clippool.storage.encoding import (
     is_one_slice,
     join_slices,
@@ -47,6 +49,23 @@ def _pieces(packed: bytes) -> Iterator[Reports]:
 
 def _hashed(packed: bytes) -> Seen:
     return Seen(*map(np.concatenate, zip(*map(Seen.unsorted, _pieces(packed)), strict=True)))
+
+
+def earliest_in(packed: bytes) -> int | None:
+    """The earliest stamp, if it has any rows."""
+    return min((int(stamps_of([one]).min()) for one in _pieces(packed) if one.rows), default=None)
+
+
+def pages_of(packed: bytes) -> Iterator[Reports]:
+    """Its rows, a few slices at a time, each with their sources."""
+    names, pieces = dict[int, Source](), _pieces(packed)
+    while page := list(islice(pieces, late_parts.PAGE_SLICES)):
+        for piece in page:
+            names |= piece.names
+        rows, stamps = b"".join(one.rows for one in page), stamps_of(page).tobytes()
+        joined = Reports(rows, names, page[0].metrics, stamps)
+        del page
+        yield where(joined, np.ones(len(joined.array), bool))
 
 
 def tag_in(packed: bytes) -> int:

@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 
 from clippool.protocol.reports import values
-from clippool.protocol.reports.late import where
+from clippool.protocol.reports.late import stamps_of, where
 from clippool.protocol.reports.values import Reports
 from clippool.storage.late_seen import Seen
 from clippool.storage.late_tags import stamped
@@ -41,6 +41,22 @@ def of_parts(late: Reports, parts: Collection[int]) -> Reports:
     return where(late, np.isin(late.array["shard"] // PART_CELLS, list(parts)))
 
 
+class EarlyLast:
+    """Holds back the rows from before `before_ns`, to be stored together after all the others.
+
+    Any one of them tells a reader that a restored job has all of its backup's. See `late.are_awaited`.
+    """
+
+    def __init__(self, before_ns: int) -> None:
+        self._before_ns, self.held = before_ns, list[Reports]()
+
+    def rest_of(self, page: Reports) -> Reports:
+        if not (is_early := stamps_of([page]) < self._before_ns).any():
+            return page
+        self.held.append(where(page, is_early))
+        return where(page, ~is_early)
+
+
 class Outline(msgspec.Struct):
     """What a donor says of a large chain that has no hole, in place of its rows."""
 
@@ -48,6 +64,7 @@ class Outline(msgspec.Struct):
     tag: int  # of its newest record. Parts are read as they were then, whatever has come since
     digests: Digests
     part_bytes: list[int]  # about how large each part is
+    before_ns: int = 0  # if its job came from a backup, as in `EarlyLast`
 
     @classmethod
     def of(cls, closed_ms: int, tag: int, seen: Seen, row_bytes: int) -> "Outline":

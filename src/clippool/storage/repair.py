@@ -13,6 +13,7 @@ from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterator, Sequence
 from contextlib import contextmanager, suppress
+from functools import partial
 from itertools import accumulate
 from typing import Any, NamedTuple
 
@@ -28,7 +29,7 @@ from clippool.storage.folder import verified, with_checksum
 from clippool.storage.grants import Grant
 from clippool.storage.index import Index, Keys
 from clippool.storage.late_owed import Debt
-from clippool.storage.late_parts import Outline
+from clippool.storage.late_parts import EarlyLast, Outline
 from clippool.storage.results import LostResult, Remains
 from clippool.storage.segment import Slice
 
@@ -82,6 +83,7 @@ class FetchItems(msgspec.Struct, tag=2):
     granted_bytes: int | None = None  # the page ends with the value that passes this. Likewise
     takes_outlines: bool = False  # likewise
     takes_unproven: bool = False  # likewise
+    takes_early_last: bool = False  # it heeds `Outline.before_ns`, which releases before 0.14 do not
 
 
 class FetchParts(msgspec.Struct, tag=5):
@@ -272,9 +274,12 @@ class Repair:
         granted = min(request.granted_bytes or MAX_FETCHED_BYTES, MAX_FETCHED_BYTES)
         outlines = dict[int, Outline]()
         with _unless_disk_fails(), timing() as timings:
-            items, done = await self._archive.export(
-                request.kind, request.keys, granted, restored, outlines if request.takes_outlines else None
-            )
+            export = partial(self._archive.export, request.kind, request.keys, granted, restored)
+            items, done = await export(outlines if request.takes_outlines else None)
+            if not request.takes_early_last and any(one.before_ns for one in outlines.values()):
+                for spent in outlines, restored:
+                    spent.clear()
+                items, done = await export(None)
         lacking = set(request.keys[:done]) - {item[0] for item in items} - outlines.keys()
         is_sliced = {"counted": request.takes_slices, "late": request.takes_blobs}.get(request.kind)
         most = MAX_FETCHED_BYTES if is_sliced else math.inf
@@ -384,7 +389,7 @@ class Repair:
         while at < len(keys):
             page = list(keys[at : at + grant.of(MAX_FETCHED_KEYS[kind])])
             request = FetchItems(kind, page, takes_slices=True, takes_blobs=True, takes_outlines=not whole)
-            request.granted_bytes = grant.of(MAX_FETCHED_BYTES)
+            request.granted_bytes, request.takes_early_last = grant.of(MAX_FETCHED_BYTES), True
             if kind == "results":
                 with _unless_disk_fails():
                     request.remains, request.takes_unproven = await self._archive.remains_of(page), True
@@ -432,15 +437,15 @@ class Repair:
         with _unless_disk_fails():
             if (held := await self._archive.held_late_parts(key, outline.closed_ms)) is None:
                 return False
+            early = EarlyLast(outline.before_ns)
             for page in outline.pages(held):
                 request = seal(FetchParts(key, outline.tag, list(page)))
                 reply = unseal(await self._ask(donor, request), FetchedParts)
                 packed = await self._fetch_in_slices(donor, key, reply.size, reply.blob)
-                if not await self._archive.absorb_late_parts((key, outline.closed_ms, packed), page):
+                if not await self._archive.absorb_late_parts((key, outline.closed_ms, packed), page, early):
                     return False
                 await self._rest(donor, reply.work_s)
-            await self._archive.drop_late_repeats([key])
-        return not self._archive.doubts_late_of(key)
+            return await self._archive.end_late_parts(key, outline.closed_ms, early)
 
     async def _note_lost_results(self, told: list[LostResult]) -> None:
         lost = [

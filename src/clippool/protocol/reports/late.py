@@ -191,11 +191,9 @@ def where(late: Reports, is_kept: NDArray[np.bool_]) -> Reports:
     return Reports(rows.tobytes(), names, late.metrics, stamps.compress(is_kept).tobytes())
 
 
-def awaiting(closed: Closed, late: Reports) -> Closed:
-    """The job as a restore decides it, before it stores these late reports, all at once."""
-    if not late.rows:
-        return closed
-    return msgspec.structs.replace(closed, late_before_ns=int(stamps_of([late]).min()) + 1)
+def awaiting(closed: Closed, earliest: int | None) -> Closed:
+    """The job as a restore decides it, before it stores its late reports. Those with this stamp go last."""
+    return closed if earliest is None else msgspec.structs.replace(closed, late_before_ns=earliest + 1)
 
 
 def are_awaited(before_ns: int, late: Reports) -> bool:
