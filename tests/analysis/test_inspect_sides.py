@@ -27,8 +27,8 @@ def right_in_some_epochs():
 
 @pytest.fixture
 def log(tmp_path):
-    def write(reducer="mean", questions=range(10), name="quiz", scorer=includes):
-        samples = [Sample(f"question {at}", target="yes") for at in questions]
+    def write(reducer="mean", questions=range(10), name="quiz", scorer=includes, prompt=""):
+        samples = [Sample(f"{prompt}question {at}", target="yes") for at in questions]
         epochs = inspect_ai.Epochs(4, reducer)
         task = inspect_ai.Task(
             samples, solver=right_in_some_epochs(), scorer=scorer(), name=name, epochs=epochs
@@ -73,6 +73,17 @@ def test_samples_with_no_ids_pair_by_what_they_ask(log):
         assert (found.pairs, found.changed) == (10, [])
     with pytest.raises(Conflict, match="different tasks"):
         compare(first, read_files(log(questions=range(10, 20), name="other")))
+
+
+def test_default_ids_pair_a_reworded_prompt_and_not_other_questions(log):
+    first = read_files(path := log())
+    assert compare(first, read_files(log(prompt="Think first, and then answer this "))).pairs == 10
+    for prompt in "", "Answer this ":
+        with pytest.raises(Conflict, match="different tasks"):
+            compare(first, read_files(log(questions=range(10, 20), prompt=prompt)))
+    found = compare(first, read_files(other := log(questions=[*range(7), 17, 18, 19])))
+    assert (found.pairs, found.only_in_a) == (7, 3)
+    assert run("compare", path, other, "--fail-if-worse", 0.9)[0] == 5
 
 
 def test_a_failed_log_is_reduced_to_pass_k(log):

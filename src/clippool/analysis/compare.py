@@ -26,6 +26,7 @@ from clippool.model.errors import Conflict, Invalid
 from clippool.model.job import Job
 from clippool.model.report import CountedReport
 from clippool.model.result import GroupResult, MetricResult, Result
+from clippool.model.samples import name_of_pair
 from clippool.model.shardset import ShardSet
 from clippool.model.stop import Stop
 from clippool.pooling import ESTIMATOR_VERSION
@@ -414,7 +415,7 @@ def _pairing(a: Job, b: Job, matched: Match, pairs: Pairs) -> dict[str, Any]:
     largest = np.flatnonzero(moved >= np.sort(moved)[-MAX_CHANGED:].min(initial=math.inf))
     changed = [
         Change(
-            name=a.spec.name_of(i[at]) or b.spec.name_of(j[at]) or f"shard {i[at]}",
+            name=name_of_pair(a.spec, i[at], b.spec, j[at]),
             shard_a=int(i[at]),
             shard_b=int(j[at]),
             a=float(before[at]),

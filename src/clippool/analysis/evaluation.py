@@ -71,6 +71,7 @@ class Evaluation:
         suites = param_of(job.spec, "suites_in_files")  # within which a harness numbered its tasks
         self.suites = frozenset(map(str, suites if isinstance(suites, list) else ()))
         self.inputs: Ints | None = None  # by shard: a key of what its task asked, or 0
+        self.texts: Sequence[str] = ()  # and its words
 
     def relabel(self, labels: dict[str, str]) -> None:
         """Use the labels that the job has now, in place of those that it was submitted with."""
@@ -132,7 +133,8 @@ class Evaluation:
         past = np.zeros(self.job.spec.shards, bool)
         past[[*self.result.skipped, *self.result.unused]] = True
         spec, (scores, _, samples) = self.job.spec, self.counted
-        return Tasks(spec, scores.shard, samples.view(np.int64), past, self.group, self.suites, self.inputs)
+        asked = self.suites, self.inputs, self.texts
+        return Tasks(spec, scores.shard, samples.view(np.int64), past, self.group, *asked)
 
     @cached_property
     def is_counted(self) -> NDArray[np.bool_]:

@@ -1,21 +1,26 @@
 """Which metrics and which tasks of two jobs go together in a comparison. Loads numpy."""
 
-from collections.abc import Iterator
+import re
+from collections import Counter
+from collections.abc import Iterator, Sequence
 from itertools import product
-from typing import Literal, NamedTuple
+from typing import Literal, NamedTuple, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
 from clippool.model.errors import Conflict
 from clippool.model.job import Job
-from clippool.model.samples import SCOPE_BITS, sample_key
+from clippool.model.samples import SCOPE_BITS, sample_key, unlisted_name
 from clippool.model.spec import Spec
 from clippool.pooling.gaps import Gaps
 from clippool.pooling.pairs import Strata
 
+MAX_READ_TASKS = 200  # of a job, whose texts are compared word by word
+
 Ints = NDArray[np.int64]
 Mask = NDArray[np.bool_]
+T = TypeVar("T")
 
 
 class Tasks(NamedTuple):
@@ -28,6 +33,7 @@ class Tasks(NamedTuple):
     group: Ints  # by shard
     suites: frozenset[str] = frozenset()  # within which a harness numbered the tasks
     inputs: Ints | None = None  # by shard: a key of what its task asked, or 0
+    texts: Sequence[str] = ()  # and its words
 
     def keys_of_names(self, other: Spec) -> tuple[Ints, Ints] | None:
         """By shard: the name's key within its group, and as a whole. None if a counted shard has no name."""
@@ -46,6 +52,16 @@ class Tasks(NamedTuple):
         keys = np.zeros(self.spec.shards, np.int64)
         keys[self.shards] = self.samples
         return keys if 2 * np.count_nonzero(self.samples) > len(self.samples) else None
+
+    def are_unlisted(self) -> Mask | None:
+        """By shard: whether it stands for a task that a list of only the passed ones leaves out."""
+        first = np.array(sample_key(unlisted_name(0)), np.uint64).view(np.int64)
+        if not (self.samples >> SCOPE_BITS == first >> SCOPE_BITS).any():
+            return None
+        keys = np.array([sample_key(unlisted_name(at)) for at in range(self.spec.shards)], np.uint64)
+        found = np.zeros(self.spec.shards, bool)
+        found[self.shards] = np.isin(self.samples >> SCOPE_BITS, keys.view(np.int64) >> SCOPE_BITS)
+        return found
 
 
 def _with_suites(names: list[str], groups: list[str], other: Spec) -> list[str]:
@@ -101,7 +117,7 @@ def check_same_scale(a: Job, b: Job, names: tuple[str | None, str | None]) -> No
 
 def match(a: Tasks, b: Tasks) -> Match:
     """The shards of each job that ran the same task: by name where both jobs name theirs."""
-    if (keys := _keys_past_names(a, b)) is not None:
+    if (keys := _keys_of_lists(a, b) or _keys_past_names(a, b)) is not None:
         return _matched("sample", keys)
     if _are_named_alike(a.spec, b.spec):
         shards = np.arange(a.spec.shards)
@@ -127,17 +143,73 @@ def _counts_its_tasks(spec: Spec) -> bool:
     return any(id.isdecimal() and int(id) <= spec.shards for id in ids)
 
 
+def _keys_of_lists(a: Tasks, b: Tasks) -> tuple[Ints, Ints] | None:
+    """Each job's keys, if either names only the tasks that it passed.
+
+    Its other shards all score alike. So any of them may stand for a task that only the other job names.
+    """
+    if (unlisted := [a.are_unlisted(), b.are_unlisted()])[0] is unlisted[1] is None:
+        return None
+    named = []
+    for one, other, are_unlisted in zip((a, b), (b, a), unlisted, strict=True):
+        if (keys := one.keys_of_samples()) is None:
+            if not (by_name := one.keys_of_names(other.spec)):
+                return None
+            keys = by_name[0]
+        named.append(np.where(False if are_unlisted is None else are_unlisted, 0, keys >> SCOPE_BITS))
+    filled = [one.copy() for one in named]
+    for keys, theirs, are_unlisted in zip(filled, named[::-1], unlisted, strict=True):
+        if are_unlisted is not None:
+            count, lacking = int(are_unlisted.sum()), np.setdiff1d(theirs[theirs != 0], keys)
+            keys[are_unlisted] = np.append(lacking, 2**62 + np.arange(count))[:count]
+    return filled[0], filled[1]
+
+
 def _keys_past_names(a: Tasks, b: Tasks) -> tuple[Ints, Ints] | None:
-    """Each job's keys, if one name means two tasks: after a shuffle, or if two suites each count from 1."""
+    """Each job's keys, if one name means two tasks: after a shuffle, in other slices, or in other suites."""
     if a.inputs is not None and b.inputs is not None:
         i, j = _matched("sample", (a.inputs, b.inputs)).at
         first, second = (one.keys_of_samples() for one in (a, b))
         is_moved = first is not None and second is not None and ((first[i] ^ second[j]) >> SCOPE_BITS).any()
-        if is_moved or are_other_suites(a, b):
+        if is_moved or are_other_suites(a, b) or _ask_other_questions(a, b):
             return a.inputs, b.inputs
     if are_other_suites(a, b):
         return np.arange(a.spec.shards) + 1, -1 - np.arange(b.spec.shards)
     return None
+
+
+def _ask_other_questions(a: Tasks, b: Tasks) -> bool:
+    """Whether the numbers that two jobs share stand for other questions, and not for a reworded prompt.
+
+    A prompt's words are in most of a job's tasks. Without those, a question keeps half of its words or more.
+    """
+    first, second = a.keys_of_samples(), b.keys_of_samples()
+    if (
+        first is None
+        or second is None
+        or not all(one.suites and _counts_its_tasks(one.spec) for one in (a, b))
+    ):
+        return False
+    shards = zip(*(one.tolist() for one in _matched("sample", (first, second)).at), strict=True)
+    changed = [pair for i, j in shards if len(set(pair := (a.texts[i], b.texts[j]))) > 1]
+    usual = _usual_words(a.texts) | _usual_words(b.texts) if changed else set()
+    words = ([_words_in(text) - usual for text in pair] for pair in _some(changed))
+    are_alike = [2 * len(one & other) >= min(len(one), len(other)) for one, other in words if one and other]
+    return 2 * sum(are_alike) < len(are_alike)
+
+
+def _some(items: Sequence[T]) -> Sequence[T]:
+    return items[:: len(items) // MAX_READ_TASKS + 1]
+
+
+def _words_in(text: str) -> set[str]:
+    return set(re.findall(r"\w+", text.casefold()))
+
+
+def _usual_words(texts: Sequence[str]) -> set[str]:
+    read = _some(texts)
+    counts = Counter(word for text in read for word in _words_in(text))
+    return {word for word, count in counts.items() if 2 * count > len(read)}
 
 
 def are_grouped_crosswise(a: Tasks, b: Tasks) -> bool:

@@ -102,6 +102,8 @@ def _variances(
         within, noise = within + own * float(weights.sum()), noise + own * float(weights @ (1 / n))
     if has_singles:  # a job with more rollouts will be noisier with one
         notes.append("The pilot has one rollout a task, so it cannot show what more of them would gain.")
+        if not b:
+            notes.append("Nor can one job tell chance from how tasks differ, so all of it counts as chance.")
         return 0.0, (whole + within - noise) * 2 / len(jobs), found.pairs, 1, notes
     if b:  # jobs that share their seeds may differ by less than their noise
         return max(whole - noise, 0.0), within * whole / max(noise, whole, 1e-300), found.pairs, None, notes

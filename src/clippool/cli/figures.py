@@ -1,6 +1,5 @@
 """The verb `figures`, and the same options of `compare`."""
 
-import csv
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -11,7 +10,6 @@ from clippool.cli import render
 from clippool.cli.evaluations import Reader
 from clippool.cli.options import AsJson
 from clippool.model.errors import Invalid
-from clippool.model.samples import short_name
 
 if TYPE_CHECKING:
     from clippool.analysis.evaluation import Evaluation
@@ -25,27 +23,16 @@ TagsFile = Annotated[
 ]
 
 
-def tags_in(path: Path | None, job: "Evaluation") -> dict[str, list[int | str]]:
+def tags_in(path: Path | None, job: "Evaluation") -> dict[str, list[int]]:
     """One file may serve many jobs, so the tasks that this one lacks are left out."""
     if not path:
         return {}
-    try:
-        with path.open(encoding="utf-8-sig", newline="") as file:
-            header, *rows = [[cell.strip() for cell in row] for row in csv.reader(file) if any(row)] or [[]]
-    except (UnicodeDecodeError, csv.Error) as error:
-        raise Invalid(f"{path} is no CSV file in UTF-8: {error}") from None
-    if not {"task", "tag"} <= set(header := [name.lower() for name in header]):
-        raise Invalid(f"{path} needs the columns task and tag, and has {header}")
-    spec, tags, unknown = job.job.spec, dict[str, list[int | str]](), []
-    shard_of = {name: at for at, name in enumerate(spec.shard_names or map(str, range(spec.shards)))}
-    for row in (dict(zip(header, cells, strict=False)) for cells in rows):
-        task = row.get("task", "")
-        if (shard := shard_of.get(task, shard_of.get(short_name(task)))) is None:
-            unknown.append(task)
-        elif tag := row.get("tag"):
-            tags.setdefault(tag, []).append(shard)
+    from clippool.formats.tags import read_tags
+
+    spec = job.job.spec
+    tags, unknown = read_tags(path, names := spec.shard_names or list(map(str, range(spec.shards))), spec)
     if not tags:
-        raise Invalid(f"{path} tags no task of {job.job.id}, whose first are {render.some(list(shard_of))}")
+        raise Invalid(f"{path} tags no task of {job.job.id}, whose first are {render.some(names)}")
     if unknown:
         render.say(
             f"note: {job.job.id} lacks {render.count(len(unknown), 'task')} of {path}: {render.some(unknown)}"

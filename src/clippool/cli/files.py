@@ -13,6 +13,7 @@ from clippool.cli.options import AsJson
 from clippool.model import limits
 from clippool.model.errors import ClippoolError
 from clippool.model.result import Result
+from clippool.model.samples import unlisted_name
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec, check_value_range
 
@@ -212,6 +213,8 @@ def pool(
     spec["assignment"] = assignment.value
     if print_spec:
         spec |= fitting.fields_for_parts(reports, spec, sources)
+        if unlisted_name(0) in spec.get("shard_names", ()):  # another model's list names other tasks
+            del spec["shard_names"]
         if "min_coverage" in spec:
             _note(f"min_coverage is {spec['min_coverage']:.3g}, since no more of these files has a score")
         render.print_json(spec)

@@ -19,7 +19,7 @@ from clippool.formats import FileReports, Rules, Source
 from clippool.formats.running import fitting
 from clippool.model.errors import ClippoolError, Forbidden, Invalid, NotFound
 from clippool.model.job import Job
-from clippool.model.provenance import Provenance, extra_bytes, unpack_seconds
+from clippool.model.provenance import Provenance, extra_bytes, unpack_ran_by, unpack_seconds, workers_of
 from clippool.model.rollouts import why_no_single_rollouts
 from clippool.model.rows import Rows
 from clippool.model.spec import check_job_id
@@ -133,6 +133,7 @@ def _draws(part: Part, source: Provenance) -> dict[str, Any]:
         ]
         told["scores"] = [dict(zip(part.metrics, one, strict=False)) or one[0] for one in rollouts]
         told["uris"] = source.uris or None
+        told["ran_by"] = [workers_of(source)[at] for at in unpack_ran_by(source.ran_by)]
     if part.job and part.job.spec.seeded:  # there a retry scores the same
         return told
     return told | {"lost": source.lost, "seconds": unpack_seconds(source.seconds) or None}

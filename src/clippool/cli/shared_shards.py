@@ -1,6 +1,7 @@
 """Sends a file's shards that several workers ran as single rollouts, each under its own worker's name.
 
-A whole report cannot say who ran each rollout, and without that a job cannot compare workers within tasks.
+A job compares workers within tasks by who ran each rollout. A whole report says that only as far as its job
+has room for its scores, and a redo of one of its workers voids it all.
 """
 
 import asyncio

@@ -20,6 +20,8 @@ from clippool.model.spec import Spec, key_of
 from clippool.pooling.draws import column_of
 from clippool.stopping import Scores
 
+MAX_TEXT_CHARS = 2000  # that are kept of a question, from its end, since examples and documents come first
+
 
 def counted_of(reports: FileReports, with_samples: bool = True) -> Counted:
     rows, keys = reports.rows, [key_of(one.worker) if one.worker else 0 for one in reports.sources]
@@ -44,7 +46,9 @@ def evaluation_of(reports: FileReports, name: str, rules: formats.Rules) -> Eval
         found.singles = Singles(own.shard[rows], own.scores[rows], own.seconds[rows], links)
     found.suites, found.reducers = frozenset(numbered_suites(reports)), own.table.reducers or found.reducers
     if own.table.read_inputs and not found.has_clusters:
-        found.inputs = _input_keys(reports, own.table.read_inputs())
+        found.inputs = _input_keys(reports, by_row := own.table.read_inputs())
+        texts = dict(zip(own.shard.tolist(), by_row, strict=True))
+        found.texts = [texts.get(shard, "")[-MAX_TEXT_CHARS:] for shard in range(reports.shards)]
     if own.table.read_epochs:
         with suppress(Invalid):  # only a figure that needs the epochs is then refused
             found.epochs = evaluation_of(formats.build(own.table.read_epochs(), rules), name, rules)

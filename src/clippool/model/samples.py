@@ -6,6 +6,7 @@ from clippool.model.spec import Spec, key_of
 
 SCOPE_BITS = 20
 MEAN = "mean"
+_UNLISTED = "(unlisted) "
 _MAX_NAME_CHARS = 100
 _LONG_HASH = re.compile(r"(?<=:)([0-9a-f]{8})[0-9a-f]{56}$")
 _REDUCER = re.compile(r"(pass_\w+_\d+)(?: of \d+)?|.+ of (\d+)")
@@ -18,6 +19,17 @@ def sample_key(name: str, scope: str = "") -> int:
     still matches the same sample under a task of another name.
     """
     return key_of(name) ^ (key_of(scope) % 2**SCOPE_BITS if scope else 0)
+
+
+def unlisted_name(number: int) -> str:
+    """Stands for a task that a list of only the passed ones leaves out. Such names count from 0."""
+    return f"{_UNLISTED}{number}"
+
+
+def name_of_pair(a: Spec, in_a: int, b: Spec, in_b: int) -> str:
+    """What two jobs call a task that is these shards of theirs."""
+    names = filter(None, [a.name_of(in_a), b.name_of(in_b)])
+    return min(names, key=lambda name: name.startswith(_UNLISTED), default=f"shard {in_a}")
 
 
 def short_name(name: str) -> str:

@@ -69,7 +69,7 @@ async def save_recounted(reducer: Reducer, records: Records, caller: Caller, ass
 
     async def save(source: Source, indexes: list[int]) -> None:
         receipt = await reducer.ingest.save(
-            caller.source(source),
+            _as_stored(source, caller),
             rows.take(indexes).tobytes(),
             records.metrics,
             assigned,
@@ -85,6 +85,14 @@ async def save_recounted(reducer: Reducer, records: Records, caller: Caller, ass
         await asyncio.gather(*(save(*run) for run in runs[start : start + SOURCES_AT_ONCE]))
     saved.refused.sort(key=lambda one: one.index)
     return saved
+
+
+def _as_stored(claimed: Source, caller: Caller) -> Source:
+    """A token that may send single rollouts under any name may as well say who ran each of a report's."""
+    stored = caller.source(claimed)
+    if isinstance(claimed, str) or isinstance(stored, str) or caller.grant or not claimed.ran_by:
+        return stored
+    return replace(stored, ran_by=claimed.ran_by)
 
 
 def are_left_out(

@@ -15,6 +15,7 @@ from clippool.model.provenance import (
     Provenance,
     check_provenance,
     fitted,
+    pack_ran_by,
     pack_scores,
     pack_seconds,
 )
@@ -34,6 +35,7 @@ def provenance_of(
     rollouts: Sequence[Any] = (),
     metrics: Sequence[str] = (),
     uris: Iterable[str] | None = None,
+    ran_by: Sequence[str] = (),
 ) -> Provenance | None:
     """None if they say nothing. `rollouts` has each rollout's scores, if the report came as those."""
     draws = None if lost is None else tuple(map(_lost_draw, _items("lost", lost)))
@@ -52,12 +54,14 @@ def provenance_of(
     places = [draw.rollout for draw in draws or () if draw.rollout != EVERY_ROLLOUT]
     if rollouts and max(places, default=0) >= len(rollouts):
         raise Invalid(f"lost names rollout {max(places)}, and the scores are of 0 to {len(rollouts) - 1}")
-    scores: Any = rollouts if places or links or len(lengths) > 1 else ()
+    scores: Any = rollouts if places or links or ran_by or len(lengths) > 1 else ()
     if scores and metrics:
         scores = {name: [one.get(name) if one else None for one in rollouts] for name in metrics}
     helpers = tuple(sorted(set(map(plain, names)) - {worker}))
+    index = {name: at for at, name in enumerate(helpers, 1)}
+    runners = pack_ran_by(index.get(name, 0) for name in ran_by)
     provenance = Provenance(
-        worker, helpers, "", draws, pack_seconds(lengths), pack_scores(scores), uris=links
+        worker, helpers, "", draws, pack_seconds(lengths), pack_scores(scores), ran_by=runners, uris=links
     )
     check_provenance(provenance, len(metrics) or 1)
     return fitted(provenance)

@@ -371,13 +371,15 @@ class Reporting:
         scores: Iterable[Score] | None = None,
         others: Iterable[str] | None = None,
         uris: Iterable[str] | None = None,
+        ran_by: Sequence[str] = (),
     ) -> None:
         """As `report_rows`, for `model.rows.report_dtype`, which has every field of a report.
 
         `metrics` is the sorted names of the columns of `values`, or empty for the one unnamed metric.
         `unscored_of` is the one whose rollouts `unscored` counts, if that may not be the job's first.
         `lost`, `seconds`, `scores` and `others` are as in `report_scores`, and hold for each of the records.
-        `uris` says where the transcript of each of `scores` is.
+        `uris` says where the transcript of each of `scores` is, and `ran_by` who ran it: one of `others`, or
+        else this worker.
         """
         names = _checked_names(metrics) if metrics is not None and len(metrics) else ()
         if unscored_of and unscored_of not in names:
@@ -396,7 +398,7 @@ class Reporting:
         source = Source(self.worker, names, plain(unscored_of)) if names else None
         if lost is not None or seconds is not None or others is not None or uris is not None:
             rollouts = () if scores is None else read_rollouts(scores)
-            provenance = provenance_of(self.worker, lost, seconds, others, rollouts, names, uris)
+            provenance = provenance_of(self.worker, lost, seconds, others, rollouts, names, uris, ran_by)
             records, source = with_provenance(records, source or Source(self.worker, ()), provenance)
         self._queue("", records, source)
 

@@ -1,5 +1,6 @@
 """Choosing a table's rows: by `--where`, and by job."""
 
+import unicodedata
 from dataclasses import replace
 from itertools import pairwise
 
@@ -10,6 +11,11 @@ from clippool.formats.plan import Headings
 from clippool.formats.rules import Rules
 from clippool.formats.table import PLAIN, Labels, Table, labels_of, listed, plain, shown, take
 from clippool.model.errors import Invalid
+
+
+def look_of(name: str) -> str:
+    """The same for names that differ only in case, a last full stop or their letters' width."""
+    return unicodedata.normalize("NFKC", name).casefold().rstrip(".")
 
 
 def names_in(table: Table, headings: Headings) -> Labels:
@@ -70,6 +76,16 @@ def split_by(table: Table, column: str) -> dict[str, Table]:
     rows: dict[str, list[int]] = {}
     for row, value in enumerate(labels.at(np.arange(len(table)))):
         rows.setdefault(value, []).append(row)
+    firsts: dict[str, str] = {}
+    for value, own in rows.items():
+        if (first := firsts.setdefault(look_of(value), value)) != value:
+            alike = f"{shown(column)} has {first!a} and {value!a}, which look alike"
+            if len(own) != len(rows[first]):  # so one may have rows that the other lacks
+                raise Invalid(
+                    f"{alike}, in {len(rows[first]):,} and {len(own):,} rows, as at {table.place(own[0])}. "
+                    "Spell them the same if they are one, and more unlike if they are two"
+                )
+            table.notes.append(f"{alike}, and count as two")
     return {value: replace(take(table, own), notes=[*table.notes]) for value, own in rows.items()}
 
 

@@ -112,7 +112,7 @@ def _read(kind: str, contents: dict[Source, Any], rules: Rules, notes: list[str]
         if rules.filter_name is not None:
             raise Invalid("--filter and --reducer apply only to lm-eval samples and Inspect AI logs")
         if kind == PLAIN.format:
-            return folders.joined(by_name, rules, notes)
+            return gym.without_void_scores(folders.joined(by_name, rules, notes), rules)
         table: Table = _HARNESSES[kind].read(by_name, rules)
         return table
     if rules.where or rules.columns:

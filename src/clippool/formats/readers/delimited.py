@@ -13,8 +13,8 @@ from clippool.formats.rules import Rules
 from clippool.formats.table import Table, shown
 from clippool.model.errors import Invalid
 
-_SEPARATORS = ",;\t|"
-_MAX_TITLE_LINES = 100
+SEPARATORS = ",;\t|"
+MAX_TITLE_LINES = 100
 _MAX_CELL_CHARS = 2**31 - 1  # a column that is not read may hold whole transcripts
 _HALF_A_VALUE = re.compile(r"-?|-?\d+\.|-?[\d.]+e[+-]?|t(ru?)?|f(a(ls?)?)?", re.IGNORECASE)
 _DECIMALS = re.compile(r"-?\d+(?:\.(\d+))?")
@@ -67,10 +67,10 @@ def read(text: str, rules: Rules) -> Table:
 def _find_header(text: str, rules: Rules) -> _Header:
     """The line and separator that give the most known column names. Lines above it are titles."""
     candidates: list[_Header] = []
-    lines = list(islice(io.StringIO(text, newline=""), _MAX_TITLE_LINES))
+    lines = list(islice(io.StringIO(text, newline=""), MAX_TITLE_LINES))
     taken: set[tuple[int, str]] = set()
     for number, line in enumerate(lines, 1):
-        for separator in _SEPARATORS if line.strip() else "":
+        for separator in SEPARATORS if line.strip() else "":
             if (number, separator) not in taken:
                 cells = next(csv.reader([line], delimiter=separator, skipinitialspace=True))
                 candidates.append(
@@ -87,11 +87,11 @@ def _within_cells(header: _Header, lines: list[str]) -> Iterator[tuple[int, str]
     for row in reader:
         last = header.line + reader.line_num
         if len(row) == len(header.cells) > 1:
-            yield from ((first, separator) for separator in _SEPARATORS if separator != header.separator)
+            yield from ((first, separator) for separator in SEPARATORS if separator != header.separator)
         if len(row) == len(header.cells) or last == len(lines):
-            yield from product(range(first + 1, last + 1), _SEPARATORS)
+            yield from product(range(first + 1, last + 1), SEPARATORS)
             if last > first:
-                yield from product([first], _SEPARATORS)
+                yield from product([first], SEPARATORS)
         first = last + 1
 
 

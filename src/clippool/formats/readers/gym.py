@@ -1,7 +1,9 @@
 """NeMo Gym's rollouts, with the files of failures and of planned inputs that a run keeps beside them."""
 
+from dataclasses import replace
 from typing import Any
 
+from clippool.formats.cells.headings import likely_role
 from clippool.formats.plan import Plan
 from clippool.formats.readers.json_text import Documents
 from clippool.formats.readers.records import harness_table
@@ -10,10 +12,29 @@ from clippool.formats.table import Table, dig
 
 FORMAT = "NeMo Gym rollouts"
 _TASK, _ROLLOUT, _ATTEMPT = "_ng_task_index", "_ng_rollout_index", "_ng_attempt_index"
+_VOIDING = "_ng_failure_class", "mask_sample"
 
 
 def recognizes(record: dict[str, Any]) -> bool:
     return _TASK in record and _ROLLOUT in record
+
+
+def _is_void(failure: object, is_masked: object) -> bool:
+    return bool(failure) or str(is_masked).strip().lower() in ("true", "1", "1.0")
+
+
+def without_void_scores(table: Table, rules: Rules) -> Table:
+    """For rows that have lost Gym's indices, or were saved as a table."""
+    if table.columns.keys().isdisjoint(_VOIDING):
+        return table
+    are_void = list(map(_is_void, *map(table.cells, _VOIDING)))
+    scores = {
+        heading: [None if is_void else cell for cell, is_void in zip(cells, are_void, strict=True)]
+        for heading, cells in table.columns.items()
+        if likely_role(heading, rules) in ("score", "outcome")
+    }
+    notes = [f"{sum(are_void):,} of the rows are masked or failed, so they are unscored"] * any(are_void)
+    return replace(table, columns=table.columns | scores, notes=table.notes + notes)
 
 
 def read(files: dict[str, Documents], rules: Rules) -> Table:
@@ -21,8 +42,7 @@ def read(files: dict[str, Documents], rules: Rules) -> Table:
 
     def row(record: dict[str, Any]) -> dict[str, Any]:
         ids = {key: record.get(key) for key in (_TASK, _ROLLOUT, _ATTEMPT, "agent_ref")}
-        is_void = record.get("_ng_failure_class") or record.get("mask_sample") is True
-        return ids | {"reward": None} | ({} if is_void else record)
+        return ids | {"reward": None} | ({} if _is_void(*map(record.get, _VOIDING)) else record)
 
     def key(record: dict[str, Any]) -> str:
         return f"{record.get(_TASK)} {record.get(_ROLLOUT)}"

@@ -16,6 +16,7 @@ from clippool.formats.readers.records import harness_table
 from clippool.formats.rules import Rules
 from clippool.formats.table import FILE, Table, listed, shown
 from clippool.model.errors import Invalid
+from clippool.model.samples import unlisted_name
 
 FORMAT = "SWE-bench reports"
 
@@ -68,6 +69,7 @@ def read(files: dict[str, Documents], rules: Rules) -> Table:
         may_repeat or rules.one_model
     ):
         raise Invalid(f"the reports are of several models: {listed(models)}. Give one model's at a time")
+    passed = [str(id) for _, one in reports if _lists_only_passes(one) for id in _lists_in(one)["resolved"]]
     for name, report in reports:
         digest, is_run = (
             hashlib.sha256(json.dumps(report).encode()).hexdigest()[:8],
@@ -76,7 +78,8 @@ def read(files: dict[str, Documents], rules: Rules) -> Table:
         if len(report) > 1 and runs.setdefault(digest, name) != name:
             notes.append(f"left out {name}, which is a copy of {runs[digest]}")
             continue
-        outcomes = _outcomes(report, digest, rules, notes)
+        outcomes = _outcomes(report, passed, rules, notes)
+        is_list = _lists_only_passes(report)  # which cannot say how many of a repo's instances failed
         for id, score in outcomes.items():
             # A run's report sums up those of its instances, so one that disagrees is of another run.
             if is_run or id not in in_runs or bool(in_runs[id]) != score:
@@ -85,7 +88,8 @@ def read(files: dict[str, Documents], rules: Rules) -> Table:
                         f"{first_file[id]} and {name} both have {shown(id)}, and name no model. "
                         f"Pass --repeats rollouts if they are runs of one model, or --group-by {shown(FILE)}"
                     )
-                rows[name].append({"instance_id": id, "repo": id.rpartition("-")[0], "resolved": score})
+                repo = "all" if is_list else id.rpartition("-")[0]
+                rows[name].append({"instance_id": id, "repo": repo, "resolved": score})
         in_runs.update(outcomes if is_run else ())
         planned |= dict.fromkeys(report.get("incomplete_ids") or () if is_run else (), name)
     if all(_is_instances(one) and _may_lack_failures(one) for _, one in reports) and not rules.planned_shards:
@@ -108,23 +112,35 @@ def read(files: dict[str, Documents], rules: Rules) -> Table:
     return replace(harness_table(rows, plan, rules, "instance {instance_id}"), notes=notes, is_whole=True)
 
 
-def _outcomes(report: Record, digest: str, rules: Rules, notes: list[str]) -> Record:
+def _lists_in(report: Record) -> dict[str, list[str]]:
+    return {key.removesuffix("_ids"): list(map(str, ids)) for key, ids in report.items() if type(ids) is list}
+
+
+def _lists_only_passes(report: Record) -> bool:
+    keys = {key.removesuffix("_ids") for key, ids in report.items() if type(ids) is list}
+    return "resolved" in keys and keys.isdisjoint({"unresolved", "submitted", "generated"})
+
+
+def _with_unlisted(resolved: Record, passed: list[str], rules: Rules) -> Record:
+    """The outcome of every instance. `passed` has the ids of all the lists that are read together."""
+    ids = dict.fromkeys([*rules.numbers, *passed], 0)
+    if (planned := rules.planned_shards or 0) < max(len(set(passed)), 1):
+        raise Invalid(
+            f"it lists {len(set(passed)):,} resolved instances, and not the others. Give the size of the "
+            "benchmark with --shards, such as 500 for Verified"
+        )
+    return ids | resolved | dict.fromkeys(map(unlisted_name, range(planned - len(ids))), 0)
+
+
+def _outcomes(report: Record, passed: list[str], rules: Rules, notes: list[str]) -> Record:
     if _is_instances(report):
         return {id: one["resolved"] for id, one in report.items()}
     if _is_verdicts(report):
         return report
-    lists = {
-        key.removesuffix("_ids"): list(map(str, ids)) for key, ids in report.items() if type(ids) is list
-    }
+    lists = _lists_in(report)
     resolved = dict.fromkeys(lists["resolved"], 1)
-    if lists.keys().isdisjoint({"unresolved", "submitted", "generated"}):
-        if (rules.planned_shards or 0) < max(len(resolved), 1):
-            raise Invalid(
-                f"it lists {len(resolved):,} resolved instances, and not the others. Give the size of the "
-                "benchmark with --shards, such as 500 for Verified"
-            )
-        # With the ids of only the resolved ones, `compare` would pair two runs on just what both resolved.
-        return {f"{digest}-{at}": int(at < len(resolved)) for at in range(rules.planned_shards or 0)}
+    if _lists_only_passes(report):
+        return _with_unlisted(resolved, passed, rules)
     tried = (
         lists.get(key, ()) for key in ("submitted", "unresolved", "empty_patch", "generated", "no_generation")
     )

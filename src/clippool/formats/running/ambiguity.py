@@ -5,15 +5,15 @@ task under the same id. Where the rows do not show which, the error names the op
 """
 
 import re
-import unicodedata
 from collections.abc import Iterator
 from itertools import pairwise
 
 import numpy as np
 
 from clippool.formats.cells.headings import LOOSE_IDS, SUBJECT, TASK_WORDS, has_batches, words_in
-from clippool.formats.cells.selection import names_in
+from clippool.formats.cells.selection import look_of, names_in
 from clippool.formats.plan import Headings
+from clippool.formats.readers import promptfoo
 from clippool.formats.rules import Rules
 from clippool.formats.running.rollouts import Rollouts
 from clippool.formats.table import (
@@ -132,6 +132,9 @@ def _check_one_subject(rollouts: Rollouts) -> None:
         ) and outer not in rollouts.plan.of("group"):
             labels = names_in(rollouts.table, headings)
             found, group = list(filter(None, labels.texts)), rollouts.group.code
+            is_a_tests_own = outer == "metadata" and rollouts.plan.format == promptfoo.FORMAT
+            if is_a_tests_own and distinct(task := rollouts.task.code, labels.code) == distinct(task):
+                continue
             if len(found) > 1 and not (is_parted and distinct(group, labels.code) == distinct(group)):
                 raise Invalid(f"column {shown(headings[0])} has {_how_to_part(rollouts, headings[0], found)}")
 
@@ -375,17 +378,13 @@ def _check_passes_agree(table: Table, order: Ints, shard: Ints, scores: Floats) 
         )
 
 
-def _look(name: str) -> str:
-    return unicodedata.normalize("NFKC", name).casefold().rstrip(".")
-
-
 def _check_spellings(rollouts: Rollouts) -> None:
     """Names that look alike stay apart. A group that is typed in two ways must not split a task, though."""
     table, plan, groups = rollouts.table, rollouts.plan, rollouts.group
     ids = table.labels(() if plan.numbered else plan.naming)
     for what, labels in (("shards", ids), ("groups", groups)):
         seen: dict[str, int] = {}
-        look = np.array([seen.setdefault(_look(text), at) for at, text in enumerate(labels.texts)])
+        look = np.array([seen.setdefault(look_of(text), at) for at, text in enumerate(labels.texts)])
         for at in np.flatnonzero(look != np.arange(len(look)))[:1]:
             one, other = sorted([labels.texts[look[at]], labels.texts[at]])
             table.notes.append(

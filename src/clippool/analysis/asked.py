@@ -1,0 +1,93 @@
+"""What a job's tasks asked. Where a harness only counts its tasks, nothing else shows which are the same.
+
+A log has each task's text. A job has a few hashes of its first tasks' texts in its `params`.
+"""
+
+import base64
+import re
+import struct
+import zlib
+from collections import Counter
+from collections.abc import Sequence
+from contextlib import suppress
+from typing import NamedTuple, TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+from clippool.model.samples import param_of
+from clippool.model.spec import Spec, key_of
+
+Ints = NDArray[np.int64]
+Words = frozenset[int]  # by their hashes
+T = TypeVar("T")
+
+PARAM = "questions"
+KEY_SHIFT = 16  # a key has 48 bits
+MAX_DESCRIBED = 128  # shards. Each rollout's assignment carries its job's `params`
+MAX_READ = 200  # of a job's texts, that are compared word by word
+_SHORTEST_CUT = 900  # characters. An archive's summary of a sample has at least so many of a long text
+_KEPT_WORDS = 4
+_DESCRIPTION = struct.Struct(f"<6s{_KEPT_WORDS}H")
+
+
+class Asked(NamedTuple):
+    """The first two fields are by shard."""
+
+    keys: Ints  # of the whole text, or 0
+    texts: Sequence[str | Words]
+    fingerprint: str = ""  # of all of a job's samples, as "SHARDS:HASH"
+
+    def described(self) -> str:
+        """For a job's `params`. The least hashes of two texts' words agree as often as their words do."""
+        usual, parts = _usual_words(self.texts), []
+        for key, text in zip(self.keys[:MAX_DESCRIBED].tolist(), self.texts, strict=False):
+            assert isinstance(text, str)
+            words = sorted(_words_in(text[:_SHORTEST_CUT]) - usual or _words_in(text) - usual)
+            parts.append(_DESCRIPTION.pack(key.to_bytes(6), *(words + [0] * _KEPT_WORDS)[:_KEPT_WORDS]))
+        return base64.b64encode(b"".join(parts)).decode()
+
+    @classmethod
+    def of_job(cls, spec: Spec) -> "Asked | None":
+        """A shard that is not described has a key that only a job of the same samples shares."""
+        if not (isinstance(samples := param_of(spec, "samples"), str) and re.fullmatch(r"\d+:\w{16}", samples)):
+            return None
+        described = []
+        with suppress(TypeError, ValueError, struct.error):  # 0.13 has none, and `params` are the user's
+            described = list(_DESCRIPTION.iter_unpack(base64.b64decode(str(param_of(spec, PARAM) or ""))))
+        keys = (key_of(samples) >> KEY_SHIFT) + np.arange(spec.shards)
+        texts: list[Words] = [Words()] * spec.shards
+        for shard, (key, *words) in enumerate(described[: spec.shards]):
+            keys[shard], texts[shard] = int.from_bytes(key), Words(words) - {0}
+        return cls(keys, texts, samples)
+
+
+def are_other_questions(a: Asked, b: Asked, at: tuple[Ints, Ints]) -> bool:
+    """Whether those of these pairs of shards that differ do so by more than a reworded prompt.
+
+    A prompt's words are in most of a job's tasks. Without those, a question keeps half of its words or more.
+    """
+    i, j = (one[a.keys[at[0]] != b.keys[at[1]]].tolist() for one in at)
+    changed = [(a.texts[x], b.texts[y]) for x, y in zip(i, j, strict=True) if a.texts[x] and b.texts[y]]
+    usual = _usual_words(a.texts) | _usual_words(b.texts) if changed else Words()
+    words = ([_words_in(text) - usual for text in pair] for pair in _some(changed))
+    if are_alike := [2 * len(x & y) >= min(len(x), len(y)) for x, y in words if x and y]:
+        return 2 * sum(are_alike) < len(are_alike)
+    sizes = {one.fingerprint.partition(":")[0] for one in (a, b)}
+    return bool(i) and len(sizes) == 1 and a.fingerprint != b.fingerprint
+
+
+def _some(items: Sequence[T]) -> Sequence[T]:
+    return items[:: len(items) // MAX_READ + 1]
+
+
+def _words_in(text: str | Words) -> Words:
+    if not isinstance(text, str):
+        return text
+    return Words(zlib.crc32(word.encode()) % 65535 + 1 for word in re.findall(r"\w+", text.casefold()))
+
+
+def _usual_words(texts: Sequence[str | Words]) -> Words:
+    read = _some(texts)
+    counts = Counter(word for text in read for word in _words_in(text))
+    return Words(word for word, count in counts.items() if 2 * count > len(read))
