@@ -7,7 +7,9 @@ from inspect_ai.model import ModelOutput
 from inspect_ai.scorer import includes, match
 from inspect_ai.solver import solver
 
+import clippool.inspect
 from clippool import Conflict, Invalid, compare, figures, rank, read_files, regressed
+from clippool.analysis import asked
 from tests.commands import run
 
 pytestmark = pytest.mark.integration
@@ -84,6 +86,49 @@ def test_default_ids_pair_a_reworded_prompt_and_not_other_questions(log):
     found = compare(first, read_files(other := log(questions=[*range(7), 17, 18, 19])))
     assert (found.pairs, found.only_in_a) == (7, 3)
     assert run("compare", path, other, "--fail-if-worse", 0.9)[0] == 5
+
+
+@pytest.fixture
+def job(cluster, client, name, tmp_path, monkeypatch):
+    """Runs a task through the connector, and gives its job and its log."""
+    monkeypatch.setattr(asked, "MAX_DESCRIBED", 10)
+    for key, value in cluster.env().items():
+        monkeypatch.setenv(key, value)
+
+    def run_task(questions=range(10), prompt="", task_name="quiz", **options):
+        samples = [Sample(f"{prompt}question {at}", target="yes") for at in questions]
+        task = inspect_ai.Task(
+            samples, solver=right_in_some_epochs(), scorer=includes(), epochs=2, name=task_name
+        )
+        folder = tmp_path / (id := f"{name}-{len(list(tmp_path.iterdir()))}")
+        options |= {"model": "mockllm/a", "log_dir": str(folder), "display": "none"}
+        clippool.inspect.run(task, id, **options).result(timeout=60)
+        return client.evaluations([id])[0], read_files(folder)
+
+    return run_task
+
+
+def test_jobs_with_default_ids_pair_as_their_logs_do(job):
+    first, _ = job()
+    for other in (
+        *job(sample_shuffle=2),
+        *job(prompt="Think first, and then answer this "),
+        *job(task_name="renamed"),
+    ):
+        found = compare(first, other)
+        assert (found.pairs, found.changed) == (10, [])
+    for other in *job(range(10, 20)), *job(prompt="code ", task_name="code"):
+        with pytest.raises(Conflict, match="different tasks"):
+            compare(first, other)
+
+
+def test_jobs_too_large_to_describe_pair_only_if_nothing_shows_other_questions(job):
+    first, log = job(range(30))
+    for other in log, job(range(30))[0], job(range(35))[0]:
+        assert compare(first, other).pairs == 30
+    for other, _ in job(range(30), sample_shuffle=2), job([*range(10), *range(40, 60)]):
+        with pytest.raises(Conflict, match="different tasks"):
+            compare(first, other)
 
 
 def test_a_failed_log_is_reduced_to_pass_k(log):

@@ -3,7 +3,6 @@
 A log has each task's text. A job has a few hashes of its first tasks' texts in its `params`.
 """
 
-import base64
 import re
 import struct
 import zlib
@@ -12,6 +11,7 @@ from collections.abc import Sequence
 from contextlib import suppress
 from typing import NamedTuple, TypeVar
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
@@ -31,35 +31,44 @@ _KEPT_WORDS = 4
 _DESCRIPTION = struct.Struct(f"<6s{_KEPT_WORDS}H")
 
 
+class _Param(msgspec.Struct):
+    suites: tuple[str, ...]
+    first: bytes  # a `_DESCRIPTION` for each shard
+
+
 class Asked(NamedTuple):
     """The first two fields are by shard."""
 
     keys: Ints  # of the whole text, or 0
     texts: Sequence[str | Words]
     fingerprint: str = ""  # of all of a job's samples, as "SHARDS:HASH"
+    suites: tuple[str, ...] = ()  # within which a job's harness counted them
 
-    def described(self) -> str:
+    def described(self, suites: tuple[str, ...]) -> object:
         """For a job's `params`. The least hashes of two texts' words agree as often as their words do."""
         usual, parts = _usual_words(self.texts), []
         for key, text in zip(self.keys[:MAX_DESCRIBED].tolist(), self.texts, strict=False):
             assert isinstance(text, str)
             words = sorted(_words_in(text[:_SHORTEST_CUT]) - usual or _words_in(text) - usual)
             parts.append(_DESCRIPTION.pack(key.to_bytes(6), *(words + [0] * _KEPT_WORDS)[:_KEPT_WORDS]))
-        return base64.b64encode(b"".join(parts)).decode()
+        return msgspec.json.decode(msgspec.json.encode(_Param(suites, b"".join(parts))))
 
     @classmethod
     def of_job(cls, spec: Spec) -> "Asked | None":
         """A shard that is not described has a key that only a job of the same samples shares."""
-        if not (isinstance(samples := param_of(spec, "samples"), str) and re.fullmatch(r"\d+:\w{16}", samples)):
+        if not (
+            isinstance(samples := param_of(spec, "samples"), str) and re.fullmatch(r"\d+:\w{16}", samples)
+        ):
             return None
-        described = []
-        with suppress(TypeError, ValueError, struct.error):  # 0.13 has none, and `params` are the user's
-            described = list(_DESCRIPTION.iter_unpack(base64.b64decode(str(param_of(spec, PARAM) or ""))))
+        described, suites = [], tuple[str, ...]()
+        with suppress(ValueError, struct.error):  # 0.13 has none, and `params` are the user's
+            param = msgspec.convert(param_of(spec, PARAM), _Param)
+            described, suites = list(_DESCRIPTION.iter_unpack(param.first)), param.suites
         keys = (key_of(samples) >> KEY_SHIFT) + np.arange(spec.shards)
         texts: list[Words] = [Words()] * spec.shards
         for shard, (key, *words) in enumerate(described[: spec.shards]):
             keys[shard], texts[shard] = int.from_bytes(key), Words(words) - {0}
-        return cls(keys, texts, samples)
+        return cls(keys, texts, samples, suites)
 
 
 def are_other_questions(a: Asked, b: Asked, at: tuple[Ints, Ints]) -> bool:

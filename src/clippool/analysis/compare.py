@@ -391,8 +391,8 @@ def _why_unpaired(a: Evaluation, b: Evaluation, matched: Match) -> str:
         why = f"only {pairs:,} of {smaller:,} share a name"
         if are_other_suites(a.tasks, b.tasks):
             why = f"those of {min(a.suites)!r} and of {min(b.suites)!r}"
-        elif a.inputs is not None and b.inputs is not None:
-            why = f"only {pairs:,} of {smaller:,} samples are in both"
+        elif a.asked and b.asked:
+            why = f"only {pairs:,} of {smaller:,} samples are known to be in both"
         raise Conflict(
             f"jobs {a.job.id} and {b.job.id} ran different tasks: {why}. "
             "To compare their estimates all the same, pass --unpaired, or paired=False"

@@ -8,6 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from clippool.analysis.asked import Asked
 from clippool.analysis.audit import scores_and_names
 from clippool.analysis.pairing import Tasks, value_range_of
 from clippool.model.errors import Conflict, Expired, Invalid
@@ -69,9 +70,10 @@ class Evaluation:
         self.reducers = {"": reducer} if (reducer := reducer_of(job.spec)) else {}
         self.epochs: Evaluation | None = None  # the same run before its epochs were reduced
         suites = param_of(job.spec, "suites_in_files")  # within which a harness numbered its tasks
-        self.suites = frozenset(map(str, suites if isinstance(suites, list) else ()))
-        self.inputs: Ints | None = None  # by shard: a key of what its task asked, or 0
-        self.texts: Sequence[str] = ()  # and its words
+        self.asked = asked = Asked.of_job(job.spec)
+        self.suites = frozenset(
+            map(str, suites if isinstance(suites, list) else asked.suites if asked else ())
+        )
 
     def relabel(self, labels: dict[str, str]) -> None:
         """Use the labels that the job has now, in place of those that it was submitted with."""
@@ -133,8 +135,7 @@ class Evaluation:
         past = np.zeros(self.job.spec.shards, bool)
         past[[*self.result.skipped, *self.result.unused]] = True
         spec, (scores, _, samples) = self.job.spec, self.counted
-        asked = self.suites, self.inputs, self.texts
-        return Tasks(spec, scores.shard, samples.view(np.int64), past, self.group, *asked)
+        return Tasks(spec, scores.shard, samples.view(np.int64), past, self.group, self.suites, self.asked)
 
     @cached_property
     def is_counted(self) -> NDArray[np.bool_]:

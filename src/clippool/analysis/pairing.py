@@ -1,14 +1,13 @@
 """Which metrics and which tasks of two jobs go together in a comparison. Loads numpy."""
 
-import re
-from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from itertools import product
-from typing import Literal, NamedTuple, TypeVar
+from typing import Literal, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from clippool.analysis.asked import Asked, are_other_questions
 from clippool.model.errors import Conflict
 from clippool.model.job import Job
 from clippool.model.samples import SCOPE_BITS, sample_key, unlisted_name
@@ -16,11 +15,8 @@ from clippool.model.spec import Spec
 from clippool.pooling.gaps import Gaps
 from clippool.pooling.pairs import Strata
 
-MAX_READ_TASKS = 200  # of a job, whose texts are compared word by word
-
 Ints = NDArray[np.int64]
 Mask = NDArray[np.bool_]
-T = TypeVar("T")
 
 
 class Tasks(NamedTuple):
@@ -32,8 +28,7 @@ class Tasks(NamedTuple):
     past: Mask  # by shard: whether the job stopped before it
     group: Ints  # by shard
     suites: frozenset[str] = frozenset()  # within which a harness numbered the tasks
-    inputs: Ints | None = None  # by shard: a key of what its task asked, or 0
-    texts: Sequence[str] = ()  # and its words
+    asked: Asked | None = None
 
     def keys_of_names(self, other: Spec) -> tuple[Ints, Ints] | None:
         """By shard: the name's key within its group, and as a whole. None if a counted shard has no name."""
@@ -167,49 +162,30 @@ def _keys_of_lists(a: Tasks, b: Tasks) -> tuple[Ints, Ints] | None:
 
 def _keys_past_names(a: Tasks, b: Tasks) -> tuple[Ints, Ints] | None:
     """Each job's keys, if one name means two tasks: after a shuffle, in other slices, or in other suites."""
-    if a.inputs is not None and b.inputs is not None:
-        i, j = _matched("sample", (a.inputs, b.inputs)).at
-        first, second = (one.keys_of_samples() for one in (a, b))
-        is_moved = first is not None and second is not None and ((first[i] ^ second[j]) >> SCOPE_BITS).any()
-        if is_moved or are_other_suites(a, b) or _ask_other_questions(a, b):
-            return a.inputs, b.inputs
+    if a.asked and b.asked:
+        if a.asked.fingerprint and a.asked.fingerprint == b.asked.fingerprint:
+            return None
+        i, j = _matched("sample", inputs := (a.asked.keys, b.asked.keys)).at
+        if are_other_suites(a, b):
+            return inputs
+        if (names := _keys_of_ids(a, b)) is not None:
+            if ((names[0][i] ^ names[1][j]) >> SCOPE_BITS).any():
+                return inputs
+            are_counted = _counts_its_tasks(a.spec) and _counts_its_tasks(b.spec)
+            if are_counted and are_other_questions(a.asked, b.asked, _matched("sample", names).at):
+                return inputs
     if are_other_suites(a, b):
         return np.arange(a.spec.shards) + 1, -1 - np.arange(b.spec.shards)
     return None
 
 
-def _ask_other_questions(a: Tasks, b: Tasks) -> bool:
-    """Whether the numbers that two jobs share stand for other questions, and not for a reworded prompt.
-
-    A prompt's words are in most of a job's tasks. Without those, a question keeps half of its words or more.
-    """
-    first, second = a.keys_of_samples(), b.keys_of_samples()
-    if (
-        first is None
-        or second is None
-        or not all(one.suites and _counts_its_tasks(one.spec) for one in (a, b))
-    ):
-        return False
-    shards = zip(*(one.tolist() for one in _matched("sample", (first, second)).at), strict=True)
-    changed = [pair for i, j in shards if len(set(pair := (a.texts[i], b.texts[j]))) > 1]
-    usual = _usual_words(a.texts) | _usual_words(b.texts) if changed else set()
-    words = ([_words_in(text) - usual for text in pair] for pair in _some(changed))
-    are_alike = [2 * len(one & other) >= min(len(one), len(other)) for one, other in words if one and other]
-    return 2 * sum(are_alike) < len(are_alike)
-
-
-def _some(items: Sequence[T]) -> Sequence[T]:
-    return items[:: len(items) // MAX_READ_TASKS + 1]
-
-
-def _words_in(text: str) -> set[str]:
-    return set(re.findall(r"\w+", text.casefold()))
-
-
-def _usual_words(texts: Sequence[str]) -> set[str]:
-    read = _some(texts)
-    counts = Counter(word for text in read for word in _words_in(text))
-    return {word for word, count in counts.items() if 2 * count > len(read)}
+def _keys_of_ids(a: Tasks, b: Tasks) -> tuple[Ints, Ints] | None:
+    """By shard: the keys of two logs' reports, or else of the names. A job's rollouts have no such keys."""
+    if any(one.asked and one.asked.fingerprint for one in (a, b)):
+        names = a.keys_of_names(b.spec), b.keys_of_names(a.spec)
+        return (names[0][0], names[1][0]) if names[0] and names[1] else None
+    sent = a.keys_of_samples(), b.keys_of_samples()
+    return None if sent[0] is None or sent[1] is None else (sent[0], sent[1])
 
 
 def are_grouped_crosswise(a: Tasks, b: Tasks) -> bool:

@@ -11,16 +11,15 @@ import msgspec
 import numpy as np
 
 from clippool import formats
+from clippool.analysis.asked import KEY_SHIFT, Asked
 from clippool.analysis.evaluation import Counted, Evaluation, Singles
 from clippool.formats.running.fitting import numbered_suites
 from clippool.formats.running.reports import FileReports
-from clippool.formats.table import Ints, distinct
+from clippool.formats.table import distinct
 from clippool.model.errors import Invalid
 from clippool.model.spec import Spec, key_of
 from clippool.pooling.draws import column_of
 from clippool.stopping import Scores
-
-MAX_TEXT_CHARS = 2000  # that are kept of a question, from its end, since examples and documents come first
 
 
 def counted_of(reports: FileReports, with_samples: bool = True) -> Counted:
@@ -46,17 +45,15 @@ def evaluation_of(reports: FileReports, name: str, rules: formats.Rules) -> Eval
         found.singles = Singles(own.shard[rows], own.scores[rows], own.seconds[rows], links)
     found.suites, found.reducers = frozenset(numbered_suites(reports)), own.table.reducers or found.reducers
     if own.table.read_inputs and not found.has_clusters:
-        found.inputs = _input_keys(reports, by_row := own.table.read_inputs())
-        texts = dict(zip(own.shard.tolist(), by_row, strict=True))
-        found.texts = [texts.get(shard, "")[-MAX_TEXT_CHARS:] for shard in range(reports.shards)]
+        found.asked = asked_in(reports, own.table.read_inputs())
     if own.table.read_epochs:
         with suppress(Invalid):  # only a figure that needs the epochs is then refused
             found.epochs = evaluation_of(formats.build(own.table.read_epochs(), rules), name, rules)
     return found
 
 
-def _input_keys(reports: FileReports, by_row: list[str]) -> Ints:
-    """By shard. Tasks that ask the same are told apart by their suites, or else by their names."""
+def asked_in(reports: FileReports, by_row: list[str]) -> Asked:
+    """Tasks that ask the same are told apart by their suites, or else by their names."""
     own, keys = reports.rollouts, np.zeros(reports.shards, np.uint64)
     asked = dict(
         zip(own.shard.tolist(), zip(by_row, own.scope.at(np.arange(len(by_row))), strict=True), strict=True)
@@ -66,7 +63,8 @@ def _input_keys(reports: FileReports, by_row: list[str]) -> Ints:
         if text and shard >= 0:
             name = reports.names[shard] if reports.names and in_suite[text, suite] > 1 else ""
             keys[shard] = key_of(ascii((text, suite * (in_all[text] > in_suite[text, suite]), name)))
-    return keys.view(np.int64)
+    texts = [asked.get(shard, ("",))[0] for shard in range(reports.shards)]
+    return Asked((keys >> KEY_SHIFT).astype(np.int64), texts)
 
 
 def read_files(

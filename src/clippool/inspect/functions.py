@@ -111,6 +111,7 @@ class _Suite(Preparing):
         if epochs not in (None, plan.epochs) and not plan.is_mean:
             raise Invalid(f"a job cannot set the epochs of a task that reduces them, as by {plan.reducer}")
         params: dict[str, Any] = {"model": model, **plan.fingerprints(), "reducer": plan.reducer}
+        params |= plan.questions()
         params |= {"task": task} if len(self.tasks) > 1 else {}
         params |= {"model_options": options} if options else {}
         fields = plan.spec(epochs) | {"params": params}

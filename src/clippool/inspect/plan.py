@@ -13,10 +13,14 @@ from inspect_ai._util.registry import registry_params
 from inspect_ai.dataset import MemoryDataset, Sample
 from inspect_ai.solver import chain
 
+from clippool.analysis.asked import PARAM as QUESTIONS
 from clippool.formats import Rules, build
+from clippool.formats.evaluations import asked_in
 from clippool.formats.readers import inspect_log
 from clippool.formats.readers.inspect_metrics import Log, declared_scores, reducers_of
 from clippool.formats.readers.inspect_scores import Scores
+from clippool.formats.readers.inspect_tasks import input_text
+from clippool.formats.running.fitting import numbered_suites
 from clippool.inspect import fingerprint
 from clippool.inspect.epochs import Epoch, Run, reduced
 from clippool.model.errors import Conflict, Invalid
@@ -111,6 +115,16 @@ class Plan:
         shards = self._shards_of(known)
         return f"{shards}:{fingerprint.of_inputs(self._samples_of(shards), self._in_prompts)}"
 
+    def questions(self) -> dict[str, object]:
+        """What `compare` needs in a job's `params` if the ids only count the samples, as default ones do."""
+        if not any(map(str.isdecimal, self.samples)) or any(ids[1:] for ids in self.members):
+            return {}
+        dumps = (
+            self.samples[id].model_dump(include={"input"}) for id in self.reports.rollouts.table.columns["id"]
+        )
+        texts = [input_text(one["input"]) for one in dumps]
+        return {QUESTIONS: asked_in(self.reports, texts).described(numbered_suites(self.reports))}
+
     def _shards_of(self, known: Any) -> int:
         count = str(known).partition(":")[0]
         return int(count) if count.isdecimal() else len(self.members)
@@ -166,7 +180,13 @@ class Plan:
             "limits": self.limits,
         }
         if type(known) is not dict or known.get("model") != self.model:
-            return {"model": self.model, **self.fingerprints(), **run, "inputs": self._inputs()}
+            return {
+                "model": self.model,
+                **self.fingerprints(),
+                **run,
+                "inputs": self._inputs(),
+                **self.questions(),
+            }
         fingerprints = self.fingerprints(known.get("samples") or known.get("answers")) | run
         if "inputs" in known:
             fingerprints["inputs"] = self._inputs(known["inputs"])
@@ -175,7 +195,7 @@ class Plan:
                 f"the job differs in params: it was run with {DIFFERENCES[next(iter(others))]}. Use a new "
                 f"id, or if that changes no score, pass spec={ {'params': others} }"
             )
-        return {"model": self.model} | {key: known[key] for key in fingerprints if key in known}
+        return {"model": self.model} | {key: known[key] for key in (*fingerprints, QUESTIONS) if key in known}
 
 
 def _reducer_of(task: inspect_ai.Task, options: dict[str, Any], index: int) -> Any:

@@ -1,4 +1,4 @@
-"""Release 0.9 cannot decode a doubt with a later cause, and must read jobs from before an upgrade's end."""
+"""Release 0.9 cannot decode a doubt with a later cause, so it is told the nearest one that it knows."""
 
 from typing import Any, TypeVar
 
@@ -6,8 +6,15 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 _NEAREST = {"redrawn": "missing", "workers_doubted": "workers_counted"}
+_DOUBT = b'{"cause":"%s","below":'
 
 Figures = TypeVar("Figures", bound=Struct)
+
+
+def json_with_older_causes(body: bytes) -> bytes:
+    for cause, nearest in _NEAREST.items():
+        body = body.replace(_DOUBT % cause.encode(), _DOUBT % nearest.encode())
+    return body
 
 
 def with_older_causes(figures: Figures) -> Figures:
