@@ -9,7 +9,9 @@ from urllib.parse import urlsplit
 import pytest
 
 import clippool
+from clippool.client.transport.address import Access
 from clippool.client.transport.channel import Channel
+from clippool.client.transport.plain import PlainHttp
 from clippool.node.local import LocalCluster
 from clippool.wire import stream
 from clippool.wire.frames import LENGTH
@@ -221,6 +223,28 @@ def test_nor_over_plain_http_if_the_tries_have_one_nonce(site, first, opposite, 
 
     marked = *first, {stream.NONCE_HEADER: job}
     assert state_after(*marked) != state_after(*opposite) == state_after(*marked)
+
+
+def test_a_slow_refusal_is_believed_once_every_copy_has_had_one():
+    async def main():
+        answers, writers = asyncio.Queue(), []
+
+        async def refuse_once_a_copy_has_come(reader, writer):
+            await reader.readuntil(b"\r\n\r\n")
+            writers.append(writer)
+            for one in writers if len(writers) == 2 else writers[2:][-1:]:
+                one.write(b"HTTP/1.1 409 Conflict\r\nContent-Length: 0\r\n\r\n")
+                one.close()
+
+        with closing(await asyncio.start_server(refuse_once_a_copy_has_come, "127.0.0.1")) as server:
+            (address,) = Access.of(
+                f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}", "t", None
+            ).addresses()
+            with closing(PlainHttp(address, answers.put_nowait)) as plain:
+                plain.send(stream.Call(1, "DELETE", "/x", confirms=True))
+                return (await answers.get()).status
+
+    assert asyncio.run(main()) == 409
 
 
 def test_any_client_can_say_when_its_try_expires(site):

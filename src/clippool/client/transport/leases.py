@@ -7,7 +7,7 @@ once no other try of the call can act.
 
 import math
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Container
 
 DRIFT = 1e-3  # the most by which this machine's clock runs faster than the cluster's
 
@@ -39,7 +39,12 @@ class Leases:
         """A node has answered it."""
         self._unanswered.pop(attempt, None)
 
-    def left_s(self, call_id: int) -> float:
+    def has_open(self, call_id: int, but: Container[object] = ()) -> bool:
+        return self.left_s(call_id, but) > 0
+
+    def left_s(self, call_id: int, but: Container[object] = ()) -> float:
         """For how long a node may still act on an unanswered try of that call."""
-        ends = (ends_at for own, ends_at in self._unanswered.values() if own == call_id)
+        ends = (
+            at for attempt, (own, at) in self._unanswered.items() if own == call_id and attempt not in but
+        )
         return max(max(ends, default=0) - time.monotonic(), 0)

@@ -101,7 +101,7 @@ class PlainHttp:
 
     async def _call(self, call: Call) -> Answer:
         timeout_s = self._timeouts_s.pop(call.id, FIRST_TIMEOUT_S)
-        hold_s, follows_another = _hold_s(call), self._leases.left_s(call.id) > 0
+        hold_s, follows_another = _hold_s(call), self._leases.has_open(call.id)
         busy: list[Http] = []  # the copies' connections
         copies = [asyncio.create_task(self._try(call, timeout_s, hold_s, busy))]
         try:
@@ -115,21 +115,35 @@ class PlainHttp:
                     copies.append(asyncio.create_task(self._try(call, timeout_s, hold_s, busy)))
                     wait_s += hold_s
             answer = min(done, key=lambda copy: copy.exception() is not None).result()
-            is_refused = call.confirms and HTTPStatus.BAD_REQUEST <= answer.status <= Overloaded.status
-            if is_refused and (follows_another or len(copies) > 1 or self._leases.left_s(call.id)):
-                while left_s := self._leases.left_s(call.id):
-                    await asyncio.sleep(min(left_s, LATE_S))
-                raise Unavailable("a try of the call was refused while another had no answer")
+            if call.confirms and _is_refusal(answer):
+                await self._confirm_refusal(call, copies, follows_another)
             return answer
         finally:
             for copy in copies:
                 if not copy.cancel() and not copy.cancelled():
                     copy.exception()  # or asyncio would log it
 
+    async def _confirm_refusal(
+        self, call: Call, copies: list[asyncio.Task[Answer]], follows_another: bool
+    ) -> None:
+        """Raises unless every try was refused. By then none can act, so the next try can tell."""
+        is_unsure = follows_another or self._leases.has_open(call.id, but=copies)
+        await asyncio.wait(copies)
+        is_unsure |= any(copy.exception() or not _is_refusal(copy.result()) for copy in copies)
+        while left_s := self._leases.left_s(call.id):
+            is_unsure = True
+            await asyncio.sleep(min(left_s, LATE_S))
+        if is_unsure:
+            raise Unavailable("a try of the call was refused while another had no answer")
+
     async def _try(self, call: Call, timeout_s: float, hold_s: float, busy: list[Http]) -> Answer:
         began = time.monotonic()
         headers = self._address.headers + ([(NONCE_HEADER, call.nonce)] if call.nonce else [])
-        http, attempt, limit_s = None, object(), timeout_s + len(call.body) / SLOWEST_BYTES_PER_S
+        http, attempt, limit_s = (
+            None,
+            asyncio.current_task(),
+            timeout_s + len(call.body) / SLOWEST_BYTES_PER_S,
+        )
         try:
             async with asyncio.timeout(limit_s) as timeout:
                 busy.append(http := await self._connection())
@@ -170,6 +184,10 @@ class PlainHttp:
             self._idle.append(http)
         else:
             hang_up(http.transport)
+
+
+def _is_refusal(answer: Answer) -> bool:
+    return HTTPStatus.BAD_REQUEST <= answer.status <= Overloaded.status
 
 
 def _hold_s(call: Call) -> float:
