@@ -8,4 +8,4 @@ Found by an independent test of the connectors, run by a model: `harness-lm-eval
 
 **Fix.** The name of a shard of several documents has its last one and its stride too.
 
-**Test.** `test_shards_have_one_name_only_if_they_have_the_same_documents`.
+**Test.** `test_shards_split_even_shuffled_documents_and_share_a_name_only_if_they_have_the_same`.

@@ -1,12 +1,16 @@
 """A task of lm-evaluation-harness as a function for `clippool worker`. Needs `pip install lm-eval`."""
 
 import math
-from collections.abc import Callable, Sequence
+import random
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 from functools import cached_property, partial
 from typing import Any
 
 import lm_eval
+import numpy as np
 from lm_eval.api.metrics import mean
+from lm_eval.defaults import DEFAULT_OTHER_SEED, DEFAULT_RANDOM_SEED
 from lm_eval.evaluator_utils import get_sample_size
 from lm_eval.tasks import TaskManager
 
@@ -54,7 +58,12 @@ class ShardFunction(Preparing):
 
     @cached_property
     def _tasks(self) -> dict[str, Any]:
-        tasks = dict(sorted((self._manager or TaskManager()).load(self._name)["tasks"].items()))
+        manager = self._manager or TaskManager()
+        with _seeded():
+            tasks = dict(sorted(manager.load(self._name)["tasks"].items()))
+            for task in tasks.values():  # the harness processes them anew whenever it reads them
+                split = "test_docs" if task.has_test_docs() else "validation_docs"
+                setattr(task, split, partial(lambda documents: documents, task.eval_docs))
         for task in tasks.values():
             if self._fewshot is not None and task.config.num_fewshot != 0:  # as in the harness, 0 stays
                 task.set_config("num_fewshot", self._fewshot)
@@ -111,11 +120,16 @@ class ShardFunction(Preparing):
         return fields | ({"groups": groups} if len(groups) > 1 else {})
 
     def is_ready(self, params: dict[str, Any]) -> bool:
+        if self._loaded:
+            self._check(params)
         return params["model"] in self._loaded
 
-    def prepare(self, params: dict[str, Any]) -> None:
+    def _check(self, params: dict[str, Any]) -> None:
         if others := {key: own for key, own in self._setup.items() if params.get(key) != own}:
             raise RuntimeError(f"this worker differs from the job: it has {others}")
+
+    def prepare(self, params: dict[str, Any]) -> None:
+        self._check(params)
         if (model := params["model"]) not in self._loaded:
             self._loaded.clear()  # first, since two may not fit in memory
             self._loaded[model] = self._load_model(model)
@@ -137,6 +151,22 @@ class ShardFunction(Preparing):
             raise Invalid(f"{name} has the filters {filters}, and no {chosen!r}")
         scored = (one for one in results["samples"][name] if one["filter"] == chosen)
         return [{metric: float(one[metric]) for metric in metrics if metric in one} for one in scored]
+
+
+@contextmanager
+def _seeded() -> Iterator[None]:
+    """As the harness is when it loads tasks, some of which shuffle their documents or choices.
+
+    Shards then run unseeded, or all would draw the same numbers.
+    """
+    before = random.getstate(), np.random.get_state()
+    random.seed(DEFAULT_RANDOM_SEED)
+    np.random.seed(DEFAULT_OTHER_SEED)
+    try:
+        yield
+    finally:
+        random.setstate(before[0])
+        np.random.set_state(before[1])
 
 
 def _name_of(documents: range) -> str:

@@ -1,14 +1,28 @@
-"""Saves the shards' names for three ways to split one task of lm-evaluation-harness."""
+"""Saves the shards' names for three ways to split a task of lm-eval, and what its shards ask."""
 
 import json
 from pathlib import Path
 
+from lm_eval.models.dummy import DummyLM
 from lm_eval.tasks import TaskManager
 
+from clippool import Shard
 from clippool.lm_eval import ShardFunction
+
+
+class Noting(DummyLM):
+    def generate_until(self, requests, disable_tqdm=False):
+        asked.extend(one.args[0] for one in requests)
+        return ["lol"] * len(requests)
+
 
 if __name__ == "__main__":
     manager = TaskManager(include_path=".", include_defaults=False)
     ways = {}, {"documents_per_shard": 4}, {"documents_per_shard": 4, "limit": 8}
     names = [ShardFunction("easy", str, task_manager=manager, **way).spec("m")["shard_names"] for way in ways]
     Path("names.json").write_text(json.dumps(names))
+    asked = []
+    for shard in range(3):  # each on a worker of its own
+        function = ShardFunction("easy", lambda _: Noting(), task_manager=manager, documents_per_shard=4)
+        function(Shard("job", shard, 0, function.spec("m")["params"], ()))
+    Path("asked.json").write_text(json.dumps(asked))

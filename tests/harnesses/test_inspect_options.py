@@ -17,6 +17,7 @@ from inspect_ai.util._sandbox.local import LocalSandboxEnvironment
 import clippool.inspect
 from clippool.inspect.evaluating import _Gate
 from clippool.inspect.plan import Plan
+from clippool.model.preparing import is_of_set_up
 from tests.harnesses.agent import MODEL, noted, options, run, task
 
 pytestmark = pytest.mark.integration
@@ -162,8 +163,20 @@ def test_a_load_that_hangs_is_begun_again_for_the_next_job(monkeypatch):
 
 def test_a_task_that_cannot_load_tells_its_job():
     params = planned(task_with).spec(MODEL)["params"]
-    with pytest.raises(ZeroDivisionError):
+    with pytest.raises(ZeroDivisionError) as raised:
         asyncio.run(once_ready(clippool.inspect.RolloutFunction(lambda: 1 / 0), params=params))
+    assert is_of_set_up(raised.value)
+
+
+def test_only_an_error_of_a_sample_that_began_may_get_the_declared_score():
+    async def grade(state):
+        raise ConnectionError
+
+    function = planned(lambda: task_with(grade=grade))
+    for other, is_unfit in ({}, False), ({"samples": "1:other"}, True):
+        with pytest.raises(RuntimeError) as raised:
+            asyncio.run(once_ready(function, params=function.spec(MODEL)["params"] | other))
+        assert is_of_set_up(raised.value) == is_unfit
 
 
 @pytest.mark.parametrize("metrics", [["grader"], []])

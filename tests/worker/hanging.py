@@ -25,8 +25,6 @@ class Hanging(preparing.Preparing):
         self.loaded = params
 
     def __call__(self, shard):
-        if shard.params == "raises":
-            self.prepare(shard.params)
         return [float(self.loaded == shard.params)] * 2
 
 

@@ -23,12 +23,12 @@ def test_a_load_that_hangs_does_not_outlast_its_job(load):
 
 
 @pytest.mark.integration
-def test_a_load_that_fails_tells_its_job():
+def test_a_load_that_fails_tells_its_job_that_no_rollout_began():
     async def scenario(slot, run):
         async with asyncio.timeout(45):
-            while (outcome := await run("raises")).retry_s:
+            while (outcome := await slot.outcome(id := await slot.start("raises"))).retry_s:
                 pass
-        assert "no such model" in outcome.error
+        assert "no such model" in outcome.error and slot.heard[id][-1].is_between
 
     with_slot("tests.worker.hanging:run", scenario)
 

@@ -4,6 +4,7 @@ import asyncio
 import contextvars
 import uuid
 from collections.abc import Callable
+from contextlib import nullcontext
 from dataclasses import dataclass, field
 from functools import wraps
 from typing import Any
@@ -20,6 +21,7 @@ from inspect_ai.solver import TaskState
 
 from clippool.formats.readers.inspect_tasks import STAMP
 from clippool.inspect.epochs import Epoch, Run
+from clippool.model.preparing import setting_up
 from clippool.model.shard import Rollout
 
 MAX_LOG_EPOCHS = 1000  # Inspect writes a log whole each time, and keeps some of each epoch in memory
@@ -104,7 +106,8 @@ class _Feed(SampleSource):
                 self._idle.set()
                 await self._written.wait()
         if not request.is_done:
-            raise RuntimeError(self._why_no_result)
+            with nullcontext() if request.active or request.results else setting_up():
+                raise RuntimeError(self._why_no_result)
         return request.results, self._uri
 
     def end(self, why: str) -> None:
@@ -191,7 +194,8 @@ class Feeder(TaskSource):
         request = _Request(stamped, epochs)
         fitting = (feed for feed in self.feeds.values() if feed.job == one.job and feed.takes(request.runs))
         if not (feed := next(fitting, None)):
-            feed = _Feed(make_task(), one)
+            with setting_up():
+                feed = _Feed(make_task(), one)
             self.feeds[feed.id] = feed
             self._waiting.append(feed)
             self._hand_over()

@@ -24,7 +24,7 @@ from clippool.inspect.making import ANY_MODEL, Maker, MakeTask
 from clippool.inspect.plan import DIFFERENCES, NO_SELECTION, Plan
 from clippool.inspect.submitting import sweep
 from clippool.model.errors import Invalid, RetryLater
-from clippool.model.preparing import PREPARING_RETRY_S, Patience, Preparing
+from clippool.model.preparing import PREPARING_RETRY_S, Patience, Preparing, setting_up
 from clippool.model.scores import Score
 from clippool.model.shard import Rollout, Shard, rollout
 
@@ -79,7 +79,10 @@ class _Suite(Preparing):
 
     def is_ready(self, params: dict[str, Any]) -> bool:
         self._check(params.get("model_options", {}))
-        return bool(self._tasks) and self._named(params.get("task"))[0].has(_model_key(params))
+        if not (self._tasks and self._named(params.get("task"))[0].has(_model_key(params))):
+            return False
+        self.plan_of(params)  # another job of the same model may have other samples
+        return True
 
     def prepare(self, params: dict[str, Any]) -> None:
         self.plan_of(params)
@@ -185,9 +188,11 @@ class _Rollouts(_Suite):
         if other and other is not self and other._is_busy:
             raise RetryLater(BUSY_RETRY_S)
         _Rollouts._current = self
-        if error := self._errors.pop(one.job, None):
-            raise error
-        if not self.is_ready(one.params):  # a wait would count toward the rollout's time limit
+        with setting_up():
+            if error := self._errors.pop(one.job, None):
+                raise error
+            is_ready = self.is_ready(one.params)
+        if not is_ready:  # a wait would count toward the rollout's time limit
             if not self._preparing:
                 self._patience.note_start(one.job)
                 self._preparing = asyncio.create_task(self._prepare_for(one))
@@ -218,12 +223,13 @@ class _Rollouts(_Suite):
         return self._turns[key]
 
     async def _run(self, one: Rollout) -> Scores:
-        _check_runs_singly(*self._named(one.params.get("task")))
-        plan = self.plan_of(one.params)
-        runs = plan.runs_of(one.shard, one.index)  # all of one sample
-        sample, numbers = plan.samples[runs[0][0]], [number for _, number in runs]
-        # Inspect reads the pictures of a task's own samples, and leaves it to whoever adds one later.
-        sample = await materialize_sample_input(sample, capture_task_input_media([sample]))
+        with setting_up():
+            maker, plan = self._named(one.params.get("task"))
+            _check_runs_singly(maker, plan)
+            runs = plan.runs_of(one.shard, one.index)  # all of one sample
+            sample, numbers = plan.samples[runs[0][0]], [number for _, number in runs]
+            # Inspect reads the pictures of a task's own samples, and leaves it to whoever adds one later.
+            sample = await materialize_sample_input(sample, capture_task_input_media([sample]))
         async with self._turn_for(one.params):
             epochs, uri = await self._feeder.run(partial(self.task_of, one.params), sample, numbers, one)
         one.set_uri(uri)

@@ -3,7 +3,8 @@
 import math
 import time
 from abc import ABC, abstractmethod
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from typing import Any
 
 from clippool.model.limits import MAX_REST_S
@@ -11,6 +12,21 @@ from clippool.model.limits import MAX_REST_S
 PREPARING_RETRY_S = 1
 FIRST_PATIENCE_S = 10.0
 KEPT_FOR_LOADS, IDLE_S = 10, 1.0
+_NOT_BEGUN = "No rollout had begun, so none gets the score that the job declares for errors."
+
+
+@contextmanager
+def setting_up() -> Iterator[None]:
+    """An error in here is the worker's, and says nothing of the model."""
+    try:
+        yield
+    except Exception as error:
+        error.add_note(_NOT_BEGUN)
+        raise
+
+
+def is_of_set_up(error: BaseException) -> bool:
+    return _NOT_BEGUN in getattr(error, "__notes__", ())
 
 
 class Preparing(ABC):

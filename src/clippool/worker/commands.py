@@ -84,7 +84,9 @@ class Progress(Struct, tag=True, omit_defaults=True, gc=False):
     end: int
     draw: Draw | None = None
     outcome: Outcome | None = None
-    is_between: bool = False  # a generator has given a score, and has yet to read the next seed
+    is_between: bool = (
+        False  # no rollout has begun since the last score, as when a generator has read no seed
+    )
     if_cut_short: "Progress | None" = None  # the last one, if its clean-up fails after its last score
 
 

@@ -10,12 +10,13 @@ import queue
 import signal
 import threading
 import time
+import traceback
 from collections.abc import AsyncIterable, Callable, Coroutine, Iterable, Iterator, Mapping
 from functools import lru_cache, partial
 from typing import Any
 
 from clippool.model.errors import Invalid, RetryLater
-from clippool.model.preparing import PREPARING_RETRY_S, Patience, Preparing
+from clippool.model.preparing import PREPARING_RETRY_S, Patience, Preparing, is_of_set_up, setting_up
 from clippool.model.scores import check_not_a_frame
 from clippool.model.shard import Rollout, Shard, is_rollout_function
 from clippool.worker.commands import Form, Outcome, Progress, Start
@@ -123,6 +124,7 @@ class Run:
                 last = self.cursor.progress(outcome=stopped)
             elif error:
                 last = self.cursor.progress(outcome=failure_of(error))
+                last.is_between |= is_of_set_up(error)
             else:
                 try:
                     last = self.cursor.finish()
@@ -147,7 +149,7 @@ class OneAtATime:
         self._shared_tasks: set[asyncio.Task[Any]] = set()  # that were there before it
         self._loading: Run | None = None  # was handed back, and its job's load goes on
         self._patience = Patience()
-        self._failed: set[str] = set()  # the jobs whose last load did
+        self._errors: dict[str, Exception] = {}  # of loads, by job
         signal.signal(STOP_SIGNAL, self._on_stop)
 
     def start(self, run: Run) -> None:
@@ -162,25 +164,27 @@ class OneAtATime:
             self._queue.put(run)  # only for its load
 
     def _prepare_instead(self, run: Run) -> bool:
-        """Whether the attempt was handed back. After a load that failed, the next one meets the error."""
-        function = run.function
-        if not isinstance(function, Preparing) or (run.job in self._failed and not run.has_ended):
-            self._failed.discard(run.job)
-            return False
+        """Whether the attempt has ended. A load's error goes to its job's next attempt."""
+        if not isinstance(function := run.function, Preparing):
+            return run.has_ended
         with contextlib.suppress(_Stopped):
             try:
-                if function.is_ready(run.params):
-                    return False
-                if self._patience.is_in_use():
-                    run.end(RetryLater(PREPARING_RETRY_S))
-                else:
-                    self._load(run, function)
+                with setting_up():
+                    if error := self._errors.pop(run.job, None):
+                        raise error
+                    if function.is_ready(run.params):
+                        return run.has_ended
+                    if self._patience.is_in_use():
+                        run.end(RetryLater(PREPARING_RETRY_S))
+                    else:
+                        self._load(run, function)
             except Exception as error:
-                log_error(error)
                 if run.has_ended:
-                    self._failed.add(run.job)
+                    traceback.clear_frames(error.__traceback__)  # they may hold most of a model
+                    self._errors[run.job] = error
+                run.end(error)
         self._loading = None
-        return run.has_ended
+        return True
 
     def _load(self, run: Run, function: Preparing) -> None:
         self._patience.note_start(run.job)
@@ -193,7 +197,7 @@ class OneAtATime:
     def serve(self) -> None:
         while True:
             run, self._main = self._queue.get(), None
-            if self._prepare_instead(run) or run.has_ended:
+            if self._prepare_instead(run):
                 continue
             try:
                 self._stoppably(run, partial(self._run, run))
