@@ -1,5 +1,7 @@
 """Questions about logs that the real Inspect AI writes here."""
 
+import shutil
+
 import inspect_ai
 import pytest
 from inspect_ai.dataset import Sample
@@ -8,7 +10,7 @@ from inspect_ai.scorer import includes, match
 from inspect_ai.solver import solver
 
 import clippool.inspect
-from clippool import Conflict, Invalid, compare, figures, rank, read_files, regressed
+from clippool import Conflict, Invalid, compare, figures, gate, rank, read_files, regressed
 from clippool.analysis import asked
 from tests.commands import run
 
@@ -135,6 +137,22 @@ def test_a_failed_log_is_reduced_to_pass_k(log):
     assert read_files(log("pass_k_2", [2, 3, 4, 99])).result.estimate == pytest.approx(
         (1 / 6 + 1 / 2 + 1) / 3
     )
+
+
+def test_the_gate_does_not_pass_the_fall_of_a_task_with_its_own_scorer(log, tmp_path):
+    def both(name, target):
+        (folder := tmp_path / name).mkdir()
+        samples = [Sample(f"word {5 * at + 4}", target=target, id=f"w{at}") for at in range(12)]
+        words = inspect_ai.Task(samples, solver=right_in_some_epochs(), scorer=match(), name="words")
+        inspect_ai.eval(words, model="mockllm/a", log_dir=str(folder), display="none")
+        shutil.copy(quiz, folder)
+        return read_files(folder, metrics=["includes", "match"])
+
+    quiz = log(questions=range(40))
+    first = both("a", "yes")
+    assert gate(compare(first, both("same", "yes")), 0.4)
+    verdict = gate(compare(first, both("fallen", "no")), 0.4)
+    assert (verdict.outcome, verdict.groups) == ("cannot_tell", ["words"])
 
 
 def test_tasks_with_their_own_scorers_need_not_run_again(log, tmp_path):

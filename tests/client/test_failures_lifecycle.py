@@ -86,6 +86,21 @@ def test_a_failure_whose_rerun_was_counted_as_one_is_not_late(client, name):
     assert not reporter.late
 
 
+def test_a_spools_reports_that_a_closed_job_saves_as_rivals_are_not_lost(client, name, tmp_path):
+    """`reporter.resend` has nothing to move, since none was refused."""
+    old = client.submit(name, shards=4, deadline_s=600)
+    with suppress(clippool.Undelivered), clippool.Client(NOWHERE, "token", timeout=0.1) as cut_off:
+        cut_off.reporter("sound", spool=tmp_path).report_many(name, range(4), [0, 0, 1, 1], None, 1)
+    with client.reporter("broken") as reporter:
+        reporter.report_many(name, range(4), 0, None, 1)
+    old.result(60)
+    with client.reporter(spool=tmp_path) as reporter:
+        reporter.flush()
+        assert (reporter.saved, reporter.resend(name, to="any")) == (4, 0)
+    new = client.submit(f"{name}.next", from_job=name, without_workers=["broken"])
+    assert new.result(60).plain_mean == 0.5
+
+
 def test_a_spooled_failure_stands_only_if_it_came_after_its_shards_redo(client, name, tmp_path):
     job = client.submit(name, shards=3, deadline_s=600)
     leave_failure(name, 0, tmp_path)

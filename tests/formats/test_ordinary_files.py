@@ -5,9 +5,12 @@ import json
 import numpy as np
 import pytest
 
-from clippool import Client, Invalid, compare, gate, read_files
-from clippool.model.report import packed
-from clippool.model.spec import key_of
+from clippool import Client, Conflict, Invalid, compare, gate, read_files
+from clippool.analysis.audit import pool_reports
+from clippool.analysis.evaluation import Evaluation
+from clippool.model.job import Job
+from clippool.model.report import CountedReport, packed
+from clippool.model.spec import Spec, key_of
 from tests.commands import run
 from tests.formats.test_agents import write
 
@@ -118,6 +121,31 @@ def test_tags_name_lm_evals_documents_by_their_ids(tmp_path):
     assert "'0' may be" in run(*tagged("doc_id,tag\n0,x\n1,x\n2,x\n"))[2]
     found = as_json(*tagged("task,doc_id,tag\nquiz,0,x\nquiz,1,x\nexam,2,x\n"))["mean"]["by_tag"]["x"]
     assert (found["estimate"], found["tasks"]) == (1, 3)
+
+
+@pytest.mark.parametrize("tasks", [["quiz"], ["exam", "quiz"]])
+def test_an_lm_eval_job_pairs_with_the_harnesss_own_files(tmp_path, tasks):
+    for task in tasks:
+        rows = (
+            {"doc_id": at, "doc_hash": f"{task}{at}", "filter": "none", "metrics": ["acc"], "acc": at % 2}
+            for at in range(12)
+        )
+        write(tmp_path / f"samples_{task}_2026-01-01T00-00-00.0.jsonl", *rows)
+    totals = {"results": {task: {"acc,none": 0.5} for task in tasks}}
+    write(tmp_path / "results_2026-01-01T00-00-00.0.json", totals)
+
+    def job(tasks):
+        names = [f"{task}/{at}" for task in tasks for at in range(12)]
+        groups = {task: [(12 * at, 12 * at + 11)] for at, task in enumerate(tasks)} if tasks[1:] else None
+        spec = Spec(len(names), 60, shard_names=names, groups=groups)
+        reports = [CountedReport(at, 0, at % 2, None, 1, "w") for at in range(len(names))]
+        result = pool_reports(spec, reports)
+        return Evaluation.of(Job(id="job", status="final", spec=spec, accepted_at="", result=result), reports)
+
+    found = compare(read_files(tmp_path), job(tasks))
+    assert (found.pairs, found.changed, found.only_in_a) == (12 * len(tasks), [], 0)
+    with pytest.raises(Conflict, match="different tasks"):
+        compare(read_files(tmp_path), job(["other"]))
 
 
 def test_a_misspelt_row_is_no_further_model(tmp_path):

@@ -70,6 +70,7 @@ class Evaluation:
         self.reducers = {"": reducer} if (reducer := reducer_of(job.spec)) else {}
         self.epochs: Evaluation | None = None  # the same run before its epochs were reduced
         suites = param_of(job.spec, "suites_in_files")  # within which a harness numbered its tasks
+        self.job_names: Sequence[str] = ()  # as in `Tasks`
         self.asked = asked = Asked.of_job(job.spec)
         self.suites = frozenset(
             map(str, suites if isinstance(suites, list) else asked.suites if asked else ())
@@ -135,7 +136,8 @@ class Evaluation:
         past = np.zeros(self.job.spec.shards, bool)
         past[[*self.result.skipped, *self.result.unused]] = True
         spec, (scores, _, samples) = self.job.spec, self.counted
-        return Tasks(spec, scores.shard, samples.view(np.int64), past, self.group, self.suites, self.asked)
+        identity = self.suites, self.asked, self.job_names
+        return Tasks(spec, scores.shard, samples.view(np.int64), past, self.group, *identity)
 
     @cached_property
     def is_counted(self) -> NDArray[np.bool_]:

@@ -58,6 +58,14 @@ def gate(
         groups = [name for name, own in zip(found.by_group, is_worse, strict=False) if own]
         text = f"worse: {found.b} is {claim} ({where(bool(is_worse[-1]), groups)})"
         return Verdict(outcome="worse", margin=margin, text=text, groups=groups)
+    for name in found.uncompared_groups:  # such as a task with a scorer of its own, whose unit may differ
+        scored = [
+            (metric, one.by_group[name]) for metric, one in found.metrics.items() if name in one.by_group
+        ]
+        for metric, part in scored[:1]:
+            if part.interval[0] > limit if lower_is_better else part.interval[1] < limit:
+                why = f"group {name!r} lacks the first metric, and in {metric!r} {found.b} is {claim}"
+                return unclear(f"{why}. Name the one to test with --metric", [name])
     groups = [name for name, own in zip(found.by_group, is_clear, strict=False) if not own]
     groups = groups + found.uncompared_groups if each_group else []
     if groups or not is_clear[-1]:

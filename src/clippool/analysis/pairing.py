@@ -1,6 +1,6 @@
 """Which metrics and which tasks of two jobs go together in a comparison. Loads numpy."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from itertools import product
 from typing import Literal, NamedTuple
 
@@ -29,6 +29,7 @@ class Tasks(NamedTuple):
     group: Ints  # by shard
     suites: frozenset[str] = frozenset()  # within which a harness numbered the tasks
     asked: Asked | None = None
+    job_names: Sequence[str] = ()  # of a harness's file: what its connector's job calls the same shards
 
     def keys_of_names(self, other: Spec) -> tuple[Ints, Ints] | None:
         """By shard: the name's key within its group, and as a whole. None if a counted shard has no name."""
@@ -218,6 +219,12 @@ def _keys(a: Tasks, b: Tasks) -> Iterator[tuple[Ints, Ints]]:
     )
     if names[0] and names[1]:
         yield names[0][1], names[1][1]
+    if bool(a.job_names) != bool(b.job_names):
+        first, second = (
+            _keys_by_shard(one.job_names or one.spec.shard_names or (), one.spec) for one in (a, b)
+        )
+        if np.intersect1d(first[first != 0], second).size:
+            yield first, second
     # A name may have a suite in only one job. Where both name their suites, math/7 is not swe/7.
     has_suites = all(one.spec.groups and one.spec.shard_names for one in (a, b))
     kinds = (
@@ -228,6 +235,12 @@ def _keys(a: Tasks, b: Tasks) -> Iterator[tuple[Ints, Ints]]:
         yield first, second
         if not has_suites:
             yield first >> SCOPE_BITS, second >> SCOPE_BITS
+
+
+def _keys_by_shard(names: Sequence[str], spec: Spec) -> Ints:
+    keys = np.zeros(spec.shards, np.uint64)
+    keys[: len(names)] = [sample_key(name) if name else 0 for name in names]
+    return keys.view(np.int64)
 
 
 def strata_of(a: Tasks, b: Tasks, matched: Match) -> tuple[tuple[Ints, Ints], Strata, list[str]]:

@@ -13,6 +13,7 @@ import numpy as np
 from clippool import formats
 from clippool.analysis.asked import KEY_SHIFT, Asked
 from clippool.analysis.evaluation import Counted, Evaluation, Singles
+from clippool.formats.readers import lm_eval
 from clippool.formats.running.fitting import numbered_suites
 from clippool.formats.running.reports import FileReports
 from clippool.formats.table import distinct
@@ -46,6 +47,12 @@ def evaluation_of(reports: FileReports, name: str, rules: formats.Rules) -> Eval
     found.suites, found.reducers = frozenset(numbered_suites(reports)), own.table.reducers or found.reducers
     if own.table.read_inputs and not found.has_clusters:
         found.asked = asked_in(reports, own.table.read_inputs())
+    if reports.plan.format == lm_eval.FORMAT and not rules.shard_by:
+        ids = zip(own.table.cells("task"), own.table.cells("doc_hash"), strict=True)
+        names = dict(
+            zip(own.shard.tolist(), (f"{task}/{id.partition(':')[0]}" for task, id in ids), strict=True)
+        )
+        found.job_names = [names.get(shard, "") for shard in range(reports.shards)]
     if own.table.read_epochs:
         with suppress(Invalid):  # only a figure that needs the epochs is then refused
             found.epochs = evaluation_of(formats.build(own.table.read_epochs(), rules), name, rules)

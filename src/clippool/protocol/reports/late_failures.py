@@ -4,11 +4,10 @@ Each is kept among the job's late reports, as a rollout with no score in `Layout
 replicated, repaired, backed up and expired with them. Every failure of a shard gives the same row.
 """
 
-from bisect import bisect_left
-
 from clippool.model.rollouts import UNSCORED, Layout, packed_rollout
 from clippool.model.spec import Spec
 from clippool.protocol.reports.late import where
+from clippool.protocol.reports.singles import are_rollouts
 from clippool.protocol.reports.values import Reports
 
 LATE_FAILURES_FORMAT = 12  # an earlier release would take such a row for a rollout
@@ -21,6 +20,8 @@ def failure_row(key: int, spec: Spec, shard: int) -> bytes:
 
 def apart(spec: Spec, late: Reports) -> tuple[Reports, list[int]]:
     """The reports among these `ranked` rows, and the shards that the others are failures of."""
-    cells, first = late.array["shard"], Layout.of(spec).failure_cell(0)
-    failed: list[int] = (cells[bisect_left(cells, first) :] - first).tolist()
-    return where(late, cells < first) if failed else late, failed
+    rows, first = late.array, Layout.of(spec).failure_cell(0)
+    if not len(rows) or rows["shard"][-1] < first:
+        return late, []
+    are_failures = (rows["shard"] >= first) & are_rollouts(rows)
+    return where(late, ~are_failures), (rows["shard"][are_failures] - first).tolist()
