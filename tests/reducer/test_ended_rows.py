@@ -2,12 +2,15 @@
 
 import asyncio
 import itertools
+import random
 
 import pytest
 
 from clippool.model.provenance import Provenance
 from clippool.model.rollouts import ReportedRollout
 from clippool.protocol.job import redo
+from clippool.protocol.reports import ended
+from clippool.protocol.reports.singles import are_complete, arrived_in
 from tests.reducer.staging import links_of, restart, run, until
 from tests.reducer.test_generations import scenario
 from tests.reducer.test_single_rollouts import Team, pairs
@@ -121,3 +124,52 @@ def test_no_replica_drops_a_row_until_all_would(monkeypatch):
 
     monkeypatch.setattr(redo, "ENDED_FORMAT", 10**6)
     run(mixed)
+
+
+def assert_sound(job):
+    table, names = job.table, job.table.tables.names
+    rows, seen = table.snapshot(names)[0].array, table.seen()
+    assert table.count == len(rows)
+    assert (table.are_complete() == are_complete(table.layout, seen)).all()
+    assert table.extent.arrived == (arrived_in(table.layout, seen) if table.has_singles else len(rows))
+    if table.outdated.generations:
+        assert not ended.of_ended_tokens(table.layout, rows, table.outdated).any()
+        assert not ended.beaten_by_rollouts(table.layout, rows["shard"], table.outdated.are_older(rows)).any()
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_replicas_agree_and_hold_no_ended_row_after_any_reports_redos_cuts_and_restarts(seed):
+    draw = random.Random(seed)
+
+    async def act(world, generation, turn):
+        await asyncio.sleep(turn / 10)  # two rivals in one batch would tie
+        team, worker = Team(world, via=f"n{draw.randrange(3)}/0"), draw.choice("abc")
+        token = draw.choice(["", f"red/0123456789ab.{draw.randint(0, generation)}"])
+        shard, fields = (
+            draw.randrange(4),
+            {"attempt": draw.randrange(2), "generation": draw.randint(0, generation)},
+        )
+        if draw.random() < 0.4:
+            await team.report([shard], worker=Provenance(worker, token=token), **fields)
+        else:
+            await team.send([(shard, draw.randrange(2))], worker=worker, token=token, **fields)
+
+    async def story(world):
+        team, generation = await Team(world).submit(shards=4, rollouts_per_shard=2, close="hold"), 0
+        for _ in range(3):
+            await asyncio.gather(*(act(world, generation, at) for at in range(draw.randrange(4))))
+            world.cuts.update(links_of(world, "n2"))
+            generation = (await team.call("redo", [3], [draw.choice("abc")])).generation
+            await asyncio.gather(*(act(world, generation, at) for at in range(10)))
+            world.cuts.clear()
+            await asyncio.sleep(draw.choice([0.1, 5]))
+            for job in team.replicas():
+                assert_sound(job)
+        await asyncio.sleep(30)
+        checksum = team.replicas()[0].table.checksum()
+        for node in world.machines:
+            restart(world, node)
+        await until(lambda: not world.waiting())
+        assert {job.table.checksum() for job in team.replicas()} == {checksum}
+
+    run(story)
