@@ -23,6 +23,7 @@ OTHER_MODELS = {
     "DRAWS": "draws.pml",
     "LOST": "lost.pml",
     "MEMBERS": "members.pml",
+    "SEATS": "seats.pml",
 }
 ENTRY = "LAST_STEP=0"  # only the first register
 RESULT = "FIRST_STEP=1"  # the job starts out accepted
@@ -70,6 +71,8 @@ SMALL = {
     "saved grants": "GRANTS",
     "derived losses": "DRAWS",
     "lost result, empty disk": "LOST",
+    "three seats": "SEATS SIZE=3",
+    "five seats": "SEATS",
     "five members": "MEMBERS",
     "five members, two stops": "MEMBERS MACHINES STOPS=2",
     "confirmed close": "DRAIN",
@@ -262,6 +265,12 @@ BUGS = {
     "DAMAGED_DONOR_IS_AWAITED": ("LOST", "lost_result_stops_nobody"),
     "UNPROVEN_VOTE_IS_DROPPED": ("LOST", "votes_mend_the_result"),
     "LOST_BESIDE_AN_OPEN_QUORUM": ("LOST", "votes_mend_the_result"),
+    "GOAL_STAYS_IN_COMMAND": ("SEATS", "seats_are_filled"),
+    "NONE_JOINS_BESIDE_THE_DEAD": ("SEATS", "seats_are_filled"),
+    "LEAVER_GOES_FIRST": ("SEATS", "successor_votes_first"),
+    "BOTH_DEAD_LEAVE": ("SEATS", "enough_disks"),
+    "REMOVALS_OVERLAP": ("SEATS", "enough_disks"),
+    "LEARNER_LEAVES_UNRECORDED": ("SEATS", "enough_disks"),
     "DIRECT_POSTS_PASS": ("MEMBERS", "commits_last"),
     "NO_WITNESS_AMONG_FIVE": ("MEMBERS", "restart_needs_nobody"),
     "RESUME_SPARES_STARTS": (SMALL["five members, two stops"], "commits_last"),

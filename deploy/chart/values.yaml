@@ -45,6 +45,9 @@ zones:
 # Whether each pod needs a machine of its own. Turn it off only to try the chart out.
 separateMachines: true
 
+# Whether `helm upgrade` may begin while a pod is not ready. Two nodes are then down at once.
+upgradeWhileUnready: false
+
 service:
   type: ClusterIP
   port: 7400

@@ -8,6 +8,7 @@ import subprocess
 import sys
 import time
 from contextlib import contextmanager
+from unittest import mock
 from urllib.parse import urlsplit
 
 import numpy as np
@@ -17,6 +18,7 @@ import clippool
 from clippool.client.transport.address import Access
 from clippool.node import config
 from clippool.node.local import LocalCluster
+from clippool.worker import process
 from clippool.worker.process import _own_address
 
 pytestmark = pytest.mark.integration
@@ -250,4 +252,12 @@ def test_a_worker_behind_a_proxy_needs_no_name_lookup_of_its_own(monkeypatch):
     monkeypatch.setenv("HTTPS_PROXY", "http://127.0.0.1:3128")
     monkeypatch.setenv("CLIPPOOL_URL", "https://cluster.invalid:7000")
     monkeypatch.setenv("CLIPPOOL_TOKEN", "token")
-    assert _own_address() == "127.0.0.1"
+    assert asyncio.run(_own_address()) == "127.0.0.1"
+
+
+def test_a_starting_worker_waits_until_a_nodes_name_resolves(monkeypatch):
+    monkeypatch.setenv("CLIPPOOL_URL", "http://127.0.0.1:7400")
+    monkeypatch.setenv("CLIPPOOL_TOKEN", "t")
+    monkeypatch.setattr(process, "ROUTE_AGAIN_S", 0)
+    monkeypatch.setattr(process, "address_towards", mock.Mock(side_effect=[OSError, OSError, "10.0.0.1"]))
+    assert asyncio.run(_own_address()) == "10.0.0.1"

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -54,6 +55,26 @@ def test_the_chart_fits_the_schemas_of_kubernetes(values):
     selectors = [one["spec"]["selector"] for one in services] + [budget["spec"]["selector"]["matchLabels"]]
     assert all(one.items() <= pod["metadata"]["labels"].items() for one in selectors)
     assert pod["spec"]["containers"][0]["image"].endswith(f":{clippool.__version__}")
+
+
+@pytest.mark.parametrize(
+    ("ready", "is_forced", "begins"),
+    [(3, False, True), (2, False, False), (None, False, False), (2, True, True)],
+)
+def test_an_upgrade_does_not_begin_while_a_pod_is_down(tmp_path, ready, is_forced, begins):
+    """With no Kubernetes to look in, the running StatefulSet comes from the values."""
+    chart = shutil.copytree(CHART, tmp_path / "chart")
+    template = chart / "templates/statefulset.yaml"
+    template.write_text(re.sub(r"\(lookup [^)]*\)", ".Values.running", template.read_text()))
+    running = {
+        "spec": {"replicas": 3},
+        "status": {"replicas": 3} | ({"readyReplicas": ready} if ready else {}),
+    }
+    values = {"running": running, "upgradeWhileUnready": is_forced, "image": {"repository": "r"}}
+    command = [HELM, "template", "evals", chart, "--kube-version=1.31.0", "--values=-"]
+    env = os.environ | {"KUBECONFIG": os.devnull}
+    done = subprocess.run(command, input=json.dumps(values), env=env, capture_output=True, text=True)
+    assert (done.returncode == 0, "a pod is not ready" not in done.stderr) == (begins, begins)
 
 
 def test_the_charts_pods_serve_through_new_addresses_new_certificates_and_a_restore(tmp_path):

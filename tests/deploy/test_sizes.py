@@ -1,13 +1,17 @@
 """A node's reducers, cores and memory."""
 
 import math
+import os
+import subprocess
+import sys
 
 import pytest
 from msgspec.structs import replace
 
+from clippool.model import cgroups
 from clippool.model.cluster import Node
+from clippool.model.spare_cores import map_on_spare_cores
 from clippool.node.config import default_reducers
-from clippool.server import cgroups
 from clippool.server.processor import SystemProcessor
 from tests.deploy.mounts import run_a_job
 from tests.node.harness import cli
@@ -55,6 +59,26 @@ def test_the_least_limit_of_a_group_and_those_above_it_counts(set_groups, own, f
     assert (cgroups.cpu_limit(), cgroups.open_shards_that_fit(10**9, 1)) == (math.inf, 10**9)
     set_groups(own, files)
     assert (cgroups.cpu_limit(), cgroups.memory_limit()) == (cores, memory)
+
+
+def test_forks_keep_to_a_cpu_quota(set_groups):
+    set_groups("0::/", {"cpu.max": "100000 100000"})
+    assert set(map_on_spare_cores(lambda _: os.getpid(), range(8), about_s=60)) == {os.getpid()}
+
+
+@pytest.mark.parametrize(("kills_group", "said"), [(1, "MemoryError"), (0, "")])
+def test_the_process_that_pools_fails_alone_where_the_kernel_would_kill_the_node(
+    tmp_path, set_groups, kills_group, said
+):
+    stat = f"anon {GIB}\nfile {GIB}\nshmem 0"
+    set_groups("0::/", {"memory.max": GIB + 2**26, "memory.oom.group": kills_group, "memory.stat": stat})
+    program = (
+        "import pathlib; from clippool.server import offload; groups = offload.cgroups;"
+        f"groups.MOUNT = pathlib.Path({str(tmp_path)!r}); groups.OWN_GROUPS = groups.MOUNT / 'own';"
+        "offload._fail_before_the_group_is_killed(); bytes(2**25); print('fits'); bytes(2**27)"
+    )
+    done = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True)
+    assert (done.stdout, "".join(done.stderr.split()[-1:])) == ("fits\n", said)
 
 
 def test_reducers_share_their_nodes_limits(set_groups):

@@ -7,7 +7,6 @@ import pytest
 from msgspec.structs import replace
 
 from clippool.model.cluster import Node
-from clippool.node.etcd.seats import reseated
 from clippool.node.guard import (
     MemberReport,
     Roster,
@@ -19,6 +18,7 @@ from clippool.node.guard import (
     is_in_the_way,
     may_be_promoted,
 )
+from clippool.node.seating import reseated
 
 BLANK = (0, 0)
 

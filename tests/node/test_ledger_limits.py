@@ -14,6 +14,7 @@ from clippool.ledger import admin
 from clippool.ledger.store import Txn
 from clippool.model.cluster import Tuning
 from clippool.model.errors import Unavailable
+from clippool.node.etcd.padding import BYTES_PER_ENTRY
 from clippool.node.local import LocalCluster
 from clippool.simulate.chaos.sandbox import NoSandbox, Sandbox
 from tests.node.harness import Writer, by_rank, eventually, settle, waiting
@@ -104,6 +105,31 @@ def test_raising_a_quota_that_was_passed_lets_writes_go_on(tmp_path):
         own.config.save(replace(own.config.settings, tuning=Tuning()))
         own.start(*own.names)
         assert eventually(lambda: put(own, b"after", b"x"))[0].value == b"x"
+
+
+def test_a_ledger_whose_old_revisions_passed_its_quota_takes_writes_again(tmp_path):
+    async def overfill(ledger):
+        leader = (await ledger.leader()).member
+        write = admin.rpc.TxnRequest(success=[{"request_put": {"key": b"large", "value": bytes(2**18)}}])
+        with pytest.raises(Unavailable, match="space exceeded"):
+            while True:
+                await leader.call(write, 60)
+        await leader.call(admin.rpc.CompactionRequest(revision=await ledger.revision(), physical=True), 60)
+
+    with LocalCluster(tmp_path, reducers=1, tuning=Tuning(ledger_quota_bytes=2**23)) as own:
+        with_ledger(own, overfill)
+        assert eventually(lambda: put(own, b"after", b"x"))[0].value == b"x"
+
+
+def test_large_entries_are_followed_by_enough_empty_ones_to_leave_etcds_memory(own):
+    async def last_index(ledger):
+        return (await ledger.leader()).status.raftIndex
+
+    own.wait_healthy()
+    first = with_ledger(own, last_index)
+    for number in range(40):
+        eventually(lambda number=number: put(own, b"large/%d" % number, bytes(100_000)))
+    eventually(lambda: with_ledger(own, last_index) - first > 40 * 100_000 // BYTES_PER_ENTRY)
 
 
 def partitioned_supervisors(sandbox, own, writer):

@@ -1,19 +1,20 @@
 """Handovers of ledger seats that overlap never give partitions back to a node that leaves."""
 
 import asyncio
-import json
 import os
 import signal
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from clippool.ledger.partitions import change_map, read_map
 from clippool.node.admin.operations import operate
+from clippool.node.folder import Known
 from clippool.node.local import LocalCluster
 from clippool.protocol.placement.layout import is_moving, plan
 from clippool.protocol.placement.zones import zones_by_node
-from tests.node.harness import PATIENCE_S, cli, eventually
+from tests.node.harness import PATIENCE_S, cli, eventually, waiting
 from tests.node.test_removing import members
 from tests.plain_http import Api
 
@@ -33,24 +34,18 @@ def has_three_replicas(cluster):
     return all(len(one.slots) == 3 and not is_moving(one) for one in latest.placements)
 
 
-def names_known_to(cluster, name):
-    known = json.loads((cluster.data_dir(name) / "known.json").read_text())
-    return {node["name"] for node in known["nodes"] + known["roster"]["voters"]}
-
-
 def test_a_remove_first_finishes_the_handover_that_another_began(tmp_path):
     async def steps(operator):
-        async def counting(*arguments, store=operator._store_nodes):
-            nodes = await store(*arguments)
-            assert sum(node.ledger for node in nodes) < 5
-            return nodes
+        async def counting(revision, changed, *puts, swap=operator.ledger.swap_membership):
+            assert sum(node.ledger for node in changed.nodes) < 5
+            return await swap(revision, changed, *puts)
 
         for name in "n1", "n3":
             await operator.drain(name)
         await operator._change_nodes(
             lambda nodes: [replace(one, ledger=one.ledger or one.name == "n2") for one in nodes]
         )
-        operator._store_nodes = counting
+        operator.ledger.swap_membership = counting
         for name in "n3", "n1":
             await operator.remove(name)
 
@@ -59,7 +54,13 @@ def test_a_remove_first_finishes_the_handover_that_another_began(tmp_path):
         assert members(own, "n2") == ["n2", "n4", "n5"] and has_three_replicas(own)
 
 
-def test_partitions_that_wait_for_a_removed_node_are_freed_after_a_power_cut(tmp_path):
+@pytest.mark.parametrize("knowing", ["nothing", "the fence", "what they have heard"])
+def test_partitions_that_wait_for_a_removed_node_are_freed_after_a_power_cut(tmp_path, knowing):
+    """The power fails before the nodes have noted the removal, or all of it."""
+
+    def known_to(name):
+        return msgspec.json.decode((own.data_dir(name) / "known.json").read_bytes(), type=Known)
+
     async def drop_n1_as_0_12_did(operator):
         await operator._remove_from_etcd([operator.config.node("n1")])
         await operator._change_nodes(lambda nodes: nodes[1:])
@@ -72,13 +73,21 @@ def test_partitions_that_wait_for_a_removed_node_are_freed_after_a_power_cut(tmp
         reducers = [pid for name in own.names[1:] for pid in own.reducer_pids(name)]
         for pid in reducers:  # or they would mend the map before the power cut
             os.kill(pid, signal.SIGSTOP)
+        before = {name: known_to(name) for name in own.names}
         operating(own, drop_n1_as_0_12_did)
-        for name in own.names:  # as after a real `remove`. Or the ledger too would wait for n1
-            eventually(lambda name=name: "n1" not in names_known_to(own, name))
+        if knowing == "the fence":
+            eventually(lambda: all("n1" in known_to(name).roster.fenced for name in own.names))
         own.kill("n1")
         own.power_off(*own.names)
+        for name in own.names if knowing != "what they have heard" else ():
+            known = known_to(name)
+            roster = (
+                replace(known.roster, fenced={"n1": 10**6}) if knowing == "the fence" else before[name].roster
+            )
+            path = own.data_dir(name) / "known.json"
+            path.write_bytes(msgspec.json.encode(replace(before[name], roster=roster)))
         own.start(*own.names)
-        eventually(own.ledger_leader)
+        eventually(lambda: own.ledger_leader() or all("n1" in waiting(own, name) for name in own.names))
         cli("cluster", "recover", own.dir, "--without", "n1")
         eventually(lambda: has_three_replicas(own))
         eventually(lambda: api("GET", f"/v1/jobs/{job}").status == 200)

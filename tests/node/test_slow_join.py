@@ -108,7 +108,9 @@ def test_a_voter_starts_only_after_a_commit_without_it_and_the_end_of_that_term(
 
     voters = [*NODES, *roster(size).voters[3:]]
     member, ledger = ledger_process(tmp_path, monkeypatch), mock.AsyncMock()
-    status = types.SimpleNamespace(version="3.5.1", raftAppliedIndex=7, raftIndex=7)
+    status = types.SimpleNamespace(
+        version="3.5.1", raftAppliedIndex=7, raftIndex=7, header=rpc.ResponseHeader()
+    )
     leader = admin.Leader(mock.Mock(call=mock.AsyncMock(return_value=status)), status, [])
     ledger.__aexit__.return_value = False
     ledger.__aenter__.return_value, ledger.leader.return_value = ledger, leader

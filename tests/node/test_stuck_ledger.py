@@ -1,11 +1,13 @@
 """Single faults and interrupted commands that left the ledger weaker, or stuck."""
 
 import asyncio
+import contextlib
 import os
 import shutil
 import signal
 import socket
 import ssl
+import time
 from pathlib import Path
 from unittest import mock
 
@@ -14,16 +16,22 @@ from msgspec.structs import replace
 
 from clippool.ledger import admin
 from clippool.ledger.amendments import amend
+from clippool.ledger.etcd import EtcdStore
 from clippool.ledger.store import Stored
-from clippool.node import config
+from clippool.model.cluster import Membership
+from clippool.model.errors import Unavailable
+from clippool.node import certificates, config, link, supervisor
 from clippool.node.etcd import ledger_process as module
 from clippool.node.etcd import scrub
-from clippool.node.etcd.seats import reseated
+from clippool.node.etcd.etcd_program import Etcd
+from clippool.node.etcd.witness import MemberWitness
 from clippool.node.folder import DataFolder
-from clippool.node.guard import MemberReport, Roster
+from clippool.node.guard import Announcement, MemberReport, Roster
 from clippool.node.local import LocalCluster
-from clippool.wire.tls import tls_context
-from tests.node.harness import cli, eventually, settle
+from clippool.node.reducer_process import ReducerProcess
+from clippool.node.seating import reseated
+from clippool.wire.tls import Certificates, tls_context
+from tests.node.harness import PATIENCE_S, cli, eventually, settle, waiting
 from tests.node.test_seats import NODES
 
 pytestmark = pytest.mark.integration
@@ -91,9 +99,69 @@ def test_a_scrub_compares_every_key(monkeypatch, rotten):
     assert asyncio.run(scrub.differs_from_the_rest(NODES[0], NODES[:3], None)) == (rotten is not None)
 
 
-def test_a_member_that_hangs_is_started_again(tmp_path):
+def test_a_voter_that_missed_a_start_is_told_of_it_again(spare, monkeypatch):
+    async def for_many_rounds():
+        with contextlib.suppress(StopAsyncIteration):
+            await spare._repeat_start()
+
+    async def reports(nodes, ask):
+        asked.append(([node.name for node in nodes], ask.announcement.start))
+        return dict.fromkeys(node.name for node in nodes if node.name != "n0" or len(asked) > 2)
+
+    spare._folder.adopt(Roster(9, NODES[:5]))
+    start, asked = spare._announce(resumes=False).start, []
+    spare.applied_index, spare._link.reports = 9, reports
+    monkeypatch.setattr(asyncio, "sleep", mock.AsyncMock(side_effect=[None] * 100))
+    asyncio.run(for_many_rounds())
+    assert asked == [(["n0", "n1", "n2", "n3"], start), (["n0"], start), (["n0"], start)]
+
+
+def test_a_member_of_three_asks_again_for_a_start_that_it_lacks(spare, monkeypatch):
+    async def for_many_rounds():
+        with contextlib.suppress(StopAsyncIteration):
+            await spare._meet_voters()
+
+    spare._folder.adopt(Roster(9, [*NODES[:2], spare._node]))
+    for name in "n1", "n4":
+        spare.witness.hear(Announcement(name, 1, resumes=False))
+    answer = {"n0": MemberReport(roster=spare._folder.known.roster, led=True, starts={"n0": 2})}
+    spare.applied_index, spare._link.reports = 9, mock.AsyncMock(side_effect=[{}, {}, answer])
+    monkeypatch.setattr(asyncio, "sleep", mock.AsyncMock(side_effect=[None] * 100))
+    asyncio.run(for_many_rounds())
+    assert spare.witness.starts["n0"] == 2 and spare._link.reports.call_count == 3
+
+
+def test_a_starved_node_is_given_longer_to_answer_and_a_dead_one_is_not(spare, monkeypatch):
+    async def call(node, request, kind, timeout_s):
+        await asyncio.sleep(0.2 if node.name == "n1" else PATIENCE_S)
+        return MemberReport(roster=spare._folder.known.roster)
+
+    async def poll_until_heard():
+        async with asyncio.timeout(10):
+            while "n1" not in (reports := await spare._reports()):
+                pass
+        return reports
+
+    monkeypatch.setattr(link, "REPORT_TIMEOUT_S", 0.02)
+    spare._link.call = call
+    assert asyncio.run(poll_until_heard()).keys() == {"n1", "n4"}
+
+
+def test_a_member_is_healthy_only_once_its_witness_would_let_it_restart(tmp_path):
+    with LocalCluster(tmp_path, reducers=1) as cluster:
+        cluster.wipe("n1")
+        cluster.start("n1")
+        eventually(lambda: waiting(cluster, "n1"))
+        while waiting(cluster, "n1"):
+            time.sleep(0.001)
+        assert MemberWitness("n1", cluster.data_dir("n1"), cluster.data_dir("n1") / "ledger").is_following
+
+
+def test_a_member_that_hangs_is_unhealthy_and_then_started_again(tmp_path):
     with LocalCluster(tmp_path, reducers=1) as cluster:
         os.kill(hung := cluster.ledger_pid("n1"), signal.SIGSTOP)
+        eventually(lambda: "does not answer" in (cluster.trouble("n1") or ""))
+        assert cluster.ledger_pid("n1") == hung
         eventually(lambda: cluster.ledger_pid("n1") not in (None, hung), "a new etcd")
         settle(cluster)
         cluster.wait_healthy()
@@ -128,3 +196,53 @@ def test_zones_finishes_taking_out_a_member_that_an_interrupted_run_had_unmarked
         asyncio.run(seat("n1", "n3", "n4"))
         cli("cluster", "zones", cluster.dir, "n1=a,n2=a,n3=b,n4=c")
         assert asyncio.run(members()) == ["n1", "n3", "n4"]
+
+
+def test_a_renewed_certificate_that_lacks_the_nodes_host_is_passed_over(spare):
+    made = spare._config
+    before = Certificates.of(tls := made.tls("n4")).latest()
+    certificates.Authority(made.ca.parent).issue(replace(made.node("n4"), host="elsewhere.example"), ())
+    assert Certificates.of(tls).latest() is before and "mismatch" in Certificates.of(tls).problem
+
+
+@pytest.mark.parametrize("child", ["the ledger member", "a reducer"])
+def test_a_child_that_cannot_be_started_is_tried_again(spare, monkeypatch, child):
+    spawn = mock.AsyncMock(side_effect=[BlockingIOError("no process is left")] * 3 + [EOFError])
+    monkeypatch.setattr(asyncio, "create_subprocess_exec", spawn)
+    spare._etcd, spare._wait_until_safe_to_start = (
+        Etcd("etcd", (3, 5, 30)),
+        mock.AsyncMock(return_value=module.Launch([])),
+    )
+    process = ReducerProcess(spare._config, spare._node, spare._folder, 0) if child == "a reducer" else spare
+    with pytest.raises(EOFError):
+        asyncio.run(process.run())
+
+
+@pytest.mark.parametrize(("staying", "restarts"), [(0, 1), (1, 0)])
+def test_reducers_start_again_only_if_every_node_that_they_know_was_replaced(
+    spare, monkeypatch, staying, restarts
+):
+    nodes, reducer = [*NODES[:3], *spare._config.nodes[:staying], spare._node], mock.Mock()
+    nodes[:3] = [replace(node, name=f"new-{node.name}") for node in nodes[:3]]
+    read = mock.AsyncMock(side_effect=[(Membership(nodes=nodes), 9)] * 4)
+    monkeypatch.setattr(supervisor, "read_membership", read)
+    monkeypatch.setattr(supervisor, "FOLLOW_EVERY_S", 0)
+    with pytest.raises(StopAsyncIteration):
+        asyncio.run(supervisor._follow(spare._config, spare._node, spare._folder, spare, [reducer]))
+    assert reducer.restart.call_count == restarts
+
+
+def test_a_scan_asks_for_fewer_keys_after_a_page_has_not_come_in_time():
+    async def page(request):
+        if request.limit > 200:
+            raise Unavailable("the ledger is not answering")
+        return [one for one in keys if one.key >= request.key][: request.limit], [1]
+
+    async def scan():
+        for _ in range(5):
+            with contextlib.suppress(Unavailable):
+                return await store.scan(b"0", b"9")
+
+    store, keys = EtcdStore([], None), [Stored(b"%04d" % at, bytes(60_000), 1) for at in range(500)]
+    store._page = page
+    assert asyncio.run(scan()) == keys

@@ -9,6 +9,11 @@ from clippool.node.etcd import etcd_versions, wal
 
 POSITION, MEMBER_IDS = (3, 20), {4: 16875844805681097046, 5: 10276657743932975437}
 COMMITTED = {4: 18, 5: 20}  # etcd writes a commit index out only with its next entry, or when it stops
+LEDGER_IDS = {4: 945088297933536423, 5: 14841639068965178418}
+
+
+def whole(minor):
+    return wal.Log(POSITION, MEMBER_IDS[minor], committed=COMMITTED[minor], ledger_id=LEDGER_IDS[minor])
 
 
 @pytest.fixture(params=range(etcd_versions.OLDEST[1], etcd_versions.NEWEST_RUN[1] + 1))
@@ -40,7 +45,7 @@ def test_an_empty_folder_has_no_log(read):
 @pytest.mark.parametrize("later", [[], [0], [16]])
 def test_a_clean_log_reads_as_etcd_said_even_before_a_new_segment(read, written, minor, later):
     log = read(written + bytes(200_000), *(written[:size] for size in later))
-    assert log == wal.Log(POSITION, MEMBER_IDS[minor], committed=COMMITTED[minor])
+    assert log == whole(minor)
 
 
 def test_a_record_of_an_unknown_type_is_never_cut_off_as_a_torn_tail(read, written):
@@ -81,7 +86,7 @@ def test_spoiled_bytes_before_other_entries_are_damage(read, written):
 
 def test_cutting_a_bad_tail_leaves_a_clean_log(read, written, minor):
     wal.cut_bad_tail(read(written + random.Random(0).randbytes(500)))
-    assert read() == wal.Log(POSITION, MEMBER_IDS[minor], committed=COMMITTED[minor])
+    assert read() == whole(minor)
 
 
 def test_an_end_is_followed_through_writes_and_segments_and_no_shorter_log_reaches_it(

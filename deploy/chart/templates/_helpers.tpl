@@ -8,3 +8,12 @@ app.kubernetes.io/instance: {{ .Release.Name | quote }}
 app.kubernetes.io/version: {{ .Chart.AppVersion | quote }}
 app.kubernetes.io/managed-by: {{ .Release.Service }}
 {{- end }}
+
+{{/* An update begins with the last pod, and does not wait for an earlier one that is down. */}}
+{{- define "clippool.checkUpgrade" -}}
+{{- with .running }}
+{{- if and (lt (int .status.readyReplicas) (int .spec.replicas)) (not $.values.upgradeWhileUnready) }}
+{{- fail "a pod is not ready, and replacing another could stop jobs: wait for it, or set upgradeWhileUnready=true" }}
+{{- end }}
+{{- end }}
+{{- end }}

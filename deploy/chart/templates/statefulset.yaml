@@ -1,4 +1,5 @@
 {{- if lt (int .Values.nodes) 3 }}{{ fail "a cluster needs at least 3 nodes" }}{{ end -}}
+{{- include "clippool.checkUpgrade" (dict "running" (lookup "apps/v1" "StatefulSet" .Release.Namespace .Release.Name) "values" .Values) -}}
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:

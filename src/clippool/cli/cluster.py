@@ -404,11 +404,16 @@ def _row(view: "ClusterView", node: "Node") -> list[object]:
         node.address(node.port),
         *([node.zone] if node.zone else []),
         ",".join(sorted({reducer.release for reducer in reducers if reducer.release})) or "?",
-        "yes" if node.ledger else "no",
+        _seat(view, node),
         f"{live}/{node.reducers}",
         jobs,
         state,
     ]
+
+
+def _seat(view: "ClusterView", node: "Node") -> str:
+    votes = node.ledger if view.voters is None else node.name in view.voters
+    return ("yes" if votes else "joining") if node.ledger else "leaving" if votes else "no"
 
 
 def _about_partitions(counts: "PartitionCounts") -> str:

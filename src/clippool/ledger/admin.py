@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import time
 from collections.abc import AsyncIterator, Callable, Mapping
+from types import MappingProxyType
 from typing import Any, NamedTuple
 
 from aetcd import rpc
@@ -131,12 +132,16 @@ class LedgerAdmin(EtcdStore):
         """`change` may be applied more than once, and to its own result. `puts` are stored with it."""
         for _ in range(MAX_SWAP_TRIES):
             current, revision = await self.membership(default)
-            changed = change(current)
-            value = pack_membership(changed)
-            (found,) = await self.commit(Txn({MEMBERSHIP_KEY: revision}, {MEMBERSHIP_KEY: value, **puts}))
-            if found and found.value == value:
+            if await self.swap_membership(revision, changed := change(current), puts):
                 return changed
         raise Conflict("someone else keeps changing the cluster's nodes")
+
+    async def swap_membership(
+        self, revision: int, changed: Membership, puts: Mapping[bytes, bytes] = MappingProxyType({})
+    ) -> bool:
+        value = pack_membership(changed)
+        (found,) = await self.commit(Txn({MEMBERSHIP_KEY: revision}, {MEMBERSHIP_KEY: value, **puts}))
+        return bool(found and found.value == value)
 
 
 @contextlib.asynccontextmanager

@@ -7,6 +7,7 @@ so that a reducer reads only what is new.
 
 import asyncio
 from collections.abc import Callable, Iterable, Mapping
+from dataclasses import dataclass
 from functools import partial
 from weakref import WeakKeyDictionary
 
@@ -15,6 +16,7 @@ from msgspec.structs import replace
 
 from clippool.ledger.store import PAST_ALL, Store, Stored, Txn
 from clippool.model.amendments import Amendment, JobPlace
+from clippool.model.errors import Unavailable
 from clippool.model.presence import PRESENT, Presence
 
 AMENDMENTS, _BY_TEAM, _IN_ORDER = b"amended/job/", b"amended/team/", b"amended/number/"
@@ -23,8 +25,76 @@ BATCH_JOBS, BATCH_WRITES, BATCH_BYTES = 200, 600, 2**20  # a transaction ends wi
 
 Change = Callable[[Amendment], Amendment]
 
-# Every amendment changes `_LATEST`, so of a process's many at once, all but one would have to be repeated.
-_turns = WeakKeyDictionary[Store, asyncio.Lock]()
+
+@dataclass(eq=False)
+class _Call:
+    """It reads a job's amendment, or with `changed`, replaces the `stored` one."""
+
+    job: JobPlace
+    stored: Stored | None = None
+    changed: Amendment | None = None
+    is_answered: bool = False  # `stored` is then what the ledger has, and `changed` has its number
+    error: Unavailable | None = None
+
+
+class _Line:
+    """Every amendment changes `_LATEST`, so of a process's many at once, all but one would have to be
+    repeated. They wait in line instead, and the first takes those behind it along."""
+
+    def __init__(self) -> None:
+        self._waiting: list[_Call] = []
+        self._turn = asyncio.Lock()
+        self._latest: Stored | None = None
+
+    async def answer(self, store: Store, call: _Call) -> _Call:
+        self._waiting.append(call)
+        try:
+            async with self._turn:
+                while not (call.is_answered or call.error):
+                    await self._serve(
+                        store, [one for one in self._waiting if not (one.is_answered or one.error)]
+                    )
+        finally:
+            self._waiting.remove(call)
+        if call.error:
+            raise call.error
+        return call
+
+    async def _serve(self, store: Store, calls: list[_Call]) -> None:
+        is_read = calls[0].changed is None
+        batch = [one for one in calls if (one.changed is None) == is_read][:BATCH_JOBS]
+        try:
+            await (self._read if is_read else self._write)(store, batch)
+        except Unavailable as error:
+            for call in calls:
+                call.error = error
+
+    async def _read(self, store: Store, batch: list[_Call]) -> None:
+        *found, self._latest = await store.read([*(AMENDMENTS + _name(one.job) for one in batch), _LATEST])
+        for call, stored in zip(batch, found, strict=True):
+            call.stored, call.is_answered = stored, True
+
+    async def _write(self, store: Store, batch: list[_Call]) -> None:
+        number, taken = int(self._latest.value if self._latest else 0), dict[bytes, _Call]()
+        puts, deletes = dict[bytes, bytes](), list[bytes]()
+        for call in batch:
+            if call.changed and taken.setdefault(AMENDMENTS + _name(call.job), call) is call:
+                call.changed = replace(call.changed, number=number + len(taken))
+                new, old = _writes(call.job, _unpack(call.stored), call.changed)
+                puts, deletes = puts | new, deletes + old
+                if _is_full(puts, deletes):
+                    break
+        guards = _guards([*taken, _LATEST], [*(one.stored for one in taken.values()), self._latest])
+        *found, self._latest = await store.commit(Txn(guards, puts, deletes))
+        for call, stored in zip(taken.values(), found, strict=True):
+            call.stored, call.is_answered = stored, stored != call.stored
+
+
+_lines = WeakKeyDictionary[Store, _Line]()
+
+
+def _is_full(puts: Mapping[bytes, bytes], deletes: list[bytes]) -> bool:
+    return len(puts) + len(deletes) > BATCH_WRITES or sum(map(len, puts.values())) > BATCH_BYTES
 
 
 def _name(job: JobPlace) -> bytes:
@@ -96,22 +166,15 @@ def _guards(keys: list[bytes], found: Iterable[Stored | None]) -> dict[bytes, in
 
 async def amend(store: Store, job: JobPlace, change: Change, presence: Presence = PRESENT) -> Amendment:
     """It writes even if nothing changes, so that no earlier call can still take effect."""
-    stored, latest = await store.read(keys := [AMENDMENTS + _name(job), _LATEST])
-    confirmed_for = None  # a later call on this job would change its record, so others' changes need no check
+    line = _lines.setdefault(store, _Line())
+    call = await line.answer(store, _Call(job))
     while True:
-        before = _unpack(stored)
-        changed = change(before)
-        if confirmed_for != before:
-            await presence.confirm()
-            confirmed_for = before
-        has_waited = (turn := _turns.setdefault(store, asyncio.Lock())).locked()
-        async with turn:
-            if has_waited:
-                [latest] = await store.read([_LATEST])
-            after = replace(changed, number=int(latest.value if latest else 0) + 1)
-            txn = Txn(_guards(keys, (stored, latest)), *_writes(job, before, after))
-            stored, latest = await store.commit(txn)
-        if _unpack(stored) == after:
+        changed = change(_unpack(call.stored))
+        await (
+            presence.confirm()
+        )  # a later call on this job would change its record, so once for each is enough
+        call = await line.answer(store, _Call(job, call.stored, changed))
+        if (after := _unpack(call.stored)) == call.changed:
             return after
 
 
@@ -142,7 +205,7 @@ def _next_step(
             del pairs[: BATCH_WRITES // 2]
         puts.update(pairs)
         deletes += old
-        if len(puts) + len(deletes) > BATCH_WRITES or sum(map(len, puts.values())) > BATCH_BYTES:
+        if _is_full(puts, deletes):
             break
     return [*ahead, Txn(guards, puts, deletes)] if puts else []
 

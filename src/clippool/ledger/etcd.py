@@ -23,7 +23,7 @@ ASK_ANOTHER_AFTER_S = 0.1  # etcd drops what it is sent during an election, and 
 AFTER_FAILURE_S = 0.02
 ASK_THE_LOG_AFTER_S = 0.25
 GLIMPSE_TIMEOUT_S = 0.5
-SCAN_PAGE_KEYS = 2000
+MIN_SCAN_PAGE_KEYS, SCAN_PAGE_KEYS, SCAN_PAGE_BYTES = 16, 2000, 2**21
 SEARCH_AFTER_S, SEARCH_TIMEOUT_S = 0.5, 1.0
 SEARCHED_NODES = 16  # at a time
 
@@ -64,7 +64,7 @@ class EtcdStore:
         self.give_up_after_s = GIVE_UP_AFTER_S
         self.members: list[Member] = []
         self._tls, self._prefer = tls, prefer
-        self._seen_revision, self._has_most = 0, True
+        self._seen_revision, self._has_most, self._page_keys = 0, True, SCAN_PAGE_KEYS
         self._closing: set[asyncio.Task[None]] = set()
         self.set_nodes(nodes)
 
@@ -146,7 +146,7 @@ class EtcdStore:
         if is_one_key and is_trusted and start in self._scanned:
             return self._scanned[start][:]
         while True:
-            wanted = min(SCAN_PAGE_KEYS, limit - len(found)) if limit else SCAN_PAGE_KEYS
+            wanted = min(self._page_keys, limit - len(found)) if limit else self._page_keys
             request = rpc.RangeRequest(
                 key=start, range_end=end, limit=wanted, keys_only=keys_only, serializable=True
             )
@@ -155,6 +155,11 @@ class EtcdStore:
             except _Behind:  # revisions fall if the ledger is recovered from an older log, which a read shows
                 await self.read([])
                 raise
+            except Unavailable:  # its values may be too large to come in time
+                self._page_keys = self._page_keys if is_one_key else max(MIN_SCAN_PAGE_KEYS, wanted // 4)
+                raise
+            if len(page) == self._page_keys and 2 * sum(len(one.value) for one in page) < SCAN_PAGE_BYTES:
+                self._page_keys = min(2 * len(page), SCAN_PAGE_KEYS)
             found += page
             if is_one_key:
                 # A member that is behind may agree on this key, and must not vouch for the cached ones.
@@ -204,6 +209,13 @@ class EtcdStore:
             return []
 
         return list(itertools.chain(*await asyncio.gather(*map(ask, self.members))))
+
+    async def voters(self) -> list[str]:
+        for member in self.members:
+            with suppress(Unavailable):
+                infos = await members_known_to(member, GLIMPSE_TIMEOUT_S)
+                return [info.node.name for info in infos if not info.learner]
+        raise Unavailable("no member of the ledger answers")
 
     async def size_bytes(self) -> int:
         """Free pages are left out: etcd fills them before it grows its file."""

@@ -30,5 +30,8 @@ class MemoryStore:
     async def glimpse(self, key: bytes) -> list[Stored]:
         return list(filter(None, await self.read([key])))
 
+    async def voters(self) -> list[str]:
+        return []
+
     async def size_bytes(self) -> int:
         return sum(len(one.key) + len(one.value) for one in self._stored.values())

@@ -1,16 +1,17 @@
 """The partition map in the ledger: one checksummed value, changed by compare-and-swap."""
 
 import zlib
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 import msgspec
 
-from clippool.ledger.store import Store, Stored, Txn
+from clippool.ledger.store import PAST_ALL, Store, Stored, Txn
 from clippool.model.errors import Unavailable
 from clippool.model.spec import FORMAT
 from clippool.protocol.placement.partitions import PartitionMap
 
 MAP_KEY = b"partitions"
+_GONE = b"gone/"  # the reducers that an operator gave up while there was no map to say so in
 
 
 def pack_map(partition_map: PartitionMap) -> bytes:
@@ -42,6 +43,15 @@ async def read_map(store: Store, *, fresh: bool = True) -> PartitionMap | None:
 async def swap_map(store: Store, old: Stored | None, new: PartitionMap) -> Stored | None:
     """Write `new` if the ledger still has `old`. Gives what it has afterwards."""
     return (await store.commit(Txn({MAP_KEY: old.revision if old else 0}, {MAP_KEY: pack_map(new)})))[0]
+
+
+async def note_gone(store: Store, reducers: Iterable[str]) -> None:
+    """Lets the others write a map without these. It does nothing once there is one."""
+    await store.commit(Txn({MAP_KEY: 0}, {_GONE + name.encode(): b"" for name in reducers}))
+
+
+async def read_gone(store: Store) -> list[str]:
+    return [one.key.removeprefix(_GONE).decode() for one in await store.scan(_GONE, _GONE + PAST_ALL)]
 
 
 async def change_map(store: Store, change: Callable[[PartitionMap], PartitionMap | None]) -> PartitionMap:

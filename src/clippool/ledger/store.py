@@ -46,5 +46,8 @@ class Store(Transacts, Protocol):
     async def glimpse(self, key: bytes) -> list[Stored]:
         """What each member that answers holds. It needs no quorum, so any may be stale or damaged."""
 
+    async def voters(self) -> list[str]:
+        """The nodes whose members vote, as the first member that answers has them."""
+
     async def size_bytes(self) -> int:
         """How much of its quota the store uses."""

@@ -12,6 +12,7 @@ from clippool.model.errors import Invalid
 
 AMENDMENTS_FORMAT = 8  # an earlier release would ignore them
 HELD_SHARES_FORMAT = 11  # an earlier release would drop `Amendment.held`
+LABEL_CHANGES_FORMAT = 12  # an earlier release would drop `Amendment.label_changes`
 MAX_LABELS_BYTES = 4096  # of a job whose labels have changed, since every reducer keeps those in memory
 
 
@@ -19,6 +20,10 @@ def check_labels(labels: Mapping[str, str], before: Mapping[str, str]) -> None:
     """A job from before release 0.11 may have an empty key, and may keep it."""
     if "" in labels and "" not in before:
         raise Invalid("labels: a key cannot be empty")
+
+
+def with_changes(labels: dict[str, str], changes: dict[str, str | None]) -> dict[str, str]:
+    return {name: value for name, value in (labels | changes).items() if value is not None}
 
 
 def why_not_kept(job_id: str) -> str:
@@ -66,6 +71,14 @@ class Amendment(msgspec.Struct, frozen=True, omit_defaults=True):
     number: int = 0  # of its latest change, among those of all jobs
     held: list[str] = []  # teams whose shares a restore has left off, since any may have been withdrawn
     nonces: tuple[int, ...] = ()  # of the latest calls that changed it
+    # In place of `labels` that are large: those that differ from the spec's, with None for a removed one.
+    label_changes: dict[str, str | None] | None = None
+
+    def labels_over(self, in_spec: dict[str, str] | None) -> dict[str, str] | None:
+        """The job's labels now."""
+        if self.label_changes is not None:
+            return with_changes(in_spec or {}, self.label_changes)
+        return in_spec if self.labels is None else self.labels
 
     def shared_with(self, teams: set[str], in_spec: Sequence[str], now_ms: int) -> "Amendment":
         """An owner's change, which also settles the shares that are `held`."""
@@ -86,8 +99,15 @@ class Amendment(msgspec.Struct, frozen=True, omit_defaults=True):
         """With a backup's changes. While its shares are off, so are later ones."""
         return self.merged(saved).holding() if self.held else self.merged(saved)
 
-    def labelled(self, labels: dict[str, str], now_ms: int) -> "Amendment":
-        return self.merged(Amendment(labels=labels, labels_ms=max(now_ms, self.labels_ms + 1)))
+    def labelled(
+        self, labels: dict[str, str], now_ms: int, base: dict[str, str] | None = None
+    ) -> "Amendment":
+        """With `base`, which is the spec's labels, it keeps only the differences from those."""
+        at_ms = max(now_ms, self.labels_ms + 1)
+        if base is None:
+            return self.merged(Amendment(labels=labels, labels_ms=at_ms))
+        changes = {name: labels.get(name) for name in base | labels if labels.get(name) != base.get(name)}
+        return self.merged(Amendment(label_changes=changes, labels_ms=at_ms))
 
     def merged(self, other: "Amendment") -> "Amendment":
         """With the later of each change. Nothing undoes a deletion."""
@@ -97,5 +117,12 @@ class Amendment(msgspec.Struct, frozen=True, omit_defaults=True):
         is_deleted = self.is_deleted or other.is_deleted
         labels, former = None if is_deleted else labelled.labels, sorted(ever.difference(shared.teams or ()))
         return Amendment(
-            shared.teams, former, shared.teams_ms, labels, labelled.labels_ms, is_deleted, held=shared.held
+            shared.teams,
+            former,
+            shared.teams_ms,
+            labels,
+            labelled.labels_ms,
+            is_deleted,
+            held=shared.held,
+            label_changes=None if is_deleted else labelled.label_changes,
         )

@@ -1,6 +1,7 @@
 """A cluster's nodes, and the settings that a reducer process starts with."""
 
 import ipaddress
+from collections.abc import Collection, Iterable
 from typing import Annotated, Literal
 
 import msgspec
@@ -67,10 +68,27 @@ def host_and_port(host: str, port: int) -> str:
     return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
 
 
-class Membership(msgspec.Struct, frozen=True, kw_only=True):
+def seats_of(nodes: Iterable[Node]) -> set[str]:
+    return {node.name for node in nodes if node.ledger}
+
+
+def seated(nodes: Iterable[Node], names: Collection[str]) -> list[Node]:
+    """The nodes, with only these marked for the ledger."""
+    return [msgspec.structs.replace(node, ledger=node.name in names) for node in nodes]
+
+
+class Membership(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """The cluster's nodes. The ledger stores them, and until it does, the config's list applies."""
 
     nodes: list[Node]
+    # From format 12. See `node/seating.py`.
+    wanted: list[str] = []  # the nodes that are to hold the ledger, while it moves to them
+    unseating: list[int] = []  # the ids of the members whose removal has begun
+
+    @property
+    def goal(self) -> list[Node]:
+        """The nodes, as they will be marked."""
+        return seated(self.nodes, self.wanted) if self.wanted else self.nodes
 
 
 class Tls(msgspec.Struct, frozen=True):
@@ -79,6 +97,7 @@ class Tls(msgspec.Struct, frozen=True):
     ca: str
     cert: str
     key: str
+    host: str = ""  # that a renewed certificate must be valid for, if it is known
 
 
 class Tuning(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -152,3 +171,4 @@ class ClusterView(msgspec.Struct, frozen=True, kw_only=True):
     backup: BackupView | None = None  # None if the node's config asks for none
     # While nodes can still go back: "held" until an operator finishes it, or "rolling" until the last node.
     upgrade: Literal["rolling", "held"] | None = None
+    voters: list[str] | None = None  # the nodes that vote in the ledger now. None if no member answers

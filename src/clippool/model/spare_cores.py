@@ -5,6 +5,7 @@ fork, this process does the rest of its share.
 """
 
 import gc
+import math
 import os
 import signal
 import sys
@@ -15,6 +16,8 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 from multiprocessing.connection import Connection, Pipe, wait
 from typing import NoReturn, TypeVar
+
+from clippool.model import cgroups
 
 VARIABLE = "CLIPPOOL_PROCESSES"
 MAX_PROCESSES = 16
@@ -37,7 +40,7 @@ def _most_processes() -> int:
     if sys.platform != "linux" or not _has_one_thread():
         return 1
     chosen = os.environ.get(VARIABLE, "")
-    return min(len(os.sched_getaffinity(0)), int(chosen) if chosen.isdecimal() else MAX_PROCESSES)
+    return min(math.ceil(cgroups.usable_cores()), int(chosen) if chosen.isdecimal() else MAX_PROCESSES)
 
 
 def map_on_spare_cores(work: Callable[[A], T], items: Sequence[A], about_s: float) -> list[T]:

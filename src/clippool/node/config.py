@@ -11,6 +11,7 @@ from typing import Annotated, Literal, TypeVar
 import msgspec
 from msgspec.structs import replace
 
+from clippool.model import cgroups
 from clippool.model.cluster import (
     MAX_REDUCERS_PER_NODE,
     PORTS_PER_NODE,
@@ -23,7 +24,6 @@ from clippool.model.cluster import (
 from clippool.model.errors import Conflict, Invalid, NotFound
 from clippool.model.files import make_folder, write_whole
 from clippool.protocol.placement.zones import spread, why_no_room
-from clippool.server import cgroups
 
 DEFAULT_PORT = 7400
 MIN_NODES = 3
@@ -105,7 +105,8 @@ class Config:
         folder, places = self.ca.parent, {f"node-{node.name}": at for at, node in enumerate(ranked)}
         keys = folder.glob(f"node-{name or '*'}.key")
         for key in sorted(keys, key=lambda key: (places.get(key.stem, len(places)), key)):
-            return Tls(str(self.ca), str(key.with_suffix(".pem")), str(key))
+            host = next((node.host for node in ranked if f"node-{node.name}" == key.stem), "")
+            return Tls(str(self.ca), str(key.with_suffix(".pem")), str(key), host)
         raise NotFound(
             f"{folder} has no key for {name or 'any node'}: copy it from where the config was written"
         )

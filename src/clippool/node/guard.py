@@ -44,6 +44,9 @@ class Roster(msgspec.Struct, frozen=True):
     joining: list[str] = []  # the learners that have started
     fenced: dict[str, int] = {}  # former voters, each with an index that is at or after its removal
     generation: int = 0  # rises whenever a ledger is founded, whose log then starts afresh
+    ledger_id: int = 0  # as in its members' logs, or 0 if that is not known. Any other log counts as empty
+    # The voters' ids, if they have all been in a ledger of five or more. They then know that it is large.
+    of_five: list[int] = []
 
     @property
     def order(self) -> tuple[int, int]:
@@ -58,12 +61,19 @@ class Roster(msgspec.Struct, frozen=True):
         is_new = self.generation and self.index == 1
         return self if is_new else Roster(1, self.voters, generation=max(self.generation + 1, now_s))
 
-    def followed_by(self, earliest: int, latest: int, voters: list[Node], joining: list[str]) -> "Roster":
-        """The roster once these members have been seen at some index from `earliest` to `latest`."""
+    def followed_by(
+        self, earliest: int, latest: int, voters: list[Node], joining: list[str], ids: Collection[int] = ()
+    ) -> "Roster":
+        """The roster once these members have been seen at some index from `earliest` to `latest`.
+
+        `ids` are the voters'. None ever returns, so four of an earlier five have been voters ever since.
+        """
+        stays_large = len(ids) > FEW_VOTERS + 1 or (len(ids) > FEW_VOTERS and set(ids) <= set(self.of_five))
         members = {*joining, *(node.name for node in voters)}
         former = self.fenced | {node.name: latest for node in self.voters}
         fenced = {name: at for name, at in former.items() if name not in members}
-        return Roster(earliest, voters, joining, fenced, self.generation)
+        of_five = sorted(ids) if stays_large else []
+        return Roster(earliest, voters, joining, fenced, self.generation, self.ledger_id, of_five)
 
 
 class Announcement(msgspec.Struct, frozen=True):
@@ -141,7 +151,9 @@ def decide(
     if silent := {*voters, *may_vote} - excused:
         return Wait(f"the ledger has no quorum, and {_names(silent)} must answer before it can safely start")
     present = {name: reports[name] for name in voters if name in reports}
-    if is_unborn(reports) and (is_forced or not roster.index):
+    if is_unborn(reports) and (
+        is_forced or not roster.index or any(one.has_data for one in reports.values())
+    ):
         return _found(me, reports, roster, set(nodes) - excused, is_forced)
     present |= {name: reports[name] for name in may_vote if name in reports and reports[name].sound}
     if me not in voters and (
@@ -200,9 +212,10 @@ def may_be_promoted(me: str, reports: Mapping[str, MemberReport]) -> bool:
 
     Before there is a fifth voter, all four must know that the ledger is large, so that they hold posts.
     """
-    voters = newest_roster(reports).voters
+    voters = (roster := newest_roster(reports)).voters
     heard = [reports[node.name] for node in voters if node.name in reports]
-    if len(voters) == FEW_VOTERS + 1 and sum(one.roster.is_large for one in heard) < len(voters):
+    all_know = roster.of_five or sum(one.roster.is_large for one in heard) == len(voters)
+    if len(voters) == FEW_VOTERS + 1 and not all_know:
         return False
     return sum(me in one.roster.joining or one.starts is None for one in heard) > len(voters) // 2
 

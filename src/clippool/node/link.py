@@ -8,6 +8,7 @@ import contextlib
 import logging
 import math
 import ssl
+import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable
 from typing import TypeVar
@@ -25,7 +26,7 @@ from clippool.wire.tls import tls_context
 
 log = logging.getLogger(__name__)
 
-REPORT_TIMEOUT_S = 1.5
+REPORT_TIMEOUT_S, MAX_REPORT_TIMEOUT_S = 1.5, 20
 TRANSFER_TIMEOUT_S = 120
 HANDSHAKE_TIMEOUT_S = 5
 MAX_MESSAGE_BYTES = 2**30
@@ -102,6 +103,8 @@ class Link:
         self._timeout_s, self._keeps = timeout_s, keeps
         self._context = tls_context(tls, ssl.PROTOCOL_TLS_CLIENT)
         self._kept = defaultdict[tuple[str, int], list[Streams]](list)
+        self._took_s: dict[str, float] = {}  # each node's last report
+        self._late: dict[str, asyncio.Task[MemberReport]] = {}
 
     async def call(self, node: Node, request: Request, kind: type[T], timeout_s: float = 0) -> T:
         timeout_s, address = timeout_s or self._timeout_s, (node.host, node.supervisor_port)
@@ -129,6 +132,8 @@ class Link:
             raise Unavailable(f"{node.name} did not answer: {str(error) or 'timed out'}") from None
 
     def close(self) -> None:
+        for call in self._late.values():
+            call.cancel()
         while self._kept:
             for _, writer in self._kept.popitem()[1]:
                 writer.transport.abort()
@@ -136,12 +141,30 @@ class Link:
     async def reports(
         self, nodes: Iterable[Node], request: Ask | ForceStart | None = None
     ) -> dict[str, MemberReport]:
-        """By name, from those that answer."""
+        """By name, from those that answer in time. A late answer gives its node longer for the next one.
+
+        So a starved node is heard, and one that is off or paused holds nobody up for long.
+        """
         answers: dict[str, MemberReport] = {}
 
+        async def timed(node: Node) -> MemberReport:
+            began = time.monotonic()
+            report = await self.call(node, request or Ask(), MemberReport, MAX_REPORT_TIMEOUT_S)
+            self._took_s[node.name] = time.monotonic() - began
+            return report
+
         async def ask(node: Node) -> None:
-            with contextlib.suppress(Unavailable):
-                answers[node.name] = await self.call(node, request or Ask(), MemberReport, REPORT_TIMEOUT_S)
+            timeout_s = max(REPORT_TIMEOUT_S, 3 * self._took_s.pop(node.name, 0))
+            call = asyncio.create_task(timed(node))
+            call.add_done_callback(lambda call: call.cancelled() or call.exception())
+            try:
+                with contextlib.suppress(Unavailable, TimeoutError):
+                    answers[node.name] = await asyncio.wait_for(asyncio.shield(call), timeout_s)
+            finally:
+                if node.name in self._late and not self._late[node.name].done():
+                    call.cancel()
+                else:
+                    self._late[node.name] = call
 
         await asyncio.gather(*map(ask, nodes))
         return answers

@@ -32,13 +32,19 @@ class ReducerProcess:
     def __init__(self, config: Config, node: Node, folder: DataFolder, index: int) -> None:
         self._config, self._node, self._folder, self._index = config, node, folder, index
         self._streams: tuple[asyncio.StreamReader, asyncio.StreamWriter] | None = None
+        self._child: asyncio.subprocess.Process | None = None
         self._turn = asyncio.Lock()
         self._exchange: asyncio.Task[bytes] | None = None
 
     async def run(self) -> None:
         backoff, supervision_id = Backoff(), secrets.token_hex(16)
         while True:
-            code = await self._run_once(supervision_id)
+            try:
+                code = await self._run_once(supervision_id)
+            except OSError as error:
+                log.error("reducer %d cannot be started: %s", self._index, error)
+                await backoff.wait()
+                continue
             if code == EXIT_OTHER_LIFE:
                 self._set_aside()
             if code in (EXIT_LOG_UNTRUSTED, EXIT_OTHER_LIFE):
@@ -47,6 +53,11 @@ class ReducerProcess:
                 "a reducer ended, and will restart", extra={"reducer": self._index, "exit_code": code}
             )
             await backoff.wait()
+
+    def restart(self) -> None:
+        if self._child:
+            with contextlib.suppress(ProcessLookupError):
+                self._child.terminate()
 
     def _set_aside(self) -> None:
         """Only an operator deletes it, since it may have results that no backup has."""
@@ -92,9 +103,9 @@ class ReducerProcess:
         with theirs, contextlib.closing(writer):
             writer.write(msgspec.json.encode(self._settings(supervision_id)) + b"\n")
             async with running(command, env, lock_fd, STOP_TIMEOUT_S, stdin=theirs.fileno()) as child:
-                self._streams = reader, writer
+                self._streams, self._child = (reader, writer), child
                 code = await child.wait()
-                self._streams = None
+                self._streams = self._child = None
         return code
 
     def _settings(self, supervision_id: str) -> ReducerSettings:

@@ -15,6 +15,7 @@ import msgspec
 from clippool import __version__
 from clippool.ledger import admin
 from clippool.ledger.membership import read_membership
+from clippool.model import cgroups
 from clippool.model.cluster import BackupView, Node
 from clippool.model.errors import Conflict, Unavailable
 from clippool.node import link
@@ -25,7 +26,7 @@ from clippool.node.etcd.ledger_process import LedgerProcess
 from clippool.node.folder import DataFolder
 from clippool.node.reducer_process import ReducerProcess
 from clippool.node.sizes import check_reducers
-from clippool.server import cgroups, supervised
+from clippool.server import supervised
 from clippool.wire.peer_names import PeerNames
 from clippool.wire.tls import READ_EVERY_S, Certificates
 
@@ -79,7 +80,7 @@ async def _supervise(config: Config, node: Node, folder: DataFolder, etcds: list
     server = await link.serve(node, tls, names, partial(_answer, folder, reducers, member, keepers))
 
     async def until_succeeded() -> None:
-        successor = await _follow(config, node, folder, member)
+        successor = await _follow(config, node, folder, member, reducers)
         log.error(
             "this machine was removed, and its name is now another's", extra={"url": config.url(successor)}
         )
@@ -143,7 +144,9 @@ async def _answer(
     return await member.report()
 
 
-async def _follow(config: Config, node: Node, folder: DataFolder, member: LedgerProcess) -> Node:
+async def _follow(
+    config: Config, node: Node, folder: DataFolder, member: LedgerProcess, reducers: list[ReducerProcess]
+) -> Node:
     """Keeps `folder.known.nodes` current, so that a restart finds the ledger after its members have moved.
 
     Returns only if another node has taken this one's name.
@@ -161,10 +164,19 @@ async def _follow(config: Config, node: Node, folder: DataFolder, member: Ledger
                     stored = await read_membership(ledger, fresh=True)
                 if stored and (successor := node.successor_among(stored[0].nodes)):
                     return successor
-                if stored and stored[0].nodes != folder.known.nodes:
+                if stored and stored[0].nodes != (before := folder.known.nodes):
                     folder.remember(nodes=stored[0].nodes)
+                    # Its reducers know only nodes that have all been replaced, and would never hear of it.
+                    for reducer in (
+                        () if _peers_in(before, node) & _peers_in(stored[0].nodes, node) else reducers
+                    ):
+                        reducer.restart()
                 await _shut_out_removed(folder, ledger)
             ledger.set_nodes(_nodes_to_try(config, folder))
+
+
+def _peers_in(nodes: list[Node], own: Node) -> set[str]:
+    return {node.address(node.port) for node in nodes if node.name != own.name}
 
 
 async def _shut_out_removed(folder: DataFolder, ledger: admin.LedgerAdmin) -> None:

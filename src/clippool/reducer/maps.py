@@ -4,17 +4,18 @@ import asyncio
 import math
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from typing import NoReturn
 
 from msgspec.structs import replace
 
 from clippool.ledger.membership import read_membership
-from clippool.ledger.partitions import read_stored_map, swap_map, unpack_map
+from clippool.ledger.partitions import read_gone, read_stored_map, swap_map, unpack_map
 from clippool.ledger.store import Stored
 from clippool.model.cluster import Membership, Node
 from clippool.model.errors import Unavailable
 from clippool.protocol.messages import GetMap, Map
-from clippool.protocol.placement.layout import plan, replicas_for
-from clippool.protocol.placement.partitions import PartitionMap
+from clippool.protocol.placement.layout import plan, reducers_of, replicas_for
+from clippool.protocol.placement.partitions import PartitionMap, node_of
 from clippool.protocol.placement.zones import zones_by_node
 from clippool.protocol.timing import FAILURE_TIMEOUT_S, RETRY_S, SLOW_TICK_S
 from clippool.reducer.peers import Peers
@@ -23,6 +24,7 @@ from clippool.reducer.ports import Ports
 MIN_POLL_S = 2 * SLOW_TICK_S
 MAX_POLLS_PER_S = 24  # of all reducers together, since the ledger does not grow with the cluster
 SILENT_AFTER_POLLS = 3
+AGREED_LIFE_FORMAT = 12  # an earlier release wrote a first map without asking whether any reducer had one
 
 
 class OtherLife(Exception):
@@ -40,10 +42,18 @@ class Maps:
         self._random, self._wall_ns = ports.random, ports.clock.wall_ns
         self.membership_revision = self._map_revision = 0
         self._asked_at = -math.inf
+        self.waiting_for: str | None = None  # before the ledger can be given a map
+        # Meanwhile, the revision of the ledger's map, and the lives of each map that a reducer has sent.
+        self._answers: tuple[int, dict[str, tuple[int, ...]]] | None = None
         peers.set_nodes(nodes)
         peers.on_newer_map = self._ask_for_map
         peers.handle(GetMap, lambda sender, _, __: peers.tell(sender, Map(self.current)))
-        peers.handle(Map, lambda _, message, __: self.adopt(message.partition_map))
+        peers.handle(Map, self._on_map)
+
+    def _on_map(self, sender: str, message: Map, _reply: object) -> None:
+        if self._answers:
+            self._answers[1][sender] = message.partition_map.lives
+        self.adopt(message.partition_map)
 
     def _ask_for_map(self, sender: str) -> None:
         if self._now() - self._asked_at > (
@@ -56,7 +66,7 @@ class Maps:
         if partition_map.version > self.current.version and self.current.is_related_to(partition_map):
             self.current, self._peers.version = partition_map, partition_map.version
             self._peers.known_format = partition_map.known_format
-            self._asked_at = -math.inf
+            self._asked_at, self.waiting_for = -math.inf, None
             for listener in self.on_map:
                 listener(partition_map)
 
@@ -104,18 +114,65 @@ class Maps:
         known = self.current
         stored = await read_stored_map(self._store, fresh=True)
         while not (found := self._take(stored)) or found.version < known.version:
-            nodes, other = self.membership.nodes, unpack_map(stored)
-            if other and other.has_gone_on_without(self._peers.name, self.current):
-                raise OtherLife
-            # The ledger lost the map, so skip far past any version that others may have seen.
-            if (known := self.current).version:
-                seed = known.renewed(known.version + self._random.randrange(10**6, 10**9))
-                lives = {*known.lives, *(other or known).lives}
-            else:
-                seed = PartitionMap.first(plan(nodes, replicas_for(nodes)), zones_by_node(nodes))
-                lives = {self._wall_ns()}
-            stored = await swap_map(self._store, stored, replace(seed, lives=tuple(sorted(lives))))
+            if not found and (other := unpack_map(stored)):
+                await self._yield_to_other_life(other)
+            await self._hear_every_map(stored)
+            known = self.current
+            stored = await swap_map(self._store, stored, self._seed(unpack_map(stored)))
+        self._answers = self.waiting_for = None
         return found, stored
+
+    async def _yield_to_other_life(self, other: PartitionMap) -> None:
+        """Returns only if an earlier release may have begun that life because the ledger alone was lost."""
+        name = self._peers.name
+        if name in (*other.runs, *other.given_up):
+            raise OtherLife
+        if other.known_format >= AGREED_LIFE_FORMAT:
+            stored = await read_membership(self._store, fresh=True)
+            if name in (reducers_of(stored[0].nodes) if stored else other.planned_for):
+                raise OtherLife
+            self._wait_for("an operator: the cluster was started afresh, from a config without this node")
+
+    async def _hear_every_map(self, stored: Stored | None) -> None:
+        """Any disk may have the latest map, and an older one would not ask that disk for its jobs."""
+        revision, other = stored.revision if stored else 0, unpack_map(stored)
+        if not self._answers or self._answers[0] != revision:
+            self._answers = revision, {}
+        answers, excused = self._answers[1], {self._peers.name, *(other.given_up if other else ())}
+
+        def silent() -> list[str]:
+            return [name for name in self._peers.everyone if name not in answers and name not in excused]
+
+        for name in silent():
+            self._peers.tell(name, GetMap())
+        give_up_at = self._now() + FAILURE_TIMEOUT_S
+        while silent() and self._now() < give_up_at:
+            await asyncio.sleep(RETRY_S)
+        if silent() and not other:
+            excused.update(await read_gone(self._store))
+        if names := silent():
+            reason = f"{names[0]} to say which partition map it has, since the ledger lacks the latest"
+            verb = f"recover DIR --without {node_of(names[0])}"
+            advice = f"If that node is gone for good, run `clippool cluster {verb}`"
+            self._wait_for(f"{reason}. {advice}" if self._peers.may_be_gone(names[0]) else reason)
+        if not other and self.current.version:
+            for name, lives in answers.items():
+                if min(lives) > max(self.current.lives):
+                    self._wait_for(f"{name} to give the ledger its map, from a later life of the cluster")
+
+    def _wait_for(self, reason: str) -> NoReturn:
+        self.waiting_for = reason
+        raise Unavailable(f"waiting for {reason}")
+
+    def _seed(self, other: PartitionMap | None) -> PartitionMap:
+        known, nodes = self.current, self.membership.nodes
+        if not known.version:
+            first = PartitionMap.first(plan(nodes, replicas_for(nodes)), zones_by_node(nodes))
+            return replace(first, lives=(self._wall_ns(),))
+        # The ledger lost the map, so skip far past any version that a silent reducer may have seen.
+        seed, other = known.renewed(known.version + self._random.randrange(10**6, 10**9)), other or known
+        lives, given_up = {*known.lives, *other.lives}, {*known.given_up, *other.given_up}
+        return replace(seed, lives=tuple(sorted(lives)), given_up=sorted(given_up))
 
     async def swap(self, stored: Stored | None, changed: PartitionMap) -> None:
         """Compare-and-swap the map. If another change came first, `current` shows that one."""

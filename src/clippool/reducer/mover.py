@@ -169,7 +169,8 @@ class Mover:
         """The nodes and the number of replicas to plan for, or None if the map is planned for them."""
         self._observe()
         nodes, before = self._maps.membership.nodes, len(latest.placements[0].target)
-        replicas = min(replicas_for(nodes, before), len(nodes))
+        is_changing = self._maps.membership.wanted  # a ledger that moves has more members than it will keep
+        replicas = min(before if is_changing else replicas_for(nodes, before), len(nodes))
         if room_in((node for node in nodes if not node.draining), replicas) < replicas:
             replicas = min(replicas, before)  # or a node that is about to be dropped would get partitions
         wanted = self._roster.wanted(nodes, set(map(node_of, latest.planned_for)), replicas)

@@ -105,10 +105,10 @@ class Status:
         """Why this process is not fully ready, or None."""
         if reason := self._log.problem or self._archiver.problem:
             return reason
-        if self._maps.is_ledger_silent:
+        if self._maps.is_ledger_silent and not self._maps.waiting_for:
             return "a quorum of the ledger"
-        if self.preparing:
-            return self.preparing
+        if reason := self._maps.waiting_for or self.preparing:
+            return reason
         if not self._replica.has_claimed:
             return (
                 "its own end: a later process has taken its name" if self._replica.run_id else "its own start"

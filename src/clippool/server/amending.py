@@ -4,6 +4,7 @@ from contextlib import suppress
 
 from clippool.model.amendments import (
     AMENDMENTS_FORMAT,
+    LABEL_CHANGES_FORMAT,
     MAX_LABELS_BYTES,
     Amendment,
     Deadline,
@@ -11,6 +12,7 @@ from clippool.model.amendments import (
     LabelChanges,
     Labels,
     check_labels,
+    with_changes,
 )
 from clippool.model.codec import from_json, to_json
 from clippool.model.errors import Conflict, Deleted, Invalid, Unavailable
@@ -56,17 +58,18 @@ def routes(reducer: Reducer) -> list[Route]:
         def change(before: Amendment) -> Amendment:
             if before.is_deleted:
                 raise Deleted(f"job {request.params['id']} was deleted")
-            old = (job.spec.labels or {}) if before.labels is None else before.labels
-            labels = {name: value for name, value in (old | asked).items() if value is not None}
+            labels = with_changes(old := before.labels_over(job.spec.labels) or {}, asked)
             check_labels(labels, old)
             if (size := len(to_json(labels))) > max(MAX_LABELS_BYTES, len(to_json(old))):
                 raise Invalid(f"labels: a change may bring them to {MAX_LABELS_BYTES:,} bytes, not {size:,}")
-            return before.labelled(labels, reducer.ports.clock.wall_ns() // 10**6)
+            is_large = size > MAX_LABELS_BYTES and reducer.peers.known_format >= LABEL_CHANGES_FORMAT
+            now_ms = reducer.ports.clock.wall_ns() // 10**6
+            return before.labelled(labels, now_ms, job.spec.labels if is_large else None)
 
         after = await reducer.amender.amend(
             place_of(job), once(change, request, reducer.peers.known_format), request.presence
         )
-        return Response(to_json(Labels(after.labels or {})))
+        return Response(to_json(Labels(after.labels_over(job.spec.labels) or {})))
 
     async def delete(request: Request) -> Response:
         job = await jobs.find_even_deleted(job_id := request.params["id"])

@@ -70,12 +70,14 @@ def routes(reducer: Reducer, node_dir: Path, router: Router) -> list[Route]:
         return _answer(None)
 
     async def cluster(_: Request) -> Response:
-        ledger_bytes = 0
+        ledger_bytes, voters = 0, None
         with suppress(Unavailable):
             ledger_bytes = await reducer.ports.store.size_bytes()
+            voters = await reducer.ports.store.voters()
         with suppress(Unavailable, TimeoutError):  # so that a node which was just removed is not shown
             await asyncio.wait_for(reducer.maps.hear_ledger(), LEDGER_TIMEOUT_S)
-        return Response(to_json(msgspec.structs.replace(reducer.status.view(), ledger_bytes=ledger_bytes)))
+        view = msgspec.structs.replace(reducer.status.view(), ledger_bytes=ledger_bytes, voters=voters)
+        return Response(to_json(view))
 
     return [
         Route("GET", "/healthz", None, health),

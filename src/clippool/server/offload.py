@@ -7,8 +7,10 @@ threefold, and it leaves the reducer with its peak of memory. A process costs ab
 import asyncio
 import gc
 import logging
+import math
 import os
 import pickle
+import resource
 import signal
 import subprocess
 import sys
@@ -21,6 +23,7 @@ from pathlib import Path
 from typing import IO, TypeVar, cast
 
 from clippool import __version__
+from clippool.model import cgroups
 from clippool.model.errors import Overloaded, Unavailable
 from clippool.protocol.job.costs import Heavy
 
@@ -117,6 +120,15 @@ def _wait_for_a_core_s(pid: int) -> float:
     return 0.0
 
 
+def _fail_before_the_group_is_killed() -> None:
+    """There, being the most killable would spare no reducer."""
+    if (room_bytes := cgroups.room_before_group_kill()) < math.inf:
+        data_bytes = int(Path("/proc/self/statm").read_text().split()[5]) * resource.getpagesize()
+        most_bytes = data_bytes + max(int(room_bytes), 0)
+        with suppress(ValueError):  # its limit is lower already
+            resource.setrlimit(resource.RLIMIT_DATA, (most_bytes, most_bytes))
+
+
 if __name__ == "__main__":
     if sys.argv[1] != __version__:
         sys.exit("another release was installed after this reducer started")
@@ -128,6 +140,7 @@ if __name__ == "__main__":
     signal.alarm(int(sys.argv[3]))
     with suppress(OSError):
         Path("/proc/self/oom_score_adj").write_text(MOST_KILLABLE)
+    _fail_before_the_group_is_killed()
     gc.disable()  # a job is many objects, and they all stay until the process ends
     try:
         pickle.dump(pickle.load(sys.stdin.buffer)(), sys.stdout.buffer, pickle.HIGHEST_PROTOCOL)

@@ -6,10 +6,10 @@ import timeit
 from collections.abc import Mapping, Sequence
 from functools import lru_cache
 
+from clippool.model import cgroups
 from clippool.model.cluster import Node
 from clippool.protocol.messages import Heartbeat
 from clippool.protocol.placement.layout import reducers_of
-from clippool.server import cgroups
 
 PROBE_STEPS, USUAL_STEP_S = 5000, 30e-9
 

@@ -41,8 +41,8 @@ def _check(tls: Tls) -> None:
     """Raises `OSError` unless two nodes with these files would accept each other."""
     to_server, to_client = ssl.MemoryBIO(), ssl.MemoryBIO()
     dialling = _load(tls, ssl.PROTOCOL_TLS_CLIENT)
-    dialling.check_hostname = False
-    client = dialling.wrap_bio(to_client, to_server)
+    dialling.check_hostname = bool(tls.host)
+    client = dialling.wrap_bio(to_client, to_server, server_hostname=tls.host or None)
     server = _load(tls, ssl.PROTOCOL_TLS_SERVER).wrap_bio(to_server, to_client, server_side=True)
     for end in (client, server) * HANDSHAKE_TURNS:
         with suppress(ssl.SSLWantReadError):

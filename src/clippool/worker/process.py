@@ -19,6 +19,7 @@ from clippool.worker.parity_peers import ParityPeers, address_towards
 from clippool.worker.slots import ProcessRunner
 
 MAX_PROCESSES = 512
+ROUTE_AGAIN_S = 1
 FILES_PER_SLOT, OTHER_FILES = 8, 256
 
 log = logging.getLogger(__name__)
@@ -51,7 +52,7 @@ async def serve(
         except msgspec.ValidationError as error:
             raise Invalid(str(error).replace("at `$.", "in `--").replace("_", "-")) from None
     _allow_files(slots)
-    peers = await ParityPeers.listen(_own_address(), parity_port)
+    peers = await ParityPeers.listen(await _own_address(), parity_port)
     async with AsyncClient() as client:
         runner = ProcessRunner(tasks, processes, concurrency)
         worker = Worker(client, name, tasks, zone, runner, peers, version)
@@ -87,13 +88,17 @@ def _allow_files(slots: int) -> None:
         resource.setrlimit(resource.RLIMIT_NOFILE, (needed if hard < 0 else min(needed, hard), hard))
 
 
-def _own_address() -> str:
-    trouble = None
-    for address in Access.of(None, None, None).addresses():
-        try:
-            if address.proxy:  # only the proxy may be able to resolve the node's name
-                return address_towards(address.proxy.hostname or "", address.port)
-            return address_towards(address.host, address.port)
-        except OSError as error:
-            trouble = f"no route to {address.url}: {error}"
-    raise Unavailable(str(trouble))
+async def _own_address() -> str:
+    """Waits out an outage in which no node's name resolves."""
+    said = None
+    while True:
+        for address in Access.of(None, None, None).addresses():
+            try:
+                if address.proxy:  # only the proxy may be able to resolve the node's name
+                    return address_towards(address.proxy.hostname or "", address.port)
+                return address_towards(address.host, address.port)
+            except OSError as error:
+                trouble = f"no route to {address.url}: {error}"
+        if trouble != said:
+            log.warning("waiting for the cluster: %s", said := trouble)
+        await asyncio.sleep(ROUTE_AGAIN_S)

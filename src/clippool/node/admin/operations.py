@@ -5,6 +5,7 @@ import contextlib
 import fcntl
 import os
 import time
+from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Mapping
 from functools import partial, reduce
 
@@ -12,34 +13,39 @@ from msgspec.structs import replace
 
 from clippool.client import AsyncClient
 from clippool.ledger import admin
-from clippool.ledger.partitions import change_map, read_map
-from clippool.model.cluster import ClusterView, Node
+from clippool.ledger.partitions import change_map, note_gone, read_map
+from clippool.model.cluster import ClusterView, Membership, Node, seated, seats_of
 from clippool.model.errors import Conflict, Forbidden, Invalid, NotFound, Unauthorized, Unavailable
 from clippool.node import certificates, guard
 from clippool.node.admin.newcomer import Newcomer, added_key, read_added
 from clippool.node.config import MIN_NODES, Config, check_node, check_zone, load
+from clippool.node.etcd.seats import PROPAGATION_S, Seats
 from clippool.node.link import ForceStart, Link
+from clippool.node.seating import Seating
 from clippool.protocol.placement.layout import is_moving, reducers_of, replicas_for
 from clippool.protocol.placement.partitions import PartitionMap, majority, node_of
 from clippool.protocol.placement.zones import (
     ZONES_FORMAT,
     crowded_zone,
-    ledger_steps,
     ledger_successors,
     spread,
     why_no_room,
+    zone_of,
     zones_by_node,
 )
 
 POLL_EVERY_S = 0.2
-PROPAGATION_S = 2.5  # for every reducer to read a change of membership, and to report its new state
 LEDGER_TIMEOUT_S = 20  # operators act while nodes fail, and a long backup should outlast an election
 FIRST_MOVE_TIMEOUT_S = 20
 TOKEN_TIMEOUT_S = 10
 MAX_LEDGER_MEMBERS = 7
 
 Check = Callable[[], Awaitable[str | None]]
-Change = Callable[[list[Node]], list[Node]]
+Change = Callable[[Membership], Membership]
+
+
+class _NoSuccessor(Exception):
+    """Says which node a leaver's seat waits for."""
 
 
 class Operator:
@@ -58,7 +64,7 @@ class Operator:
     ) -> None:
         self._acts_as, self._tls = acts_as, config.tls(acts_as)
         self.config, self.ledger, self.link = config, ledger, Link(self._tls)
-        self._say = say
+        self._say, self._seats = say, Seats(ledger)
         self._give_up_at = time.monotonic() + timeout_s
 
     async def nodes(self) -> list[Node]:
@@ -95,19 +101,19 @@ class Operator:
                 raise Invalid("give the new machine's name or IP address with --host")
             new = newcomer.beside(await self.nodes(), self.config.certified_names())
 
-            def with_new(nodes: list[Node]) -> list[Node]:
-                if new not in nodes:
+            def with_new(latest: Membership) -> Membership:
+                if new not in (nodes := latest.nodes):
                     check_node(new, nodes, self.config.settings.tls)
                     _check_room(
                         [node for node in (*nodes, new) if node.name != newcomer.replaces],
-                        replicas_for(nodes),
+                        replicas_for(latest.goal),
                     )
-                return nodes if new in nodes else [*nodes, new]
+                return latest if new in nodes else replace(latest, nodes=[*nodes, new])
 
             # A company's authority keeps its key, and has issued the certificate beforehand.
             is_ready = certificates.is_issued(folder, new) and not (folder / "ca.key").exists()
             authority = None if is_ready else certificates.Authority(folder)
-            nodes = await self._store_nodes(with_new, {added_key(new.name): newcomer.replaces.encode()})
+            nodes = await self._store(with_new, {added_key(new.name): newcomer.replaces.encode()})
             if authority:
                 authority.issue(new, names)  # only now is the name this node's
             self._save(nodes)
@@ -143,19 +149,19 @@ class Operator:
         """Returns once the other nodes hold all of this one's partitions, with their closed jobs."""
         current = len(latest.placements[0].target) if (latest := await read_map(self.ledger)) else MIN_NODES
 
-        def draining(nodes: list[Node]) -> list[Node]:
-            changed = _with(nodes, [name], draining=True)
+        def draining(membership: Membership) -> Membership:
+            changed = _with(membership.nodes, [name], draining=True)
             if (staying := sum(not node.draining for node in changed)) < MIN_NODES:
                 raise Conflict(f"{MIN_NODES} nodes must stay: add one first, or use `replace`")
-            if staying < (replicas := replicas_for(nodes, current)):
+            if staying < (replicas := replicas_for(membership.goal, current)):
                 raise Conflict(
                     f"each job has {replicas} replicas, so {replicas} nodes must stay: add one first, use "
                     "`replace`, or give the ledger three members with `clippool cluster ledger`"
                 )
             _check_room(changed, replicas)
-            return changed
+            return replace(membership, nodes=changed)
 
-        await self._change_nodes(draining)
+        await self._change_membership(draining)
         async with self._client() as client:
 
             async def drained() -> str | None:
@@ -182,116 +188,64 @@ class Operator:
 
     async def remove(self, name: str, successor: str | None = None) -> None:
         """Drains the node and drops it. Its place in the ledger goes to `successor`, or to any spare node."""
+
+        def without_it(seen: Seating) -> list[Node]:
+            if not find(seen.membership.nodes, name).draining:
+                raise Conflict(f"{name} stays, since another command has undone its drain")
+            return _without_member(seen, name, successor)
+
+        def dropped(latest: Membership) -> Membership:
+            is_free = name not in seats_of(latest.nodes) | seats_of(latest.goal)
+            return replace(
+                latest, nodes=[n for n in latest.nodes if not (n.name == name and n.draining and is_free)]
+            )
+
+        async def drop() -> str | None:
+            if await self.has_removed(name):
+                return None
+            with contextlib.suppress(NotFound):  # another command has just dropped it
+                if awaited := await self._seat(without_it):
+                    return awaited
+            if (latest := await read_map(self.ledger)) and (left := _partitions_on(latest, name)):
+                return f"{left} partitions to move off {name}"
+            await self._change_membership(dropped)
+            return next(("another command" for node in self.config.nodes if node.name == name), None)
+
         if not await self.has_removed(name):
             await self.drain(name)
-            await self._until(partial(self._hand_on_membership, name, successor))
+            await self._until(drop)
             await asyncio.sleep(PROPAGATION_S)  # until the nodes refuse its certificate
 
-    async def _hand_on_membership(self, name: str, successor: str | None) -> str | None:
-        """One step of dropping a drained node. It follows from the stored nodes, and is stored only if they
-        are unchanged, so commands that run at once or are repeated leave the ledger its size."""
-        await self._drop_unmarked_members()
-        nodes = await self.nodes()
-        if not (leaver := next((node for node in nodes if node.name == name), None)):
-            return None
-        if not leaver.draining:
-            raise Conflict(f"{name} stays, since another command has undone its drain")
-        running = await self.link.reports(nodes)
-        sound = _sound_members(running)
-        others = [node for node in nodes if node.ledger and node != leaver]
-        spares = [node.name for node in ledger_successors(nodes, name)]
-        # etcd takes no new member while it has a dead one. A live one stays until its successor votes.
-        changed = nodes if name in sound else _with(nodes, [name], ledger=False)
-        is_needed = len(others) < MIN_NODES or crowded_zone(others) or (len(others) % 2 == 0 and spares)
-        if leaver.ledger and name in sound and (surplus := _surplus_member(others, sound)):
-            # Five seats would mean five replicas, so the handover that is under way ends first.
-            staying = [node for node in (leaver, *others) if node != surplus]
-            if down := _down_if_most(staying, sound):
-                return f"{down} to run, since the ledger would have no quorum without {surplus.name}"
-            if surplus.name in sound and (awaited := await self._to_vote(staying)):
-                return awaited
-            changed = _with(nodes, [surplus.name], ledger=False)
-        elif leaver.ledger and is_needed:
-            ready = sorted(
-                (spare for spare in spares if spare in running), key=lambda spare: spare != successor
-            )
-            if not ready:
-                return f"{' or '.join(spares) or 'a new node'} to run, and take {name}'s place in the ledger"
-            changed = _with(changed, ready[:1], ledger=True)
-        elif leaver.ledger and (down := _down_if_most(others, sound)):
-            return f"{down} to run, since the ledger would have no quorum without {name}"
-        else:
-            if (latest_map := await read_map(self.ledger)) and (left := _partitions_on(latest_map, name)):
-                return f"{left} partitions to move off {name}"
-            awaited = await self._to_vote([node for node in others if node.name in running])
-            if awaited and (name in sound or not leaver.ledger):
-                return awaited
-            changed = (
-                _with(nodes, [name], ledger=False) if leaver.ledger else [n for n in nodes if n != leaver]
-            )
-        await self._change_nodes(lambda latest: changed if latest == nodes else latest)
-        is_dropped = all(node.name != name for node in self.config.nodes)
-        return None if is_dropped else await self._hand_on_membership(name, successor)
-
-    async def _to_vote(self, nodes: list[Node]) -> str | None:
-        voters = [info for info in await self.ledger.list_members() if not info.learner]
-        if not (late := [node for node in nodes if not admin.member_of(node, voters)]):
-            return None
-        # etcd takes no new member while it has a dead one.
-        needed = [node for node in await self.nodes() if node in late or admin.member_of(node, voters)]
-        running = await self.link.reports(needed)
-        down = {node.name for node in needed}.difference(running)
-        return f"{', '.join(node.name for node in late)} to join the ledger{_advice_on(down)}"
+    async def _seat(self, choose: Callable[[Seating], list[Node]]) -> str | None:
+        """Store the goal that `choose` gives, and take a step to it. The ledger's leader takes them too."""
+        await self.nodes()  # another command may be removing the node whose certificate this one has
+        seen = await self._seats.look(self.link, self.config.nodes)
+        try:
+            awaited = await self._seats.step(seen, choose(seen))
+        except _NoSuccessor as error:
+            return str(error)
+        async with self._folder_to_itself():
+            if (nodes := await self.nodes()) != self.config.nodes:
+                self._save(nodes)
+        return awaited and awaited.what + _advice_on(awaited.down)
 
     async def set_members(self, names: Collection[str]) -> None:
         """Makes these nodes the ledger's members. Each newcomer's supervisor adds its own member."""
-        nodes = await self.nodes()
-        wanted = [find(nodes, name) for name in dict.fromkeys(names)]
-        if not MIN_NODES <= len(wanted) <= MAX_LEDGER_MEMBERS:
-            raise Invalid(f"the ledger needs {MIN_NODES} to {MAX_LEDGER_MEMBERS} members, not {len(wanted)}")
-        _check_replicas([replace(node, ledger=node in wanted) for node in nodes])
-        if zone := crowded_zone(wanted):
-            raise Conflict(
-                f"zone {zone} would hold most of the ledger's members, so its loss would stop the ledger"
-            )
-        running = await self.link.reports(nodes)
-        if absent := [node.name for node in wanted if not node.ledger and node.name not in running]:
-            raise Unavailable(f"start {', '.join(absent)} first: a node must run before it joins the ledger")
-        sound = _sound_members(running)
-        if down := _down_if_most(wanted, sound | {node.name for node in wanted if not node.ledger}):
-            raise Unavailable(f"start {down} first: most of the ledger's new members must run")
-        # Dead members that are not wanted all leave in the first step.
-        members = [node for node in nodes if node.ledger and (node.name in sound or node in wanted)]
-        for step in list(ledger_steps(members, wanted)) or [wanted]:
-            await self._change_members([node.name for node in step])
+        wanted, granted = set(names), set[str]()
 
-    async def _change_members(self, names: list[str]) -> None:
-        nodes = await self.nodes()
-        wanted, sound = [find(nodes, name) for name in names], _sound_members(await self.link.reports(nodes))
+        def choose(seen: Seating) -> list[Node]:
+            if lost := granted - seats_of(seen.membership.goal):
+                raise Conflict(
+                    f"{min(lost)} has lost its seat meanwhile, to another command or by its silence"
+                )
+            if not granted:
+                _check_members(seen, wanted)
+            granted.update(wanted & seats_of(seen.membership.goal))
+            _check_replicas(goal := seated(seen.membership.nodes, wanted))
+            return goal
 
-        def check_undisturbed(latest: list[Node]) -> list[Node]:
-            if lost := set(names) - {node.name for node in latest if node.ledger}:
-                raise Conflict(f"another command has taken {min(lost)} out of the ledger meanwhile")
-            return latest
-
-        def keeping(latest: list[Node], kept: Collection[str]) -> list[Node]:
-            _check_replicas([replace(node, ledger=node.name in names) for node in latest])
-            return [
-                replace(node, ledger=node.name in names or (node.ledger and node.name in kept))
-                for node in latest
-            ]
-
-        async def all_vote() -> str | None:
-            check_undisturbed(await self.nodes())
-            return await self._to_vote(wanted)
-
-        # etcd takes no new member while it has a dead one. Live ones stay until their successors vote.
-        await self._change_nodes(lambda latest: keeping(_with(latest, names, ledger=True), sound))
-        await self._drop_unmarked_members()
-        await self._until(all_vote)
-        await self._change_nodes(lambda latest: keeping(check_undisturbed(latest), ()))
-        await self._drop_unmarked_members()
-        check_undisturbed(await self.nodes())
+        await self.nodes()  # fails soon if the cluster is down
+        await self._until(partial(self._seat, choose))
 
     async def set_zones(self, zones: Mapping[str, str]) -> None:
         """Gives these nodes their zones. Returns once the ledger and every partition keep the rule."""
@@ -303,23 +257,20 @@ class Operator:
             raise Conflict("zones need every node to be upgraded: `clippool cluster` shows their releases")
         current = len(latest.placements[0].target)
 
-        def zoned(nodes: list[Node]) -> list[Node]:
+        def zoned(seen: Seating) -> list[Node]:
+            nodes = seen.membership.goal
             for name, zone in zones.items():
                 nodes = _with(nodes, [name], zone=zone)
-            if reason := why_no_room(nodes, replicas_for(nodes, current)):
+            if reason := why_no_room(nodes, replicas := replicas_for(nodes, current)):
                 raise Conflict(reason)
-            _check_room(nodes, replicas_for(nodes, current))
+            _check_room(nodes, replicas)
+            members = [node for node in nodes if node.ledger]
+            if crowded_zone(members) or len(members) % 2 == 0:
+                ranked = sorted(nodes, key=lambda n: (n.name not in seen.reports, not n.ledger, n.draining))
+                return seated(nodes, [node.name for node in spread(ranked, replicas)])
             return nodes
 
-        await self._change_nodes(zoned)
-        nodes = await self.nodes()
-        members, running = [node for node in nodes if node.ledger], await self.link.reports(nodes)
-        if crowded_zone(members) or len(members) % 2 == 0:  # an even number is left by an interruption
-            ranked = sorted(
-                nodes, key=lambda node: (node.name not in running, not node.ledger, node.draining)
-            )
-            await self.set_members([node.name for node in spread(ranked, replicas_for(nodes, current))])
-        await self._drop_unmarked_members()
+        await self._until(partial(self._seat, zoned))
 
         async def placed() -> str | None:
             partition_map, wanted = await read_map(self.ledger) or latest, zones_by_node(await self.nodes())
@@ -390,7 +341,9 @@ class Operator:
         elif not gone:
             raise Conflict("the ledger has a leader, and needs no recovery: use `replace` or `remove`")
         else:
-            nodes, removed = await self.nodes(), set(map(node_of, await self._removed_holders()))
+            nodes = await self.nodes()
+            removed = {*map(node_of, await self._removed_holders()), *self.config.certified_names()}
+            removed.difference_update(node.name for node in nodes)
             leaving = [find(nodes, name) for name in gone if name not in removed]
             if running := await self.link.reports(leaving):
                 raise Invalid(
@@ -403,9 +356,10 @@ class Operator:
 
     async def _start_ledger(self, reports: dict[str, guard.MemberReport], gone: list[str]) -> None:
         """Force the ledger to start from the furthest log that is left."""
-        voters = guard.newest_roster(reports).voters
+        voters = (roster := guard.newest_roster(reports)).voters
         silent = [node for node in voters if node.name not in reports]
-        unheard = {node.name for node in (*self.config.nodes, *silent)}.difference(reports)
+        awaited = *(node.name for node in (*self.config.nodes, *silent)), *roster.fenced, *roster.joining
+        unheard = set(awaited).difference(reports)
         if not {node.name for node in silent} <= set(gone) <= unheard:
             names = ",".join(node.name for node in silent) or "none"
             raise Invalid(
@@ -413,21 +367,23 @@ class Operator:
             )
         if len(silent) * 2 >= len(voters):
             raise Conflict("most ledger members must run, if need be on a new, empty disk at the old address")
-        may_found = any(one.has_data for one in reports.values())
-        if all(report.position[0] == 0 for report in reports.values()) and (silent or not may_found):
-            raise Conflict("no node has any of the ledger's log: make a new cluster, and restore a backup")
+        if silent and all(report.position[0] == 0 for report in reports.values()):
+            raise Conflict(
+                "no node has any of the ledger's log: start every member, if need be on an empty disk, or "
+                "make a new cluster and restore a backup"
+            )
         await self.link.reports([node for node in voters if node not in silent], ForceStart(gone))
         self.ledger.set_nodes(voters)
         # Their logs may hold entries that the ledger now goes on without, so they must come back empty.
         await self._remove_from_etcd(silent)
         if guard.is_unborn(reports):  # a new ledger has the config's seats, and some may have moved since
-            seated = {node.name for node in voters}
-            await self._change_nodes(lambda nodes: [replace(one, ledger=one.name in seated) for one in nodes])
+            await self._change_nodes(lambda nodes: seated(nodes, [node.name for node in voters]))
 
     async def _give_up(self, gone: list[str]) -> None:
         """Mark these nodes as given up. Until then, a replica that restarts waits for them."""
         known = {*reducers_of(await self.nodes()), *await self._removed_holders()}
         reducers = [name for name in known if node_of(name) in gone]
+        await note_gone(self.ledger, reducers)
         await change_map(self.ledger, lambda latest: latest.give_up(reducers))
 
     async def _removed_holders(self) -> set[str]:
@@ -435,12 +391,6 @@ class Operator:
         latest = await read_map(self.ledger)
         slots = (slot for one in (latest.placements if latest else ()) for slot in one.slots)
         return {name for slot in slots for name in slot.keepers}.difference(reducers_of(await self.nodes()))
-
-    async def _drop_unmarked_members(self) -> None:
-        infos = await self.ledger.list_members()
-        if any(not node.ledger and admin.member_of(node, infos) for node in await self.nodes()):
-            await asyncio.sleep(PROPAGATION_S)
-            await self._remove_from_etcd([node for node in await self.nodes() if not node.ledger])
 
     async def _remove_from_etcd(self, leaving: list[Node]) -> None:
         async def removed() -> None:
@@ -451,15 +401,15 @@ class Operator:
         await self._until(removed)
         await self.nodes()
 
-    async def _change_nodes(self, change: Change) -> None:
-        async with self._folder_to_itself():
-            self._save(await self._store_nodes(change, {}))
+    async def _change_nodes(self, change: Callable[[list[Node]], list[Node]]) -> None:
+        await self._change_membership(lambda latest: replace(latest, nodes=change(latest.nodes)))
 
-    async def _store_nodes(self, change: Change, puts: Mapping[bytes, bytes]) -> list[Node]:
-        membership = await self.ledger.change_membership(
-            self.config.nodes, lambda membership: replace(membership, nodes=change(membership.nodes)), puts
-        )
-        return self._follow(membership.nodes)
+    async def _change_membership(self, change: Change) -> None:
+        async with self._folder_to_itself():
+            self._save(await self._store(change, {}))
+
+    async def _store(self, change: Change, puts: Mapping[bytes, bytes]) -> list[Node]:
+        return self._follow((await self.ledger.change_membership(self.config.nodes, change, puts)).nodes)
 
     def _save(self, nodes: list[Node]) -> None:
         settings = load(self.config.folder).settings  # the operator may have edited them since this began
@@ -545,22 +495,41 @@ def _check_replicas(nodes: list[Node]) -> None:
     _check_room(nodes, replicas)
 
 
-def _surplus_member(others: list[Node], sound: Collection[str]) -> Node | None:
-    """Of the members beside a leaver, the one that must go before it, as its zone has a seat too many."""
-    zone = crowded_zone(others) if len(others) == MIN_NODES else None
-    crowd = (node for node in others if node.zone == zone)
-    return min(crowd, key=lambda node: (not node.draining, node.name in sound), default=None)
+def _check_members(seen: Seating, names: set[str]) -> None:
+    wanted = [find(seen.membership.nodes, name) for name in sorted(names)]
+    if not MIN_NODES <= len(wanted) <= MAX_LEDGER_MEMBERS:
+        raise Invalid(f"the ledger needs {MIN_NODES} to {MAX_LEDGER_MEMBERS} members, not {len(wanted)}")
+    _check_replicas(seated(seen.membership.nodes, names))
+    zone, held = Counter(map(zone_of, wanted)).most_common(1)[0]
+    if len(wanted) - held < majority(len(wanted)):
+        share = "most" if 2 * held > len(wanted) else "half"
+        raise Conflict(
+            f"zone {zone} would hold {share} of the ledger's members, so its loss would stop the ledger"
+        )
+    if absent := [node.name for node in wanted if not node.ledger and node.name not in seen.reports]:
+        raise Conflict(f"start {', '.join(absent)} first: a node must run before it joins the ledger")
+    down = [node.name for node in wanted if node.ledger and node.name not in seen.sound]
+    if len(wanted) - len(down) < majority(len(wanted)):
+        raise Conflict(f"start {', '.join(down)} first: most of the ledger's new members must run")
 
 
-def _sound_members(reports: dict[str, guard.MemberReport]) -> set[str]:
-    """A node may answer while its ledger member cannot run, as on a failed disk."""
-    return {name for name, report in reports.items() if report.led}
-
-
-def _down_if_most(members: list[Node], running: Collection[str]) -> str:
-    """Those that do not run, if the rest are no quorum."""
-    down = [node.name for node in members if node.name not in running]
-    return ", ".join(down) if len(members) - len(down) < majority(len(members)) else ""
+def _without_member(seen: Seating, name: str, successor: str | None) -> list[Node]:
+    """The goal with that node's seat given to another. An even number is left by an interruption."""
+    goal = seen.membership.goal
+    if name not in (seats := seats_of(goal)):
+        return goal
+    others = [node for node in goal if node.ledger and node.name != name]
+    others.sort(key=lambda node: (node.draining, node.name not in seen.sound))
+    spares = ledger_successors(goal, name)
+    spares.sort(key=lambda node: (node.name not in seen.reports, node.name != successor))
+    fit = [node for node in spares if node.name in seen.reports or name not in seen.sound]
+    size = max(MIN_NODES, len(seats) - 1 + len(seats) % 2)
+    if len(chosen := spread(others + fit, size)) == size:
+        return seated(goal, [node.name for node in chosen])
+    if not spares and len(others) >= MIN_NODES and not crowded_zone(others):
+        return seated(goal, seats - {name})
+    names = " or ".join(node.name for node in spares) or "a new node"
+    raise _NoSuccessor(f"{names} to run, and take {name}'s place in the ledger")
 
 
 def _partitions_on(partition_map: PartitionMap, node: str) -> int:

@@ -23,7 +23,7 @@ from clippool.ledger.tokens import (
 from clippool.model.cluster import NAMED_ROLES, Role
 from clippool.model.errors import Conflict, Invalid, NotFound
 from clippool.model.tokens import MAX_TOKENS, NamedToken, check_name, digest
-from clippool.node.admin.operations import PROPAGATION_S
+from clippool.node.etcd.seats import PROPAGATION_S
 
 TEAMS_FORMAT = 8  # an earlier release cannot read the role read_all, and ignores `teams` and `previous`
 

@@ -158,7 +158,8 @@ async def resume(operator: Operator, series: Series, only: Collection[str] = ())
                     raise Unavailable(
                         "the backup has lost a redo, so it cannot say which workers to keep out"
                     )
-                changes = amended.teams, amended.labels, deadline_s, redone, amended.held
+                labels = amended.labels_over(old.spec.labels) if amended.labels_ms else None
+                changes = amended.teams, labels, deadline_s, redone, amended.held
                 request = Resume(home[1], old.id, resumed_id(old.id), *changes)
                 if not amended.is_deleted and await operator.link.call(home[0], request, bool):
                     resumed.jobs[old.id] = request.new_id

@@ -135,6 +135,8 @@ def command(
         "heartbeat-interval": tuning.ledger_election_ms // HEARTBEATS_PER_ELECTION,
         "election-timeout": tuning.ledger_election_ms,
         "pre-vote": "true",
+        # etcd would add no member beside a dead or lately reconnected one. `seating` checks each removal.
+        "strict-reconfig-check": "false",
         "max-txn-ops": MAX_TXN_OPS,
         "max-request-bytes": MAX_REQUEST_BYTES,
         "quota-backend-bytes": tuning.ledger_quota_bytes,

@@ -28,9 +28,10 @@ from clippool.node.etcd.disk_probe import DiskProbe
 from clippool.node.etcd.etcd_program import Etcd
 from clippool.node.etcd.etcd_versions import Version
 from clippool.node.etcd.ledger_gate import LedgerGate
-from clippool.node.etcd.seats import Seats
+from clippool.node.etcd.padding import pad_log
+from clippool.node.etcd.seats import keep_seats
 from clippool.node.etcd.witness import MemberWitness
-from clippool.node.folder import DataFolder
+from clippool.node.folder import LOG_WAITING_EVERY_S, DataFolder
 from clippool.node.guard import Announcement, MemberReport, Start, Wait
 from clippool.node.link import Ask, Link, Noted
 from clippool.wire.peer_names import PeerNames
@@ -51,12 +52,14 @@ GIVE_WAY_AFTER_ELECTIONS = 10  # time-outs with no lasting leader
 GIVE_WAY_FOR_S, MIN_PATIENCE_S = 2, 5.0
 FIRST_LOG_S = 8.0
 RESOLVING_S = 30  # an etcd with no log tries its peers' names for this long, and then goes on
-HUNG_AFTER_POLLS = 25  # in a row. They are counted and not timed, since the whole node may have been paused
+# Unanswered in a row. They are counted and not timed, since the whole node may have been paused.
+SILENT_AFTER_POLLS, HUNG_AFTER_POLLS = 2, 25
 ASK_FOR_SEAT_EVERY_S = 5
 WITNESS_FORMAT = 8  # an earlier release would start a member without announcing it
 HELD_POSTS_FORMAT = 10  # an earlier release would not hold them, and might tell too few of a start
 AWAIT_FORMAT_S = 5
 RESTARTS_APART_S = 3  # of members that all get a new authority at once
+QUOTA_SHARE, DEFRAGMENT_TIMEOUT_S = 0.9, 600
 MIN_FREE_BYTES = 160 * 2**20  # etcd sets aside two log segments of 64 MB
 
 
@@ -71,11 +74,11 @@ class LedgerProcess:
         self._config, self._node, self._folder, self._programs = config, node, folder, programs
         self._etcd = programs[0]
         self._tls = config.tls(node.name)
-        self._link, self._names = Link(self._tls), PeerNames(self._tls, folder.possible_nodes)
+        self._link, self._names = Link(self._tls, keeps=True), PeerNames(self._tls, folder.possible_nodes)
         self.witness = MemberWitness(node.name, folder.path, folder.ledger)
         self._claimed = self._is_waiting = self._leads = False
         self._serving: Member | None = None
-        self._committed_index = 0
+        self._committed_index, self._said_full_at = 0, -math.inf
         self.applied_index: int | None = None  # while its member answers, and has a leader
         self._failed_runs = 0
         self._turns = 0  # given up in a row. Each is longer, so that a slow start gets to its end
@@ -84,6 +87,7 @@ class LedgerProcess:
         self._disk, self._was_hung = DiskProbe(folder.path / "probe"), False
         self._has_rotted = self._gives_way = False
         self._is_unreadable = False
+        self._is_prepared = False  # to restart on its witness's word, if the cluster's format allows that
         self._is_unfit = False  # no etcd here can open its data
         self._decided_on: dict[str, MemberReport] = {}  # the last time
         self._asked_for_seat_at = time.monotonic()
@@ -150,8 +154,12 @@ class LedgerProcess:
         backoff = Backoff()
         while True:
             launch = await self._wait_until_safe_to_start()
-            while await self._run_etcd(launch):
-                await backoff.wait()
+            try:
+                while await self._run_etcd(launch):
+                    await backoff.wait()
+            except OSError as error:
+                log.error("the ledger member cannot be started: %s", error)
+                self._folder.set_waiting(f"this node's ledger member cannot be started: {error}")
             self.witness.withdraw()
             self._claimed = self._was_hung = False
             await asyncio.sleep(GIVE_WAY_FOR_S * self._gives_way)
@@ -228,7 +236,7 @@ class LedgerProcess:
             return Wait("the ledger's other members must hear that this one starts")
         own = await self._read_log()
         if own.position == wal.NOTHING:
-            self._folder.set_ledger_aside("its log has no readable entry")
+            self._folder.set_ledger_aside("its log has no readable entry of this ledger")
         else:
             self._cut_bad_tail(own)
         if start is Start.FOUND:
@@ -242,7 +250,7 @@ class LedgerProcess:
     def _begin_generation(self) -> str:
         """What tells a new ledger from earlier ones. The other founders have it from the first's roster."""
         roster, now_s, reports = self._folder.known.roster, int(time.time()), self._decided_on.values()
-        if is_again := any(one.has_data for one in reports):
+        if is_again := roster.index > 1 or any(one.has_data for one in reports):
             roster = roster.founded_again(now_s)
         elif not (roster.generation or any(one.sound for one in reports)):
             roster = msgspec.structs.replace(roster, generation=now_s)
@@ -296,10 +304,16 @@ class LedgerProcess:
         self.witness.set_holding_posts(holding & {me, *peers})
         return reports
 
-    def _see_members(self, earliest: int, latest: int, infos: list[MemberInfo]) -> None:
+    def _see_members(self, earlier: Any, later: Any, infos: list[MemberInfo]) -> None:
+        """As a member listed them between these two statuses of its own."""
         voters = [info.node for info in infos if not info.learner]
         joining = [info.node.name for info in infos if info.learner and info.has_started]
-        self._folder.adopt(self._folder.known.roster.followed_by(earliest, latest, voters, joining))
+        ids = [info.id for info in infos if not info.learner]
+        roster = self._folder.known.roster.followed_by(
+            earlier.raftAppliedIndex, later.raftIndex, voters, joining, ids
+        )
+        if roster.ledger_id in (0, later.header.cluster_id):
+            self._folder.adopt(msgspec.structs.replace(roster, ledger_id=later.header.cluster_id))
 
     async def _decide(self, announcement: Announcement | None = None) -> Start | Wait:
         reports = await self._reports(announcement)
@@ -318,12 +332,11 @@ class LedgerProcess:
             ]
             if unfit := await self._choose_etcd(min(running_at)):
                 return unfit
-            index = leader.status.raftAppliedIndex
             before = await self._reports()
             await ledger.confirm(leader)
             infos = await members_known_to(leader.member)
             voters = [info.node for info in infos if not info.learner]
-            self._see_members(index, (await leader.member.call(rpc.StatusRequest())).raftIndex, infos)
+            self._see_members(leader.status, await leader.member.call(rpc.StatusRequest()), infos)
             info, own = admin.member_of(self._node, infos), await self._read_log()
             is_bad = own.damaged or self._has_rotted or self._failed_runs >= FAILING_AFTER_RUNS
             is_bad = is_bad or self._is_unreadable or not info or own.member_id != info.id
@@ -364,10 +377,11 @@ class LedgerProcess:
         return membership.nodes
 
     @contextlib.asynccontextmanager
-    async def _witnessed_to_its_end(self) -> AsyncIterator[None]:
+    async def _witnessed_to_its_end(self, gate: LedgerGate) -> AsyncIterator[None]:
         try:
             yield
         finally:
+            gate.close()  # also if etcd never started
             self.witness.follow()
 
     async def _run_etcd(self, launch: Launch) -> bool:
@@ -375,7 +389,7 @@ class LedgerProcess:
         self._folder.set_waiting("this node's ledger member is catching up")
         if self._config.settings.tls and not etcd_versions.is_for_production(self._etcd.version):
             log.warning("%s is below etcd's minimum for production: run `clippool etcd`", self._etcd.path)
-        self._has_rotted = self._gives_way = False
+        self._has_rotted = self._gives_way = self._is_prepared = False
         command = etcd_program.command(self._etcd, self._config, self._node, self._folder.ledger, *launch)
         member, started_at = Member(self._node, self._tls), time.monotonic()
         env, lock_fd = etcd_program.environment(), self._folder.lock_fd
@@ -384,7 +398,7 @@ class LedgerProcess:
         new_posts = partial(DirectPosts, link, folder.possible_nodes, lambda: folder.known.roster.is_large)
         gate = LedgerGate(self._node, self._tls, self._names, folder.path, self.witness.follow, new_posts)
         async with (
-            self._witnessed_to_its_end(),
+            self._witnessed_to_its_end(gate),
             running(command, env, lock_fd, STOP_TIMEOUT_S, asyncio.subprocess.PIPE, cwd=gate.folder) as child,
         ):
             self._child = child
@@ -392,8 +406,12 @@ class LedgerProcess:
             work: tuple[Callable[[], Awaitable[None]], ...] = (
                 partial(self._watch, member),
                 self._prepare_for_restarts,
-                self._meet_large_ledger,
-                self._keep_seats,
+                self._meet_voters,
+                self._repeat_start,
+                partial(pad_log, member, self._leading_at, lambda: self.witness.logged_bytes),
+                partial(
+                    keep_seats, member, folder, self._tls, self._config.settings.tuning, self._leading_at
+                ),
                 *(partial(one, child) for one in stoppers),
             )
             tasks = [asyncio.create_task(_restart_on_error(task)) for task in work]
@@ -423,7 +441,7 @@ class LedgerProcess:
 
     async def _watch(self, member: Member) -> None:
         caught_up, started_at, maintained_at = False, time.monotonic(), -1
-        unanswered = 0
+        unanswered, had_no_leader = 0, False
         while True:
             # etcd answers only once a write of its own has committed and been applied here.
             status = await member.status()
@@ -447,48 +465,76 @@ class LedgerProcess:
                         await asyncio.to_thread(self._folder.sync_ledger)
                         caught_up = True
                         self._folder.remember(etcd=self._etcd.version)
-                        self._folder.set_waiting(None)
                         log.info("the ledger member is serving")
-            await asyncio.sleep(WATCH_EVERY_S if caught_up else FIRST_POLL_S)
+            if unanswered >= SILENT_AFTER_POLLS:
+                self._folder.set_waiting("this node's ledger member does not answer")
+            elif caught_up and status and not status.leader and had_no_leader:
+                self._folder.set_waiting("a quorum of the ledger")
+            elif caught_up and status and self._is_prepared:
+                self._folder.set_waiting(None)
+            had_no_leader = bool(status and not status.leader)
+            await asyncio.sleep(WATCH_EVERY_S if caught_up and self._is_prepared else FIRST_POLL_S)
 
-    async def _keep_seats(self) -> None:
-        seats = Seats(self._folder, self._tls, self._config.settings.tuning)
-        await seats.keep(lambda: self.applied_index if self._leads else None)
+    def _leading_at(self) -> int | None:
+        return self.applied_index if self._leads else None
 
     async def _prepare_for_restarts(self) -> None:
         """Commit an entry after each fence, so that the logs go past it, and before the witness begins."""
         passed: dict[str, int] | None = None
         while True:
-            await asyncio.sleep(WATCH_EVERY_S if self._serving else FIRST_POLL_S)
+            await asyncio.sleep(WATCH_EVERY_S if self._is_prepared else FIRST_POLL_S)
             roster, withdrawals = self._folder.known.roster, self.witness.withdrawals
             if self.applied_index is None or (self.witness.is_following and roster.fenced == passed):
                 continue
             with contextlib.suppress(Unavailable, OSError):
                 async with admin.connect(roster.voters, self._tls) as ledger:
                     partition_map, passed = await read_map(ledger, fresh=True), roster.fenced
-                if partition_map and partition_map.known_format < WITNESS_FORMAT:
+                if not partition_map:
+                    self._is_prepared = True  # the reducers say what they wait for
+                elif partition_map.known_format < WITNESS_FORMAT:
+                    self._is_prepared = True
                     await asyncio.sleep(AWAIT_FORMAT_S)
-                elif partition_map and not self.witness.is_following:
-                    await self.witness.begin(withdrawals)
-                    await self._reports()  # which tell it of the others' starts
+                else:
+                    await self._begin_witness(withdrawals, partition_map.known_format)
 
-    async def _meet_large_ledger(self) -> None:
-        """Learn each voter's start, and that its gate holds posts. A witness counts there only after that."""
+    async def _begin_witness(self, withdrawals: int, known_format: int) -> None:
+        if is_new := not self.witness.is_following:
+            await self.witness.begin(withdrawals)
+        if self._folder.known.roster.is_large and known_format >= HELD_POSTS_FORMAT:
+            self.witness.set_holding_posts([self._node.name, *self.witness.holding_posts])
+        if is_new:
+            await self._reports()  # which tell it of the others' starts
+        self._is_prepared = True
+
+    async def _meet_voters(self) -> None:
+        """Learn each voter's start, to confirm it later. In a large ledger, also learn that its gate holds
+        posts: a witness counts there only after that."""
         me, witness, wait_s = self._node.name, self.witness, WATCH_EVERY_S
         while True:
             await asyncio.sleep(wait_s)
-            roster, met = self._folder.known.roster, witness.starts.keys() & witness.holding_posts
-            if self.applied_index is None or not roster.is_large or all(n.name in met for n in roster.voters):
+            roster, met = self._folder.known.roster, set(witness.starts)
+            met.intersection_update(witness.holding_posts if roster.is_large else met)
+            if self.applied_index is None or all(node.name in met for node in roster.voters):
                 wait_s = WATCH_EVERY_S
                 continue
             wait_s = min(2 * wait_s, AWAIT_FORMAT_S)
             with contextlib.suppress(Unavailable):
-                if me not in witness.holding_posts:
+                if roster.is_large and me not in witness.holding_posts:
                     async with admin.connect(roster.voters, self._tls) as ledger:
                         partition_map = await read_map(ledger, fresh=False)
                     if partition_map and partition_map.known_format >= HELD_POSTS_FORMAT:
                         witness.set_holding_posts([me, *witness.holding_posts])
                 await self._reports()
+
+    async def _repeat_start(self) -> None:
+        """Until each voter knows of it. A large ledger's member starts once most do, and may need all."""
+        me, told = self._node.name, {self._node.name}
+        while True:
+            await asyncio.sleep(WATCH_EVERY_S)
+            roster, start = self._folder.known.roster, self.witness.starts.get(me)
+            untold = [node for node in roster.voters if node.name not in told]
+            if start and untold and roster.is_large and self.applied_index is not None:
+                told.update(await self._link.reports(untold, Ask(Announcement(me, start, resumes=False))))
 
     async def _scrub(self, child: asyncio.subprocess.Process) -> None:
         """Stop this member if its data differs from the others'. It then rejoins with a copy of theirs."""
@@ -567,12 +613,22 @@ class LedgerProcess:
             return
         infos = await members_known_to(member)
         later = await member.call(rpc.StatusRequest())  # the list may show a removal since the first status
-        self._see_members(status.raftAppliedIndex, later.raftIndex, infos)
-        # etcd refuses writes from when it passes its quota until told otherwise, even if the quota is raised.
-        if status.errors and status.dbSize < 0.9 * self._config.settings.tuning.ledger_quota_bytes:
-            disarm = rpc.AlarmRequest(action=rpc.AlarmRequest.DEACTIVATE, memberID=own_id, alarm=rpc.NOSPACE)
-            if any("NOSPACE" in error for error in status.errors):
-                await member.call(disarm)
+        self._see_members(status, later, infos)
+        if any("NOSPACE" in error for error in status.errors):
+            await self._make_room(member, status)
+
+    async def _make_room(self, member: Member, status: Any) -> None:
+        """etcd refuses writes once its file passes the quota, until told otherwise. It never shrinks it."""
+        most_bytes = QUOTA_SHARE * self._config.settings.tuning.ledger_quota_bytes
+        if status.dbSize < most_bytes:
+            own_id, disarm = status.header.member_id, rpc.AlarmRequest.DEACTIVATE
+            await member.call(rpc.AlarmRequest(action=disarm, memberID=own_id, alarm=rpc.NOSPACE))
+        elif status.dbSizeInUse < QUOTA_SHARE * most_bytes:
+            log.warning("the ledger has passed its quota, so this member's file is rewritten smaller")
+            await member.call(rpc.DefragmentRequest(), DEFRAGMENT_TIMEOUT_S)
+        elif time.monotonic() > self._said_full_at + LOG_WAITING_EVERY_S:
+            self._said_full_at = time.monotonic()
+            log.error("the ledger is full, and takes no writes: raise `ledger_quota_bytes`")
 
     def _cut_bad_tail(self, own: wal.Log) -> None:
         if own.bad_tail:
@@ -585,7 +641,8 @@ class LedgerProcess:
             version = wal.version(self._folder.ledger)
             if version is None or version != self._log[0]:
                 self._log = (version, await asyncio.to_thread(wal.read, self._folder.ledger))
-            return self._log[1]
+            own, ledger_id = self._log[1], self._folder.known.roster.ledger_id
+            return wal.Log() if ledger_id and own.ledger_id not in (0, ledger_id) else own
 
 
 async def _restart_on_error(task: Callable[[], Awaitable[None]]) -> None:

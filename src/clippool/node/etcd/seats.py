@@ -1,8 +1,8 @@
-"""Takes members that have long been silent out of the ledger, and gives their seats to spare nodes.
+"""Takes the steps that `seating` decides. The leader's supervisor does, and so does a command that waits.
 
-Removing a member is the ledger's fence. The others then restart without waiting for it, and it comes back
-empty, as a new member. But two members that are left need each other: the third cannot stand in for either
-until it has rejoined. So a member is removed later than its node's reducers are fenced.
+The leader also gives the seats of long silent members to spare nodes. Two members that are left need each
+other: the third cannot stand in for either until it has rejoined. So a member is removed later than its
+node's reducers are fenced.
 """
 
 import asyncio
@@ -14,92 +14,114 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from clippool.ledger import admin
+from clippool.ledger.members import Member, MemberInfo, members_known_to
+from clippool.ledger.membership import read_membership
 from clippool.ledger.partitions import read_map
-from clippool.model.cluster import Node, Tls, Tuning
-from clippool.model.errors import Conflict, Unavailable
+from clippool.model.cluster import Membership, Node, Tls, Tuning, seated, seats_of
+from clippool.model.errors import Unavailable
 from clippool.node.folder import DataFolder
 from clippool.node.link import Link
-from clippool.protocol.placement.layout import reducers_of
-from clippool.protocol.placement.partitions import PartitionMap
+from clippool.node.seating import Awaited, Seating, reseated, silent_in
 from clippool.protocol.placement.recovery import fence_after_s
-from clippool.protocol.placement.zones import ledger_successors
 
 LOOK_EVERY_S = 1
 MIN_GRACE_S = 5.0
+PROPAGATION_S = 2.5  # for every reducer to read a change of membership, and to report its new state
+WANTED_FORMAT = 12  # before it, only a running command knows the members that it wants
 
 log = logging.getLogger(__name__)
 
 
-def reseated(nodes: list[Node], absent: Collection[str], running: Collection[str]) -> list[Node]:
-    """The nodes, with each absent member's seat given to a running spare, if the rule on zones allows one."""
-    for leaver in [node.name for node in nodes if node.ledger and node.name in absent]:
-        if heir := next((one for one in ledger_successors(nodes, leaver) if one.name in running), None):
-            seats = {leaver: False, heir.name: True}
-            nodes = [replace(node, ledger=seats.get(node.name, node.ledger)) for node in nodes]
-    return nodes
-
-
-def fewest_members(replicas: int) -> int:
-    """With fewer, an entry could be on bad disks alone. One of three replicas may be bad, or two of five."""
-    return 2 * (replicas // 2)
+def _by_node(infos: list[MemberInfo], nodes: list[Node]) -> dict[str, MemberInfo]:
+    found = {node.name: info for node in nodes if (info := admin.member_of(node, infos))}
+    return found | {admin.peer_url(info.node): info for info in infos if info not in found.values()}
 
 
 class Seats:
-    def __init__(self, folder: DataFolder, tls: Tls, tuning: Tuning) -> None:
-        self._folder, self._tls, self._link = folder, tls, Link(tls)
-        self._grace_s = max(MIN_GRACE_S, fence_after_s(tuning) / 2)
+    def __init__(self, ledger: admin.LedgerAdmin) -> None:
+        self._ledger = ledger
+        self._unmarked_at: dict[int, float] = {}  # by member id
 
-    async def keep(self, leading_at: Callable[[], int | None]) -> None:
-        """`leading_at` gives the last entry that this node's member has applied, or None unless it leads."""
-        read_at, partition_map, fenced_at = None, None, dict[str, float]()
-        async with admin.connect([], self._tls) as ledger:
-            while True:
-                await asyncio.sleep(LOOK_EVERY_S)
-                if (index := leading_at()) is None:
-                    fenced_at = {}
+    async def look(self, link: Link, default: list[Node], silent: Collection[str] = ()) -> Seating:
+        """Of the spares, `silent` ones are not asked, since a machine that is off costs a time-out."""
+        membership, revision = await self._ledger.membership(default)
+        if not (partition_map := await read_map(self._ledger, fresh=False)):
+            raise Unavailable("no reducer has started yet")
+        members = _by_node(await self._ledger.list_members(), membership.nodes)
+        asked = {*members, *membership.wanted, *seats_of(membership.nodes)}
+        reports = await link.reports(n for n in membership.nodes if n.name in asked or n.name not in silent)
+        return Seating(membership, revision, partition_map, members, reports)
+
+    async def step(self, seen: Seating, goal: list[Node], absent: Collection[str] = ()) -> Awaited | None:
+        """Stores the goal with the next step, unless the membership has changed since it was seen."""
+        marked, awaited, leaver = seen.next_step(goal, absent)
+        now, before = time.monotonic(), seen.membership
+        self._unmarked_at = {
+            info.id: self._unmarked_at.get(info.id, now)
+            for name, info in seen.members.items()
+            if name in seen.sound and name not in marked
+        }
+        if leaver and now < self._unmarked_at.get(leaver.id, -PROPAGATION_S) + PROPAGATION_S:
+            leaver = None
+        after = Membership(nodes=seated(goal, marked))
+        if seen.partition_map.known_format >= WANTED_FORMAT:
+            is_moving = awaited and (before.wanted or seats_of(goal) != seats_of(before.nodes))
+            begun = (one.id for one in seen.members.values() if one is leaver or one.id in before.unseating)
+            wanted = sorted(seats_of(goal)) if is_moving else []
+            after = replace(after, wanted=wanted, unseating=sorted(begun))
+        if after != before and not await self._ledger.swap_membership(seen.revision, after):
+            return Awaited("another change of the nodes")
+        if marked != seats_of(before.nodes):
+            log.info("the ledger's members change", extra={"members": sorted(marked)})
+        if leaver:
+            log.info("taking a member out of the ledger", extra={"member": leaver.node.name})
+            await self._ledger.remove(leaver.id)
+        return awaited
+
+
+async def keep_seats(
+    own: Member, folder: DataFolder, tls: Tls, tuning: Tuning, leading_at: Callable[[], int | None]
+) -> None:
+    """`leading_at` gives the last entry that its `own` member has applied, or None unless it leads."""
+    grace_s, link = max(MIN_GRACE_S, fence_after_s(tuning) / 2), Link(tls)
+    read_at, silent_at = None, dict[str, float]()
+    async with admin.connect([], tls) as ledger:
+        seats = Seats(ledger)
+        while True:
+            await asyncio.sleep(LOOK_EVERY_S)
+            if (index := leading_at()) is None:
+                silent_at = {}
+                continue
+            with suppress(Unavailable):
+                ledger.set_nodes(folder.known.roster.voters)
+                if index != read_at:
+                    stored = await read_membership(ledger, fresh=False)
+                    membership = stored[0] if stored else Membership(nodes=folder.known.nodes)
+                    members = _by_node(await members_known_to(own), membership.nodes)
+                    partition_map, read_at = await read_map(ledger, fresh=False), index
+                if not partition_map:
                     continue
-                with suppress(Unavailable, Conflict):
-                    ledger.set_nodes(self._folder.known.roster.voters)
-                    if index != read_at:
-                        partition_map, read_at = await read_map(ledger, fresh=False), index
-                    if not partition_map:
-                        continue
-                    now = time.monotonic()
-                    fenced_at = {name: fenced_at.get(name, now) for name in self._fenced(partition_map)}
-                    if due := {name for name, at in fenced_at.items() if now - at >= self._grace_s}:
-                        await self._unseat(ledger, due, partition_map)
+                now, silent = time.monotonic(), silent_in(partition_map, membership.nodes)
+                silent_at = {name: silent_at.get(name, now) for name in silent}
+                due = {name for name, at in silent_at.items() if now - at >= grace_s}
+                if _may_have_work(membership, members, due, silent):
+                    seen = await seats.look(link, folder.known.nodes, silent)
+                    await seats.step(seen, *_goal_without(seen, due))
 
-    def _fenced(self, partition_map: PartitionMap) -> list[str]:
-        return [
-            node.name
-            for node in self._folder.known.nodes
-            if all(partition_map.run_of(name).is_fenced for name in reducers_of([node]))
-        ]
 
-    async def _unseat(self, ledger: admin.LedgerAdmin, due: set[str], partition_map: PartitionMap) -> None:
-        nodes, roster = self._folder.known.nodes, self._folder.known.roster
-        heirs = {one.name for name in due for one in ledger_successors(nodes, name)} - due
-        members = {*(node.name for node in roster.voters), *roster.joining}
-        if due.isdisjoint(members) and reseated(nodes, due, heirs) == nodes:
-            return
-        running = await self._link.reports(node for node in nodes if node.ledger or node.name in heirs | due)
-        absent = due.difference(running)
-        changed = reseated(nodes, absent, running.keys() & heirs)
-        # A supervisor also answers while its member cannot run, as on a full disk.
-        able = {name for name, one in running.items() if (one.claimed or one.waiting) and not one.failing}
-        infos = await ledger.list_members() if absent else []
-        seated = {node.name: info for node in nodes if (info := admin.member_of(node, infos))}
-        leaving = {name: info for name, info in seated.items() if name in absent}
-        # A spare does not count: etcd takes it in only once every silent member is out. See journal/2651.
-        staying = sum(name in able and not info.learner for name, info in seated.items())
-        if leaving and staying < fewest_members(len(partition_map.placements[0].target)):
-            return
-        for name, info in leaving.items():
-            log.warning("taking a silent node out of the ledger", extra={"silent": name})
-            await ledger.remove(info.id)
-        if changed != nodes:
-            names = [node.name for node in changed if node.ledger]
-            log.warning("a spare node takes a seat in the ledger", extra={"members": names})
-            await ledger.change_membership(
-                nodes, lambda latest: replace(latest, nodes=changed) if latest.nodes == nodes else latest, {}
-            )
+def _may_have_work(
+    membership: Membership, members: Collection[str], due: set[str], silent: Collection[str]
+) -> bool:
+    nodes = membership.nodes
+    spares = {node.name for node in nodes}.difference(silent)
+    is_settled = seats_of(nodes).difference(due).issuperset(members) and reseated(nodes, due, spares) == nodes
+    return bool(membership.wanted or membership.unseating or not is_settled)
+
+
+def _goal_without(seen: Seating, due: set[str]) -> tuple[list[Node], set[str]]:
+    """The goal, and the nodes that are absent. A new ledger may have other seats than the config gives."""
+    absent = due.difference(seen.reports) & silent_in(seen.partition_map, seen.membership.nodes)
+    goal = seen.membership.goal
+    if not seen.revision and seats_of(founded := seated(goal, seen.voters)) - seats_of(goal):
+        goal = founded if len(seats_of(founded)) == len(seats_of(goal)) else goal
+    return reseated(goal, absent, seen.reports), absent

@@ -20,7 +20,7 @@ from google.protobuf.unknown_fields import UnknownFieldSet
 from clippool.model.files import open_to_read
 
 METADATA, ENTRY, STATE, CRC, SNAPSHOT = 1, 2, 3, 4, 5
-SECTOR_BYTES = 512
+SECTOR_BYTES, SEGMENT_BYTES = 512, 64 * 10**6
 FILE_TIME_STEP_S = 1
 NOTHING = (0, 0)
 
@@ -36,6 +36,7 @@ class Log(NamedTuple):
     # The type of a sound record that this module does not know; it must not be cut as torn.
     unknown_type: int = 0
     committed: int = 0  # the last index that it gives as committed
+    ledger_id: int = 0  # etcd's id of its cluster, which differs for each founding
 
 
 class End(NamedTuple):
@@ -61,6 +62,7 @@ def read(folder: Path) -> Log:
                 older.bad_tail or log.bad_tail,
                 log.unknown_type or older.unknown_type,
                 max(log.committed, older.committed),
+                older.ledger_id,
             )
             if has_entries:
                 break
@@ -140,7 +142,7 @@ def _segments(folder: Path) -> list[Path]:
 
 
 def _read_segment(path: Path) -> tuple[Log, bool]:
-    entry, member_id, unknown_type, end, state = b"", 0, 0, 0, b""
+    entry, metadata, unknown_type, end, state = b"", b"", 0, 0, b""
     snapshot = received = NOTHING
     with open(path, "rb", opener=open_to_read) as file:
         for kind, data, size, _ in _records(file):
@@ -149,7 +151,7 @@ def _read_segment(path: Path) -> tuple[Log, bool]:
             if kind == ENTRY:
                 entry = data
             elif kind == METADATA:
-                member_id = _fields(data).get(1, 0)
+                metadata = data
             elif kind == SNAPSHOT:
                 fields = _fields(data)
                 received = (fields.get(2, 0), fields.get(1, 0))
@@ -161,9 +163,9 @@ def _read_segment(path: Path) -> tuple[Log, bool]:
     fields = _fields(entry)
     position = max(snapshot, (fields.get(2, 0), fields.get(3, 0)))
     damaged = bool(unknown_type or (rest and _is_damaged(rest, end)))
-    return Log(
-        position, member_id, damaged, (path, end) if rest else None, unknown_type, _fields(state).get(3, 0)
-    ), bool(entry)
+    ids, bad_tail, committed = _fields(metadata), (path, end) if rest else None, _fields(state).get(3, 0)
+    log = Log(position, ids.get(1, 0), damaged, bad_tail, unknown_type, committed, ids.get(2, 0))
+    return log, bool(entry)
 
 
 def _records(file: BinaryIO, at: int = 0, crc: int | None = None) -> Iterator[tuple[int, bytes, int, int]]:

@@ -40,6 +40,11 @@ class MemberWitness:
     def is_following(self) -> bool:
         return self._end is not None
 
+    @property
+    def logged_bytes(self) -> int:
+        """Roughly how many the log has ever had, or 0 if it is not following that."""
+        return int(self._end.segment[:16], 16) * wal.SEGMENT_BYTES + self._end.stop if self._end else 0
+
     def vouches_for(self, log: wal.Log) -> bool:
         return self._end is not None and wal.reaches(self._ledger_dir, log, self._end)
 

@@ -40,6 +40,7 @@ class Amendments:
         self.unerased: set[int] = set()  # those that this reducer's disk may still have
         self._labelled: dict[JobPlace, Amendment] = {}
         self._by_label: dict[tuple[str, str], set[JobPlace]] = defaultdict(set)
+        self._in_part: set[JobPlace] = set()  # whose other labels are in their specs
 
     def take(self, job: JobPlace, amendment: Amendment) -> None:
         """In any order, and any number of times."""
@@ -58,8 +59,9 @@ class Amendments:
             self.deleted[key] = *deleted, accepted_ms
             self.unerased.add(key)
             self._labelled.pop(job, None)
-        elif after.labels is not None:
+        elif after.labels is not None or after.label_changes is not None:
             self._labelled[job] = after
+        (self._in_part.discard if after.label_changes is None else self._in_part.add)(job)
 
     def is_deleted(self, key: int, job: Entry | Closed) -> bool:
         return job.accepted_ms in self.deleted.get(key, ()) or (isinstance(job, Closed) and job.is_deleted)
@@ -68,9 +70,9 @@ class Amendments:
         return tombstone(closed) if key in self.deleted and self.is_deleted(key, closed) else closed
 
     def labels_of(self, job: JobPlace, in_spec: dict[str, str] | None) -> dict[str, str] | None:
-        return amended.labels if (amended := self._labelled.get(job)) else in_spec
+        return amended.labels_over(in_spec) if (amended := self._labelled.get(job)) else in_spec
 
     def relabelled_with(self, labels: dict[str, str]) -> list[int]:
         """The keys of at least the jobs whose changed labels include these."""
         having = (self._by_label.get(label, set()) for label in labels.items())
-        return [key for _, key in min(having, key=len, default=set()).copy()]
+        return [key for _, key in min(having, key=len, default=set()) | (self._in_part if labels else set())]

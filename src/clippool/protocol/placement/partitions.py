@@ -144,10 +144,6 @@ class PartitionMap(msgspec.Struct, frozen=True, dict=True):
     def is_related_to(self, other: "PartitionMap") -> bool:
         return not self.version or not set(self.lives).isdisjoint(other.lives)
 
-    def has_gone_on_without(self, reducer: str, known: "PartitionMap") -> bool:
-        """Whether the reducer's disk, which has the `known` map, is from another life of the cluster."""
-        return not known.is_related_to(self) and (reducer in self.runs or reducer in self.given_up)
-
     def placement(self, partition: int) -> Placement:
         return self.placements[self.index[partition]]
 

@@ -28,6 +28,17 @@ def memory_limit() -> float:
     return min((int(words[0]) for words in (*hard, *soft)), default=math.inf)
 
 
+def room_before_group_kill() -> float:
+    """The bytes that this group may still take, if running out would kill all of it, as in Kubernetes."""
+    if ["1"] not in _settings("", "memory.oom.group"):
+        return math.inf
+    with suppress(OSError, ValueError):
+        own = OWN_GROUPS.read_text().rpartition("0::/")[2].strip()
+        words = (MOUNT / own / "memory.stat").read_text().split()
+        return memory_limit() - sum(int(words[words.index(kind) + 1]) for kind in ("anon", "shmem"))
+    return math.inf
+
+
 def usable_cores() -> float:
     return min(len(os.sched_getaffinity(0)), cpu_limit())
 
