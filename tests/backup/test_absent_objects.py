@@ -15,6 +15,7 @@ from clippool.node.backup.saving_closed import ClosedSaver
 from clippool.node.backup.series import CLOSED, LEDGER, MARKS, OPEN, ROUNDS, Round, Series
 from clippool.node.backup.stores import FolderStore
 from tests.backup.test_series import add_job
+from tests.backup.test_shares_in_upgrade import piece
 
 
 @pytest.fixture
@@ -74,6 +75,26 @@ def test_an_object_that_the_store_fails_to_give_is_named_and_saved_again(series,
     assert jobs == 1 and bad in lacks
     (saver := ClosedSaver(series, None, 1)).check(bad)
     assert saver.damaged_parts == {bad}
+
+
+@pytest.mark.parametrize("withheld", [[OPEN], [CLOSED, MARKS]])
+def test_no_job_is_interrupted_or_resumed_while_the_store_withholds_what_bears_on_it(
+    series, monkeypatch, withheld
+):
+    def get(store, name, real=FolderStore.get):
+        if any(f"{folder}/{bad}" in name for folder in withheld):
+            raise Unavailable("503 Service Unavailable")
+        return real(store, name)
+
+    bad = max(series.sizes(withheld[0]))
+    series.add(OPEN, 2, packs.pack([piece("open")]))
+    monkeypatch.setattr(FolderStore, "get", get)
+    assert "open jobs, which were not restored" in restore(series)[1]
+    with pytest.raises(Unavailable, match=bad):
+        asyncio.run(recovery.resume(None, series))
+    series.delete(withheld[0], bad)
+    lacks = restore(series)[1]
+    assert bad in lacks and "open jobs" not in lacks
 
 
 def test_an_unreadable_block_of_a_folder_reads_as_damage(tmp_path, monkeypatch):

@@ -48,7 +48,8 @@ class Submission(NamedTuple):
     is_typed: bool = True  # by someone who may misspell a worker's name
 
     @classmethod
-    def parse(cls, body: bytes) -> "Submission":
+    def parse(cls, body: bytes, *, was_accepted: bool = False) -> "Submission":
+        """A spec that `was_accepted` before may have grown past the limit on its size since."""
         given = from_json(body, dict[str, Any])
         # A copied spec has its two counts and a baseline's facts, but only the service may set them.
         given.pop("earlier_results", None)
@@ -56,7 +57,7 @@ class Submission(NamedTuple):
         if isinstance(given.get("stop"), dict):
             given["stop"].pop("baseline_scores", None)
             given["stop"].pop("baseline_doubted", None)
-        if (
+        if not was_accepted and (
             len(body) > limits.MAX_SPEC_BYTES // 8
             or body.count(b"[") + body.count(b"{") > limits.MAX_PARAMS_DEPTH
         ):

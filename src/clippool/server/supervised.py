@@ -269,7 +269,8 @@ def _resumed(spec: Spec, request: Resume) -> Submission:
         fields["shared_with"] = request.shared_with or None
     if request.labels is not None:
         fields["labels"] = {key: value for key, value in request.labels.items() if key} or None
-    return Submission.parse(to_json(fields | {"from_job": request.old_id}))._replace(is_typed=False)
+    body = to_json(fields | {"from_job": request.old_id})
+    return Submission.parse(body, was_accepted=True)._replace(is_typed=False)
 
 
 async def _hold_shares(reducer: Reducer, jobs: list[PackedJob]) -> None:

@@ -3,7 +3,7 @@
 import asyncio
 import hashlib
 from array import array
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Container, Iterable
 
 import msgspec
 import numpy as np
@@ -17,7 +17,7 @@ from clippool.node.backup import backup_ledger, copying, histories, interrupted,
 from clippool.node.backup.copying import Summary
 from clippool.node.backup.packs import Piece
 from clippool.node.backup.reach import reach
-from clippool.node.backup.series import CLOSED, LEDGER, MARKS, Series
+from clippool.node.backup.series import CLOSED, LEDGER, MARKS, OPEN, Series, path_of
 from clippool.node.backup.topping_up import top_up
 from clippool.protocol.job.outcome import iso_time
 from clippool.protocol.job.verdicts import kept_out
@@ -46,6 +46,15 @@ def _survey(series: Series) -> tuple[dict[str, Rows], Keys]:
     return marks, _keys_in((marks | parts.read_marks(series, lists - marks.keys())).values())
 
 
+def _why_unsure(series: Series, marks: Container[str]) -> str | None:
+    """Nothing undoes an interruption or a resume, so both wait for all that may bear on an open job."""
+    paths = [path_of(OPEN, name) for name in series.withheld(OPEN)]
+    paths += [path_of(CLOSED, name) for name in series.withheld(CLOSED) if name not in marks]
+    if not paths:
+        return None
+    return f"the store fails to give {', '.join(paths[:3])}. Repeat this, or delete what is lost for good"
+
+
 async def restore(
     operator: Operator, series: Series, is_current: bool, say: Callable[[str], None]
 ) -> Summary:
@@ -69,6 +78,9 @@ async def restore(
     entries = {key: interrupted.entry_in(pieces) for key, pieces in jobs.items()}
     held = np.fromiter(jobs, np.uint64, len(jobs))
     jobs = {key: jobs[key] for key in held[~np.isin(held, _keys_in(marks.values()))].tolist()}
+    if jobs and (why := await asyncio.to_thread(_why_unsure, series, marks)):
+        summary.lacks.append(f"its open jobs, which were not restored: {why}")
+        jobs = {}
     of_open = Summary()
     await copying.load(operator, interrupted.close_all(jobs, last.at_ms), [], of_open, vouched)
     ids = {entry.id for key in jobs if (entry := entries[key])}
@@ -129,7 +141,10 @@ def resumed_id(job_id: str) -> str:
 async def resume(operator: Operator, series: Series, only: Collection[str] = ()) -> Resumed:
     """Submit a job with `from_job` for each interrupted one, as its owner. Safe to repeat."""
     jobs = (await asyncio.to_thread(interrupted.read_pieces, series))[0]
-    marks = parts.distinct((await asyncio.to_thread(parts.all_marks, series)).values())
+    by_part = await asyncio.to_thread(parts.all_marks, series)
+    if why := await asyncio.to_thread(_why_unsure, series, by_part):
+        raise Unavailable(why)
+    marks = parts.distinct(by_part.values())
     keys = np.fromiter(jobs, np.uint64, len(jobs))
     have_ended = np.isin(keys, marks["key"]) & ~np.isin(parts.interruptions_of(keys), marks["mark"])
     jobs = {key: jobs[key] for key in keys[~have_ended].tolist()}

@@ -44,6 +44,7 @@ class Series:
         """`on_call` precedes each read, write and deletion, and gets the number of bytes to send."""
         self._on_call, self._stated = on_call, Round()
         self.lost: set[str] = set()  # the paths of objects that a reader could not find, or found damaged
+        self._missed: set[str] = set()  # likewise, those whose latest read failed
         self._store, self._prefix = store, f"{name}/" if name else ""
         self.name, self.location = name, f"{store.location}/{name}".rstrip("/")
 
@@ -70,12 +71,19 @@ class Series:
     def get(self, folder: str, name: str) -> bytes:
         """An object that the store fails to give, while it gives another, counts as not found."""
         self._on_call(0)
+        self._missed.add(path := path_of(folder, name))
         try:
-            return self._store.get(self._prefix + path_of(folder, name))
+            data = self._store.get(self._prefix + path)
         except Unavailable as error:
             if folder == ROUNDS or not any(self.values(ROUNDS, Round)):
                 raise
             raise FileNotFoundError(str(error)) from None
+        self._missed.discard(path)
+        return data
+
+    def withheld(self, folder: str) -> list[str]:
+        """The objects that the store lists, and has failed to give. Unlike gone ones, they may come back."""
+        return [name for name in self.sizes(folder) if path_of(folder, name) in self._missed]
 
     def insist(self, folder: str, name: str) -> bytes:
         """As `get`, but an object that is listed and stays away comes as no bytes, like a damaged one."""
