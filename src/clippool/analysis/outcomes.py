@@ -9,6 +9,7 @@ import numpy as np
 from clippool.analysis.compare import figures_of
 from clippool.analysis.evaluation import Evaluation
 from clippool.model.errors import Invalid
+from clippool.pooling.draws import ROUNDING
 from clippool.pooling.reports import Floats, Ints, Mask, Range
 from clippool.pooling.sampling_error import CLAIM_SLACK
 from clippool.pooling.shifts import LYING_SHARE
@@ -39,7 +40,7 @@ class Scored(NamedTuple):
     def plain(cls, shard: Ints, value: Floats) -> "Scored":
         return cls(shard, value, np.ones(len(shard), bool), np.ones(len(shard), bool))
 
-    def only(self, chosen: Mask) -> "Scored":
+    def only(self, chosen: Mask | Ints) -> "Scored":
         return Scored._make(column[chosen] for column in self)
 
 
@@ -153,8 +154,7 @@ class Outcomes:
         return self._tally(np.rint(np.nan_to_num(self.side.estimate) * n), n, listed, listed.value == 1)
 
     @cached_property
-    def singles(self) -> Scored:
-        """Every score that is known by itself. A shard with none counts as missing."""
+    def _known(self) -> Scored:
         found, shards = self._listed.only(~np.isnan(self._listed.value)), np.arange(len(self.n))
         sources = [] if self._is_time else [Scored.plain(shards, self.side.estimate).only(self.n == 1)]
         if own := self._job.singles:
@@ -165,6 +165,27 @@ class Outcomes:
             is_wanted = (self._sum(found.shard, None) == 0) & (self.n > 0)
             more = more.only(is_wanted[more.shard] & ~np.isnan(more.value))
             found = Scored._make(map(np.append, found, more))
+        return found
+
+    @cached_property
+    def _known_by_shard(self) -> list[Floats]:
+        known = self._known.only(self._known.shard.argsort(kind="stable"))
+        return np.split(known.value, known.shard.searchsorted(np.arange(1, len(self.n))))
+
+    def sure_scores(self, shard: int) -> list[float] | None:
+        """A task's single scores, unless some are not known, or may not be its first draws'."""
+        scores, low, high = self._known_by_shard[shard], self.ends[0][shard], self.ends[1][shard]
+        is_whole = len(scores) == self.n[shard] and low == high
+        return (
+            scores.tolist()
+            if is_whole and abs(scores.mean() - low) <= ROUNDING * abs(scores).mean()
+            else None
+        )
+
+    @cached_property
+    def singles(self) -> Scored:
+        """Every score that is known by itself. A shard with none counts as missing."""
+        found = self._known
         if 2 * len(np.unique(found.shard)) < np.count_nonzero(self.n):
             what = "lengths" if self._is_time else "scores"
             raise Invalid(

@@ -7,6 +7,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
+from clippool.analysis import deals
 from clippool.analysis.compare import leading, paired_shards
 from clippool.analysis.evaluation import Evaluation
 from clippool.analysis.outcomes import Outcomes
@@ -132,7 +133,10 @@ def _p_of_fall(first: Outcomes, i: Ints, second: Outcomes, j: Ints) -> Floats:
 
 
 def _p_of_means(first: Outcomes, i: Ints, second: Outcomes, j: Ints) -> Floats:
-    """The larger p of Welch's test and Student's. A few scores that tie would make Welch's alone too sure."""
+    """The larger p of Welch's test and a permutation test. A few scores that tie make Welch's alone too sure.
+
+    Student's test stands for the second where the single scores are not at hand, or have too many deals.
+    """
     fall, sizes = first.ends[0][i] - second.ends[1][j], np.array([first.n[i], second.n[j]])
     parts = np.array([first.variance[i], second.variance[j]]) + np.square(1e-9 * first.ends[0][i]) + TINY
     parts += np.square(1e-9 * fall)
@@ -140,12 +144,18 @@ def _p_of_means(first: Outcomes, i: Ints, second: Outcomes, j: Ints) -> Floats:
     pooled = (parts * sizes * np.maximum(sizes - 1, 1)).sum(axis=0) / freedom * (1 / sizes).sum(axis=0)
     of_welch = 1 / (np.square(parts / variance) / np.maximum(sizes - 1, 1)).sum(axis=0)
     t = np.abs(fall) / np.sqrt(pooled)
-    tail = np.maximum(t_tails(np.abs(fall) / np.sqrt(variance), of_welch), t_tails(t, freedom)) / 2
+    by_welch = t_tails(np.abs(fall) / np.sqrt(variance), of_welch) / 2
+    tail = np.maximum(by_welch, t_tails(t, freedom) / 2)
     # Skew cancels only between equal sizes. Scores with two values have the most of it.
     for at in np.flatnonzero((sizes[0] != sizes[1]) & (sizes.prod(axis=0) <= MAX_TABLES) & (fall > 0)):
         correlations, chances = _two_valued(*sorted(map(int, sizes[:, at])))
         shown = t[at] / math.sqrt(t[at] * t[at] + freedom[at])
         tail[at] = max(tail[at], chances[correlations.searchsorted(shown - 1e-9)])
+    is_open = (by_welch < LEVEL) & (tail > by_welch) & (sizes[0] != sizes[1]) & (fall > 0)
+    for at in np.flatnonzero(is_open & ~(first.is_count[i] & second.is_count[j])):
+        before, after = first.sure_scores(i[at]), second.sure_scores(j[at])
+        if before and after and (exact := deals.p_of_fall(before, after)):
+            tail[at] = max(by_welch[at], exact)
     return np.where(sizes.min(axis=0) > 1, np.where(fall > 0, tail, 1 - tail), 1.0)
 
 
