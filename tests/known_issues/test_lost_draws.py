@@ -1,5 +1,7 @@
 """Known issues of the scheduler under faults."""
 
+import math
+
 import pytest
 
 from clippool.model.note import Note
@@ -9,6 +11,7 @@ from clippool.protocol.reports.values import Entry
 from clippool.scheduler import letters
 from tests.protocol.test_fold import single, stored
 from tests.protocol.test_unfinished_shards import SPEC
+from tests.scheduler.agents import AgentFleet, losses_of
 from tests.scheduler.spread import SpreadFleet
 
 pytestmark = pytest.mark.slow
@@ -40,3 +43,15 @@ def test_a_recount_matches_the_result_that_0_12_gave_for_unfinished_shards():
     entry = Entry("job", StoredSpec.of(SPEC, 10), 1, 2)
     job = conclude(Sealed(entry, reports, reports.digest(), [], Note(), "deadline", True), 3).job
     assert (job.status, job.result.unscored) == ("final", 0)
+
+
+@known("draws that kill several workers between the same two heartbeats send the same messages as a wave")
+def test_draws_that_kill_their_workers_at_one_moment_are_unknown():
+    def draw(worker, *_):
+        if worker < 3:
+            fleet.at(fleet.now + 0.7, lambda: fleet.kill(worker))
+        return (0.0, math.inf) if worker < 3 else (1.0, 1)
+
+    fleet = AgentFleet([1] * 8, "rollout", draw)
+    job = fleet.submit(shards=8, rollouts_per_shard=1)
+    assert fleet.run() and losses_of(job) == {"crashed": 3}

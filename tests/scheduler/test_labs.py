@@ -12,9 +12,7 @@ SLOTS = (16, 32, 8, 16, 24, 48, 16, 8) * 2
 
 
 @pytest.mark.slow
-def test_a_wave_does_not_make_workers_of_single_rollouts_seem_to_differ(monkeypatch):
-    """These waves come so fast that they make a steady rate of deaths, which the fleet would not excuse."""
-    monkeypatch.setattr("clippool.scheduler.workers.fleet.is_wave", lambda *_: True)
+def test_a_wave_does_not_make_workers_of_single_rollouts_seem_to_differ():
     figures = Lab(jobs=((1500, 1),), slots=(48,) * 16, slow=0, in_waves=1, preempted=0.2).run(0)
     assert figures.interrupted > 0.1 and figures.width < 1.5
 

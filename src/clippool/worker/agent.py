@@ -4,7 +4,9 @@ import asyncio
 import logging
 import math
 import os
+import socket
 from collections.abc import Callable, Coroutine, Sequence
+from functools import partial
 from typing import Any, Protocol
 
 import msgspec
@@ -62,7 +64,8 @@ class Worker:
     ) -> None:
         self._client, self._runner, self._peers, run_id = client, runner, peers, os.urandom(4).hex()
         about = zone, runner.slots, peers.mailbox, task_version
-        self._machine = WorkerMachine([WorkerInfo(name, task, *about, run_id=run_id) for task in tasks])
+        info = partial(WorkerInfo, run_id=run_id, zone_is_host=zone == socket.gethostname())
+        self._machine = WorkerMachine([info(name, task, *about) for task in tasks])
         self._loop = asyncio.get_running_loop()
         self._ended: asyncio.Future[None] = self._loop.create_future()
         self._background: set[asyncio.Task[None]] = set()

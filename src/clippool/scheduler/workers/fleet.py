@@ -32,11 +32,12 @@ from clippool.scheduler.messages import (
 from clippool.scheduler.quiet import key_of_run
 from clippool.scheduler.workers.repeats import Repeats
 from clippool.scheduler.workers.small_jobs import SmallJobs
-from clippool.scheduler.workers.waves import CALM_S, DEATHS_KEPT_S, WAVE_SHARE, is_wave
+from clippool.scheduler.workers.waves import RAGGED_S, RECENT_S, Death, Proven, in_waves
 from clippool.wire.work import MAX_BEAT_S, Mailbox, WorkerInfo
 
 SILENT_S = 3.0  # a live worker speaks more often than this
 MAX_FORMER_WORKERS = 5_000
+DEATHS_KEPT_S = 600.0
 MAX_FORMER_RUNS = 8  # of one worker
 MAX_PARITY_PEERS = 32
 GRACE, MAX_GRACE_S = 4, 60.0  # the first is in the median worker's round trips
@@ -97,6 +98,7 @@ class Worker:
     shards: int = 0
     failures: int = 0
     running: int = 0  # attempts
+    was_idle: bool = False  # when it was last heard, and ever since
     stopping: list[str] = field(default_factory=list)  # the jobs that wait for its attempts to stop
     repeats: Repeats = field(default_factory=Repeats)
     refused_by: set[tuple[str, bool]] | None = None  # jobs, since it last had work or had asked them all
@@ -124,6 +126,11 @@ class Worker:
         """Relative to the other workers of its latest jobs."""
         logs = [math.log(pace.slowness) for pace in self.paces.values()]
         return math.exp(-sum(logs) / len(logs)) if logs else None
+
+    @property
+    def death(self) -> Death:
+        """If it is never heard again."""
+        return Death.after(self.heard_at, self.quiet_s, self.info.zone if self.info else "", self.was_idle)
 
     def last_sign(self, run_id: str | None) -> LastSign | None:
         """None if that run was never heard. A request for work shows that it lived, but tells of no draw."""
@@ -187,13 +194,10 @@ class Fleet:
         self._running = 0  # the sound workers' attempts, up to a constant
         self._censuses: dict[Eligibility, tuple[Census, int]] = {}  # each with `_running` at the time
         self._is_stale, self._counted_at = False, -math.inf
-        self._deaths: list[float] = []  # when each worker that fell silent was last heard, ascending
-        self._lone_deaths: list[float] = []  # those of them that were in no wave
-        self._in_waves: set[float] = set()  # some others, so that they are not judged again for each job
-        self._silences: list[float] = []  # `_deaths`, with the silent workers that are still live
-        self._silences_until = -math.inf
-        self._began_at = math.inf
-        self._busy_at = self._ran_at = -math.inf  # since when it has run draws with no long pause, and until
+        self._deaths: list[Death] = []  # of the workers that are no longer live, in order
+        self._proven = Proven()
+        self._in_waves: set[float] = set()  # the latest verdict, since every job asks of each lost worker
+        self._judged_at = self._judged_until = -math.inf  # the time that it was about, and when it is stale
         self._grace_s = 0.0  # added to each time-out, since silence may be a message that waits in a queue
 
     def named(self, name: str, team: str | None = None) -> Worker:
@@ -219,11 +223,10 @@ class Fleet:
         """It was heard at this time. Returns whether it is new, has returned, or has changed."""
         if is_news := worker.id not in self.live or worker.info != info:
             if worker.id in self.live and worker.info and worker.info.run_id != info.run_id:
-                insort(self._deaths, worker.heard_at)
+                insort(self._deaths, Death.after(worker.heard_at, 0, worker.info.zone, worker.was_idle))
             self.live[worker.id], worker.info, worker.run = worker, info, key_of_run(worker.id, info)
-            self._began_at = min(self._began_at, at)
         self.live.move_to_end(worker.id)
-        worker.heard_at, worker.stalled_s = at, 0
+        worker.heard_at, worker.stalled_s, worker.was_idle = at, 0, not worker.running
         self.missing.pop(worker.id, None)
         if is_news or worker.is_silent:
             worker.is_silent = False
@@ -246,20 +249,15 @@ class Fleet:
         self._grace_s = min(GRACE * usual_s, MAX_GRACE_S)
         for worker in self._silent(SILENT_S, now):
             if now - worker.heard_at > self.lease_s:
-                insort(self._deaths, self.live.pop(worker.id).heard_at)
+                insort(self._deaths, self.live.pop(worker.id).death)
             worker.is_silent = True
             self.recount(worker)
-        if now - self._ran_at > CALM_S:
-            self._busy_at = now
-        if any(worker.running for worker in self.live.values()):
-            self._ran_at = now
+        self._proven.review(sum(worker.running > 0 for worker in self.live.values()), now)
         self._tallies = {kind: tally for kind, tally in self._tallies.items() if tally.workers}
-        for times in self._deaths, self._lone_deaths:
-            del times[: bisect_left(times, now - DEATHS_KEPT_S)]
+        del self._deaths[: bisect_left(self._deaths, (now - DEATHS_KEPT_S,))]
         self.missing = {id: None for id in self.missing if id in self.live}
         self._censuses.clear()
-        self._in_waves.clear()
-        self._silences_until = -math.inf
+        self._judged_at = -math.inf
         if len(self.known) - len(self.live) <= MAX_FORMER_WORKERS:
             return []
         former = sorted(self.known.keys() - self.live.keys(), key=lambda name: self.known[name].heard_at)
@@ -268,6 +266,7 @@ class Fleet:
 
     def add_running(self, id: str, change: int) -> None:
         (worker := self.by_id(id)).running += change
+        worker.was_idle &= not worker.running
         if (counted := worker.counted) and counted.is_sound:
             counted.tally.idle_slots -= change
             self._running += change
@@ -287,6 +286,7 @@ class Fleet:
         before = worker.is_too_fast, worker.slowness
         if isinstance(message, Ended):
             worker.shards += message.shards
+            self._proven.note(shards=message.shards)
             worker.failures += message.failures
             (worker.failing_in.add if message.is_failing else worker.failing_in.discard)(job)
             if worker.failing_in:
@@ -319,8 +319,7 @@ class Fleet:
     def note_missing(self, worker: Worker, run_id: str | None, at: float) -> LastSign:
         """A run that this matcher never heard counts toward a wave at this time, which dates no draw."""
         worker.end_run(run_id, sign := LastSign(at, -math.inf))
-        insort(self._deaths, at)
-        insort(self._silences, at)
+        insort(self._deaths, Death.after(at, 0))
         return sign
 
     def fate(self, silent: Silent, sign: LastSign, now: float) -> Fate:
@@ -333,7 +332,7 @@ class Fleet:
         is_preempted = has_left or self.is_wave(sign.heard_at, now)
         if not is_preempted and sign.heard_at > worker.died_alone_at:
             worker.died_alone_at = sign.heard_at
-            insort(self._lone_deaths, sign.heard_at)
+            self._proven.note(lone_deaths=1)
         return Fate(
             worker.id,
             "preempted" if is_preempted else "died",
@@ -343,17 +342,28 @@ class Fleet:
         )
 
     def is_wave(self, at: float, now: float) -> bool:
-        if now >= self._silences_until:  # every job asks of each lost worker, so the list is kept a moment
+        """Whether the worker that was last heard at this time went in a wave."""
+        if abs(at - self._judged_at) > RAGGED_S or (at not in self._in_waves and now >= self._judged_until):
             silent = {*self._silent(SILENT_S, now), *filter(None, map(self.live.get, self.missing))}
-            self._silences = sorted([*self._deaths, *(worker.heard_at for worker in silent)])
-            self._silences_until = now + CENSUS_S_PER_WORKER * (
-                len(self._silences) - WAVE_SHARE * len(self.live) - 64
-            )
-        if at not in self._in_waves and is_wave(
-            at, self._silences, self._lone_deaths, len(self.live), self._began_at, self._busy_at
-        ):
-            self._in_waves.add(at)
+            start, end = (bisect_left(self._deaths, (at + way * RECENT_S,)) for way in (-1, 1))
+            deaths = sorted([*self._deaths[start:end], *(worker.death for worker in silent)])
+            self._in_waves, self._judged_at = in_waves(deaths, self._proven.since, *self._zones(deaths)), at
+            self._judged_until = now + CENSUS_S_PER_WORKER * (len(deaths) + len(self.live) - 256)
         return at in self._in_waves
+
+    def _zones(self, deaths: list[Death]) -> tuple[set[str], dict[str, float]]:
+        """The zones that are hosts, and each declared zone's share of the workers.
+
+        A fleet on one host has only its processes to lose, so those count as its machines.
+        """
+        infos = [worker.info for worker in self.known.values() if worker.info]
+        hosts = {info.zone for info in infos if info.zone_is_host}
+        declared = {info.zone for info in infos if info.zone_is_host is False} - hosts
+        sizes = Counter(worker.info.zone for worker in self.live.values() if worker.info)
+        sizes.update(death.zone for death in deaths)
+        workers = sizes.total()
+        shares = {zone: size / workers for zone, size in sizes.items() if zone in declared}
+        return hosts if len(hosts) > 1 else set(), shares
 
     def recount(self, worker: Worker) -> None:
         """After any change to a worker that a census depends on."""

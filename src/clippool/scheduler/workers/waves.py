@@ -1,66 +1,215 @@
-"""Tells a wave of preemption from deaths that the workers' own draws may have caused.
+"""Tells waves of preemption from deaths that the workers' own draws may have caused.
 
-Draws kill their workers one at a time, and go on doing so. So a wave must stand out from the recent rate of
-lone deaths. It must also stand out from the deaths just before and after it, however those were judged.
-That is not asked of a brief burst in a calm fleet, or where all those deaths came in sudden bursts.
+Draws kill their machines independently of each other, so the evidence for an outside cause is coincidence.
+A *burst* is the deaths that may all have come at one moment. It is a wave if it towers over the deaths near
+it, or if nearly all of those are in bursts too. So waves do not count against each other, however often they
+come, while a steady run of deaths has no bursts that stand apart. A burst within one declared zone is
+evidence too, whatever dies elsewhere, and an idle worker's death only ever adds to a burst. But one draw can
+take down a whole host, so that is one death.
+
+Draws that began together may also kill at about the same age. So deaths that are spread over `RAGGED_S` make
+a burst only in a fleet that is `Proven`. `docs/internals/scheduling.md` says what cannot be told apart.
 """
 
 import math
-from bisect import bisect_left
-from collections.abc import Sequence
-from itertools import pairwise
+from bisect import bisect_left, bisect_right
+from collections import defaultdict
+from collections.abc import Iterator, Mapping, Sequence, Set
+from itertools import groupby, pairwise
+from typing import NamedTuple
 
-from clippool.wire.work import MAX_BEAT_S
+from clippool.wire.work import MAX_BEAT_S, MAX_POLL_S
 
-WAVE_WORKERS, WAVE_SHARE = 3, 0.01  # a wave has at least so many, and this share of the fleet
+WAVE_WORKERS = 3  # a wave has at least so many. Pairs are waves too, if so many of them recur
 WAVE_S = 1.5 * MAX_BEAT_S  # to either side of its middle
-CONTRAST = 10  # times the deaths in as long a time before the wave, or after it
-CALM_S = 10.0  # a calm fleet has run draws for so long, and has had hardly any recent lone deaths
-RECENT_S, DEATHS_KEPT_S = 30.0, 600.0
+RAGGED_S = 2 * WAVE_S
+NEAR_S, RECENT_S = 3 * WAVE_S, 30.0  # to either side of a burst
+JITTER_S = 0.1  # of the times at which messages are heard
+CONTRAST = 6  # among the deaths near a wave, under one in so many is in none
+CHANCE, TOWERING_CHANCE = 0.05, 0.01  # that a burst like it would come of the deaths around it
+SHARDS_PER_DEATH, MAX_SHARDS = 20, 10_000  # that a proven fleet ends for each lone death, and remembers
+CALM_S = 10.0  # for which that has held
+PROVEN_S = 100 * RAGGED_S  # no draws keep time so well that they all kill within a hundredth of their age
 
 
-def _count(times: Sequence[float], start: float, end: float) -> int:
-    return bisect_left(times, end) - bisect_left(times, start)
+class Death(NamedTuple):
+    """A worker died between these times."""
+
+    heard_at: float
+    due_at: float
+    zone: str = ""
+    was_idle: bool = False
+
+    @classmethod
+    def after(cls, heard_at: float, quiet_s: float, zone: str = "", was_idle: bool = False) -> "Death":
+        """`quiet_s` is as in a `Beat`, or 0 if it is not known."""
+        return cls(heard_at, heard_at + min(2 * (quiet_s or math.inf) + JITTER_S, MAX_BEAT_S), zone, was_idle)
 
 
-def _bursts(at: float, deaths: Sequence[float]) -> list[Sequence[float]]:
-    """The deaths around this time, in runs that follow each other within a heartbeat."""
-    around = deaths[bisect_left(deaths, at - 4 * WAVE_S) : bisect_left(deaths, at + 4 * WAVE_S)]
-    starts = [
-        place for place in range(len(around)) if not place or around[place] - around[place - 1] > MAX_BEAT_S
-    ]
-    bursts = (around[start:end] for start, end in pairwise([*starts, len(around)]))
-    return [one for one in bursts if one[0] < at + 3 * WAVE_S and one[-1] > at - 3 * WAVE_S]
+class Proven:
+    """Since when the fleet's draws are known to run to their ends, and hardly ever to kill."""
+
+    def __init__(self) -> None:
+        self.since = self._began_at = math.inf
+        self._busy, self._shards, self._deaths = 0, 0.0, 0.0
+
+    def note(self, shards: int = 0, lone_deaths: int = 0) -> None:
+        kept = 0.5 if self._shards > MAX_SHARDS else 1
+        self._shards, self._deaths = kept * self._shards + shards, kept * self._deaths + lone_deaths
+
+    def review(self, busy: int, now: float) -> None:
+        """So many workers are running draws. If most have just begun, nothing is known of those."""
+        if busy > 2 * self._busy:
+            self._began_at, self._shards, self._deaths = now, 0, 0
+        self._busy = busy
+        has_ended = self._shards >= max(busy, SHARDS_PER_DEATH * self._deaths, 1)
+        is_shown = has_ended or now - self._began_at > PROVEN_S
+        self.since = min(self.since, now + CALM_S) if is_shown else math.inf
 
 
-def _stands_out(middle: float, deaths: Sequence[float], least: float, contrast: int) -> bool:
-    edges = [middle + steps * WAVE_S for steps in (-3, -1, 1, 3)]
-    before, near, after = (_count(deaths, *span) for span in pairwise(edges))
-    return near >= max(least, contrast * before, contrast * after)
+def _within(deaths: Sequence[Death], start: float, end: float) -> Sequence[Death]:
+    return deaths[bisect_left(deaths, (start,)) : bisect_left(deaths, (end,))]
 
 
-def is_wave(
-    at: float, deaths: Sequence[float], lone: Sequence[float], workers: int, began_at: float, busy_at: float
-) -> bool:
-    """Whether the death at this time was in a wave.
+def _spread_s(deaths: Sequence[Death]) -> float:
+    return deaths[-1].heard_at - deaths[0].heard_at
 
-    `deaths` has the times of all, ascending, and `lone` of those in no wave. They go back to `began_at`. The
-    fleet has been running draws since `busy_at`.
 
-    >>> deaths = [60, 60.2, 60.4, 62.5, 62.6, 62.7]
-    >>> is_wave(60, deaths, [], 16, 0, busy_at=0), is_wave(60, deaths, [], 16, 0, busy_at=59)
-    (True, False)
+def _reach_s(burst: Sequence[Death]) -> float:
+    """How far from it in time a death could be, and still seem to belong to it."""
+    return max(sum(one.due_at - one.heard_at for one in burst) / len(burst), _spread_s(burst))
+
+
+def _runs(deaths: Sequence[Death]) -> list[list[Death]]:
+    """Parts them wherever there is sure to have been a pause."""
+    runs, until = list[list[Death]](), -math.inf
+    for death in deaths:
+        if death.heard_at >= until + JITTER_S:
+            runs.append([])
+        runs[-1].append(death)
+        until = max(until, death.due_at)
+    return runs
+
+
+def _is_sudden(run: Sequence[Death]) -> bool:
+    """Workers that beat in step and fell silent a beat apart did not die together."""
+    gap_s = max((after.heard_at - before.heard_at for before, after in pairwise(run)), default=0)
+    return _spread_s(run) < MAX_BEAT_S + JITTER_S and gap_s < MAX_BEAT_S - JITTER_S
+
+
+def _by_chance(size: int, others: int, share: float) -> float:
+    """At most how many bursts of this size are expected, if each takes this share of the deaths' time.
+
+    >>> round(_by_chance(3, 1, 0.05), 2)
+    0.03
     """
-    watched_s = max(at - WAVE_S - began_at, 2 * WAVE_S)
-    counts = {span_s: _count(lone, at - span_s, math.inf) for span_s in (RECENT_S, DEATHS_KEPT_S)}
-    expected = max(count * 2 * WAVE_S / min(span_s, watched_s) for span_s, count in counts.items())
-    least = max(WAVE_WORKERS, WAVE_SHARE * workers, 1 + expected + 4 * math.sqrt(expected))
-    is_calm = at - busy_at > CALM_S and counts[RECENT_S] < WAVE_WORKERS
-    if any(_stands_out(middle, deaths, least, CONTRAST) for middle in (at, at - MAX_BEAT_S)):
-        return True
-    bursts = _bursts(at, deaths)
-    is_brief = all(one[-1] - one[0] <= 2 * WAVE_S for one in bursts if one[0] <= at <= one[-1])
-    are_sudden = all(len(one) >= WAVE_WORKERS and one[-1] - one[0] <= MAX_BEAT_S for one in bursts)
-    if not (are_sudden or (is_calm and is_brief)):
-        return False
-    return any(_stands_out(middle, deaths, least, 0) for middle in (at, at - MAX_BEAT_S))
+    # The terms of the binomial tail fall by this ratio or faster.
+    if share >= 1 or (ratio := others / size * share / (1 - share)) >= 1:
+        return math.inf
+    ways = math.lgamma(size + others + 1) - math.lgamma(size) - math.lgamma(others + 1)
+    return math.exp(ways + (size - 1) * math.log(share) + others * math.log1p(-share)) / (1 - ratio)
+
+
+def _bursts(deaths: Sequence[Death]) -> Iterator[list[Death]]:
+    """Each sudden run, and in a longer one, each moment that has far more deaths than those beside it."""
+    left = [(run, True) for run in _runs(deaths)]
+    while left:
+        run, is_whole = left.pop()
+        if is_whole and _is_sudden(run):
+            yield run
+            continue
+        due = sorted(one.due_at for one in run)
+        _, at = max((place - bisect_right(due, one.heard_at), one.heard_at) for place, one in enumerate(run))
+        burst = [one for one in run if one.heard_at <= at < one.due_at - JITTER_S / 2]
+        reach_s = _reach_s(burst) + JITTER_S
+        beside = len(_within(deaths, burst[0].heard_at - reach_s, at + reach_s)) - len(burst)
+        if not beside or _by_chance(len(burst), beside, 1 / 3) <= CHANCE:
+            # A few of so many workers will have been silent for longer than usual.
+            yield (burst := [one for one in run if burst[0].heard_at - 2 * JITTER_S <= one.heard_at <= at])
+        taken = set(burst)
+        left += ((part, False) for part in _runs([one for one in run if one not in taken]))
+
+
+def _towers(burst: Sequence[Death], deaths: Sequence[Death]) -> bool:
+    """Whether it is too large for how much of the time near it has any death, even if they come in clumps."""
+    near = _within(deaths, burst[0].heard_at - RAGGED_S, burst[0].heard_at + RAGGED_S)
+    taken_s = sum(max(one.due_at for one in run) - run[0].heard_at for run in _runs(near))
+    return math.pow(min(taken_s / RAGGED_S, 1), len(burst) - 1) <= TOWERING_CHANCE
+
+
+def _is_rare(burst: Sequence[Death], alike: int, deaths: Sequence[Death], lone: Sequence[Death]) -> bool:
+    """Whether the `lone` deaths are few near it, and could hardly give so many bursts like it."""
+    at, reach_s = burst[0].heard_at, _reach_s(burst)
+    near, near_lone = (len(_within(own, at - NEAR_S, at + NEAR_S)) for own in (deaths, lone))
+    expected = _by_chance(len(burst), len(lone), reach_s / max(_spread_s(deaths), reach_s))
+    return not lone or (CONTRAST * near_lone < near and expected <= CHANCE * alike)
+
+
+def _waves(deaths: Sequence[Death]) -> Iterator[list[Death]]:
+    """The small bursts are judged first, since those that fail count against the larger ones."""
+    bursts = [
+        one for one in _bursts(deaths) if len(one) >= WAVE_WORKERS or (one[1:] and _spread_s(one) <= JITTER_S)
+    ]
+    in_bursts, alike = {one for burst in bursts for one in burst}, len(bursts)
+    lone = [one for one in deaths if one not in in_bursts]
+    for size, same in groupby(sorted(bursts, key=len), len):
+        known, are_enough = sorted(lone), max(size, alike) >= WAVE_WORKERS
+        for burst in (judged := list(same)):
+            if are_enough and (_is_rare(burst, alike, deaths, known) or _towers(burst, deaths)):
+                yield burst
+            else:
+                lone += burst
+        alike -= len(judged)
+
+
+def _in_zones(deaths: Sequence[Death], shares: Mapping[str, float]) -> Iterator[list[Death]]:
+    """The waves of a single zone, if chance would have spread the deaths of that moment over more."""
+    by_zone = defaultdict[str, list[Death]](list)
+    for death in deaths:
+        by_zone[death.zone].append(death)
+    for zone in by_zone.keys() & shares.keys():
+        for wave in _waves(by_zone[zone]):
+            others = len(_within(deaths, wave[0].heard_at, wave[-1].heard_at + JITTER_S)) - len(wave)
+            if len(wave) >= WAVE_WORKERS and _by_chance(len(wave), others, shares[zone]) <= TOWERING_CHANCE:
+                yield wave
+
+
+def _dated(deaths: Sequence[Death]) -> Iterator[Death]:
+    """An idle worker is seldom heard, so it takes the times of a busy one that may have died with it."""
+    busy, idle = ([one for one in deaths if one.was_idle == kind] for kind in (False, True))
+    for death in idle:
+        if near := _within(busy, death.heard_at - MAX_BEAT_S, death.heard_at + MAX_POLL_S + JITTER_S):
+            yield near[len(near) // 2]._replace(zone=death.zone)
+    yield from busy
+
+
+def _by_machine(deaths: Sequence[Death], hosts: Set[str]) -> dict[Death, Death]:
+    """For each death, the first that its host had at that time, or else itself."""
+    firsts, latest = dict[Death, Death](), dict[str, Death]()
+    for death in deaths:
+        first = latest.get(death.zone, death) if death.zone in hosts else death
+        firsts[death] = latest[death.zone] = first if death.heard_at < first.heard_at + RAGGED_S else death
+    return firsts
+
+
+def in_waves(
+    deaths: Sequence[Death], proven_since: float, hosts: Set[str], shares: Mapping[str, float]
+) -> set[float]:
+    """When each worker that went in a wave was last heard.
+
+    The deaths are in order. `hosts` are the zones that are single machines, and `shares` has each declared
+    zone's share of the workers.
+
+    >>> deaths = [Death.after(at, 0.5, "a") for at in (60, 61.2, 62.4)]
+    >>> [len(in_waves(deaths, *facts, {})) for facts in [(30, set()), (math.inf, set()), (30, {"a"})]]
+    [3, 0, 0]
+    """
+    firsts = _by_machine(deaths := sorted(_dated(deaths)), hosts)
+    of_hosts = {first for first in firsts.values() if first.zone in hosts}
+    machines = sorted([*of_hosts, *(one for one in deaths if one.zone not in hosts)])
+    found = {one.heard_at for wave in (*_waves(machines), *_in_zones(machines, shares)) for one in wave}
+    ragged = [Death(one.heard_at, one.heard_at + RAGGED_S) for one in machines if one.heard_at not in found]
+    for wave in _waves(ragged):
+        if len(wave) >= WAVE_WORKERS and wave[0].heard_at > proven_since:
+            found.update(one.heard_at for one in wave)
+    return {death.heard_at for death, first in firsts.items() if first.heard_at in found}
