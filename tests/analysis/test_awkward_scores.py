@@ -1,6 +1,7 @@
 """Tests and intervals on ties, small groups, unequal rollouts and lost draws."""
 
 import math
+from itertools import combinations
 
 import numpy as np
 import pytest
@@ -8,8 +9,9 @@ from msgspec.structs import replace
 from scipy import stats
 
 from benchmarks.compare import final_job, job_of
-from benchmarks.sweeps import evaluation
+from benchmarks.sweeps import evaluation, folded
 from clippool import LostDraw, compare_figures, figures, plan, rank, read_files, regressed
+from clippool.analysis import deals
 from clippool.analysis.evaluation import Evaluation, Singles
 from clippool.model.stop import Goal
 from tests.commands import as_csv, as_json
@@ -51,6 +53,23 @@ def test_passes_in_percent_are_no_surer_than_fishers_test_with_fewer_rollouts():
         exact = stats.fisher_exact([[0, 4], [passes, 20 - passes]], "less").pvalue
         assert task.p >= exact * (1 - 1e-9)
     assert found.tasks[0].p == pytest.approx(1 / math.comb(24, 4))
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_the_permutation_test_counts_every_deal(seed):
+    rng = np.random.default_rng(seed)
+    before, after = (rng.normal(mean, 1, rng.integers(2, 9)).round(seed % 3) for mean in (1, 0))
+    sums = [sum(one) for one in combinations([*before, *after], len(after))]
+    exact = np.mean(np.array(sums) <= after.sum() + 1e-9)
+    assert deals.p_of_fall(before.tolist(), after.tolist()) == pytest.approx(exact)
+
+
+def test_three_rollouts_below_all_of_twenty_five_are_as_sure_as_their_one_deal():
+    rng = np.random.default_rng(0)
+    a, b = rng.uniform(0.2, 1, (100, 25)), rng.uniform(0.2, 1, (100, 3))
+    b[:3] = 0
+    found = regressed(own("a", a), own("b", b))
+    assert found.to_rerun == [0, 1, 2] and found.tasks[2].p == pytest.approx(1 / math.comb(28, 3))
 
 
 def test_a_fall_to_partial_credit_is_listed_among_passes():
@@ -114,3 +133,12 @@ def test_a_ratio_of_rare_passes_allows_for_an_unseen_task(tmp_path):
     (tmp_path / "a.csv").write_text(as_csv("task_id,pass,cost", rows))
     found = figures(read_files(tmp_path / "a.csv", metrics=["pass", "cost"]), "pass", "pass/cost")
     assert found["pass/cost"].interval[1] >= 0.95 * found["pass"].interval[1] / 2
+
+
+def test_a_tag_that_a_cut_helper_mostly_ran_holds_its_mean_with_and_without_that_worker():
+    rng, shards = np.random.default_rng(0), np.arange(2000)
+    workers = np.where((shards[:, None] < 100) & (np.arange(10) >= 2), 20, shards[:, None] % 20)
+    passed = 1.0 * (rng.random(workers.shape) < np.where(workers == 20, 0.6, 0.8))
+    job = folded(passed, passed, workers, passed < 0, shards)
+    low, high = figures(job, tags={"some": shards[:100]})["mean"].by_tag["some"].interval
+    assert low < passed[:100].mean() < passed[:100, :2].mean() < high

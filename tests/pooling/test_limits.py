@@ -7,6 +7,7 @@ from itertools import product
 import numpy as np
 import pytest
 
+from benchmarks.shared_shards import Fleet, SharedJob
 from clippool import pool
 from clippool.model.stop import Goal
 from tests.pooling.worlds import Run, compare, holds
@@ -53,6 +54,12 @@ def test_plausible_zeros_from_workers_that_ran_one_shard_each(rng):
     rates = rng.beta(0.5, 0.5, 2000)
     run = Run.of_passes(rng, rates, 20, IDS).sending(IDS < 60, x=0.0, precision=np.inf)
     assert holds(run.pool().interval_these_tasks, rates.mean())
+
+
+@limit("sandboxes that fail a tenth of the passes look like a model that passes a tenth less often")
+def test_a_tenth_of_sandboxes_with_their_own_names_scoring_zero(rng):
+    job = SharedJob.on(Fleet("sandboxes", "zeros", shards=500), rng)
+    assert holds(job.pool().interval, job.first.mean())
 
 
 @limit("a vast honest score looks like a lie")

@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from msgspec import UNSET
 
 from clippool import pool
 from clippool.model.provenance import LostDraw, Provenance, pack_ran_by, pack_seconds
@@ -10,16 +11,17 @@ from tests.pooling.worlds import holds
 pytestmark = pytest.mark.filterwarnings("error", "ignore::ResourceWarning")
 
 
-def pooled(scores, names, owners=None, seconds=None, lost=None, cause="preempted", **settings):
+def pooled(scores, names, owners=None, seconds=None, lost=None, cause="preempted", losers=None, **settings):
     """Each array is by shard and rollout. `lost` has the age of a rollout's lost draw, or 0."""
     owners, provenance = (names[:, 0] if owners is None else owners).tolist(), []
     for at, (owner, ran) in enumerate(zip(owners, names.tolist(), strict=True)):
         workers, ages = list(dict.fromkeys([owner, *ran])), () if lost is None else lost[at]
+        by = [UNSET] * len(ages) if losers is None else [(name, "") for name in losers[at].tolist()]
         provenance.append(
             Provenance(
                 owner,
                 tuple(workers[1:]),
-                lost=tuple(LostDraw(one, cause, float(age)) for one, age in enumerate(ages) if age),
+                lost=tuple(LostDraw(one, cause, float(age), by[one]) for one, age in enumerate(ages) if age),
                 seconds=b"" if seconds is None else pack_seconds(seconds[at]),
                 scores=scores[at].tobytes(),
                 ran_by=pack_ran_by(map(workers.index, ran)),
@@ -31,7 +33,7 @@ def pooled(scores, names, owners=None, seconds=None, lost=None, cause="preempted
     return pool(np.nanmean(scores, axis=1), precision, n, workers=owners, provenance=provenance, **settings)
 
 
-def wave(seed, killed=6, rate=0.5, rollouts=10, by_shard=True, broken="", **more):
+def wave(seed, killed=6, rate=0.5, rollouts=10, by_shard=True, broken="", names_losers=False, **more):
     """Six workers start 1,000 rollouts. Some go when only the passes have ended, and new ones take over."""
     rng, shape = np.random.default_rng(seed), (1000 // rollouts, rollouts)
     first, again = 1.0 * (rng.random((2, *shape)) < rate)
@@ -40,6 +42,7 @@ def wave(seed, killed=6, rate=0.5, rollouts=10, by_shard=True, broken="", **more
     names = np.where(is_lost, np.char.add("new", rng.integers(killed, size=shape).astype(str)), old)
     scores = np.where(is_lost, again, first)
     seconds = np.where(scores, 1, 20) * rng.uniform(0.7, 1.3, shape)
+    more["losers"] = old if names_losers else None
     return pooled(scores * (names != broken), names, old[:, 0], seconds, 6 * is_lost, **more), first.mean()
 
 
@@ -65,6 +68,31 @@ def test_workers_whose_long_draws_crashed_are_not_cut_with_their_unknown_draws()
 def test_a_broken_worker_is_still_cut_after_a_wave():
     result, truth = wave(0, killed=3, broken="old5")
     assert result.suspect_workers == ["old5"] and holds(result.interval, truth)
+
+
+@pytest.mark.parametrize(
+    ("broken", "by_shard", "names_losers"),
+    [("old0", True, False), ("old0", True, True), ("old0", False, True), ("new0", True, False)],
+)
+def test_cutting_a_broken_worker_in_a_wave_leaves_no_bias(broken, by_shard, names_losers):
+    runs = [wave(seed, by_shard=by_shard, broken=broken, names_losers=names_losers) for seed in range(8)]
+    assert all(holds(result.interval, truth) for result, truth in runs)
+    runs = [one for one in runs if one[0].suspect_workers == [broken]]
+    assert len(runs) >= 7 and abs(np.mean([result.estimate - truth for result, truth in runs])) < 0.01
+
+
+@pytest.mark.parametrize("killed", [3, 6])
+def test_the_interval_allows_that_a_cut_worker_lost_the_draws_that_name_no_worker(killed):
+    runs = [wave(seed, killed, by_shard=False, broken="old0") for seed in range(8)]
+    assert all(holds(result.interval, truth) for result, truth in runs)
+
+
+@pytest.mark.parametrize(
+    ("seed", "rate", "rollouts", "by_shard"),
+    [(25, 0.7, 4, True), (35, 0.7, 4, True), (16, 0.5, 10, False), (48, 0.2, 10, False)],
+)
+def test_the_only_worker_that_a_wave_took_is_not_named(seed, rate, rollouts, by_shard):
+    assert not wave(seed, 1, rate, rollouts, by_shard)[0].suspect_workers
 
 
 def test_the_reading_that_believes_a_cut_worker_is_corrected_for_age():
@@ -93,6 +121,11 @@ def overtaken(seed, shards=60):
 def test_the_interval_holds_the_mean_without_a_named_workers_rollouts(shards):
     named = [one for seed in range(30) if (one := overtaken(seed, shards))[0].suspect_workers == ["bad"]]
     assert named and all(holds(result.interval, sound) for result, sound in named)
+
+
+def test_a_broken_worker_of_three_is_cut_though_the_other_two_differ_by_chance():
+    runs = [overtaken(seed, 100) for seed in range(30)]
+    assert all(result.estimate == pytest.approx(sound, abs=0.06) for result, sound in runs)
 
 
 def test_a_doubt_about_a_worker_that_took_no_part_changes_nothing():

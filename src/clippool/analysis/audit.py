@@ -58,6 +58,7 @@ _RELEASES: dict[int | None, str] = {
     9: "clippool 0.10",
     10: "clippool 0.11",
     11: "clippool 0.12",
+    12: "clippool 0.13",
 }
 
 

@@ -2,7 +2,7 @@
 
 With no range, a score is absurd if |y| > 100,000 u. The unit u is the least power of 16 that is at least 1,
 and at least the median report's size. A shared report's size is that of its median score other than 0, and
-any other report's is that of its mean.
+any other report's is that of its mean. Scores in a wrong unit leave with them (`wrong_unit.py`).
 """
 
 import math
@@ -14,7 +14,8 @@ from clippool.pooling.draws import Draws
 from clippool.pooling.proof import ABSURD
 from clippool.pooling.reports import WITNESSES, Floats, Mask, count, most
 from clippool.pooling.rollouts import Runners
-from clippool.pooling.survey import SIDES, largest, ordered
+from clippool.pooling.survey import LENIENT, SIDES, largest, ordered
+from clippool.pooling.wrong_unit import has_few_each, in_wrong_unit
 
 
 class Screened(NamedTuple):
@@ -31,7 +32,8 @@ def screened(draws: Draws, runners: Runners, metric: int, values: Floats) -> Scr
     (x, precision, n), report = values, draws.slot_report
     scores, is_scored = draws.slot_scores(metric, x, n, None)
     size = np.abs(scores) * (is_scored & runners.is_shared[report])
-    if most(size) <= ABSURD:
+    may_be_in_unit = has_few_each(draws, runners, LENIENT) and count(size)
+    if most(size) <= ABSURD and not may_be_in_unit:
         return None
     at = size.nonzero()[0]
     ascending, counts = (
@@ -39,6 +41,9 @@ def screened(draws: Draws, runners: Runners, metric: int, values: Floats) -> Scr
         np.bincount(report[at], minlength=len(x)),
     )
     usual = np.where(counts > 0, ascending[counts.cumsum() - counts // 2 - 1], np.abs(x) * (n > 0))
+    in_unit = in_wrong_unit(draws, runners, size, ascending, counts)
+    if most(size) <= ABSURD and not any(map(count, in_unit)):
+        return None
     middle, usual = count(usual > 0) // 2 + 1, ordered(usual[usual > 0])
     # Three reports must show a size, where the metric has so many. Fewer are all the evidence that there is.
     ranks = (max(middle, WITNESSES * (count(n > 0) - side >= WITNESSES)) - side for side in SIDES)
@@ -51,6 +56,7 @@ def screened(draws: Draws, runners: Runners, metric: int, values: Floats) -> Scr
     is_common = count(is_ordinary) + int(made[~runners.is_named].sum()) >= WITNESSES
     accused = (made > 0) & ~(is_ordinary & is_common)
 
+    is_absurd, surely, possibly = map(np.logical_or, (is_absurd, surely, possibly), in_unit)
     is_kept, is_thinned = is_scored & ~is_absurd, draws.sum(is_absurd) > 0
     left, is_unproved = draws.sum(is_kept), is_absurd & ~accused[runners.of_slot]
     mean = draws.sum(scores * is_kept) / np.maximum(left, 1)

@@ -55,21 +55,29 @@ class Ages:
     @cached_property
     def clocks(self) -> Clocks | None:
         """None if there is nothing to correct."""
-        if not (self.stand_ins.has_preempted and len(at := self.stand_ins.timed.report)):
+        if not (self.stand_ins.has_cut_short and len(at := self.stand_ins.timed.report)):
             return None
         nobody = np.zeros(len(at), bool)
         return clocks_of(self.stand_ins) if self._tests_workers else Clocks(nobody, nobody, at[:0])
 
     def _tasks(self, left_out: Mask) -> list[Tasks]:
         """For E, for any other E or U that a neighbour may have, and for U if that differs."""
-        if self._shared:
-            left_out = left_out | np.append(self._shared.is_cut, False)[self.stand_ins.timed.slot]
-        timed, n = self.stand_ins.timed, np.maximum(self._reports.n, FEW_ROLLOUTS)
-        has_both = count(timed.was_preempted & (timed.slot < 0)) > 0
+        stand_ins, shared = self.stand_ins, self._shared
+        if shared and count(shared.cut_runners):
+            before, stand_ins = (
+                stand_ins.timed,
+                stand_ins.after_cut(shared.is_cut, shared.loses_age, shared.shift),
+            )
+            slot, report, is_whole = before.slot[left_out], before.report[left_out], stand_ins.timed.slot < 0
+            left_out = np.where(
+                is_whole, np.isin(stand_ins.timed.report, report), np.isin(stand_ins.timed.slot, slot)
+            )
+        timed, n = stand_ins.timed, np.maximum(self._reports.n, FEW_ROLLOUTS)
+        has_both = count(timed.was_cut_short & (timed.slot < 0)) > 0
         reports = total(self.stand_ins.is_kind[BY_ROLLOUT] * np.square(FEW_ROLLOUTS / n))
         sizes = list(dict.fromkeys(reports + side >= MANY_REPORTS for side in SIDES))
         uneven = [(False, is_large) for is_large in sizes[::-1]] * (has_both or any(sizes))
-        return [Tasks(self.stand_ins, left_out, *way) for way in [(True, own) for own in sizes] + uneven]
+        return [Tasks(stand_ins, left_out, *way) for way in [(True, own) for own in sizes] + uneven]
 
     @cached_property
     def _own_tasks(self) -> list[Tasks] | None:
@@ -92,7 +100,7 @@ class Ages:
             timed, is_false = self.stand_ins.timed, self._are_all(clocks.is_false)
             lost = (
                 weights
-                * self._sum(timed.report, timed.was_preempted)
+                * self._sum(timed.report, timed.was_cut_short)
                 / np.maximum(self._sum(timed.report, None), 1)
             )
             shares = [
@@ -141,7 +149,7 @@ class Ages:
         cost = size * fixed.of_report
         if shared:  # a report that loses only some of its rollouts is like a new one
             left = np.maximum(self._reports.n - unsure - shared.most_cut, 1)
-            moved = np.minimum(self._sum(timed.report[timed.is_censored], None) / left, 1.0)
+            moved = np.minimum(self._sum(timed.report[timed.was_cut_short], None) / left, 1.0)
             as_heir = groups.each((fixed.of_new - fixed.reach) * judge.survey.max_size)
             cost = cost + (size * moved * fixed.reach + as_heir) * (
                 shared.is_shared & self.stand_ins.is_kind[BY_ROLLOUT]

@@ -93,8 +93,16 @@ def clip_bound(judges: list[Judge], limits: Limits, fit: Fit, is_whole: bool) ->
     low, high = ends or (-MAX_ESTIMATE, MAX_ESTIMATE)
     bound = max(high - estimate, estimate - low)
     if is_limited:
-        bound = min(bound, max(_move(judge, limits, fit) for judge in judges))
+        bound = min(bound, max(_move(judge, limits, fit) for judge in judges) + _clipping(fit))
     return float(bound * (1 + 1e-9) + 1e-12 * abs(estimate) + 1e-140)  # for rounding
+
+
+def _clipping(fit: Fit) -> float:
+    """One report may decide whether the scores are evidently passes, whose range holds all the others."""
+    if not fit.correction or (reports := fit.judge.reports).value_range:
+        return 0.0
+    low, high = np.partition(reports.x, [1, -2])[[1, -2]]
+    return float(max(low - fit.unclipped, fit.unclipped - high, 0.0))
 
 
 def unsteady(judges: list[Judge], limits: Limits) -> tuple[Mask, Mask]:

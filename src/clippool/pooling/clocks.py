@@ -49,12 +49,12 @@ def clocks_of(stand_ins: StandIns) -> Clocks:
     def of_runner(values: Floats) -> Floats:
         return np.bincount(of_part, values, runners.count) * runners.is_named
 
-    size, hit = in_parts(None), in_parts(timed.was_preempted)
+    size, hit = in_parts(None), in_parts(timed.was_cut_short)
     sent, size = of_runner(size > 0), np.maximum(size, 1)
     is_long, is_short, may_be_far = _far_lengths(stand_ins)
     long, short, at_most = (of_runner(in_parts(own) / size) for own in (is_long, is_short, may_be_far))
     is_usual, own_rate = ~(is_long | is_short), of_runner(hit / size) / np.maximum(sent, 1)
-    rate = count(timed.was_preempted & is_usual) / max(count(is_usual), 1)
+    rate = count(timed.was_cut_short & is_usual) / max(count(is_usual), 1)
     is_false = (long + short >= np.maximum(FAR_SHARE * sent, WITNESSES)) & np.where(
         long >= short, own_rate < min(MORE_OFTEN * rate, FAR_SHARE), MORE_OFTEN * own_rate > rate
     )
@@ -66,7 +66,7 @@ def clocks_of(stand_ins: StandIns) -> Clocks:
     limit = np.maximum(limit, DEVIATIONS * DEVIATIONS)
     # A worker that joined late may have run nothing but the stand-ins of stragglers.
     are_many = (censored > limit) & (2 * ran * count(ran) >= total(ran))
-    if count(are_many) and (others := count(timed.was_preempted & ~are_many[runner])) >= MIN_GROUP:
+    if count(are_many) and (others := count(timed.was_cut_short & ~are_many[runner])) >= MIN_GROUP:
         # After a wave that took only the longest draws, most stand-ins are censored, whoever runs them.
         excess = censored - ran * count(timed.is_censored & ~are_many[runner]) / others
         are_many &= 2 * excess > DEVIATIONS * np.sqrt(ran + ran * ran / others)

@@ -372,7 +372,7 @@ def _by_group(interval: Interval, plan: Plan, low: Any, high: Any) -> dict[str, 
     shares = rollouts / total(rollouts)
     means = np.clip(fit.means, -groups.max(-reports.x), groups.max(reports.x))
     if fit.correction:
-        means = np.clip(means + fit.correction.of_group, *reports.value_range or (-np.inf, np.inf))
+        means = np.clip(means + fit.correction.of_group, *reports.evident_range or (-np.inf, np.inf))
     scored = np.round(groups.sum(reports.n / (reports.n + reports.unscored)) / groups.planned, 12)
     stderr, low, high, unknown = map(groups.of_groups, (primary.stderr, low, high, primary.unknown))
     table = np.zeros((8, len(shares)))

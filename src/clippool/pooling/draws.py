@@ -40,17 +40,29 @@ class Lost(NamedTuple):
     age_s: Floats  # of the oldest draw that it lost
     first_age_s: Floats
     was_preempted: Mask  # no loss that has a say had a cause of its own
+    was_cut_short: Mask  # each such loss was that, or a crash at a known age
 
 
-def _losses(owner: Ints, age_s: Floats, is_censored: Mask) -> Lost:
-    """Sums up the lost draws of each owner, which are in the order of their starts.
+class LostDraws(NamedTuple):
+    """Single lost draws, in the order of their starts."""
 
-    A stand-in that ended before the first draw's age has no say, however it ended.
-    """
-    owners, first, place = np.unique(owner, return_index=True, return_inverse=True)
-    np.maximum.at(oldest := np.zeros(len(owners)), place, age_s)
-    has_failed = ~is_censored & ((age_s == 0) | (age_s >= age_s[first][place]))
-    return Lost(owners, oldest, age_s[first], np.bincount(place, has_failed, len(owners)) == 0)
+    owner: Ints  # a slot or a report
+    age_s: Floats
+    is_censored: Mask
+    is_cut_short: Mask
+    place: Ints  # in `Draws.listed`
+
+    def only(self, chosen: Mask) -> "LostDraws":
+        return LostDraws._make(column[chosen] for column in self)
+
+    def summed(self) -> Lost:
+        """A stand-in that ended before the first draw's age has no say, however it ended."""
+        owners, first, place = np.unique(self.owner, return_index=True, return_inverse=True)
+        np.maximum.at(oldest := np.zeros(len(owners)), place, age_s := self.age_s)
+        has_say = (age_s == 0) | (age_s >= age_s[first][place])
+        kinds = self.is_censored, self.is_cut_short
+        are_all = (np.bincount(place, has_say & ~own, len(owners)) == 0 for own in kinds)
+        return Lost(owners, oldest, age_s[first], *are_all)
 
 
 class Draws:
@@ -73,10 +85,12 @@ class Draws:
         self.unlisted = np.zeros(len(n))  # the stand-ins that are in no known slot
         self.lost_at_s = np.full(len(n), np.nan)  # the oldest loss, where every rollout has a stand-in
         self.first_lost_at_s = np.zeros(len(n))
-        self.was_preempted = np.zeros(len(n), bool)  # and whether all were preempted, as in `Lost`
-        self.lost = Lost(_NO_PLACES, np.zeros(0), np.zeros(0), np.zeros(0, bool))
-        if listed := [draw for one in self._told if one.lost for draw in one.lost]:
-            self._read_losses(listed, np.minimum(n, MAX_N), unscored)
+        self.was_preempted, self.was_cut_short = np.zeros((2, len(n)), bool)  # of all of those, as in `Lost`
+        self.in_slots = LostDraws(_NO_PLACES, np.zeros(0), np.zeros(0, bool), np.zeros(0, bool), _NO_PLACES)
+        self.listed = [draw for one in self._told if one.lost for draw in one.lost]
+        if self.listed:
+            self._read_losses(self.listed, np.minimum(n, MAX_N), unscored)
+        self.lost = self.in_slots.summed()
 
     def lengths(self, field: str) -> Ints:
         """Of that field in each report's provenance, or 0 if it has none."""
@@ -90,9 +104,11 @@ class Draws:
         age_s = np.fmax([one.age_s for one in listed], 0.0).clip(max=MAX_S)
         cause = np.array([_CAUSES[one.cause] for one in listed])
         is_censored = _IS_CENSORING[cause] & (age_s > 0)  # an age of 0 was not given
+        is_cut_short = is_censored | ((cause == _CAUSES["crashed"]) & (age_s > 0))
         is_every, slot = rollout == EVERY_ROLLOUT, (self.slots.cumsum() - self.slots)[report] + rollout
         in_slot, start = ~is_every & (rollout < self.slots[report]), report.searchsorted(report)
-        self.lost = _losses(slot[in_slot], age_s[in_slot], is_censored[in_slot])
+        each = LostDraws(slot, age_s, is_censored, is_cut_short, np.arange(len(slot)))
+        self.in_slots = each.only(in_slot)
 
         def earlier(among: Mask) -> Ints:
             """For each lost draw, how many of these its report lists before it."""
@@ -115,10 +131,12 @@ class Draws:
         self.unlisted = np.maximum(n * by_report(for_rest), by_report(for_one & ~in_slot))
         of_whole = (for_one | for_rest) & (self.stand_ins == n)[report]
         is_whole = by_report(of_whole)[report] > 0
-        whole = _losses(report[is_whole], age_s[is_whole], is_censored[is_whole])
+        whole = each._replace(owner=report).only(is_whole).summed()
         self.lost_at_s[whole.slot], self.was_preempted[whole.slot] = whole.age_s, whole.was_preempted
         self.first_lost_at_s[whole.slot] = whole.first_age_s
+        self.was_cut_short[whole.slot] = whole.was_cut_short
         self.was_preempted &= by_report(of_whole & ~is_censored) == 0
+        self.was_cut_short &= by_report(of_whole & ~is_cut_short) == 0
 
     @cached_property
     def slot_report(self) -> Ints:

@@ -66,8 +66,8 @@ class Interval:
         self.neighbours: tuple[list[Judge], Limits] | None = None  # if more than the range bounds a report
         self.blanks: Blanks | None = None
         self.clock_shift: Floats = 0.0 * self.groups.counts  # by group, if all lengths and losses are true
-        # By group: how far down and up the readings of single rollouts move the scores.
-        self.disputed: tuple[Floats, Floats] = self.clock_shift, self.clock_shift
+        # By report: how far down and up the readings of single rollouts move the scores.
+        self.disputed: tuple[Floats, Floats] = 0.0, 0.0
         self.has_fixed_tasks = False  # so that rollouts are the sample, and not shards
 
     def _begin(self) -> Reading | Errors:
@@ -138,7 +138,12 @@ class Interval:
             return
         self.hold_reading(cause, reading := self.read(kept, fit.full, shift=shift))
         self.other_kept.append(kept)
-        self.dispute(-(moved := groups.sum(reading.parts * shift)), moved)
+        # The room goes to the reports that move that way, since a tag may have just those.
+        moved, shift = groups.sum(reading.parts * shift), shift + 0 * kept
+        ways = (np.maximum(-shift, 0.0), -moved), (np.maximum(shift, 0.0), moved)
+        self.dispute(
+            *(own * groups.each(net / (groups.sum(reading.parts * own) + TINY)) for own, net in ways)
+        )
         if cause != "workers_doubted":
             self.undecided |= is_moved
             mean, here = groups.of_job(reading.mean), groups.of_job(self.primary.mean)

@@ -35,6 +35,9 @@ MAX_OUTLASTING = 2.0  # times its age: the longest that a rollout with no heir i
 MAX_BEYOND = 2.0  # times the span of the values seen: how far past them a trend is followed
 ROUNDING = 1e-12
 
+Range = tuple[Floats, Floats]
+ANY = -np.inf, np.inf
+
 
 def length_keys(part: Ints | int, seconds: Floats) -> Ints:
     """Integers that sort by `part` and then by length. The lowest bit is free."""
@@ -242,8 +245,11 @@ class Flow:
             by_new + np.bincount(far.part, in_stratum, strata) + by_new_growth,
         )
 
-    def passed(self, values: Floats, limits: tuple[Floats, Floats], if_alone: Floats) -> Passed:
-        """With these values. A guess lies within `limits`, and is `if_alone` if its stratum shows none."""
+    def passed(self, values: Floats, limits: Range, if_alone: Floats, possible: Range = ANY) -> Passed:
+        """With these values, which stay within `limits`.
+
+        A guess is also one of the `possible` values, and is `if_alone` if its stratum shows none.
+        """
         sample, claim, left_over = self._sample._replace(value=values), self._claim, self._left_over
         guess, at, levels = if_alone * (left_over > 0), self._heirs.at, self._heirs.levels
         for stratum in np.unique(sample.stratum[left_over > 0]).tolist():
@@ -252,7 +258,7 @@ class Flow:
             if count(is_own & (claim > 0) & ~sample.is_censored):
                 guess[lost] = _guesses(sample, is_own & (claim > 0), sample.seconds[lost])
         guess, value, figures = (
-            np.clip(guess, *limits),
+            np.clip(np.clip(guess, *possible), *limits),
             values * ~sample.is_censored,
             self._figures.copy(),
         )

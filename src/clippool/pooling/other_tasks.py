@@ -7,11 +7,13 @@ import numpy as np
 
 from clippool.pooling.correction import Sensitivity, Unknown
 from clippool.pooling.kaplan_meier import (
+    ANY,
     LAST_SURVIVORS,
     Flow,
     Heirs,
     Longest,
     Passed,
+    Range,
     in_order,
 )
 from clippool.pooling.own_task import Tasks
@@ -103,7 +105,11 @@ class Found:
         self.flow: Flow = flow or Flow(sample, tasks.heirs, 2 * len(groups.present))
         # With no other task to go by, a draw gets its stand-in's score, or its own task's other scores.
         if_alone = np.where(is_whole, sample.value, self._others * bool(flow))
-        self._passed: Passed = self.flow.passed(sample.value, (low[own], high[own]), if_alone)
+        possible: Range = ANY
+        if not ends and (passes := reports.evident_range):
+            base = survey.centre + np.where(is_whole | bool(flow), 0.0, self._others)
+            possible = passes[0] - base, passes[1] - base
+        self._passed: Passed = self.flow.passed(sample.value, (low[own], high[own]), if_alone, possible)
         reach = np.maximum(-low, high) * self._moved
         shift = np.clip(self._shift, -reach, reach)
         self._filled = self._of_report(is_censored * sample.weight * self._passed.value)
@@ -125,16 +131,20 @@ class Found:
         failed, censored = timed.has_failed.nonzero()[0], timed.is_censored.nonzero()[0]
         within = self._sum(timed.report[failed], tasks.gain[failed] - 1) / tasks.n
         replaced = self._sum(timed.report[censored], tasks.residual[censored]) / tasks.n
-        filled_with = mean + (tasks.shift + self._filled + replaced) / np.maximum(self._moved, 1 / tasks.n)
-        allowed = MAX_INHERITED * self._unit * tasks.gain[tasks.last] * ~timed.has_failed[tasks.last]
-        excess = (
-            np.maximum(passed.inherited - allowed - passed.left_over, 0.0) * ~timed.is_censored[tasks.last]
+        filled_with = mean + (self.change + replaced) / np.maximum(self._moved, 1 / tasks.n)
+        crashed = failed[timed.is_censored[failed]]  # each is unknown already, but as if it kept its stand-in
+        own = timed.report[crashed]
+        refilled = self._sum(own, (filled_with - mean)[own] - tasks.residual[crashed]) / tasks.n
+        excess = np.where(
+            timed.has_failed[tasks.last],
+            passed.inherited - passed.left_over,
+            np.maximum(passed.inherited - MAX_INHERITED * self._unit * tasks.gain[tasks.last], 0.0)
+            * ~timed.is_censored[tasks.last],
         )
         base = mean[tasks.report] + tasks.residual[tasks.last] - sample.value
         listed = within + self._of_report(excess + passed.left_over)
-        assumed = within * filled_with + self._of_report(
-            excess * (base + passed.value) + passed.left_over * (base + passed.guess)
-        )
+        crossing = excess * (base + passed.value) + passed.left_over * (base + passed.guess)
+        assumed = within * filled_with + refilled + self._of_report(crossing)
         return Unknown(listed * tasks.is_used, assumed * tasks.is_used)
 
     @cached_property

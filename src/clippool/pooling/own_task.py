@@ -25,7 +25,7 @@ class Tasks:
         self.is_used = by_report(timed.report[timed.has_score & ~left_out], None) >= 2 - is_whole
         if count(left_out):
             timed = timed.only(~(left_out & self.is_used[timed.report]))
-        is_hit = timed.was_preempted & (timed.slot < 0)
+        is_hit = timed.was_cut_short & (timed.slot < 0)
         first_s = stand_ins.rollouts.draws.first_lost_at_s[stand_ins.rollouts.reports.rows].astype(np.float32)
         if is_even and count(is_hit):
             timed = timed._replace(
@@ -58,7 +58,7 @@ class Tasks:
         self.favour: Floats = 1.0
         if not is_even:  # a stand-in is an heir only from the age at which it was known to be one
             has_favour = (timed.slot[last] < 0) | is_large
-            is_heir = timed.was_preempted[last] & has_favour
+            is_heir = timed.was_cut_short[last] & has_favour
             hit_at = np.where(is_hit[last], first_s[own], stand_ins.lost_at_s(timed.slot[last])[0])
             self.favour = np.where(has_favour & ~is_heir, OTHERS_CLAIM, 1.0)
             self.alone_from = np.maximum(self.alone_from, np.nextafter(hit_at, np.float32(0)) * is_heir)

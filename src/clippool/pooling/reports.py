@@ -1,7 +1,7 @@
 """One metric's reports, with sums over each group and each worker."""
 
 import math
-from functools import lru_cache, reduce
+from functools import cached_property, lru_cache, reduce
 from types import SimpleNamespace
 from typing import Any
 
@@ -21,7 +21,7 @@ Mask = NDArray[np.bool_]
 Range = tuple[float, float]
 
 # Raise it with any change that alters the bits of a result or a look: `clippool verify` recomputes them.
-ESTIMATOR_VERSION = 12
+ESTIMATOR_VERSION = 13
 
 WITNESSES = 3  # something unusual is believed once this many workers show it
 MAX_N = 2.0**40
@@ -176,6 +176,11 @@ class Reports:
             is_whole = np.abs(passes - np.rint(passes)) <= 0.01 * np.minimum(passes, 1)
             self.pass_rates[top] = (self.x >= 0) & (self.x <= top) & is_whole
         return self.pass_rates[top]
+
+    @cached_property
+    def evident_range(self) -> Range | None:
+        """Outside it, no correction may carry a mean."""
+        return self.value_range or self.range_of_passes(np.ones(self.count, bool))
 
     def range_of_passes(self, among: Mask) -> Range | None:
         """0 to 1, or 0 to 100, if all of these reports are pass rates on that scale."""

@@ -7,7 +7,7 @@ sum(v).
 import numpy as np
 
 from clippool.pooling.interval import Interval
-from clippool.pooling.reports import WITNESSES, Mask, count
+from clippool.pooling.reports import TINY, WITNESSES, Mask, count, total
 from clippool.pooling.shared_shards import SharedShards
 from clippool.pooling.survey import ordered
 
@@ -27,6 +27,7 @@ def add_rollout_readings(interval: Interval) -> None:
         if fit.ages and fit.ages.clocks:  # its stand-ins come back with the draws that they stand for
             shift = fit.ages.if_none_is_cut(fit.judge, kept) - fit.influence
         interval.consider_rollouts("workers_cut", shift, kept)
+    _if_cut_workers_lost_draws(interval, shared)
     _if_suspects_are_broken(interval, shared)
     if bias := shared.faint_bias():
         own = interval.primary
@@ -45,6 +46,23 @@ def if_named_are_broken(interval: Interval, is_named: Mask) -> None:
     if count(shift) or count(is_emptied & (fit.kept > 0)):
         is_out = np.where(shared.is_shared, is_emptied, is_named[shared.owner])
         interval.consider_rollouts("workers_counted", shift, fit.kept * ~is_out)
+
+
+def _if_cut_workers_lost_draws(interval: Interval, shared: SharedShards) -> None:
+    """A lost draw that names no worker may be a cut one's, whose quick outcomes are then missing beside it.
+
+    Those can undo no more than the correction for age, and no more than they would at the range's other end.
+    """
+    fit, rollouts, lost = interval.fit, shared.rollouts, shared.rollouts.draws.in_slots
+    is_open = lost.is_cut_short & (rollouts.runners.of_lost < 0) & ~shared.loses_age
+    firsts = np.setdiff1d(shared.is_cut.nonzero()[0], lost.owner)
+    if not (fit.age_correction and count(is_open) and len(firsts)):
+        return
+    reports, weights = fit.judge.reports, fit.kept * fit.full
+    cut = rollouts.sum(rollouts.report_of(firsts), None) / reports.n
+    shift = cut * (interval.possible[0][fit.age_correction < 0] - fit.estimate)
+    share = min(abs(fit.age_correction) * total(weights) / (abs(total(weights * shift)) + TINY), 1.0)
+    interval.consider_rollouts("workers_cut", share * shift, fit.kept)
 
 
 def _if_suspects_are_broken(interval: Interval, shared: SharedShards) -> None:

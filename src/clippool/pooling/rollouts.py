@@ -51,6 +51,13 @@ class Runners:
         found[self.is_shared.repeat(self._draws.slots).nonzero()[0][self._is_other]] = self._others
         return found
 
+    @cached_property
+    def of_lost(self) -> Ints:
+        """The worker of each draw of `Draws.in_slots`, or -1 if it is not named, or is none of these."""
+        draws, number = self._draws, dict(zip(self.keys.tolist(), count(), strict=False))
+        named = (draws.listed[at].lost_by for at in draws.in_slots.place.tolist())
+        return np.fromiter((number.get(source_key(one[0]), -1) if one else -1 for one in named), np.int64)
+
     def helpers_among(self, names: frozenset[str]) -> list[frozenset[str]]:
         """For each of the job's reports, those of these workers that it lists as `others`."""
         return [names.intersection(one.others if one else ()) for one in self._draws.given]

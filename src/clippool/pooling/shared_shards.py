@@ -16,7 +16,7 @@ from typing import NamedTuple
 import numpy as np
 
 from clippool.pooling.correction import Correction, Sensitivity, largest_value
-from clippool.pooling.reports import TINY, WITNESSES, Floats, Mask, count, most, total
+from clippool.pooling.reports import TINY, WITNESSES, Floats, Ints, Mask, count, most, total
 from clippool.pooling.rollouts import Rollouts
 from clippool.pooling.shifts import Shifts
 from clippool.pooling.survey import HERE, LENIENT, STRICT, Survey
@@ -167,6 +167,20 @@ class SharedShards:
         found[self._slot] = self._is_cut & self.is_thinned[self.shared.report]
         return found
 
+    @cached_property
+    def loses_age(self) -> Mask:
+        """Which draws of `Draws.in_slots` go with the cut rollouts, as the same workers' slow ones.
+
+        One that names no worker does so if every first draw that its shard finished is cut.
+        """
+        rollouts, lost = self.rollouts, self.rollouts.draws.in_slots
+        is_first = ~np.isin(self._slot, lost.owner)
+        kept = rollouts.sum(self.shared.report, is_first & ~self._is_cut)
+        report, runner = rollouts.report_of(lost.owner), rollouts.runners.of_lost
+        by_owner = (self.cut_runners[self.owner] & (kept == 0))[report]
+        found: Mask = np.where(runner < 0, by_owner, self.cut_runners[runner])
+        return found & np.append(self.is_shared, False)[report]
+
     def _mean_of(self, among: Mask) -> tuple[Floats, Floats]:
         """Each report's mean of these rollouts less its own mean, and how many they are."""
         report, by_report, reports = self.shared.report[among], self.rollouts.sum, self.rollouts.reports
@@ -223,7 +237,7 @@ class SharedShards:
             span[report] * self._sizes / np.maximum(reports.n - unsure, 1)[report], 2 * widest
         )
         at_most = np.abs(shift) + moved + span * (self.most_cut - unsure) / np.maximum(reports.n - unsure, 1)
-        of_values = groups.sum(weights * moved) + self._worst_two(touched * weights[report])
+        of_values = groups.sum(weights * moved) + self._worst_two(*self._parts, touched * weights[report])
         return Correction(
             groups.sum(weights * shift) / (groups.sum(weights) + TINY),
             shift,
@@ -249,11 +263,16 @@ class SharedShards:
 
     def worst(self, cost: Floats) -> Floats:
         """By group: the most that the reports cost in all, whose cut rollouts differ on one neighbour."""
-        groups = self.rollouts.reports.groups
-        return groups.sum(cost * (self._count(self._unsure) > 0)) + self._worst_two(cost[self._parts[0]])
+        rollouts, runners = self.rollouts, self.rollouts.runners
+        hit, loser = rollouts.report_of(rollouts.draws.in_slots.owner), runners.of_lost
+        losers = (hit * runners.count + np.where(loser < 0, self.owner[hit], loser))[hit >= 0]
+        keys = np.union1d(self._parts[0] * runners.count + self._parts[1], losers)
+        report, runner = np.divmod(keys, runners.count)
+        is_unsure = rollouts.sum(report, self._unsure[runner]) > 0
+        return rollouts.reports.groups.sum(cost * is_unsure) + self._worst_two(report, runner, cost[report])
 
-    def _worst_two(self, by_part: Floats) -> Floats:
+    def _worst_two(self, report: Ints, runner: Ints, by_part: Floats) -> Floats:
         """By group: the most that the parts of the changed report's old and new workers can cost."""
-        (report, runner), by_part = self._parts, by_part * self._touchable[self._parts[1]]
+        by_part = by_part * self._touchable[runner]
         in_groups = self.rollouts.reports.groups.sum(self.rollouts.sum(report, by_part))
         return np.minimum(in_groups, 2 * most(np.bincount(runner, by_part, 1)))

@@ -47,7 +47,9 @@ class Side(NamedTuple):
     @property
     def lacks_scores(self) -> bool:
         """Whether some scores are missing or unknown, or some reading believes none of them."""
-        is_open = np.isnan(self.estimate) | (self.high - self.low > self.disputed * (1 + 1e-6))
+        is_open = np.isnan(self.estimate) | (
+            self.high - self.low > self.disputed + 1e-9 * (np.abs(self.low) + self.disputed)
+        )
         return bool(is_open.any() or not self.others.any(axis=1).all())
 
     def of_shards(self, shards: NDArray[Any]) -> "Side":
@@ -118,7 +120,7 @@ def _side(interval: Interval, n: Floats, ran: Floats, worker: NDArray[np.uint64]
     known = (np.nan_to_num(estimate) + correction) * scored
     rooms = interval.rooms_for_lost(extremes) or (0.0, 0.0)
     below, above = (by_shard(room, 0.0) * scored for room in rooms)
-    lower, higher = (by_shard(reports.groups.each(room), 0.0) * scored for room in interval.disputed)
+    lower, higher = (by_shard(room, 0.0) * scored for room in interval.disputed)
     return Side(
         estimate,
         size,

@@ -21,8 +21,9 @@ from clippool.pooling.reports import TINY, WITNESSES, Floats, Ints, Mask, count,
 LOG_ODDS = 5.5  # against any suspect in an honest job, which then happens about once in 1,000
 LEAST_SUM = 6.0  # of ranks: a few rollouts convict nobody
 MEDIANS = 4.0  # times the median worker's z, so that nobody stands out when all differ
+BY_CHANCE = 4.0  # that median's z ** 2 among three honest workers, at most. It falls with their number
 MAX_THINNING = 0.25  # the largest effect that lost draws explain, unless a worker's shards lost very many
-LENGTH_ERRORS = 1.5  # over the root of the information: how far chance moves a worker's effect in lengths
+LENGTH_ERRORS = 2.5  # over the root of the information: how far chance moves a worker's effect in lengths
 MIN_ACROSS = 6  # rollouts, for a worker's mean over them to say anything
 FEW_ROLLOUTS = 5  # a shard's split into runs does not show in so few
 TREND_SLACK = 1.5  # since scores follow lengths in no straight line
@@ -41,7 +42,7 @@ class Shared(NamedTuple):
 
 
 class Losses(NamedTuple):
-    """How many rollouts lost a draw. No report says whose draw it was."""
+    """How many rollouts lost a draw. A report need not say whose draw it was."""
 
     in_job: int
     nearby: Floats = 0.0  # by worker: in the shards that it was dealt or ran some of
@@ -187,7 +188,8 @@ class WithinTasks:
         """The workers whose shards lost very many draws, which explains most of how they differ."""
         sums, information = self.of_runner(self._sums), self.of_runner(self.information) + TINY
         explained = self._thinned(sums, information, 2 * self._losses.share)
-        found: Mask = explained > np.maximum(np.abs(sums) / 2, MAX_THINNING * information)
+        least = np.maximum(MAX_THINNING - self._losses.share, 0.0)
+        found: Mask = explained > np.maximum(np.abs(sums) / 2, least * information)
         return found
 
     def may_be_thinned(self) -> Mask:
@@ -212,9 +214,14 @@ class WithinTasks:
         is_suspect = (np.abs(sums) >= LEAST_SUM) & (squares(sums) > limit)
         if count(is_suspect) and count(varies := variance > 0) >= WITNESSES:
             # One worker that is far off makes all the others look a little off the other way.
-            apart = sums - np.median(sums[varies] / information[varies]) * information
-            is_suspect &= apart * sums > 0
-            is_suspect &= squares(apart) > max(limit, MEDIANS * MEDIANS * np.median(squares(apart)[varies]))
+            apart, plainly = (
+                own - np.median(own[varies] / information[varies]) * information
+                for own in (sums, self.of_runner(self._sums))
+            )
+            # Workers that differ only in how much of their effects is explained do not differ.
+            usual = min(np.median(squares(own)[varies]) for own in (apart, plainly))
+            usual -= BY_CHANCE / (count(varies) - 2)
+            is_suspect &= (apart * sums > 0) & (squares(apart) > max(limit, MEDIANS * MEDIANS * usual))
         return np.sign(sums) * is_suspect
 
     def possible_suspects(self) -> Mask:

@@ -1,0 +1,45 @@
+"""A crash cuts a draw short. The estimate allows for its age, and the interval for any score."""
+
+import numpy as np
+import pytest
+
+from tests.pooling.test_replaced_workers import pooled
+from tests.pooling.worlds import holds
+
+pytestmark = pytest.mark.filterwarnings("error", "ignore::ResourceWarning")
+
+
+def job(seed, rollouts, cause):
+    """Failures take five times as long, and a draw is lost at a steady rate, whatever its outcome."""
+    rng, shape = np.random.default_rng(seed), (2000 // rollouts, rollouts)
+    first, again = scores = 1.0 * (rng.random((2, *shape)) < 0.6)
+    first_s, again_s = np.where(scores, 1, 5) * rng.lognormal(0, 0.3, scores.shape)
+    is_lost = (age_s := rng.exponential(25, shape)) < first_s
+    counted, seconds = np.where(is_lost, again, first), np.where(is_lost, again_s, first_s)
+    return pooled(counted, np.full(shape, ""), None, seconds, age_s * is_lost, cause), first, is_lost
+
+
+@pytest.mark.parametrize("rollouts", [1, 4, 20])
+def test_crashes_that_ignore_the_outcome_leave_no_bias(rollouts):
+    runs = [job(seed, rollouts, "crashed") for seed in range(20)]
+    assert abs(np.mean([result.estimate - first.mean() for result, first, _ in runs])) < 0.003
+    assert runs[0][0].estimate == pytest.approx(job(0, rollouts, "preempted")[0].estimate)
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_no_correction_takes_a_pass_rate_past_0_or_1_though_it_has_no_range(seed):
+    rng, shape = np.random.default_rng(seed), (25, 1 + seed % 3)
+    seconds, ages = rng.lognormal(0, 0.3, shape), rng.lognormal(1, 2, shape) * (rng.random(shape) < 0.6)
+    passes = 1.0 * ((seconds > 1) == seed % 2)
+    assert 0 <= pooled(passes, np.full(shape, ""), None, seconds, ages, value_range=None).estimate <= 1
+
+
+@pytest.mark.parametrize("rollouts", [1, 4, 20])
+def test_the_interval_still_allows_each_crashed_draw_any_score(rollouts):
+    result, first, is_lost = job(0, rollouts, "crashed")
+    room = next(one for one in result.doubts if one.cause == "redrawn")
+    assert result.unknown_draws >= is_lost.sum() and room.above + room.below < 1.1 * is_lost.mean()
+    for score in 0, 1:
+        mean = np.where(is_lost, score, first).mean()
+        assert result.estimate - room.below - 0.003 < mean < result.estimate + room.above + 0.003
+        assert holds(result.interval, mean)
