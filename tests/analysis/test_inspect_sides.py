@@ -3,9 +3,10 @@
 import shutil
 
 import inspect_ai
+import numpy as np
 import pytest
 from inspect_ai.dataset import Sample
-from inspect_ai.model import ModelOutput
+from inspect_ai.model import ChatMessageUser, ContentImage, ContentText, ModelOutput
 from inspect_ai.scorer import includes, match
 from inspect_ai.solver import solver
 
@@ -90,6 +91,21 @@ def test_default_ids_pair_a_reworded_prompt_and_not_other_questions(log):
     assert run("compare", path, other, "--fail-if-worse", 0.9)[0] == 5
 
 
+def test_a_question_is_known_beside_other_documents():
+    def asked_with(questions, documents):
+        texts = [
+            " ".join(
+                [*(f"{documents}{at}x{one}" for one in range(90)), *(f"q{at}x{one}" for one in range(12))]
+            )
+            for at in questions
+        ]
+        return asked.Asked(np.array(list(map(hash, texts))), texts)
+
+    first, at = asked_with(range(10), "a"), (np.arange(10), np.arange(10))
+    assert not asked.are_other_questions(first, asked_with(range(10), "b"), at)
+    assert asked.are_other_questions(first, asked_with(range(10, 20), "b"), at)
+
+
 @pytest.fixture
 def job(cluster, client, name, tmp_path, monkeypatch):
     """Runs a task through the connector, and gives its job and its log."""
@@ -97,8 +113,8 @@ def job(cluster, client, name, tmp_path, monkeypatch):
     for key, value in cluster.env().items():
         monkeypatch.setenv(key, value)
 
-    def run_task(questions=range(10), prompt="", task_name="quiz", **options):
-        samples = [Sample(f"{prompt}question {at}", target="yes") for at in questions]
+    def run_task(questions=range(10), prompt="", task_name="quiz", samples=(), **options):
+        samples = samples or [Sample(f"{prompt}question {at}", target="yes") for at in questions]
         task = inspect_ai.Task(
             samples, solver=right_in_some_epochs(), scorer=includes(), epochs=2, name=task_name
         )
@@ -131,6 +147,33 @@ def test_jobs_too_large_to_describe_pair_only_if_nothing_shows_other_questions(j
     for other, _ in job(range(30), sample_shuffle=2), job([*range(10), *range(40, 60)]):
         with pytest.raises(Conflict, match="different tasks"):
             compare(first, other)
+
+
+def test_jobs_pair_despite_a_mended_target_or_under_their_own_numbers(job):
+    mended = [Sample(f"question {at}", target=["yes", "yeah"][: 1 + (at == 20)]) for at in range(30)]
+    assert compare(job(range(30))[0], job(samples=mended)[0]).pairs == 30
+    bare, in_context = (
+        job(samples=[Sample(f"{start(at)} {at}", target="yes", id=at) for at in range(10)])[0]
+        for start in (lambda at: f"ask{at}", lambda at: " ".join(f"w{at}x{one}" for one in range(50)))
+    )
+    assert compare(bare, in_context).pairs == 10
+
+
+@pytest.mark.parametrize("differing", ["choices", "pictures"])
+def test_samples_with_one_text_pair_by_what_else_they_show(job, differing):
+    def sample(at):
+        if differing == "choices":
+            return Sample(
+                "question 2", choices=[f"{at} cats", f"{at} dogs"], target="yes" if at % 2 else "maybe"
+            )
+        picture = ContentImage(image=f"data:image/png;base64,{at:0200}")
+        message = ChatMessageUser(content=[picture, ContentText(text="question 2")])
+        return Sample([message], target="yes" if at % 2 else "maybe")
+
+    plain, shuffled = (job(samples=list(map(sample, range(10))), sample_shuffle=seed) for seed in (None, 2))
+    for pair in *zip(plain, shuffled, strict=True), plain:
+        found = compare(*pair)
+        assert (found.pairs, found.changed) == (10, [])
 
 
 def test_a_failed_log_is_reduced_to_pass_k(log):

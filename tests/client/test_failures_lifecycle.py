@@ -1,5 +1,7 @@
 """A failure goes the way of a report: past its job's close, through a spool, and among processes."""
 
+import asyncio
+import json
 import os
 import subprocess
 import sys
@@ -10,6 +12,8 @@ import pytest
 
 import clippool
 from clippool.model.codec import to_json
+from clippool.wire.stream import Answer, Call
+from tests.client.fake_node import TOKEN, on_fakes
 
 pytestmark = pytest.mark.integration
 
@@ -154,3 +158,18 @@ def test_a_rerun_is_marked_while_a_living_child_holds_its_failure(cluster, clien
         [sys.executable, program, name, method], env=os.environ | settings, check=True, timeout=120
     )
     assert job.result(60).redrawn == {"retried": 2}
+
+
+@on_fakes(1)
+async def test_a_node_that_ignores_a_spooled_failures_time_gets_it_as_from_before_any_redo(nodes, tmp_path):
+    def answer(request):
+        if not isinstance(request, Call):
+            return usual(request)
+        sent.append(json.loads(request.body))
+        return Answer(request.id, 202, b'{"later_generation":1}')
+
+    sent, usual, nodes[0].answer = [], nodes[0].answer, answer
+    await asyncio.to_thread(leave_failure, "j", 0, tmp_path)
+    async with clippool.AsyncClient(nodes[0].url, TOKEN) as client:
+        client.reporter(spool=tmp_path)
+    assert [one["generation"] for one in sent if not one.get("dry_run")] == [0]

@@ -42,6 +42,19 @@ def test_leaderboard_lists_compare_as_their_whole_reports_do(swe_bench):
         assert gate(found, 0.5)
 
 
+def test_a_list_pairs_with_no_other_benchmark(swe_bench, tmp_path):
+    others = [f"c__d-{at}" for at in range(20)]
+    reports = [
+        {"no_generation": [], "resolved": others[:12]},
+        {id: at < 12 for at, id in enumerate(others)},
+        dict.fromkeys(IDS[:10], True),
+    ]
+    for report, shards in zip(reports, [20, None, None], strict=True):
+        other = read_files(write(tmp_path / "other.json", report), shards=shards)
+        with pytest.raises(Conflict, match="different tasks"):
+            compare(read_files(swe_bench[0][0], shards=20), other)
+
+
 def test_two_lists_of_one_model_are_two_rollouts_of_each_instance(swe_bench):
     lists, whole = (read_files(*own, shards=20, repeats="rollouts").result for own in swe_bench)
     assert (lists.estimate, lists.stderr) == pytest.approx((whole.estimate, whole.stderr))
@@ -64,6 +77,7 @@ def test_one_spec_takes_either_list(swe_bench, cluster, client, name, tmp_path, 
 def test_a_masked_gym_rollout_with_no_indices_is_unscored(tmp_path):
     rows = [{"task_id": at, "reward": float(at < 4)} for at in range(6)]
     rows[4]["mask_sample"], rows[5]["_ng_failure_class"] = True, "timeout"
+    rows[0]["_ng_failure_class"], rows[1]["_ng_failure_class"] = float("nan"), "NA"
     (table := tmp_path / "rollouts.csv").write_text(
         "task_id,reward,mask_sample\n" + "".join(f"{at},{int(at < 4)},{at >= 4}\n" for at in range(6))
     )
@@ -85,6 +99,7 @@ def test_promptfoos_tests_may_have_several_policies_but_one_test_may_not(tmp_pat
         "task;tag\na;x\nb;x\nc;x\n",
         "Task ID\tTag\r\na\tx\r\n\r\nb\tx\r\nc\tx",
         "Our tags, by hand\n\ntag,task,note\nx,a,\nx,b,\nx,c,\n",
+        "id,task,tag\n1,a,x\n2,b,x\n3,c,x\nd,absent,x\n",
         "task,tag\na,x\nB,X.\nc,x\n",
     ],
 )
@@ -117,6 +132,8 @@ def test_tags_name_lm_evals_documents_by_their_ids(tmp_path):
 
     samples("quiz")
     assert as_json(*tagged("doc_id,tag\n0,x\n1,x\n2,x\n"))["mean"]["by_tag"]["x"]["estimate"] == 1
+    both = "task,doc_id,tag\nquiz,0,x\nquiz,1,x\nquiz,2,x\nexam,5,x\n"
+    assert as_json(*tagged(both))["mean"]["by_tag"]["x"]["tasks"] == 3
     samples("exam")
     assert "'0' may be" in run(*tagged("doc_id,tag\n0,x\n1,x\n2,x\n"))[2]
     found = as_json(*tagged("task,doc_id,tag\nquiz,0,x\nquiz,1,x\nexam,2,x\n"))["mean"]["by_tag"]["x"]

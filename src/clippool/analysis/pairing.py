@@ -1,5 +1,6 @@
 """Which metrics and which tasks of two jobs go together in a comparison. Loads numpy."""
 
+import math
 from collections.abc import Iterator, Sequence
 from itertools import product
 from typing import Literal, NamedTuple
@@ -14,6 +15,8 @@ from clippool.model.samples import SCOPE_BITS, sample_key, unlisted_name
 from clippool.model.spec import Spec
 from clippool.pooling.gaps import Gaps
 from clippool.pooling.pairs import Strata
+
+LEAST_CHANCE = 1e-3
 
 Ints = NDArray[np.int64]
 Mask = NDArray[np.bool_]
@@ -153,6 +156,8 @@ def _keys_of_lists(a: Tasks, b: Tasks) -> tuple[Ints, Ints] | None:
                 return None
             keys = by_name[0]
         named.append(np.where(False if are_unlisted is None else are_unlisted, 0, keys >> SCOPE_BITS))
+    if not _are_of_one_benchmark(named[0], named[1], are_lists=all(one is not None for one in unlisted)):
+        return _apart_keys(a, b)
     filled = [one.copy() for one in named]
     for keys, theirs, are_unlisted in zip(filled, named[::-1], unlisted, strict=True):
         if are_unlisted is not None:
@@ -161,10 +166,23 @@ def _keys_of_lists(a: Tasks, b: Tasks) -> tuple[Ints, Ints] | None:
     return filled[0], filled[1]
 
 
+def _are_of_one_benchmark(a: Ints, b: Ints, *, are_lists: bool) -> bool:
+    """By shard, each has a key or 0. Two lists share at least about as many passes as chance gives."""
+    first, second, shared = map(int, map(np.count_nonzero, (a, b, np.intersect1d(a, b))))
+    if (size := len(a)) != len(b) or first + second - shared > size:
+        return False
+    ways = (math.comb(first, count) * math.comb(size - first, second - count) for count in range(shared + 1))
+    return not are_lists or sum(ways) / math.comb(size, second) >= LEAST_CHANCE
+
+
+def _apart_keys(a: Tasks, b: Tasks) -> tuple[Ints, Ints]:
+    return np.arange(a.spec.shards) + 1, -1 - np.arange(b.spec.shards)
+
+
 def _keys_past_names(a: Tasks, b: Tasks) -> tuple[Ints, Ints] | None:
     """Each job's keys, if one name means two tasks: after a shuffle, in other slices, or in other suites."""
     if a.asked and b.asked:
-        if a.asked.fingerprint and a.asked.fingerprint == b.asked.fingerprint:
+        if a.asked.is_surely(b.asked):
             return None
         i, j = _matched("sample", inputs := (a.asked.keys, b.asked.keys)).at
         if are_other_suites(a, b):
@@ -176,7 +194,7 @@ def _keys_past_names(a: Tasks, b: Tasks) -> tuple[Ints, Ints] | None:
             if are_counted and are_other_questions(a.asked, b.asked, _matched("sample", names).at):
                 return inputs
     if are_other_suites(a, b):
-        return np.arange(a.spec.shards) + 1, -1 - np.arange(b.spec.shards)
+        return _apart_keys(a, b)
     return None
 
 

@@ -30,7 +30,7 @@ def tags_in(path: Path | None, job: "Evaluation") -> dict[str, list[int]]:
     from clippool.formats.tags import read_tags
 
     spec = job.job.spec
-    tags, unknown = read_tags(path, names := spec.shard_names or list(map(str, range(spec.shards))), spec)
+    tags, unknown = read_tags(path, names := spec.shard_names or list(map(str, range(spec.shards))), job)
     if not tags:
         raise Invalid(f"{path} tags no task of {job.job.id}, whose first are {render.some(names)}")
     if unknown:

@@ -7,18 +7,18 @@ from collections.abc import Iterator, Sequence
 from itertools import islice, product
 from pathlib import Path
 
+from clippool.analysis.evaluation import Evaluation
 from clippool.formats.cells.headings import FALLBACKS
 from clippool.formats.cells.selection import look_of
 from clippool.formats.readers.delimited import MAX_TITLE_LINES, SEPARATORS
 from clippool.formats.table import plain
 from clippool.model.errors import Invalid
 from clippool.model.samples import short_name
-from clippool.model.spec import Spec
 
 _IDS = (*FALLBACKS["task"], "shard")
 
 
-def read_tags(path: Path, names: Sequence[str], spec: Spec) -> tuple[dict[str, list[int]], list[str]]:
+def read_tags(path: Path, names: Sequence[str], job: Evaluation) -> tuple[dict[str, list[int]], list[str]]:
     """Each tag's shards, and the file's tasks that are none of the job's `names`.
 
     Tags that look alike are one, as it is most often spelled.
@@ -29,7 +29,7 @@ def read_tags(path: Path, names: Sequence[str], spec: Spec) -> tuple[dict[str, l
         raise Invalid(f"{path} is no CSV file in UTF-8: {error}") from None
     spellings = Counter(tag for _, tag in rows).most_common()
     usual = {look_of(tag): tag for tag, _ in reversed(spellings)}
-    exact, loose = {name: at for at, name in enumerate(names)}, _by_loose_name(names, spec)
+    exact, loose = {name: at for at, name in enumerate(names)}, _by_loose_name(names, job)
     tags, unknown = dict[str, list[int]](), list[str]()
     for ids, tag in rows:
         shard = next((exact[id] for one in ids for id in (one, short_name(one)) if id in exact), None)
@@ -43,13 +43,15 @@ def read_tags(path: Path, names: Sequence[str], spec: Spec) -> tuple[dict[str, l
     return tags, unknown
 
 
-def _by_loose_name(names: Sequence[str], spec: Spec) -> dict[str, list[int]]:
+def _by_loose_name(names: Sequence[str], job: Evaluation) -> dict[str, list[int]]:
     """A name may have its suite in front, and lm-eval's has a hash after its `doc_id`."""
-    shards, groups = defaultdict[str, list[int]](list), list(spec.groups or [""])
-    for shard, (name, at) in enumerate(zip(names, spec.group_index().tolist(), strict=False)):
+    only_suite = min(job.suites) if len(job.suites) == 1 else ""
+    shards, groups = defaultdict[str, list[int]](list), list(job.job.spec.groups or [only_suite])
+    for shard, (name, at) in enumerate(zip(names, job.group.tolist(), strict=False)):
         own = name.removeprefix(f"{groups[at]}/")
-        ids = [own, number] if (number := own.partition(":")[0]).isdecimal() else [own]
-        for one in set(map(look_of, [*ids, *(f"{groups[at]}/{id}" for id in ids)])):
+        ids = [own, number] if (number := own.rpartition("/")[2].partition(":")[0]).isdecimal() else [own]
+        whole = [*(f"{groups[at]}/{id}" for id in ids), *job.job_names[shard : shard + 1]]
+        for one in set(map(look_of, [*ids, *whole])):
             shards[one].append(shard)
     return shards
 
@@ -66,4 +68,7 @@ def _rows(path: Path) -> Iterator[tuple[list[str], str]]:
     for cells in csv.reader(islice(lines, at + 1, None), delimiter=separator, skipinitialspace=True):
         if any((row := dict(zip(header, map(str.strip, cells), strict=False))).values()):
             id, task = row.get(ids[0], ""), row.get("task", "")
-            yield [f"{task}/{id}", task, id] if task and ids[0] != "task" else [id], row.get("tag", "")
+            is_within_task = (
+                task and ids[0] != "task"
+            )  # which is then a suite, or else the id only counts rows
+            yield [f"{task}/{id}", task] if is_within_task else [id], row.get("tag", "")

@@ -53,7 +53,7 @@ def of_answers(samples: dict[str, Sample]) -> str:
         targets = [sample.target] if isinstance(sample.target, str) else sample.target
         by_letter = {answer_character(at): choice for at, choice in enumerate(sample.choices or ())}
         right = sorted(by_letter.get(letter.upper(), letter) for letter in targets)
-        return [right, _media_of(sample) if len(texts) < len(samples) else []]
+        return [right, media_of(sample) if len(texts) < len(samples) else []]
 
     return digest({id: digest(answer(sample)) for id, sample in samples.items()})
 
@@ -63,12 +63,12 @@ def of_inputs(samples: dict[str, Sample], in_prompts: set[str]) -> str:
 
     def shown(sample: Sample) -> list[Any]:
         metadata = sample.metadata or {}
-        return [_media_of(sample), {key: arguments(metadata[key]) for key in in_prompts & metadata.keys()}]
+        return [media_of(sample), {key: arguments(metadata[key]) for key in in_prompts & metadata.keys()}]
 
     return digest({id: digest(shown(sample)) for id, sample in samples.items()})
 
 
-def _media_of(sample: Sample) -> list[Any]:
+def media_of(sample: Sample) -> list[Any]:
     messages = [] if isinstance(sample.input, str) else sample.input
     parts = [part for one in messages if not isinstance(one.content, str) for part in one.content]
     return [_content_of(str(getattr(part, part.type, ""))) for part in parts if part.type != "text"]

@@ -19,7 +19,7 @@ from clippool.formats.evaluations import asked_in
 from clippool.formats.readers import inspect_log
 from clippool.formats.readers.inspect_metrics import Log, declared_scores, reducers_of
 from clippool.formats.readers.inspect_scores import Scores
-from clippool.formats.readers.inspect_tasks import input_text
+from clippool.formats.readers.inspect_tasks import input_text, need_more_than_inputs, question_text
 from clippool.formats.running.fitting import numbered_suites
 from clippool.inspect import fingerprint
 from clippool.inspect.epochs import Epoch, Run, reduced
@@ -62,6 +62,8 @@ class Plan:
         self.header: Log = {"status": "success", "eval": log.eval.model_dump(mode="json", exclude_none=True)}
         planned = set(map(str, self.header["eval"]["dataset"].pop("sample_ids")))
         self.samples = {str(sample.id): sample for sample in task.dataset if str(sample.id) in planned}
+        ids = {str(sample.id) for sample in task.dataset}
+        self._has_own_ids = ids != set(map(str, range(1, len(ids) + 1)))
         self.model = log.eval.model
         name = (reducers_of(self.header) or ["mean"])[0]
         reducer = _reducer_of(task, options, (log.eval.config.epochs_reducer or [name]).index(name))
@@ -119,11 +121,14 @@ class Plan:
         """What `compare` needs in a job's `params` if the ids only count the samples, as default ones do."""
         if not any(map(str.isdecimal, self.samples)) or any(ids[1:] for ids in self.members):
             return {}
-        dumps = (
-            self.samples[id].model_dump(include={"input"}) for id in self.reports.rollouts.table.columns["id"]
-        )
-        texts = [input_text(one["input"]) for one in dumps]
-        return {QUESTIONS: asked_in(self.reports, texts).described(numbered_suites(self.reports))}
+        dumps = {id: one.model_dump(include={"input", "choices"}) for id, one in self.samples.items()}
+        texts = {id: input_text(one["input"]) for id, one in dumps.items()}
+        if need_more_than_inputs(texts):
+            texts = {
+                id: question_text(dumps[id], fingerprint.media_of(one)) for id, one in self.samples.items()
+            }
+        asked = asked_in(self.reports, [texts[id] for id in self.reports.rollouts.table.columns["id"]])
+        return {QUESTIONS: asked.described(numbered_suites(self.reports), self._has_own_ids)}
 
     def _shards_of(self, known: Any) -> int:
         count = str(known).partition(":")[0]

@@ -6,6 +6,7 @@ from clippool.model.spec import Spec, key_of
 
 SCOPE_BITS = 20
 MEAN = "mean"
+BEFORE_MEDIA = "\0"  # in a question's text. What follows stands for its pictures, and has no words
 _UNLISTED = "(unlisted) "
 _MAX_NAME_CHARS = 100
 _LONG_HASH = re.compile(r"(?<=:)([0-9a-f]{8})[0-9a-f]{56}$")

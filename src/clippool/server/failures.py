@@ -43,9 +43,8 @@ async def fail(reducer: Reducer, request: Request) -> Response:
         job_id, failure, one.generation, dry_run=one.dry_run, presence=request.presence
     )
     if not isinstance(found, Closed):
-        if found and one.dry_run and one.at_ms:
-            found = await jobs.generation_at(job_id, one.at_ms) or None
-        return Response(to_json(Noted(found)), 202)
+        then = await jobs.generation_at(job_id, one.at_ms) if found and one.dry_run and one.at_ms else 0
+        return Response(to_json(Noted(found, generation_then=then)), 202)
     if is_late := not one.dry_run and not _allows_for(found, await jobs.decoded(found), one.shard):
         await request.presence.confirm()
         await _keep_late(reducer, found, one.shard)

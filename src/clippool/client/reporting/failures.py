@@ -158,7 +158,7 @@ class Failures:
         if noted and noted.late:
             self._settle(queued, "closed", f"job {queued.job} had closed")
         elif noted and queued.generation is None:
-            queued.generation = noted.later_generation or 0
+            queued.generation = noted.generation_then if queued.is_left_over else noted.later_generation or 0
             self._listener.on_generation(queued)
             self._waiting.appendleft(queued)
             self.send_next()

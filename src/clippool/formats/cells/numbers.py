@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from clippool.formats.table import shown
 
-_BLANKS = {"", "null", "none", "na", "n/a", "#n/a"}
+BLANKS = {"", "null", "none", "na", "n/a", "#n/a"}
 _TRUTHS = {"true": 1.0, "false": 0.0}
 _TYPESET = str.maketrans("\u2212\uff0d\uff0e", "--.")  # a minus sign, and full-width marks
 _MAX_PROOFS = 1000
@@ -108,7 +108,7 @@ def _read_cell(cell: Any, mark: str | None, truths: bool) -> float | None:
         except ValueError:
             pass
     word = text.casefold()
-    if word in _BLANKS:
+    if word in BLANKS:
         return None
     if truths and word in _TRUTHS:
         return _TRUTHS[word]

@@ -4,6 +4,7 @@ from dataclasses import replace
 from typing import Any
 
 from clippool.formats.cells.headings import likely_role
+from clippool.formats.cells.numbers import BLANKS
 from clippool.formats.plan import Plan
 from clippool.formats.readers.json_text import Documents
 from clippool.formats.readers.records import harness_table
@@ -20,7 +21,8 @@ def recognizes(record: dict[str, Any]) -> bool:
 
 
 def _is_void(failure: object, is_masked: object) -> bool:
-    return bool(failure) or str(is_masked).strip().lower() in ("true", "1", "1.0")
+    has_failed = bool(failure) and str(failure).strip().lower() not in {*BLANKS, "nan", "<na>"}
+    return has_failed or str(is_masked).strip().lower() in ("true", "1", "1.0")
 
 
 def without_void_scores(table: Table, rules: Rules) -> Table:

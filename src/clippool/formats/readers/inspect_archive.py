@@ -5,7 +5,7 @@ import json
 import struct
 import sys
 import zlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import cache, partial
 from typing import Any
@@ -119,9 +119,11 @@ def unpack(source: Source, rules: Rules, notes: list[str]) -> Log:
     raise Invalid("it is a zip archive, but not an Inspect AI log; save a spreadsheet as CSV")
 
 
-def _whole_inputs(source: Source) -> dict[str, str]:
+def _whole_inputs(
+    source: Source, text_of: Callable[[Any], str] = lambda one: inspect_tasks.input_text(one.get("input"))
+) -> dict[str, str]:
     with _opened(source, []) as archive:
-        return {str(one["id"]): inspect_tasks.input_text(one.get("input")) for one in archive.records()}
+        return {str(one["id"]): text_of(one) for one in archive.records()}
 
 
 def _summaries_fall_short(log: Log, rules: Rules) -> bool:

@@ -14,12 +14,14 @@ from clippool.formats.readers.settings import differing, telling
 from clippool.formats.rules import Rules
 from clippool.formats.table import shown
 from clippool.model.errors import Invalid
-from clippool.model.samples import short_name
+from clippool.model.samples import BEFORE_MEDIA, short_name
+from clippool.model.spec import key_of
 
 WHOLE_INPUTS = "whole_inputs"  # in an archive's log, a function that reads each sample's whole text
 STAMP = "clippool"  # the key of the metadata in which a job marks its logs and their samples
 _LIMITS = ("message_limit", "token_limit", "turn_limit", "time_limit", "working_limit", "cost_limit")
 _MAX_TRIED_NAMES = 4096
+_HELD_MEDIUM = re.compile(r"(?<=')(?:data:|attachment://)[^']*")
 _MEDIUM = re.compile(r"\([A-Z][a-z_]+\)")  # as in "(Image)", which a summary has in place of one
 _OPTIONS = "Pass --repeats last if the later is a rerun, or --repeats apart if they are two tasks"
 
@@ -292,7 +294,23 @@ def _inputs(log: Log) -> dict[str, str]:
 def telling_inputs(log: Log) -> dict[str, str]:
     """Enough of each sample's text to tell it from the others. Whole texts are slow to read."""
     inputs = _listed_inputs(log)
-    return inputs if len(set(inputs.values())) == len(inputs) else _inputs(log)
+    if len(set(inputs.values())) < len(inputs) and need_more_than_inputs(inputs := _inputs(log)):
+        whole = log.get(WHOLE_INPUTS)
+        listed = {str(entry["id"]): question_text(entry) for entry in log["samples"]}
+        return listed | whole(question_text) if callable(whole) else listed
+    return inputs
+
+
+def need_more_than_inputs(inputs: dict[str, str]) -> bool:
+    """Whether most of these samples have neither a text nor an id that is their own."""
+    return 2 * len(set(inputs.values())) <= len(inputs) and all(map(str.isdecimal, inputs))
+
+
+def question_text(sample: dict[str, Any], media: object = None) -> str:
+    """With its choices, in any order, and a hash of its `media`, which by default a log's record has."""
+    text = "\n".join([input_text(given := sample.get("input")), *sorted(sample.get("choices") or ())])
+    media = _HELD_MEDIUM.findall(ascii(given)) if media is None else media
+    return f"{text}{BEFORE_MEDIA}{key_of(ascii(media))}" if media else text
 
 
 def _listed_inputs(log: Log) -> dict[str, str]:
