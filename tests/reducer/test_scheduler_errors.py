@@ -1,12 +1,23 @@
 """An error in a scheduler stops no reducer."""
 
 import asyncio
+from contextlib import suppress
+from random import Random
+from types import SimpleNamespace
 
 import pytest
 
+from clippool.dispatch import post
+from clippool.dispatch.limits import Keepers
+from clippool.model.errors import Unavailable
 from clippool.reducer import contained
+from clippool.scheduler.home import Home
+from clippool.scheduler.host import Host
 from clippool.scheduler.jobs import saving
+from clippool.scheduler.letters import Demand
+from clippool.scheduler.limits import Keeper
 from clippool.scheduler.matcher import Matcher
+from clippool.scheduler.offering import Offering
 from tests.reducer.staging import run, until
 from tests.reducer.test_job_errors import fail
 from tests.reducer.test_moving_hosts import Loads, beat, submit
@@ -14,9 +25,19 @@ from tests.reducer.test_moving_hosts import Loads, beat, submit
 pytestmark = pytest.mark.slow
 
 
-@pytest.mark.parametrize(
-    "part", [(saving, "read"), (Matcher, "receive"), (Matcher, "tick")], ids=lambda part: part[1]
-)
+async def beat_through_refusals(world):
+    while True:
+        with suppress(Unavailable):
+            await beat(world)
+        await asyncio.sleep(0.5)
+
+
+PARTS = [(saving, "read"), (Matcher, "receive"), (Matcher, "tick"), (Offering, "flush"), (post, "_encode")]
+PARTS += [(Host, name) for name in ("flush", "_supply", "receive", "tick", "open")]
+PARTS += [(Home, name) for name in ("tell", "receive", "tick", "flush")]
+
+
+@pytest.mark.parametrize("part", PARTS, ids=lambda part: f"{part[0].__name__}.{part[1]}")
 def test_a_job_is_taken_up_once_the_error_has_passed(monkeypatch, part):
     monkeypatch.delenv(contained.STOP_ON_ERROR)
     loads, before = Loads(monkeypatch), contained.count
@@ -26,9 +47,24 @@ def test_a_job_is_taken_up_once_the_error_has_passed(monkeypatch, part):
         with monkeypatch.context() as patch:
             patch.setattr(*part, fail)
             await submit(world, [5])
-            world.spawn(beat(world))
+            world.spawn(beat_through_refusals(world))
             await asyncio.sleep(10)
         await until(lambda: loads.ended)
         assert world.processes == processes and contained.count > before
 
     run(scenario)
+
+
+@pytest.mark.parametrize("method", ["answer", "is_idle"])
+def test_a_limit_lends_again_once_its_keepers_error_has_passed(monkeypatch, method):
+    monkeypatch.delenv(contained.STOP_ON_ERROR)
+    sent, before = [], contained.count
+    places = SimpleNamespace(keeper_of=lambda _: "here")
+    port = SimpleNamespace(name="here", places=places, now=lambda: 0, spawn=lambda work: work.close())
+    keepers = Keepers(port, SimpleNamespace(send=lambda *letter: sent.append(letter)), Random(0))
+    with monkeypatch.context() as patch:
+        patch.setattr(Keeper, method, fail)
+        keepers.deliver("matcher", "t:f", Demand("x", 1, 0, 0, 0, 0, 5), 0)
+    assert contained.count == before + 1 and not sent
+    keepers.deliver("matcher", "t:f", Demand("x", 1, 1, 0, 0, 0, 5), 1)
+    assert len(sent) == 1

@@ -1,6 +1,9 @@
 """The hosts of jobs in this process, one for each task. It hands them jobs, and carries out their steps."""
 
 import asyncio
+import math
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from random import Random
 
@@ -12,7 +15,7 @@ from clippool.model.errors import Conflict, NotFound, Unavailable
 from clippool.model.spec import key_of
 from clippool.model.views import RunningRollout
 from clippool.reducer import contained
-from clippool.scheduler.host import Host, ToHost
+from clippool.scheduler.host import REST_S, Host, ToHost
 from clippool.scheduler.jobs.job import TaskJob
 from clippool.scheduler.jobs.outbox import Read, Step
 from clippool.scheduler.jobs.saving import lengthen
@@ -45,10 +48,22 @@ class Hosts:
         self._looking_up: set[str] = set()
         self._steps_at_once = asyncio.Semaphore(MAX_STEPS_AT_ONCE)
         self._loader = Loader(port)
+        self._failed_at: dict[str, float] = {}  # by task
 
     @property
     def is_idle(self) -> bool:
         return all(hosted.host.is_idle for hosted in self._hosts.values())
+
+    @contextmanager
+    def _contained(self, hosted: _Hosted) -> Iterator[None]:
+        """A host that fails is dropped. After a rest another reads its jobs, as if they had moved."""
+        try:
+            yield
+        except Exception as error:
+            contained.note(f"a host of task {hosted.task}", error)
+            if self._hosts.get(hosted.task) is hosted:
+                del self._hosts[hosted.task]
+                self._failed_at[hosted.task] = self._port.now()
 
     def on_job(self, job: OpenJob) -> None:
         task = self._task_of[job.id] = job.spec.task or ""
@@ -57,7 +72,8 @@ class Hosts:
 
     def on_closed(self, job: str) -> None:
         if hosted := self._hosts.get(self._forget(job)):
-            hosted.host.close(job)
+            with self._contained(hosted):
+                hosted.host.close(job)
             self._act_soon(hosted)
 
     def _forget(self, job: str) -> str:
@@ -78,23 +94,19 @@ class Hosts:
             self._away_since.pop(job.id, None)
         else:
             self._away_since.setdefault(job.id, now)
-        if hosted and is_here:
-            hosted.host.open(
-                job.id,
-                job.spec,
-                job.accepted_ms,
-                job.owner,
-                job.generation,
-                now,
-                job.doubted,
-                self._port.places.moved_at,
+        if not hosted:
+            return
+        self._act_soon(hosted)
+        host, moved_at = hosted.host, max(self._port.places.moved_at, self._failed_at.get(task, -math.inf))
+        with self._contained(hosted):
+            if not is_here:
+                host.drop(job.id)
+                return
+            host.open(
+                job.id, job.spec, job.accepted_ms, job.owner, job.generation, now, job.doubted, moved_at
             )
-            if job.deadline_s and (opened := hosted.host.jobs.get(job.id)):
+            if job.deadline_s and (opened := host.jobs.get(job.id)):
                 lengthen(opened, job.deadline_s)
-        elif hosted:
-            hosted.host.drop(job.id)
-        if hosted:
-            self._act_soon(hosted)
 
     def reroute(self) -> None:
         for task, jobs in self._jobs.items():
@@ -103,12 +115,15 @@ class Hosts:
                     self._place(task, job)
 
     def on_verdicts(self) -> None:
-        for hosted in self._hosts.values():
-            hosted.host.set_verdicts(self._port.verdicts.all, self._port.now())
+        for hosted in list(self._hosts.values()):
+            with self._contained(hosted):
+                hosted.host.set_verdicts(self._port.verdicts.all, self._port.now())
             self._act_soon(hosted)
 
     def deliver(self, sender: str, task: str, letter: ToHost, now: float) -> None:
         if not (hosted := self._hosts.get(task)):
+            if now < self._failed_at.get(task, -math.inf) + REST_S:
+                return
             port, post = self._port, TaskPost(task, self._port, self._office)
             host = Host(
                 self._secret,
@@ -124,7 +139,8 @@ class Hosts:
             for job in self._jobs.get(task, {}).values():
                 self._place(task, job)
         hosted.heard_at, self._changed[hosted] = now, None
-        hosted.host.receive(sender, letter, now)
+        with self._contained(hosted):
+            hosted.host.receive(sender, letter, now)
 
     def has_last_scores(self, task: str, told: Told) -> bool:
         return task in self._hosts and self._hosts[task].host.has_last_scores(told)
@@ -152,14 +168,18 @@ class Hosts:
     def act(self, now: float) -> None:
         while self._changed:
             hosted, _ = self._changed.popitem()
-            for job, step in hosted.host.steps(now):
-                self._port.spawn(self._take_step(hosted, job, step))
-            hosted.host.flush(now)
+            if self._hosts.get(hosted.task) is not hosted:
+                continue
+            with self._contained(hosted):
+                for job, step in hosted.host.steps(now):
+                    self._port.spawn(self._take_step(hosted, job, step))
+                hosted.host.flush(now)
 
     def tick(self, now: float, *, with_idle: bool) -> None:
-        for hosted in self._hosts.values():
+        for hosted in list(self._hosts.values()):
             if with_idle or not hosted.host.is_idle:
-                hosted.host.tick(now, lambda: self._port.now() < now + TURN_S)
+                with self._contained(hosted):
+                    hosted.host.tick(now, lambda: self._port.now() < now + TURN_S)
                 self._act_soon(hosted)
             for job in sorted(hosted.host.unknown_jobs.keys() - self._looking_up):
                 if self._is_here(hosted.task, job):
@@ -171,6 +191,7 @@ class Hosts:
     def keep_up(self, now: float) -> None:
         for task in [task for task, hosted in self._hosts.items() if now - hosted.heard_at > RETIRE_AFTER_S]:
             self._changed.pop(self._hosts.pop(task), None)
+        self._failed_at = {task: at for task, at in self._failed_at.items() if now - at < RETIRE_AFTER_S}
         for job, since in list(self._away_since.items()):
             if now - since > RETIRE_AFTER_S:
                 self._forget(job)
@@ -189,9 +210,11 @@ class Hosts:
         except (Conflict, NotFound):
             self.on_closed(job.id)
         except Exception as error:
-            hosted.host.fail(job, error)
+            with self._contained(hosted):
+                hosted.host.fail(job, error)
         if self._hosts.get(hosted.task) is hosted:
-            hosted.host.stepped(job, self._port.now())
+            with self._contained(hosted):
+                hosted.host.stepped(job, self._port.now())
             self._act_soon(hosted)
 
     async def _look_up(self, hosted: _Hosted, job: str) -> None:

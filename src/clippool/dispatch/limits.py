@@ -5,6 +5,7 @@ from random import Random
 
 from clippool.dispatch.port import SchedulingPort
 from clippool.dispatch.post import PostOffice
+from clippool.reducer import contained
 from clippool.scheduler.letters import Demand
 from clippool.scheduler.limits import GATHER_S, LOAN_S, UNLIMITED, Keeper
 
@@ -28,8 +29,16 @@ class Keepers:
         # A limit that was never set lets nothing run, since its name is most likely a typo.
         size = None if self._sizes is None else self._sizes.get(name, 0)
         size = UNLIMITED if self._sizes is not None and size is None else size
-        if self._keepers.get(name) is keeper:
-            self._office.send(sender, task, keeper.answer(task, demand, size, now))
+        try:
+            if self._keepers.get(name) is keeper:
+                self._office.send(sender, task, keeper.answer(task, demand, size, now))
+        except Exception as error:
+            self._fail(error, now)
+
+    def _fail(self, error: Exception, now: float) -> None:
+        """New keepers learn what is running before they lend any, as after a move."""
+        contained.note("the keeper of a limit", error)
+        self._moved_at, self._keepers = now, {}
 
     def reroute(self, now: float) -> None:
         self._moved_at, keeper_of = now, self._port.places.keeper_of
@@ -43,7 +52,10 @@ class Keepers:
         self._kept_up_at = now
         if now < self._read_at:
             return
-        self._keepers = {name: keeper for name, keeper in self._keepers.items() if not keeper.is_idle(now)}
+        try:
+            self._keepers = {name: one for name, one in self._keepers.items() if not one.is_idle(now)}
+        except Exception as error:
+            self._fail(error, now)
         if self._keepers:
             self._read_at = math.inf
             self._port.spawn(self._read())

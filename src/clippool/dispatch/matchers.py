@@ -95,10 +95,10 @@ class Matchers:
         return task
 
     def reroute(self, now: float) -> None:
-        for task in self._tasks.values():
+        for task in list(self._tasks.values()):
             if self._is_here(task.name):
                 task.away_since = None
-                task.matcher.reroute(now)
+                self._contain(task, task.matcher.reroute, now)
                 self._act_soon(task)
             elif task.away_since is None:
                 task.away_since = now
@@ -108,8 +108,8 @@ class Matchers:
                 self._office.put_back(sender, name, want)
 
     def on_verdicts(self) -> None:
-        for task in self._tasks.values():
-            task.matcher.set_verdicts(self._port.verdicts.all, self._port.now())
+        for task in list(self._tasks.values()):
+            self._contain(task, partial(task.matcher.set_verdicts, self._port.verdicts.all), self._port.now())
 
     def parity_peers(self, worker: WorkerInfo) -> list[Mailbox]:
         if not self._is_here(worker.task):

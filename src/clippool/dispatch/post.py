@@ -19,6 +19,7 @@ import msgspec
 from clippool.dispatch.places import MAX_CACHED
 from clippool.dispatch.port import SchedulingPort
 from clippool.model.spec import key_of
+from clippool.reducer import contained
 from clippool.scheduler.letters import CALL_S, SKIPPED_S, Grant, Letter, Told, Want
 
 TURN_S = 0.003
@@ -95,7 +96,9 @@ class PostOffice:
         try:
             self._turn()
         except Exception as error:
-            self._port.spawn(_stop_with(error))
+            self._port.spawn(_note(error))
+            self._is_due, self._turn_at = False, self._port.now() + MAX_PAUSE_S
+            self.wake()
 
     def _turn(self) -> None:
         usual, urgent, clock = self._usual, self._urgent, self._port.now
@@ -127,8 +130,9 @@ def _is_worth_delivering(letter: Letter, waited_s: float) -> bool:
     return waited_s < SKIPPED_S or not isinstance(letter, Told | Want)
 
 
-async def _stop_with(error: Exception) -> None:
-    raise error
+async def _note(error: Exception) -> None:
+    """It costs a letter or a frame, and any of those may be lost."""
+    contained.note("a turn of the schedulers", error)
 
 
 class TaskPost:

@@ -1,6 +1,8 @@
 """This reducer's parts of every task's scheduler. It hands each letter to its part, and gives them time."""
 
 import asyncio
+from collections.abc import Callable
+from dataclasses import dataclass, field
 from functools import partial
 from random import Random
 
@@ -11,15 +13,26 @@ from clippool.dispatch.port import SchedulingPort
 from clippool.dispatch.post import PostOffice, TaskPost
 from clippool.model.errors import Forbidden, Invalid, Overloaded, Unavailable
 from clippool.model.spec import key_of
+from clippool.reducer import contained
 from clippool.reducer.tasks import resolve
 from clippool.scheduler import letters, tickets
-from clippool.scheduler.home import Home
+from clippool.scheduler.home import Answer, Home
 from clippool.scheduler.letters import Letter
 from clippool.scheduler.matcher import ToMatcher
 from clippool.wire.work import Order, Take, Taken, Tell, taken
 
 TICK_S, UPKEEP_S = 0.025, 0.2
 MAX_WAITERS = 100_000
+
+_Answer = asyncio.Future[list[Order] | None]
+
+
+@dataclass(eq=False)
+class _Housed:
+    task: str
+    home: Home
+    called_at: float
+    waiting: dict[_Answer, None] = field(default_factory=dict)
 
 
 class Schedulers:
@@ -30,9 +43,8 @@ class Schedulers:
         self._keepers = Keepers(port, self.office, random)
         self._port, self._secret, self._random = port, secret, random
         self._loop = asyncio.get_running_loop()
-        self._homes: dict[str, Home] = {}  # by task
-        self._called_at: dict[str, float] = {}
-        self._changed: dict[Home, None] = {}
+        self._homes: dict[str, _Housed] = {}  # by task
+        self._changed: dict[_Housed, None] = {}
         self._waiters = 0
         self._is_ticking = False
         port.verdicts.on_change = self._on_verdicts
@@ -47,8 +59,19 @@ class Schedulers:
         self.hosts.reroute()
         self.matchers.reroute(now)
         self._keepers.reroute(now)
-        for home in self._homes.values():
-            home.reroute(now)
+        for housed in list(self._homes.values()):
+            self._in_home(housed, housed.home.reroute, now)
+
+    def _in_home(self, housed: _Housed, work: Callable[[float], object], now: float) -> None:
+        """A home that fails is dropped. Its workers are refused, and their next calls make another."""
+        try:
+            if self._homes.get(housed.task) is housed:
+                work(now)
+        except Exception as error:
+            contained.note(f"a home of task {housed.task}", error)
+            del self._homes[housed.task]
+            for answer in housed.waiting:
+                resolve(answer, None)
 
     # Workers' calls
 
@@ -68,42 +91,44 @@ class Schedulers:
             tells_of_draws = tell.worker.form != "record" and not news.record
             if (news.state == "finished") != (news.record is not None) and not tells_of_draws:
                 raise Invalid("record: it must be given exactly when state is 'finished'")
-        answer, now = self._loop.create_future(), self._port.now()
-        self._home(tell.worker.task, now).tell(tell, partial(resolve, answer), now)
-        return await self._wait_for(answer)
+        housed = self._home(tell.worker.task)
+        return await self._call(housed, partial(housed.home.tell, tell))
 
     async def take(self, take: Take) -> Taken:
-        answer, now = self._loop.create_future(), self._port.now()
-        home = self._home(take.worker.task, now)
-        number = home.take(take, partial(resolve, answer), now)
+        housed, numbers = self._home(take.worker.task), list[int]()
         try:
-            return taken(await self._wait_for(answer))
+            return taken(
+                await self._call(housed, lambda *rest: numbers.append(housed.home.take(take, *rest)))
+            )
         finally:
-            home.withdraw(number)
+            if numbers:
+                self._in_home(housed, lambda _now: housed.home.withdraw(*numbers), self._port.now())
 
-    async def _wait_for(self, answer: "asyncio.Future[list[Order] | None]") -> list[Order]:
-        self._waiters += 1
+    async def _call(self, housed: _Housed, ask: Callable[[Answer, float], None]) -> list[Order]:
+        answer: _Answer = self._loop.create_future()
+        self._waiters, housed.waiting[answer] = self._waiters + 1, None
         try:
+            self._in_home(housed, partial(ask, partial(resolve, answer)), self._port.now())
             orders = await answer
         finally:
             self._waiters -= 1
+            del housed.waiting[answer]
         if orders is None:
             raise Unavailable("this reducer cannot reach the others")
         return orders
 
-    def _home(self, task: str, now: float) -> Home:
+    def _home(self, task: str) -> _Housed:
         if not self._port.places.reducers:
             raise Unavailable("this reducer cannot reach the others")
         if self._waiters >= MAX_WAITERS:
             raise Overloaded("too many workers are waiting for their scheduler")
-        if not (home := self._homes.get(task)):
-            home = self._homes[task] = Home(
-                TaskPost(task, self._port, self.office), self._random.getrandbits(62)
-            )
-        self._called_at[task], self._changed[home] = now, None
+        if not (housed := self._homes.get(task)):
+            home = Home(TaskPost(task, self._port, self.office), self._random.getrandbits(62))
+            housed = self._homes[task] = _Housed(task, home, 0)
+        housed.called_at, self._changed[housed] = self._port.now(), None
         if not self._is_ticking:
             self.office.wake()
-        return home
+        return housed
 
     # Letters and time
 
@@ -115,8 +140,8 @@ class Schedulers:
 
     def _deliver(self, sender: str, task: str, letter: Letter, now: float) -> None:
         if isinstance(letter, letters.ToHome):
-            if home := self._homes.get(task):
-                home.receive(letter, now)
+            if housed := self._homes.get(task):
+                self._in_home(housed, partial(housed.home.receive, letter), now)
         elif isinstance(letter, ToMatcher):
             self.matchers.deliver(sender, task, letter, now)
         elif isinstance(letter, letters.Demand):
@@ -125,12 +150,13 @@ class Schedulers:
             task
         ):
             self.hosts.deliver(sender, task, letter, now)
-            if isinstance(letter, letters.View) and (home := self._homes.get(task)):
-                home.receive(letter, now)
+            if isinstance(letter, letters.View) and (housed := self._homes.get(task)):
+                self._in_home(housed, partial(housed.home.receive, letter), now)
 
     def _act(self, now: float) -> None:
         while self._changed:
-            self._changed.popitem()[0].flush(now)
+            housed, _ = self._changed.popitem()
+            self._in_home(housed, housed.home.flush, now)
         self.matchers.act(now)
         self.hosts.act(now)
         if not (self._is_ticking or self._is_idle):
@@ -142,14 +168,14 @@ class Schedulers:
         return (
             self.hosts.is_idle
             and self.matchers.is_idle
-            and all(home.is_idle for home in self._homes.values())
+            and all(housed.home.is_idle for housed in self._homes.values())
         )
 
     def _tick(self, *, with_idle: bool = False) -> None:
         now = self._port.now()
-        for home in self._homes.values():
-            home.tick(now)
-            home.flush(now)
+        for housed in list(self._homes.values()):
+            self._in_home(housed, housed.home.tick, now)
+            self._in_home(housed, housed.home.flush, now)
         self.matchers.tick(now, with_idle=with_idle)
         self.hosts.tick(now, with_idle=with_idle)
 
@@ -169,5 +195,6 @@ class Schedulers:
         self.matchers.keep_up(now := self._port.now())
         self.hosts.keep_up(now)
         self._keepers.keep_up(now)
-        for task in [task for task, at in self._called_at.items() if now - at > RETIRE_AFTER_S]:
-            del self._called_at[task], self._homes[task]
+        self._homes = {
+            task: one for task, one in self._homes.items() if now - one.called_at <= RETIRE_AFTER_S
+        }

@@ -562,4 +562,15 @@ class Host:
             (self._reload if job.is_superseded else self._changed)(job, now)
 
     def flush(self, now: float) -> None:
-        self._offering.flush(self._supply, bool(self._quiet), now)
+        failed = list[tuple[TaskJob, Exception]]()
+
+        def supply_of(job: TaskJob, now: float) -> Supply:
+            try:
+                return self._supply(job, now)
+            except Exception as error:
+                failed.append((job, error))
+                return Supply()
+
+        self._offering.flush(supply_of, bool(self._quiet), now)
+        for job, error in failed:
+            self.fail(job, error)
