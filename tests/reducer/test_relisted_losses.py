@@ -44,7 +44,7 @@ async def so_far(team):
 async def test_a_redone_worker_is_no_runner_and_its_own_losses_go(world):
     _, seen = await after_a_redo(world)
     assert {name for source in seen.runners for name in workers_of(source)} == {"sound"}
-    assert not any(seen.voided_losses) and (seen.redone_in, seen.named_in) == ({1: 1}, {})
+    assert not any(seen.voided_losses) and (seen.redone_in, seen.redos.named_in) == ({1: 1}, {})
 
 
 @scenario
@@ -99,4 +99,4 @@ async def test_a_redo_of_shards_keeps_their_censored_draws_as_unknown_unless_it_
         await team.call("redo", [shard], [])
     seen = await so_far(team)
     assert seen.voided_losses == [{}, {0: [LostDraw(0, "preempted", 0)]}, {}]
-    assert (seen.named_in, seen.restarted_in) == ({0: 1, 1: 2}, 2)
+    assert (seen.redos.named_in, seen.redos.restarted_in) == ({0: 1, 1: 2}, 2)

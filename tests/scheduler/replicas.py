@@ -7,13 +7,13 @@ from dataclasses import dataclass, field
 import numpy as np
 from msgspec.structs import replace
 
-from clippool.model.censoring import afresh, relisted, with_first_loser
+from clippool.model.censoring import Redos, afresh, relisted, with_first_loser
 from clippool.model.folding import CountedDraw, fold
 from clippool.model.note import Note
-from clippool.model.provenance import Provenance, without_losers, workers_of
+from clippool.model.provenance import LOST_BY_FORMAT, Provenance, without_losers, workers_of
 from clippool.model.report import Refusal
 from clippool.model.rollouts import Packer, why_no_single_rollouts
-from clippool.model.spec import Spec, key_of
+from clippool.model.spec import FORMAT, Spec, key_of
 from clippool.protocol.job.checkpoints import merge_into
 from clippool.protocol.reports.reruns import lost_with
 from clippool.scheduler.jobs import saving
@@ -46,10 +46,9 @@ class Replicas:
     generation: int = 0
     voided_losses: dict = field(default_factory=dict)  # by generation and shard
     named_in: dict = field(default_factory=dict)  # by shard: a generation
-    names_all_workers: bool = True
-    names_losers: bool = True  # as in a job of format 12
+    format: int = FORMAT
     restarted_in: int = 0
-    redone_workers: set = field(default_factory=set)
+    redone_workers: dict = field(default_factory=dict)  # by name: a generation
     failures: dict = field(default_factory=dict)
     convicted: set = field(default_factory=set)
     unvouched: set = field(default_factory=set)
@@ -109,7 +108,7 @@ class Replicas:
         return refused
 
     def _stored(self, source):
-        return source if self.names_losers else without_losers(source)
+        return source if self.format >= LOST_BY_FORMAT else without_losers(source)
 
     def _relist(self, pending):
         own = self.rollouts.get(pending.shard, {})
@@ -153,7 +152,7 @@ class Replicas:
             self.void_before[shard] = self.generation
 
     def redo_workers(self, names):
-        self.redone_workers.update(names)
+        self.redone_workers |= dict.fromkeys(names, self.generation + 1)
         whole = [each for each in self.reports.values() if each.shard not in self.rollouts]
         whole = [each for each in whole if set(names).intersection(workers_of(each.source))]
         self._void([each.shard for each in whole])
@@ -199,9 +198,8 @@ class Replicas:
                 at if isinstance(at, int) else at[0]: last
                 for at, last in sorted(self.void_before.items(), key=lambda item: item[1])
             },
-            named_in=dict(self.named_in),
-            restarted_in=self.restarted_in,
-            names_all_workers=self.names_all_workers,
+            redos=Redos(dict(self.redone_workers), dict(self.named_in), self.restarted_in),
+            format=self.format,
             without=self.without,
         )
 

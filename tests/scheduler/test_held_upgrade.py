@@ -14,7 +14,7 @@ def test_each_report_has_the_scores_of_the_worker_that_it_names(dies, function, 
     fleet = AgentFleet([4] * 3, function, lambda worker, *_: (float(worker), 1 + worker % 3))
     fleet.SAVES_SINGLY = False
     job = fleet.submit(shards=10, rollouts_per_shard=8, redundancy=redundancy)
-    job.names_all_workers = False
+    job.format = 7
     if dies:
         fleet.at(5, lambda: fleet.kill(1))
     assert fleet.run(until=300) and job.closed_at

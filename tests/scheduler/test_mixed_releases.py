@@ -4,6 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from tests.scheduler.agents import AgentFleet, losses_of
+from tests.scheduler.spread import SpreadFleet
+from tests.scheduler.test_crossed_faults import run_on_uncleared
 from tests.scheduler.test_paying_once import resume, saved_of
 
 
@@ -11,7 +13,7 @@ def join_old(fleet, slots):
     function, fleet.function = fleet.function, "list"
     fleet.join(slots)
     fleet.function, uplink = function, fleet.workers[-1].machine._uplinks["t"]
-    uplink.info = replace(uplink.info, form="record", can_be_quiet=False, keeps_to_reach=False)
+    uplink.info = replace(uplink.info, form="record", can_be_quiet=False)
 
 
 @pytest.mark.parametrize("redundancy", ["hedge", "replicate:2"])
@@ -20,6 +22,18 @@ def test_an_old_workers_copy_does_not_replace_a_generators_first_draws(redundanc
     job = fleet.submit(shards=4, rollouts_per_shard=5, redundancy=redundancy)
     fleet.at(1, lambda: join_old(fleet, 4))
     assert fleet.run() and job.closed_at and not losses_of(job)
+
+
+@pytest.mark.parametrize("moves", [False, True])
+def test_the_draws_that_a_worker_of_0_11_began_unheard_are_listed(monkeypatch, moves):
+    run_on_uncleared(monkeypatch)
+    fleet = SpreadFleet([2], lambda worker, *_: (float(worker), 1))
+    fleet.submit(shards=2, rollouts_per_shard=10, redundancy="none")
+    fleet.run(until=2.5).cut_off.add(0)
+    fleet.run(until=6).kill(0)
+    if moves:
+        fleet.move_scheduler()
+    fleet.run().check_first_draws()
 
 
 @pytest.mark.parametrize("stays", [True, False])

@@ -52,6 +52,27 @@ def test_a_worker_that_is_put_out_takes_its_censored_draws_with_it_in_one_redo(h
 
 @MOVES
 @pytest.mark.parametrize("at", [14, 40], ids=["stand-ins run", "stand-ins have ended"])
+def test_a_ban_that_is_lifted_before_a_host_hears_of_it_takes_the_ages_too(at, moves):
+    fleet, job = after_a_wave(False, at)
+    others = {shard for _, shard, worker in fleet.given if 0 < worker < 4 and not shard % 2}
+    job.redo_workers(["0"])
+    fleet.move_scheduler() if moves else fleet.announce(job)
+    assert fleet.run(until=200) and job.closed_at and aged(job) == others
+
+
+def test_a_cleared_workers_later_draws_keep_their_ages_after_a_move():
+    fleet = AgentFleet([4], "rollout", lambda *_: (1.0, 10))
+    job = fleet.submit(shards=4, rollouts_per_shard=1, redundancy="none")
+    job.redo_workers(["0"])
+    fleet.run(until=3).workers[0].feed(fleet.workers[0].machine.abandon)
+    fleet.run(until=5).move_scheduler()
+    fleet.join(3)
+    fleet.run(until=20).move_scheduler()
+    assert fleet.run() and len(aged(job)) == 4
+
+
+@MOVES
+@pytest.mark.parametrize("at", [14, 40], ids=["stand-ins run", "stand-ins have ended"])
 def test_a_redo_of_all_shards_starts_afresh_with_new_attempt_numbers(at, moves):
     fleet, job = after_a_wave(moves, at)
     job.redo(range(40))
@@ -138,7 +159,7 @@ def test_redos_take_away_the_ages_of_just_their_workers_draws(workers, is_whole,
 @MOVES
 @pytest.mark.parametrize("workers", ["0", "1", "20", "21"])
 def test_in_a_job_from_before_format_12_an_age_that_may_be_a_redone_workers_is_unknown(workers, moves):
-    lost = losses_after_redos_of(workers, moves, names_losers=False)
+    lost = losses_after_redos_of(workers, moves, format=11)
     sound_age_s = {"0": 7, "1": 2}[workers[-1]]
     assert all(loss.age_s == pytest.approx(sound_age_s, abs=1) for loss in lost if has_age(loss))
     assert any(has_age(loss) or not loss.age_s for loss in lost)

@@ -5,26 +5,27 @@ import numpy as np
 from clippool.model import limits
 from clippool.model.censoring import with_first_loser
 from clippool.model.note import Note
-from clippool.model.provenance import PROVENANCE_FORMAT, LostDraw, Provenance
+from clippool.model.provenance import LostDraw, Provenance
 from clippool.model.rollouts import Layout, ReportedRollout, why_no_single_rollouts
-from clippool.model.shardset import ShardSet
 from clippool.protocol.job.notes import add_up
 from clippool.protocol.job.outcome import redone
-from clippool.protocol.job.verdicts import OWN_REDO, kept_out
+from clippool.protocol.job.redo_history import after_redos, history_of, voided_losses
+from clippool.protocol.job.verdicts import kept_out
 from clippool.protocol.messages import JobState
 from clippool.protocol.reports.fold import folded, for_folding
 from clippool.protocol.reports.listing import SavedRollouts
-from clippool.protocol.reports.redone import paint, shards_of, unpack_ranges
 from clippool.protocol.reports.singles import Flags, Ranges, losses_of, seen_in, shards_of_cells
 from clippool.protocol.reports.sources import for_pooling
-from clippool.protocol.reports.values import CONFLICTING, Entry, RedoDecision, Reports
+from clippool.protocol.reports.values import CONFLICTING, Entry, Reports
 from clippool.reducer.looking import reports_in
 from clippool.scheduler.jobs.saved import Saved
 
 
 def so_far_of(entry: Entry, states: list[JobState]) -> Saved:
     """With the shards that all of these replicas have complete, and the other rollouts that any has."""
-    spec, layout, stored = entry.spec, Layout.of(entry.spec), reports_in(states)
+    spec, layout, as_saved = entry.spec, Layout.of(entry.spec), reports_in(states)
+    history, redone_in = history_of(layout, states[0].redos)
+    stored = after_redos(as_saved, history)
     cells, on_all = stored.array["shard"], seen_in(layout, [one.seen for one in states], by_all=True)
     is_single = cells >= spec.shards
     unsure = cells[is_single & (cells < layout.losses_from) & ~on_all[cells]] - spec.shards
@@ -33,9 +34,7 @@ def so_far_of(entry: Entry, states: list[JobState]) -> Saved:
     are_open[reports.array["shard"]] = False
     sources = list(map(reports.names.__getitem__, reports.array["worker"].tolist()))
     singles = _only(stored, is_single & are_open[shards_of_cells(layout, cells)])
-    redos, brief = redone(states[0].redos), for_folding(spec, stored)
-    decisions = [one for one in states[0].redos if one.request]
-    redone_in, named_in = _last_redos(layout, decisions)
+    redos, brief = redone(states[0].redos), for_folding(spec, as_saved)
     return Saved(
         len(redos),
         reports.array["shard"].tolist(),
@@ -47,15 +46,14 @@ def so_far_of(entry: Entry, states: list[JobState]) -> Saved:
         max(one.note.checkpoints_version for one in states),
         [divmod(number, layout.per_shard) for number in unsure.tolist()],
         takes_rollouts=not why_no_single_rollouts(spec, entry.stored.format),
-        voided_losses=[entry.losses, *(one.losses for one in states[0].redos if one.request)],
+        voided_losses=voided_losses(entry, states[0].redos),
         redone_shards=[one.shards for one in redos if one.shards],
         deadline_s=max(one.note.deadline_s for one in states),
         runners=[*brief.names.values()] if is_single.any() else sources,
         stand_ins=_stand_ins(entry, brief) if is_single.any() else (),
         redone_in=redone_in,
-        named_in=named_in,
-        restarted_in=max((at for at, one in enumerate(decisions, 1) if not one.kept), default=0),
-        names_all_workers=entry.stored.format >= PROVENANCE_FORMAT,
+        redos=history,
+        format=entry.stored.format,
         without=kept_out(states[0].redos),
     )
 
@@ -80,35 +78,17 @@ def _stand_ins(entry: Entry, stored: Reports) -> list[ReportedRollout]:
             at // layout.per_shard,
             at % layout.per_shard,
             attempt=attempts.get(at, limits.MAX_ATTEMPT - len(lost[at])) - 1,
+            generation=generation,
             lost=with_first_loser(lost[at], losers[key]),
             is_pending=True,
             dealt_to=losers[key],
         )
-        for at, key in zip(numbers, keys, strict=True)
+        for at, key, generation in zip(numbers, keys, rows["generation"].tolist(), strict=True)
     ]
 
 
 def _first_loser(lost: tuple[LostDraw, ...]) -> tuple[str, str] | None:
     return next((one.lost_by for one in lost if one.lost_by), None)
-
-
-def _last_redos(layout: Layout, redos: list[RedoDecision]) -> list[dict[int, int]]:
-    """`Saved.redone_in` and `named_in`."""
-    if not redos:
-        return [{}, {}]
-    voided, named = both = np.zeros((2, layout.shards), np.int64)
-    for generation, redo in enumerate(redos, 1):
-        paint(voided, shards := shards_of(redo), generation)
-        paint(
-            voided,
-            ShardSet.of_edges(unpack_ranges(redo.rollouts).edges // (layout.per_shard or 1)),
-            generation,
-        )
-        if not redo.request.startswith(OWN_REDO):
-            before = named[of_workers := list(redo.losses if redo.without else ())]
-            paint(named, shards, generation)
-            named[of_workers] = before
-    return [dict(zip(last.nonzero()[0].tolist(), last[last > 0].tolist(), strict=True)) for last in both]
 
 
 def _only(reports: Reports, wanted: Flags) -> Reports:

@@ -4,9 +4,10 @@ A redo draws the finished rollouts afresh, and those are the quick outcomes. If 
 kept their ages, the job would lean to slow ones.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping, Sequence
+from functools import cached_property
 
-from msgspec import UNSET
+from msgspec import UNSET, Struct
 from msgspec.structs import replace
 
 from clippool.model.provenance import CENSORING_CAUSES, LostDraw, Provenance
@@ -64,3 +65,49 @@ def afresh(lost: Iterable[LostDraw], *, is_restart: bool) -> list[LostDraw]:
         for one in lost
         if one.cause not in CENSORING_CAUSES or (one.age_s != MIN_AGE_S and not is_restart)
     ]
+
+
+class Redos(Struct, frozen=True, dict=True):
+    """What a job's redos have voided. Each number is the generation that the last such redo began.
+
+    A list of lost draws is *of* the generation in which it was saved, and only later redos change it.
+    """
+
+    workers: dict[str, int] = {}  # by name: those of verdicts too, even if these have been lifted
+    named_in: dict[int, int] = {}  # by shard
+    restarted_in: int = 0
+
+    @cached_property
+    def last_of_workers(self) -> int:
+        return max(self.workers.values(), default=0)
+
+    def has_voided(self, worker: str, generation: int) -> bool:
+        return self.workers.get(worker, 0) > generation
+
+    def of_workers(self, lost: Iterable[LostDraw], generation: int) -> tuple[LostDraw, ...]:
+        """Less the ages of redone workers' draws. One with no `lost_by` may be such, and becomes unknown."""
+
+        def left_of(loss: LostDraw) -> LostDraw:
+            if loss.lost_by:
+                return ageless(loss) if self.has_voided(loss.lost_by[0], generation) else loss
+            return replace(loss, age_s=0) if has_age(loss) else loss
+
+        return tuple(map(left_of, lost) if self.last_of_workers > generation else lost)
+
+    def outlasting(self, lost: Iterable[LostDraw], shard: int, generation: int) -> tuple[LostDraw, ...]:
+        """What is left of a shard's list of this generation."""
+        if self.named_in.get(shard, 0) > generation:
+            lost = afresh(lost, is_restart=self.restarted_in > generation)
+        return self.of_workers(lost, generation)
+
+    def outlasting_all(
+        self, voided: Sequence[Mapping[int, Sequence[LostDraw]]], since: int = 0
+    ) -> dict[int, list[LostDraw]]:
+        """By shard, from the lists in the reports that each generation left out. A rollout keeps its last."""
+        found = dict[int, list[LostDraw]]()
+        for generation, by_shard in enumerate(voided[since:], since):
+            for shard, listed in by_shard.items():
+                lost = self.outlasting(listed, shard, max(generation - 1, 0))
+                own = {loss.rollout for loss in lost}
+                found[shard] = [*(loss for loss in found.get(shard, ()) if loss.rollout not in own), *lost]
+        return {shard: lost for shard, lost in found.items() if lost}

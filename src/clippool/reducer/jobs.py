@@ -37,12 +37,12 @@ from clippool.model.submission import Submission, check_goal, check_rollout_rule
 from clippool.model.takeover import adds_rollouts, spec_taking_over
 from clippool.protocol.admission.door import Door
 from clippool.protocol.consensus.state import State
-from clippool.protocol.consensus.taking_over import TakenOver, losses_left_out, taken_over
+from clippool.protocol.consensus.taking_over import TakenOver, taken_over
 from clippool.protocol.ingest.validation import out_of_range
 from clippool.protocol.job.closing import check_expected
 from clippool.protocol.job.costs import Heavy
 from clippool.protocol.job.notes import last_asked_ms
-from clippool.protocol.job.outcome import redone, task_code_of
+from clippool.protocol.job.outcome import folded_at_close, redone, task_code_of
 from clippool.protocol.job.work import work_of
 from clippool.protocol.messages import (
     AddNote,
@@ -60,7 +60,6 @@ from clippool.protocol.messages import (
 from clippool.protocol.register import Proposal
 from clippool.protocol.reports import values
 from clippool.protocol.reports.duplicates import Outdated
-from clippool.protocol.reports.fold import folded
 from clippool.protocol.reports.late_failures import apart
 from clippool.protocol.reports.redone import fields_of
 from clippool.protocol.reports.reruns import FailedShards
@@ -87,6 +86,7 @@ from clippool.reducer.ports import Ports
 from clippool.reducer.quorum import Call, Quorum
 from clippool.reducer.refusals import Refusals, Witnesses
 from clippool.reducer.report_rules import EntryCache, ReportRules
+from clippool.reducer.resuming import Resumed
 from clippool.reducer.sharing import SharedReads
 from clippool.reducer.tasks import resolve, within
 from clippool.stopping import Scores, check_baseline, earlier_results, with_baseline, with_baseline_of
@@ -356,9 +356,9 @@ class Jobs:
             spec = replace(spec, earlier_results=earlier_results(spec, old))
             failed.merge(taken.failed)
             if spec.task:
-                checkpoints = closed.checkpoints
-            elif closed.checkpoints and old.result:  # no scheduler will say which draws those shards lost
-                failed.add(closed.checkpoints.keys() - set(old.result.counted))
+                checkpoints = taken.checkpoints
+            elif (lossy := {*taken.checkpoints, *taken.losses}) and old.result:
+                failed.add(lossy - set(old.result.counted))  # no scheduler will say which draws they lost
             doubted = taken.workers & doubted.union(old.result.doubted_workers if old.result else ())
             if old.result and closed.format < PROVENANCE_FORMAT:
                 # It kept no checkpoints, so its scheduler may have begun any shard that it lacks.
@@ -382,7 +382,15 @@ class Jobs:
         stored = StoredSpec.of(spec, min(FORMAT, self._maps.current.known_format))
         count, now_ms = int(taken.shards), self._clock.wall_ns() // 10**6
         entry = Entry(
-            job_id, stored, now_ms, nonce, owner, taken.digest, task_code, count, losses=taken.losses
+            job_id,
+            stored,
+            now_ms,
+            nonce,
+            owner,
+            taken.digest,
+            task_code,
+            count,
+            losses=taken.losses if spec.task else {},
         )
         if spec.from_job and stored.format >= PROVENANCE_FORMAT:
             entry = replace(
@@ -433,9 +441,11 @@ class Jobs:
             spec = replace(spec, top_ups=old.spec.top_ups + tops_up)
             (failed := FailedShards()).merge(old.failed)
             failed.add(failed_late)
-            taken = taken_over(spec, counted, late, Outdated(old.outdated), old.spec, failed.packed)
+            rows = (resumed := Resumed(spec, old)).rows(counted), resumed.rows(late)
+            taken = taken_over(spec, *rows, Outdated(old.outdated), old.spec, failed.packed)
             taken = taken._replace(
-                losses=losses_left_out(spec, old.spec, counted),
+                losses=resumed.losses(rows[0]),
+                checkpoints=resumed.checkpoints(),
                 failed=failed.packed if taken.failed is None else taken.failed,
             )
             return spec, taken, task_code_of(old, taken.workers)
@@ -699,7 +709,7 @@ class Jobs:
         """The reports that its result was pooled from, with those past its stop."""
         if not has_singles(reports := await self.stored(closed), closed.summary.shards):
             return reports
-        work = partial(folded, closed.spec, reports, only_complete=closed.summary.stopped_at is not None)
+        work = partial(folded_at_close, closed, reports)
         return await self._offload(work) if reports.size_bytes > MAX_INLINE_FOLD_BYTES else work()
 
     async def stored(self, closed: Closed) -> Reports:

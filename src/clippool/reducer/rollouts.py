@@ -29,8 +29,9 @@ from clippool.model.rollouts import (
 from clippool.model.spec import check_job_id, key_of
 from clippool.model.tokens import Caller, may_report, why_not_theirs
 from clippool.protocol.ingest.validation import NO_SUCH_JOB
+from clippool.protocol.job.outcome import folded_at_close
 from clippool.protocol.reports import values
-from clippool.protocol.reports.fold import folded, rows_of_shard
+from clippool.protocol.reports.fold import rows_of_shard
 from clippool.protocol.reports.listing import Listing, listing_of
 from clippool.protocol.reports.values import Closed, Entry, Reports
 from clippool.reducer.ingest import Ingest
@@ -183,7 +184,7 @@ class Rollouts:
         if not Layout.of(spec := closed.spec).per_shard:
             return await self._jobs.counted(closed)
         own = rows_of_shard(spec, await self._shared_read(closed), shard)
-        work = partial(folded, spec, own, only_complete=closed.summary.stopped_at is not None)
+        work = partial(folded_at_close, closed, own)
         return await self._offload(work) if len(own.rows) > MAX_INLINE_FOLD_BYTES else work()
 
     async def _shared_read(self, closed: Closed) -> Reports:

@@ -126,6 +126,7 @@ class QuietAttempts:
         clock_s = speaker.clock_s + min(speaker.round_trip_s, MAX_BEAT_S) * attempt.starts_on_answer
         quiet = _Quiet(speaker.run, clock_s, job, attempt, now, attempt.elapsed_s, attempt.age_s, lazy_s)
         self._by_worker.setdefault(attempt.worker.id, {})[news.ticket] = quiet
+        job.has_quiet = True
         return True
 
     def end(self, worker: str, news: News) -> None:

@@ -10,8 +10,7 @@ from clippool.analysis.rank import Ranking, rank
 from clippool.model.codec import to_json
 from clippool.model.errors import ClippoolError
 from clippool.model.spare_cores import map_on_spare_cores
-from clippool.protocol.job.outcome import without_unused
-from clippool.protocol.reports.fold import folded
+from clippool.protocol.job.outcome import folded_at_close, without_unused
 from clippool.protocol.reports.reruns import with_reruns
 from clippool.protocol.reports.values import Closed, Reports
 from clippool.server.explaining import counted_reports
@@ -80,7 +79,7 @@ class Stored(NamedTuple):
         if self.rows is None:
             return Evaluation(job, None)
         spec = closed.spec
-        whole = folded(spec, self.rows, only_complete=closed.summary.stopped_at is not None)
+        whole = folded_at_close(closed, self.rows)
         counted = with_reruns(spec, without_unused(closed, whole), closed.failed)
         found = Evaluation.of(job, list(counted_reports(spec, counted, 0, len(counted.array))))
         found.doubt(self.doubted)

@@ -5,6 +5,7 @@ before any of those attempts starts, so a later scheduler, or a later job, knows
 """
 
 import numpy as np
+from numpy.typing import NDArray
 
 from clippool.model.note import Checkpoints
 from clippool.model.provenance import PROVENANCE_FORMAT
@@ -35,11 +36,15 @@ def left_at_close(entry: Entry, checkpoints: Checkpoints, counted: Reports, part
 
     `partial` has the shards with only some of their single rollouts, and no whole report.
     """
-    spec = entry.spec
     if not checkpoints or entry.stored.format < PROVENANCE_FORMAT:
         return {}
-    rows, is_whole = counted.array, np.zeros(spec.shards, bool)
-    is_whole[rows["shard"]] = rows["values"][:, :, 2].max(1) >= (spec.planned_rollouts or 0)
+    is_whole = are_whole(entry, counted)
     return {
         shard: checkpoints[shard] for shard in sorted(checkpoints) if not is_whole[shard] or shard in partial
     }
+
+
+def are_whole(entry: Entry, counted: Reports) -> NDArray[np.bool_]:
+    rows, is_whole = counted.array, np.zeros(entry.spec.shards, bool)
+    is_whole[rows["shard"]] = rows["values"][:, :, 2].max(1) >= (entry.spec.planned_rollouts or 0)
+    return is_whole

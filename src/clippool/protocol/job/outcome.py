@@ -1,5 +1,6 @@
 """A job's result, as a pure function of its sealed reports."""
 
+import math
 from datetime import UTC, datetime, timedelta
 from functools import lru_cache
 from typing import NamedTuple
@@ -23,6 +24,7 @@ from clippool.protocol.job.checkpoints import left_at_close
 from clippool.protocol.job.failures import untimed
 from clippool.protocol.job.job import counts_of, headline_column
 from clippool.protocol.job.looks import GoalUnmet
+from clippool.protocol.job.redo_history import with_losses_left
 from clippool.protocol.job.verdicts import redone_for_verdicts
 from clippool.protocol.reports.fold import folded
 from clippool.protocol.reports.redone import shards_of, unpack_ranges
@@ -31,6 +33,8 @@ from clippool.protocol.reports.singles import partial_shards
 from clippool.protocol.reports.sources import for_pooling, worker_keys
 from clippool.protocol.reports.values import CONFLICTING, Closed, Entry, RedoDecision, Reports
 from clippool.stopping import Scores, pool_to_goal
+
+UNFINISHED_FORMAT, UNFINISHED_ESTIMATOR = 11, 12  # those of release 0.13
 
 _EPOCH = datetime.fromtimestamp(0, UTC)
 
@@ -196,7 +200,29 @@ def conclude(sealed: Sealed, closed_ms: int) -> Closed | GoalUnmet:
     )
     if closed.job.id != closed.summary.id:  # decoding raises for a figure that is not a number
         raise RuntimeError(f"the result of job {entry.id} does not read back")
-    return closed
+    return with_losses_left(closed, entry, sealed.redos, reports, partial)
+
+
+def folded_at_close(closed: Closed, rows: Reports) -> Reports:
+    """Its rows, or some shards' rows, as the release that closed it folded them."""
+    is_stopped = closed.summary.stopped_at is not None
+    return folded(
+        closed.spec, rows, only_complete=is_stopped, as_before_0_13=_took_unfinished_for_small(closed)
+    )
+
+
+def _took_unfinished_for_small(closed: Closed) -> bool:
+    """Before 0.13, a scheduled shard under `max_rollouts_per_shard` ended with its last known draw."""
+    spec, most = closed.spec, closed.spec.most_rollouts
+    if closed.format >= UNFINISHED_FORMAT or not (spec.task and most) or spec.planned_rollouts:
+        return False
+    if not (result := closed.job.result):
+        return False
+    if result.estimator_version:
+        return result.estimator_version < UNFINISHED_ESTIMATOR
+    # With no estimate it names no release. Since 0.13, scored and unscored rollouts fill the shards.
+    filled = (result.rollout_coverage or 0) * spec.shards + (result.unscored or 0) / most
+    return not math.isclose(filled, len(result.counted))
 
 
 def without_unused(closed: Closed, sealed: Reports) -> Reports:

@@ -28,7 +28,9 @@ Objects = NDArray[np.object_]
 SCORES_AT_ONCE = 2**15  # so that the arrays fit the cache, and no call holds the GIL for long
 
 
-def folded(spec: Spec, reports: Reports, *, only_complete: bool = False) -> Reports:
+def folded(
+    spec: Spec, reports: Reports, *, only_complete: bool = False, as_before_0_13: bool = False
+) -> Reports:
     """A report for each shard, from rows in the order of their cells.
 
     Quick rollouts arrive first, so whatever decides to stop a job must ask for `only_complete` shards.
@@ -45,7 +47,9 @@ def folded(spec: Spec, reports: Reports, *, only_complete: bool = False) -> Repo
         names |= {key: reports.names[key] for key in set(part["worker"].tolist())}
         if len(ranges.scores):
             runners, places = runners or Runners(keys, reports.names), keys.searchsorted(own).take(places)
-            part = _Fold(spec, ranges, reports, places, runners, lists).reports(names, only_complete)
+            part = _Fold(spec, ranges, reports, places, runners, lists, as_before_0_13).reports(
+                names, only_complete
+            )
         parts.append(part.tobytes())
     return Reports(b"".join(parts), names, reports.metrics)
 
@@ -159,7 +163,14 @@ class _Fold:
     """Of some shards that have single rollouts. Its matrices are by shard and rollout."""
 
     def __init__(
-        self, spec: Spec, ranges: Ranges, reports: Reports, places: Ints, runners: Runners, lists: Lists
+        self,
+        spec: Spec,
+        ranges: Ranges,
+        reports: Reports,
+        places: Ints,
+        runners: Runners,
+        lists: Lists,
+        as_before_0_13: bool,
     ) -> None:
         self._spec, self._ranges, self._names, rows = spec, ranges, reports.names, ranges.scores
         self._layout = layout = Layout.of(spec)
@@ -176,7 +187,7 @@ class _Fold:
         self._are_averaged = self._any((marks == AVERAGED).any(axis=1))
         self._scores = np.full((*self._shape, reports.metrics), np.nan)
         self._scores[self._at] = np.where(marks == UNSCORED, np.nan, rows["values"][:, :, 0])
-        self._sizes = sizes_of(spec, self._are_known())
+        self._sizes = sizes_of(spec, self._are_known(), as_before_0_13)
 
     def _any(self, by_row: Flags) -> Flags:
         found: Flags = np.logical_or.reduceat(by_row, self._starts)

@@ -106,12 +106,12 @@ def arrived_in(layout: Layout, seen: Flags) -> float:
     return int(counts.sum()) / layout.per_shard
 
 
-def sizes_of(spec: Spec, are_known: Flags) -> Ints:
+def sizes_of(spec: Spec, are_known: Flags, as_before_0_13: bool = False) -> Ints:
     """Each shard's rollouts: those of the plan, or else all up to the last one that anything is known of.
 
     Our scheduler saves a whole report for a shard that ends early, so its other shards have the most.
     """
-    if size := spec.most_rollouts if spec.task else spec.planned_rollouts:
+    if size := spec.most_rollouts if spec.task and not as_before_0_13 else spec.planned_rollouts:
         return np.full(len(are_known), size)
     sizes: Ints = are_known.shape[1] - are_known[:, ::-1].argmax(axis=1)
     return sizes

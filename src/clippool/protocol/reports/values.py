@@ -10,8 +10,10 @@ from itertools import islice
 
 import msgspec
 import numpy as np
+from msgspec import UNSET, UnsetType
 from msgspec.structs import force_setattr
 
+from clippool.model.censoring import Redos
 from clippool.model.codec import decode_extra
 from clippool.model.job import Job, JobSummary
 from clippool.model.note import Checkpoints
@@ -105,7 +107,7 @@ class Entry(msgspec.Struct, frozen=True, tag=1):
     doubted: tuple[str, ...] = ()  # the workers whose reports were in doubt when it took them over
     checkpoints: Checkpoints = {}  # that its `from_job` left
     arrived: float = 0  # `taken_over` unrounded, if single rollouts make it a fraction
-    losses: Losses = {}  # listed in the reports of its `without_workers`
+    losses: Losses = {}  # of its `from_job`, that were listed in reports which it does not have
     untracked_draws: bool = False  # its `from_job` may have lost draws that it does not list
 
     @property
@@ -178,6 +180,9 @@ class Closed(msgspec.Struct, frozen=True, tag=3, dict=True):
     failed: bytes | None = None  # see `reruns.failed_at_close`
     checkpoints: Checkpoints = {}  # see `checkpoints.left_at_close`
     is_deleted: bool = False  # then this is its `amendments.tombstone`
+    # From format 12 on, for a job that resumes it. See `redo_history.with_losses_left`.
+    losses: Losses | UnsetType = UNSET
+    redos: Redos | UnsetType = UNSET
 
     def __post_init__(self) -> None:
         """A node of 0.9 drops `failed` from a result that a later release made, but the body shows it."""

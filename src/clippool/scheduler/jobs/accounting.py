@@ -60,7 +60,7 @@ def take_up_grant(shard: OpenShard, attempt: Attempt, listed: Listed) -> None:
     reach = min(listed.grant.reach_from(max(listed.first, listed.held_to, *saved_to)), listed.end)
     attempt.grant, attempt.saved_grant = listed.grant, listed.grant if listed.is_live else NO_GRANT
     attempt.reach = max(attempt.reach, reach, *(loss.rollout + 1 for loss in listed.lost))
-    attempt.keeps_to_reach, attempt.waited_s = listed.keeps_to_reach, max(attempt.waited_s, listed.waited_s)
+    attempt.ignores_reach, attempt.waited_s = listed.ignores_reach, max(attempt.waited_s, listed.waited_s)
 
 
 def running_as_lost(shard: OpenShard, attempt: Attempt, ending: Ending) -> list[LostDraw]:

@@ -77,7 +77,7 @@ class Listed(msgspec.Struct, frozen=True, array_like=True, gc=False):
     window: int = 0
     held_to: int = 0  # as in a `Grant`
     waited_s: float = 0  # between its draws
-    keeps_to_reach: bool = False  # as in an `Attempt`
+    ignores_reach: bool = False  # as in an `Attempt`
 
     @property
     def grant(self) -> Grant:
@@ -130,7 +130,7 @@ class Attempt:
     returned: tuple[int, float] | None = None  # after it was given up: its first unstarted rollout, and when
     is_recalled: bool = False  # it only stands for one saved rollout
     reach: int = 0  # it is cleared to start the rollouts before this one
-    keeps_to_reach: bool = False  # or else its worker may start any rollout of its range
+    ignores_reach: bool = False  # its worker has been seen to, so it may start any rollout of its range
     grant: Grant = NO_GRANT
     saved_grant: Grant = NO_GRANT  # the least that a later scheduler would find in its checkpoint
     starts_on_answer: bool = False  # its running draw began only once its last news had been answered
@@ -169,7 +169,7 @@ class Attempt:
 
     @property
     def granted_to(self) -> int:
-        return min(self.reach, self.end) if self.keeps_to_reach else self.end
+        return self.end if self.ignores_reach or not self.grant.window else min(self.reach, self.end)
 
     def apply(self, event: Event) -> None:
         self.state = TRANSITIONS[self.state][event]

@@ -9,13 +9,18 @@ from collections.abc import Callable, Collection, Iterable, Mapping
 from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
+from clippool.model import limits
+from clippool.model.censoring import Redos
 from clippool.model.note import Note, Tenure
 from clippool.model.provenance import LostDraw
+from clippool.scheduler.identities import subject_of
 from clippool.scheduler.jobs.attempts import LIVE, Attempt, Listed
 from clippool.scheduler.jobs.draws import OpenShard
 from clippool.scheduler.jobs.watching import Watch, Watcher
 
+HELD_FORMAT = 11
 RETRY_S = 0.25
 TIDY_S = 1.5  # the longest that deletions wait for a write to go with
 # A version has, from its highest bits down: a count of tenures, some of the run's id, and a count of writes.
@@ -30,18 +35,31 @@ class Checkpoint(msgspec.Struct, frozen=True, array_like=True, gc=False):
     losses: list[LostDraw]  # of attempts that are no longer listed
     watch: Watch | None = None  # of the whole job. One checkpoint of each write has it
     draws_differ: bool = False  # two draws of a rollout have, so the job is not `seeded`
+    generation: int | None = None  # its `losses` allow for the redos up to this one. None before 0.14
+
+    def after(self, redos: Redos, shard: int, job_key: int) -> "Checkpoint":
+        """What that job's later redos leave of it. One that the job took over is older than them all."""
+        is_own, own = self.job_key == job_key, self.generation
+        if own is None:
+            own = min((each.generation for each in self.attempts), default=limits.MAX_GENERATION)
+        attempts = [
+            replace(each, lost=redos.outlasting(each.lost, shard, each.generation * is_own))
+            for each in self.attempts
+            if not redos.has_voided(subject_of(each.worker)[0], each.generation * is_own)
+        ]
+        return replace(self, attempts=attempts, losses=[*redos.outlasting(self.losses, shard, own * is_own)])
 
 
 class WriteCheckpoints(NamedTuple):
     note: Note
 
 
-_encode = msgspec.msgpack.Encoder(enc_hook=float).encode
+encode = msgspec.msgpack.Encoder(enc_hook=float).encode
 decode = msgspec.msgpack.Decoder(Checkpoint).decode
 
 
 def _listed(
-    shard: OpenShard, attempt: Attempt, unsaved: Collection[int], accepted_at: float
+    shard: OpenShard, attempt: Attempt, unsaved: Collection[int], accepted_at: float, has_older_readers: bool
 ) -> Listed | None:
     """None if the attempt has ended, and the saved rollouts say all that there is to say of it."""
     if attempt.listed and attempt.state in LIVE:
@@ -62,14 +80,14 @@ def _listed(
         worker.info.run_id,
         attempt.first,
         end,
-        attempt.may_be_batch,
+        attempt.may_be_batch or (has_older_readers and attempt.grant.held_to > attempt.first),
         attempt.state != "dealt",
         lost,
         float(attempt.dealt_at - accepted_at) if attempt.began_s is None else attempt.began_s,
         attempt.state in LIVE,
         *attempt.grant,
         float(attempt.waited_s),
-        attempt.keeps_to_reach,
+        attempt.ignores_reach,
     )
 
 
@@ -79,6 +97,9 @@ class Checkpointer:
     def __init__(self, job_key: int, run_id: int) -> None:
         self.is_failing = self.draws_differ = False
         self._job_key, self._run_id = job_key, run_id
+        # A host of 0.12 or before may take the job. It ignores `held_to`, but lists all the draws of a batch.
+        self.has_older_readers = False
+        self.generation = 0  # as in a `Checkpoint`
         self.accepted_at = 0.0  # by this scheduler's clock, the time at which the job's age was 0
         self.watcher = Watcher()
         self.running: Iterable[OpenShard] = ()  # a view of the shards that have live attempts
@@ -164,12 +185,12 @@ class Checkpointer:
 
     def _encoded(self, shard: OpenShard, unsaved: Collection[int], watch: Watch | None) -> bytes:
         listed = (
-            _listed(shard, each, unsaved, self.accepted_at)
+            _listed(shard, each, unsaved, self.accepted_at, self.has_older_readers)
             for each in shard.attempts.values()
             if each.state != "void"
         )
         attempts = [each for each in listed if each]
-        return _encode(
+        return encode(
             Checkpoint(
                 self._job_key,
                 shard.next_attempt,
@@ -177,6 +198,7 @@ class Checkpointer:
                 [*shard.carried.draws],
                 watch,
                 self.draws_differ,
+                self.generation,
             )
         )
 

@@ -174,7 +174,7 @@ class Dealer:
         attempt.may_be_batch = attempt.is_batch or (worker.info.form == "shard" and not job.has_heard_draws)
         window = clearance.window_for(job, worker)
         attempt.grant = attempt.saved_grant = Grant(window, clearance.held_to(job, shard, attempt))
-        attempt.reach, attempt.keeps_to_reach = first + window if window else 0, worker.info.keeps_to_reach
+        attempt.reach, attempt.ignores_reach = first + window if window else 0, member.ignores_reach
         job.outbox.rollouts += 1
         member.attempts += 1
         if member.first_dealt_at is None:

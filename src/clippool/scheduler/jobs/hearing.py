@@ -39,7 +39,8 @@ def hear(job: JobState, worker: Profile, news: News, now: float) -> Reply:
     generation = tickets.generation_of(news.ticket)
     if (counted := job.shards.stopped.pop((news.shard, news.attempt), None)) is not None:
         job.outbox.rollouts += max(_begun(job, news) - counted, 0)
-    if news.shard in job.shards.done or generation < job.shards.void_before.get(news.shard, 0):
+    is_void = generation < job.shards.void_before.get(news.shard, 0)
+    if news.shard in job.shards.done or is_void or job.shards.redos.has_voided(worker.info.name, generation):
         return _reply_once_done(job, news)
     shard, reach = job.shards.opened(news.shard), None
     attempt = shard.attempts.get((news.attempt, generation, worker.info.name))
@@ -49,9 +50,8 @@ def hear(job: JobState, worker: Profile, news: News, now: float) -> Reply:
         shard, attempt, job.lengths.shortest_s(shard.group, RARE), now
     ):
         job.shards.move(shard, attempt, "stop")
-    if attempt.keeps_to_reach and news.state == "running" and not worker.info.keeps_to_reach:
-        attempt.keeps_to_reach = False  # the node of an earlier release that relays its orders drops that
-        job.outbox.checkpoints.note_change(shard)
+    if not attempt.inherited and attempt.first < news.steps and 0 < attempt.reach < (news.started or 0):
+        _note_ignored_reach(job, worker.id, news)
     if "hear" in TRANSITIONS[attempt.state]:
         _hear_progress(job, shard, attempt, news, now)
         if news.state != "running" and not _has_more_draws(attempt, news):
@@ -74,6 +74,17 @@ def hear(job: JobState, worker: Profile, news: News, now: float) -> Reply:
             beat_s = MAX_BEAT_S if job.outbox.is_failing else RESEND_S if job.lazy_s else MIN_BEAT_S
         return Reply(beat_s, attempt.steps, attempt.asked_end, reach)
     return _reply_once_ended(job, shard, attempt, news)
+
+
+def _note_ignored_reach(job: JobState, worker: str, news: News) -> None:
+    """It began a rollout that it was not cleared for, so its attempts are granted their whole ranges."""
+    if news.state != "running" or (member := job.members[worker]).ignores_reach:
+        return
+    member.ignores_reach = True
+    for shard in job.shards.of_worker[worker]:
+        for attempt in (each for each in shard.live if each.worker.id == worker):
+            attempt.ignores_reach = True
+            job.outbox.checkpoints.note_change(shard)
 
 
 def _reply_once_ended(job: JobState, shard: OpenShard, attempt: Attempt, news: News) -> Reply:

@@ -20,7 +20,6 @@ from clippool.scheduler.jobs import hangs
 from clippool.scheduler.jobs.attempts import OPEN_END
 from clippool.scheduler.jobs.dealing import Dealer, Dealt
 from clippool.scheduler.jobs.outbox import ShardReport
-from clippool.scheduler.jobs.redone import is_kept_out
 from clippool.scheduler.jobs.reserves import Reserves
 from clippool.scheduler.jobs.state import ANY_TEAM, FAILED_WHOLE, JobState, subjects_of
 from clippool.scheduler.jobs.timing import Timer
@@ -266,7 +265,7 @@ class TaskJob(JobState):
                 self.outbox.must_read = True  # which reopens its shard, as for the rollouts that were saved
             else:
                 self.outbox.unsaved_rollouts[rollout.shard][rollout.rollout] = self.relisted(rollout)
-        if out := {each for each in self.losers if is_kept_out(each, self.eligibility)}:
+        if out := set(filter(self.keeps_out, self.losers)):
             self.losers, self.outbox.must_read = self.losers - out, True  # which lists their draws anew
         names = {name for name, _ in self.eligibility.without}
         for name, team in sorted((each for each in self.contributors if each[0] in names), key=str):

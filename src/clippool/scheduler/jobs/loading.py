@@ -6,9 +6,10 @@ from itertools import islice
 
 from msgspec.structs import replace
 
-from clippool.model.censoring import afresh, losses_of
+from clippool.model.censoring import Redos, afresh, losses_of
 from clippool.model.provenance import (
     EVERY_ROLLOUT,
+    PROVENANCE_FORMAT,
     RETRIED,
     LostDraw,
     unpack_ran_by,
@@ -22,7 +23,6 @@ from clippool.scheduler.jobs.attempts import Attempt, Ending
 from clippool.scheduler.jobs.closing import PASS_FAIL
 from clippool.scheduler.jobs.draws import OpenShard
 from clippool.scheduler.jobs.job import TaskJob
-from clippool.scheduler.jobs.redone import is_kept_out
 from clippool.scheduler.jobs.saved import Saved
 from clippool.scheduler.jobs.slices import Work, each_in_slices
 from clippool.scheduler.jobs.state import ANY_TEAM, subjects_of
@@ -40,7 +40,9 @@ def load(job: TaskJob, saved: Saved, clock: Callable[[], float]) -> Work:
         if job.adviser:
             job.adviser.add_saved(saved.rows, saved.sources)
     if is_first:
-        shards.saves_singly, job.shares_shards = saved.takes_rollouts, saved.names_all_workers
+        # Before format 8, a redo finds a report only by its first worker.
+        shards.saves_singly, job.shares_shards = saved.takes_rollouts, saved.format >= PROVENANCE_FORMAT
+        outbox.checkpoints.has_older_readers = saved.format < checkpoints.HELD_FORMAT
         shards.note_earlier_redos(saved.generation, saved.redone_shards)
         job.screening.lacks_draws = bool(len(saved.shards) or saved.rollouts)
         _learn_range(job, saved)
@@ -50,13 +52,10 @@ def load(job: TaskJob, saved: Saved, clock: Callable[[], float]) -> Work:
     yield from each_in_slices(
         list(saved.runners), lambda source: job.contributors.update(subjects_of(source))
     )
-    voided = _outlasting(saved, since=0 if is_first else job.generation + 1)
-    named = {index: at for index, at in saved.named_in.items() if at > job.generation}
-    is_restart, shards.restarted_in, shards.redone_in = (
-        saved.restarted_in > job.generation,
-        saved.restarted_in,
-        saved.redone_in,
-    )
+    redos, known = saved.redos, job.generation
+    voided = redos.outlasting_all(saved.voided_losses, since=0 if is_first else known + 1)
+    named = {index: at for index, at in redos.named_in.items() if at > known}
+    is_restart, shards.redos, shards.redone_in = redos.restarted_in > known, redos, saved.redone_in
     if saved.generation > job.generation:
         shards.retry_spent()
     job.generation = max(saved.generation, job.generation)
@@ -80,35 +79,57 @@ def load(job: TaskJob, saved: Saved, clock: Callable[[], float]) -> Work:
         watches = {0: NO_WATCH}  # by version
         yield from each_in_slices(
             sorted(saved.checkpoints),
-            lambda at: _restore(job, at, *saved.checkpoints[at], watches, clock()),
+            lambda at: _restore(job, at, saved, watches, clock()),
             weight,
         )
         unheard = {run_of(each.worker) for each in shards.live if each.listed}
         job.watcher.take_up(watches[max(watches)], unheard, outbox.checkpoints.accepted_at, clock())
         versions = [saved.checkpoints_version, *(version for version, _ in saved.checkpoints.values())]
         outbox.checkpoints.follow(max(versions), saved.age_s)
+        outbox.checkpoints.generation = job.generation
     unknown = {index: lost for index, lost in voided.items() if index not in shards.done}
     for index in () if is_first else (*redone, *shards.open, *shards.spent):
         unknown.pop(index, None)
     yield from each_in_slices(
         sorted(unknown), lambda at: _recall_losses(job, at, unknown[at], clock()), weight
     )
+    if redos.last_of_workers > known:
+        yield from _follow_redos(job, redos, job.generation if is_first else known, clock)
+    outbox.checkpoints.generation = job.generation
     job.drop_kept_out(clock())
-    yield from each_in_slices(saved.stand_ins, lambda one: _relist(job, one))
+    yield from each_in_slices(saved.stand_ins, lambda one: _relist(job, one, redos))
     shards.is_loaded, shards.to_revisit = True, {*shards.open, *shards.spent}
     yield from each_in_slices(sorted(shards.to_revisit), lambda index: _decide(job, index, clock()))
 
 
-def _outlasting(saved: Saved, since: int) -> dict[int, list[LostDraw]]:
-    """By shard: the lost draws that outlast the redos from this generation on."""
-    found = dict[int, list[LostDraw]]()
-    for generation, by_shard in enumerate(saved.voided_losses[since:], since):
-        for index, listed in by_shard.items():
-            is_named_since = saved.named_in.get(index, 0) > generation
-            lost = afresh(listed, is_restart=saved.restarted_in > generation) if is_named_since else listed
-            own = {loss.rollout for loss in lost}
-            found[index] = [*(loss for loss in found.get(index, ()) if loss.rollout not in own), *lost]
-    return {index: lost for index, lost in found.items() if lost}
+def _follow_redos(job: TaskJob, redos: Redos, known: int, clock: Callable[[], float]) -> Work:
+    """Take away the draws of the workers that were redone after the `known` generation.
+
+    They need not be kept out any more, since a verdict may have been lifted before this host heard of it.
+    """
+
+    def left_of(one: ReportedRollout) -> ReportedRollout:
+        return replace(one, lost=redos.of_workers(one.lost, known)) if one.lost else one
+
+    def follow_done(index: int) -> None:
+        job.reported_losses[index] = redos.of_workers(job.reported_losses.get(index, ()), known)
+
+    def follow_open(shard: OpenShard) -> None:
+        if job.shards.get(shard.index) is not shard:
+            return
+        shard.counted = {at: left_of(one) for at, one in shard.counted.items()}
+        if (lost := redos.of_workers(shard.carried.draws, known)) != shard.carried.draws:
+            shard.recarry(lost)
+            job.shards.note_change(shard)
+        if theirs := [one for one in shard.valid() if redos.has_voided(one.subject[0], one.generation)]:
+            job.void(shard, theirs, clock(), leaving=())
+        job.settle(clock())
+
+    for unsaved in job.outbox.unsaved_rollouts.values():
+        unsaved.update({at: left_of(one) for at, one in unsaved.items()})
+    yield from each_in_slices(list(job.reported_losses), follow_done)
+    shards = [*job.shards.open.values(), *job.shards.spent.values()]
+    yield from each_in_slices(shards, follow_open, LOAD_WEIGHT + job.shards.rollouts)
 
 
 def _start_afresh(job: TaskJob, index: int, generation: int, is_restart: bool, now: float) -> None:
@@ -120,7 +141,7 @@ def _start_afresh(job: TaskJob, index: int, generation: int, is_restart: bool, n
         job.reported_losses[index] = afresh(reported, is_restart=is_restart)
     if shard := job.shards.get(index):
         for attempt in list(shard.live):
-            if job.shards.restarted_in <= attempt.generation < generation:
+            if job.shards.redos.restarted_in <= attempt.generation < generation:
                 attempt.ending = Ending("retried")
                 job.shards.stop(attempt, None, now)
         shard.recarry(afresh(shard.losses(), is_restart=is_restart))
@@ -131,21 +152,16 @@ def _start_afresh(job: TaskJob, index: int, generation: int, is_restart: bool, n
         job.settle(now)
 
 
-def _relist(job: TaskJob, stand_in: ReportedRollout) -> None:
-    if (anew := job.relisted(stand_in)) is not stand_in:
-        unsaved = job.outbox.unsaved_rollouts.setdefault(anew.shard, {})
-        unsaved.setdefault(anew.rollout, replace(anew, generation=job.generation))
-        if reported := job.reported_losses.get(anew.shard):  # or a lifted verdict would bring the ages back
-            job.reported_losses[anew.shard] = job.standing(reported)
+def _relist(job: TaskJob, stand_in: ReportedRollout, redos: Redos) -> None:
+    if (lost := job.standing(redos.of_workers(stand_in.lost or (), stand_in.generation))) != stand_in.lost:
+        unsaved = job.outbox.unsaved_rollouts.setdefault(stand_in.shard, {})
+        unsaved.setdefault(stand_in.rollout, replace(stand_in, lost=lost, generation=job.generation))
 
 
 def _decide(job: TaskJob, index: int, now: float) -> None:
     """Catch up with what was heard of a shard while its job was being loaded."""
     job.shards.to_revisit.remove(index)
     if shard := job.shards.get(index):
-        if (lost := job.standing(shard.carried.draws)) != shard.carried.draws:
-            shard.recarry(lost)
-            job.outbox.checkpoints.note_change(shard)
         job.shards.touched[index] = shard
         job.settle(now)
 
@@ -245,7 +261,7 @@ def _reopen(job: TaskJob, index: int, now: float) -> None:
     """A redone shard's lost draws are still lost, but for those of a worker that is kept out."""
     job.waived.pop(index, None)
     reported = job.reported_losses.pop(index, ())
-    if lost := [one for one in reported if not (one.lost_by and is_kept_out(one.lost_by, job.eligibility))]:
+    if lost := [one for one in reported if not job.keeps_out(one.lost_by)]:
         shard = job.shards.opened(index)
         shard.recarry(one for one in lost if one.rollout not in shard.counted)
         job.shards.note_change(shard)
@@ -273,7 +289,8 @@ def _keep_sound_draws(job: TaskJob, index: int) -> None:
     if all(are_out) or not any(are_out) or (source.seconds and not source.scores):  # the last was one draw
         return
     job.shards.note_change(shard := job.shards.opened(index))
-    if not (source.scores and source.seconds):  # a large job's replicas keep none, so they are unknown
+    if not 0 < 2 * len(source.seconds) * (len(job.metrics) or 1) == len(source.scores):
+        # A large job's replicas keep no scores, and a sender may give one length for all.
         shard.carry([RETRIED])
         return
     columns = unpack_scores(source.scores, job.spec.metric_names)
@@ -290,10 +307,9 @@ def _keep_sound_draws(job: TaskJob, index: int) -> None:
             job.shards.adopt(shard, Attempt.recalled(one, len(job.metrics)))
 
 
-def _restore(
-    job: TaskJob, index: int, version: int, encoded: bytes, watches: dict[int, Watch], now: float
-) -> None:
-    checkpoint = checkpoints.decode(encoded)
+def _restore(job: TaskJob, index: int, saved: Saved, watches: dict[int, Watch], now: float) -> None:
+    version, encoded = saved.checkpoints[index]
+    checkpoint = checkpoints.decode(encoded).after(saved.redos, index, job.key)
     if checkpoint.job_key == job.key:  # an earlier release saves no watch, and then none before it holds
         watches[version] = checkpoint.watch or watches.get(version, NO_WATCH)
     if checkpoint.draws_differ:
@@ -321,9 +337,8 @@ def _take_up(job: TaskJob, index: int, checkpoint: checkpoints.Checkpoint, now: 
         job.closing.lengths.note(index, rollout, saved.seconds)
     for each in checkpoint.attempts:
         if each.generation < shards.void_before.get(index, 0):
-            if not (is_restart := shards.restarted_in > each.generation):
-                shard.carry(accounting.left_by(shard, each, shards.saves_singly))
-            shard.recarry(afresh(shard.carried.draws, is_restart=is_restart))
+            if shards.redos.restarted_in <= each.generation:
+                shard.carry(afresh(accounting.left_by(shard, each, shards.saves_singly), is_restart=False))
             continue
         is_saved = all(at in shard.counted for at in range(each.first, each.end))
         if (attempt := Attempt.restored(index, each, now)).id not in shard.attempts and (

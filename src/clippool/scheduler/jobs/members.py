@@ -28,6 +28,7 @@ class Member:
     suspect_shards: set[int] = field(default_factory=set)  # that it runs, of those that may take it down
     first_estimate: float | None = None
     has_varied: bool = False  # its estimates are not all the same, as they are if no rollout really runs
+    ignores_reach: bool = False  # as a worker before 0.12 does, or one that calls such a node
     is_past_share: bool = False
     is_listed: bool = False  # in `unvouched_workers`
 

@@ -3,9 +3,11 @@
 from collections.abc import Collection, Container, Mapping, Sequence
 from typing import NamedTuple
 
+from clippool.model.censoring import Redos
 from clippool.model.provenance import LostDraw, Source
 from clippool.model.rollouts import ReportedRollout
 from clippool.model.rows import Rows
+from clippool.model.spec import FORMAT
 
 
 class Saved(NamedTuple):
@@ -30,10 +32,10 @@ class Saved(NamedTuple):
     redone_shards: Sequence[Container[int]] = ()  # by redo: those that it made void as a whole
     deadline_s: float = 0  # if it was lengthened
     runners: Collection[Source] = ()  # of the saved rows, so a redo of one of their workers voids something
-    # For each saved rollout whose lost draws name a worker, the pending list that would change nothing.
+    # For each saved rollout whose lost draws name a worker, the pending list that would change nothing,
+    # with that rollout's generation.
     stand_ins: Sequence[ReportedRollout] = ()
     redone_in: Mapping[int, int] = {}  # by shard: the generation of the last redo that voided any of it
-    named_in: Mapping[int, int] = {}  # likewise, of the last in which the job's team named it
-    names_all_workers: bool = True  # of a report. If not, a redo finds it only by the first
-    restarted_in: int = 0  # the generation of the last redo that spared no report
+    redos: Redos = Redos()  # they have had their effect on the lost draws in `sources` and `rollouts`
+    format: int = FORMAT  # the job's
     without: Sequence[str] = ()  # the workers that the job's team named in a redo

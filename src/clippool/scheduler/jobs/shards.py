@@ -11,6 +11,7 @@ from functools import cached_property
 import numpy as np
 from msgspec.structs import replace
 
+from clippool.model.censoring import Redos
 from clippool.model.provenance import EVERY_ROLLOUT, LossCause
 from clippool.model.rollouts import ReportedRollout
 from clippool.model.spec import Spec
@@ -43,7 +44,7 @@ class Shards:
         self.touched: dict[int, OpenShard] = {}  # those that may have become decided
         self.void_before: dict[int, int] = {}  # by shard: a generation
         self.redone_in: Mapping[int, int] = {}  # likewise: that of the last redo that voided any of it
-        self.restarted_in = 0  # the generation of the last redo that spared no report
+        self.redos = Redos()
         self.partial: Mapping[int, Sequence[ReportedRollout]] = {}  # by incomplete shard, as last read
         self.live: OrderedDict[Attempt, OpenShard] = OrderedDict()  # the longest silent first
         self.stopped: dict[tuple[int, int], int] = {}  # `begun`, by shard and attempt, until its last news

@@ -12,7 +12,7 @@ from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from clippool.model import limits
-from clippool.model.censoring import has_age
+from clippool.model.censoring import ageless, has_age
 from clippool.model.errors import Invalid
 from clippool.model.fleet import Subject
 from clippool.model.folding import Folded
@@ -31,7 +31,6 @@ from clippool.scheduler.jobs.draws import OpenShard
 from clippool.scheduler.jobs.lengths import Lengths
 from clippool.scheduler.jobs.members import Member
 from clippool.scheduler.jobs.outbox import JobOutbox, ShardReport
-from clippool.scheduler.jobs.redone import as_they_stand
 from clippool.scheduler.jobs.retries import Retries
 from clippool.scheduler.jobs.screening import Screening
 from clippool.scheduler.jobs.shards import Shards
@@ -92,6 +91,7 @@ class JobState:
         self.deadline_at = float("inf")
         self.beat_s = MAX_BEAT_S / 4
         self.lazy_s = 0.0  # as its attempts were last ordered
+        self.has_quiet = False  # attempts, of which it may hear only every `VOUCH_S`
         self.longest_attempt_s = 0.0
         self.starts_in_batches = False  # as the task's function has been seen to
         self.shares_shards = True  # or else each report must be all of one worker's
@@ -186,9 +186,13 @@ class JobState:
             logger.warning("job %s is no longer taken as seeded: two runs of shard %d differ", self.id, shard)
             self.outbox.to_amend, self.outbox.checkpoints.draws_differ = sorted(self.waived), True
 
+    def keeps_out(self, worker: tuple[str, str] | UnsetType) -> bool:
+        """It takes a `LostDraw.lost_by`."""
+        return worker is not UNSET and self.eligibility.excludes(worker[0], worker[1] or None)
+
     def standing(self, lost: Iterable[LostDraw]) -> tuple[LostDraw, ...]:
-        """These lost draws as they may be saved now. Every list that is saved comes from here."""
-        lost = as_they_stand(lost, self.eligibility, bool(self.generation or self.spec.without_workers))
+        """Less the ages of the workers that are kept out. Every list that is saved comes from here."""
+        lost = tuple(ageless(one) if self.keeps_out(one.lost_by) else one for one in lost)
         self.losers.update(one.lost_by for one in lost if one.lost_by and has_age(one))
         return lost
 

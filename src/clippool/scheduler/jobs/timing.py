@@ -19,9 +19,10 @@ from clippool.scheduler.jobs.lengths import Floats
 from clippool.scheduler.jobs.slices import SLICE, Work, in_slices
 from clippool.scheduler.jobs.state import JobState
 from clippool.scheduler.jobs.stragglers import Running, Stragglers
-from clippool.scheduler.jobs.watching import allowed_error_s
+from clippool.scheduler.jobs.watching import allowed_error_s, run_of
 from clippool.scheduler.messages import (
     LEASE_S,
+    MISSED_BEAT_S,
     PATIENCE,
     SLOW_EVIDENCE,
     VOUCH_S,
@@ -84,7 +85,12 @@ class Timer:
         job.watcher.until = max(job.watcher.until, min(heard_until, outbox.saved_until if is_saving else now))
         if now >= self._watch_at:
             self._watch_at = now + (error_s := allowed_error_s(job.lengths.mean_s))
-            job.watcher.review(job.shards.of_worker.get, lambda id: id in missing or id in self._silent)
+            # A worker that has started again under its name is not missing, but its last run is silent.
+            since = now - (VOUCH_S if job.has_quiet else MISSED_BEAT_S) - (self._lease_s - LEASE_S)
+            overdue = {
+                run_of(one.worker) for one in takewhile(lambda one: one.heard_at < since, job.shards.live)
+            }
+            job.watcher.review(job.shards.of_worker.get, lambda run: run[0] in missing or run in overdue)
             if outbox.saved_until > -math.inf:
                 outbox.checkpoints.save_watch(unless_since=now - error_s / 2)
 

@@ -56,12 +56,10 @@ class Watcher:
             self._heard_at[run] = accepted_at + min(silent.get(run, math.inf), watch.until_s)
             self._silent.append(run)
 
-    def review(self, has_attempts: Callable[[str], object], is_silent: Callable[[str], bool]) -> None:
-        """Both take a worker's id."""
+    def review(self, has_attempts: Callable[[str], object], is_silent: Callable[[Run], bool]) -> None:
+        """The first takes a worker's id."""
         self._heard_at = {run: at for run, at in self._heard_at.items() if has_attempts(run[0])}
-        self._silent = [
-            run for run in self._heard_at if is_silent(run[0]) or self._current.get(run[0]) != run
-        ]
+        self._silent = [run for run in self._heard_at if is_silent(run) or self._current.get(run[0]) != run]
 
     def to_save(self, accepted_at: float) -> Watch:
         return Watch(
