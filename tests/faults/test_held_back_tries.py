@@ -9,6 +9,7 @@ from urllib.parse import urlsplit
 import pytest
 
 import clippool
+from clippool.client.transport import plain
 from clippool.client.transport.address import Access
 from clippool.client.transport.channel import Channel
 from clippool.client.transport.plain import PlainHttp
@@ -110,6 +111,19 @@ async def share(proxy, _, job):
     assert await job.shared_with() == []
 
 
+async def cancelled_share(proxy, _, job):
+    proxy.mark, proxy.holds_all = b"/share", True
+    sharing = asyncio.create_task(job.share("blue"))
+    while not any(line.held for line in proxy._lines):
+        await asyncio.sleep(0.001)
+    sharing.cancel()
+    await asyncio.wait([sharing])
+    await job.unshare("blue")
+    await proxy.release()
+    proxy.mark = None
+    assert await job.shared_with() == []
+
+
 async def label(proxy, _, job):
     proxy.mark = b"/labels"
     await job.label({"age": "old"})
@@ -177,6 +191,7 @@ def timed_out(verb, body):
     "story",
     [
         share,
+        cancelled_share,
         label,
         refused_delete,
         timed_out("jobs/{}/cancel", b""),
@@ -225,6 +240,16 @@ def test_nor_over_plain_http_if_the_tries_have_one_nonce(site, first, opposite, 
     assert state_after(*marked) != state_after(*opposite) == state_after(*marked)
 
 
+def test_a_refusal_waits_only_briefly_for_a_held_back_try(site, name, monkeypatch):
+    async def story(proxy, client, job):
+        proxy.mark = b"PUT"
+        with pytest.raises(clippool.Conflict):
+            await client.submit(job.id, shards=3, deadline_s=600)
+
+    monkeypatch.setattr(plain, "FIRST_TIMEOUT_S", 600)
+    test_it_does_nothing(site, name, story, PlainProxy)
+
+
 def test_a_slow_refusal_is_believed_once_every_copy_has_had_one():
     async def main():
         answers, writers = asyncio.Queue(), []
@@ -240,8 +265,8 @@ def test_a_slow_refusal_is_believed_once_every_copy_has_had_one():
             (address,) = Access.of(
                 f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}", "t", None
             ).addresses()
-            with closing(PlainHttp(address, answers.put_nowait)) as plain:
-                plain.send(stream.Call(1, "DELETE", "/x", confirms=True))
+            with closing(PlainHttp(address, answers.put_nowait)) as http:
+                http.send(stream.Call(1, "DELETE", "/x", confirms=True))
                 return (await answers.get()).status
 
     assert asyncio.run(main()) == 409

@@ -230,6 +230,7 @@ class Channel:
 
     def abandon(self, request: Request) -> None:
         if self._requests.pop(request.message.id, None):
+            self.leases.give_up(request.message.id)
             self._hang_up_on([request])
 
     def note_result(self, job_path: str) -> None:

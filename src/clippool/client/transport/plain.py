@@ -46,6 +46,7 @@ SLOWEST_BYTES_PER_S = 32 * 2**10
 USUAL_BYTES_PER_S = 4 * 2**20
 MAX_COPIES = 5
 LATE_S, USUAL_MARGIN = 0.2, 3  # a request is late after this, or that many times the usual time
+LEASE_MARGIN = 3  # times that, so that a refusal waits under a second for a copy at a paused node
 
 
 class PlainHttp:
@@ -100,19 +101,22 @@ class PlainHttp:
         return decode_answer(answer.body) if answer.status == 200 else answer
 
     async def _call(self, call: Call) -> Answer:
+        if call.confirms:
+            await self._leases.wait_for_given_up()
         timeout_s = self._timeouts_s.pop(call.id, FIRST_TIMEOUT_S)
         hold_s, follows_another = _hold_s(call), self._leases.has_open(call.id)
+        late_s = max(LATE_S, USUAL_MARGIN * self._usual_s) + len(call.body) / USUAL_BYTES_PER_S
+        lease_s = LEASE_MARGIN * late_s
         busy: list[Http] = []  # the copies' connections
-        copies = [asyncio.create_task(self._try(call, timeout_s, hold_s, busy))]
+        copies = [asyncio.create_task(self._try(call, timeout_s, hold_s, lease_s, busy))]
         try:
-            late_s = max(LATE_S, USUAL_MARGIN * self._usual_s) + len(call.body) / USUAL_BYTES_PER_S
             wait_s = hold_s + late_s
             while not (
                 done := (await asyncio.wait(copies, timeout=wait_s, return_when="FIRST_COMPLETED"))[0]
             ):
                 wait_s = late_s
                 if len(copies) < MAX_COPIES and not any(_is_moving(http) for http in busy):
-                    copies.append(asyncio.create_task(self._try(call, timeout_s, hold_s, busy)))
+                    copies.append(asyncio.create_task(self._try(call, timeout_s, hold_s, lease_s, busy)))
                     wait_s += hold_s
             answer = min(done, key=lambda copy: copy.exception() is not None).result()
             if call.confirms and _is_refusal(answer):
@@ -128,26 +132,23 @@ class PlainHttp:
     ) -> None:
         """Raises unless every try was refused. By then none can act, so the next try can tell."""
         is_unsure = follows_another or self._leases.has_open(call.id, but=copies)
-        await asyncio.wait(copies)
-        is_unsure |= any(copy.exception() or not _is_refusal(copy.result()) for copy in copies)
         while left_s := self._leases.left_s(call.id):
-            is_unsure = True
-            await asyncio.sleep(min(left_s, LATE_S))
-        if is_unsure:
+            await asyncio.sleep(min(left_s, LATE_S / 10))
+        if is_unsure or not all(
+            one.done() and not one.exception() and _is_refusal(one.result()) for one in copies
+        ):
             raise Unavailable("a try of the call was refused while another had no answer")
 
-    async def _try(self, call: Call, timeout_s: float, hold_s: float, busy: list[Http]) -> Answer:
+    async def _try(
+        self, call: Call, timeout_s: float, hold_s: float, lease_s: float, busy: list[Http]
+    ) -> Answer:
         began = time.monotonic()
         headers = self._address.headers + ([(NONCE_HEADER, call.nonce)] if call.nonce else [])
-        http, attempt, limit_s = (
-            None,
-            asyncio.current_task(),
-            timeout_s + len(call.body) / SLOWEST_BYTES_PER_S,
-        )
+        http, attempt = None, asyncio.current_task()
         try:
-            async with asyncio.timeout(limit_s) as timeout:
+            async with asyncio.timeout(timeout_s + len(call.body) / SLOWEST_BYTES_PER_S) as timeout:
                 busy.append(http := await self._connection())
-                if call.confirms and (ends_ms := self._leases.begin(attempt, call.id, limit_s)) is not None:
+                if call.confirms and (ends_ms := self._leases.begin(attempt, call.id, lease_s)) is not None:
                     headers.append((EXPIRES_HEADER, str(ends_ms)))
                 http.on_data = lambda: _put_off(timeout, timeout_s)
                 status, fields, body = await http.exchange(
@@ -155,6 +156,7 @@ class PlainHttp:
                 )
         except TimeoutError:
             self._timeouts_s[call.id] = min(2 * timeout_s, MAX_TIMEOUT_S)
+            self._leases.allow_for(call.id, time.monotonic() - began)
             raise
         finally:
             if http:
@@ -165,8 +167,12 @@ class PlainHttp:
         self._leases.hear(fields.get(CLOCK_FIELD, b""))
         if not is_proxys or status < HTTPStatus.INTERNAL_SERVER_ERROR:
             self._leases.end(attempt)
-        if status == Unavailable.status and time.monotonic() - began > limit_s:  # it outlasted its lease
-            self._timeouts_s[call.id] = min(2 * timeout_s, MAX_TIMEOUT_S)
+        if (
+            call.confirms
+            and status >= HTTPStatus.BAD_REQUEST
+            and (took_s := time.monotonic() - began) > lease_s / 2
+        ):
+            self._leases.allow_for(call.id, took_s)
         if status in GATEWAY_STATUSES or (status == 404 and is_proxys):  # it had a route to a node before
             raise Unavailable(f"the proxy at {self._address.url} reaches no node (HTTP {status})")
         retry_after = fields.get(b"retry-after", b"")
