@@ -6,7 +6,7 @@ Left open by entry 3278, from an independent test of the listed bugs, run by a m
 
 **Cause.** Replicas had one answer for a job that had to wait its turn and for one that could never fit.
 
-**Fix.** If the jobs that have begun fill the memory by themselves, the oldest one's replicas say that it has no room. A reducer that fails to save rows for that reason refuses their next try as `invalid`, before any replica has it, and says what to leave out. The job then finishes with bare scores. A scheduler cannot ask a worker for that, so it saves the score without its `uri`.
+**Fix.** If the oldest job would not fit even alone, its replicas say that it has no room. A reducer that fails to save rows for that reason refuses their next try as `invalid`, before any replica has it, and says what to leave out. The job then finishes with bare scores. A scheduler cannot ask a worker for that, so it saves the score without its `uri`.
 
 **Not done.** A spec does not foretell its `uri`s. Refusing at the submit by their greatest length would refuse two million rollouts even at the default limit. Dropping a team's `uri` in silence would lose what was called saved.
 

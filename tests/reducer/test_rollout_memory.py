@@ -61,6 +61,18 @@ async def test_a_schedulers_rollouts_are_saved_without_the_uris_that_can_never_f
     assert (await team.result()).rollout_coverage == 1
 
 
+@scenario
+async def test_an_older_job_that_would_fit_alone_only_waits_for_a_younger_one(world):
+    older, younger = await Team(world, "older").submit(), await Team(world, "younger").submit(close="hold")
+    for team, places in (younger, pairs()), (older, pairs()[:20]):
+        assert not any([await send_bulky(team, place) for place in places])
+    await asyncio.sleep(3)
+    limit(world, 0.9 * world.processes["n0/0"].reducer.state.open_cells / memory.HARD_LIMIT)
+    assert [await send_bulky(older, (9, 0)) for _ in range(2)] == [["unavailable"]] * 2
+    await younger.call("cancel")
+    assert not any([await send_bulky(older, place) for place in pairs()[20:]])
+
+
 def bulky(worker, number=0):
     return Provenance(worker, lost=(LostDraw(0, "error", number),) * 1000)
 

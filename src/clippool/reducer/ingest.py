@@ -4,6 +4,7 @@ As a relay, a reducer does the same with other reducers' frames for its requests
 """
 
 import asyncio
+import logging
 import math
 from collections import deque
 from collections.abc import Container
@@ -41,6 +42,8 @@ MAX_ROUND_S = 0.07  # plus one round, this must stay under `closing.DRAIN_QUIET_
 BUSY_LAG_S = 0.005
 RELAY_WAIT_SHARE = 0.2  # of a round, at most, for the other reducers' frames
 NEEDS_UPGRADE = "a report with lost draws or other workers needs every node to be upgraded"
+
+logger = logging.getLogger(__name__)
 
 Kind = tuple[tuple[str, ...], bool]  # the reports' metrics, and whether they were assigned
 Lane = tuple[tuple[str, ...], bool, bool]  # the same, and whether they are single rollouts
@@ -490,8 +493,10 @@ class Ingest:
         if batch.is_settled:
             del self._batches[batch]
             self.backlog_bytes -= batch.size_bytes
-            if batch.without_room:
-                self.without_room |= dict.fromkeys(batch.without_room, self._now() + NO_ROOM_S)
+            for key in batch.without_room:
+                if key not in self.without_room:
+                    logger.warning("job %016x has no memory for more uris: they are refused or left out", key)
+                self.without_room[key] = self._now() + NO_ROOM_S
         callbacks = gathered.callbacks
         for number, refused, conflicting in batch.answers():
             if refused and not gathered.is_forwarded:

@@ -4,9 +4,9 @@ Past `State.most_cells`, a job's first rollouts wait. The memory from there to t
 oldest jobs, as many as could finish in it, which then close and free theirs. If all shared it, all would stop
 half way. See journal/2631 and journal/2890.
 
-If even the oldest job has no room, waiting would not help. Its replicas then say `NO_ROOM`, and a reducer
-that fails to save rows for that reason refuses their next try, before any replica has it. The job can then
-finish with rows that bring nothing more.
+If the oldest job would not fit even alone, waiting cannot help. Its replicas then say `NO_ROOM`, and a
+reducer that fails to save rows for that reason refuses their next try, before any replica has it. The job can
+then finish with rows that bring nothing more.
 """
 
 from collections.abc import Iterable, Iterator
@@ -109,10 +109,9 @@ def _why_shut(state: State, jobs: list[JobReplica]) -> dict[JobReplica, str]:
     oldest = state.jobs[begun[0][1]] if begun else None
     if oldest and oldest.charged_cells < state.oldest_job_share * state.most_cells:
         growing.add(oldest.key)
-    is_full = sum(state.jobs[key].charged_cells for _, key in begun) >= hard_limit  # all wait for the oldest
-    return {
-        job: NO_ROOM if is_full and job is oldest else NO_MEMORY for job in jobs if job.key not in growing
-    }
+    # What is to come is a guess, so only half of it counts toward a refusal.
+    unfit = oldest if oldest and oldest.charged_cells + _cells_to_come(oldest) / 2 >= hard_limit else None
+    return {job: NO_ROOM if job is unfit else NO_MEMORY for job in jobs if job.key not in growing}
 
 
 def _shut(replica: Replica, why: dict[JobReplica, str]) -> None:
