@@ -48,6 +48,10 @@ async def read_tokens(store: Store) -> tuple[Tokens, int]:
     return _unpack(stored), stored.revision if stored else 0
 
 
+async def latest_tokens(store: Store, key: bytes = TOKENS_KEY) -> Tokens:
+    return _unpack(*await store.read([key]))
+
+
 async def glimpse_tokens(store: Store) -> tuple[Tokens, int] | None:
     """The latest list that any one member holds undamaged, and its revision."""
     for stored in sorted(await store.glimpse(TOKENS_KEY), key=lambda one: -one.revision):
@@ -57,14 +61,21 @@ async def glimpse_tokens(store: Store) -> tuple[Tokens, int] | None:
 
 
 async def change_tokens(
-    store: Store, change: Callable[[Tokens], Tokens | Awaitable[Tokens]], key: bytes = TOKENS_KEY
+    store: Store,
+    change: Callable[[Tokens], Tokens | Awaitable[Tokens]],
+    key: bytes = TOKENS_KEY,
+    *,
+    fences: bool = True,
 ) -> Tokens:
     """`change` may be applied more than once, and to its own result. What it gives is stored only if the
-    tokens have not changed since it began."""
-    (stored,) = await store.read([key])
+    tokens have not changed since it began.
+
+    One that `fences` writes even if nothing changes, so that no call that was held up can still take effect.
+    """
+    (stored,), has_moved_on = await store.read([key]), not fences
     while True:
         changed = change(current := _unpack(stored))
-        if (changed := changed if isinstance(changed, dict) else await changed) == current:
+        if (changed := changed if isinstance(changed, dict) else await changed) == current and has_moved_on:
             return current
-        value = _pack(changed)
-        (stored,) = await store.commit(Txn({key: stored.revision if stored else 0}, {key: value}))
+        (stored,) = await store.commit(Txn({key: stored.revision if stored else 0}, {key: _pack(changed)}))
+        has_moved_on = True

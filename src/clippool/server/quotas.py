@@ -4,7 +4,7 @@ import asyncio
 
 from msgspec.structs import replace
 
-from clippool.ledger.tokens import Tokens, change_tokens
+from clippool.ledger.tokens import Tokens, change_tokens, latest_tokens
 from clippool.model.codec import from_json, to_json
 from clippool.model.errors import NotFound
 from clippool.model.quotas import Quota, Quotas
@@ -20,7 +20,7 @@ DATED_QUOTAS_FORMAT = 11  # an earlier release would drop `quota_ms`
 
 def routes(reducer: Reducer) -> list[Route]:
     async def read(request: Request) -> Response:
-        tokens, caller = await change_tokens(reducer.ports.store, lambda tokens: tokens), request.caller
+        tokens, caller = await latest_tokens(reducer.ports.store), request.caller
         shown = sorted(tokens if caller.reads_all else tokens.keys() & caller.reads_as)
         return Response(to_json(Quotas({name: quota for name in shown if (quota := tokens[name].quota)})))
 

@@ -17,6 +17,7 @@ from clippool.ledger.tokens import (
     UNCONFIRMED_KEY,
     Tokens,
     change_tokens,
+    latest_tokens,
     revocation_key,
     unpack_tokens,
 )
@@ -29,13 +30,13 @@ TEAMS_FORMAT = 8  # an earlier release cannot read the role read_all, and ignore
 
 
 async def listed(ledger: Store) -> Tokens:
-    return await change_tokens(ledger, lambda tokens: tokens)
+    return await latest_tokens(ledger)
 
 
 async def unconfirmed(ledger: Store) -> Tokens:
     """The tokens that a restore has left off."""
     waiting, working = (
-        await change_tokens(ledger, lambda tokens: tokens, UNCONFIRMED_KEY),
+        await latest_tokens(ledger, UNCONFIRMED_KEY),
         await listed(ledger),
     )
     return {name: one for name, one in waiting.items() if name not in working}
@@ -174,6 +175,6 @@ async def restore(ledger: Store, saved: dict[bytes, bytes], is_current: bool) ->
 
     on, off = (unpack_tokens(saved.get(key)) for key in (TOKENS_KEY, UNCONFIRMED_KEY))
     await _check_all_can_read(ledger, on if is_current else {})
-    working = await change_tokens(ledger, partial(with_restored, on if is_current else {}))
+    working = await change_tokens(ledger, partial(with_restored, on if is_current else {}), fences=False)
     rest = {name: one for name, one in (off | on).items() if name not in working}
-    await change_tokens(ledger, partial(with_restored, rest), UNCONFIRMED_KEY)
+    await change_tokens(ledger, partial(with_restored, rest), UNCONFIRMED_KEY, fences=False)

@@ -16,7 +16,7 @@ async def hold(ledger: Store) -> None:
             )
         if latest.known_format < OLDEST_PEER_FORMAT:
             raise Conflict("only an upgrade from 0.9 or later can be held: upgrade the cluster to 0.9 first")
-        return None if latest.is_held else latest.hold()
+        return latest.hold()  # even if it is held, or a `finish` that was held up could still take effect
 
     await change_map(ledger, held)
 
