@@ -90,7 +90,18 @@ class Status:
     def why_unready(self) -> str | None:
         """Why a load balancer should send no clients here. A node that cannot vote can still forward."""
         stays_slow = self._peers.heartbeats[self._peers.name].stays_slow
-        return STOPPING if self.is_stopping else self.cut_off_from() or (SLOW if stays_slow else None)
+        if self.is_stopping:
+            return STOPPING
+        return self.cut_off_from() or self._outnumbered() or (SLOW if stays_slow else None)
+
+    def _outnumbered(self) -> str | None:
+        """Whether the reducers that it cannot reach could serve more of the jobs, as after a split."""
+        lacking = sum(
+            len(partitions)
+            for placement, partitions in self._maps.current.grouped
+            if len(placement.reducers) - sum(map(self._peers.is_lost, placement.reducers)) < placement.quorum
+        )
+        return "a quorum of most partitions" if 2 * lacking > PARTITIONS else None
 
     def _find_cut_off(self) -> str | None:
         partition_map = self._maps.current
