@@ -3,6 +3,7 @@
 import asyncio
 import json
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -220,3 +221,15 @@ def test_only_its_owner_or_an_admin_deletes_a_job(lab, name):
                 client.job(one).result()
     late = {"job": ids[0], "shard": 1, "estimate": 0.5, "precision": 10, "n": 20}
     assert lab.call(red, "POST", "/v1/reports", {"worker": "w", "reports": [late]}).json["saved"] == 0
+
+
+def test_a_change_of_labels_copies_no_submitted_one_to_the_ledger_and_a_search_takes_both(lab, name):
+    secret = f"secret-{name}"
+    with lab.client(lab.teams["red"]) as client:
+        job = client.submit(name, shards=1, deadline_s=600, labels={"key": secret})
+        job.cancel()
+        job.label({"sweep": f"later-{name}"})
+        for labels in {"key": secret}, {"key": secret, "sweep": f"later-{name}"}:
+            assert [one.id for one in client.jobs(labels=labels).jobs] == [name]
+    logs = b"".join(path.read_bytes() for path in Path(lab.dir).glob("**/member/wal/*.wal"))
+    assert f"later-{name}".encode() in logs and secret.encode() not in logs

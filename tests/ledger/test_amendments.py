@@ -92,6 +92,7 @@ def test_a_change_of_large_labels_stores_only_itself_and_the_job_is_found_by_all
     after = Amendment().labelled(labels, 1, LARGE)
     assert sum(map(len, _writes((1, 7), Amendment(), after)[0].values())) < 200
     (known := Amendments()).take((1, 7), after.merged(Amendment(teams=["red"], teams_ms=2)))
-    assert known.labels_of((1, 7), LARGE) == labels and known.relabelled_with(label) == [7]
+    assert known.labels_of((1, 7), LARGE) == labels
+    assert known.relabelled_with(label) == [7] * ("new" in label)  # the index of specs has the others
     known.take((1, 7), after.labelled({"new": "2"}, 2))
     assert known.labels_of((1, 7), LARGE) == {"new": "2"} and not known.relabelled_with(label)

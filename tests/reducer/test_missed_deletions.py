@@ -1,6 +1,7 @@
 """Once a deletion has returned, a reducer that can reach the others never serves the job."""
 
 import asyncio
+import json
 
 import pytest
 
@@ -11,8 +12,11 @@ from clippool.model.report import packed
 from clippool.model.rollouts import Packer, ReportedRollout
 from clippool.model.spec import Spec, key_of
 from clippool.model.submission import Submission
+from clippool.model.tokens import Caller
 from clippool.protocol.reports.values import Search
 from clippool.reducer.jobs import place_of
+from clippool.server import amending
+from clippool.server.routing import Request
 from tests.reducer.staging import finish, links_of, run, submit, until
 from tests.seeded import fakes
 
@@ -153,7 +157,8 @@ def test_a_deleted_job_that_only_old_disks_have_is_never_scheduled_and_is_erased
 @pytest.mark.parametrize("is_copying", [False, True])
 def test_a_deletion_says_if_a_copy_of_its_job_may_be_on_its_way(is_copying):
     async def scenario(world):
-        closed, go_on, waits = await finish(world, "j"), [], []
+        await finish(world, "j")
+        go_on, waits = [], []
 
         class Slow(Presence):
             async def confirm(self, *, is_thorough=True):
@@ -166,8 +171,10 @@ def test_a_deletion_says_if_a_copy_of_its_job_may_be_on_its_way(is_copying):
         )
         await until(lambda: waits)
         await asyncio.sleep(1)
-        await delete(world, closed, "n0/0")
-        assert await world.call(lambda one: one.jobs.copies.may_be_coming("j"), "n0/0") == is_copying
+        request = Request({"id": "j"}, {}, b"", Caller(frozenset(["admin"])))
+        answer = await world.call(lambda one: amending.routes(one)[0].handler(request), "n0/0")
+        deletion = json.loads(answer.body)
+        assert (deletion["partial"], deletion["copies"]) == (is_copying, [] if is_copying else ["copy"])
         go_on.append(True)
         assert (await copy)[0]
 

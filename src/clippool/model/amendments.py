@@ -71,7 +71,8 @@ class Amendment(msgspec.Struct, frozen=True, omit_defaults=True):
     number: int = 0  # of its latest change, among those of all jobs
     held: list[str] = []  # teams whose shares a restore has left off, since any may have been withdrawn
     nonces: tuple[int, ...] = ()  # of the latest calls that changed it
-    # In place of `labels` that are large: those that differ from the spec's, with None for a removed one.
+    # In place of `labels`: those that differ from the spec's, with None for a removed one. The spec's own may
+    # be large, and a deletion could not erase them from the ledger's files.
     label_changes: dict[str, str | None] | None = None
 
     def labels_over(self, in_spec: dict[str, str] | None) -> dict[str, str] | None:

@@ -62,9 +62,8 @@ def routes(reducer: Reducer) -> list[Route]:
             check_labels(labels, old)
             if (size := len(to_json(labels))) > max(MAX_LABELS_BYTES, len(to_json(old))):
                 raise Invalid(f"labels: a change may bring them to {MAX_LABELS_BYTES:,} bytes, not {size:,}")
-            is_large = size > MAX_LABELS_BYTES and reducer.peers.known_format >= LABEL_CHANGES_FORMAT
-            now_ms = reducer.ports.clock.wall_ns() // 10**6
-            return before.labelled(labels, now_ms, job.spec.labels if is_large else None)
+            base = job.spec.labels if reducer.peers.known_format >= LABEL_CHANGES_FORMAT else None
+            return before.labelled(labels, reducer.ports.clock.wall_ns() // 10**6, base)
 
         after = await reducer.amender.amend(
             place_of(job), once(change, request, reducer.peers.known_format), request.presence
@@ -78,6 +77,7 @@ def routes(reducer: Reducer) -> list[Route]:
         if not isinstance(job, Closed) and not isinstance(await jobs.look(key_of(job_id), "count"), Closed):
             raise Conflict(f"job {job_id} is still running; cancel it first")
         await reducer.amender.delete(place_of(job), request.presence)
+        is_being_copied = await jobs.copies.may_be_coming(job_id)
         search = Search(MAX_PAGE_JOBS, from_job=job_id)
         every = readable = JobPage([], None, partial=True)
         with suppress(Unavailable):
@@ -85,7 +85,7 @@ def routes(reducer: Reducer) -> list[Route]:
             readable = await access.page(request.caller, search) if every.jobs else every
         copies, is_partial = (
             [one.id for one in readable.jobs],
-            bool(every.next) or every.partial or readable.partial,
+            is_being_copied or bool(every.next) or every.partial or readable.partial,
         )
         return Response(to_json(Deletion(job_id, copies, max(len(every.jobs) - len(copies), 0), is_partial)))
 

@@ -39,8 +39,7 @@ class Amendments:
         self.deleted: dict[int, tuple[int, ...]] = {}  # by key, when each such job was accepted
         self.unerased: set[int] = set()  # those that this reducer's disk may still have
         self._labelled: dict[JobPlace, Amendment] = {}
-        self._by_label: dict[tuple[str, str], set[JobPlace]] = defaultdict(set)
-        self._in_part: set[JobPlace] = set()  # whose other labels are in their specs
+        self._by_label: dict[tuple[str, str | None], set[JobPlace]] = defaultdict(set)
 
     def take(self, job: JobPlace, amendment: Amendment) -> None:
         """In any order, and any number of times."""
@@ -48,7 +47,7 @@ class Amendments:
         if accepted_ms in (deleted := self.deleted.get(key, ())):
             return
         after = (before := self._labelled.get(job, Amendment())).merged(amendment)
-        old, new = (before.labels or {}).items(), (after.labels or {}).items()
+        old, new = ((one.labels or one.label_changes or {}).items() for one in (before, after))
         for label in new - old:
             self._by_label[label].add(job)
         for label in old - new:
@@ -61,7 +60,6 @@ class Amendments:
             self._labelled.pop(job, None)
         elif after.labels is not None or after.label_changes is not None:
             self._labelled[job] = after
-        (self._in_part.discard if after.label_changes is None else self._in_part.add)(job)
 
     def is_deleted(self, key: int, job: Entry | Closed) -> bool:
         return job.accepted_ms in self.deleted.get(key, ()) or (isinstance(job, Closed) and job.is_deleted)
@@ -73,6 +71,5 @@ class Amendments:
         return amended.labels_over(in_spec) if (amended := self._labelled.get(job)) else in_spec
 
     def relabelled_with(self, labels: dict[str, str]) -> list[int]:
-        """The keys of at least the jobs whose changed labels include these."""
-        having = (self._by_label.get(label, set()) for label in labels.items())
-        return [key for _, key in min(having, key=len, default=set()) | (self._in_part if labels else set())]
+        """The keys of at least the jobs that have these labels, though their specs do not."""
+        return [key for label in labels.items() for _, key in self._by_label.get(label, set()).copy()]
