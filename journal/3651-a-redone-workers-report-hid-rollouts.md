@@ -6,7 +6,7 @@ Found by a model that was fixing the SDK, which left a test that was expected to
 
 **Cause.** Such reports came last only within a cell, and a whole report and a single rollout are in different cells.
 
-**Fix.** By the mechanism of entry 3650, a table drops such a report once its shard has a single rollout that is not outdated. The shard then wants its other rollouts. `from_job` leaves out a late report by the same function. `rollouts.pml` has the rule, and a planted bug.
+**Fix.** By the mechanism of entry 3650, a table drops such a report once its shard's single rollouts are all in, and one that is not outdated has a score. Until then it counts, as it would with no rival. `from_job` leaves out a late report by the same function. `rollouts.pml` has the rule, and a planted bug. The first version dropped it for any one rollout: see entry 3665.
 
 **Not done.** Refusing every earlier report of a redone worker is simpler, but a worker that was mended may go on with its other shards in the old generation.
 

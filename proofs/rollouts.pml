@@ -39,10 +39,10 @@ hidden byte saved_rollout_counts, void_never_counts, redone_worker_never_counts,
 
 #define IS_OUTDATED(at) ((THEIRS & WHOLE) && outdated_at && outdated_at <= (at))
 
-/* A redone worker's whole report would hide a sound worker's rollout. */
+/* A redone worker's whole report would hide the shard's rollouts, once they are all in. */
 inline drop_beaten(rows, at) {
 #ifndef BUG_OUTDATED_WHOLE_WINS
-    rows = (IS_OUTDATED(at) && (rows & SOUND) -> rows & ~WHOLE : rows);
+    rows = (IS_OUTDATED(at) && (rows & SOUND) && (rows & BAD) -> rows & ~WHOLE : rows);
 #endif
     skip
 }
@@ -109,8 +109,8 @@ inline redo_worker() {
 
 inline close() {
     is_over = true;
-    saved_rollout_counts = (offered & WHOLE) || !(saved & ~voided[steps] & ~offered & ~(IS_OUTDATED(steps) -> WHOLE : 0));
-    outdated_comes_last = !(IS_OUTDATED(steps) && (offered & WHOLE) && (saved & SOUND & ~voided[steps]));
+    saved_rollout_counts = (offered & WHOLE) || !(saved & ~voided[steps] & ~offered & ~(IS_OUTDATED(steps) && offered == (BAD | SOUND) -> WHOLE : 0));
+    outdated_comes_last = !(IS_OUTDATED(steps) && (offered & WHOLE) && (saved & ~voided[steps] | WHOLE) == EVERY);
     void_never_counts = !(offered & voided[steps]);
     redone_worker_never_counts = !(COUNTED(offered) & condemned);
     assert(saved_rollout_counts); assert(void_never_counts); assert(redone_worker_never_counts);

@@ -81,27 +81,37 @@ def test_a_redone_workers_old_whole_report_loses_to_anothers_rollouts(order, is_
         team, cut_off = await redo_while_cut_off(world, "liar")
         sends = (
             lambda: (cut_off if is_cut_off else team).report([1], worker="liar"),
-            lambda: team.send(pairs([1], range(2)), worker="sound"),
+            lambda: team.send(pairs([1]), worker="sound"),
         )
         for at in order:
             await sends[at]()
         await heal(team)
-        progress = (await team.read()).progress
-        assert (list(progress.counted), list(progress.partial)) == ([], [1])
-        assert await workers_at_close(team) == ["sound"] * 2
+        assert list((await team.read()).progress.counted) == [1]
+        assert await workers_at_close(team) == ["sound"] * 4
 
     run(race)
 
 
 @scenario
-async def test_its_whole_report_counts_beside_its_own_old_rollouts_and_in_a_later_generation(world):
+async def test_its_whole_report_counts_unless_it_is_old_and_a_whole_shard_with_a_sound_score_has_come(world):
     team, _ = await redo_while_cut_off(world, "liar")
-    await team.send([(1, 0)], worker="liar")
-    await team.send([(2, 0)], worker="sound")
-    await team.report([1], worker="liar")
-    await team.report([2], worker="liar", generation=1)
+    await team.send(pairs([1]), worker="liar")
+    await team.send(pairs([2], range(3)) + pairs([4]), worker="sound")
+    await team.send(pairs([3]), worker="sound", scores=None)
+    await team.report([1, 2, 3], worker="liar")
+    await team.report([4], worker="liar", generation=1)
     await heal(team)
-    assert list((await team.read()).progress.counted) == [1, 2]
+    assert all(job.table.seen()[1:5].all() for job in team.replicas())
+
+
+@scenario
+async def test_with_no_plan_it_loses_to_as_many_rollouts_as_it_has(world):
+    team = await Team(world).submit(rollouts_per_shard=None, max_rollouts_per_shard=4)
+    await team.report([0], worker="liar")
+    await team.call("redo", [], ["liar"])
+    await team.report([1, 2], worker="liar", unscored=1)
+    await team.send([(1, 0), (1, 1), (2, 0)], worker="sound")
+    assert await workers_at_close(team) == ["liar", "sound", "sound", "sound"]
 
 
 @scenario
@@ -111,8 +121,10 @@ async def test_its_late_whole_report_hides_no_rollout_from_the_next_job(world):
     await heal(team)
     await team.call("cancel")
     await team.report([1, 2], worker="liar")
-    progress = (await (await Team(world, "next").submit(from_job="job")).read()).progress
-    assert (list(progress.counted), list(progress.partial)) == ([2], [1])
+    await team.send([*pairs([1])[1:], (2, 0)], worker="sound")
+    assert (
+        await workers_at_close(await Team(world, "next").submit(from_job="job")) == ["liar"] + ["sound"] * 4
+    )
 
 
 def test_no_replica_drops_a_row_until_all_would(monkeypatch):
@@ -134,7 +146,8 @@ def assert_sound(job):
     assert table.extent.arrived == (arrived_in(table.layout, seen) if table.has_singles else len(rows))
     if table.outdated.generations:
         assert not ended.of_ended_tokens(table.layout, rows, table.outdated).any()
-        assert not ended.beaten_by_rollouts(table.layout, rows["shard"], table.outdated.are_older(rows)).any()
+        facts = rows["shard"], ended.sizes_of_rows(rows), table.outdated.are_older(rows)
+        assert not ended.beaten_by_rollouts(table.layout, table.planned, *facts).any()
 
 
 @pytest.mark.parametrize("seed", range(12))

@@ -20,7 +20,7 @@ from clippool.protocol.consensus.carrying_on import in_new_cells, with_reruns_ma
 from clippool.protocol.consensus.state import column_ranges
 from clippool.protocol.reports import values
 from clippool.protocol.reports.duplicates import Outdated, differ
-from clippool.protocol.reports.ended import beaten_by_rollouts
+from clippool.protocol.reports.ended import beaten_by_rollouts, sizes_of_rows
 from clippool.protocol.reports.names import Introductions
 from clippool.protocol.reports.packing import pack_slice
 from clippool.protocol.reports.reruns import Failed, losses_listed_in
@@ -82,7 +82,12 @@ def taken_over(
             [outdated.knowing(one.names.get).are_older(one.array) for one in (counted, late) if one.rows]
         ).take(allowed)
         are_late = allowed >= late_from
-        stays = ~(are_late & beaten_by_rollouts(before, shards.take(allowed), are_older))
+        facts = (
+            shards.take(allowed),
+            np.concatenate(list(map(sizes_of_rows, arrays))).take(allowed),
+            are_older,
+        )
+        stays = ~(are_late & beaten_by_rollouts(before, old.planned_rollouts, *facts))
         is_last = are_late & are_older
         best_first, allowed = np.append(allowed[~is_last], allowed[is_last & stays]), allowed[stays]
     places = best_first.take(np.unique(shards.take(best_first), return_index=True)[1])

@@ -5,8 +5,8 @@ worker may go on sending. So every replica drops such rows, when it learns of th
 one. A proposer knows all of its job's redos, so no result has any, whichever replica took them.
 
 - The scores of a job token that the redo ended. No quorum can have saved them since.
-- The worker's whole report of an earlier generation, if the shard has a single rollout that is not outdated.
-  That report comes last, and could not if it hid the rollout.
+- The worker's whole report of an earlier generation, once others' single rollouts make up the shard.
+  That report comes last, and could not if it hid them. Until then it counts, as it would with no rival.
 
 A job with a task needs neither, since it is redone again if it holds a report of the worker. See `verdicts`.
 """
@@ -16,11 +16,11 @@ from numpy.typing import NDArray
 
 from clippool.model.grants import why_ended
 from clippool.model.provenance import Provenance, Source
-from clippool.model.rollouts import Layout
+from clippool.model.rollouts import UNSCORED, Layout
 from clippool.model.rows import Rows
 from clippool.protocol.reports.duplicates import Outdated
 from clippool.protocol.reports.names import distinct
-from clippool.protocol.reports.singles import Flags, shards_of_cells
+from clippool.protocol.reports.singles import Flags, are_rollouts, shards_of_cells
 
 ENDED_FORMAT = 12  # an earlier release would keep these rows
 
@@ -40,9 +40,30 @@ def of_ended_tokens(layout: Layout, rows: Rows, redone: Outdated) -> Flags:
     return found
 
 
-def beaten_by_rollouts(layout: Layout, cells: NDArray[np.uint32], are_outdated: Flags) -> Flags:
-    """For rows in these cells: whether each is an outdated whole report that would hide a sound rollout."""
-    are_whole = cells < layout.shards
-    sound = shards_of_cells(layout, cells[~are_outdated & ~are_whole & (cells < layout.losses_from)])
-    found: Flags = are_whole & are_outdated & np.isin(cells, sound)
+def sizes_of_rows(rows: Rows) -> NDArray[np.float64]:
+    """How many rollouts each whole report speaks of. For a single rollout, whether it has a score."""
+    n = rows["values"][:, :, 2]
+    sizes: NDArray[np.float64] = n.max(axis=1) + rows["unscored"]
+    return np.where(are_rollouts(rows), (n != UNSCORED).any(axis=1), sizes)
+
+
+def beaten_by_rollouts(
+    layout: Layout,
+    planned: int | None,
+    cells: NDArray[np.uint32],
+    sizes: NDArray[np.float64],
+    are_outdated: Flags,
+) -> Flags:
+    """Whether each row is an outdated whole report whose shard's single rollouts can take its place.
+
+    They can once they are all in, and one that is not outdated has a score. So the shard still counts.
+    """
+    are_whole, shards = cells < layout.shards, shards_of_cells(layout, cells)
+    are_single = ~are_whole & (cells < layout.losses_from)
+    begun = np.sort(shards_of_cells(layout, distinct(cells[are_single])))
+    counts = begun.searchsorted(shards, "right") - begun.searchsorted(shards)
+    has_sound = np.isin(shards, shards[are_single & ~are_outdated & (sizes > 0)])
+    found: Flags = (
+        are_whole & are_outdated & has_sound & (counts >= (planned or sizes.clip(max=layout.per_shard)))
+    )
     return found

@@ -27,7 +27,7 @@ from clippool.protocol._place import gather, malformed, place
 from clippool.protocol.reports import values
 from clippool.protocol.reports.columns import SMALL_PAGES_FROM_BYTES, Column
 from clippool.protocol.reports.duplicates import Cells, Outdated, resolve
-from clippool.protocol.reports.ended import beaten_by_rollouts, of_ended_tokens
+from clippool.protocol.reports.ended import beaten_by_rollouts, of_ended_tokens, sizes_of_rows
 from clippool.protocol.reports.many_sources import Sources, with_room
 from clippool.protocol.reports.names import Names, distinct, distinct_in_parts, names_of
 from clippool.protocol.reports.outranked import Outranked, Step
@@ -580,12 +580,13 @@ class Table:
             return
         layout, seen, filled = self.layout, self._own(self.tables._seen), self._own(self.tables._filled)
         shards = distinct(shards_of_cells(layout, near))
-        if not len(shards := shards[seen[shards] & (filled[shards] % MAY_BE_SHORT > 0)]):
+        if not len(shards := shards[seen[shards] & (filled[shards] % MAY_BE_SHORT >= (self.planned or 1))]):
             return
         shards = shards[self._ending.are_older(self._rows_at(shards))]
         singles = (self.shards + layout.per_shard * shards[:, None] + np.arange(layout.per_shard)).ravel()
         rows = self._rows_at(np.append(shards, singles[seen[singles]]))
-        self._empty(rows["shard"][beaten_by_rollouts(layout, rows["shard"], self.outdated.are_older(rows))])
+        facts = rows["shard"], sizes_of_rows(rows), self.outdated.are_older(rows)
+        self._empty(rows["shard"][beaten_by_rollouts(layout, self.planned, *facts)])
 
     def _rows_at(self, cells: NDArray[np.integer]) -> Rows:
         self._settle()
