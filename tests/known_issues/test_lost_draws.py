@@ -4,15 +4,11 @@ import math
 
 import pytest
 
-from clippool.model.note import Note
-from clippool.model.spec import StoredSpec
-from clippool.protocol.job.outcome import Sealed, conclude
-from clippool.protocol.reports.values import Entry
-from clippool.scheduler import letters
-from tests.protocol.test_fold import single, stored
-from tests.protocol.test_unfinished_shards import SPEC
+from clippool.model.provenance import unpack_scores
 from tests.scheduler.agents import AgentFleet, losses_of
 from tests.scheduler.spread import SpreadFleet
+from tests.scheduler.test_crossed_faults import run_on_uncleared
+from tests.scheduler.test_slow_host import LATE, beside
 
 pytestmark = pytest.mark.slow
 
@@ -21,28 +17,45 @@ def known(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-@known("a worker's message is answered only once the hosts of all its jobs have answered")
-def test_one_slow_host_does_not_hold_up_a_workers_other_jobs():
-    def seconds_beside(lag_s):
-        class Lagging(SpreadFleet):
-            def delay_s(self, sender, to, letter):
-                is_late = to == "5" and isinstance(letter, letters.Told)
-                return [lag_s] if is_late else super().delay_s(sender, to, letter)
-
-        fleet = Lagging([8], lambda *_: (1.0, 1))
-        jobs = [fleet.submit(shards=4, rollouts_per_shard=40, redundancy="none") for _ in "45"]
-        fleet.scheduler.pinned |= {job.id: host for job, host in zip(jobs, "45", strict=True)}
-        return fleet.run() and jobs[0].closed_at
-
-    assert seconds_beside(1.8) < 1.25 * seconds_beside(0.01)
+@known("a request for work is answered only once every host that it was granted to has answered")
+def test_one_slow_host_does_not_hold_up_the_assignments_of_other_jobs():
+    slow, usual = (beside(lag_s, LATE["all"], shards=80, rollouts_per_shard=1)[1] for lag_s in (1.8, 0.01))
+    assert slow.closed_at < 1.25 * usual.closed_at
 
 
-@known("a fold does not know which release closed its job")
-def test_a_recount_matches_the_result_that_0_12_gave_for_unfinished_shards():
-    reports = stored(SPEC, [single(0, shard=shard) for shard in range(3)])
-    entry = Entry("job", StoredSpec.of(SPEC, 10), 1, 2)
-    job = conclude(Sealed(entry, reports, reports.digest(), [], Note(), "deadline", True), 3).job
-    assert (job.status, job.result.unscored) == ("final", 0)
+@known("a host orders two copies' draws by when it cleared them, and cannot see that an order came late")
+def test_a_copy_whose_order_came_late_lists_the_draw_that_began_before_its_own():
+    class Late(SpreadFleet):
+        def _serve(self, number, clock, message, reply):
+            def held(answer):
+                is_late = number == first[0] and 0.9 < self.now < 2.4
+                clock.call_at(2.4 if is_late else self.now, lambda: reply(answer))
+
+            super()._serve(number, clock, message, held)
+
+    def draw(worker, given, rollout):
+        if not given.attempt:
+            first[0] = worker
+        return float(given.attempt), 5 if rollout else 1 + 0.4 * given.attempt
+
+    first = [None]
+    fleet = Late([1, 1], draw)
+    fleet.submit(shards=1, rollouts_per_shard=2, redundancy="replicate:2")
+    ((shard, report),) = fleet.run().jobs["job0000"].reports.items()
+    assert (
+        report.source.lost
+        or unpack_scores(report.source.scores)[1] == fleet.first_draws["job0000"][shard, 1][0]
+    )
+
+
+@known("a worker of 0.10 or 0.11 is believed to wait for clearance until it is seen not to")
+def test_the_draws_of_an_old_worker_that_was_never_heard_to_score_are_listed(monkeypatch):
+    run_on_uncleared(monkeypatch)
+    fleet = SpreadFleet([1], lambda worker, *_: (float(worker), 1))
+    fleet.submit(shards=1, rollouts_per_shard=5, redundancy="none")
+    fleet.run(until=0.6).cut_off.add(0)
+    fleet.run(until=4).kill(0)
+    fleet.run().check_first_draws()
 
 
 @known("draws that kill several workers between the same two heartbeats send the same messages as a wave")

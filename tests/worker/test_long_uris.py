@@ -16,7 +16,7 @@ def with_a_backlog():
 
 
 def test_a_tell_fits_a_small_body():
-    tell = with_a_backlog().tell(0, 0, 0, False)
+    tell = with_a_backlog().tell(0, 0, 0, False)[0]
     assert tell.news[0].draws and len(encode(tell)) < 2**20
 
 

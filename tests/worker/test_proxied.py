@@ -21,7 +21,7 @@ def test_long_errors_are_spread_over_messages_of_under_a_mebibyte():
         attempt.move("ended", 0)
         attempt.outcome = Outcome(error="é" * 1000, cause="error")
         uplink.tell_now(attempt, 0)
-    while (tell := uplink.tell(0, 0, 0, False)).news:
+    while (tell := uplink.tell(0, 0, 0, False)[0]).news:
         told += len(tell.news)
         assert len(encode(tell)) < 2**20
     assert told == 1000

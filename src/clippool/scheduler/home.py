@@ -5,6 +5,7 @@ from collections import OrderedDict, defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
+from statistics import median_low
 
 from msgspec.structs import replace
 
@@ -21,6 +22,7 @@ from clippool.wire.work import MAX_BEAT_S, MAX_POLL_S, Order, Take, Tell
 BEATS_S_PER_WORKER, MAX_BEATS_S = 0.005, 0.5  # how long signs of life wait, to go to the matcher together
 GAPS_KEPT_S = 2 * MAX_BEAT_S
 FORGET_S = 60.0
+LATE_S, LATE_FACTOR = 0.6, 4  # a host is late if it takes this long, and so many times as long as most
 
 Answer = Callable[[list[Order] | None], None]  # None if this reducer is cut off
 _Question = Told | Want | LotOrder | LotGrant
@@ -48,6 +50,7 @@ class _Guest:
 @dataclass(slots=True)
 class _Call:
     answer: Answer
+    began_at: float = 0  # of a `Tell`
     awaited: int = 0
     orders: list[Order] = field(default_factory=list)
     starts: list[Order] = field(default_factory=list)
@@ -76,6 +79,7 @@ class Home:
         self._stocks = defaultdict[tuple[str | None, str | None], Stock](Stock)  # by version and team
         self._unusual: frozenset[str] | None = None  # as in the `View`
         self._sample_at = -math.inf
+        self._took_s: dict[str | None, float] = {}  # by host: to answer the latest news
 
     @property
     def is_idle(self) -> bool:
@@ -83,7 +87,7 @@ class Home:
 
     def tell(self, tell: Tell, answer: Answer, now: float) -> None:
         """Its tickets must have been checked. `answer` is called once."""
-        info, wants, call = tell.worker, tell.wants or 0, _Call(answer)
+        info, wants, call = tell.worker, tell.wants or 0, _Call(answer, now)
         id = id_of(info.name, info.team)
         beat = Beat(info, max(tell.free, wants), tell.round_trip_s, 0, tell.leaving, 0, tell.clock_s)
         guest = self._greet(id, beat, now)
@@ -190,7 +194,7 @@ class Home:
     def receive(self, letter: letters.ToHome | letters.View, now: float) -> None:
         if isinstance(letter, letters.Orders):
             if part := self._parts.pop(letter.call, None):
-                part.call.orders += letter.orders
+                self._add_orders(part, letter.orders, now)
                 self._settle(part.call)
         elif isinstance(letter, letters.Work):
             if part := self._parts.pop(letter.call, None):
@@ -206,6 +210,15 @@ class Home:
         else:
             self._grace_s = min(letter.lease_s - LEASE_S, CALL_S)
             self._note_unusual(letter.unusual, now)
+
+    def _add_orders(self, part: _Part, orders: list[Order], now: float) -> None:
+        """A call is answered as a whole. So its worker is told which jobs would hold up its others."""
+        self._took_s[part.reducer] = took_s = now - part.call.began_at
+        if took_s > LATE_S:
+            others = [each for host, each in self._took_s.items() if host != part.reducer]
+            if others and took_s > LATE_FACTOR * median_low(others):
+                orders = [replace(order, is_late=True) for order in orders]
+        part.call.orders += orders
 
     def _note_work(self, part: _Part, work: letters.Work, now: float) -> None:
         letter = part.letter
@@ -271,11 +284,11 @@ class Home:
             call.on_answer(bool(call.starts))
             call.answer(call.orders + call.starts if call.starts or self._post.matcher() else None)
 
-    def _give_up(self, number: int) -> None:
+    def _give_up(self, number: int, now: float) -> None:
         """News that gets no order counts as saved, so the worker is told to send it again."""
         part = self._parts.pop(number)
         if isinstance(part.letter, Told):
-            part.call.orders += [order_for(news, RESEND_S) for news in part.letter.news]
+            self._add_orders(part, [order_for(news, RESEND_S) for news in part.letter.news], now)
         elif isinstance(part.letter, LotOrder):
             self._stocks[part.letter.version, part.letter.team].add([], -math.inf)
         elif not part.reducer:
@@ -289,11 +302,11 @@ class Home:
         for number, part in list(self._parts.items()):
             letter = part.letter
             if not post.matcher() or isinstance(letter, LotOrder):
-                self._give_up(number)
+                self._give_up(number, now)
                 continue
             if isinstance(letter, LotGrant):
                 if part.reducer != post.host_of(letter.job):
-                    self._give_up(number)
+                    self._give_up(number, now)
                 continue
             if isinstance(letter, Want | ToldReplays):
                 if part.reducer != post.matcher():
@@ -316,7 +329,7 @@ class Home:
             return
         self._sweep_at = now + RESEND_S
         for number in [number for number, part in self._parts.items() if now > part.ends_at]:
-            self._give_up(number)
+            self._give_up(number, now)
         while self._guests and now - next(iter(self._guests.values())).heard_at > FORGET_S:
             self._guests.popitem(last=False)
 

@@ -52,7 +52,6 @@ class WorkerInfo(Struct, frozen=True, omit_defaults=True, gc=False):
     token: str = ""
     # It sends a heartbeat of its own each second, and knows the orders `retell` and `confirm`.
     can_be_quiet: bool = False
-    keeps_to_reach: bool = False  # it starts no rollout past an order's `reach`
     zone_is_host: bool | None = None  # whether `zone` is the name of its own machine. None before 0.14
 
 
@@ -224,6 +223,7 @@ class Order(Struct, omit_defaults=True, gc=False):
     )
     reach: int | None = None  # the rollouts before this one may start. A scheduler before 0.12 sets no limit
     asks: tuple[AttemptRef, ...] = ()
+    is_late: bool = False  # the job's host is far slower than others, so tell of this job apart from theirs
 
     @classmethod
     def retell(cls, job: str, asks: tuple[AttemptRef, ...] = ()) -> "Order":

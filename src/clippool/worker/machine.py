@@ -91,7 +91,7 @@ class WorkerMachine:
         self._ask_for_work(now)
         for task, uplink in self._uplinks.items():
             if uplink.tell_at <= now:
-                self._out.append(Call(task, uplink.tell(now, 0, self._free, self._is_leaving)))
+                self._out += [Call(task, each) for each in uplink.tell(now, 0, self._free, self._is_leaving)]
             if uplink.express_at <= now:
                 self._out.append(Call(task, uplink.tell_express(now, self._is_leaving)))
             if self._take_at(uplink) <= now:
@@ -163,9 +163,7 @@ class WorkerMachine:
         elif isinstance(event, Loaded):
             for task, (form, code) in event.tasks.items():
                 uplink = self._uplinks[task]
-                uplink.info = msgspec.structs.replace(
-                    uplink.info, form=form, code=code, can_be_quiet=True, keeps_to_reach=True
-                )
+                uplink.info = msgspec.structs.replace(uplink.info, form=form, code=code, can_be_quiet=True)
         elif isinstance(event, Signalled):
             for attempt in map(self._on_slots.get, event.ids):
                 if attempt and attempt.state == "running":
@@ -190,11 +188,13 @@ class WorkerMachine:
         else:
             starts = [order.start for order in answer if order.start]
             self._settle(uplink, message, len(starts))
-            for attempt, news, order in uplink.answered([order for order in answer if not order.start], now):
+            is_apart, orders = uplink.is_apart(message), [order for order in answer if not order.start]
+            for attempt, news, order in uplink.answered(message, orders, now):
                 self._obey(uplink, attempt, news, order, now)
             for assignment in starts:
                 self._begin(uplink, assignment, now)
-            self._answer_questions(uplink, answer, now)
+            if not is_apart:  # or else a request that is still in flight could bring what it would deny
+                self._answer_questions(uplink, answer, now)
 
     def _answer_questions(self, uplink: Uplink, orders: list[Order], now: float) -> None:
         for order in orders:
@@ -212,20 +212,20 @@ class WorkerMachine:
             uplink.take_at = now + RESEND_S
         else:
             self._settle(uplink, message, 0)
-            for attempt, news in uplink.told or ():
+            for attempt, news in uplink.told_in(message):
                 # Only scores are worth waiting out an outage for.
                 attempt.is_heard |= message.leaving and news.state != "running" and not attempt.draws
-            uplink.unanswered(now)
+            uplink.unanswered(message, now)
 
     def refused(self, call: Call, now: float) -> None:
         """The cluster will never take this `Tell`, so its attempts are stopped."""
-        told = self._uplinks[call.task].told or ()
+        told = self._uplinks[call.task].told_in(call.message) if isinstance(call.message, Tell) else []
         self.answered(call, [Order(*each.key, None, ticket=each.given.ticket) for each, _ in told], now)
 
     def check(self) -> None:
         """Raise if an invariant is broken. Tests call this after each `poll`."""
         for task, uplink in self._uplinks.items():
-            in_flight = dict(uplink.told or ())
+            in_flight = dict(itertools.chain(uplink.told or (), *(told for _, told in uplink.apart)))
             if uplink.busy_slots != sum(each.task == task for each in self._on_slots.values()):
                 raise RuntimeError(f"the busy slots of {task} are miscounted")
             for each in uplink.attempts.values():
@@ -254,7 +254,7 @@ class WorkerMachine:
                 task = uplink.info.task
                 self._uplinks[task] = self._uplinks.pop(task)  # so that equals take turns
                 self._promised += wants
-                self._out.append(Call(task, uplink.tell(now, wants, self._free, False)))
+                self._out += [Call(task, each) for each in uplink.tell(now, wants, self._free, False)]
 
     def _take_at(self, uplink: Uplink) -> float:
         return math.inf if uplink.has_work or self._is_leaving or self._free <= 0 else uplink.take_at

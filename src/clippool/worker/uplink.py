@@ -28,7 +28,10 @@ HELD_UP_S = 0.03  # a `Tell` that takes longer may be waiting for a busy host
 MAX_ROUND_TRIP_S = 60.0
 MAX_NEWS, MAX_DRAWS, MAX_FRAGMENT_BYTES = 1024, 4096, 2**19  # in one message
 MAX_EXPRESS = 32
+APART_S, MAX_APART = 10.0, 16  # how long a late order sets its job apart, and such messages in flight
 DROPPED_PER_SLOT = 64  # unfinished attempts that are remembered
+
+Told = list[tuple[Attempt, News]]
 
 
 class Uplink:
@@ -36,6 +39,9 @@ class Uplink:
 
     Its answer waits for the slowest of its jobs' hosts, and another job's result may be waiting for a score.
     So a copy of that score goes ahead, in an *express* `Tell`, whose answer is ignored.
+
+    The news of a job whose host is late goes *apart*, in a `Tell` that nothing waits for. It is not held back
+    for an earlier one, or the worker's heartbeats would vouch for draws that have ended.
     """
 
     def __init__(self, info: WorkerInfo) -> None:
@@ -46,9 +52,11 @@ class Uplink:
         self.has_work = True  # as far as is known. If not, a `Take` waits for some
         self.take_at = -math.inf  # the earliest time for a `Take`, or inf while one is in flight
         self.group = ParityGroup()
-        self.told: list[tuple[Attempt, News]] | None = None  # in the `Tell` that is in flight
+        self.told: Told | None = None  # in the `Tell` that is in flight
         self.unanswered_since = math.inf
         self.express: Tell | None = None  # in flight
+        self.apart: list[tuple[Tell, Told]] = []  # in flight
+        self._apart_until: dict[str, float] = {}  # by job
         self._held_up: list[Attempt] = []  # that have ended since `told` was sent
         self._by_key: dict[tuple[str, int, int], list[Attempt]] = {}
         self._due: list[tuple[float, int]] = []  # a heap of (due_at, id), with stale entries
@@ -155,7 +163,8 @@ class Uplink:
         if not (self.attempts or self._fragments or self._lacks):
             self._beat_at = now + 2 * MAX_BEAT_S + RESEND_S
 
-    def tell(self, now: float, wants: int, free: int, is_leaving: bool) -> Tell:
+    def tell(self, now: float, wants: int, free: int, is_leaving: bool) -> list[Tell]:
+        """The message, and then any that goes apart."""
         self.told, room = [], MAX_DRAWS
         for heap in self._due, self._lazy:
             while self._next_due(heap) <= now + EARLY_S and len(self.told) < MAX_NEWS and room > 0:
@@ -172,24 +181,56 @@ class Uplink:
             self._beat_at = now
         self.unanswered_since = min(self.unanswered_since, now)
         number = next(self.numbers) if wants else 0
-        told = [news for _, news in self.told]
-        round_trip_s = self._round_trip_by(now)
-        return Tell(
-            self.info, told, fragments, is_leaving, wants, number, free, round_trip_s, round(now, 4), lacks
-        )
+        late, round_trip_s = [] if is_leaving else self._take_late(now), self._round_trip_by(now)
+        told, clock_s = [news for _, news in self.told], round(now, 4)
+        tells = [
+            Tell(self.info, told, fragments, is_leaving, wants, number, free, round_trip_s, clock_s, lacks)
+        ]
+        if late:
+            told = [news for _, news in late]
+            tells.append(Tell(self.info, told, [], False, 0, 0, free, round_trip_s, clock_s))
+            self.apart.append((tells[-1], late))
+        return tells
 
-    def unanswered(self, now: float) -> None:
-        told, self.told, self._quiet_until = self.told or [], None, now + RESEND_S
-        self._held_up = []
-        for attempt, _ in told:
-            self.tell_now(attempt, now)
+    def _take_late(self, now: float) -> Told:
+        """Out of `told`, if there is another job that they would hold up."""
+        self._apart_until = jobs = {job: until for job, until in self._apart_until.items() if now < until}
+        if not jobs or len(self.apart) >= MAX_APART or all(job in jobs for job, _, _ in self._by_key):
+            return []
+        told = self.told or []
+        self.told = [each for each in told if each[1].job not in jobs]
+        return [each for each in told if each[1].job in jobs]
+
+    def told_in(self, tell: Tell) -> Told:
+        """Of a message that is in flight. An attempt may have been dropped by the answer to another."""
+        told = next((told for each, told in self.apart if each is tell), self.told or [])
+        return [each for each in told if each[0].id in self.attempts]
+
+    def is_apart(self, tell: Tell) -> bool:
+        return any(each is tell for each, _ in self.apart)
+
+    def _end_flight(self, tell: Tell) -> Told:
+        told = self.told_in(tell)
+        if self.is_apart(tell):
+            self.apart = [each for each in self.apart if each[0] is not tell]
+        else:
+            self.told, self._held_up = None, []
+        return told
+
+    def unanswered(self, tell: Tell, now: float) -> None:
+        if not self.is_apart(tell):
+            self._quiet_until = now + RESEND_S
+        for attempt, _ in self._end_flight(tell):
+            self.tell_now(attempt, now + RESEND_S)
 
     def answered(
-        self, orders: list[Order], now: float
+        self, tell: Tell, orders: list[Order], now: float
     ) -> Iterator[tuple[Attempt, News | None, Order | None]]:
         """Each attempt that was told of or has an order, with that news and that order."""
-        self._round_trip_s, self._held_up = now - self.unanswered_since, []
-        told, self.told, self.unanswered_since = dict(self.told or []), None, math.inf
+        if not self.is_apart(tell):
+            self._round_trip_s, self.unanswered_since = now - self.unanswered_since, math.inf
+        told = dict(self._end_flight(tell))
+        self._apart_until |= {order.job: now + APART_S for order in orders if order.is_late}
         order_of: dict[Attempt, Order] = {}
         for order in orders:
             # After a redo, attempts' numbers repeat. The order for the newer one then has its ticket.
