@@ -19,7 +19,7 @@ import msgspec
 from clippool.client.transport.address import Address
 from clippool.client.transport.dial import Http, dial, hang_up, unsent_bytes
 from clippool.client.transport.leases import Leases
-from clippool.model.errors import Invalid, Overloaded, Unavailable
+from clippool.model.errors import Conflict, Deleted, Invalid, Overloaded, Unavailable
 from clippool.wire.stream import (
     ANY_ANSWER,
     CLOCK_HEADER,
@@ -119,7 +119,7 @@ class PlainHttp:
                     copies.append(asyncio.create_task(self._try(call, timeout_s, hold_s, lease_s, busy)))
                     wait_s += hold_s
             answer = min(done, key=lambda copy: copy.exception() is not None).result()
-            if call.confirms and _is_refusal(answer):
+            if call.confirms and _is_refusal(answer) and not _is_for_good(call, answer):
                 await self._confirm_refusal(call, copies, follows_another)
             return answer
         finally:
@@ -194,6 +194,12 @@ class PlainHttp:
 
 def _is_refusal(answer: Answer) -> bool:
     return HTTPStatus.BAD_REQUEST <= answer.status <= Overloaded.status
+
+
+def _is_for_good(call: Call, refusal: Answer) -> bool:
+    """An id that is taken, and a job that is closed or deleted, stay so. So no other try can act."""
+    is_of_job = call.method == "PUT" or call.target.endswith(("/redo", "/deadline"))
+    return refusal.status == Deleted.status or (refusal.status == Conflict.status and is_of_job)
 
 
 def _hold_s(call: Call) -> float:
