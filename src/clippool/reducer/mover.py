@@ -1,10 +1,12 @@
 """Keeps every partition on the reducers that it should have."""
 
 import logging
+from functools import partial
 
 from clippool.model.cluster import Node, Tuning
 from clippool.model.errors import Unavailable
 from clippool.protocol.messages import Heartbeat
+from clippool.protocol.placement.balance import Target
 from clippool.protocol.placement.layout import (
     PAIRS_FORMAT,
     next_step,
@@ -24,7 +26,13 @@ from clippool.reducer.maps import Maps
 from clippool.reducer.peers import Peers
 from clippool.reducer.ports import Ports
 
+MAX_INLINE_REDUCERS = 24
+
 logger = logging.getLogger(__name__)
+
+
+def _planning(wanted: tuple[list[Node], int], latest: PartitionMap) -> "partial[list[Target]]":
+    return partial(plan, *wanted, [latest.placement(p).target for p in range(PARTITIONS)])
 
 
 class Mover:
@@ -47,7 +55,8 @@ class Mover:
             Roster(tuning.replace_after_s),
         )
         self._may_have = set(ports.archive.partitions())  # the partitions of which the archive may have jobs
-        self._dropped_for = 0
+        self._dropped_for, self._offload = 0, ports.offload
+        self._ahead: tuple[object, list[Target]] | None = None  # a plan, after what it was made from
 
     def note_held(self) -> None:
         """Call with each new map."""
@@ -183,8 +192,15 @@ class Mover:
         if not (wanted := self._wanted(latest)):
             return None
         logger.info("spreading the partitions over %s", ", ".join(node.name for node in wanted[0]))
-        targets = plan(*wanted, [latest.placement(p).target for p in range(PARTITIONS)])
+        work, ahead = _planning(wanted, latest), self._ahead
+        targets = ahead[1] if ahead and ahead[0] == work.args else work()
         return latest.aim_at(targets, zones_by_node(self._maps.membership.nodes))
+
+    async def _plan_ahead(self) -> None:
+        """A plan for hundreds of reducers takes so long that, on the loop, this one would seem dead."""
+        latest = self._maps.current
+        if (wanted := self._wanted(latest)) and len(reducers_of(wanted[0])) > MAX_INLINE_REDUCERS:
+            self._ahead = (work := _planning(wanted, latest)).args, await self._offload(work)
 
     def _excused(self, latest: PartitionMap) -> PartitionMap | None:
         return latest.excuse_all_but(reducers_of(self._maps.membership.nodes))
@@ -206,4 +222,5 @@ class Mover:
             if is_due(self._replica.map):
                 await self._maps.latest()  # so that the membership is no older than the map
                 await self._maps.hear_ledger()
+                await self._plan_ahead()
                 await self._maps.change(change)
