@@ -383,6 +383,17 @@ async def test_a_from_job_adds_rollouts_to_each_shard_and_wants_only_those(world
 
 
 @scenario
+async def test_a_late_list_of_lost_draws_counts_in_the_next_job_unless_the_rollout_gave_its_own(world):
+    old = await Team(world, "old").submit()
+    await old.send(pairs([0]), lost=())
+    await old.send(pairs(range(1, 10)))
+    assert not (await old.result()).redrawn
+    await old.send([(0, 0), (1, 0)], scores=None, lost=(LOSS,), is_pending=True)
+    result = await (await Team(world).submit(from_job="old")).result()
+    assert (result.redrawn, result.flags["redrawn"]) == ({LOSS.cause: 1}, [1])
+
+
+@scenario
 async def test_a_new_scheduler_learns_every_saved_score_and_loss(world):
     team = await Team(world).submit()
     await team.send([*pairs([0]), (1, 0)], seconds=2, team="", lost=())

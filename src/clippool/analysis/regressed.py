@@ -14,6 +14,7 @@ from clippool.analysis.outcomes import Outcomes
 from clippool.analysis.significance import LEVEL, benjamini_hochberg, t_tails
 from clippool.model.errors import Invalid
 from clippool.model.optional import library
+from clippool.model.samples import name_of_pair
 from clippool.pooling.reports import TINY, Floats, Ints, Mask
 
 MAX_EXACT_ROLLOUTS = 1_000  # in a shard. Past that, Welch's test is as good as Fisher's, and far quicker
@@ -94,9 +95,7 @@ def regressed(
     q = benjamini_hochberg(p := np.where(is_believed, np.maximum(p, least), 1.0))
     before, after, way = first.side.estimate[i], second.side.estimate[j], -1 if lower_is_better else 1
     grouped, shards = (a.job.spec, i) if a.job.spec.groups else (b.job.spec, j)
-    tasks = [
-        a.job.spec.name_of(x) or b.job.spec.name_of(y) or f"shard {x}" for x, y in zip(i, j, strict=True)
-    ]
+    tasks = [name_of_pair(a.job.spec, x, b.job.spec, y) for x, y in zip(i, j, strict=True)]
     columns = (
         np.array(tasks, object),
         np.array([*(grouped.groups or [None])], object)[grouped.group_index()[shards]],

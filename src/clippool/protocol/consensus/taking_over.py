@@ -75,7 +75,7 @@ def taken_over(
     if has_singles := bool(shards.max() >= before.shards):
         attempts = np.concatenate([array["attempt"] for array in arrays])
         are_scored = np.concatenate([(array["values"][:, :, 2] != UNSCORED).any(axis=1) for array in arrays])
-        allowed = _without_spent(before, shards, attempts, are_scored, allowed, late_from)
+        allowed = _without_spent(old, shards, attempts, are_scored, allowed, late_from)
     best_first = allowed
     if late.rows and outdated and outdated.generations:
         are_older = np.concatenate(
@@ -120,7 +120,7 @@ def taken_over(
 
 
 def _without_spent(
-    layout: Layout,
+    old: Spec,
     cells: NDArray[np.uint32],
     attempts: NDArray[np.uint32],
     are_scored: NDArray[np.bool_],
@@ -129,13 +129,15 @@ def _without_spent(
 ) -> NDArray[np.intp]:
     """The `allowed` places, less the late rows of complete shards, and the shorter lists of losses.
 
-    A shard whose rollouts all lack a score is missing from the old result, so its late rows stay.
+    A shard whose rollouts all lack a score is missing from the old result, so its late rows stay. So does a
+    team's late list of losses, which like a late failure may show that a counted rollout was a rerun.
     """
+    layout = Layout.of(old)
     cells, attempts, is_late = cells.take(allowed), attempts.take(allowed), allowed >= late_from
     were_complete = are_complete(layout, seen_of(layout, cells[~is_late]))
     shards, had_score = shards_of_cells(layout, cells), np.zeros(layout.shards, bool)
     had_score[shards[are_scored.take(allowed) & ~is_late & (cells < layout.losses_from)]] = True
-    is_spent = is_late & (were_complete & had_score)[shards]
+    is_spent = is_late & (were_complete & had_score)[shards] & (bool(old.task) | (cells < layout.losses_from))
     losses = ((cells >= layout.losses_from) & ~is_spent).nonzero()[0]
     losses = losses[np.lexsort((attempts[losses], cells[losses]))]
     is_spent[losses[1:][cells[losses[1:]] == cells[losses[:-1]]]] = True
