@@ -26,3 +26,5 @@ We think that a dropped post left a voter marked so, as etcd clears the mark onl
 **The cost.** Until an upgrade to 0.14 has ended, nothing new is stored, so an interrupted command must be run again.
 
 **Tests.** `tests/node/test_seats.py` and `tests/node/test_removing_in_zones.py`.
+
+**After the fix,** an independent test of it, run by a model, gave zones to a cluster during an upgrade, with all three members in one zone (`again-ledger-zones-in-upgrade-grow-ledger`). The move passed through five marks, which the command then took for the wish. A move of three now has at most four.

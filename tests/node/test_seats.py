@@ -114,6 +114,17 @@ def test_any_move_ends_and_no_zone_has_most_of_the_voters_on_the_way(seed):
     assert (marked, voters, awaited) == (last, last, None)
 
 
+@pytest.mark.parametrize("zones", ["aaabc", "aaabbc", "aabbc"])
+def test_a_move_of_three_never_has_five_marks_which_would_call_for_five_replicas(zones):
+    nodes = [replace(node, zone=zone) for node, zone in zip(NODES, zones, strict=False)]
+    for wanted in (some for some in itertools.combinations(nodes, 3) if not crowded_zone(some)):
+        marked, goal = {"n0", "n1", "n2"}, seated(nodes, [node.name for node in wanted])
+        while marked != seats_of(goal):
+            states = " ".join("vote" if node.name in marked else "wait" for node in nodes)
+            marked = seen_in(states, 3, seated(nodes, marked)).next_step(goal).marked
+            assert len(marked) < 5
+
+
 @pytest.mark.parametrize("known_format", [11, 12])
 def test_what_is_wanted_is_stored_only_once_no_node_can_go_back(known_format):
     seen = seen_in("vote vote vote wait", 3, seated(NODES, ["n0", "n1", "n2"]))

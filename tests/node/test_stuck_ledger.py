@@ -14,7 +14,7 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from clippool.ledger import admin
+from clippool.ledger import admin, etcd
 from clippool.ledger.amendments import amend
 from clippool.ledger.etcd import EtcdStore
 from clippool.ledger.store import Stored
@@ -230,6 +230,17 @@ def test_reducers_start_again_only_if_every_node_that_they_know_was_replaced(
     with pytest.raises(StopAsyncIteration):
         asyncio.run(supervisor._follow(spare._config, spare._node, spare._folder, spare, [reducer]))
     assert reducer.restart.call_count == restarts
+
+
+def test_a_search_for_the_ledger_makes_no_second_connection_to_a_member(spare, monkeypatch):
+    async def search():
+        store = EtcdStore(spare._config.nodes, spare._tls)
+        await store._find_members()
+        assert {call.args[0] for call in asked.call_args_list} > set(store.members) and asked.call_count == 4
+        await store.close()
+
+    monkeypatch.setattr(etcd, "members_known_to", asked := mock.AsyncMock(return_value=[]))
+    asyncio.run(search())
 
 
 def test_a_scan_asks_for_fewer_keys_after_a_page_has_not_come_in_time():

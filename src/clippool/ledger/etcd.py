@@ -88,15 +88,18 @@ class EtcdStore:
 
     async def _find_members(self) -> None:
         async def voters_known_on(node: Node) -> list[Node]:
-            member = Member(node, self._tls)
+            member = connected.get(node.address(node.ledger_client_port)) or Member(node, self._tls)
             try:
                 infos = await members_known_to(member, SEARCH_TIMEOUT_S)
                 return [info.node for info in infos if not info.learner]
             except Unavailable:
                 return []
             finally:
-                await member.close()
+                if member.address not in connected:
+                    await member.close()
 
+        # Handshakes are most of what a starved member's supervisor would do, so none is made in vain.
+        connected = {member.address: member for member in self.members}
         first = self._searched if self._searched < len(self._nodes) else 0
         self._searched = first + SEARCHED_NODES
         lists = await asyncio.gather(*map(voters_known_on, self._nodes[first : self._searched]))

@@ -24,7 +24,8 @@ _OPTIONS = {
     # Reconnect quickly to a member that comes back, and give up on one behind a cut link.
     "grpc.use_local_subchannel_pool": 1,
     "grpc.initial_reconnect_backoff_ms": 100,
-    "grpc.min_reconnect_backoff_ms": 2_000,  # despite its name, the time allowed for connecting
+    # Despite its name, the time allowed for connecting. A starved node needs seconds for a handshake.
+    "grpc.min_reconnect_backoff_ms": 5_000,
     "grpc.max_reconnect_backoff_ms": 200,
     "grpc.dns_min_time_between_resolutions_ms": 1_000,
     "grpc.keepalive_time_ms": 10_000,

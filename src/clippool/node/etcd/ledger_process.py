@@ -58,6 +58,7 @@ ASK_FOR_SEAT_EVERY_S = 5
 WITNESS_FORMAT = 8  # an earlier release would start a member without announcing it
 HELD_POSTS_FORMAT = 10  # an earlier release would not hold them, and might tell too few of a start
 AWAIT_FORMAT_S = 5
+PREPARE_TIMEOUT_S = 8  # each try shakes hands anew
 RESTARTS_APART_S = 3  # of members that all get a new authority at once
 QUOTA_SHARE, DEFRAGMENT_TIMEOUT_S = 0.9, 600
 MIN_FREE_BYTES = 160 * 2**20  # etcd sets aside two log segments of 64 MB
@@ -473,7 +474,11 @@ class LedgerProcess:
             elif caught_up and status and self._is_prepared:
                 self._folder.set_waiting(None)
             had_no_leader = bool(status and not status.leader)
-            await asyncio.sleep(WATCH_EVERY_S if caught_up and self._is_prepared else FIRST_POLL_S)
+            await asyncio.sleep(WATCH_EVERY_S if caught_up and self._is_prepared else self._eager_poll_s())
+
+    def _eager_poll_s(self) -> float:
+        """A start that takes long may be short of processor time, which polls would take from it."""
+        return min(max(FIRST_POLL_S, (time.monotonic() - self._started_at) / 50), WATCH_EVERY_S)
 
     def _leading_at(self) -> int | None:
         return self.applied_index if self._leads else None
@@ -482,12 +487,13 @@ class LedgerProcess:
         """Commit an entry after each fence, so that the logs go past it, and before the witness begins."""
         passed: dict[str, int] | None = None
         while True:
-            await asyncio.sleep(WATCH_EVERY_S if self._is_prepared else FIRST_POLL_S)
+            await asyncio.sleep(WATCH_EVERY_S if self._is_prepared else self._eager_poll_s())
             roster, withdrawals = self._folder.known.roster, self.witness.withdrawals
             if self.applied_index is None or (self.witness.is_following and roster.fenced == passed):
                 continue
             with contextlib.suppress(Unavailable, OSError):
                 async with admin.connect(roster.voters, self._tls) as ledger:
+                    ledger.give_up_after_s = PREPARE_TIMEOUT_S
                     partition_map, passed = await read_map(ledger, fresh=True), roster.fenced
                 if not partition_map:
                     self._is_prepared = True  # the reducers say what they wait for
@@ -542,7 +548,7 @@ class LedgerProcess:
         while not self._has_rotted:
             await asyncio.sleep(wait_s)
             with contextlib.suppress(Unavailable):
-                if self._serving:
+                if self._serving and self._is_prepared:
                     wait_s = min(2 * wait_s, SCRUB_EVERY_S)
                     voters = self._folder.known.roster.voters
                     self._has_rotted = await scrub.differs_from_the_rest(node, voters, self._tls)

@@ -67,7 +67,7 @@ def ledger_steps(members: Sequence[Node], wanted: Sequence[Node]) -> Iterator[li
         return [node for node in members if node != leaver]
 
     while newcomers := [node for node in wanted if node not in members]:
-        if len(members) <= len(wanted) or crowded_zone(less_one()):
+        if len(members) <= len(wanted) or (crowded_zone(less_one()) and not crowded_zone(members)):
             members = [*members, min(newcomers, key=share)]
         if len(members) > len(wanted):
             members = less_one()
