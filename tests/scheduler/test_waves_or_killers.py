@@ -6,7 +6,7 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from clippool.scheduler.workers.waves import Death, in_waves
+from clippool.scheduler.workers.waves import Death, Zones, in_waves
 from tests.scheduler.agents import AgentFleet, losses_of
 from tests.scheduler.labs import Lab
 
@@ -58,7 +58,7 @@ def test_workers_that_die_together_are_a_wave_whenever_each_last_beat(workers, s
     for _ in range(100):
         times = {40 - random.random() * 1.02 for _ in range(workers + bool(steady))}
         deaths = [Death.after(at, 0.5) for at in sorted([*times, *steady])]
-        assert in_waves(deaths, math.inf, set(), {}) == times
+        assert in_waves(deaths, math.inf) == times
 
 
 @pytest.mark.parametrize("busy", [1, 2, 6])
@@ -74,16 +74,23 @@ def test_idle_workers_that_die_with_the_busy_ones_show_a_wave(busy):
 def test_a_declared_zone_that_dies_is_a_wave_amid_a_steady_run_of_deaths():
     steady = [Death.after(at / 4, 0.5, f"zone{1 + at % 7}") for at in range(80)]
     zone = [Death.after(10.01 + at / 100, 0.5, "zone0") for at in range(8)]
-    deaths, shares = sorted(steady + zone), {f"zone{at}": 1 / 8 for at in range(8)}
-    assert in_waves(deaths, 0, set(), shares) == {one.heard_at for one in zone}
-    assert not in_waves(deaths, 0, set(), {})
+    deaths, names = sorted(steady + zone), [f"zone{at % 8}" for at in range(64)]
+    zones = Zones(declared=set(names), lives=[(0, 30, name) for name in names])
+    assert in_waves(deaths, 0, zones) == {one.heard_at for one in zone} and not in_waves(deaths, 0)
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_declared_zones_excuse_no_killers_that_are_spread_over_them(seed):
+    random = Random(seed)
+    kills, zones = [random.uniform(11, 14) for _ in range(20)], random.choices("abcdefgh", k=64)
+    assert losses_after(kills, 64, shards=64, zones=zones) == {"crashed": 20}
 
 
 def test_a_large_wave_stands_out_from_a_steady_run_of_deaths():
     random = Random(0)
     steady = [Death.after(random.uniform(0, 60), 0.5) for _ in range(120)]
     wave = [Death.after(30 - random.random() * 0.9, 0.5) for _ in range(250)]
-    found = in_waves(sorted(steady + wave), math.inf, set(), {})
+    found = in_waves(sorted(steady + wave), math.inf)
     assert found >= {one.heard_at for one in wave} and all(28 < at < 31 for at in found)
 
 

@@ -32,7 +32,7 @@ from clippool.scheduler.messages import (
 from clippool.scheduler.quiet import key_of_run
 from clippool.scheduler.workers.repeats import Repeats
 from clippool.scheduler.workers.small_jobs import SmallJobs
-from clippool.scheduler.workers.waves import RAGGED_S, RECENT_S, Death, Proven, in_waves
+from clippool.scheduler.workers.waves import RAGGED_S, RECENT_S, Death, Proven, Zones, in_waves
 from clippool.wire.work import MAX_BEAT_S, Mailbox, WorkerInfo
 
 SILENT_S = 3.0  # a live worker speaks more often than this
@@ -82,6 +82,7 @@ class Worker:
     name: str
     team: str | None = None
     info: WorkerInfo | None = None  # None: known only from a stored record
+    joined_at: float = math.inf  # when it was first heard, under any run
     heard_at: float = -math.inf
     round_trip_s: float = 0
     quiet_s: float = 0  # as in a `Beat`
@@ -225,6 +226,7 @@ class Fleet:
             if worker.id in self.live and worker.info and worker.info.run_id != info.run_id:
                 insort(self._deaths, Death.after(worker.heard_at, 0, worker.info.zone, worker.was_idle))
             self.live[worker.id], worker.info, worker.run = worker, info, key_of_run(worker.id, info)
+            worker.joined_at = min(worker.joined_at, at)
         self.live.move_to_end(worker.id)
         worker.heard_at, worker.stalled_s, worker.was_idle = at, 0, not worker.running
         self.missing.pop(worker.id, None)
@@ -347,23 +349,19 @@ class Fleet:
             silent = {*self._silent(SILENT_S, now), *filter(None, map(self.live.get, self.missing))}
             start, end = (bisect_left(self._deaths, (at + way * RECENT_S,)) for way in (-1, 1))
             deaths = sorted([*self._deaths[start:end], *(worker.death for worker in silent)])
-            self._in_waves, self._judged_at = in_waves(deaths, self._proven.since, *self._zones(deaths)), at
+            self._in_waves, self._judged_at = in_waves(deaths, self._proven.since, self._zones()), at
             self._judged_until = now + CENSUS_S_PER_WORKER * (len(deaths) + len(self.live) - 256)
         return at in self._in_waves
 
-    def _zones(self, deaths: list[Death]) -> tuple[set[str], dict[str, float]]:
-        """The zones that are hosts, and each declared zone's share of the workers.
-
-        A fleet on one host has only its processes to lose, so those count as its machines.
-        """
-        infos = [worker.info for worker in self.known.values() if worker.info]
-        hosts = {info.zone for info in infos if info.zone_is_host}
-        declared = {info.zone for info in infos if info.zone_is_host is False} - hosts
-        sizes = Counter(worker.info.zone for worker in self.live.values() if worker.info)
-        sizes.update(death.zone for death in deaths)
-        workers = sizes.total()
-        shares = {zone: size / workers for zone, size in sizes.items() if zone in declared}
-        return hosts if len(hosts) > 1 else set(), shares
+    def _zones(self) -> Zones:
+        """A fleet on one host has only its processes to lose, so those count as its machines."""
+        known = [(worker, worker.info) for worker in self.known.values() if worker.info]
+        hosts = {info.zone for _, info in known if info.zone_is_host}
+        return Zones(
+            hosts if len(hosts) > 1 else set(),
+            {info.zone for _, info in known if info.zone_is_host is False} - hosts,
+            [(worker.joined_at, worker.heard_at, info.zone) for worker, info in known],
+        )
 
     def recount(self, worker: Worker) -> None:
         """After any change to a worker that a census depends on."""

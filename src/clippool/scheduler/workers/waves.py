@@ -13,8 +13,8 @@ a burst only in a fleet that is `Proven`. `docs/internals/scheduling.md` says wh
 
 import math
 from bisect import bisect_left, bisect_right
-from collections import defaultdict
-from collections.abc import Iterator, Mapping, Sequence, Set
+from collections import Counter, defaultdict
+from collections.abc import Iterator, Sequence, Set
 from itertools import groupby, pairwise
 from typing import NamedTuple
 
@@ -44,6 +44,15 @@ class Death(NamedTuple):
     def after(cls, heard_at: float, quiet_s: float, zone: str = "", was_idle: bool = False) -> "Death":
         """`quiet_s` is as in a `Beat`, or 0 if it is not known."""
         return cls(heard_at, heard_at + min(2 * (quiet_s or math.inf) + JITTER_S, MAX_BEAT_S), zone, was_idle)
+
+
+class Zones(NamedTuple):
+    hosts: Set[str] = frozenset()  # the zones that are single machines
+    declared: Set[str] = frozenset()
+    lives: Sequence[tuple[float, float, str]] = ()  # each worker's first and last sign of life, and its zone
+
+
+NO_ZONES = Zones()
 
 
 class Proven:
@@ -162,15 +171,21 @@ def _waves(deaths: Sequence[Death]) -> Iterator[list[Death]]:
         alike -= len(judged)
 
 
-def _in_zones(deaths: Sequence[Death], shares: Mapping[str, float]) -> Iterator[list[Death]]:
-    """The waves of a single zone, if chance would have spread the deaths of that moment over more."""
+def _in_zones(deaths: Sequence[Death], zones: Zones) -> Iterator[list[Death]]:
+    """The waves that took more of one declared zone than that moment's deaths would have taken by chance."""
     by_zone = defaultdict[str, list[Death]](list)
     for death in deaths:
         by_zone[death.zone].append(death)
-    for zone in by_zone.keys() & shares.keys():
-        for wave in _waves(by_zone[zone]):
-            others = len(_within(deaths, wave[0].heard_at, wave[-1].heard_at + JITTER_S)) - len(wave)
-            if len(wave) >= WAVE_WORKERS and _by_chance(len(wave), others, shares[zone]) <= TOWERING_CHANCE:
+    for zone in by_zone.keys() & zones.declared:
+        for wave in (one for one in _waves(by_zone[zone]) if len(one) >= WAVE_WORKERS):
+            sizes = Counter(own for since, until, own in zones.lives if since <= wave[0].heard_at <= until)
+            size, dead = (
+                max(sizes[zone], len(wave)),
+                _within(deaths, wave[0].heard_at, wave[-1].heard_at + JITTER_S),
+            )
+            share = len(dead) / max(sizes.total(), len(dead))
+            ways = math.log(len(sizes) or 1) + math.log(math.comb(size, len(wave)))
+            if ways + len(wave) * math.log(share) <= math.log(CHANCE):
                 yield wave
 
 
@@ -192,22 +207,18 @@ def _by_machine(deaths: Sequence[Death], hosts: Set[str]) -> dict[Death, Death]:
     return firsts
 
 
-def in_waves(
-    deaths: Sequence[Death], proven_since: float, hosts: Set[str], shares: Mapping[str, float]
-) -> set[float]:
-    """When each worker that went in a wave was last heard.
-
-    The deaths are in order. `hosts` are the zones that are single machines, and `shares` has each declared
-    zone's share of the workers.
+def in_waves(deaths: Sequence[Death], proven_since: float, zones: Zones = NO_ZONES) -> set[float]:
+    """When each worker that went in a wave was last heard. The deaths are in order.
 
     >>> deaths = [Death.after(at, 0.5, "a") for at in (60, 61.2, 62.4)]
-    >>> [len(in_waves(deaths, *facts, {})) for facts in [(30, set()), (math.inf, set()), (30, {"a"})]]
+    >>> [len(in_waves(deaths, *facts)) for facts in [(30,), (math.inf,), (30, Zones(hosts={"a"}))]]
     [3, 0, 0]
     """
+    hosts = zones.hosts
     firsts = _by_machine(deaths := sorted(_dated(deaths)), hosts)
     of_hosts = {first for first in firsts.values() if first.zone in hosts}
     machines = sorted([*of_hosts, *(one for one in deaths if one.zone not in hosts)])
-    found = {one.heard_at for wave in (*_waves(machines), *_in_zones(machines, shares)) for one in wave}
+    found = {one.heard_at for wave in (*_waves(machines), *_in_zones(machines, zones)) for one in wave}
     ragged = [Death(one.heard_at, one.heard_at + RAGGED_S) for one in machines if one.heard_at not in found]
     for wave in _waves(ragged):
         if len(wave) >= WAVE_WORKERS and wave[0].heard_at > proven_since:
