@@ -1,12 +1,10 @@
 """Open bugs of the estimator."""
 
-import numpy as np
 import pytest
 
-from clippool import Client
-from clippool.node.local import LocalCluster
+from benchmarks.lost_draws import World, measure
 from tests.pooling.test_replaced_workers import overtaken, wave
-from tests.stopping.test_stop_on_cluster import NEW, SHARDS, baseline, submit
+from tests.scheduler.labs import Lab
 
 
 def known(reason, raises=AssertionError):
@@ -25,16 +23,14 @@ def test_a_short_job_that_a_broken_worker_mostly_ran_has_a_true_estimate():
     assert result.estimate == pytest.approx(truth, abs=0.1)
 
 
-@pytest.mark.integration
-@known("a goal reads its baseline with the record's doubts, and not with bans")
-def test_a_goal_takes_no_verdict_from_a_baseline_that_a_banned_worker_ran(tmp_path):
-    with (
-        LocalCluster(tmp_path, reducers=1) as cluster,
-        Client(cluster.urls[:1], cluster.token) as client,
-    ):
-        goal = baseline(client, "x")
-        client.ban("w")
-        job, _ = submit(client, "new", stop=goal)
-        with client.reporter(worker="sound") as reporter:
-            reporter.report_many(job.id, np.arange(SHARDS), NEW, None, 20)
-        assert job.result(60).stop.outcome == "unmet"
+@known("after a wave that takes every draw of some age, only slow tasks show what such draws score")
+def test_two_waves_leave_no_bias_in_a_large_job_of_two_rollouts_a_task():
+    _, bias, *_ = measure(World("cost", "waves", 33_000, 2), trials=3, seed=0)
+    assert abs(bias) < 0.25
+
+
+@pytest.mark.slow
+@known("jobs that end before any broken worker has run enough to stand out count its scores")
+def test_a_new_fleets_first_jobs_have_no_bias_from_its_broken_workers():
+    lab = Lab("slow passes", jobs=((30, 4),) * 8, slow=0, broken=6, preempted=0, crashed=0)
+    assert abs(lab.run(0).bias) < 0.25

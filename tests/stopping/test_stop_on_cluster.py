@@ -167,3 +167,16 @@ def test_a_nodes_death_during_a_look_changes_no_verdict(tmp_path):
             cluster.wait_healthy()
             with clippool.Client([cluster.url(node)], cluster.token) as returned:
                 assert [returned.job(job.id).result(60) for job in jobs] == results
+
+
+def test_a_goal_takes_no_verdict_from_a_baseline_that_a_banned_worker_ran(tmp_path):
+    with (
+        LocalCluster(tmp_path, reducers=1) as cluster,
+        clippool.Client(cluster.urls[:1], cluster.token) as client,
+    ):
+        goal = baseline(client, "x")
+        client.ban("w")
+        job, _ = submit(client, "new", stop=goal)
+        with client.reporter(worker="sound") as reporter:
+            reporter.report_many(job.id, np.arange(SHARDS), NEW, None, 20)
+        assert job.result(60).stop.outcome == "unmet"

@@ -372,7 +372,7 @@ class Jobs:
             raise Unavailable(f"{spec.new_features[-1]} needs every node to be upgraded", 10)
         if spec.stop and spec.stop.baseline:
             try:
-                spec = await self._with_baseline(spec, spec.stop.baseline)
+                spec = await self._with_baseline(spec, spec.stop.baseline, owner)
             except Expired:  # or deleted
                 carried = await self._offload(partial(with_baseline_of, spec, old.spec)) if old else None
                 if not carried:
@@ -412,10 +412,11 @@ class Jobs:
         await self._confirm_not_deleted(found)
         return found
 
-    async def _with_baseline(self, spec: Spec, job_id: str) -> Spec:
+    async def _with_baseline(self, spec: Spec, job_id: str, owner: str | None) -> Spec:
         closed = await self._closed(job_id, "stop.baseline")
         check_baseline(spec, baseline := closed.job)
         doubted = self._state.doubts.in_job(baseline.owner, sources_in(reports := await self.counted(closed)))
+        doubted |= self._state.rulings.barred_from(baseline.owner or owner).names
         rows, _, provenance = await self._offload(partial(for_pooling, baseline.spec, reports, closed.failed))
         scores = Scores.of_rows(baseline.spec, rows, provenance)
         return await self._offload(partial(with_baseline, spec, baseline, scores, doubted))

@@ -16,7 +16,7 @@ from clippool.model.shardset import ShardSet
 from clippool.protocol.consensus.state import State
 from clippool.protocol.job.comparing import agreeing, from_bitmap, overlap, to_bitmap
 from clippool.protocol.job.job import JobReplica
-from clippool.protocol.job.verdicts import Rulings, voiding_note
+from clippool.protocol.job.verdicts import voiding_note
 from clippool.protocol.messages import (
     Accept,
     Accepted,
@@ -71,7 +71,7 @@ class Replica:
         self.abstains = 0  # a bit mask of the partitions that it holds, and cannot vote in
         self.recovered: dict[int, int] = {}  # partition -> the tenure for which it has recovered
         self.behind: list[tuple[Placement, list[int]]] = []  # the partitions that it has yet to recover
-        self.rulings = Rulings()
+        self.rulings = state.rulings
         self.on_lengthened: Callable[[int], object] = lambda key: None  # a job has got a longer deadline
         self.on_map_ended: Callable[[JobReplica], object] = lambda job: None  # a job has got a `close`
         self.spared: set[int] = set()  # partitions whose new jobs it leaves to the others, to spare its disk

@@ -20,6 +20,7 @@ from clippool.protocol.consensus.blobs import Blobs
 from clippool.protocol.job.amendments import Amendments
 from clippool.protocol.job.closed_facts import FactsCache
 from clippool.protocol.job.job import Disturbance, JobReplica, headline_column
+from clippool.protocol.job.verdicts import Rulings
 from clippool.protocol.job.work import CELL_BYTES, LARGE_CELLS, OPENING_WORK, cells_in_use, cells_of, work_of
 from clippool.protocol.messages import Accept, Copy, Decide, Prepare
 from clippool.protocol.placement.partitions import partition_of
@@ -123,7 +124,7 @@ class State:
         self.jobs: dict[int, JobReplica] = {}
         self.tables: dict[int, Tables] = {}  # by their number of metrics
         self.names, self.disturbance = Names(), Disturbance()
-        self.doubts = Doubts()
+        self.doubts, self.rulings = Doubts(), Rulings()
         self.amendments = Amendments()
         self.unarchived: dict[int, Unarchived] = {}
         self.aside: dict[int, SetAside] = {}
