@@ -6,8 +6,12 @@
 
 **Cause.** A `crashed` draw kept its stand-in's score. Deaths hit long draws most, whatever causes them, so every death that the scheduler could not excuse moved the estimate. Single machines that go at a steady rate with no notice can never be excused: draws that kill at a steady rate send the same messages.
 
-**Fix.** A crash at a known age is corrected for that age, as preemption is, and the interval still allows the draw any score. So a wrong verdict of "crashed" now costs only width. That is estimator 13.
+**Fix.** The draw that is blamed for a worker's death is marked `cut_short`. It is corrected for its age, as preemption is, and the interval still allows it any score. So a wrong verdict of "crashed" now costs only width. That is estimator 13.
 
-**The price.** Where quick outcomes crash at their very end, the correction adds to a bias that no estimate can avoid. Where slow ones do, it removes most of it. The interval holds both.
+**What failed.** At first every crash was corrected so. An independent test, run by a model (`again-draws-crash-at-end-biases`), had 15% of all draws crash their own processes as they ended, and that moved the estimate by 3.3 standard errors.
+Such a draw would not have run on, so it keeps its stand-in, as do all crashes that a team's own scheduler lists.
+The same test found that such draws counted as unknown again at each one that their weight passed (`again-draws-hang-then-crash-swamps-interval`): 99 gave 511. The unknown scores now come from the correction without them. A guess also stays in the declared range.
+
+**The price.** Draws that kill their whole workers as they end still get that correction, and lean to slow outcomes. A scheduler cannot tell them from machines that go at those moments. The interval holds both.
 
 **Test.** `tests/pooling/test_crashes.py`.

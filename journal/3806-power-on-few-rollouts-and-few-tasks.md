@@ -13,6 +13,7 @@ Each cell is over 20 seeds of 100 tasks, with 25 rollouts against 3. In the firs
 | With no change, runs that list some task, of 80 | 74 | 0 | 0 |
 
 In the second row, three zeros are often no surprise, so an exact test cannot list them.
+Counting for every task took 32 s on 2,000 of them, as an independent test by a model found (`again-draws-regressed-takes-half-a-minute`). It is now kept for those where few deals are as low, and that are not listed anyway.
 
 **`rank`.** Nothing can be regained. A table claims that one model is better on tasks like these. Take two models of which each solves just the half of the tasks that the other fails. With the chance 2 / 2^*k*, one of them wins all of *k* tasks, in every rollout.
 A model that truly always wins sends the same scores. So no exact test has a smaller p, and five tasks give 0.0625. The floor of the unpaired test, 0.008 for five tasks, holds only if the models find the same tasks hard. We did not assume that.

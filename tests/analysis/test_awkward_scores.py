@@ -142,3 +142,10 @@ def test_a_tag_that_a_cut_helper_mostly_ran_holds_its_mean_with_and_without_that
     job = folded(passed, passed, workers, passed < 0, shards)
     low, high = figures(job, tags={"some": shards[:100]})["mean"].by_tag["some"].interval
     assert low < passed[:100].mean() < passed[:100, :2].mean() < high
+
+
+def test_deals_are_counted_for_few_of_many_tasks_with_many_rollouts(monkeypatch):
+    rng, counted = np.random.default_rng(0), []
+    monkeypatch.setattr(deals, "p_of_fall", lambda *both: counted.append(both))
+    found = regressed(own("a", rng.uniform(0.2, 1, (500, 20))), own("b", rng.uniform(0, 0.7, (500, 10))))
+    assert len(found.listed) > 250 and len(counted) < 50

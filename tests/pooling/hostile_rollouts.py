@@ -4,6 +4,7 @@ import math
 from dataclasses import dataclass, replace
 
 import numpy as np
+from msgspec import UNSET
 
 from clippool import pool
 from clippool.model.provenance import LostDraw, Provenance, pack_ran_by, pack_scores, pack_seconds
@@ -26,7 +27,12 @@ def folded(rollouts, metrics=1):
     provenance = Provenance(
         ran[0].worker,
         tuple(index)[1:],
-        lost=tuple(LostDraw(at, *loss) for at, one in enumerate(rollouts) if one for loss in one.lost),
+        lost=tuple(
+            LostDraw(at, *loss, cut_short=loss[0] == "crashed" or UNSET)
+            for at, one in enumerate(rollouts)
+            if one
+            for loss in one.lost
+        ),
         seconds=pack_seconds(one and one.seconds for one in rollouts),
         scores=pack_scores([one and one.score for one in rollouts for _ in range(metrics)]),
         ran_by=pack_ran_by(index[one.worker] if one else 0 for one in rollouts),

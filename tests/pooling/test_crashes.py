@@ -1,4 +1,4 @@
-"""A crash cuts a draw short. The estimate allows for its age, and the interval for any score."""
+"""A worker's death cuts a draw short. The estimate allows for its age, and the interval for any score."""
 
 import numpy as np
 import pytest
@@ -20,8 +20,8 @@ def job(seed, rollouts, cause):
 
 
 @pytest.mark.parametrize("rollouts", [1, 4, 20])
-def test_crashes_that_ignore_the_outcome_leave_no_bias(rollouts):
-    runs = [job(seed, rollouts, "crashed") for seed in range(20)]
+def test_deaths_that_ignore_the_outcome_leave_no_bias(rollouts):
+    runs = [job(seed, rollouts, "died") for seed in range(20)]
     assert abs(np.mean([result.estimate - first.mean() for result, first, _ in runs])) < 0.003
     assert runs[0][0].estimate == pytest.approx(job(0, rollouts, "preempted")[0].estimate)
 
@@ -36,10 +36,26 @@ def test_no_correction_takes_a_pass_rate_past_0_or_1_though_it_has_no_range(seed
 
 @pytest.mark.parametrize("rollouts", [1, 4, 20])
 def test_the_interval_still_allows_each_crashed_draw_any_score(rollouts):
-    result, first, is_lost = job(0, rollouts, "crashed")
+    result, first, is_lost = job(0, rollouts, "died")
     room = next(one for one in result.doubts if one.cause == "redrawn")
     assert result.unknown_draws >= is_lost.sum() and room.above + room.below < 1.1 * is_lost.mean()
     for score in 0, 1:
         mean = np.where(is_lost, score, first).mean()
         assert result.estimate - room.below - 0.003 < mean < result.estimate + room.above + 0.003
         assert holds(result.interval, mean)
+
+
+def test_a_crash_of_the_draws_own_process_keeps_its_stand_in():
+    """It may come as the draw ends, so its age does not show that the draw would have run on."""
+    result, *_ = job(0, 4, "crashed")
+    assert not result.age_correction and result.estimate == job(0, 4, "error")[0].estimate
+
+
+@pytest.mark.parametrize("rollouts", [1, 8])
+def test_draws_that_hang_and_then_kill_their_workers_are_each_unknown_once(rollouts):
+    rng, shape = np.random.default_rng(0), (800 // rollouts, rollouts)
+    passes, is_lost = 1.0 * (rng.random(shape) < 0.5), rng.random(shape) < 0.12
+    seconds, ages = (0.2 + passes) * rng.uniform(0.7, 1.3, shape), rng.uniform(4, 4.2, shape) * is_lost
+    result = pooled(passes, np.full(shape, ""), None, seconds, ages, "died")
+    assert result.unknown_draws == is_lost.sum() and np.ptp(result.interval) < 0.23
+    assert result.estimate <= np.where(is_lost, 1, passes).mean() + 0.005

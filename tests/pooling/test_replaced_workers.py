@@ -12,7 +12,10 @@ pytestmark = pytest.mark.filterwarnings("error", "ignore::ResourceWarning")
 
 
 def pooled(scores, names, owners=None, seconds=None, lost=None, cause="preempted", losers=None, **settings):
-    """Each array is by shard and rollout. `lost` has the age of a rollout's lost draw, or 0."""
+    """Each array is by shard and rollout. `lost` has the age of a rollout's lost draw, or 0.
+
+    The cause "died" is a crash of its whole worker.
+    """
     owners, provenance = (names[:, 0] if owners is None else owners).tolist(), []
     for at, (owner, ran) in enumerate(zip(owners, names.tolist(), strict=True)):
         workers, ages = list(dict.fromkeys([owner, *ran])), () if lost is None else lost[at]
@@ -21,7 +24,13 @@ def pooled(scores, names, owners=None, seconds=None, lost=None, cause="preempted
             Provenance(
                 owner,
                 tuple(workers[1:]),
-                lost=tuple(LostDraw(one, cause, float(age), by[one]) for one, age in enumerate(ages) if age),
+                lost=tuple(
+                    LostDraw(
+                        one, cause.replace("died", "crashed"), float(age), by[one], cause == "died" or UNSET
+                    )
+                    for one, age in enumerate(ages)
+                    if age
+                ),
                 seconds=b"" if seconds is None else pack_seconds(seconds[at]),
                 scores=scores[at].tobytes(),
                 ran_by=pack_ran_by(map(workers.index, ran)),

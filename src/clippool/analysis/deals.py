@@ -5,7 +5,7 @@ from collections import Counter
 from collections.abc import Sequence
 from itertools import accumulate
 
-MAX_STEPS = 20_000
+MAX_STEPS = 4_000
 ROUNDING = 1e-9  # of the scores' span
 
 

@@ -19,6 +19,8 @@ from clippool.pooling.reports import TINY, Floats, Ints, Mask
 
 MAX_EXACT_ROLLOUTS = 1_000  # in a shard. Past that, Welch's test is as good as Fisher's, and far quicker
 MAX_TABLES = 20_000  # the product of a task's two sizes, up to which every count of passes is tried
+MAX_DEALS = 100  # that Student expects to be as low, for them to be counted
+SURE = 10  # a p that is so many times too small to miss the list need not be exact
 
 
 class TaskChange(msgspec.Struct, frozen=True):
@@ -144,14 +146,18 @@ def _p_of_means(first: Outcomes, i: Ints, second: Outcomes, j: Ints) -> Floats:
     of_welch = 1 / (np.square(parts / variance) / np.maximum(sizes - 1, 1)).sum(axis=0)
     t = np.abs(fall) / np.sqrt(pooled)
     by_welch = t_tails(np.abs(fall) / np.sqrt(variance), of_welch) / 2
-    tail = np.maximum(by_welch, t_tails(t, freedom) / 2)
+    tail = np.maximum(by_welch, by_student := t_tails(t, freedom) / 2)
     # Skew cancels only between equal sizes. Scores with two values have the most of it.
     for at in np.flatnonzero((sizes[0] != sizes[1]) & (sizes.prod(axis=0) <= MAX_TABLES) & (fall > 0)):
         correlations, chances = _two_valued(*sorted(map(int, sizes[:, at])))
         shown = t[at] / math.sqrt(t[at] * t[at] + freedom[at])
         tail[at] = max(tail[at], chances[correlations.searchsorted(shown - 1e-9)])
     is_open = (by_welch < LEVEL) & (tail > by_welch) & (sizes[0] != sizes[1]) & (fall > 0)
-    for at in np.flatnonzero(is_open & ~(first.is_count[i] & second.is_count[j])):
+    # Counting is slow, so it is kept for the tasks that are not listed anyway, and have few deals as low.
+    is_open &= (SURE * tail * len(tail) > LEVEL) & ~(first.is_count[i] & second.is_count[j])
+    for at in np.flatnonzero(is_open):
+        if by_student[at] > MAX_DEALS * _one_deal(*sizes[:, at]):
+            continue
         before, after = first.sure_scores(i[at]), second.sure_scores(j[at])
         if before and after and (exact := deals.p_of_fall(before, after)):
             tail[at] = max(by_welch[at], exact)

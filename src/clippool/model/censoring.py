@@ -17,7 +17,7 @@ MIN_AGE_S = 1e-3  # an age that says nothing. One of 0 would make the draw unkno
 
 def has_age(loss: LostDraw) -> bool:
     """Whether the estimate is corrected for its age."""
-    return loss.age_s > MIN_AGE_S and (loss.cause in CENSORING_CAUSES or loss.cause == "crashed")
+    return loss.age_s > MIN_AGE_S and (loss.cause in CENSORING_CAUSES or bool(loss.cut_short))
 
 
 def ageless(loss: LostDraw) -> LostDraw:

@@ -41,13 +41,16 @@ CENSORING_CAUSES: frozenset[LossCause] = frozenset({"preempted", "slow_worker"})
 class LostDraw(msgspec.Struct, frozen=True, gc=False):
     """A draw that gave no score. `age_s` is how long it is known to have run.
 
-    `lost_by` is the name of its worker, and that worker's team or "". Only the service sets it.
+    `lost_by` is the name of its worker, and that worker's team or "". A draw that was `cut_short` may as
+    well have been preempted, whatever its cause, as when its whole worker fell silent.
+    Only the service sets these two.
     """
 
     rollout: int
     cause: LossCause
     age_s: float = 0.0
     lost_by: tuple[str, str] | UnsetType = UNSET
+    cut_short: Literal[True] | UnsetType = UNSET
 
     def __post_init__(self) -> None:
         # Ages of 0, 0.0 and -0.0 are equal, so they must be hashed, stored and shown as the same bytes.
@@ -56,6 +59,7 @@ class LostDraw(msgspec.Struct, frozen=True, gc=False):
 
     def __repr__(self) -> str:
         lost_by = f", lost_by={self.lost_by!r}" if self.lost_by else ""
+        lost_by += ", cut_short=True" if self.cut_short else ""
         return f"LostDraw(rollout={self.rollout!r}, cause={self.cause!r}, age_s={self.age_s!r}{lost_by})"
 
 
@@ -93,7 +97,7 @@ RolloutScores = Numbers | dict[str, Numbers]  # of the one unnamed metric, or by
 S = TypeVar("S", Provenance, Source)
 
 _encode = msgspec.msgpack.Encoder().encode
-_FIXED_BYTES, _LOST_DRAW_BYTES, _LOST_BY_BYTES = 64, 48, 16  # at most, once encoded
+_FIXED_BYTES, _LOST_DRAW_BYTES, _LOST_BY_BYTES = 64, 48, 32  # at most, once encoded
 
 
 def worker_of(source: Source) -> str:
@@ -136,14 +140,16 @@ _hashed_once = lru_cache(maxsize=16_384)(_hashed)
 
 
 def without_losers(source: S) -> S:
-    """The source with no `lost_by`.
+    """The source with no `lost_by` and no `cut_short`.
 
     >>> without_losers(Provenance("a", lost=(LostDraw(0, "error", 2, ("b", "")),))).lost
     (LostDraw(rollout=0, cause='error', age_s=2.0),)
     """
-    if isinstance(source, str) or not (source.lost and any(one.lost_by for one in source.lost)):
+    if isinstance(source, str) or not any(one.lost_by or one.cut_short for one in source.lost or ()):
         return source
-    return replace(source, lost=tuple(replace(one, lost_by=UNSET) for one in source.lost))
+    return replace(
+        source, lost=tuple(LostDraw(one.rollout, one.cause, one.age_s) for one in source.lost or ())
+    )
 
 
 def stamped(source: Source, token: str) -> Source:

@@ -60,18 +60,16 @@ class Ages:
         nobody = np.zeros(len(at), bool)
         return clocks_of(self.stand_ins) if self._tests_workers else Clocks(nobody, nobody, at[:0])
 
-    def _tasks(self, left_out: Mask) -> list[Tasks]:
-        """For E, for any other E or U that a neighbour may have, and for U if that differs."""
-        stand_ins, shared = self.stand_ins, self._shared
-        if shared and count(shared.cut_runners):
-            before, stand_ins = (
-                stand_ins.timed,
-                stand_ins.after_cut(shared.is_cut, shared.loses_age, shared.shift),
-            )
-            slot, report, is_whole = before.slot[left_out], before.report[left_out], stand_ins.timed.slot < 0
-            left_out = np.where(
-                is_whole, np.isin(stand_ins.timed.report, report), np.isin(stand_ins.timed.slot, slot)
-            )
+    def _tasks(self, left_out: Mask, stand_ins: StandIns) -> list[Tasks]:
+        """For E, for any other E or U that a neighbour may have, and for U if that differs.
+
+        `left_out` goes by this object's own `timed`, which has the same rollouts as that of `stand_ins`.
+        """
+        if (shared := self._shared) and count(shared.cut_runners):
+            stand_ins = stand_ins.after_cut(shared.is_cut, shared.loses_age, shared.shift)
+        if stand_ins is not self.stand_ins:
+            own, (report, slot, *_) = self.stand_ins.timed.only(left_out), stand_ins.timed
+            left_out = np.where(slot < 0, np.isin(report, own.report), np.isin(slot, own.slot))
         timed, n = stand_ins.timed, np.maximum(self._reports.n, FEW_ROLLOUTS)
         has_both = count(timed.was_cut_short & (timed.slot < 0)) > 0
         reports = total(self.stand_ins.is_kind[BY_ROLLOUT] * np.square(FEW_ROLLOUTS / n))
@@ -81,7 +79,7 @@ class Ages:
 
     @cached_property
     def _own_tasks(self) -> list[Tasks] | None:
-        return self.clocks and self._tasks(self.clocks.is_false)
+        return self.clocks and self._tasks(self.clocks.is_false, self.stand_ins)
 
     @cached_property
     def _unknown(self) -> Unknown:
@@ -114,12 +112,31 @@ class Ages:
             of_group,
             np.where(kept > 0, of_report, groups.each(of_group)),
             self._sensitivity(found.sensitivity(self._limits(judge, STRICT), widest), judge, clocks),
-            *() if is_for_bound else (found.noise(), found.added_to(self._unknown), found.doubt()),
+            *() if is_for_bound else (found.noise(), self._all_unknown(found, judge, kept), found.doubt()),
         )
+
+    def _all_unknown(self, found: "_Blend", judge: Judge, kept: Floats) -> Unknown:
+        """A draw that failed is unknown once, however many others its weight then passes.
+
+        So the unknown scores are those of the correction that leaves such draws their stand-ins. What the
+        estimate adds to that one goes to what it assumes of them.
+        """
+        timed, groups = self.stand_ins.timed, self._reports.groups
+        if not (self.clocks and count(timed.has_failed & timed.was_cut_short)):
+            return found.added_to(self._unknown)
+        tasks = self._tasks(self.clocks.is_false, StandIns(self.stand_ins.rollouts, is_strict=True))
+        strict = _Blend(self.stand_ins, tasks, judge, kept, self._limits(judge, HERE))
+        unknown, weights = strict.added_to(self._unknown), judge.survey.size * kept
+        added, room = found.of_group - strict.of_group, unknown.listed
+        if ends := self._reports.evident_range:
+            end = np.where(groups.each(added) > 0, ends[1], ends[0])
+            room = np.abs(end * unknown.listed - unknown.assumed) + 1e-9 * unknown.listed
+        share = added * groups.sum(weights) / (groups.sum(weights * room) + TINY)
+        return unknown._replace(assumed=unknown.assumed + room * groups.each(share))
 
     def if_clocks_are_true(self, judge: Judge, kept: Floats) -> Floats:
         """Each group's correction, if every worker's lengths and losses are believed."""
-        tasks = self._tasks(np.zeros(len(self.stand_ins.timed.report), bool))
+        tasks = self._tasks(np.zeros(len(self.stand_ins.timed.report), bool), self.stand_ins)
         return _Blend(self.stand_ins, tasks, judge, kept, self._limits(judge, HERE)).of_group
 
     def if_none_is_cut(self, judge: Judge, kept: Floats) -> Floats:

@@ -40,7 +40,7 @@ class Lost(NamedTuple):
     age_s: Floats  # of the oldest draw that it lost
     first_age_s: Floats
     was_preempted: Mask  # no loss that has a say had a cause of its own
-    was_cut_short: Mask  # each such loss was that, or a crash at a known age
+    was_cut_short: Mask  # each such loss was that, or its worker's death at a known age
 
 
 class LostDraws(NamedTuple):
@@ -104,7 +104,7 @@ class Draws:
         age_s = np.fmax([one.age_s for one in listed], 0.0).clip(max=MAX_S)
         cause = np.array([_CAUSES[one.cause] for one in listed])
         is_censored = _IS_CENSORING[cause] & (age_s > 0)  # an age of 0 was not given
-        is_cut_short = is_censored | ((cause == _CAUSES["crashed"]) & (age_s > 0))
+        is_cut_short = is_censored | (np.array([bool(one.cut_short) for one in listed]) & (age_s > 0))
         is_every, slot = rollout == EVERY_ROLLOUT, (self.slots.cumsum() - self.slots)[report] + rollout
         in_slot, start = ~is_every & (rollout < self.slots[report]), report.searchsorted(report)
         each = LostDraws(slot, age_s, is_censored, is_cut_short, np.arange(len(slot)))

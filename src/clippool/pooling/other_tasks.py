@@ -106,9 +106,9 @@ class Found:
         # With no other task to go by, a draw gets its stand-in's score, or its own task's other scores.
         if_alone = np.where(is_whole, sample.value, self._others * bool(flow))
         possible: Range = ANY
-        if not ends and (passes := reports.evident_range):
+        if scores := reports.evident_range:
             base = survey.centre + np.where(is_whole | bool(flow), 0.0, self._others)
-            possible = passes[0] - base, passes[1] - base
+            possible = scores[0] - base, scores[1] - base
         self._passed: Passed = self.flow.passed(sample.value, (low[own], high[own]), if_alone, possible)
         reach = np.maximum(-low, high) * self._moved
         shift = np.clip(self._shift, -reach, reach)
@@ -132,9 +132,6 @@ class Found:
         within = self._sum(timed.report[failed], tasks.gain[failed] - 1) / tasks.n
         replaced = self._sum(timed.report[censored], tasks.residual[censored]) / tasks.n
         filled_with = mean + (self.change + replaced) / np.maximum(self._moved, 1 / tasks.n)
-        crashed = failed[timed.is_censored[failed]]  # each is unknown already, but as if it kept its stand-in
-        own = timed.report[crashed]
-        refilled = self._sum(own, (filled_with - mean)[own] - tasks.residual[crashed]) / tasks.n
         excess = np.where(
             timed.has_failed[tasks.last],
             passed.inherited - passed.left_over,
@@ -144,7 +141,7 @@ class Found:
         base = mean[tasks.report] + tasks.residual[tasks.last] - sample.value
         listed = within + self._of_report(excess + passed.left_over)
         crossing = excess * (base + passed.value) + passed.left_over * (base + passed.guess)
-        assumed = within * filled_with + refilled + self._of_report(crossing)
+        assumed = within * filled_with + self._of_report(crossing)
         return Unknown(listed * tasks.is_used, assumed * tasks.is_used)
 
     @cached_property

@@ -1,12 +1,12 @@
 """What is known of each rollout's first draw, given its lost draws and the stand-in that has its score.
 
-Let c be the greatest age at which the rollout was *cut short*, and T the length of its stand-in. A crash cuts
-a draw short as preemption does, since the draw need not have caused it.
+Let c be the greatest age at which the rollout was *cut short*, and T the length of its stand-in. A worker's
+death cuts a draw short as preemption does, since the draw need not have caused it.
 
 - If T >= c, the stand-in is a draw of the same task that ran at least as long, and so a fair replacement.
 - If T < c, the rollout is *censored* at c.
-- If a draw that had a say was not preempted, the rollout has *failed*, and its score is unknown. After a
-  crash, the first two rules still give the estimate its value.
+- If a draw that had a say was not preempted, the rollout has *failed*, and its score is unknown. After its
+  worker's death, the first two rules still give the estimate its value.
 """
 
 from copy import copy
@@ -48,7 +48,9 @@ class Timed(NamedTuple):
 class StandIns:
     """One metric's lost draws. Reports are numbered as in its `Reports`."""
 
-    def __init__(self, rollouts: Rollouts) -> None:
+    def __init__(self, rollouts: Rollouts, is_strict: bool = False) -> None:
+        """If it `is_strict`, only preemption cuts a draw short."""
+        self._is_strict = is_strict
         self.rollouts, draws, rows = rollouts, rollouts.draws, rollouts.reports.rows
         self._lost = draws.lost
         self.is_redrawn = draws.stand_ins[rows] > 0
@@ -85,7 +87,7 @@ class StandIns:
         age = joined(draws.lost_at_s.astype(np.float32), age)
         seconds = joined(draws.whole_seconds, draws.slot_seconds)
         was_preempted = joined(draws.was_preempted, was_preempted)
-        was_cut_short = joined(draws.was_cut_short, was_cut_short)
+        was_cut_short = joined(draws.was_cut_short, was_cut_short) & (was_preempted | (not self._is_strict))
         found = Timed(
             np.append(whole, report),
             np.append(np.full(len(whole), -1), slot),

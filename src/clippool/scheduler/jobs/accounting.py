@@ -8,6 +8,8 @@ nothing widens an interval, and never moves an estimate.
 
 from collections.abc import Sequence
 
+from msgspec import UNSET
+
 from clippool.model import limits
 from clippool.model.censoring import MIN_AGE_S
 from clippool.model.provenance import CENSORING_CAUSES, EVERY_ROLLOUT, LostDraw
@@ -26,14 +28,15 @@ def lost_draws(shard: OpenShard, attempt: Attempt, saves_singly: bool) -> Losses
     """
     if attempt.state in LIVE or attempt.denied_from <= attempt.steps:
         return NO_LOSSES
-    (cause, age_s), by, listed = attempt.ending or UNEXPLAINED, attempt.subject, attempt.listed
+    ending, by, listed = attempt.ending or UNEXPLAINED, attempt.subject, attempt.listed
+    cause, age_s, _ = ending
     if listed:
         known = [
             *listed.lost,
             *(LostDraw(at, cause, age_s, by) for at in unseen(shard, listed, saves_singly)),
         ]
     else:
-        known = running_as_lost(shard, attempt, Ending(cause, age_s))
+        known = running_as_lost(shard, attempt, ending)
     dated = [(attempt.start_of(attempt.steps), loss) for loss in known]
     if EVERY_ROLLOUT not in (named := {loss.rollout for loss in known}):
         cause = cause if cause in CENSORING_CAUSES else "preempted"
@@ -70,7 +73,9 @@ def running_as_lost(shard: OpenShard, attempt: Attempt, ending: Ending) -> list[
     rollouts = _named(shard, range(attempt.steps, attempt.started))
     if len(rollouts) == shard.size > 1:
         rollouts = [EVERY_ROLLOUT]
-    return [LostDraw(at, cause, max(ending.age_s, MIN_AGE_S), by) for at in rollouts]
+    return [
+        LostDraw(at, cause, max(ending.age_s, MIN_AGE_S), by, ending.cut_short or UNSET) for at in rollouts
+    ]
 
 
 def unseen(shard: OpenShard, listed: Listed, saves_singly: bool) -> list[int]:

@@ -58,6 +58,7 @@ class Ending(NamedTuple):
 
     cause: LossCause
     age_s: float = 0
+    cut_short: bool = False  # as in a `LostDraw`
 
 
 class Listed(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -214,7 +214,7 @@ class Timer:
                 cause: LossCause = "crashed" if attempt is blamed or fate.kind == "alive" else "preempted"
                 began_late = attempt.state == "dealt" or attempt.starts_on_answer
                 age_s = attempt.age_at(self._watched_until(attempt, fate) - fate.round_trip_s * began_late)
-                attempt.ending = Ending(cause, age_s / job.members[fate.worker].slowness)
+                attempt.ending = Ending(cause, age_s / job.members[fate.worker].slowness, attempt is blamed)
                 job.note_failure(attempt, f"the worker was not heard from for {LEASE_S:.0f} s")
                 if fate.kind == "alive":
                     job.retries.note_death(shard, fate.worker)
