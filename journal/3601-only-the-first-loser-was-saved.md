@@ -8,4 +8,4 @@
 
 **Fix.** From format 12 on, each lost draw has `lost_by`. A whole report names those workers among its `others`, so a redo finds it. A new list can only take ages away, and each ranks above the last. Older jobs take new lists too, since an older node merely ignores them. An age that names no worker becomes unknown once any worker is redone.
 
-**Test.** `tests/scheduler/test_redone_losses.py`, `tests/reducer/test_relisted_losses.py`.
+**Test.** `tests/scheduler/test_redone_losses.py`, `tests/scheduler/test_random_redos.py`, `tests/reducer/test_relisted_losses.py`.
