@@ -53,8 +53,8 @@ async def test_a_scheduler_can_list_a_stand_ins_losses_anew(world):
     (stand_in,) = seen.stand_ins
     assert not (await team.save([replace(stand_in, lost=(AGELESS,), generation=1)])).refused
     seen = await so_far(team)
-    assert seen.sources[0].lost == (await team.rollouts())[0, 0].lost == (AGELESS,)
-    assert seen.stand_ins[0].lost == (replace(AGELESS, lost_by=("out", "")),)
+    assert (await team.rollouts())[0, 0].lost == (AGELESS,)
+    assert seen.sources[0].lost == seen.stand_ins[0].lost == (replace(AGELESS, lost_by=("out", "")),)
 
 
 @scenario
@@ -79,6 +79,18 @@ async def test_a_job_from_before_the_upgrade_can_drop_a_redone_workers_ages(worl
     (stand_in,) = seen.stand_ins
     assert not (await team.save([replace(stand_in, lost=(ageless(stand_in.lost[0]),), generation=1)])).refused
     assert (await team.rollouts())[0, 0].lost == (AGELESS,)
+
+
+@scenario
+async def test_a_job_from_before_the_upgrade_keeps_a_sound_workers_age_when_its_stand_in_is_redone(world):
+    with patch("clippool.reducer.jobs.FORMAT", 11):
+        team = await Scheduler(world).submit(shards=3, rollouts_per_shard=1, task="t:f")
+    assert await team.send([(0, 0)], worker="out", lost=(LOSS,), dealt_to=("sound", "")) == []
+    named = replace(LOSS, lost_by=("sound", ""))
+    assert (await so_far(team)).sources[0].lost == (named,)
+    await team.call("redo", [], ["out"])
+    seen = await so_far(team)
+    assert seen.redos.outlasting_all(seen.voided_losses) == {0: [named]}
 
 
 @scenario

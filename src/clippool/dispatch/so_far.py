@@ -1,6 +1,7 @@
 """What a scheduler is told of a job's saved reports and rollouts, from a quorum's answers."""
 
 import numpy as np
+from msgspec.structs import replace
 
 from clippool.model import limits
 from clippool.model.censoring import with_first_loser
@@ -25,7 +26,7 @@ def so_far_of(entry: Entry, states: list[JobState]) -> Saved:
     """With the shards that all of these replicas have complete, and the other rollouts that any has."""
     spec, layout, as_saved = entry.spec, Layout.of(entry.spec), reports_in(states)
     history, redone_in = history_of(layout, states[0].redos)
-    stored = after_redos(as_saved, history)
+    stored = _with_losers(after_redos(as_saved, history))
     cells, on_all = stored.array["shard"], seen_in(layout, [one.seen for one in states], by_all=True)
     is_single = cells >= spec.shards
     unsure = cells[is_single & (cells < layout.losses_from) & ~on_all[cells]] - spec.shards
@@ -56,6 +57,18 @@ def so_far_of(entry: Entry, states: list[JobState]) -> Saved:
         format=entry.stored.format,
         without=kept_out(states[0].redos),
     )
+
+
+def _with_losers(reports: Reports) -> Reports:
+    """A fold would lose the `dealt_to` by which a rollout from before format 12 names its first loser."""
+    named = {
+        key: replace(one, lost=lost)
+        for key, one in reports.names.items()
+        if isinstance(one, Provenance)
+        and one.lost
+        and (lost := with_first_loser(one.lost, one.dealt_to)) != one.lost
+    }
+    return replace(reports, names={**reports.names, **named}) if named else reports
 
 
 def _stand_ins(entry: Entry, stored: Reports) -> list[ReportedRollout]:

@@ -9,12 +9,14 @@ from collections.abc import Callable, Container, Iterable, Mapping
 from functools import partial
 
 import numpy as np
+from msgspec import UNSET
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from clippool.model.censoring import losses_of
 from clippool.model.note import Note
 from clippool.model.provenance import (
+    LOST_BY_FORMAT,
     PROVENANCE_FORMAT,
     RETRIED,
     LostDraw,
@@ -102,11 +104,8 @@ def lost_with(source: Source, without: Container[str] = ()) -> tuple[LostDraw, .
     """
     if isinstance(source, str):
         return ()
-    is_one_draw, both = (
-        source.seconds and not source.scores,
-        zip(source.lost or (), losses_of(source), strict=True),
-    )
-    lost = (loss for loss, named in both if not (named.lost_by and named.lost_by[0] in without))
+    is_one_draw = source.seconds and not source.scores
+    lost = (loss for loss in losses_of(source) if not (loss.lost_by and loss.lost_by[0] in without))
     return (*lost, *[RETRIED] * bool(source.others and not is_one_draw))
 
 
@@ -128,6 +127,13 @@ def losses_listed_in(
             break
         found.setdefault(shard, []).extend(listing[key])
     return found
+
+
+def in_format(losses: Losses, known_format: int) -> Losses:
+    """As the nodes of that format can keep them."""
+    if known_format >= LOST_BY_FORMAT:
+        return losses
+    return {shard: [replace(one, lost_by=UNSET) for one in lost] for shard, lost in losses.items()}
 
 
 def with_reruns(spec: Spec, reports: Reports, failed: Failed) -> Reports:

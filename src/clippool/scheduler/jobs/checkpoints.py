@@ -43,11 +43,17 @@ class Checkpoint(msgspec.Struct, frozen=True, array_like=True, gc=False):
         if own is None:
             own = min((each.generation for each in self.attempts), default=limits.MAX_GENERATION)
         attempts = [
-            replace(each, lost=redos.outlasting(each.lost, shard, each.generation * is_own))
+            replace(each, lost=redos.outlasting(_named(each), shard, each.generation * is_own))
             for each in self.attempts
             if not redos.has_voided(subject_of(each.worker)[0], each.generation * is_own)
         ]
         return replace(self, attempts=attempts, losses=[*redos.outlasting(self.losses, shard, own * is_own)])
+
+
+def _named(listed: Listed) -> Iterable[LostDraw]:
+    """Before 0.14, an attempt's lost draws did not name its worker."""
+    name, team = subject_of(listed.worker)
+    return (replace(loss, lost_by=(name, team or "")) for loss in listed.lost)
 
 
 class WriteCheckpoints(NamedTuple):
