@@ -147,9 +147,12 @@ def without_losers(source: S) -> S:
     """
     if isinstance(source, str) or not any(one.lost_by or one.cut_short for one in source.lost or ()):
         return source
-    return replace(
-        source, lost=tuple(LostDraw(one.rollout, one.cause, one.age_s) for one in source.lost or ())
-    )
+    return replace(source, lost=tuple(map(plain, source.lost or ())))
+
+
+def plain(loss: LostDraw) -> LostDraw:
+    """With only what a sender may say."""
+    return LostDraw(loss.rollout, loss.cause, loss.age_s)
 
 
 def stamped(source: Source, token: str) -> Source:

@@ -62,7 +62,7 @@ from clippool.protocol.reports import values
 from clippool.protocol.reports.duplicates import Outdated
 from clippool.protocol.reports.late_failures import apart
 from clippool.protocol.reports.redone import fields_of
-from clippool.protocol.reports.reruns import FailedShards
+from clippool.protocol.reports.reruns import FailedShards, in_format
 from clippool.protocol.reports.singles import has_singles
 from clippool.protocol.reports.sources import for_pooling, sources_in, workers_in
 from clippool.protocol.reports.values import NO_REPORTS, SLICE_BYTES, Closed, Entry, Reports, Unreadable
@@ -445,7 +445,7 @@ class Jobs:
             rows = (resumed := Resumed(spec, old)).rows(counted), resumed.rows(late)
             taken = taken_over(spec, *rows, Outdated(old.outdated), old.spec, failed.packed)
             taken = taken._replace(
-                losses=resumed.losses(rows[0]),
+                losses=in_format(resumed.losses(rows[0]), known_format),
                 checkpoints=resumed.checkpoints(),
                 failed=failed.packed if taken.failed is None else taken.failed,
             )

@@ -9,7 +9,6 @@ from collections.abc import Callable, Container, Iterable, Mapping
 from functools import partial
 
 import numpy as np
-from msgspec import UNSET
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
@@ -22,6 +21,7 @@ from clippool.model.provenance import (
     LostDraw,
     Provenance,
     Source,
+    plain,
     source_key,
 )
 from clippool.model.spec import Spec
@@ -133,7 +133,7 @@ def in_format(losses: Losses, known_format: int) -> Losses:
     """As the nodes of that format can keep them."""
     if known_format >= LOST_BY_FORMAT:
         return losses
-    return {shard: [replace(one, lost_by=UNSET) for one in lost] for shard, lost in losses.items()}
+    return {shard: list(map(plain, lost)) for shard, lost in losses.items()}
 
 
 def with_reruns(spec: Spec, reports: Reports, failed: Failed) -> Reports:

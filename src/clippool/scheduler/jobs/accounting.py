@@ -6,6 +6,7 @@ if it knows why and at what age. Without one, the draws that were running are un
 nothing widens an interval, and never moves an estimate.
 """
 
+import math
 from collections.abc import Sequence
 
 from msgspec import UNSET
@@ -29,12 +30,10 @@ def lost_draws(shard: OpenShard, attempt: Attempt, saves_singly: bool) -> Losses
     if attempt.state in LIVE or attempt.denied_from <= attempt.steps:
         return NO_LOSSES
     ending, by, listed = attempt.ending or UNEXPLAINED, attempt.subject, attempt.listed
-    cause, age_s, _ = ending
+    cause, age_s, cut_short = ending
     if listed:
-        known = [
-            *listed.lost,
-            *(LostDraw(at, cause, age_s, by) for at in unseen(shard, listed, saves_singly)),
-        ]
+        rollouts = unseen(shard, listed, saves_singly)
+        known = [*listed.lost, *(LostDraw(at, cause, age_s, by, cut_short or UNSET) for at in rollouts)]
     else:
         known = running_as_lost(shard, attempt, ending)
     dated = [(attempt.start_of(attempt.steps), loss) for loss in known]
@@ -49,12 +48,32 @@ def lost_draws(shard: OpenShard, attempt: Attempt, saves_singly: bool) -> Losses
     return Losses(dated)
 
 
-def left_by(shard: OpenShard, listed: Listed, saves_singly: bool) -> Sequence[LostDraw]:
-    """The lost draws of a listed attempt that has ended with its job, or with its shard's generation."""
-    attempt = Attempt.restored(shard.index, listed, 0)
+def left_by(
+    shard: OpenShard, listed: Listed, saves_singly: bool, until_s: float = -math.inf
+) -> Sequence[LostDraw]:
+    """The lost draws of a listed attempt that has ended with its job, or with its shard's generation.
+
+    `until_s` is as in `age_of_unseen`. The job may have been closed because of a draw, so that stays unknown.
+    """
+    attempt, age_s = (
+        Attempt.restored(shard.index, listed, 0),
+        age_of_unseen(shard, listed, saves_singly, until_s),
+    )
     take_up_grant(shard, attempt, listed)
-    attempt.state, attempt.ending = "stopped", Ending("retried")
+    attempt.state, attempt.ending = "stopped", Ending("retried", age_s, cut_short=age_s > 0)
     return lost_draws(shard, attempt, saves_singly).draws
+
+
+def age_of_unseen(shard: OpenShard, listed: Listed, saves_singly: bool, until_s: float) -> float:
+    """Of the one draw after its saved ones, if that was watched until this age of its job. 0 is unknown."""
+    rollouts = unseen(shard, listed, saves_singly)
+    if until_s == -math.inf or not (listed.is_live and saves_singly) or len(rollouts) != 1:
+        return 0
+    before = [shard.counted.get(each) for each in range(listed.first, rollouts[0])]
+    seconds = [one.seconds or 0 for one in before if one and one.attempt == listed.number]
+    if rollouts[0] == EVERY_ROLLOUT or len(seconds) < len(before):
+        return 0
+    return max(until_s - listed.began_s - sum(seconds) - listed.waited_s, MIN_AGE_S)
 
 
 def take_up_grant(shard: OpenShard, attempt: Attempt, listed: Listed) -> None:

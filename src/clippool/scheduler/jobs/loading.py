@@ -76,10 +76,15 @@ def load(job: TaskJob, saved: Saved, clock: Callable[[], float]) -> Work:
     )
     yield from each_in_slices(redone, lambda index: _reopen(job, index, clock()), weight)
     if is_first:
-        watches = {0: NO_WATCH}  # by version
+        watches, earlier = {0: NO_WATCH}, dict[int, Watch]()  # by version, and by the key of an earlier job
+        yield from each_in_slices(
+            [*saved.checkpoints.values()] if job.spec.from_job else [],
+            lambda one: _note_watch(earlier, one[1]),
+            LOAD_WEIGHT,
+        )
         yield from each_in_slices(
             sorted(saved.checkpoints),
-            lambda at: _restore(job, at, saved, watches, clock()),
+            lambda at: _restore(job, at, saved, watches, earlier, clock()),
             weight,
         )
         unheard = {run_of(each.worker) for each in shards.live if each.listed}
@@ -307,7 +312,15 @@ def _keep_sound_draws(job: TaskJob, index: int) -> None:
             job.shards.adopt(shard, Attempt.recalled(one, len(job.metrics)))
 
 
-def _restore(job: TaskJob, index: int, saved: Saved, watches: dict[int, Watch], now: float) -> None:
+def _note_watch(last: dict[int, Watch], encoded: bytes) -> None:
+    checkpoint = checkpoints.decode(encoded)
+    if (watch := checkpoint.watch) and watch.until_s > last.get(checkpoint.job_key, NO_WATCH).until_s:
+        last[checkpoint.job_key] = watch
+
+
+def _restore(
+    job: TaskJob, index: int, saved: Saved, watches: dict[int, Watch], earlier: dict[int, Watch], now: float
+) -> None:
     version, encoded = saved.checkpoints[index]
     checkpoint = checkpoints.decode(encoded).after(saved.redos, index, job.key)
     if checkpoint.job_key == job.key:  # an earlier release saves no watch, and then none before it holds
@@ -316,21 +329,25 @@ def _restore(job: TaskJob, index: int, saved: Saved, watches: dict[int, Watch], 
         job.seeding.holds, job.outbox.checkpoints.draws_differ = False, True
     is_left_out = checkpoint.job_key != job.key and index in job.left_out_shards
     if index not in job.shards.done and not is_left_out:
-        _take_up(job, index, checkpoint, now)
+        _take_up(job, index, checkpoint, earlier.get(checkpoint.job_key, NO_WATCH), now)
         job.settle(now)
     elif not job.outbox.holds(index):
         job.outbox.checkpoints.delete(index)
 
 
-def _take_up(job: TaskJob, index: int, checkpoint: checkpoints.Checkpoint, now: float) -> None:
-    """Take up another scheduler's attempts. Their workers have a lease in which to tell of them."""
+def _take_up(job: TaskJob, index: int, checkpoint: checkpoints.Checkpoint, watch: Watch, now: float) -> None:
+    """Take up another scheduler's attempts. Their workers have a lease in which to tell of them.
+
+    `watch` is the last of an earlier job that wrote the checkpoint.
+    """
     shards, shard = job.shards, job.shards.opened(index)
     shard.recarry(checkpoint.losses)  # it also has any that were saved as pending
     shards.touch(shard)
     if checkpoint.job_key != job.key:  # its attempts ended with their job
         for each in checkpoint.attempts:
             if not job.eligibility.excludes(*subject_of(each.worker)):
-                shard.carry(accounting.left_by(shard, each, shards.saves_singly))
+                until_s = watch.of((each.worker, each.run_id))
+                shard.carry(accounting.left_by(shard, each, shards.saves_singly, until_s))
         return
     shard.next_attempt = max(shard.next_attempt, checkpoint.next_attempt)
     for rollout, saved in shard.counted.items():

@@ -10,8 +10,7 @@ from collections.abc import Callable, Sequence, Set
 from functools import partial
 from itertools import chain, islice, takewhile
 
-from clippool.model.censoring import MIN_AGE_S
-from clippool.model.provenance import EVERY_ROLLOUT, LossCause
+from clippool.model.provenance import LossCause
 from clippool.scheduler.jobs import accounting, hangs, hearing, retries
 from clippool.scheduler.jobs.attempts import Attempt, Ending, Listed
 from clippool.scheduler.jobs.draws import OpenShard
@@ -259,20 +258,12 @@ class Timer:
         scheduler would have saved its score. Otherwise nothing is known of that draw.
         """
         job, shard = self._job, self._job.shards.live[attempt]
-        dealt_at = job.outbox.checkpoints.accepted_at + listed.began_s
         until = job.watcher.heard_at(attempt.worker)
         if fate.watched_until > -math.inf:
             until = min(until, fate.watched_until)
-        unseen = accounting.unseen(shard, listed, job.shards.saves_singly)
-        if fate.kind != "preempted" or until == -math.inf or not listed.is_live or len(unseen) != 1:
-            return None
-        rollout = unseen[0]
-        before = [shard.counted.get(each) for each in range(listed.first, rollout)]
-        seconds = [one.seconds or 0 for one in before if one and one.attempt == listed.number]
-        began_at = dealt_at + sum(seconds) + listed.waited_s
-        if rollout != EVERY_ROLLOUT and len(seconds) == len(before) and job.shards.saves_singly:
-            return Ending("preempted", max(until - began_at, MIN_AGE_S))
-        return None
+        until_s = until - job.outbox.checkpoints.accepted_at
+        age_s = accounting.age_of_unseen(shard, listed, job.shards.saves_singly, until_s)
+        return Ending("preempted", age_s) if age_s and fate.kind == "preempted" else None
 
     def _compare_workers(self) -> Work:
         job, running = self._job, list[Floats]()

@@ -7,6 +7,7 @@ later host cannot tell when this one stopped.
 
 import math
 from collections.abc import Callable
+from functools import cached_property
 
 import msgspec
 
@@ -27,11 +28,18 @@ def run_of(worker: Profile) -> Run:
     return worker.id, worker.info.run_id
 
 
-class Watch(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class Watch(msgspec.Struct, frozen=True, array_like=True, dict=True):
     """As a checkpoint has it. Its times are ages of the job."""
 
     until_s: float
     silent: list[tuple[Run, float]]  # the runs that were watched only until an earlier time
+
+    @cached_property
+    def _silent_at(self) -> dict[Run, float]:
+        return dict(self.silent)
+
+    def of(self, run: Run) -> float:
+        return min(self._silent_at.get(run, math.inf), self.until_s)
 
 
 class Watcher:
@@ -51,9 +59,9 @@ class Watcher:
 
     def take_up(self, watch: Watch, runs: set[Run], accepted_at: float, now: float) -> None:
         """These runs have attempts of the earlier host that saved the `watch`."""
-        silent, self.until = dict(watch.silent), now
+        self.until = now
         for run in sorted(runs - self._heard_at.keys(), key=str):
-            self._heard_at[run] = accepted_at + min(silent.get(run, math.inf), watch.until_s)
+            self._heard_at[run] = accepted_at + watch.of(run)
             self._silent.append(run)
 
     def review(self, has_attempts: Callable[[str], object], is_silent: Callable[[Run], bool]) -> None:

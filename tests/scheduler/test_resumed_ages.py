@@ -1,0 +1,46 @@
+"""The draws that run when a job is closed are its slow ones, so the job that resumes it corrects for age."""
+
+from random import Random
+from statistics import mean
+
+import pytest
+
+from clippool.model.censoring import has_age
+from tests.scheduler.agents import AgentFleet, result_of
+from tests.scheduler.test_paying_once import resume
+
+pytestmark = pytest.mark.slow
+
+
+def resumed(seed):
+    """Failures take five times as long. Returns the job, and the start and score of each first draw."""
+
+    def draw(_worker, given, rollout):
+        score = float(random.random() < 0.5)
+        firsts.setdefault((given.shard, rollout), (fleet.now, score))
+        return score, random.uniform(0.8, 1.2) * (1 if score else 5)
+
+    random, firsts = Random(seed), {}
+    fleet = AgentFleet([25] * 4, "rollout", draw, seed)
+    spec = {"redundancy": "none", "value_range": (0, 1)}
+    old = fleet.submit(shards=100, rollouts_per_shard=4, **spec)
+    job = resume(fleet.run(until=6), old, from_job=old.id, **spec)
+    assert fleet.run() and job.closed_at
+    return job, firsts
+
+
+def test_each_keeps_the_age_to_which_it_was_watched():
+    job, firsts = resumed(0)
+    lost = [(shard, loss) for shard, report in job.reports.items() for loss in report.source.lost]
+    short_s = [6 - firsts[shard, loss.rollout][0] - loss.age_s for shard, loss in lost if has_age(loss)]
+    assert len(short_s) > 70 and min(short_s) > -0.1 and max(short_s) < 0.7
+    assert {loss.cause for _, loss in lost if has_age(loss)} == {"retried"}
+
+
+def test_the_estimate_does_not_lean_to_quick_outcomes_and_the_draws_stay_unknown():
+    runs = [
+        (result_of(job), mean(score for _, score in firsts.values()))
+        for job, firsts in map(resumed, range(3))
+    ]
+    assert abs(mean(result.estimate - truth for result, truth in runs)) < 0.025
+    assert all(result.unknown_draws >= result.redrawn["retried"] for result, _ in runs)
