@@ -48,3 +48,17 @@ def test_honest_far_costs_count(kind, seed):
     true = np.where(rng.random(true.shape) < 0.02, far, true)
     result = from_sandboxes(true, true if kind == "longer" else None)
     assert result.estimate > 0.7 * true.mean() and holds(result.interval, true.mean())
+
+
+@pytest.mark.parametrize("is_timed", [False, True])
+@pytest.mark.parametrize(("exits", "long_tasks"), [(0.3, 1), (0.7, 1), (0.3, 0.1)])
+def test_full_runs_beside_early_exits_count(exits, long_tasks, is_timed):
+    rng, true = costs(0, (4000, 4), sigma=0.3)
+    true *= np.where((rng.random(true.shape) > exits) & (rng.random((4000, 1)) < long_tasks), 1000, 1)
+    assert from_sandboxes(true, true if is_timed else None).estimate > 0.97 * true.mean()
+
+
+def test_rare_full_runs_count_if_they_took_longer_than_the_exits():
+    rng, true = costs(0, (4000, 4), sigma=0.3)
+    true *= np.where(rng.random(true.shape) < 0.08, 1000, 1)
+    assert from_sandboxes(true, true**0.5).estimate > 0.97 * true.mean()

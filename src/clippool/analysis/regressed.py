@@ -19,7 +19,7 @@ from clippool.pooling.reports import TINY, Floats, Ints, Mask
 
 MAX_EXACT_ROLLOUTS = 1_000  # in a shard. Past that, Welch's test is as good as Fisher's, and far quicker
 MAX_TABLES = 20_000  # the product of a task's two sizes, up to which every count of passes is tried
-MAX_DEALS = 100  # that Student expects to be as low, for them to be counted
+MAX_DEALS = 500  # that Student expects to be as low, for them to be counted
 SURE = 10  # a p that is so many times too small to miss the list need not be exact
 
 

@@ -2,9 +2,10 @@
 
 A report's *ratio* is the size of its largest score over the median of the rest. Honest heavy tails thin out
 smoothly, and a draw that runs away takes longer, or stops at one limit. A wrong unit does none of that: its
-ratios gather evenly on both sides of a thousand or a million, with a gap to the rest.
+ratios gather evenly on both sides of a thousand or a million, with a gap to the rest, and no task usually
+scores as much.
 
-Each test counts reports, so one changed report moves it by one at most.
+Each test has the slack by which one changed report can move it.
 """
 
 import math
@@ -14,14 +15,16 @@ import numpy as np
 from clippool.pooling.draws import Draws
 from clippool.pooling.reports import Floats, Ints, Mask, count
 from clippool.pooling.rollouts import Runners
-from clippool.pooling.survey import SIDES
+from clippool.pooling.survey import SIDES, ordered
+from clippool.pooling.survey import largest as nth_largest
 
 UNITS = 1e3, 1e6
 NEAR, FAR = 8.0, 32.0  # factors: within which a ratio is near a unit, and under which a score is not in it
 LEAST_REPORTS = 12
 CLEAR = 8  # reports near the unit, for each that is as near to those
 BALANCE_ERRORS, BALANCE = 2.5, 0.2  # how far the two sides may differ: by chance, and as a share
-LONGER = 4.0  # times the mean of its task's other draws
+LONGER = 4.0  # times the mean length of its task's draws with far smaller scores
+MAX_SHARE = 0.1  # of the job's scores
 
 
 def in_wrong_unit(
@@ -37,8 +40,16 @@ def in_wrong_unit(
     )
     usual = np.where(counts > 1, np.sqrt(lower) * np.sqrt(upper), np.inf)
     ratio, seconds = largest / usual, np.nan_to_num(draws.slot_seconds)
-    is_long = seconds * (draws.slots[report] - 1) > LONGER * (draws.sum(seconds)[report] - seconds)
-    ran_away = draws.sum(is_long & (size == largest[report])) > 0
+    is_small = size * NEAR < largest[report]
+    small_s = draws.sum(seconds * is_small) / np.maximum(draws.sum(is_small), 1)
+    ran_away = draws.sum((seconds > LONGER * small_s[report]) & (size == largest[report])) > 0
+
+    def are_odd(is_near: Mask, unit: float, side: int) -> bool:
+        """Whether scores so large are rare, and seldom usual in their tasks."""
+        level = nth_largest(ordered(largest[is_near]), max(count(is_near) // 2 - side, 1)) / NEAR
+        is_large, slack = size > level, 3 * side * int(draws.slots.max())
+        far = count(is_large & (size * (FAR / unit) > usual[report]))
+        return count(is_large) - slack <= min(MAX_SHARE * count(size), 2 * far)
 
     def is_wrong(unit: float, side: int) -> bool:
         is_near = (ratio > unit / NEAR) & (ratio < unit * NEAR)
@@ -49,6 +60,7 @@ def in_wrong_unit(
             and lean - 2 * side <= BALANCE_ERRORS * math.sqrt(near) + BALANCE * near
             and 2 * (count(is_near & ran_away) - side) < near
             and 2 * (len(np.unique(largest[is_near])) + side) > near - 2 * side
+            and are_odd(is_near, unit, side)
         )
 
     def found(side: int) -> Mask:
