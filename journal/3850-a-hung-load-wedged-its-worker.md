@@ -10,6 +10,8 @@ Found by an independent test of the connectors' fixes, run by a model: `again-ta
 
 **What failed.** A fixed 10 s of silence. A job rests for twice as long after each attempt that is handed back, so a slow load would have been begun again while its job was open. The script also missed its 50 s, since the new load began only at the next ask.
 
+An independent test then found that a job which was not waiting at all could end the load (`again-tasks-slow-load-is-begun-again`; `test_a_job_that_is_ready_does_not_end_another_jobs_load`).
+
 **What is left.** While its own job is open, a hung load looks like a slow one, and holds that process.
 
 **Tests.** `tests/worker/test_loading.py`, and `test_a_load_that_hangs_is_begun_again_for_the_next_job`.

@@ -6,7 +6,9 @@ Found by an independent test of the connectors, run by a model: `harness-inspect
 
 **Cause.** A worker made a task once for all models, unless it asked for its model while it was made.
 
-**Fix.** It is made again for each model, as Inspect does. Only the dataset is shared.
+**Fix.** It is made again for each model, as Inspect does. Samples that come out the same are shared.
+
+**What failed.** Sharing all samples. An independent test had a temporary folder in both the samples and the scorer, and a true 1 became 0 (`again-tasks-remade-task-loses-its-samples`; `test_a_task_that_is_made_again_runs_the_samples_that_it_was_made_with`).
 
 **Cost.** A task's function runs once more for each model and set of options.
 

@@ -6,8 +6,10 @@ Found by an independent test of the connectors, run by a model: `harness-inspect
 
 **Cause.** A worker lifts Inspect's `max_samples`, which otherwise follows `max_connections`.
 
-**Fix.** A task with a `time_limit` takes turns by Inspect's own limiter, before a sample's clock starts. Jobs that share connections share it. We did not leave that to the evaluation, where a sample that waits cannot be stopped.
+**Fix.** If any of its tasks has a `time_limit`, a worker hands back the rollouts beyond Inspect's own limit. Jobs that share connections share that limit. We did not leave it to the evaluation, where a sample that waits cannot be stopped.
+
+**What failed.** An independent test broke the first fix twice. A rollout that waited for its turn earned `score_on_timeout` (`again-tasks-turn-wait-scores-zero`). And a task with no limit took no turns, and filled the connections (`again-tasks-other-job-eats-time-limit`).
 
 **Cost.** Such a task may use fewer of a worker's slots. `max_samples` raises that.
 
-**Test.** `test_no_sample_spends_its_time_limit_waiting_for_a_connection`.
+**Test.** `test_no_sample_spends_its_time_limit_waiting_for_a_connection` and `test_a_rollout_that_has_no_turn_is_handed_back_at_once`.

@@ -6,6 +6,8 @@ Found by an independent test of the connectors, run by a model: `harness-lm-eval
 
 **Cause.** A shard was named for its first document alone.
 
-**Fix.** The name of a shard of several documents has its last one and its stride too.
+**Fix.** A comparison adds the size and the stride to the name of a shard of several documents, which it finds from the job's `params`. So it holds for older jobs too.
 
-**Test.** `test_shards_split_even_shuffled_documents_and_share_a_name_only_if_they_have_the_same`.
+**What failed.** Renaming the shards. An independent test then found that `compare` and `from_job` refused a baseline of 0.13 (`again-tasks-old-shard-names-refused`).
+
+**Test.** `test_shards_split_even_shuffled_documents_and_pair_only_with_the_same`.

@@ -8,6 +8,8 @@ Seen once by an independent test of the connectors and workers, run by a model. 
 
 **Fix.** A shard that has a score is not bad, so the first failure of each of its rollouts counts too.
 
+**What failed.** A trial always ran a shard's first rollout. If that one always fails, the outage never ended, as an independent test found (`again-tasks-bad-rollouts-pass-for-outage`; `test_rollouts_that_always_fail_beside_sound_ones_are_given_up`). A trial now runs one that has a score.
+
 **What is left.** Before its first score, a job of two shards in an outage looks like one of two bad shards.
 
 **Test.** `test_an_outage_costs_a_job_of_few_long_shards_no_score`.

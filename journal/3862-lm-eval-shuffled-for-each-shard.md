@@ -8,4 +8,4 @@ Read by an independent test of the connectors, run by a model, as a lead on the 
 
 **Fix.** A worker loads its tasks under the harness's seeds, and keeps those documents. We did not seed each shard too, since all would then draw the same numbers.
 
-**Test.** `test_shards_split_even_shuffled_documents_and_share_a_name_only_if_they_have_the_same`.
+**Test.** `test_shards_split_even_shuffled_documents_and_pair_only_with_the_same`.

@@ -114,7 +114,7 @@ class ShardFunction(Preparing):
             "rollouts_per_shard" if len(sizes) == 1 else "max_rollouts_per_shard": max(sizes),
             "deadline_s": DEFAULT_DEADLINE_S,
             "metrics": {name: {} for name in self._metrics},
-            "shard_names": [f"{name}/{_name_of(documents)}" for name, documents in self._shards],
+            "shard_names": [f"{name}/{documents[0]}" for name, documents in self._shards],
             "params": {"model": model, **self._setup},
         }
         return fields | ({"groups": groups} if len(groups) > 1 else {})
@@ -167,15 +167,6 @@ def _seeded() -> Iterator[None]:
     finally:
         random.setstate(before[0])
         np.random.set_state(before[1])
-
-
-def _name_of(documents: range) -> str:
-    """Two jobs' shards pair by their names, so a name says all that its shard holds.
-
-    >>> _name_of(range(3, 40, 40)), _name_of(range(3, 400, 40))
-    ('3', '3-363/40')
-    """
-    return str(documents[0]) if len(documents) == 1 else f"{documents[0]}-{documents[-1]}/{documents.step}"
 
 
 def _own_metrics(task: Any) -> set[str]:

@@ -6,8 +6,14 @@ from contextlib import contextmanager
 import pytest
 
 from tests.backup.site import PLAN, Site, report
+from tests.node.harness import eventually
 
 pytestmark = pytest.mark.integration
+
+
+def redo_the_liar(site):
+    body = {"workers": ["liar"], "request": "first"}
+    eventually(lambda: site.call(site.token, "POST", "/v1/jobs/job/redo", body).status == 200)
 
 
 @contextmanager
@@ -35,7 +41,7 @@ def gone_back(tmp_path):
         with site.client() as client:
             report(client, "job", [3, 4])
             report(client, "job", [5], 0.0, "liar")
-            client.job("job").redo(workers=["liar"])
+            redo_the_liar(site)
             client.job("job").extend(deadline_s=7200)
             report(client, "job", [2, 6], generation=1)
         series = site.wait_for_backup().location
@@ -58,6 +64,16 @@ def test_a_job_that_is_open_on_old_disks_gets_its_later_changes_from_the_series(
         job.cancel()
         counted = [(one.shard, one.worker) for one in job.reports()]
         assert counted == [(shard, "w") for shard in ((1, 3, 4) if parts else (0, 1, 2, 3, 4, 6))]
+
+
+def test_a_redo_that_the_team_has_repeated_lets_no_void_report_back_and_voids_no_later_one(tmp_path):
+    with gone_back(tmp_path) as (site, series), site.client() as client:
+        redo_the_liar(site)
+        report(client, "job", [2], generation=1)
+        site.wait_for_backup()
+        site.verb("restore", series, code=1)
+        (job := client.job("job")).cancel()
+        assert [one.shard for one in job.reports()] == [0, 1, 2, 3, 4]
 
 
 def test_a_later_history_does_not_erase_a_redo_that_the_series_has(tmp_path):

@@ -1,4 +1,4 @@
-"""Saves the shards' names for three ways to split a task of lm-eval, and what its shards ask."""
+"""Saves the specs for three ways to split a task of lm-eval, and what its shards ask."""
 
 import json
 from pathlib import Path
@@ -19,8 +19,8 @@ class Noting(DummyLM):
 if __name__ == "__main__":
     manager = TaskManager(include_path=".", include_defaults=False)
     ways = {}, {"documents_per_shard": 4}, {"documents_per_shard": 4, "limit": 8}
-    names = [ShardFunction("easy", str, task_manager=manager, **way).spec("m")["shard_names"] for way in ways]
-    Path("names.json").write_text(json.dumps(names))
+    specs = [ShardFunction("easy", str, task_manager=manager, **way).spec("m") for way in ways]
+    Path("specs.json").write_text(json.dumps(specs))
     asked = []
     for shard in range(3):  # each on a worker of its own
         function = ShardFunction("easy", lambda _: Noting(), task_manager=manager, documents_per_shard=4)

@@ -1,6 +1,7 @@
 """Inspect's options and ways of making a task give its own figures, and hide no rerun."""
 
 import asyncio
+import itertools
 import threading
 import time
 from collections import Counter
@@ -94,6 +95,81 @@ def test_what_a_task_keeps_of_one_model_does_not_serve_the_next():
     function = planned(make)
     for number in 1, 2, 1:
         assert asyncio.run(once_ready(function, f"mockllm/{number}")) == {"grader": number}
+
+
+def test_a_task_that_is_made_again_runs_the_samples_that_it_was_made_with():
+    def make():
+        async def grade(state):
+            return int(state.metadata["folder"] == folder)
+
+        samples = [Sample("the same", metadata={"folder": (folder := next(folders))}), Sample("another")]
+        return Task(samples, solver=doing(lambda _: asyncio.sleep(0)), scorer=grader(grade))
+
+    folders, shards = itertools.count(), clippool.inspect.ShardFunction(make, **options())
+    assert asyncio.run(once_ready(planned(make))) == {"grader": 1}
+    assert shards(clippool.Shard("job", 0, 0, shards.spec(MODEL)["params"], (0,))) == [1]
+
+
+def test_a_sandbox_that_cannot_be_made_is_the_workers_error():
+    @sandboxenv(name="absent")
+    class Absent(LocalSandboxEnvironment):
+        @classmethod
+        async def sample_init(cls, *_, **__):
+            raise ConnectionError("the daemon is down")
+
+    with pytest.raises(RuntimeError, match="daemon") as raised:
+        asyncio.run(once_ready(planned(lambda: task_with(sandbox="absent"))))
+    assert is_of_set_up(raised.value)
+
+
+def test_a_job_that_is_ready_does_not_end_another_jobs_load(monkeypatch):
+    def make():
+        if get_model().name == "large":
+            loads.append(is_over.wait())
+        return task_with()
+
+    async def scenario():
+        await once_ready(function)
+        large = clippool.Rollout("large", 0, 0, None, 0, function.spec("mockllm/large")["params"])
+        try:
+            for _ in range(2):
+                with pytest.raises(clippool.RetryLater):
+                    await function(large)
+                await once_ready(function)
+        finally:
+            is_over.set()
+        await once_ready(function, "mockllm/large")
+
+    monkeypatch.setattr("clippool.model.preparing.FIRST_PATIENCE_S", 0)
+    loads, is_over = [], threading.Event()
+    function = planned(make)
+    asyncio.run(scenario())
+    assert len(loads) == 1
+
+
+@pytest.mark.parametrize("limits", [(600, 600), (None, 600)])
+def test_a_rollout_that_has_no_turn_is_handed_back_at_once(limits):
+    async def scenario():
+        function.args[0].prepare(params[1])
+        first = asyncio.create_task(once_ready(function, params=params[0]))
+        await is_running.wait()
+        with pytest.raises(clippool.RetryLater):
+            await asyncio.wait_for(function(clippool.Rollout("other", 0, 0, None, 0, params[1])), 30)
+        may_end.set()
+        await first
+
+    async def act(state):
+        is_running.set()
+        await may_end.wait()
+
+    def make(at):
+        return Task([Sample("one")], solver=doing(act), scorer=match(), time_limit=limits[at], name=str(at))
+
+    is_running, may_end = asyncio.Event(), asyncio.Event()
+    makers = [lambda: make(0), lambda: make(1)]
+    function = clippool.inspect.RolloutFunction(makers, **options(), max_connections=1)
+    params = [function.spec(MODEL, task=name)["params"] for name in "01"]
+    asyncio.run(scenario())
 
 
 def test_each_new_model_is_loaded_outside_its_rollouts():

@@ -4,6 +4,9 @@ import json
 
 import pytest
 
+from clippool.analysis.evaluation import _named_in_full
+from clippool.model.submission import Submission
+
 pytestmark = pytest.mark.integration
 
 TASK = """
@@ -59,15 +62,14 @@ def test_a_model_that_is_always_right_scores_one(client, name, start, tmp_path, 
     assert (result.plain_mean, result.rollouts, result.redrawn) == (1, 4 if way == "chatting" else 8, {})
 
 
-def test_shards_split_even_shuffled_documents_and_share_a_name_only_if_they_have_the_same(
-    start, tmp_path, offline
-):
+def test_shards_split_even_shuffled_documents_and_pair_only_with_the_same(start, tmp_path, offline):
     rows = ({"question": f"q{at}", "answer": "lol"} for at in range(12))
     (tmp_path / "easy.jsonl").write_text("\n".join(map(json.dumps, rows)))
     (tmp_path / "easy.yaml").write_text(TASK.format("easy") + "process_docs: !function mixing.shuffled\n")
     (tmp_path / "mixing.py").write_text("def shuffled(documents):\n    return documents.shuffle()\n")
     assert start("tests.harnesses.shard_names", **offline).wait() == 0
-    names = json.loads((tmp_path / "names.json").read_text())
+    specs = json.loads((tmp_path / "specs.json").read_text())
+    names = [_named_in_full(Submission.parse(json.dumps(one).encode()).spec).shard_names for one in specs]
     assert names[0] == [f"easy/{at}" for at in range(12)]
     assert len({name for some in names for name in some}) == 12 + 3 + 2
     assert sorted(json.loads((tmp_path / "asked.json").read_text())) == sorted(f"q{at}" for at in range(12))

@@ -3,6 +3,7 @@
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from clippool.worker.commands import Outcome
 from tests.scheduler.agents import AgentFleet, losses_of
@@ -35,11 +36,28 @@ def test_an_outage_costs_a_job_of_few_long_shards_no_score(shards):
     assert sum(one.values[2] for one in job.reports.values()) == 300 * shards
 
 
-def test_rollouts_that_always_fail_beside_sound_ones_are_given_up():
-    fleet = AgentFleet([16], "rollout", lambda _, __, rollout: (1.0 if rollout < 20 else None, 1))
-    job = fleet.submit(shards=1, rollouts_per_shard=40, deadline_s=3600)
+@pytest.mark.parametrize("shards", [1, 2])
+@pytest.mark.parametrize("sound", [range(20), range(1, 21)], ids=["with the first", "without the first"])
+def test_rollouts_that_always_fail_beside_sound_ones_are_given_up(shards, sound):
+    fleet = AgentFleet([16], "rollout", lambda _, __, rollout: (1.0 if rollout in sound else None, 1))
+    job = fleet.submit(shards=shards, rollouts_per_shard=40, deadline_s=3600)
     fleet.run(until=600)
     assert job.closed_at and job.reports[0].values[2] == 20
+
+
+def test_a_trial_that_fails_before_its_rollout_begins_ends_no_outage():
+    fleet = AgentFleet([4], "rollout", lambda *_: (None if fleet.now < 200 else 1.0, 0.01))
+    runner = fleet.workers[0].runner
+    end_rollout, unfit = runner._end_rollout, Outcome(error="no key", cause="error")
+    runner._end_rollout = lambda sleeper, score: (
+        end_rollout(sleeper, score)
+        if score
+        else runner._end(replace(sleeper.cursor.progress(outcome=unfit), is_between=True))
+    )
+    job = fleet.submit(shards=10, rollouts_per_shard=1, deadline_s=3600, score_on_error=0, value_range=(0, 1))
+    fleet.run(until=600)
+    assert [one.values[0] for one in job.reports.values()] == [1] * 10
+    assert losses_of(job).total() < 20
 
 
 def hand_back_for_crashes(fleet, retry_s):

@@ -1,5 +1,6 @@
 """A final job with its counted reports, which are judged once however many questions are asked of it."""
 
+from collections import Counter
 from collections.abc import Callable, Sequence
 from functools import cached_property
 from typing import NamedTuple, TypeVar
@@ -53,6 +54,21 @@ class Singles(NamedTuple):
     scores: Floats  # by rollout and metric
     seconds: Floats
     uri: NDArray[np.object_]
+
+
+def _named_in_full(spec: Spec) -> Spec:
+    """The connector for lm-eval names a shard for its first document, whichever others it has."""
+    if param_of(spec, "documents_per_shard") in (None, 1) or not spec.shard_names:
+        return spec
+    size, tasks = (
+        param_of(spec, "documents_per_shard"),
+        [name.rpartition("/")[0] for name in spec.shard_names],
+    )
+    strides = Counter(tasks)
+    names = [
+        f"{name} ({size} by {strides[task]})" for name, task in zip(spec.shard_names, tasks, strict=True)
+    ]
+    return replace(spec, shard_names=names)
 
 
 class Evaluation:
@@ -135,7 +151,7 @@ class Evaluation:
     def tasks(self) -> Tasks:
         past = np.zeros(self.job.spec.shards, bool)
         past[[*self.result.skipped, *self.result.unused]] = True
-        spec, (scores, _, samples) = self.job.spec, self.counted
+        spec, (scores, _, samples) = _named_in_full(self.job.spec), self.counted
         identity = self.suites, self.asked, self.job_names
         return Tasks(spec, scores.shard, samples.view(np.int64), past, self.group, *identity)
 

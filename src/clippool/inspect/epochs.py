@@ -1,12 +1,14 @@
 """What is kept of one run of one sample, and the one score to which a reducer takes several."""
 
-from typing import NamedTuple
+from contextlib import nullcontext
+from typing import NamedTuple, NoReturn
 
 from inspect_ai._eval.task.results import reduce_scores
 from inspect_ai.log import EvalSample
 from inspect_ai.scorer import SampleScore, Score, ScoreReducer
 
 from clippool.formats.readers.inspect_scores import Scores, has_fault, scores_of
+from clippool.model.preparing import setting_up
 
 Run = tuple[str, int]  # a sample's id, and an epoch
 
@@ -16,11 +18,13 @@ class Epoch(NamedTuple):
     error: str | None
     retries: int
     seconds: float
+    has_begun: bool = True  # or else its sandbox could not be made
 
     @classmethod
     def of(cls, sample: EvalSample) -> "Epoch":
         error = sample.error.message if sample.error else None
-        return cls(sample.scores or {}, error, len(sample.error_retries or ()), sample.total_time or 0)
+        retries, has_begun = len(sample.error_retries or ()), sample.total_time is not None
+        return cls(sample.scores or {}, error, retries, sample.total_time or 0, has_begun)
 
     @property
     def numbers(self) -> Scores:
@@ -38,6 +42,12 @@ class Epoch(NamedTuple):
 
 def first_error(epochs: list[Epoch]) -> str | None:
     return next((one.error for one in epochs if one.error), None)
+
+
+def raise_for(epochs: list[Epoch], why: str) -> NoReturn:
+    """An error earns a declared score only if it is that of a sample which had begun."""
+    with nullcontext() if epochs and epochs[-1].has_begun else setting_up():
+        raise RuntimeError(why)
 
 
 def _numbers(scores: dict[str, Score]) -> Scores:

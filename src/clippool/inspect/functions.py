@@ -3,26 +3,25 @@
 import asyncio
 import json
 from collections.abc import Callable, Sequence
-from contextlib import AbstractAsyncContextManager, nullcontext
+from contextlib import AbstractContextManager, nullcontext
 from functools import partial
-from typing import Any, ClassVar, Self, cast
+from typing import Any, ClassVar, Self
 
 from inspect_ai import Task
 from inspect_ai._eval.task.images import capture_task_input_media, materialize_sample_input
-from inspect_ai._eval.task.run import create_sample_semaphore
-from inspect_ai.log import EvalConfig
+from inspect_ai.dataset import MemoryDataset
 from inspect_ai.log._samples import ActiveSample
-from inspect_ai.model import GenerateConfig, Model, get_model
-from inspect_ai.model._model import model_concurrency_key
+from inspect_ai.model import GenerateConfig, get_model
 
 from clippool.formats import Rules
 from clippool.formats.readers.inspect_scores import Scores
-from clippool.inspect.epochs import Epoch, Run, first_error
+from clippool.inspect.epochs import Epoch, Run, first_error, raise_for
 from clippool.inspect.evaluating import Stamp, evaluate
 from clippool.inspect.feeding import Feeder
 from clippool.inspect.making import ANY_MODEL, Maker, MakeTask
 from clippool.inspect.plan import DIFFERENCES, NO_SELECTION, Plan
 from clippool.inspect.submitting import sweep
+from clippool.inspect.turns import Turns
 from clippool.model.errors import Invalid, RetryLater
 from clippool.model.preparing import PREPARING_RETRY_S, Patience, Preparing, setting_up
 from clippool.model.scores import Score
@@ -143,7 +142,9 @@ class _Suite(Preparing):
         config = _config_of(options)
         base_url, arguments = options.get("model_base_url"), options.get("model_args") or {}
         model = get_model(params["model"], config=config, base_url=base_url, **arguments)
-        task = plan.with_only(maker.task_for(model, _model_key(params)), ids)
+        task = plan.with_only(maker.task_for(model, key := _model_key(params)), ids)
+        samples = [maker.as_made_for(key, sample) for sample in task.dataset]
+        task.dataset = MemoryDataset(samples, task.dataset.name, task.dataset.location)
         task.model, task.config = model, task.config.merge(config)
         return task
 
@@ -169,7 +170,7 @@ class _Rollouts(_Suite):
         self._preparing: asyncio.Future[None] | None = None
         self._patience = Patience()
         self._errors: dict[str, Exception] = {}  # of preparing, by job, until a rollout has raised it
-        self._turns: dict[object, AbstractAsyncContextManager[Any]] = {}
+        self._turns: dict[object, Turns] = {}
         self._running = 0
 
     def spec(self, model: str, **keywords: Any) -> dict[str, Any]:
@@ -182,10 +183,8 @@ class _Rollouts(_Suite):
 
     @rollout
     async def run(self, one: Rollout) -> Scores:
-        if (other := _Rollouts._current) and other._preparing and other._patience.has_run_out(one.job):
-            other._preparing.cancel()  # its thread cannot be stopped, and is left behind
-            other._preparing = None
-        if other and other is not self and other._is_busy:
+        if (other := _Rollouts._current) and other is not self and other._is_busy:
+            other._wait_for_load(one)
             raise RetryLater(BUSY_RETRY_S)
         _Rollouts._current = self
         with setting_up():
@@ -193,6 +192,7 @@ class _Rollouts(_Suite):
                 raise error
             is_ready = self.is_ready(one.params)
         if not is_ready:  # a wait would count toward the rollout's time limit
+            self._wait_for_load(one)
             if not self._preparing:
                 self._patience.note_start(one.job)
                 self._preparing = asyncio.create_task(self._prepare_for(one))
@@ -203,6 +203,11 @@ class _Rollouts(_Suite):
         finally:
             self._running -= 1
 
+    def _wait_for_load(self, one: Rollout) -> None:
+        if self._preparing and self._patience.has_run_out(one.job):
+            self._preparing.cancel()  # its thread cannot be stopped, and is left behind
+            self._preparing = None
+
     async def _prepare_for(self, one: Rollout) -> None:
         try:
             await asyncio.to_thread(self.prepare, one.params)
@@ -211,31 +216,29 @@ class _Rollouts(_Suite):
         self._patience.note_end()
         self._preparing = None
 
-    def _turn_for(self, params: dict[str, Any]) -> AbstractAsyncContextManager[Any]:
-        """Under a `time_limit`, start no more samples than Inspect would, or they spend it in a queue."""
-        if not (self.options.get("time_limit") or self._named(params.get("task"))[0].task.time_limit):
+    def _turn_for(self, params: dict[str, Any]) -> AbstractContextManager[None]:
+        """A task with no limit takes turns too, if it may share its connections with one that has."""
+        if not (self.options.get("time_limit") or any(one.task.time_limit for one, _ in self.tasks.values())):
             return nullcontext()
         if (key := (params.get("task"), _model_key(params))) not in self._turns:
-            model, config = cast(Model, (task := self.task_of(params)).model), task.config
-            pool = model_concurrency_key(model.api), config.max_connections  # jobs may share connections
-            own = EvalConfig(max_samples=self.options.get("max_samples"))
-            self._turns[key] = self._turns.setdefault(pool, create_sample_semaphore(own, config, model.api))
-        return self._turns[key]
+            self._turns[key] = Turns(self.task_of(params), self.options.get("max_samples"))
+        return self._turns[key].take()
 
     async def _run(self, one: Rollout) -> Scores:
         with setting_up():
             maker, plan = self._named(one.params.get("task"))
             _check_runs_singly(maker, plan)
             runs = plan.runs_of(one.shard, one.index)  # all of one sample
-            sample, numbers = plan.samples[runs[0][0]], [number for _, number in runs]
+            sample = maker.as_made_for(_model_key(one.params), plan.samples[runs[0][0]])
+            numbers = [number for _, number in runs]
             # Inspect reads the pictures of a task's own samples, and leaves it to whoever adds one later.
             sample = await materialize_sample_input(sample, capture_task_input_media([sample]))
-        async with self._turn_for(one.params):
+        with self._turn_for(one.params):
             epochs, uri = await self._feeder.run(partial(self.task_of, one.params), sample, numbers, one)
         one.set_uri(uri)
         scores, error = plan.scores(epochs) if epochs[-1].numbers else None, first_error(epochs)
         if scores is None or (plan.rules.metrics[0] not in scores and plan.is_faulty(epochs, scores)):
-            raise RuntimeError(error or "the sample has no score")
+            raise_for(epochs, error or "the sample has no score")
         return scores
 
 
@@ -292,7 +295,7 @@ class ShardFunction(_Suite):
             scores.append(plan.scores(epochs) if epochs and is_whole else {})
         if not any(scores):
             errors = [log.error and log.error.message, *(one.error for one in ended.values())]
-            raise RuntimeError(next(filter(None, errors), "no sample has a score"))
+            raise_for(list(ended.values()), str(next(filter(None, errors), "no sample has a score")))
         if len(metrics := plan.rules.metrics) == 1:
             return [one.get(metrics[0]) for one in scores]
         return [dict.fromkeys(metrics) | one for one in scores]

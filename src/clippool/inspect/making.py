@@ -2,11 +2,13 @@
 
 import contextvars
 import copy
+from collections import Counter
 from collections.abc import Callable
 from typing import Any
 
 from inspect_ai import Task
 from inspect_ai._util.config import resolve_args
+from inspect_ai.dataset import Sample
 from inspect_ai.model import Model, get_model
 from inspect_ai.model._model import init_active_model, init_model_roles
 from inspect_ai.model._util import resolve_model_roles
@@ -20,13 +22,7 @@ ANY_MODEL = "mockllm/model"
 
 
 class _AnyModel(Model):
-    """Stands for the jobs' models, and notes whether a task asks for it while it is made."""
-
-    is_asked_for = False
-
-    def __bool__(self) -> bool:  # `get_model` tests the active model before it returns it
-        self.is_asked_for = True
-        return True
+    """Stands for the jobs' models."""
 
     async def generate(self, *arguments: Any, **keywords: Any) -> Any:
         """A cached part of a task keeps this model, though the task is made again."""
@@ -41,23 +37,30 @@ class Maker:
     def __init__(self, make: MakeTask, options: dict[str, Any]) -> None:
         self._make, self._options = make, options
         mock = get_model(ANY_MODEL)
-        self.task = self._made_with(model := _AnyModel(mock.api, mock.config))
-        self._holds_model = model.is_asked_for
-        self._questions = _questions_of(self.task) if self._holds_model else []
-        self._by_model: dict[str, Task] = {}
+        self.task = self._made_with(_AnyModel(mock.api, mock.config))
+        self._samples = _by_identity(self.task)  # before a plan gives them ids
+        self._by_model: dict[str, tuple[Task, dict[object, Sample]]] = {}  # with the samples that differ
 
     def has(self, key: str) -> bool:
         return key in self._by_model
 
     def task_for(self, model: Model, key: str) -> Task:
-        """`key` tells this model and its options from any other. The task's samples are not to be used."""
+        """`key` tells this model and its options from any other. Use `as_made_for` for the task's samples."""
         if not self.has(key):
-            task = self._made_with(model)
-            if self._holds_model and _questions_of(task) != self._questions:
+            samples = _by_identity(task := self._made_with(model))
+            if samples.keys() != self._samples.keys():
                 raise Invalid(f"{task.name} has other samples for {model} than those that its spec describes")
+            differing: dict[object, Sample] = {}
+            for identity, first in self._samples.items():
+                if (own := samples[identity].model_copy(update={"id": first.id})) != first:
+                    differing[first.id] = own
             task.dataset = self.task.dataset  # so that only one is kept
-            self._by_model[key] = task
-        return self._by_model[key]
+            self._by_model[key] = task, differing
+        return self._by_model[key][0]
+
+    def as_made_for(self, key: str, sample: Sample) -> Sample:
+        """A sample may go with its task's other parts, as by the path of a temporary folder."""
+        return self._by_model[key][1].get(sample.id, sample)
 
     def _made_with(self, model: Model) -> Task:
         def make() -> Task:
@@ -70,5 +73,11 @@ class Maker:
         return task
 
 
-def _questions_of(task: Task) -> list[str]:
-    return sorted(fingerprint.of_samples({"": sample}) for sample in task.dataset)
+def _by_identity(task: Task) -> dict[tuple[object, int], Sample]:
+    """By its own id and question, and its place among those that share that."""
+    seen, found = Counter[object](), dict[tuple[object, int], Sample]()
+    for sample in task.dataset:
+        name = sample.id, fingerprint.of_samples({"": sample})
+        seen[name] += 1
+        found[name, seen[name]] = sample
+    return found

@@ -120,7 +120,7 @@ class _Child:
                 del self.running[progress.id]
                 if running.stopping:
                     running.stopping.cancel()
-                elif outcome.error:
+                elif outcome.error and outcome.retry_s is None:
                     log.warning("job %s, shard %d failed: %r", running.job, running.shard, outcome.error)
             self._hear(progress)
         elif outcome:

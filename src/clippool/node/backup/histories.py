@@ -5,18 +5,24 @@ then mean different things, so each piece of reports names the redos that it cam
 """
 
 import hashlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
 import msgspec
 
+from clippool.model.note import Note
+from clippool.model.spec import key_of
 from clippool.node.backup.packs import Piece, Standing, only
-from clippool.protocol.reports.values import RedoDecision
+from clippool.protocol.consensus.state import State
+from clippool.protocol.messages import Copy
+from clippool.protocol.reports.values import Entry, RedoDecision, Reports
+from clippool.server.changes import SLICE_CELLS
 from clippool.storage.encoding import pack_reports, unpack_reports
 
 
 def mark_of(redos: Sequence[RedoDecision]) -> str:
-    requests = msgspec.msgpack.encode([one.request for one in redos if one.request])
-    return hashlib.blake2b(requests, digest_size=8).hexdigest()
+    """One request may have made other reports void in each history."""
+    facts = [(one.request, one.shards, one.packed, one.rollouts) for one in redos if one.request]
+    return hashlib.blake2b(msgspec.msgpack.encode(facts), digest_size=8).hexdigest()
 
 
 def marks_of(redos: Sequence[RedoDecision]) -> frozenset[str]:
@@ -24,28 +30,42 @@ def marks_of(redos: Sequence[RedoDecision]) -> frozenset[str]:
     return frozenset(mark_of(redos[:count]) for count in range(len(redos) + 1))
 
 
-def up_to(generation: int, piece: Piece) -> Piece:
-    """With only the reports that mean the same in two histories which part after that generation."""
-    reports = unpack_reports(piece.value)
-    if (are_earlier := reports.array["generation"] <= generation).all():
-        return piece
-    return piece._replace(value=pack_reports(only(reports, are_earlier), with_stamps=True))
+def split(entry: Entry, pieces: list[Piece]) -> list[list[Piece]]:
+    """The pieces of each history, from the oldest to the latest.
 
-
-def split(pieces: list[Piece]) -> list[list[Piece]]:
-    """The pieces of each history, from the oldest to the latest. Those from before they parted are in all."""
+    The reports from before they parted are in all, less any that a redo in one of them made void.
+    """
     values = dict.fromkeys(one.value for one in reversed(pieces) if one.kind == "standing")
     redos = {value: msgspec.msgpack.decode(value, type=Standing)[0] for value in values}
     marks = {value: mark_of(some) for value, some in redos.items()}
-    led_to = {mark: marks_of(redos[value]) for mark, value in {m: v for v, m in marks.items()}.items()}
-    whole = [own for own in led_to.values() if not any(own < other for other in led_to.values())]
+    by_mark = {marks[value]: some for value, some in redos.items()}
+    led_to = {marks_of(some): some for some in by_mark.values()}
+    whole = [own for own in led_to if not any(own < other for other in led_to)]
+    if len(whole) < 2:
+        return [pieces]
+    parted_after = len(frozenset.intersection(*whole)) - 1
+    reports = [(one, unpack_reports(one.value)) for one in pieces if one.kind == "reports"]
+    shared = [only(some, some.array["generation"] <= parted_after) for _, some in reports]
+    for own in whole:
+        shared = standing_reports(entry, led_to[own], shared)
 
     def pieces_of(own: frozenset[str]) -> Iterator[Piece]:
-        parts_after = {mark: len(own & other) - 1 for other in whole for mark in other - own}
-        for piece in pieces:
-            if piece.kind == "reports" and piece.replica in parts_after:
-                yield up_to(parts_after[piece.replica], piece)._replace(redos=0)
-            elif piece.kind != "standing" or marks[piece.value] in own:
-                yield piece
+        for some in shared:
+            yield reports[0][0]._replace(redos=0, value=pack_reports(some, with_stamps=True))
+        for piece, some in reports:
+            if piece.replica in own or not any(piece.replica in other for other in whole):
+                later = only(some, some.array["generation"] > parted_after)
+                yield piece._replace(value=pack_reports(later, with_stamps=True))
+        yield from (one for one in pieces if one.kind == "entry" or marks.get(one.value) in own)
 
-    return [list(pieces_of(own)) for own in reversed(whole)] or [pieces]
+    return [sorted(pieces_of(own), key=lambda one: one.at_ms) for own in reversed(whole)]
+
+
+def standing_reports(entry: Entry, redos: list[RedoDecision], reports: Iterable[Reports]) -> list[Reports]:
+    """In slices, those that a replica keeps after these redos."""
+    state, key = State(lambda key: None), key_of(entry.id)
+    job = state.merge(Copy(key, entry, redos, Reports(), Note(), 0), 0)
+    for some in reports:
+        state.merge(Copy(key, entry, [], some, Note(), 0), 0)
+    slices = (slice(at, at + SLICE_CELLS) for at in range(0, job.table.cells, SLICE_CELLS))
+    return [some for part in slices if (some := job.table.copy(state.names, part=part)).rows]

@@ -74,11 +74,12 @@ def lacks_a_redo(pieces: list[Piece]) -> bool:
 
 
 def close_all(jobs: dict[int, list[Piece]], at_ms: int) -> Iterator[CheckedJob]:
-    """The latest history's pieces are merged as a replica would merge them. Others add their redos."""
+    """The pieces of each job's latest history are merged as a replica would merge them."""
     state = State(lambda key: None)
     for key, every in jobs.items():
-        if not (entry := entry_in(pieces := histories.split(every)[-1])):
+        if not (entry := entry_in(every)):
             continue
+        pieces = histories.split(entry, every)[-1]
         job = state.merge(Copy(key, entry, [], Reports(), Note(), 0), 0)
         for redos, note in standings_in(pieces):
             state.merge(Copy(key, entry, redos, Reports(), note, 0), 0)
@@ -86,9 +87,6 @@ def close_all(jobs: dict[int, list[Piece]], at_ms: int) -> Iterator[CheckedJob]:
         sure = (one for one in pieces if one.kind == "reports" and one.redos >= least)
         for reports in (unpack_reports(one.value) for one in sure):
             state.merge(Copy(key, entry, [], reports, Note(), 0), 0)
-        done = {"", *(one.request for one in job.redos)}
-        others = {one.request: one for redos, _ in standings_in(every) for one in redos}
-        job.take_redos([one for one in others.values() if one.request not in done], 0)
         yield _close(job, entry, state.names, max(at_ms, pieces[-1].at_ms))
         state.drop(job)
         state.prune_names()

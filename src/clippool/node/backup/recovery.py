@@ -122,10 +122,11 @@ async def _top_up_all(operator: Operator, jobs: dict[str, list[Piece]], summary:
     now, short = await reach(operator.link, await operator.nodes()), list[str]()
     for id, pieces in jobs.items():
         entry = interrupted.entry_in(pieces)
-        taken = [entry and await top_up(operator, now, entry, some) for some in histories.split(pieces)]
+        assert entry, "only such a job was sent to the cluster"
+        taken = [await top_up(operator, now, entry, some) for some in histories.split(entry, pieces)]
         (summary.open if None in taken else summary.topped_up if all(taken) else short).append(id)
     if short:
-        summary.lacks.append(f"reports that these open jobs could not take: {', '.join(short)}")
+        summary.lacks.append(f"reports or redos that these open jobs could not take: {', '.join(short)}")
 
 
 def resumed_id(job_id: str) -> str:

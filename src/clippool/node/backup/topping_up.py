@@ -3,6 +3,8 @@
 The series' pieces are a replica's copies, and are merged as those are.
 """
 
+import asyncio
+import time
 from collections.abc import Iterator
 from contextlib import suppress
 
@@ -13,13 +15,16 @@ from clippool.model.note import Note, RedoRequest
 from clippool.model.spec import key_of
 from clippool.node.admin.operations import Operator
 from clippool.node.backup import histories, interrupted
-from clippool.node.backup.packs import Piece, Standing
+from clippool.node.backup.packs import Piece, Standing, only
 from clippool.node.backup.reach import Reach
+from clippool.protocol.job.verdicts import kept_out
 from clippool.protocol.messages import Copy, encode
 from clippool.protocol.placement.layout import reducers_of
 from clippool.protocol.reports.values import Entry, RedoDecision, Reports
 from clippool.server.open_jobs import MERGE_FORMAT, MergeOpen, shared_steps
 from clippool.storage.encoding import unpack_reports
+
+REDO_TIMEOUT_S, POLL_S = 60, 0.1
 
 
 async def top_up(operator: Operator, now: Reach, entry: Entry, pieces: list[Piece]) -> bool | None:
@@ -48,36 +53,49 @@ async def top_up(operator: Operator, now: Reach, entry: Entry, pieces: list[Piec
     saved = max((redos for redos, _ in interrupted.standings_in(pieces)), key=len, default=[])
     if interrupted.lacks_a_redo(pieces):
         return False
-    steps = shared_steps(saved, latest := max(own, key=len))
-    reports = every = [one for one in pieces if one.kind == "reports"]
-    if steps in (len(saved), len(latest)):
+    sent = (unpack_reports(one.value) for one in pieces if one.kind == "reports")
+    reports, standings = histories.standing_reports(entry, saved, sent), interrupted.standings_in(pieces)
+    asked = [one for _, note in standings for one in note.redos]
+    if (steps := shared_steps(saved, latest := max(own, key=len))) in (len(saved), len(latest)):
         steps = len(saved)
     else:  # the cluster has decided other redos, under which later generations mean something else
-        reports = [histories.up_to(sum(bool(one.request) for one in saved[:steps]), one) for one in every]
-    for copy in _copies(entry, interrupted.standings_in(pieces), reports, saved, steps):
-        own = await merge(copy)
-    return reports == every and sum(shared_steps(saved, one) >= steps for one in own) >= placement.quorum
+        generation = sum(bool(one.request) for one in saved[:steps])
+        reports = [only(some, some.array["generation"] <= generation) for some in reports]
+        # A redo of shards is not asked for again, since they may have good reports by now.
+        if workers := sorted(set(kept_out(saved[steps:])).difference(kept_out(latest[steps:]))):
+            asked.append(RedoRequest(f"restored {histories.mark_of(saved)}", workers=workers))
+    for copy in _copies(entry, standings, reports, saved[:steps], asked):
+        give_up_at = time.monotonic() + REDO_TIMEOUT_S
+        while (own := await merge(copy)) and _awaits_a_redo(copy, max(own, key=len)):
+            if time.monotonic() > give_up_at:
+                return False
+            await asyncio.sleep(POLL_S)
+    return sum(shared_steps(saved, one) == len(saved) for one in own) >= placement.quorum
+
+
+def _awaits_a_redo(copy: Copy, decided: list[RedoDecision]) -> bool:
+    """A request that has a time may lapse, and nobody was told that it was done."""
+    return not {one.request for one in copy.note.redos if not one.asked_ms} <= {
+        one.request for one in decided
+    }
 
 
 def _copies(
-    entry: Entry, standings: list[Standing], reports: list[Piece], saved: list[RedoDecision], steps: int
+    entry: Entry,
+    standings: list[Standing],
+    reports: list[Reports],
+    saved: list[RedoDecision],
+    asked: list[RedoRequest],
 ) -> Iterator[Copy]:
-    """Redos and deadlines come first, and whatever may close the job last.
-
-    The `saved` redos after so many `steps` are asked for again.
-    """
+    """Redos and deadlines come first, and whatever may close the job last."""
     key = key_of(entry.id)
-    asked = [one for _, note in standings for one in note.redos]
-    asked += [
-        RedoRequest(one.request, one.shards, one.without, one.packed) for one in saved[steps:] if one.request
-    ]
     deadline_s = max((note.deadline_s for _, note in standings), default=0)
-    yield Copy(key, entry, saved[:steps], Reports(), Note(redos=asked, deadline_s=deadline_s), 0)
-    standings = [(redos, note) for redos, note in standings if len(redos) <= steps]
+    yield Copy(key, entry, saved, Reports(), Note(redos=asked, deadline_s=deadline_s), 0)
+    standings = [(redos, note) for redos, note in standings if len(redos) <= len(saved)]
     for redos, note in standings:
         yield Copy(key, entry, redos, Reports(), replace(note, map_ended=False, cancelled=False), 0)
-    for piece in reports:
-        yield Copy(key, entry, saved[:steps], unpack_reports(piece.value), Note(), 0)
+    for some in reports:
+        yield Copy(key, entry, saved, some, Note(), 0)
     for redos, note in standings:
         if note.map_ended or note.cancelled:
             yield Copy(key, entry, redos, Reports(), note, 0)

@@ -225,8 +225,9 @@ class Dealer:
         if worker.id in job.trials:
             return None
         is_whole = form == "record" or (form == "shard" and job.starts_in_batches)
-        first = min(expected) if expected and form == "rollout" else 0
-        end = job.shards.rollouts if is_whole else max(expected or [0]) + 1
+        wanted = expected or [job.retries.sound_rollout(shard) if form == "rollout" else 0]
+        first = min(wanted) if form == "rollout" else 0
+        end = job.shards.rollouts if is_whole else max(wanted) + 1
         rollouts = end - first
         job.trials[worker.id] = trial = Trial(
             purpose, shard, FIRST_TRIAL + job.random.getrandbits(29), now, expected

@@ -321,7 +321,7 @@ def _hear_trial(job: JobState, worker: Profile, news: News, now: float) -> Reply
         if member.quick_trials >= QUICK_TRIALS:
             job.lengths.forget(worker.id)
             job.mail.append(Recovered(worker.id))
-    elif has_scored or (news.cause and declared_scores(job.spec, news.cause)):
+    elif has_scored or (news.cause and not news.is_between and declared_scores(job.spec, news.cause)):
         job.retries.note_success(member, now)
         job.mail.append(Ended(worker.id))
     else:

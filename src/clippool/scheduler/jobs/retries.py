@@ -85,6 +85,12 @@ class Retries:
             for index in (*self._streak[:STREAK], shard.index):
                 self._excuse(index)
 
+    def sound_rollout(self, index: int) -> int:
+        """For a trial: one of the shard's that has a score, or else its first that has not failed."""
+        if (shard := self._shards.get(index)) and shard.counted:
+            return min(shard.counted)
+        return next((at for at in range(self._shards.rollouts) if (index, at) not in self._failed), 0)
+
     def excuse(self, worker: str, member: Member) -> None:
         for index in member.failed_shards:
             self._excuse(index, worker)

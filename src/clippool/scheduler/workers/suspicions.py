@@ -330,10 +330,11 @@ def _is_limited(job: TaskJob) -> bool:
 
 def _scores_of(news: News, job: TaskJob, check: CrossCheck) -> Scores | None:
     """One for each rollout of a replay that has ended, or None if it was lost."""
-    if news.state == "released" or news.cause == "preempted" or (news.record and not news.draws):
+    is_handed_back = news.state == "released" or news.retry_s is not None
+    if is_handed_back or news.cause == "preempted" or (news.record and not news.draws):
         return None
     column, width = job.screened[check.metric], max(len(job.metrics), 1)
     rows = {draw.rollout: draw.scores for draw in news.draws if len(draw.scores) == width}
-    if news.cause and (declared := declared_scores(job.spec, news.cause)):
+    if news.cause and not news.is_between and (declared := declared_scores(job.spec, news.cause)):
         rows.setdefault(news.steps, declared)
     return [rows[rollout][column] if rollout in rows else None for rollout in range(check.rollouts)]
