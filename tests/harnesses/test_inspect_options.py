@@ -125,7 +125,9 @@ def test_a_sandbox_that_cannot_be_made_is_the_workers_error():
 def test_a_job_that_is_ready_does_not_end_another_jobs_load(monkeypatch):
     def make():
         if get_model().name == "large":
-            loads.append(is_over.wait())
+            loads.append(None)
+            is_begun.set()
+            is_over.wait()
         return task_with()
 
     async def scenario():
@@ -135,13 +137,14 @@ def test_a_job_that_is_ready_does_not_end_another_jobs_load(monkeypatch):
             for _ in range(2):
                 with pytest.raises(clippool.RetryLater):
                     await function(large)
+                await asyncio.to_thread(is_begun.wait)
                 await once_ready(function)
         finally:
             is_over.set()
         await once_ready(function, "mockllm/large")
 
     monkeypatch.setattr("clippool.model.preparing.FIRST_PATIENCE_S", 0)
-    loads, is_over = [], threading.Event()
+    loads, is_begun, is_over = [], threading.Event(), threading.Event()
     function = planned(make)
     asyncio.run(scenario())
     assert len(loads) == 1
