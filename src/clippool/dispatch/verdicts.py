@@ -179,12 +179,12 @@ class Verdicts:
         return self._rulings.latest[worker, None]
 
     def _borrowed_ledger(self) -> BorrowedLedger | None:
-        """From a healthy reducer on another node, since that one hears the ledger."""
+        """From a reducer on another node. A healthy one surely hears the ledger, and any other may."""
         peers = self._peers
         others = (name for name in peers.everyone if node_of(name) != node_of(peers.name))
-        lenders = [name for name in others if peers.is_live(name) and not peers.heartbeats[name].waiting_for]
-        if not lenders:
+        if not (live := list(filter(peers.is_live, others))):
             return None
+        lenders = [name for name in live if not peers.heartbeats[name].waiting_for] or live
         return BorrowedLedger(peers, self._reducer.ports.random.choice(lenders))
 
     async def spread(self, ruling: Ruling) -> None:
