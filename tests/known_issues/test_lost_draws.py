@@ -4,10 +4,12 @@ import math
 
 import pytest
 
+from clippool.model.censoring import has_age
 from clippool.model.provenance import unpack_scores
 from tests.scheduler.agents import AgentFleet, losses_of
 from tests.scheduler.spread import SpreadFleet
 from tests.scheduler.test_crossed_faults import run_on_uncleared
+from tests.scheduler.test_first_draws import redo_worker
 from tests.scheduler.test_slow_host import LATE, beside
 
 pytestmark = pytest.mark.slow
@@ -68,3 +70,15 @@ def test_draws_that_kill_their_workers_at_one_moment_are_unknown():
     fleet = AgentFleet([1] * 8, "rollout", draw)
     job = fleet.submit(shards=8, rollouts_per_shard=1)
     assert fleet.run() and losses_of(job) == {"crashed": 3}
+
+
+@known("a whole report names only the workers of its censored draws, so a redo does not find the others")
+def test_a_redone_worker_that_died_alone_keeps_no_age_in_a_whole_report():
+    fleet = AgentFleet([1], "rollout", lambda *_: (1.0, 10 if fleet.now < 15 else 500))
+    job = fleet.submit(shards=2, rollouts_per_shard=1, redundancy="none")
+    job.takes_rollouts = False
+    fleet.run(until=5).kill(0, is_replaced=False)
+    fleet.run(until=12).join(1)
+    redo_worker(fleet.run(until=40), job, "0")
+    lost = [loss for report in fleet.run().jobs[job.id].reports.values() for loss in report.source.lost]
+    assert not any(map(has_age, lost)), lost

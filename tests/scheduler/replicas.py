@@ -123,7 +123,14 @@ class Replicas:
             for one in own
             if one.scores
         }
-        lost, first = [replace(loss, rollout=one.rollout) for one in own for loss in one.lost], own[0]
+        lost, first = (
+            [
+                replace(loss, rollout=one.rollout)
+                for one in own
+                for loss in with_first_loser(one.lost, one.dealt_to)
+            ],
+            own[0],
+        )
         name, team = first.dealt_to or (first.worker, first.team)
         values, unscored, source = fold(
             draws, lost, len(own), tuple(self.spec.metrics or ()), (name, team or None), first.token

@@ -1,6 +1,7 @@
 """The limit on a draw, and the scores that a team declares for draws that fail."""
 
 import math
+from collections import Counter
 
 import pytest
 
@@ -33,10 +34,10 @@ def test_a_rare_hang_is_stopped_at_the_learnt_limit_and_reported(function, polic
     fleet = AgentFleet([2] * 3, function, except_first([(7, 1)], (1.0, math.inf), coin(0.2, 0.3)))
     job = fleet.submit(shards=8, rollouts_per_shard=3, value_range=(0, 1), redundancy=policy)
     assert fleet.run() and 60 < job.closed_at < 140
-    lost = [loss for report in job.reports.values() for loss in report.source.lost]
-    assert [loss.cause for loss in lost if loss.age_s != MIN_AGE_S] == [
-        "timeout"
-    ]  # the rest were only granted
+    # A slot of brief draws may have been cleared for the rollout after the hung one.
+    granted = [(each.rollout, each.cause, each.age_s) for each in job.reports[7].source.lost[1:]]
+    assert granted in ([], [(2, "preempted", MIN_AGE_S)])
+    assert losses_of(job) == Counter(timeout=1, preempted=len(granted))
 
 
 @pytest.mark.slow

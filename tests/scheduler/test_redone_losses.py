@@ -154,6 +154,8 @@ def losses_after_redos_of(workers, moves, **replicas):
 def test_redos_take_away_the_ages_of_just_their_workers_draws(workers, is_whole, moves):
     lost = losses_after_redos_of(workers, moves, takes_rollouts=not is_whole)
     assert {loss.lost_by[0] for loss in lost if has_age(loss)} == {"0", "1"} - set(workers)
+    if not is_whole and "2" not in workers:  # the saved stand-in stays, with all of its list
+        assert [loss.lost_by[0] for loss in lost] == ["0", "1"]
 
 
 @MOVES
