@@ -1,6 +1,7 @@
 """Single faults and interrupted commands that left the ledger weaker, or stuck."""
 
 import asyncio
+import bisect
 import contextlib
 import os
 import shutil
@@ -8,6 +9,7 @@ import signal
 import socket
 import ssl
 import time
+from functools import partial
 from pathlib import Path
 from unittest import mock
 
@@ -86,17 +88,33 @@ def test_a_node_makes_new_links_while_a_renewed_certificate_waits_for_its_key(sp
     assert context.wrap_bio(ssl.MemoryBIO(), ssl.MemoryBIO(), server_hostname="127.0.0.1")
 
 
-@pytest.mark.parametrize("rotten", [None, 0, 11_999])
-def test_a_scrub_compares_every_key(monkeypatch, rotten):
+@pytest.mark.parametrize(("rotten", "rounds"), [(None, None), (0, 1), (11_999, 2), (99_999, 11), (100_000, 1)])
+def test_a_scrub_compares_every_key_in_rounds_of_bounded_size_though_one_fails(monkeypatch, rotten, rounds):
+    async def scan(keys, start, end, limit):
+        if len(pages) == 100:
+            pages.append(None)
+            raise Unavailable("the ledger is not answering")
+        pages.append(at := bisect.bisect_left(names, start))
+        return [one for one in keys[at : at + limit] if one.key < end]
+
     def connect(nodes, _tls):
-        keys = [Stored(b"%06d" % at, b"x" * (len(nodes) == 1 and at == rotten), 1) for at in range(12_000)]
         store = mock.AsyncMock()
-        store.__aenter__.return_value = store
-        store.scan.side_effect = lambda start, end, limit: [k for k in keys if start <= k.key < end][:limit]
+        store.__aenter__.return_value, store.__aexit__.return_value = store, False
+        store.scan = partial(scan, own if len(nodes) == 1 else sound)
         return store
 
+    def finds():
+        before = len(pages)
+        with contextlib.suppress(Unavailable):
+            differs = asyncio.run(scrubbed.differs_from_the_rest(NODES[0], NODES[:3], None))
+            assert len(pages) - before <= 3 * (scrub.PAGES_A_ROUND + 1)
+            return differs
+
+    names, pages, scrubbed = [b"amended/%06d" % at for at in range(100_000)] + [b"tokens"], [], scrub.Scrub()
+    sound = [Stored(name, b"", 1) for name in names]
+    own = [one._replace(value=b"x") if at == rotten else one for at, one in enumerate(sound)]
     monkeypatch.setattr(admin, "connect", connect)
-    assert asyncio.run(scrub.differs_from_the_rest(NODES[0], NODES[:3], None)) == (rotten is not None)
+    assert next((number for number in range(1, 20) if finds()), None) == rounds
 
 
 def test_a_voter_that_missed_a_start_is_told_of_it_again(spare, monkeypatch):

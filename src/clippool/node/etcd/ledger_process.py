@@ -93,7 +93,7 @@ class LedgerProcess:
         self._decided_on: dict[str, MemberReport] = {}  # the last time
         self._asked_for_seat_at = time.monotonic()
         self._forced_without: tuple[list[str], float] = ([], 0)
-        self._log_lock = asyncio.Lock()
+        self._log_lock, self._scrubbed = asyncio.Lock(), scrub.Scrub()
         self._log: tuple[object, wal.Log] = (None, wal.Log())
 
     def force_start(self, gone: list[str]) -> None:
@@ -551,7 +551,7 @@ class LedgerProcess:
                 if self._serving and self._is_prepared:
                     wait_s = min(2 * wait_s, SCRUB_EVERY_S)
                     voters = self._folder.known.roster.voters
-                    self._has_rotted = await scrub.differs_from_the_rest(node, voters, self._tls)
+                    self._has_rotted = await self._scrubbed.differs_from_the_rest(node, voters, self._tls)
         log.error("this ledger member's database differs from the others', and will be copied from them")
         with contextlib.suppress(ProcessLookupError):
             child.kill()
