@@ -88,8 +88,10 @@ def test_a_node_makes_new_links_while_a_renewed_certificate_waits_for_its_key(sp
     assert context.wrap_bio(ssl.MemoryBIO(), ssl.MemoryBIO(), server_hostname="127.0.0.1")
 
 
-@pytest.mark.parametrize(("rotten", "rounds"), [(None, None), (0, 1), (11_999, 2), (99_999, 11), (100_000, 1)])
-def test_a_scrub_compares_every_key_in_rounds_of_bounded_size_though_one_fails(monkeypatch, rotten, rounds):
+@pytest.mark.parametrize(
+    ("rotten", "rounds"), [(None, None), (0, 1), (11_999, 2), (99_999, 11), (100_000, 1)]
+)
+def test_a_scrub_compares_every_key_in_small_rounds_though_one_fails(monkeypatch, rotten, rounds):
     async def scan(keys, start, end, limit):
         if len(pages) == 100:
             pages.append(None)
@@ -109,6 +111,7 @@ def test_a_scrub_compares_every_key_in_rounds_of_bounded_size_though_one_fails(m
             differs = asyncio.run(scrubbed.differs_from_the_rest(NODES[0], NODES[:3], None))
             assert len(pages) - before <= 3 * (scrub.PAGES_A_ROUND + 1)
             return differs
+        return False
 
     names, pages, scrubbed = [b"amended/%06d" % at for at in range(100_000)] + [b"tokens"], [], scrub.Scrub()
     sound = [Stored(name, b"", 1) for name in names]

@@ -24,6 +24,7 @@ from clippool.reducer.ports import Ports
 MIN_POLL_S = 2 * SLOW_TICK_S
 MAX_POLLS_PER_S = 24  # of all reducers together, since the ledger does not grow with the cluster
 SILENT_AFTER_POLLS = 3
+SAY_ITS_MAP = "say which partition map it has, since the ledger lacks the latest"
 AGREED_LIFE_FORMAT = 12  # an earlier release wrote a first map without asking whether any reducer had one
 
 
@@ -151,8 +152,9 @@ class Maps:
         if silent() and not other:
             excused.update(await read_gone(self._store))
         if names := silent():
-            reason = f"{names[0]} to say which partition map it has, since the ledger lacks the latest"
-            verb = f"recover DIR --without {node_of(names[0])}"
+            node = node_of(names[0])  # with no map here, it may be one that still runs release 0.3
+            reason = f"{node} to {'' if self.current.version else 'run this release, and '}{SAY_ITS_MAP}"
+            verb = f"recover DIR --without {node}"
             advice = f"If that node is gone for good, run `clippool cluster {verb}`"
             self._wait_for(f"{reason}. {advice}" if self._peers.may_be_gone(names[0]) else reason)
         if not other and self.current.version:
