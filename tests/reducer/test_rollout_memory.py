@@ -73,6 +73,17 @@ async def test_an_older_job_that_would_fit_alone_only_waits_for_a_younger_one(wo
     assert not any([await send_bulky(older, place) for place in pairs()[20:]])
 
 
+@scenario
+async def test_rollouts_that_a_job_only_allows_do_not_count_against_it(world):
+    older = await Team(world, "older").submit(rollouts_per_shard=None, max_rollouts_per_shard=100)
+    younger = await Team(world, "younger").submit(close="hold")
+    for team, places in (younger, pairs()), (older, pairs()[:20]):
+        assert not any([await send_bulky(team, place) for place in places])
+    await asyncio.sleep(3)
+    limit(world, 0.9 * world.processes["n0/0"].reducer.state.open_cells / memory.HARD_LIMIT)
+    assert [await send_bulky(older, (9, 0)) for _ in range(2)] == [["unavailable"]] * 2
+
+
 def bulky(worker, number=0):
     return Provenance(worker, lost=(LostDraw(0, "error", number),) * 1000)
 

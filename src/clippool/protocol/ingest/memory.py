@@ -93,6 +93,12 @@ def _cells_to_come(job: JobReplica) -> float:
     return max(per_row, 0) * max(rows - job.weighed_count, 0)
 
 
+def _least_cells(job: JobReplica) -> float:
+    """What is to come is a guess, so only half counts. None does if the spec only bounds the rollouts."""
+    is_planned = job.spec.rollouts_per_shard or not job.table.has_singles
+    return job.charged_cells + (_cells_to_come(job) / 2 if is_planned else 0)
+
+
 def _why_shut(state: State, jobs: list[JobReplica]) -> dict[JobReplica, str]:
     if not (jobs := [job for job in jobs if not state.may_grow(job)]):
         return {}
@@ -109,8 +115,7 @@ def _why_shut(state: State, jobs: list[JobReplica]) -> dict[JobReplica, str]:
     oldest = state.jobs[begun[0][1]] if begun else None
     if oldest and oldest.charged_cells < state.oldest_job_share * state.most_cells:
         growing.add(oldest.key)
-    # What is to come is a guess, so only half of it counts toward a refusal.
-    unfit = oldest if oldest and oldest.charged_cells + _cells_to_come(oldest) / 2 >= hard_limit else None
+    unfit = oldest if oldest and _least_cells(oldest) >= hard_limit else None
     return {job: NO_ROOM if job is unfit else NO_MEMORY for job in jobs if job.key not in growing}
 
 
