@@ -12,6 +12,7 @@ import clippool
 from clippool.client.transport import plain
 from clippool.client.transport.address import Access
 from clippool.client.transport.channel import Channel
+from clippool.client.transport.leases import Leases
 from clippool.client.transport.plain import PlainHttp
 from clippool.node.local import LocalCluster
 from clippool.wire import stream
@@ -269,6 +270,25 @@ def test_a_slow_refusal_is_believed_once_every_copy_has_had_one():
                 return (await answers.get()).status
 
     assert asyncio.run(main()) == 409
+
+
+def test_a_lease_lasts_for_as_long_as_a_slow_upload_may():
+    async def main():
+        heads, leases, body = asyncio.Queue(), Leases(), bytes(20 * plain.SLOWEST_BYTES_PER_S)
+
+        async def read_head(reader, writer):
+            heads.put_nowait(await reader.readuntil(b"\r\n\r\n"))
+            writer.close()
+
+        with closing(await asyncio.start_server(read_head, "127.0.0.1")) as server:
+            url = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+            (address,) = Access.of(url, "t", None).addresses()
+            leases.hear(b"0")
+            with closing(PlainHttp(address, lambda _: None, leases)) as http:
+                http.send(stream.Call(1, "PUT", "/x", body, confirms=True))
+                return int(re.search(rb"(?i)expires: (\d+)", await heads.get())[1])
+
+    assert asyncio.run(main()) > 20_000
 
 
 def test_any_client_can_say_when_its_try_expires(site):

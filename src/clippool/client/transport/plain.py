@@ -106,7 +106,7 @@ class PlainHttp:
         timeout_s = self._timeouts_s.pop(call.id, FIRST_TIMEOUT_S)
         hold_s, follows_another = _hold_s(call), self._leases.has_open(call.id)
         late_s = max(LATE_S, USUAL_MARGIN * self._usual_s) + len(call.body) / USUAL_BYTES_PER_S
-        lease_s = LEASE_MARGIN * late_s
+        lease_s = LEASE_MARGIN * late_s + len(call.body) / SLOWEST_BYTES_PER_S
         busy: list[Http] = []  # the copies' connections
         copies = [asyncio.create_task(self._try(call, timeout_s, hold_s, lease_s, busy))]
         try:
