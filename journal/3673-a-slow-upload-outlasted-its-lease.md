@@ -10,4 +10,6 @@ Found by an independent test of the fix of entry 3667, run by a model: `third-ca
 
 **Cost.** If a copy of a large call hangs and another is refused, the refusal waits 1 s more for each 32 KiB.
 
+**What is left.** The script still failed in 1 run of 3, and as often on 0.13. It seems that a ping waits behind the upload on that line, so the channel gives up the link and starts the upload again.
+
 **Test.** `tests/faults/test_held_back_tries.py`.
