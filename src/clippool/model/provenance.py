@@ -50,7 +50,7 @@ class LostDraw(msgspec.Struct, frozen=True, gc=False):
     cause: LossCause
     age_s: float = 0.0
     lost_by: tuple[str, str] | UnsetType = UNSET
-    cut_short: Literal[True] | UnsetType = UNSET
+    cut_short: bool | UnsetType = UNSET
 
     def __post_init__(self) -> None:
         # Ages of 0, 0.0 and -0.0 are equal, so they must be hashed, stored and shown as the same bytes.
