@@ -1,15 +1,17 @@
 """Known issues of the scheduler under faults."""
 
 import math
+from statistics import mean
 
 import pytest
 
 from clippool.model.censoring import has_age
 from clippool.model.provenance import unpack_scores
-from tests.scheduler.agents import AgentFleet, losses_of
+from tests.scheduler.agents import AgentFleet, losses_of, result_of
 from tests.scheduler.spread import SpreadFleet
 from tests.scheduler.test_crossed_faults import run_on_uncleared
 from tests.scheduler.test_first_draws import redo_worker
+from tests.scheduler.test_resumed_ages import resumed
 from tests.scheduler.test_slow_host import LATE, beside
 
 pytestmark = pytest.mark.slow
@@ -82,3 +84,9 @@ def test_a_redone_worker_that_died_alone_keeps_no_age_in_a_whole_report():
     redo_worker(fleet.run(until=40), job, "0")
     lost = [loss for report in fleet.run().jobs[job.id].reports.values() for loss in report.source.lost]
     assert not any(map(has_age, lost)), lost
+
+
+@known("a draw that is far older than all that finished may be hung, so it is given no age")
+def test_a_job_that_is_resumed_before_any_slow_outcome_has_ended_does_not_lean_to_quick_ones():
+    job, firsts = resumed(0, cancelled_at=3.8)
+    assert abs(result_of(job).estimate - mean(score for _, score in firsts.values())) < 0.025

@@ -1,18 +1,19 @@
 """The draws that run when a job is closed are its slow ones, so the job that resumes it corrects for age."""
 
+import math
 from random import Random
 from statistics import mean
 
 import pytest
 
 from clippool.model.censoring import has_age
-from tests.scheduler.agents import AgentFleet, result_of
+from tests.scheduler.agents import AgentFleet, losses_of, result_of
 from tests.scheduler.test_paying_once import resume
 
 pytestmark = pytest.mark.slow
 
 
-def resumed(seed):
+def resumed(seed, cancelled_at=6):
     """Failures take five times as long. Returns the job, and the start and score of each first draw."""
 
     def draw(_worker, given, rollout):
@@ -24,7 +25,7 @@ def resumed(seed):
     fleet = AgentFleet([25] * 4, "rollout", draw, seed)
     spec = {"redundancy": "none", "value_range": (0, 1)}
     old = fleet.submit(shards=100, rollouts_per_shard=4, **spec)
-    job = resume(fleet.run(until=6), old, from_job=old.id, **spec)
+    job = resume(fleet.run(until=cancelled_at), old, from_job=old.id, **spec)
     assert fleet.run() and job.closed_at
     return job, firsts
 
@@ -44,3 +45,14 @@ def test_the_estimate_does_not_lean_to_quick_outcomes_and_the_draws_stay_unknown
     ]
     assert abs(mean(result.estimate - truth for result, truth in runs)) < 0.025
     assert all(result.unknown_draws >= result.redrawn["retried"] for result, _ in runs)
+
+
+def test_a_hung_draw_gets_no_age():
+    def draw(_worker, given, _rollout):
+        return 1.0, math.inf if given.job == old.id and given.shard < 3 else 1
+
+    fleet = AgentFleet([20], "rollout", draw)
+    old = fleet.submit(shards=20, rollouts_per_shard=1, redundancy="none")
+    job = resume(fleet.run(until=8), old, from_job=old.id)
+    assert fleet.run() and losses_of(job) == {"retried": 3}
+    assert not any(has_age(loss) for report in job.reports.values() for loss in report.source.lost)

@@ -48,17 +48,12 @@ def lost_draws(shard: OpenShard, attempt: Attempt, saves_singly: bool) -> Losses
     return Losses(dated)
 
 
-def left_by(
-    shard: OpenShard, listed: Listed, saves_singly: bool, until_s: float = -math.inf
-) -> Sequence[LostDraw]:
+def left_by(shard: OpenShard, listed: Listed, saves_singly: bool, age_s: float = 0) -> Sequence[LostDraw]:
     """The lost draws of a listed attempt that has ended with its job, or with its shard's generation.
 
-    `until_s` is as in `age_of_unseen`. The job may have been closed because of a draw, so that stays unknown.
+    `age_s` is from `age_of_unseen`. The job may have been closed because of a draw, so that stays unknown.
     """
-    attempt, age_s = (
-        Attempt.restored(shard.index, listed, 0),
-        age_of_unseen(shard, listed, saves_singly, until_s),
-    )
+    attempt = Attempt.restored(shard.index, listed, 0)
     take_up_grant(shard, attempt, listed)
     attempt.state, attempt.ending = "stopped", Ending("retried", age_s, cut_short=age_s > 0)
     return lost_draws(shard, attempt, saves_singly).draws

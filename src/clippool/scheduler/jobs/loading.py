@@ -22,6 +22,7 @@ from clippool.scheduler.jobs import accounting, checkpoints
 from clippool.scheduler.jobs.attempts import Attempt, Ending
 from clippool.scheduler.jobs.closing import PASS_FAIL
 from clippool.scheduler.jobs.draws import OpenShard
+from clippool.scheduler.jobs.earlier_jobs import EarlierJobs
 from clippool.scheduler.jobs.job import TaskJob
 from clippool.scheduler.jobs.saved import Saved
 from clippool.scheduler.jobs.slices import Work, each_in_slices
@@ -76,12 +77,9 @@ def load(job: TaskJob, saved: Saved, clock: Callable[[], float]) -> Work:
     )
     yield from each_in_slices(redone, lambda index: _reopen(job, index, clock()), weight)
     if is_first:
-        watches, earlier = {0: NO_WATCH}, dict[int, Watch]()  # by version, and by the key of an earlier job
-        yield from each_in_slices(
-            [*saved.checkpoints.values()] if job.spec.from_job else [],
-            lambda one: _note_watch(earlier, one[1]),
-            LOAD_WEIGHT,
-        )
+        watches, earlier = {0: NO_WATCH}, EarlierJobs(shards)  # the first is by version
+        if job.spec.from_job:
+            yield from earlier.read(saved)
         yield from each_in_slices(
             sorted(saved.checkpoints),
             lambda at: _restore(job, at, saved, watches, earlier, clock()),
@@ -312,14 +310,8 @@ def _keep_sound_draws(job: TaskJob, index: int) -> None:
             job.shards.adopt(shard, Attempt.recalled(one, len(job.metrics)))
 
 
-def _note_watch(last: dict[int, Watch], encoded: bytes) -> None:
-    checkpoint = checkpoints.decode(encoded)
-    if (watch := checkpoint.watch) and watch.until_s > last.get(checkpoint.job_key, NO_WATCH).until_s:
-        last[checkpoint.job_key] = watch
-
-
 def _restore(
-    job: TaskJob, index: int, saved: Saved, watches: dict[int, Watch], earlier: dict[int, Watch], now: float
+    job: TaskJob, index: int, saved: Saved, watches: dict[int, Watch], earlier: EarlierJobs, now: float
 ) -> None:
     version, encoded = saved.checkpoints[index]
     checkpoint = checkpoints.decode(encoded).after(saved.redos, index, job.key)
@@ -329,25 +321,23 @@ def _restore(
         job.seeding.holds, job.outbox.checkpoints.draws_differ = False, True
     is_left_out = checkpoint.job_key != job.key and index in job.left_out_shards
     if index not in job.shards.done and not is_left_out:
-        _take_up(job, index, checkpoint, earlier.get(checkpoint.job_key, NO_WATCH), now)
+        _take_up(job, index, checkpoint, earlier, now)
         job.settle(now)
     elif not job.outbox.holds(index):
         job.outbox.checkpoints.delete(index)
 
 
-def _take_up(job: TaskJob, index: int, checkpoint: checkpoints.Checkpoint, watch: Watch, now: float) -> None:
-    """Take up another scheduler's attempts. Their workers have a lease in which to tell of them.
-
-    `watch` is the last of an earlier job that wrote the checkpoint.
-    """
+def _take_up(
+    job: TaskJob, index: int, checkpoint: checkpoints.Checkpoint, earlier: EarlierJobs, now: float
+) -> None:
+    """Take up another scheduler's attempts. Their workers have a lease in which to tell of them."""
     shards, shard = job.shards, job.shards.opened(index)
     shard.recarry(checkpoint.losses)  # it also has any that were saved as pending
     shards.touch(shard)
     if checkpoint.job_key != job.key:  # its attempts ended with their job
         for each in checkpoint.attempts:
             if not job.eligibility.excludes(*subject_of(each.worker)):
-                until_s = watch.of((each.worker, each.run_id))
-                shard.carry(accounting.left_by(shard, each, shards.saves_singly, until_s))
+                shard.carry(earlier.left_by(shard, each, checkpoint.job_key))
         return
     shard.next_attempt = max(shard.next_attempt, checkpoint.next_attempt)
     for rollout, saved in shard.counted.items():
