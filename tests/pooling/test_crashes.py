@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from clippool.model.censoring import MIN_AGE_S
 from tests.pooling.test_replaced_workers import pooled
 from tests.pooling.worlds import holds
 
@@ -59,3 +60,10 @@ def test_draws_that_hang_and_then_kill_their_workers_are_each_unknown_once(rollo
     result = pooled(passes, np.full(shape, ""), None, seconds, ages, "died")
     assert result.unknown_draws == is_lost.sum() and np.ptp(result.interval) < 0.23
     assert result.estimate <= np.where(is_lost, 1, passes).mean() + 0.005
+
+
+@pytest.mark.parametrize("rollouts", [1, 5])
+def test_a_draw_with_no_age_moves_no_estimate_however_brief_the_others_are(rollouts):
+    rng, shape = np.random.default_rng(0), (30, rollouts)
+    scores, ages = rng.random(shape), MIN_AGE_S * (rng.random(shape) < 0.3)
+    assert not pooled(scores, np.full(shape, ""), None, scores / 5000, ages).age_correction

@@ -88,6 +88,9 @@ class StandIns:
         seconds = joined(draws.whole_seconds, draws.slot_seconds)
         was_preempted = joined(draws.was_preempted, was_preempted)
         was_cut_short = joined(draws.was_cut_short, was_cut_short) & (was_preempted | (not self._is_strict))
+        # The least age says nothing, even of draws that are briefer still.
+        age = np.where(is_ageless := was_preempted & (age <= np.float32(MIN_AGE_S)), np.nan, age)
+        was_cut_short &= ~is_ageless
         found = Timed(
             np.append(whole, report),
             np.append(np.full(len(whole), -1), slot),
