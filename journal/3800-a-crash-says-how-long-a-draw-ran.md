@@ -11,6 +11,7 @@
 **What failed.** At first every crash was corrected so. An independent test, run by a model (`again-draws-crash-at-end-biases`), had 15% of all draws crash their own processes as they ended, and that moved the estimate by 3.3 standard errors.
 Such a draw would not have run on, so it keeps its stand-in, as do all crashes that a team's own scheduler lists.
 The same test found that such draws counted as unknown again at each one that their weight passed (`again-draws-hang-then-crash-swamps-interval`): 99 gave 511. The unknown scores now come from the correction without them. A guess also stays in the declared range.
+A third test had draws hang before their workers died (`third-draws-worker-killed-at-end-biases`), and they got the slowest draws' scores. One that outlasts every finished draw now keeps its stand-in.
 
 **The price.** Draws that kill their whole workers as they end still get that correction, and lean to slow outcomes. A scheduler cannot tell them from machines that go at those moments. The interval holds both.
 

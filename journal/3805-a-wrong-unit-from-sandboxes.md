@@ -11,6 +11,7 @@ Heavy tails, draws that stop at a limit, other ratios and draws that ran longer 
 
 **What failed.** The first version asked only about each task. An independent test, run by a model (`again-draws-early-exits-pass-for-wrong-unit`), had full runs beside early exits of a thousandth their cost, and those were dropped.
 Such scores must now be rare across the job, and seldom usual in their tasks. Their lengths are held against those of the cheap draws alone.
+Another test (`third-draws-rare-passes-pass-for-wrong-unit`) had rare scores near 1 among scores near 0.001. Those now count. It also showed that the interval gave dropped scores back at too little weight, since their shards' *n* had fallen.
 
 **What cannot be told apart.** [3479](3479-a-wrong-unit-from-sandboxes.md) has an honest fleet with the same reports. Its rare rollouts must cost a thousand times their task's usual, to within about a fifth, in no more time. That fleet now gets the wrong estimate, inside an interval that holds its truth.
 Zeros from such sandboxes stay a limit: a tenth of them turning passes into failures sends exactly the reports of a model that passes a tenth less often.

@@ -12,6 +12,7 @@ Each cell is over 20 seeds of 100 tasks, with 25 rollouts against 3. In the firs
 | The same: passes with some partial credit, and scores that are often 0 | 83%, 71% | 2%, 0% | 2%, 2% |
 | With no change, runs that list some task, of 80 | 74 | 0 | 0 |
 
+Over 400 new seeds with no change, of those four kinds of score and with 25 against 3 rollouts or 4 against 20, at most 3% of the runs listed a task. That was with a lower limit on the deals that are counted, 100 for 500.
 In the second row, three zeros are often no surprise, so an exact test cannot list them.
 Counting for every task took 32 s on 2,000 of them, as an independent test by a model found (`again-draws-regressed-takes-half-a-minute`). It is now kept for those where few deals are as low, and that are not listed anyway.
 

@@ -59,7 +59,7 @@ def test_draws_that_hang_and_then_kill_their_workers_are_each_unknown_once(rollo
     seconds, ages = (0.2 + passes) * rng.uniform(0.7, 1.3, shape), rng.uniform(4, 4.2, shape) * is_lost
     result = pooled(passes, np.full(shape, ""), None, seconds, ages, "died")
     assert result.unknown_draws == is_lost.sum() and np.ptp(result.interval) < 0.23
-    assert result.estimate <= np.where(is_lost, 1, passes).mean() + 0.005
+    assert result.estimate == pytest.approx(passes.mean(), abs=0.01)
 
 
 @pytest.mark.parametrize("rollouts", [1, 5])

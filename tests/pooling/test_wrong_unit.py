@@ -62,3 +62,16 @@ def test_rare_full_runs_count_if_they_took_longer_than_the_exits():
     rng, true = costs(0, (4000, 4), sigma=0.3)
     true *= np.where(rng.random(true.shape) < 0.08, 1000, 1)
     assert from_sandboxes(true, true**0.5).estimate > 0.97 * true.mean()
+
+
+def test_rare_passes_among_scores_near_0_count():
+    rng, true = costs(0, (1000, 4), sigma=0.3)
+    true = np.where(rng.random(true.shape) < 0.06, rng.uniform(0.8, 1, true.shape), true / 1000)
+    assert from_sandboxes(true).estimate == pytest.approx(true.mean(), rel=0.03)
+
+
+@pytest.mark.parametrize("rollouts", [2, 4])
+def test_far_scores_come_back_at_their_full_weight_in_small_tasks(rollouts):
+    rng, true = costs(0, (8000, rollouts), sigma=0.3)
+    true *= np.where(rng.random(true.shape) < 0.03, 1000, 1)
+    assert holds(from_sandboxes(true).interval, true.mean())

@@ -61,7 +61,7 @@ def screened(draws: Draws, runners: Runners, metric: int, values: Floats) -> Scr
     left, is_unproved = draws.sum(is_kept), is_absurd & ~accused[runners.of_slot]
     mean = draws.sum(scores * is_kept) / np.maximum(left, 1)
     squares, at = draws.sum(np.square((scores - mean[report]) * is_kept)), is_thinned & (left > 0)
-    unproved = draws.sum((scores - mean[report]) * is_unproved) / np.maximum(left + draws.sum(is_unproved), 1)
+    unproved = draws.sum((scores - mean[report]) * is_unproved) / np.maximum(left, 1)  # its n is `left`
     x[at], n[at] = mean[at], left[at]  # step 2 judges a report that has nothing else
     precision[at] = np.divide(left * (left - 1), squares, np.full(len(x), np.inf), where=squares > 0)[at]
     draws.forget(metric, is_absurd)

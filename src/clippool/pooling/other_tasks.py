@@ -86,6 +86,11 @@ class Found:
             np.diff(stratum // 2, prepend=0) != 0
         )
         claim = tasks.favour * np.where(is_whole, survey.size[own] / survey.cap, tasks.gain[last] / MAX_CLAIM)
+        # A failed draw that outlasted every finished one most likely hung, so it keeps its stand-in's score.
+        timed = tasks.timed
+        has_hung = timed.has_failed[last] & timed.is_censored[last]
+        has_hung &= timed.seconds[last] > timed.seconds[~timed.passes_on].max(initial=0)
+        claim = claim * ~has_hung
         self._unit = (survey.size / tasks.n)[own]  # the weight of one rollout
         crowd = np.full((len(groups.present), len(KINDS)), np.inf)  # a whole report is alone from the start
         crowd[:, BY_ROLLOUT] = np.maximum(CROWD * groups.counts, LEAST_CROWD)
@@ -109,6 +114,8 @@ class Found:
         if scores := reports.evident_range:
             base = survey.centre + np.where(is_whole | bool(flow), 0.0, self._others)
             possible = scores[0] - base, scores[1] - base
+        lowest, highest = (np.where(has_hung, sample.value, end) for end in possible)
+        possible = lowest, highest
         self._passed: Passed = self.flow.passed(sample.value, (low[own], high[own]), if_alone, possible)
         reach = np.maximum(-low, high) * self._moved
         shift = np.clip(self._shift, -reach, reach)

@@ -1,9 +1,9 @@
 """Finds scores in a wrong unit, where so many workers ran the rollouts that none can be tested.
 
 A report's *ratio* is the size of its largest score over the median of the rest. Honest heavy tails thin out
-smoothly, and a draw that runs away takes longer, or stops at one limit. A wrong unit does none of that: its
-ratios gather evenly on both sides of a thousand or a million, with a gap to the rest, and no task usually
-scores as much.
+smoothly, and a draw that runs away takes longer, or stops at one limit. A rare score of up to 1 is a pass.
+A wrong unit is none of those: its ratios gather evenly on both sides of a thousand or a million, with a gap
+to the rest, and no task usually scores as much.
 
 Each test has the slack by which one changed report can move it.
 """
@@ -58,7 +58,7 @@ def in_wrong_unit(
         return (
             near >= max(LEAST_REPORTS, CLEAR * beside)
             and lean - 2 * side <= BALANCE_ERRORS * math.sqrt(near) + BALANCE * near
-            and 2 * (count(is_near & ran_away) - side) < near
+            and 2 * (count(is_near & (ran_away | (largest <= 1))) - side) < near
             and 2 * (len(np.unique(largest[is_near])) + side) > near - 2 * side
             and are_odd(is_near, unit, side)
         )
