@@ -38,7 +38,7 @@ Where the stronger promise is not kept, its words stay, and the item is a bug or
 | UX6 | A ban in a job with no task | Design choice. No scheduler could rerun those shards, so the page now says to `redo` |
 | UX7 | "Final" and "incomplete" | Settled for a job whose scores were all cut. A stopped job is as in D21 |
 | UX10 | 95%, or less | **Open.** 5.8% of 1,000 is within chance of 5%, and the gates allow for such chance. The 91.2% for shared shards and the 90% of `interval_these_tasks` were not measured again |
-| UX11 | Absurd scores under `own_scores` | No conflict in the code, where nothing is absurd under `own_scores`. The estimator's page does not say so yet |
+| UX11 | Absurd scores under `own_scores` | Settled. No report is absurd under `own_scores`, and the page says so |
 | UX12 | Files that could mean two things | Design choice. Asking whenever ids are absent would refuse ordinary files |
 | UX13 | Harnesses need no options | Design choice. Each option supplies what the file lacks, or chooses among its models or metrics |
 | UX14 | The weights of an lm-eval group | **Open bug.** On workers, `ShardFunction.spec` ignores a group whose tasks weigh alike, so its estimate differs from that of the harness's files |
