@@ -21,14 +21,17 @@ class Rollout:
 
 
 def folded(rollouts, metrics=1):
-    """A shard's estimate, precision, n, worker and provenance. A rollout of None has no score."""
+    """A shard's estimate, precision, n, worker and provenance. A rollout of None has no score.
+
+    The older half of the crashes took their whole workers.
+    """
     ran = [one for one in rollouts if one]
     index = {name: at for at, name in enumerate(dict.fromkeys(one.worker for one in ran))}
     provenance = Provenance(
         ran[0].worker,
         tuple(index)[1:],
         lost=tuple(
-            LostDraw(at, *loss, cut_short=loss[0] == "crashed" or UNSET)
+            LostDraw(at, *loss, cut_short=(loss[0] == "crashed" and loss[1] > math.e) or UNSET)
             for at, one in enumerate(rollouts)
             if one
             for loss in one.lost

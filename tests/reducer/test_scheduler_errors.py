@@ -1,7 +1,6 @@
 """An error in a scheduler stops no reducer."""
 
 import asyncio
-from contextlib import suppress
 from random import Random
 from types import SimpleNamespace
 
@@ -9,7 +8,6 @@ import pytest
 
 from clippool.dispatch import post
 from clippool.dispatch.limits import Keepers
-from clippool.model.errors import Unavailable
 from clippool.reducer import contained
 from clippool.scheduler.home import Home
 from clippool.scheduler.host import Host
@@ -23,13 +21,6 @@ from tests.reducer.test_job_errors import fail
 from tests.reducer.test_moving_hosts import Loads, beat, submit
 
 pytestmark = pytest.mark.slow
-
-
-async def beat_through_refusals(world):
-    while True:
-        with suppress(Unavailable):
-            await beat(world)
-        await asyncio.sleep(0.5)
 
 
 PARTS = [(saving, "read"), (Matcher, "receive"), (Matcher, "tick"), (Offering, "flush"), (post, "_encode")]
@@ -47,7 +38,7 @@ def test_a_job_is_taken_up_once_the_error_has_passed(monkeypatch, part):
         with monkeypatch.context() as patch:
             patch.setattr(*part, fail)
             await submit(world, [5])
-            world.spawn(beat_through_refusals(world))
+            world.spawn(beat(world))
             await asyncio.sleep(10)
         await until(lambda: loads.ended)
         assert world.processes == processes and contained.count > before

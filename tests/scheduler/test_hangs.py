@@ -36,7 +36,7 @@ def test_a_rare_hang_is_stopped_at_the_learnt_limit_and_reported(function, polic
     assert fleet.run() and 60 < job.closed_at < 140
     # A slot of brief draws may have been cleared for the rollout after the hung one.
     granted = [(each.rollout, each.cause, each.age_s) for each in job.reports[7].source.lost[1:]]
-    assert granted in ([], [(2, "preempted", MIN_AGE_S)])
+    assert not granted or (function, granted) == ("generator", [(2, "preempted", MIN_AGE_S)])
     assert losses_of(job) == Counter(timeout=1, preempted=len(granted))
 
 
