@@ -90,3 +90,14 @@ def test_a_redone_worker_that_died_alone_keeps_no_age_in_a_whole_report():
 def test_a_job_that_is_resumed_before_any_slow_outcome_has_ended_does_not_lean_to_quick_ones():
     job, firsts = resumed(0, cancelled_at=3.8)
     assert abs(result_of(job).estimate - mean(score for _, score in firsts.values())) < 0.025
+
+
+@known("under `none`, a stopped attempt's shard waits for its clean-up, even if its worker has died")
+def test_a_redo_does_not_wait_for_a_dead_worker_to_clean_up():
+    fleet = AgentFleet([1], "rollout", lambda *_: (1.0, 3))
+    job = fleet.submit(shards=1, rollouts_per_shard=1, redundancy="none")
+    fleet.run(until=1).kill(0)
+    fleet.run(until=2.5)
+    job.redo([0])
+    fleet.announce(job)
+    assert fleet.run() and job.closed_at < 20

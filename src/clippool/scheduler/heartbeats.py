@@ -5,7 +5,7 @@ worker that waits for the answer to its last message.
 """
 
 import math
-from collections import OrderedDict
+from collections import Counter, OrderedDict
 
 from clippool.scheduler.messages import MISSED_BEAT_S, STALL_S
 
@@ -14,17 +14,19 @@ class Heartbeats:
     def __init__(self) -> None:
         self.missed: dict[str, None] = {}  # the workers that the matcher has yet to be told of
         self._awaited: OrderedDict[str, float] = OrderedDict()  # with when each was answered, oldest first
-        self._waiting: set[str] = set()  # the workers whose latest `Tell` has no answer yet
+        self._waiting = Counter[str]()  # by worker: its `Tell`s that have no answer yet
         self._now = -math.inf
 
     def hear(self, worker: str) -> None:
-        self._waiting.add(worker)
+        self._waiting[worker] += 1
         self._awaited.pop(worker, None)
         self.missed.pop(worker, None)
 
     def note_answer(self, worker: str, is_tell: bool, was_busy: bool, has_starts: bool) -> None:
         if is_tell:
-            self._waiting.discard(worker)
+            self._waiting[worker] -= 1
+            if self._waiting[worker] <= 0:
+                del self._waiting[worker]
         if (was_busy or has_starts) and worker not in self._waiting:
             self._awaited.setdefault(worker, self._now)
 
