@@ -12,7 +12,7 @@ Found by an independent test of backups, run by a model, as a lead on `accept-lo
 
 **What failed.** Dropping whole pieces from after the histories parted: one round saves a redo together with reports from before it.
 
-An independent test then broke the first fix twice. Histories were told apart by their requests' ids, which a team may repeat (`again-ledger-repeated-redo-revives-void-reports`). And the other history's redo was applied last, which made later good reports void (`again-ledger-old-redo-voids-later-reports`). Reports from before the parting are now sifted through each history's redos.
+An independent test then broke the first fix twice. Histories were told apart by their requests' ids, which a team may repeat (`again-ledger-repeated-redo-revives-void-reports`). And the other history's redo was applied last, which made later good reports void (`again-ledger-old-redo-voids-later-reports`). Reports from before the parting are now sifted through the abandoned history's redos, unless they were saved after it ended (`third-tasks-lost-redo-voids-reruns`).
 
 **What is left.** If the histories have parted, the team must repeat a lost redo of shards. A redo from the series is taken as decided, with no vote. If a team's own redo of that job is being decided in the same instant, the replicas may take different ones.
 

@@ -55,12 +55,14 @@ class ShardFunction(Preparing):
         # As on the harness's command line and in `simple_evaluate`, though not in `evaluate`.
         self._options = {"fewshot_as_multiturn": bool(options.get("apply_chat_template"))} | options | _FIXED
         self._loaded: dict[str, Any] = {}
+        self._group: Any = None  # if the task is one, once it is loaded
 
     @cached_property
     def _tasks(self) -> dict[str, Any]:
         manager = self._manager or TaskManager()
         with _seeded():
-            tasks = dict(sorted(manager.load(self._name)["tasks"].items()))
+            loaded = manager.load(self._name)
+            tasks, self._group = dict(sorted(loaded["tasks"].items())), loaded["groups"].get(self._name)
             for task in tasks.values():  # the harness processes them anew whenever it reads them
                 split = "test_docs" if task.has_test_docs() else "validation_docs"
                 setattr(task, split, partial(lambda documents: documents, task.eval_docs))
@@ -117,7 +119,12 @@ class ShardFunction(Preparing):
             "shard_names": [f"{name}/{documents[0]}" for name, documents in self._shards],
             "params": {"model": model, **self._setup},
         }
-        return fields | ({"groups": groups} if len(groups) > 1 else {})
+        if len(groups) > 1:
+            fields["groups"] = groups
+            ways = getattr(self._group, "aggregate_metric_list", None) or ()
+            if any(one.metric == self._metrics[0] and not one.weight_by_size for one in ways):
+                fields["equal_groups"] = True
+        return fields
 
     def is_ready(self, params: dict[str, Any]) -> bool:
         if self._loaded:

@@ -132,6 +132,7 @@ def test_jobs_with_default_ids_pair_as_their_logs_do(job):
         *job(sample_shuffle=2),
         *job(prompt="Think first, and then answer this "),
         *job(task_name="renamed"),
+        *job(samples=[Sample(f"question {at}", target="yes", id=at) for at in range(10)]),
     ):
         found = compare(first, other)
         assert (found.pairs, found.changed) == (10, [])

@@ -79,10 +79,14 @@ def test_a_redo_that_the_team_has_repeated_lets_no_void_report_back_and_voids_no
 def test_a_later_history_does_not_erase_a_redo_that_the_series_has(tmp_path):
     with gone_back(tmp_path) as (site, series):
         with site.client() as client:
+            report(client, "job", [5])
+            site.wait_for_backup()
             client.job("job").redo(shards=[0])
             report(client, "job", [7], generation=1)
         site.wait_for_backup(), site.wait_for_backup()
         site.lose_every_disk()
         assert site.verb("restore", series)["interrupted"] == ["job"]
         with site.client() as client:
-            assert [one.shard for one in client.job("job").reports()] == [1, 3, 4, 7]
+            assert [(one.shard, one.worker) for one in client.job("job").reports()] == [
+                (shard, "w") for shard in (1, 3, 4, 5, 7)
+            ]

@@ -1,4 +1,4 @@
-"""Saves the specs for three ways to split a task of lm-eval, and what its shards ask."""
+"""Saves three specs of a task of lm-eval, its groups' weights, and what its shards ask."""
 
 import json
 from pathlib import Path
@@ -21,6 +21,11 @@ if __name__ == "__main__":
     ways = {}, {"documents_per_shard": 4}, {"documents_per_shard": 4, "limit": 8}
     specs = [ShardFunction("easy", str, task_manager=manager, **way).spec("m") for way in ways]
     Path("specs.json").write_text(json.dumps(specs))
+    equal = [
+        ShardFunction(name, str, task_manager=manager).spec("m").get("equal_groups")
+        for name in ("by_size_True", "by_size_False")
+    ]
+    Path("equal.json").write_text(json.dumps(equal))
     asked = []
     for shard in range(3):  # each on a worker of its own
         function = ShardFunction("easy", lambda _: Noting(), task_manager=manager, documents_per_shard=4)

@@ -5,11 +5,13 @@ import itertools
 import threading
 import time
 from collections import Counter
+from random import Random
 
+import numpy as np
 import pytest
 from inspect_ai import Epochs, Task
 from inspect_ai.dataset import Sample
-from inspect_ai.model import get_model
+from inspect_ai.model import GenerateConfig, get_model
 from inspect_ai.scorer import Score, accuracy, match, scorer
 from inspect_ai.solver import solver
 from inspect_ai.util import sandboxenv
@@ -18,6 +20,7 @@ from inspect_ai.util._sandbox.local import LocalSandboxEnvironment
 import clippool.inspect
 from clippool.inspect.evaluating import _Gate
 from clippool.inspect.plan import Plan
+from clippool.inspect.turns import Turns
 from clippool.model.preparing import is_of_set_up
 from tests.harnesses.agent import MODEL, noted, options, run, task
 
@@ -108,6 +111,36 @@ def test_a_task_that_is_made_again_runs_the_samples_that_it_was_made_with():
     folders, shards = itertools.count(), clippool.inspect.ShardFunction(make, **options())
     assert asyncio.run(once_ready(planned(make))) == {"grader": 1}
     assert shards(clippool.Shard("job", 0, 0, shards.spec(MODEL)["params"], (0,))) == [1]
+
+
+def test_a_task_may_keep_its_dataset_or_draw_it_anew_and_have_arrays_in_it():
+    def drawn():
+        return [Sample(f"q{random.random()}", metadata={"array": np.zeros(3)})]
+
+    async def grade(state):
+        return len(state.metadata["array"])
+
+    def make():
+        return Task(dataset(), solver=doing(lambda _: asyncio.sleep(0)), scorer=grader(grade))
+
+    random, kept = Random(0), [Sample("q", metadata={"array": np.zeros(3)})]
+    for dataset in lambda: kept, lambda: [kept[0].model_copy(deep=True)], drawn:  # noqa: B007
+        assert asyncio.run(once_ready(planned(make))) == {"grader": 3}
+
+
+def test_a_job_with_few_connections_gets_a_turn_beside_one_with_many(monkeypatch):
+    def turns(most):
+        model = get_model("mockllm/shared", config=GenerateConfig(max_connections=most))
+        return Turns(Task([Sample("q")], model=model, config=model.config), None)
+
+    monkeypatch.setattr(Turns, "_all", set())
+    few, many = turns(1), turns(9)
+    with many.take():
+        for one in few, many:
+            with pytest.raises(clippool.RetryLater), one.take():
+                pass
+    with few.take():
+        pass
 
 
 def test_a_sandbox_that_cannot_be_made_is_the_workers_error():

@@ -67,7 +67,13 @@ def test_shards_split_even_shuffled_documents_and_pair_only_with_the_same(start,
     (tmp_path / "easy.jsonl").write_text("\n".join(map(json.dumps, rows)))
     (tmp_path / "easy.yaml").write_text(TASK.format("easy") + "process_docs: !function mixing.shuffled\n")
     (tmp_path / "mixing.py").write_text("def shuffled(documents):\n    return documents.shuffle()\n")
+    (tmp_path / "twin.yaml").write_text(TASK.format("easy").replace("task: easy", "task: twin"))
+    for by_size in True, False:
+        group = {"group": f"by_size_{by_size}", "task": ["easy", "twin"]}
+        group["aggregate_metric_list"] = [{"metric": "exact_match", "weight_by_size": by_size}]
+        (tmp_path / f"{by_size}.yaml").write_text(json.dumps(group))
     assert start("tests.harnesses.shard_names", **offline).wait() == 0
+    assert json.loads((tmp_path / "equal.json").read_text()) == [None, True]
     specs = json.loads((tmp_path / "specs.json").read_text())
     names = [_named_in_full(Submission.parse(json.dumps(one).encode()).spec).shard_names for one in specs]
     assert names[0] == [f"easy/{at}" for at in range(12)]

@@ -183,7 +183,8 @@ def _keys_past_names(a: Tasks, b: Tasks) -> tuple[Ints, Ints] | None:
     """Each job's keys, if one name means two tasks: after a shuffle, in other slices, or in other suites."""
     if a.asked and b.asked:
         if a.asked.is_surely(b.asked):
-            return None
+            is_renamed = a.spec.shard_names != b.spec.shard_names and a.spec.shards == b.spec.shards
+            return (np.arange(a.spec.shards) + 1,) * 2 if is_renamed else None
         i, j = _matched("sample", inputs := (a.asked.keys, b.asked.keys)).at
         if are_other_suites(a, b):
             return inputs

@@ -2,7 +2,6 @@
 
 import contextvars
 import copy
-from collections import Counter
 from collections.abc import Callable
 from typing import Any
 
@@ -22,7 +21,13 @@ ANY_MODEL = "mockllm/model"
 
 
 class _AnyModel(Model):
-    """Stands for the jobs' models."""
+    """Stands for the jobs' models, and notes whether a task asks for it while it is made."""
+
+    is_asked_for = False
+
+    def __bool__(self) -> bool:  # `get_model` tests the active model before it returns it
+        self.is_asked_for = True
+        return True
 
     async def generate(self, *arguments: Any, **keywords: Any) -> Any:
         """A cached part of a task keeps this model, though the task is made again."""
@@ -37,9 +42,10 @@ class Maker:
     def __init__(self, make: MakeTask, options: dict[str, Any]) -> None:
         self._make, self._options = make, options
         mock = get_model(ANY_MODEL)
-        self.task = self._made_with(_AnyModel(mock.api, mock.config))
-        self._samples = _by_identity(self.task)  # before a plan gives them ids
-        self._by_model: dict[str, tuple[Task, dict[object, Sample]]] = {}  # with the samples that differ
+        self.task = self._made_with(model := _AnyModel(mock.api, mock.config))
+        self._holds_model = model.is_asked_for
+        self._samples = _by_question(self.task)  # in their order before a plan shuffles them
+        self._by_model: dict[str, tuple[Task, dict[object, Sample]]] = {}  # with its samples by id
 
     def has(self, key: str) -> bool:
         return key in self._by_model
@@ -47,15 +53,15 @@ class Maker:
     def task_for(self, model: Model, key: str) -> Task:
         """`key` tells this model and its options from any other. Use `as_made_for` for the task's samples."""
         if not self.has(key):
-            samples = _by_identity(task := self._made_with(model))
-            if samples.keys() != self._samples.keys():
+            samples, own = _by_question(task := self._made_with(model)), dict[object, Sample]()
+            if self._holds_model and _counts(samples) != _counts(self._samples):
                 raise Invalid(f"{task.name} has other samples for {model} than those that its spec describes")
-            differing: dict[object, Sample] = {}
-            for identity, first in self._samples.items():
-                if (own := samples[identity].model_copy(update={"id": first.id})) != first:
-                    differing[first.id] = own
-            task.dataset = self.task.dataset  # so that only one is kept
-            self._by_model[key] = task, differing
+            for question, firsts in self._samples.items():
+                by_id = {one.id: one for one in samples.get(question, ())}
+                for first, in_place in zip(firsts, samples.get(question, ()), strict=False):
+                    own[first.id] = by_id.get(first.id, in_place).model_copy(update={"id": first.id})
+            task.dataset = self.task.dataset  # whose samples have ids
+            self._by_model[key] = task, own
         return self._by_model[key][0]
 
     def as_made_for(self, key: str, sample: Sample) -> Sample:
@@ -73,11 +79,12 @@ class Maker:
         return task
 
 
-def _by_identity(task: Task) -> dict[tuple[object, int], Sample]:
-    """By its own id and question, and its place among those that share that."""
-    seen, found = Counter[object](), dict[tuple[object, int], Sample]()
+def _by_question(task: Task) -> dict[str, list[Sample]]:
+    found = dict[str, list[Sample]]()
     for sample in task.dataset:
-        name = sample.id, fingerprint.of_samples({"": sample})
-        seen[name] += 1
-        found[name, seen[name]] = sample
+        found.setdefault(fingerprint.of_samples({"": sample}), []).append(sample)
     return found
+
+
+def _counts(samples: dict[str, list[Sample]]) -> dict[str, int]:
+    return {question: len(some) for question, some in samples.items()}

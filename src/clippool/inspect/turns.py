@@ -1,9 +1,11 @@
 """Under a `time_limit`, a worker starts no more samples than Inspect would, or they spend it in a queue."""
 
-from collections import Counter
+import math
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any, ClassVar, cast
+from weakref import WeakSet
 
 from inspect_ai import Task
 from inspect_ai._eval.task.run import create_sample_semaphore
@@ -15,14 +17,17 @@ from inspect_ai.util._concurrency import DynamicSampleLimiter, adaptive_controll
 from clippool.model.errors import RetryLater
 
 RETRY_S = 1
+WAITS_S = 5  # a job that was handed back asks again within this time
 
 
 class Turns:
-    """Those of one task and model."""
+    """Those of one task and model. Several may share a pool of connections."""
 
-    _running: ClassVar[Counter[str]] = Counter()  # by pool of connections, which jobs may share
+    _all: ClassVar[WeakSet["Turns"]] = WeakSet()
 
     def __init__(self, task: Task, max_samples: int | None) -> None:
+        self._all.add(self)
+        self._running, self._waits_until = 0, -math.inf
         api = cast(Model, task.model).api
         self._pool = model_concurrency_key(api)
         self._limiter: Any = create_sample_semaphore(EvalConfig(max_samples=max_samples), task.config, api)
@@ -39,10 +44,15 @@ class Turns:
     @contextmanager
     def take(self) -> Iterator[None]:
         """A rollout that has no turn is handed back, since a wait would count toward its own time limit."""
-        if self._running[self._pool] >= self._limit:
+        now, sharing = time.monotonic(), [one for one in self._all if one._pool == self._pool]
+        # While one waits, all keep to its limit and take no more than it has, or it might never get a turn.
+        rivals = [self, *(one for one in sharing if now < one._waits_until)]
+        is_full = sum(one._running for one in sharing) >= min(one._limit for one in rivals)
+        if is_full or self._running > min(one._running for one in rivals):
+            self._waits_until = now + WAITS_S
             raise RetryLater(RETRY_S)
-        self._running[self._pool] += 1
+        self._running += 1
         try:
             yield
         finally:
-            self._running[self._pool] -= 1
+            self._running -= 1

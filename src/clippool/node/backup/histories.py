@@ -5,18 +5,22 @@ then mean different things, so each piece of reports names the redos that it cam
 """
 
 import hashlib
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 
 import msgspec
+import numpy as np
 
 from clippool.model.note import Note
+from clippool.model.provenance import worker_of
 from clippool.model.spec import key_of
 from clippool.node.backup.packs import Piece, Standing, only
 from clippool.protocol.consensus.state import State
+from clippool.protocol.job.verdicts import kept_out
 from clippool.protocol.messages import Copy
 from clippool.protocol.reports.values import Entry, RedoDecision, Reports
 from clippool.server.changes import SLICE_CELLS
 from clippool.storage.encoding import pack_reports, unpack_reports
+from clippool.storage.index import Keys, row_hashes
 
 
 def mark_of(redos: Sequence[RedoDecision]) -> str:
@@ -33,7 +37,7 @@ def marks_of(redos: Sequence[RedoDecision]) -> frozenset[str]:
 def split(entry: Entry, pieces: list[Piece]) -> list[list[Piece]]:
     """The pieces of each history, from the oldest to the latest.
 
-    The reports from before they parted are in all, less any that a redo in one of them made void.
+    The reports from before they parted are in all, less any that an abandoned one had made void.
     """
     values = dict.fromkeys(one.value for one in reversed(pieces) if one.kind == "standing")
     redos = {value: msgspec.msgpack.decode(value, type=Standing)[0] for value in values}
@@ -45,12 +49,18 @@ def split(entry: Entry, pieces: list[Piece]) -> list[list[Piece]]:
         return [pieces]
     parted_after = len(frozenset.intersection(*whole)) - 1
     reports = [(one, unpack_reports(one.value)) for one in pieces if one.kind == "reports"]
-    shared = [only(some, some.array["generation"] <= parted_after) for _, some in reports]
-    for own in whole:
-        shared = standing_reports(entry, led_to[own], shared)
+    early = [(one.at_ms, only(some, some.array["generation"] <= parted_after)) for one, some in reports]
+    for own in whole[1:]:
+        later_marks = own - whole[0]
+        until_ms = max(one.at_ms for one in pieces if marks.get(one.value) in later_marks)
+        seen = [some for at_ms, some in early if at_ms <= until_ms]
+        hashes = np.concatenate([np.zeros(0, np.uint64), *(row_hashes(some.array) for some in seen)])
+        redone = kept_out([one for one in led_to[own] if one.request][parted_after:])
+        early = [(at_ms, _without(some, hashes, redone)) for at_ms, some in early if at_ms > until_ms]
+        early += [(0, some) for some in standing_reports(entry, led_to[own], seen)]
 
     def pieces_of(own: frozenset[str]) -> Iterator[Piece]:
-        for some in shared:
+        for _, some in early:
             yield reports[0][0]._replace(redos=0, value=pack_reports(some, with_stamps=True))
         for piece, some in reports:
             if piece.replica in own or not any(piece.replica in other for other in whole):
@@ -59,6 +69,14 @@ def split(entry: Entry, pieces: list[Piece]) -> list[list[Piece]]:
         yield from (one for one in pieces if one.kind == "entry" or marks.get(one.value) in own)
 
     return [sorted(pieces_of(own), key=lambda one: one.at_ms) for own in reversed(whole)]
+
+
+def _without(reports: Reports, hashes: Keys, workers: Collection[str]) -> Reports:
+    """Old disks still have reports that a redo made void, and their writer saves those too."""
+    names = reports.names.items()
+    keys = [key for key, one in names if worker_of(one) in workers]
+    are_theirs = np.isin(reports.array["worker"], np.array(keys, np.uint64))
+    return only(reports, ~are_theirs & ~np.isin(row_hashes(reports.array), hashes))
 
 
 def standing_reports(entry: Entry, redos: list[RedoDecision], reports: Iterable[Reports]) -> list[Reports]:
