@@ -141,6 +141,8 @@ def test_a_job_with_few_connections_gets_a_turn_beside_one_with_many(monkeypatch
                 pass
     with few.take():
         pass
+    with many.take(), many.take():  # the other waits no more
+        pass
 
 
 def test_a_sandbox_that_cannot_be_made_is_the_workers_error():

@@ -1,6 +1,7 @@
 """Known issues of the scheduler under faults."""
 
 import math
+from functools import partial
 from statistics import mean
 
 import pytest
@@ -10,7 +11,7 @@ from clippool.model.provenance import unpack_scores
 from tests.scheduler.agents import AgentFleet, losses_of, result_of
 from tests.scheduler.spread import SpreadFleet
 from tests.scheduler.test_crossed_faults import run_on_uncleared
-from tests.scheduler.test_first_draws import redo_worker
+from tests.scheduler.test_first_draws import coin, except_first, redo_worker
 from tests.scheduler.test_resumed_ages import resumed
 from tests.scheduler.test_slow_host import LATE, beside
 
@@ -101,3 +102,19 @@ def test_a_redo_does_not_wait_for_a_dead_worker_to_clean_up():
     job.redo([0])
     fleet.announce(job)
     assert fleet.run() and job.closed_at < 20
+
+
+@known("before any draw has ended, deaths that are a moment apart look like draws that kill their workers")
+def test_a_wave_over_two_seconds_in_a_jobs_first_draws_is_preemption():
+    fleet = AgentFleet([1] * 8, "rollout", lambda *_: (1.0, 600))
+    job = fleet.submit(shards=8, rollouts_per_shard=1, deadline_s=86_400)
+    for worker in range(5):
+        fleet.at(120 + 0.6 * worker, partial(fleet.kill, worker))
+    assert fleet.run() and losses_of(job) == {"preempted": 5}
+
+
+@known("a slot whose hung draw is stopped is never asked about the further draws that it was cleared for")
+def test_a_hang_on_a_living_worker_lists_only_the_hung_draw():
+    fleet = AgentFleet([2] * 3, "generator", except_first([(7, 1)], (1.0, math.inf), coin(0.2, 0.3)))
+    job = fleet.submit(shards=8, rollouts_per_shard=3, value_range=(0, 1), redundancy="none")
+    assert fleet.run() and losses_of(job) == {"timeout": 1}

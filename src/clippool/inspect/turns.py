@@ -51,7 +51,7 @@ class Turns:
         if is_full or self._running > min(one._running for one in rivals):
             self._waits_until = now + WAITS_S
             raise RetryLater(RETRY_S)
-        self._running += 1
+        self._running, self._waits_until = self._running + 1, -math.inf
         try:
             yield
         finally:
