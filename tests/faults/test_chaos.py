@@ -67,7 +67,8 @@ def test_a_node_killed_at_the_peak_loses_nothing():
         ("no_dedup", "pause-reducer", 1, {"figures_follow_from_reports"}),
         ("result_before_commit", "kill-all", 2, {"same_bytes", "never_running_again"}),
         ("saved_before_write", "kill-all", 2, LOST_REPORT),
-        ("no_catch_up", "wipe-disk", 3, LOST_REPORT),
+        # A job that has lost reports may never close, and only a closed one can break those rules.
+        ("no_catch_up", "wipe-disk", 3, LOST_REPORT | {"progress_holds_saved"}),
     ],
 )
 def test_the_checker_catches_a_planted_bug(bug, fault, count, caught_as):
