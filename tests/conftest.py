@@ -49,7 +49,7 @@ def pytest_sessionfinish():
 @pytest.fixture(autouse=True)
 def plain_asyncio_run(request):
     """Inspect replaces `asyncio.run` in its whole process, with one that never closes its loop."""
-    if request.path.parent.name != "client":
+    if request.path.parent.name not in ("client", "storage"):
         yield
         return
     with pytest.MonkeyPatch.context() as patch:
