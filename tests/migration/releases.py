@@ -29,6 +29,7 @@ COMMITS = {
     "0.11.0": "fef226d",
     "0.12.0": "bcee228",
     "0.13.0": "4ae64b2",
+    "0.14.0": "b51f3c0",
 }
 ROOT = Path(__file__).parents[2]
 

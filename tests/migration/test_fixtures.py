@@ -10,15 +10,15 @@ import clippool
 from clippool.analysis.audit import verify
 from clippool.model.cluster import Tuning
 from clippool.node.local import LocalCluster
+from clippool.pooling.reports import ESTIMATOR_VERSION
 from tests.migration.stored import from_fixture, unpack
 from tests.node.harness import cli, command, eventually
 from tests.plain_http import Api, report
 
 pytestmark = pytest.mark.integration
 
-RELEASES = "0.4", "0.5", "0.6", "0.7", "0.8", "0.9", "0.10", "0.11", "0.12", "0.13"
+RELEASES = "0.4", "0.5", "0.6", "0.7", "0.8", "0.9", "0.10", "0.11", "0.12", "0.13", "0.14"
 WITH_ROLLOUTS = RELEASES[RELEASES.index("0.10") :]  # and with deletions, labels and a continuous backup
-OTHER_ESTIMATORS = {release: f"clippool {release}" for release in WITH_ROLLOUTS}
 
 
 def check_closed(cluster, promised, jobs):
@@ -45,7 +45,7 @@ def check_rollouts_and_amendments(client, release):
         assert (result.plain_mean, result.redrawn) == (0.5, {"error": 1})
         assert [(one.shard, one.rollout, one.uri) for one in job.rollouts()] == saved
         checked = verify(job.status(), list(job.reports()))
-        older = OTHER_ESTIMATORS.get(release) if job.id == "singly" else None
+        older = f"clippool {release}" if result.estimator_version != ESTIMATOR_VERSION else None
         assert (checked.matches, checked.recompute_with) == (True, older)
     assert client.compare("singly", "late-heir").difference == pytest.approx(0)
     with pytest.raises(clippool.Deleted):

@@ -110,7 +110,7 @@ def is_upgraded(cluster):
     return not view.upgrade and {one.release for one in view.reducers} == {clippool.__version__}
 
 
-@pytest.mark.parametrize("release", ["0.9.0", "0.10.0", "0.11.0", "0.12.0", "0.13.0"])
+@pytest.mark.parametrize("release", ["0.9.0", "0.10.0", "0.11.0", "0.12.0", "0.13.0", "0.14.0"])
 def test_the_upgrade_rolls_under_load_and_can_be_undone_until_the_last_node(release, tmp_path):
     """From 0.10, some of one job's rollouts end after each restart, and the others run on through it."""
     steps = [("n1", False, "stop"), ("n2", False, "kill"), ("n2", True, "kill"), ("n3", False, "stop")]
