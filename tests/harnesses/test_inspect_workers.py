@@ -39,7 +39,9 @@ def test_a_killed_worker_costs_only_its_running_rollouts(client, name, hire):
     # If the draws were brief, the stalled slots were also cleared for their shards' later rollouts.
     stalled = started[24:27]
     cleared = {(id, later) for id, epoch in stalled for later in range(epoch, 5)} - set(started[:24])
-    assert 3 <= sum(result.redrawn.values()) <= len(cleared) and result.rollouts == 32
+    listed = {(one.shard + 1, one.rollout + 1) for one in job.rollouts() if one.lost}
+    assert set(stalled) <= listed <= cleared
+    assert (sum(result.redrawn.values()), result.rollouts) == (len(listed), 32)
     assert result.estimate - result.age_correction == pytest.approx(0.5)
     logs = {uri: read_eval_log(uri) for uri in {one.uri for one in job.rollouts()}}
     for one in job.rollouts():

@@ -30,9 +30,10 @@ def claims(seed, rate):
 )
 def test_an_option_changes_the_result_as_it_does_in_pool(api, options):
     estimates, precisions, ns = claims(1, np.where(np.arange(SHARDS) % 2, 0.8, 0.7))
-    workers = [f"w{shard * 7 % 25}" for shard in range(SHARDS)]
-    estimates = [x / 3 if worker == "w3" else x for worker, x in zip(workers, estimates, strict=True)]
     job = api.submit(SHARDS, **options)
+    # Other tests share the cluster, and its record of each name.
+    workers = [f"{job}-w{shard * 7 % 25}" for shard in range(SHARDS)]
+    estimates = [x / 3 if worker == f"{job}-w3" else x for worker, x in zip(workers, estimates, strict=True)]
     for worker in set(workers):
         mine = [shard for shard in range(SHARDS) if workers[shard] == worker]
         api.post(
@@ -42,10 +43,7 @@ def test_an_option_changes_the_result_as_it_does_in_pool(api, options):
         options = {"groups": ["hard", "easy"] * (SHARDS // 2)}
     result = api.closed(job)["result"]
     wanted, plain = (
-        clippool.pool(
-            estimates, precisions, ns, workers=workers, doubted_workers=result["doubted_workers"], **one
-        )
-        for one in (options, {})
+        clippool.pool(estimates, precisions, ns, workers=workers, **one) for one in (options, {})
     )
     assert [result["estimate"], *result["interval"]] == pytest.approx([wanted.estimate, *wanted.interval])
     assert wanted.interval != plain.interval

@@ -127,6 +127,10 @@ def _backup(jobs: int, held: Callable[[str], Json | None]) -> Forge:
     return _noted("backup", lambda job: {"told": told, "code": 0, "held": held(job.id)})
 
 
+def _backup_of_deleted(calls: list[Call], job: JobHistory) -> list[Call]:
+    return _backup(9, lambda id: {id + DOOMED: (None, None)})(_after_deletion(status=410)(calls, job), job)
+
+
 def _backup_without_late(*struck: str) -> Forge:
     told = {"jobs": 9, "open": [], "without_reports": []}
     backup = _noted(
@@ -435,6 +439,7 @@ FORGERIES: list[tuple[str, Callable[[JobHistory], Any], Forge]] = [
     ("deleted_stays_deleted", _final, _after_deletion(op="put", status=201)),
     ("deleted_stays_deleted", _final, _after_deletion(is_deleted=False, status=410)),
     ("deleted_stays_deleted", _final, _after_deletion(op="delete", status=500)),
+    ("deleted_stays_deleted", _final, _backup_of_deleted),
     ("listing_is_whole", _final, _walk(lambda _: [])),
     ("listing_is_whole", _final, _walk(lambda row: [row, row])),
     ("listing_is_whole", _final, _walk(lambda row: [row, ["another", "9999"]])),

@@ -21,6 +21,9 @@ def deleted_stays_deleted(history: History) -> Findings:
             yield f"{job.id} has two results"
         if not (done := min(job.of("delete", 200), key=lambda call: call.t1, default=None)):
             continue
+        for backup in history.noted("backup"):
+            if backup.t0 > done.t1 and job.id in (backup.sent["held"] or ()):
+                yield f"{job.id}: {backup}, and its restore has the job, after it was deleted"
         for call in job.calls:
             if call.t0 < done.t1 or call.op == "delete" or call.status in (NO_ANSWER, 410, 503):
                 continue
