@@ -117,7 +117,7 @@ inline close() {
     is_over = true; best_saved_counts = true;
     for (i : 0 .. WORKERS - 1) {
         best_saved_counts = best_saved_counts &&
-            (!IS_QUORUM(votes[i]) || (ENDED(steps) & BIT(i)) || BEST(offered | BIT(i), steps) == BEST(offered, steps))
+            (!IS_QUORUM(votes[i]) || BEST(offered | BIT(i), steps) == BEST(offered, steps))
     }
     ended_never_counts = !(offered & ENDED(steps));
     assert(best_saved_counts); assert(ended_never_counts)

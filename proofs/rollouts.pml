@@ -26,6 +26,7 @@
 #define COUNTED(set) ((set) & WHOLE -> WHOLE : (set))
 
 byte held[SLOTS], floors[SLOTS], step[SLOTS]; /* `floors` has the cells in which generation 0 is void */
+byte aside;                                   /* the replicas whose whole report has given way */
 byte named;                                   /* the replicas that know of a redo of the whole shard */
 byte grown, sealed;                           /* sets of replicas. One that has grown has cells for rollouts */
 byte votes[3], saved;
@@ -47,6 +48,14 @@ inline drop_beaten(rows, at) {
     skip
 }
 
+inline set_aside(n) {
+#ifndef BUG_BEATEN_WHOLE_FORGOTTEN
+    aside = aside | (held[n] & WHOLE -> BIT(n) : 0);
+#endif
+    drop_beaten(held[n], step[n]);
+    aside = aside & ~(held[n] & WHOLE -> BIT(n) : 0)
+}
+
 /* A redo of the shard may come before the table has its rollouts' cells. */
 inline grow(n) {
 #ifndef BUG_GROWN_WITHOUT_FLOORS
@@ -58,7 +67,7 @@ inline grow(n) {
 inline take(n, rows) {
     if :: rows & ~WHOLE -> grow(n) :: else fi;
     held[n] = held[n] | (rows & ~floors[n]);
-    drop_beaten(held[n], step[n]);
+    set_aside(n);
 #ifdef BUG_BEATEN_ROLLOUTS_DROPPED
     held[n] = COUNTED(held[n])
 #endif
@@ -77,8 +86,8 @@ inline learn(n, at) {
         named = named | (named_at && named_at <= at -> BIT(n) : 0);
         if :: voided[step[n]] && !(named & BIT(n)) -> grow(n) :: else fi;
         floors[n] = floors[n] | (voided[step[n]] & (grown & BIT(n) -> EVERY : WHOLE));
-        held[n] = held[n] & ~floors[n];
-        drop_beaten(held[n], step[n])
+        held[n] = (held[n] | (aside & BIT(n) -> WHOLE : 0)) & ~floors[n]; aside = aside & ~BIT(n);
+        set_aside(n)
     :: else
     fi
 }
@@ -137,6 +146,9 @@ end:
     do
     :: d_step { !is_over && steps < REDOS && IS_QUORUM(promised) -> redo(WHOLE) }
     :: d_step { !is_over && steps < REDOS && IS_QUORUM(promised) -> redo_worker() }
+#ifdef SOUND_REDONE
+    :: d_step { !is_over && steps < REDOS && IS_QUORUM(promised) && (offered & SOUND) -> redo(SOUND) }
+#endif
     :: d_step { !is_over && IS_QUORUM(promised) -> close() }
     od
 }

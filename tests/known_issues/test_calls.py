@@ -54,18 +54,6 @@ async def test_one_of_two_half_done_jobs_that_fill_the_memory_goes_on(world):
     assert [] in [await send_bulky(team, (9, 0)) for team in teams]
 
 
-@known("with no plan, the rollouts that beat a redone worker's whole report do not complete its shard")
-@scenario
-async def test_a_shard_still_counts_once_its_old_whole_report_has_given_way(world):
-    team = await Team(world).submit(rollouts_per_shard=None, max_rollouts_per_shard=4)
-    await team.report([0], worker="liar")
-    await team.call("redo", [], ["liar"])
-    await team.report([1], worker="liar", unscored=1)
-    await team.send([(1, 0), (1, 1)], worker="sound")
-    await asyncio.sleep(3)
-    assert list((await team.read()).progress.counted) == [1]
-
-
 @known("a deletion does not reach a verdict's `group`, `metric` and `exhibit`")
 @scenario
 async def test_a_conviction_keeps_no_name_or_score_of_a_deleted_job(world):

@@ -2,12 +2,15 @@
 
 import asyncio
 import itertools
+import math
 import random
 
 import pytest
 
 from clippool.model.provenance import Provenance
+from clippool.model.report import packed
 from clippool.model.rollouts import ReportedRollout
+from clippool.model.spec import key_of
 from clippool.protocol.job import redo
 from clippool.protocol.reports import ended
 from clippool.protocol.reports.singles import are_complete, arrived_in
@@ -104,14 +107,63 @@ async def test_its_whole_report_counts_unless_it_is_old_and_a_whole_shard_with_a
     assert all(job.table.seen()[1:5].all() for job in team.replicas())
 
 
-@scenario
-async def test_with_no_plan_it_loses_to_as_many_rollouts_as_it_has(world):
-    team = await Team(world).submit(rollouts_per_shard=None, max_rollouts_per_shard=4)
-    await team.report([0], worker="liar")
-    await team.call("redo", [], ["liar"])
-    await team.report([1, 2], worker="liar", unscored=1)
-    await team.send([(1, 0), (1, 1), (2, 0)], worker="sound")
-    assert await workers_at_close(team) == ["liar", "sound", "sound", "sound"]
+@pytest.mark.parametrize("size", ["rollouts_per_shard", "max_rollouts_per_shard"])
+@pytest.mark.parametrize(
+    ("scores", "gives_way"),
+    [([1, 1], False), ([1, None, None, None], False), ([1, 1, 1, None], True), ([1, 1, 1, 1], True)],
+)
+@pytest.mark.parametrize("is_late", [False, True])
+def test_it_gives_way_only_to_rollouts_that_complete_the_shard_and_cover_it_as_well(
+    size, scores, gives_way, is_late
+):
+    async def story(world):
+        team = await Team(world).submit(**{"rollouts_per_shard": None, size: 4})
+        await team.report([0], worker="liar")
+        await team.call("redo", [], ["liar"])
+        if is_late:
+            await team.call("cancel")
+        row = packed().pack(key_of("job"), 1, 0, 0, 1, 0, 0.5, math.inf, 3)  # three scores of four
+        await team.ask(lambda reducer: reducer.ingest.save("liar", row, ()))
+        await team.save([ReportedRollout("job", 1, *one, worker="sound") for one in enumerate(scores)])
+        if is_late:
+            team = await Team(world, "next").submit(from_job="job", **{"rollouts_per_shard": None, size: 4})
+        await asyncio.sleep(3)
+        assert list((await team.read()).progress.counted) == [1]
+        assert ("liar" not in await workers_at_close(team)) == gives_way
+
+    run(story)
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_it_comes_back_if_a_redo_that_never_saw_it_give_way_voids_those_rollouts(restarts):
+    """Only n1 has the last rollout. Were it to forget the report, a quorum with it could close without it."""
+
+    def cut_off(world, *nodes):
+        world.cuts.clear()
+        world.cuts.update(link for node in nodes for link in links_of(world, node))
+
+    async def story(world):
+        team = await Team(world).submit(close="hold")
+        await team.report([0], worker="liar")
+        await team.call("redo", [], ["liar"])
+        await team.send(pairs([1])[:3], worker="other")
+        await asyncio.sleep(1)
+        cut_off(world, "n2")
+        assert await team.report([1], worker="liar") == []
+        cut_off(world, "n1")
+        await Team(world, via="n1/0").send(pairs([1])[3:], worker="other")
+        if restarts:
+            await world.call(lambda one: one.archiver.renew_log(), "n1/0")
+            await asyncio.sleep(3)
+            restart(world, "n1")
+        await asyncio.sleep(3)
+        informed, job = (world.processes[name].reducer.state.jobs[key_of("job")] for name in ("n0/0", "n1/0"))
+        assert not job.table.seen()[1]
+        await team.call("redo", [], ["other"])
+        job.take_redos(informed.redos[1:], job.table.changed_at)
+        assert job.table.has(1)
+
+    run(story)
 
 
 @scenario
@@ -146,8 +198,8 @@ def assert_sound(job):
     assert table.extent.arrived == (arrived_in(table.layout, seen) if table.has_singles else len(rows))
     if table.outdated.generations:
         assert not ended.of_ended_tokens(table.layout, rows, table.outdated).any()
-        facts = rows["shard"], ended.sizes_of_rows(rows), table.outdated.are_older(rows)
-        assert not ended.beaten_by_rollouts(table.layout, table.planned, *facts).any()
+        facts = rows["shard"], ended.scored_shares(rows, table.planned), table.outdated.are_older(rows)
+        assert not ended.beaten_by_rollouts(table.layout, *facts).any()
 
 
 @pytest.mark.parametrize("seed", range(12))

@@ -5,8 +5,9 @@ worker may go on sending. So every replica drops such rows, when it learns of th
 one. A proposer knows all of its job's redos, so no result has any, whichever replica took them.
 
 - The scores of a job token that the redo ended. No quorum can have saved them since.
-- The worker's whole report of an earlier generation, once others' single rollouts make up the shard.
+- The worker's whole report of an earlier generation, once others' single rollouts can take its place.
   That report comes last, and could not if it hid them. Until then it counts, as it would with no rival.
+  A replica keeps it aside, since a later redo may void those rollouts without knowing that it gave way.
 
 A job with a task needs neither, since it is redone again if it holds a report of the worker. See `verdicts`.
 """
@@ -40,30 +41,29 @@ def of_ended_tokens(layout: Layout, rows: Rows, redone: Outdated) -> Flags:
     return found
 
 
-def sizes_of_rows(rows: Rows) -> NDArray[np.float64]:
-    """How many rollouts each whole report speaks of. For a single rollout, whether it has a score."""
+def scored_shares(rows: Rows, planned: int | None) -> NDArray[np.float64]:
+    """By row and metric: the share of its rollouts that have a score. With several metrics, at least that."""
     n = rows["values"][:, :, 2]
-    sizes: NDArray[np.float64] = n.max(axis=1) + rows["unscored"]
-    return np.where(are_rollouts(rows), (n != UNSCORED).any(axis=1), sizes)
+    sizes = np.maximum(n.max(axis=1), n.min(axis=1) + rows["unscored"]).clip(min=planned or 1)
+    return np.where(are_rollouts(rows)[:, None], n != UNSCORED, n / sizes[:, None])
 
 
 def beaten_by_rollouts(
-    layout: Layout,
-    planned: int | None,
-    cells: NDArray[np.uint32],
-    sizes: NDArray[np.float64],
-    are_outdated: Flags,
+    layout: Layout, cells: NDArray[np.uint32], shares: NDArray[np.float64], are_outdated: Flags
 ) -> Flags:
     """Whether each row is an outdated whole report whose shard's single rollouts can take its place.
 
-    They can once they are all in, and one that is not outdated has a score. So the shard still counts.
+    They can once they complete the shard and cover it as well, if one that is not outdated has a score.
+    So the job loses no coverage, and waits for nothing more. Of a cell's single rollouts, the first counts.
     """
-    are_whole, shards = cells < layout.shards, shards_of_cells(layout, cells)
-    are_single = ~are_whole & (cells < layout.losses_from)
-    begun = np.sort(shards_of_cells(layout, distinct(cells[are_single])))
-    counts = begun.searchsorted(shards, "right") - begun.searchsorted(shards)
-    has_sound = np.isin(shards, shards[are_single & ~are_outdated & (sizes > 0)])
-    found: Flags = (
-        are_whole & are_outdated & has_sound & (counts >= (planned or sizes.clip(max=layout.per_shard)))
-    )
+    singles = ((cells >= layout.shards) & (cells < layout.losses_from)).nonzero()[0]
+    singles = singles[np.unique(cells[singles], return_index=True)[1]]
+    shards, found = shards_of_cells(layout, cells[singles]), np.zeros(len(cells), bool)
+    begun, starts, counts = np.unique(shards, return_index=True, return_counts=True)
+    whole = (are_outdated & np.isin(cells, begun[counts == layout.per_shard])).nonzero()[0]
+    if len(whole):
+        at, own = begun.searchsorted(cells[whole]), shares[singles]
+        has_sound = np.logical_or.reduceat(own.any(axis=1) & ~are_outdated[singles], starts)
+        covered = np.add.reduceat(own, starts) / layout.per_shard
+        found[whole] = has_sound[at] & (covered[at] >= shares[whole]).all(axis=1)
     return found

@@ -27,7 +27,7 @@ from clippool.protocol._place import gather, malformed, place
 from clippool.protocol.reports import values
 from clippool.protocol.reports.columns import SMALL_PAGES_FROM_BYTES, Column
 from clippool.protocol.reports.duplicates import Cells, Outdated, resolve
-from clippool.protocol.reports.ended import beaten_by_rollouts, of_ended_tokens, sizes_of_rows
+from clippool.protocol.reports.ended import beaten_by_rollouts, of_ended_tokens, scored_shares
 from clippool.protocol.reports.many_sources import Sources, with_room
 from clippool.protocol.reports.names import Names, distinct, distinct_in_parts, names_of
 from clippool.protocol.reports.outranked import Outranked, Step
@@ -377,6 +377,7 @@ class Table:
     """One job's cells. It hands out copies, since the cells may move."""
 
     __slots__ = (
+        "_beaten",
         "_ending",
         "_extent",
         "_packed",
@@ -406,6 +407,7 @@ class Table:
         self.generation, self.planned = 0, planned
         self.outdated = Outdated({}, tables.names.get, base, base + shards)
         self._ending = Outdated({}, tables.names.get)  # by the redos that end rows. See `ended`
+        self._beaten: dict[int, bytes] = {}  # by shard: the cell that has given way to its rollouts
         self.outranked = Outranked(tables.cell_dtype, min(shards, self._slice_shards))
         self._shortfall: Shortfall | None = None
         self._redone: NDArray[np.uint32] | None = None  # the shards' floors, but for reopenings
@@ -573,6 +575,14 @@ class Table:
         if len(rivals := self._empty(cells[are_ended(self._rows_at(cells))])):
             self._merge(rivals, self.changed_at)
         self._drop_beaten(cells)
+        if len(beaten := self._beaten_in(range(self.shards))):
+            self._beaten = {}
+            self._merge(beaten.view(self._held().dtype), self.changed_at)
+
+    def _beaten_in(self, shards: range) -> Cells:
+        """With their fields."""
+        own = b"".join(cell for shard, cell in self._beaten.items() if shard in shards)
+        return np.frombuffer(own, self.tables.cell_dtype)
 
     def _drop_beaten(self, near: NDArray[np.integer]) -> None:
         """The outdated whole reports that would hide sound rollouts, in the shards of these cells."""
@@ -580,13 +590,16 @@ class Table:
             return
         layout, seen, filled = self.layout, self._own(self.tables._seen), self._own(self.tables._filled)
         shards = distinct(shards_of_cells(layout, near))
-        if not len(shards := shards[seen[shards] & (filled[shards] % MAY_BE_SHORT >= (self.planned or 1))]):
+        if not len(shards := shards[seen[shards] & (filled[shards] % MAY_BE_SHORT == layout.per_shard)]):
             return
         shards = shards[self._ending.are_older(self._rows_at(shards))]
         singles = (self.shards + layout.per_shard * shards[:, None] + np.arange(layout.per_shard)).ravel()
-        rows = self._rows_at(np.append(shards, singles[seen[singles]]))
-        facts = rows["shard"], sizes_of_rows(rows), self.outdated.are_older(rows)
-        self._empty(rows["shard"][beaten_by_rollouts(layout, self.planned, *facts)])
+        rows = self._rows_at(np.append(shards, singles))
+        facts = rows["shard"], scored_shares(rows, self.planned), self.outdated.are_older(rows)
+        beaten = rows["shard"][beaten_by_rollouts(layout, *facts)]
+        self._beaten.update(zip(beaten.tolist(), self._held().take(beaten).tolist(), strict=True))
+        if len(rivals := self._empty(beaten)):
+            self._merge(rivals, self.changed_at)
 
     def _rows_at(self, cells: NDArray[np.integer]) -> Rows:
         self._settle()
@@ -651,9 +664,13 @@ class Table:
     def workers(self) -> NDArray[np.uint64]:
         """Of its reports, outranked ones too."""
         workers = self.column("worker")
-        if self.outranked:
-            return np.append(workers, self.outranked.within(range(self.cells))["row"]["worker"])
+        if self.outranked or self._beaten:
+            return np.append(workers, self._set_aside(range(self.cells))["row"]["worker"])
         return workers
+
+    def _set_aside(self, cells: range) -> Cells:
+        """The reports that a redo could bring back, with their fields."""
+        return np.concatenate([self.outranked.within(cells), self._beaten_in(cells)])
 
     def has_heard_from(self, workers: Iterable[str]) -> bool:
         keys = self.tables.names.keys_of(workers)
@@ -808,8 +825,8 @@ class Table:
         """Its reports with their stamps, for another replica to merge. The outranked ones come last."""
         rows = self._rows(wanted, part)
         stamps = self._own(self.tables._cells).view(self.tables.cell_dtype)["stamp"][rows["shard"]]
-        if with_outranked and self.outranked:
-            outranked = self.outranked.within(range(self.cells)[part])
+        if with_outranked and (self.outranked or self._beaten):
+            outranked = self._set_aside(range(self.cells)[part])
             rows = np.frombuffer(rows.tobytes() + outranked["row"].tobytes(), rows.dtype)
             stamps = np.append(stamps, outranked["stamp"])
         return reports_of(rows, names, stamps.tobytes())
