@@ -22,6 +22,7 @@ from clippool.wire.sockets import reset_at_close
 
 Headers = list[tuple[str, str]]
 
+MIN_PROGRESS_BYTES = 1000  # of an upload. A paused node's machine still acknowledges pings
 _WRONG_NAME = 62, 64  # OpenSSL's codes for a certificate that lacks the host's name, or its address
 
 

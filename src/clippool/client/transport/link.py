@@ -12,7 +12,7 @@ import msgspec
 
 from clippool.client.errors import error_of
 from clippool.client.transport.address import Address
-from clippool.client.transport.dial import Headers, Http, dial, hang_up, unsent_bytes
+from clippool.client.transport.dial import MIN_PROGRESS_BYTES, Headers, Http, dial, hang_up, unsent_bytes
 from clippool.client.transport.leases import Leases
 from clippool.client.transport.plain import CLOCK_FIELD, GATEWAY_STATUSES, PlainHttp, problem
 from clippool.model import limits
@@ -37,7 +37,6 @@ from clippool.wire.stream import (
 )
 
 PING_ID = 0
-MIN_PROGRESS_BYTES = 1000  # a paused node's machine still acknowledges pings
 MAX_UPGRADE_BYTES = 64 * 1024
 
 _UPGRADE = [("Connection", "Upgrade"), ("Upgrade", "clippool.1"), FORMAT_HEADER]
@@ -169,13 +168,13 @@ class Link:
 
         A ping that waits behind an upload is not late while that moves on, as over a slow line.
         """
-        if self._pinging and now > self._looked_at and isinstance(self.transport, _Stream):
-            before, self._unsent_bytes, self._looked_at = (
-                self._unsent_bytes,
-                unsent_bytes(self.transport.transport),
-                now,
-            )
-            self.heard |= self._unsent_bytes < before - MIN_PROGRESS_BYTES
+        if self._pinging and now > self._looked_at and self.transport:
+            self._looked_at = now
+            if isinstance(self.transport, _Stream):
+                before, self._unsent_bytes = self._unsent_bytes, unsent_bytes(self.transport.transport)
+                self.heard |= self._unsent_bytes < before - MIN_PROGRESS_BYTES
+            else:
+                self.heard |= self.transport.is_uploading(now)
         if self.heard:
             self.heard, self._quiet_since = False, now
         return now - self._quiet_since if self._pinging or not self.transport else 0

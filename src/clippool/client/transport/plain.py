@@ -8,6 +8,7 @@ the first answer counts.
 """
 
 import asyncio
+import math
 import re
 import time
 from collections.abc import Callable
@@ -17,7 +18,7 @@ import h11
 import msgspec
 
 from clippool.client.transport.address import Address
-from clippool.client.transport.dial import Http, dial, hang_up, unsent_bytes
+from clippool.client.transport.dial import MIN_PROGRESS_BYTES, Http, dial, hang_up, unsent_bytes
 from clippool.client.transport.leases import Leases
 from clippool.model.errors import Conflict, Deleted, Invalid, Overloaded, Unavailable
 from clippool.wire.stream import (
@@ -44,6 +45,7 @@ FIRST_TIMEOUT_S = 8  # with no byte of an answer; it doubles each time that it p
 MAX_TIMEOUT_S = 120
 SLOWEST_BYTES_PER_S = 32 * 2**10
 USUAL_BYTES_PER_S = 4 * 2**20
+MAX_STALL_S = 3  # of an upload that has moved. A slow line with a full queue takes seconds to mend a loss
 MAX_COPIES = 5
 LATE_S, USUAL_MARGIN = 0.2, 3  # a request is late after this, or that many times the usual time
 LEASE_MARGIN = 3  # times that, so that a refusal waits under a second for a copy at a paused node
@@ -58,6 +60,8 @@ class PlainHttp:
         self._address, self._leases = address, leases or Leases()
         self._answered = answered
         self._idle: list[Http] = []
+        self._uploads: set[Http] = set()
+        self._unsent_bytes, self._moved_at = 0, -math.inf  # of those
         self._tasks: set[asyncio.Task[None]] = set()
         self._short_turn = asyncio.Semaphore(MAX_SHORT_REQUESTS)
         self._timeouts_s: dict[int, float] = {}  # by request, once it has timed out
@@ -67,6 +71,14 @@ class PlainHttp:
     def max_hold_s(self) -> float:
         """A wait on a node that has stopped shows only when it is due, so holds are short."""
         return min(max(MIN_HOLD_S, len(self._tasks) / MAX_WAITS_PER_S), MAX_HOLD_S)
+
+    def is_uploading(self, now: float) -> bool:
+        """Whether a request is still going out, and has lately moved. A ping may be lost behind it."""
+        unsent = sum(unsent_bytes(one.transport) for one in self._uploads if not one.transport.is_closing())
+        before, self._unsent_bytes = self._unsent_bytes, unsent
+        if 0 < unsent < before - MIN_PROGRESS_BYTES:
+            self._moved_at = now
+        return unsent > 0 and now - self._moved_at < MAX_STALL_S
 
     def send(self, message: Records | Call | Ping) -> None:
         self._tasks.add(task := asyncio.get_running_loop().create_task(self._serve(message)))
@@ -151,6 +163,8 @@ class PlainHttp:
                 if call.confirms and (ends_ms := self._leases.begin(attempt, call.id, lease_s)) is not None:
                     headers.append((EXPIRES_HEADER, str(ends_ms)))
                 http.on_data = lambda: _put_off(timeout, timeout_s)
+                if len(call.body) > SLOWEST_BYTES_PER_S:  # it may take over a second
+                    self._uploads.add(http)
                 status, fields, body = await http.exchange(
                     call.method, self._address.prefix + call.target, headers, call.body
                 )
@@ -186,6 +200,7 @@ class PlainHttp:
 
     def _put_back(self, http: Http) -> None:
         http.on_data = None
+        self._uploads.discard(http)
         if http.is_reusable and len(self._idle) < MAX_IDLE_CONNECTIONS:
             self._idle.append(http)
         else:
