@@ -1,16 +1,21 @@
 """What is deleted or has expired stays neither in a scheduler, nor in the log or another job's record."""
 
 import asyncio
+import json
 import math
 
 import pytest
 
+from clippool.dispatch import verdicts
+from clippool.ledger.verdicts import change_ruling
 from clippool.model.fleet import Evidence, Ruling, Verdict
 from clippool.model.provenance import Provenance
 from clippool.model.report import packed
-from clippool.model.spec import key_of
+from clippool.model.spec import Metric, key_of
+from clippool.model.tokens import Caller
 from clippool.reducer.jobs import place_of
 from clippool.scheduler.jobs.job import TaskJob
+from clippool.server.routing import Request
 from clippool.storage.late import LateReports
 from tests.reducer import staging
 from tests.reducer.staging import run
@@ -42,6 +47,41 @@ def test_probation_replays_no_deleted_job(is_deleted):
             "secret" in str(await route(world, "/v1/work/tell", {"worker": worker, "wants": 1}))
         ) != is_deleted
 
+    run(scenario)
+
+
+@pytest.mark.parametrize("is_of_earlier_release", [False, True])
+def test_a_conviction_keeps_no_name_or_score_of_a_deleted_job(is_of_earlier_release, monkeypatch):
+    reason, exhibit = "its own-metric was low", Evidence("j", "digest", (0,), (0.8125,))
+    verdict = Verdict(
+        worker="w", kind="convicted", reason=reason, metric="own-metric", group="own-group", exhibit=exhibit
+    )
+
+    async def convict(reducer):
+        if is_of_earlier_release:
+            ruling = Ruling("w", (0, 1), 0, verdict)
+            await change_ruling(reducer.ports.store, ("w", None), lambda old: None if old else ruling)
+        else:
+            next(one for one in every if one._reducer is reducer).find(("w", None), verdict)
+
+    async def reasons(world):
+        request = Request({}, {}, b"", Caller(frozenset(["admin", "read"])))
+        answer = await world.call(lambda one: world.routes[one]["/v1/workers"](request), "n1/0")
+        return [one["reason"] for one in json.loads(answer.body)["workers"]]
+
+    async def scenario(world):
+        await submit(world, metrics={"own-metric": Metric()}, groups={"own-group": [(0, 3)]})
+        await world.call(convict, "n0/0")
+        await asyncio.sleep(5 if is_of_earlier_release else 0.2)
+        stored = await world.call(lambda one: one.ports.store.scan(b"scheduling/", b"scheduling0"), "n0/0")
+        assert await reasons(world) == [reason]
+        closed = await world.call(lambda one: one.jobs.cancel("j"), "n0/0")
+        await world.call(lambda one: one.amender.delete(place_of(closed)), "n0/0")
+        kept = repr([stored, await reasons(world)])
+        assert "convicted" in kept and not any(one in kept for one in ("own-group", "own-metric", "0.8125"))
+
+    every, make = [], verdicts.Verdicts.__init__
+    monkeypatch.setattr(verdicts.Verdicts, "__init__", lambda *words: every.append(words[0]) or make(*words))
     run(scenario)
 
 

@@ -185,4 +185,5 @@ class Matchers:
         task.records_at = now + max(RECORDS_EVERY_S, len(workers) / RECORDS_A_SECOND)
         shards, task.stored_shards = task.stored_shards, sum(worker.shards for worker in workers)
         if shards != task.stored_shards:
-            self._port.spawn(self._port.store(task.records_key, task.matcher.standings.records()))
+            records = task.matcher.standings.records(self._port.verdicts.may_store_digests)
+            self._port.spawn(self._port.store(task.records_key, records))

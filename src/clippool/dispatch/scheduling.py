@@ -275,6 +275,7 @@ class Scheduling:
             return False
 
         answers, is_fresh = await asyncio.gather(self._ask_all(_Statuses()), refresh())
+        reasons = dict(await asyncio.gather(*map(self._named_reason, self._verdicts.all)))
         workers = [
             one for body in answers if body for one in msgspec.json.decode(body, type=list[WorkerStatus])
         ]
@@ -291,9 +292,20 @@ class Scheduling:
                 closed_jobs = await self._port.closed_jobs_counting(sorted(verdicts), since_ms)
             except Unavailable:
                 is_partial = True
-        workers = [replace(worker, closed_jobs=closed_jobs.get(worker.name, [])) for worker in workers]
+        for at, worker in enumerate(workers):
+            reason = reasons.get((worker.name, worker.reason), worker.reason)
+            workers[at] = replace(worker, reason=reason, closed_jobs=closed_jobs.get(worker.name, []))
         workers.sort(key=lambda worker: (worker.task or "", worker.name))
         return to_json(WorkerList(workers, is_partial))
+
+    async def _named_reason(self, verdict: Verdict) -> tuple[tuple[str, str | None], str]:
+        """By its worker and its stored reason. Only its job has the name of its metric."""
+        reason = verdict.reason
+        if verdict.has_digests and verdict.metric and verdict.exhibit:
+            with suppress(ClippoolError):
+                spec, _ = await self._port.spec_and_owner(verdict.exhibit.job)
+                reason = verdict.reason_naming(spec.metrics or ())
+        return (verdict.worker, verdict.reason), reason
 
     async def ban(self, body: bytes, nonce: str = "", presence: Presence = PRESENT) -> bytes:
         worker, at_ms = from_json(body, WorkerChoice).worker, int(self._port.wall_s() * 1000)

@@ -15,7 +15,7 @@ import msgspec
 from clippool.dispatch.borrowed_ledger import BorrowedLedger, lend_ledger
 from clippool.ledger.verdicts import change_ruling, read_rulings
 from clippool.model.errors import Unavailable
-from clippool.model.fleet import Ruling, Subject, Verdict
+from clippool.model.fleet import DIGESTS_FORMAT, Ruling, Subject, Verdict
 from clippool.model.presence import Presence
 from clippool.model.scopes import LOCAL_VERDICTS_FORMAT, is_local, team_in
 from clippool.protocol.job.verdicts import voiding_note
@@ -55,6 +55,10 @@ class Verdicts:
     def all(self) -> list[Verdict]:
         return self._rulings.verdicts
 
+    @property
+    def may_store_digests(self) -> bool:
+        return self._peers.known_format >= DIGESTS_FORMAT
+
     def _wall_ms(self) -> int:
         return self._reducer.ports.clock.wall_ns() // 10**6
 
@@ -83,9 +87,16 @@ class Verdicts:
             await asyncio.sleep(max(REFRESH_S, len(self._peers.everyone) / MAX_READS_PER_S))
             with suppress(Unavailable):
                 stored = await self.refresh()
+                self._learn([self._as_stored(one) for one in self._rulings.latest.values()])
                 for ruling in list(self._rulings.latest.values()):
                     if ruling.outranks(stored.get(ruling.subject)):
                         await self._save(ruling)
+
+    def _as_stored(self, ruling: Ruling) -> Ruling:
+        """It outranks the same ruling with names, as an earlier release or its backup has it."""
+        if not ruling.verdict or not self.may_store_digests:
+            return ruling
+        return msgspec.structs.replace(ruling, verdict=ruling.verdict.with_digests())
 
     async def _save(self, ruling: Ruling) -> None:
         await change_ruling(self._store, ruling.subject, lambda old: ruling if ruling.outranks(old) else None)
@@ -223,6 +234,6 @@ class Verdicts:
         if not (ruling := self._rulings.by_scheduler((worker, team), verdict, self._wall_ms())):
             self.on_change()
             return
-        self._learn([ruling])
+        self._learn([ruling := self._as_stored(ruling)])
         self._reducer.tasks.spawn(self.spread(ruling))
         self._reducer.tasks.spawn(self._save(ruling))

@@ -1,9 +1,13 @@
 """Workers as an operator sees them."""
 
-from typing import Annotated, Literal
+import hashlib
+import re
+from collections.abc import Iterable
+from typing import Annotated, Literal, TypeVar
 
 import msgspec
 from msgspec import UNSET, Meta, UnsetType
+from msgspec.structs import replace
 
 from clippool.model import limits
 
@@ -11,14 +15,30 @@ Standing = Literal[
     "new", "good", "slow", "hasty", "failing", "suspect", "doubted", "convicted", "probation", "banned"
 ]
 
+Name = TypeVar("Name", bound=str | UnsetType)
+
+DIGESTS_FORMAT = 13  # an earlier release would take a verdict's digests for names
+
+
+def digest_of(name: str) -> str:
+    """A digest is its own."""
+    if re.fullmatch("#[0-9a-f]{12}", name):
+        return name
+    return f"#{hashlib.blake2b(name.encode(), digest_size=6).hexdigest()}"
+
+
+def name_among(names: Iterable[Name], given: Name) -> Name:
+    """The name of a job's metric or group, which a verdict may give as its digest."""
+    return next((one for one in names if one and isinstance(one, str) and digest_of(one) == given), given)
+
 
 class Evidence(msgspec.Struct, frozen=True):
-    """Other workers' shards in the block that convicted one, and their scores on the verdict's metric."""
+    """Other workers' shards in the block that convicted one."""
 
     job: str
     params: str  # a digest of that job's
     shards: tuple[int, ...]
-    scores: tuple[float, ...]
+    scores: tuple[float, ...] = ()  # only releases before 0.15 wrote any, and they need the field
 
 
 class Verdict(msgspec.Struct, frozen=True, kw_only=True):
@@ -34,6 +54,28 @@ class Verdict(msgspec.Struct, frozen=True, kw_only=True):
     team: str | None = None  # of a convicted worker's token, or as in `scopes`. Others are not affected
     group: str | UnsetType = UNSET  # of the shards that convicted it, if their job declared groups
     exhibit: Evidence | UnsetType = UNSET
+    has_digests: bool | UnsetType = UNSET
+
+    def with_digests(self) -> "Verdict":
+        """With no name or score from its job, since a deletion could not erase the ledger's files."""
+        if self.has_digests or not (self.metric or self.group or (self.exhibit and self.exhibit.scores)):
+            return self
+        metric = self.metric and digest_of(self.metric)
+        return replace(
+            self,
+            reason=self.reason.replace(f"its {self.metric} was", f"its metric {metric} was", 1),
+            metric=metric,
+            group=self.group and digest_of(self.group),
+            exhibit=self.exhibit and replace(self.exhibit, scores=()),
+            has_digests=True,
+        )
+
+    def reason_naming(self, metrics: Iterable[str]) -> str:
+        """Its reason as it was given, if these are its job's metrics."""
+        name = name_among(metrics, self.metric)
+        if name == self.metric:
+            return self.reason
+        return self.reason.replace(f"its metric {self.metric} was", f"its {name} was", 1)
 
 
 Subject = tuple[str, str | None]  # a worker's name, and its team if the ruling is for that team's jobs
@@ -60,8 +102,9 @@ class Ruling(msgspec.Struct, frozen=True):
         return not other or self._rank > other._rank
 
     @property
-    def _rank(self) -> tuple[tuple[int, int], bool, bytes]:
-        return self.order, bool(self.verdict), msgspec.msgpack.encode(self)
+    def _rank(self) -> tuple[tuple[int, int], bool, bool, bytes]:
+        has_digests = bool(self.verdict and self.verdict.has_digests)
+        return self.order, bool(self.verdict), has_digests, msgspec.msgpack.encode(self)
 
 
 class WorkerStatus(msgspec.Struct, frozen=True, kw_only=True):

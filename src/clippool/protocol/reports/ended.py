@@ -45,7 +45,8 @@ def scored_shares(rows: Rows, planned: int | None) -> NDArray[np.float64]:
     """By row and metric: the share of its rollouts that have a score. With several metrics, at least that."""
     n = rows["values"][:, :, 2]
     sizes = np.maximum(n.max(axis=1), n.min(axis=1) + rows["unscored"]).clip(min=planned or 1)
-    return np.where(are_rollouts(rows)[:, None], n != UNSCORED, n / sizes[:, None])
+    shares: NDArray[np.float64] = np.where(are_rollouts(rows)[:, None], n != UNSCORED, n / sizes[:, None])
+    return shares
 
 
 def beaten_by_rollouts(

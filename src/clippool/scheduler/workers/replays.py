@@ -5,6 +5,7 @@ from random import Random
 
 from msgspec.structs import replace
 
+from clippool.model.fleet import name_among
 from clippool.model.scopes import may_testify
 from clippool.model.spec import Spec
 from clippool.scheduler.identities import subject_of
@@ -82,8 +83,9 @@ class Replays:
                 replay.heard_at = now
                 return order_for(news, MAX_BEAT_S)  # a worker sends its record only if we have no draw
             values, score = news.record.values(job.metrics) if news.record else (), None
-            if values and not why_unfit(job.spec, values) and replay.metric in job.judged:
-                estimate, _, n = values[3 * job.judged[replay.metric] :][:3]
+            metric = name_among(job.judged, replay.metric)
+            if values and not why_unfit(job.spec, values) and metric in job.judged:
+                estimate, _, n = values[3 * job.judged[metric] :][:3]
                 score = estimate if n else None
             self._standings.end_replay(replay.convict, score, now)
         return order_for(news, None) if is_running else None

@@ -22,6 +22,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from clippool.model.fleet import digest_of, name_among
 from clippool.scheduler.messages import MIN_WORKERS, SHIFTS, Scored
 from clippool.scheduler.odds import LOSS_ODDS, UNEVEN, loss_payoffs
 
@@ -168,6 +169,9 @@ class Reputation:
         return self._rows[worker]
 
     def _sums_of(self, metric: str) -> Floats:
+        if metric not in self._sums and digest_of(metric) in self._sums:  # it was restored
+            for by_metric in self._sums, self._suspicions:
+                by_metric[metric] = by_metric.pop(digest_of(metric))
         if metric not in self._sums:
             if len(self._sums) >= MAX_METRICS:
                 del self._sums[oldest := next(iter(self._sums))]
@@ -270,16 +274,20 @@ class Reputation:
         total = sum((sums[rows, BETS:].max(1) for sums in judged), np.zeros(len(rows)))
         return total / max(len(judged), 1)
 
-    def record_of(self, worker: str) -> dict[str, bytes]:
+    def record_of(self, worker: str, with_digests: bool = True) -> dict[str, bytes]:
+        """By metric. A name would outlast its job's deletion."""
         if (row := self._rows.get(worker)) is None:
             return {}
-        return {metric: np.log1p(sums[row]).astype("<f2").tobytes() for metric, sums in self._sums.items()}
+        return {
+            digest_of(name) if name and with_digests else name: np.log1p(sums[row]).astype("<f2").tobytes()
+            for name, sums in self._sums.items()
+        }
 
     def restore(self, worker: str, record: dict[str, bytes]) -> None:
         row = self._row(worker)
         for metric, packed in record.items():
             if len(packed) == 4 * BETS:
-                sums = self._sums_of(metric)
+                sums = self._sums_of(name_among(self._sums, metric))
                 sums[row] = np.maximum(sums[row], np.expm1(np.frombuffer(packed, "<f2").astype(float)))
 
 

@@ -126,8 +126,7 @@ class Standings:
         )
         for id, metric, bet in convictions:
             shown = [each for each in block.entries if each.reporter][:MAX_EVIDENCE_SHARDS]
-            scores = tuple(each.values[3 * block.judged.get(metric, 0)] for each in shown)
-            evidence = Evidence(job, block.params, tuple(each.shard for each in shown), scores)
+            evidence = Evidence(job, block.params, tuple(each.shard for each in shown))
             self.convict(id, metric, bet, block.group, evidence, invited, now)
             is_out.cache_clear()
 
@@ -210,12 +209,12 @@ class Standings:
             shards = statistics.median_high([worker.shards for worker in workers]) + former / len(workers)
             self.vouches_for = 2 * shards if shards < RECORD_SHARDS else math.inf
 
-    def records(self) -> bytes:
+    def records(self, with_digests: bool = True) -> bytes:
         """What a later scheduler needs, to carry on with each worker's record."""
         latest = sorted(self._fleet.known.values(), key=lambda worker: -worker.heard_at)[:MAX_STORED_WORKERS]
         return msgspec.msgpack.encode(
             {
-                id: (each.shards, each.failures, 0.0, self.reputation.record_of(id))
+                id: (each.shards, each.failures, 0.0, self.reputation.record_of(id, with_digests))
                 for each in latest
                 for id in self.ids_of(each.id)
             }

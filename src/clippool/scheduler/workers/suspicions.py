@@ -21,7 +21,7 @@ from typing import NamedTuple, Protocol
 import numpy as np
 from msgspec.structs import replace
 
-from clippool.model.fleet import Evidence
+from clippool.model.fleet import Evidence, name_among
 from clippool.model.scopes import may_testify, team_in
 from clippool.model.spec import Spec, key_of
 from clippool.scheduler.identities import id_of
@@ -200,8 +200,9 @@ class Suspicions:
                 continue
             if worker.verdict or worker.id in self.checks or job.params_digest != verdict.exhibit.params:
                 continue
-            group, shards = job.group_names.index(verdict.group), verdict.exhibit.shards
-            alarm = _Alarm(self._level_after(self._debt), SIGNS[verdict.bet], job.id, group, verdict.metric)
+            group = job.group_names.index(name_among(job.group_names, verdict.group))
+            metric, shards = name_among(job.judged, verdict.metric), verdict.exhibit.shards
+            alarm = _Alarm(self._level_after(self._debt), SIGNS[verdict.bet], job.id, group, metric)
             check = _check_of(worker, job, alarm, shards, now)
             check.is_wide, check.may_hand_on = True, False
             able = (other for other, _ in self._fleet.able(job.invited) if other is not worker)
@@ -243,7 +244,7 @@ class Suspicions:
         self._standings.checked[worker.id] = check.odds
         if job and bet is not None and not self._is_out(check, worker):
             tilt = TILTS.tolist().index(check.sign * PROBATION_TILTS[bet])
-            evidence = Evidence(job.id, job.params_digest, tuple(check.shards), ())
+            evidence = Evidence(job.id, job.params_digest, tuple(check.shards))
             group = job.group_names[check.group]
             witnesses = standings.witnesses(job.invited, (one.id for one in check.controls))
             accused = worker.id if check.is_wide else standings.accused(worker.id, witnesses, owner)
