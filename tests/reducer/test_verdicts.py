@@ -15,6 +15,7 @@ from clippool.model.provenance import Provenance
 from clippool.model.report import packed
 from clippool.model.spec import Spec, key_of
 from clippool.model.submission import Submission
+from clippool.protocol.consensus.replica import Replica
 from clippool.protocol.job.verdicts import Rulings
 from clippool.protocol.reports.tables import NEVER
 from clippool.server.routing import Request
@@ -303,4 +304,22 @@ def test_until_every_node_is_upgraded_a_local_conviction_holds_for_all(monkeypat
         assert [(one.worker, one.team) for one in await world.call(find, "n0/0")] == [("w", None)]
 
     monkeypatch.setattr(verdicts, "LOCAL_VERDICTS_FORMAT", math.inf)
+    run(scenario)
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+def test_a_from_job_takes_no_score_of_a_worker_that_the_team_had_redone(is_late, monkeypatch):
+    async def scenario(world):
+        await submit(world, close="hold")
+        await report(world, ["good"])
+        await world.call(lambda reducer: reducer.jobs.redo("j", [], ["bad"]), "n1/0")
+        monkeypatch.setattr(Replica, "enforce_verdicts", lambda *_: None)  # the cancel comes first
+        if is_late:
+            await world.call(lambda reducer: reducer.jobs.cancel("j"), "n1/0")
+        await report(world, ["good", "bad", Provenance("good", others=("bad",)), "other"])
+        await world.call(lambda reducer: reducer.jobs.cancel("j"), "n1/0")
+        await submit(world, "next", from_job="j")
+        closed = await world.call(lambda reducer: reducer.jobs.cancel("next"), "n1/0")
+        assert list(closed.job.result.counted) == [0, 3]
+
     run(scenario)

@@ -43,6 +43,7 @@ from clippool.protocol.job.closing import check_expected
 from clippool.protocol.job.costs import Heavy
 from clippool.protocol.job.notes import last_asked_ms
 from clippool.protocol.job.outcome import folded_at_close, redone, task_code_of
+from clippool.protocol.job.verdicts import kept_out_among
 from clippool.protocol.job.work import work_of
 from clippool.protocol.messages import (
     AddNote,
@@ -436,14 +437,17 @@ class Jobs:
         known_format = self._maps.current.known_format
 
         def take() -> tuple[Spec, TakenOver, dict[str, list[str]]]:
-            on_offer = workers_in(counted) | workers_in(late) if asked.spec.without_workers else set()
+            may_leave_out = asked.spec.without_workers or (old.spec.task and old.outdated)
+            on_offer = workers_in(counted) | workers_in(late) if may_leave_out else set()
             spec = spec_taking_over(asked, old.spec, on_offer)
             tops_up = adds_rollouts(spec, old.spec, [counted.array, late.array], known_format)
             spec = replace(spec, top_ups=old.spec.top_ups + tops_up)
             (failed := FailedShards()).merge(old.failed)
             failed.add(failed_late)
-            rows = (resumed := Resumed(spec, old)).rows(counted), resumed.rows(late)
-            taken = taken_over(spec, *rows, Outdated(old.outdated), old.spec, failed.packed)
+            without = kept_out_among(on_offer, old) if old.spec.task else set()
+            taking = replace(spec, without_workers=sorted(without.union(spec.without_workers or ())) or None)
+            rows = (resumed := Resumed(taking, old)).rows(counted), resumed.rows(late)
+            taken = taken_over(taking, *rows, Outdated(old.outdated), old.spec, failed.packed)
             taken = taken._replace(
                 losses=in_format(resumed.losses(rows[0]), known_format),
                 checkpoints=resumed.checkpoints(),

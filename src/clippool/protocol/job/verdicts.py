@@ -11,10 +11,10 @@ import msgspec
 
 from clippool.model.fleet import Ruling, Subject, Verdict
 from clippool.model.note import Note, RedoRequest
-from clippool.model.provenance import Source, workers_of
+from clippool.model.provenance import Source, source_key, workers_of
 from clippool.model.scopes import barred_from, is_barred
 from clippool.protocol.job.job import JobReplica
-from clippool.protocol.reports.values import RedoDecision
+from clippool.protocol.reports.values import Closed, RedoDecision
 
 OWN_REDO = "scheduler "  # begins the request of a redo that no team asked for
 _FOR_VERDICT, _FOR_TEAM = f"{OWN_REDO}verdict ", f"{OWN_REDO}kept out "
@@ -116,6 +116,13 @@ def teams_request(text: str) -> str:
 def kept_out(redos: Sequence[RedoDecision]) -> list[str]:
     """The workers that the job's team has named in a redo."""
     return [name for one in redos if not one.request.startswith(OWN_REDO) for name in one.without]
+
+
+def kept_out_among(workers: Iterable[str], closed: Closed) -> set[str]:
+    """The same for a closed job with a task. It was not redone for their late scores, or if it was cancelled."""
+    for_verdicts = {at for at, one in enumerate(closed.redo_requests, 1) if one.startswith(_FOR_VERDICT)}
+    keys = {key for key, generation in closed.outdated.items() if generation not in for_verdicts}
+    return {name for name in workers if source_key(name) in keys}
 
 
 def redone_for_verdicts(redos: Sequence[RedoDecision]) -> set[str]:
