@@ -1,19 +1,14 @@
 """Open bugs in how the service takes calls and reports."""
 
-import asyncio
-
 import pytest
 
 from clippool.model.quotas import Quota
 from clippool.model.tokens import Caller
-from clippool.protocol.ingest import memory
 from clippool.server import jobs
 from clippool.server.access import Access
 from clippool.server.routing import Request, Response
 from tests.known_issues.test_bounds import known
 from tests.reducer.test_generations import scenario
-from tests.reducer.test_rollout_memory import limit, send_bulky
-from tests.reducer.test_single_rollouts import Team, pairs
 
 pytestmark = pytest.mark.slow
 
@@ -33,14 +28,3 @@ async def test_no_try_of_a_submit_that_was_over_quota_makes_its_job(world):
 
     answers = [await try_with(Quota(open_jobs=most)) for most in (0, 1)]
     assert not any(isinstance(one, Response) for one in answers)
-
-
-@known("no job gives up its memory, so two that each fit alone can wait for each other")
-@scenario
-async def test_one_of_two_half_done_jobs_that_fill_the_memory_goes_on(world):
-    teams = [await Team(world, name).submit() for name in ("older", "younger")]
-    for team in teams:
-        assert not any([await send_bulky(team, place) for place in pairs()[:30]])
-    await asyncio.sleep(3)
-    limit(world, 0.9 * world.processes["n0/0"].reducer.state.open_cells / memory.HARD_LIMIT)
-    assert [] in [await send_bulky(team, (9, 0)) for team in teams]

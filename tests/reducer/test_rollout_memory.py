@@ -176,3 +176,57 @@ async def test_the_oldest_job_may_use_the_memory_that_any_reducer_has(world):
     for state in limit(world, 100):
         state.oldest_job_share = 100
     assert [await send_bulky(team, place) for place in pairs()] == [[]] * len(pairs())
+
+
+async def keep_sending(team, places, gap_s=0):
+    """Gives the rollouts that had to go without their `uri`s."""
+    refused = []
+    for place in places:
+        give_up_at = team.world.now + 120
+        uri = f"{team.job}{place[0]:02}{place[1]}" * 200
+        while (codes := await team.send([place], uri=uri)) == ["unavailable"]:
+            assert team.world.now < give_up_at, "every job waits for the others"
+            await asyncio.sleep(1)
+        if codes:
+            refused.append(place)
+            assert await team.send([place]) == []
+        await asyncio.sleep(gap_s)
+    assert (await team.result()).rollout_coverage == 1
+    return refused
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("gaps_s", "share"), [((1, 1), 0.8), ((2, 1), 0.8), ((1, 2), 0.7), ((1,) * 4, 0.5), ((4, 3, 2, 1), 0.6)]
+)
+def test_jobs_that_each_need_most_of_the_memory_finish_in_turn_with_all_their_uris(gaps_s, share):
+    async def story(world):
+        sample = await Team(world, "job9").submit(shards=20, close="hold")
+        await sample.save(
+            [ReportedRollout("job9", *at, 1, uri=f"job9{at[0]:02}{at[1]}" * 200) for at in pairs(range(20))]
+        )
+        await asyncio.sleep(3)
+        cells = sample.replicas()[0].charged_cells
+        await sample.call("cancel")
+        teams = [
+            await Team(world, f"job{at}").submit(shards=20, deadline_s=9000) for at in range(len(gaps_s))
+        ]
+        limit(world, cells / share / memory.HARD_LIMIT)
+        sending = (
+            keep_sending(team, pairs(range(20)), gap_s / 4) for team, gap_s in zip(teams, gaps_s, strict=True)
+        )
+        assert not any(await asyncio.gather(*sending))
+
+    run(story)
+
+
+@scenario
+@pytest.mark.slow
+async def test_jobs_that_fill_the_memory_unforeseen_do_not_wait_for_each_other(world):
+    teams = [await Team(world, name).submit(shards=15) for name in ("older", "younger")]
+    for team in teams:
+        assert not any([await send_bulky(team, place) for place in pairs()])
+    await asyncio.sleep(3)
+    limit(world, 0.9 * world.processes["n0/0"].reducer.state.open_cells / memory.HARD_LIMIT)
+    older, younger = await asyncio.gather(*(keep_sending(team, pairs(range(10, 15))) for team in teams))
+    assert older and not younger

@@ -411,8 +411,11 @@ class State:
         self.weigh(job)
 
     def may_grow(self, job: JobReplica) -> bool:
-        """Past `most_cells`, small jobs and other teams still have a share that the largest cannot take."""
-        if self.open_cells <= self.most_cells or not job.entry:
+        return self.open_cells <= self.most_cells or self.is_in_kept_share(job)
+
+    def is_in_kept_share(self, job: JobReplica) -> bool:
+        """Small jobs and other teams have a share that the largest cannot take."""
+        if not job.entry:
             return True
         cells = max(cells_in_use(job.spec, Layout.of(job.spec).losses_from), job.charged_cells)
         taken = max((n for owner, n in self.cells_by_owner.items() if owner != job.entry.owner), default=0)

@@ -71,7 +71,7 @@ def take_frames(replica: Replica, frames: Sequence[Append], now: float) -> list[
 
 def _take_within_memory(replica: Replica, frame: Append, now: float) -> Ack | Nothing:
     if memory.is_tight(replica.state):
-        with memory.within_limit(replica, frame):
+        with memory.within_limit(replica, frame, now):
             return _take_frame(replica, frame, now)
     return _take_frame(replica, frame, now)
 

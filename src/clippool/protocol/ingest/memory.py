@@ -4,9 +4,12 @@ Past `State.most_cells`, a job's first rollouts wait. The memory from there to t
 oldest jobs, as many as could finish in it, which then close and free theirs. If all shared it, all would stop
 half way. See journal/2631 and journal/2890.
 
-If the oldest job would not fit even alone, waiting cannot help. Its replicas then say `NO_ROOM`, and a
-reducer that fails to save rows for that reason refuses their next try, before any replica has it. The job can
-then finish with rows that bring nothing more.
+A large job may need more than that. So, as in the banker's algorithm, jobs that could finish only after it
+wait earlier, once they would take the memory that it needs.
+
+If the oldest job would not fit even alone, or beside jobs that wait for it, waiting cannot help. Its replicas
+then say `NO_ROOM`, and a reducer that fails to save rows for that reason refuses their next try, before any
+replica has it. The job can then finish with rows that bring nothing more.
 """
 
 from collections.abc import Iterable, Iterator
@@ -27,12 +30,13 @@ from clippool.protocol.reports.singles import starts_with_rollout
 
 HARD_LIMIT = 4 / 3  # times `most_cells`
 WATCHED_FROM = 1 / 4  # of `most_cells`. Below it, weighing jobs a few times a second is enough
+MARGIN = 1 / 8  # of the hard limit, since jobs are weighed only once they have grown by as much
 MOST_HELD_PER_BYTE = 5  # of a source's `extra_bytes`, as in `cells_in_use`
 NO_ROOM_S = 30.0  # for how long a reducer refuses such rows before it lets the replicas judge again
 
 NO_MEMORY = "its job's replicas have no memory for it until other jobs close"
 NO_ROOM = (
-    "its job's uris and lists of lost draws fill the memory that max_open_shards_per_reducer allows. "
+    "its job's uris and lists of lost draws fill the memory that max_open_shards_per_reducer leaves it. "
     "Send it with no uri, and with an attempt in place of lost, or have that setting raised"
 )
 
@@ -93,30 +97,67 @@ def _cells_to_come(job: JobReplica) -> float:
     return max(per_row, 0) * max(rows - job.weighed_count, 0)
 
 
-def _least_cells(job: JobReplica) -> float:
-    """What is to come is a guess, so only half counts. None does if the spec only bounds the rollouts."""
+def _planned_cells(job: JobReplica) -> float:
+    """What is to come, unless the spec only bounds the rollouts."""
     is_planned = job.spec.rollouts_per_shard or not job.table.has_singles
-    return job.charged_cells + (_cells_to_come(job) / 2 if is_planned else 0)
+    return _cells_to_come(job) if is_planned else 0
 
 
-def _why_shut(state: State, jobs: list[JobReplica]) -> dict[JobReplica, str]:
-    if not (jobs := [job for job in jobs if not state.may_grow(job)]):
-        return {}
-    free, growing = (hard_limit := HARD_LIMIT * state.most_cells) - state.open_cells, set[int]()
-    begun = sorted(
-        (job.entry.accepted_ms, key)
-        for key, job in state.jobs.items()
-        if job.entry and (job.table.has_singles or job.bulk.size_bytes)
-    )
-    for _, key in begun if free > 0 else ():
-        if (free := free - _cells_to_come(state.jobs[key])) < 0 and growing:
+def _needed_cells(job: JobReplica) -> float:
+    """A goal may stop its job at any time."""
+    return 0 if job.spec.stop else _planned_cells(job)
+
+
+def _finishing(needs: dict[JobReplica, float], free: float) -> set[JobReplica]:
+    """Those that can finish in turn. Each then frees what it holds."""
+    finished = set[JobReplica]()
+    for job in sorted(needs, key=needs.__getitem__):
+        if needs[job] > free:
             break
-        growing.add(key)
-    oldest = state.jobs[begun[0][1]] if begun else None
+        finished.add(job)
+        free += job.charged_cells
+    return finished
+
+
+def _yielding(begun: list[JobReplica], hard_limit: float) -> set[JobReplica]:
+    """Of the jobs that can only just finish in turn, all but the oldest that can be the next."""
+    needs = {job: cells for job in begun if (cells := _needed_cells(job))}
+    free = hard_limit - sum(job.charged_cells for job in needs)
+    safe = _finishing(needs, free - MARGIN * hard_limit)
+    at_risk, free = _finishing(needs, free) - safe, free + sum(job.charged_cells for job in safe)
+    return at_risk - {next((job for job in begun if job in at_risk and needs[job] <= free), None)}
+
+
+def _is_stuck(oldest: JobReplica, begun: list[JobReplica], hard_limit: float, now: float) -> bool:
+    """What is to come is a guess, so only half counts, and none beside other jobs."""
+    waiting = (job for job in begun if job is oldest or now - job.lacked_memory_at < NO_ROOM_S)
+    alone = oldest.charged_cells + _planned_cells(oldest) / 2
+    return max(alone, sum(job.charged_cells for job in waiting)) >= hard_limit
+
+
+def _why_shut(state: State, jobs: list[JobReplica], now: float) -> dict[JobReplica, str]:
+    free = (hard_limit := HARD_LIMIT * state.most_cells) - state.open_cells
+    may_yield = (job for job in jobs if _needed_cells(job) > free - MARGIN * hard_limit)
+    if all(map(state.may_grow, jobs)) and all(map(state.is_in_kept_share, may_yield)):
+        return {}
+    begun = [
+        job for job in state.jobs.values() if job.entry and (job.table.has_singles or job.bulk.size_bytes)
+    ]
+    begun.sort(key=lambda job: (job.entry and job.entry.accepted_ms, job.key))
+    yielding, growing = _yielding(begun, hard_limit), set[JobReplica]()
+    for job in begun if free > 0 else ():
+        if job not in yielding:
+            if (free := free - _cells_to_come(job)) < 0 and growing:
+                break
+            growing.add(job)
+    oldest = begun[0] if begun else None
     if oldest and oldest.charged_cells < state.oldest_job_share * state.most_cells:
-        growing.add(oldest.key)
-    unfit = oldest if oldest and _least_cells(oldest) >= hard_limit else None
-    return {job: NO_ROOM if job is unfit else NO_MEMORY for job in jobs if job.key not in growing}
+        growing.add(oldest)
+    return {
+        job: NO_ROOM if job is oldest and _is_stuck(job, begun, hard_limit, now) else NO_MEMORY
+        for job in jobs
+        if job not in growing and not (state.is_in_kept_share if job in yielding else state.may_grow)(job)
+    }
 
 
 def _shut(replica: Replica, why: dict[JobReplica, str]) -> None:
@@ -126,9 +167,11 @@ def _shut(replica: Replica, why: dict[JobReplica, str]) -> None:
 
 
 @contextmanager
-def within_limit(replica: Replica, frame: Append) -> Iterator[None]:
+def within_limit(replica: Replica, frame: Append, now: float) -> Iterator[None]:
     """Take a frame inside this. The jobs that may not grow turn its rows away."""
-    _shut(replica, shut := _why_shut(replica.state, jobs := _enlarged_by(replica.state, frame)))
+    _shut(replica, shut := _why_shut(replica.state, jobs := _enlarged_by(replica.state, frame), now))
+    for job in shut:
+        job.lacked_memory_at = now
     yield
     _shut(replica, dict.fromkeys(shut, ""))
     for job in jobs:

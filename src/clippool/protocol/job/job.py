@@ -76,6 +76,7 @@ class JobReplica:
         self.notes, self.noted_at = Notes(), -math.inf
         self.is_backed_up = False  # with outranked reports that it cannot drop yet
         self.lacks_memory = ""  # why it turns away the frame that is being taken, if it does
+        self.lacked_memory_at = -math.inf
         self.bulk = Bulk()
         self.charged_cells = self.weighed_count = 0  # its memory for admission, and its rows by then
         self.segment: float = math.inf  # the oldest log segment that it needs
