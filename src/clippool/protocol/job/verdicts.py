@@ -119,7 +119,7 @@ def kept_out(redos: Sequence[RedoDecision]) -> list[str]:
 
 
 def kept_out_among(workers: Iterable[str], closed: Closed) -> set[str]:
-    """The same for a closed job with a task. It was not redone for their late scores, or if it was cancelled."""
+    """The same for a closed job with a task. It may hold their late scores, or have been cancelled."""
     for_verdicts = {at for at, one in enumerate(closed.redo_requests, 1) if one.startswith(_FOR_VERDICT)}
     keys = {key for key, generation in closed.outdated.items() if generation not in for_verdicts}
     return {name for name in workers if source_key(name) in keys}
