@@ -4,7 +4,8 @@ import asyncio
 
 import pytest
 
-from tests.reducer.staging import links_of, run
+from tests.reducer.staging import links_of, run, until
+from tests.reducer.test_slow_node import slow_down
 
 pytestmark = pytest.mark.slow
 
@@ -25,3 +26,17 @@ def test_only_the_large_side_of_a_split_is_ready_until_it_heals(small):
         assert ready_nodes(world) == world.machines.keys()
 
     run(split, nodes=5)
+
+
+def test_nodes_that_were_each_paused_again_and_again_are_not_all_unready():
+    async def pauses(world):
+        for name, process in sorted(world.processes.items()):
+            slowing = slow_down(world, name, 1.5)
+            await until(lambda own=process.reducer: own.peers.heartbeats[own.name].stays_slow)
+            slowing.cancel()
+            await asyncio.sleep(1)
+        await asyncio.sleep(1)
+        assert all(one.stays_slow for one in world.processes["n0/0"].reducer.peers.heartbeats.values())
+        assert ready_nodes(world) == world.machines.keys()
+
+    run(pauses)

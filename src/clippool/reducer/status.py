@@ -89,10 +89,17 @@ class Status:
 
     def why_unready(self) -> str | None:
         """Why a load balancer should send no clients here. A node that cannot vote can still forward."""
-        stays_slow = self._peers.heartbeats[self._peers.name].stays_slow
         if self.is_stopping:
             return STOPPING
-        return self.cut_off_from() or self._outnumbered() or (SLOW if stays_slow else None)
+        return self.cut_off_from() or self._outnumbered() or (SLOW if self._is_outdone() else None)
+
+    def _is_outdone(self) -> bool:
+        """Slowness is remembered for a while, so every node may have it, as after pauses of each in turn."""
+        peers, own = self._peers, node_of(self._peers.name)
+        return peers.heartbeats[peers.name].stays_slow and any(
+            node_of(name) != own and not (heartbeat.stays_slow or peers.is_lost(name))
+            for name, heartbeat in peers.heartbeats.items()
+        )
 
     def _outnumbered(self) -> str | None:
         """Whether the reducers that it cannot reach could serve more of the jobs, as after a split."""
