@@ -110,8 +110,35 @@ def test_a_closed_job_refuses_late_reports_with_long_lists_past_its_limit_in_byt
             codes += await send(world, Provenance("w", lost=(LostDraw(0, "error", number),) * 100), 1)
         assert codes == ["closed"] * 6 + ["invalid"] * 6
         assert await send(world, Provenance("w", lost=(LostDraw(0, "error"),)), 2) == ["closed"]
+        assert await send(world, Provenance("w", lost=(LostDraw(0, "error", 1),) * 100), 1) == ["closed"]
 
     monkeypatch.setattr(crowding, "MAX_BULK_BYTES", 200_000)
+    run(scenario)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("name", ["n0/0", "n1/0"])
+def test_a_full_shard_answers_a_resend_as_before_and_refuses_its_neighbours(name, monkeypatch):
+    async def codes(world, shard, numbers):
+        receipt = await send_many(world, shard, numbers, name)
+        return [(one.index, one.code) for one in receipt.refused]
+
+    async def scenario(world):
+        await close_with_shard_0(world)
+        assert await codes(world, 0, range(5)) == []
+        await loop_with_no_pause(world)
+        for number in range(10):
+            await codes(world, 1, [10**6 + number])
+        await asyncio.sleep(5)
+        before = await held_by(world, "n2")
+        assert await codes(world, 1, [10**7, 3, 10**7 - 1]) == [(0, "invalid"), (1, "closed"), (2, "invalid")]
+        receipt = await send_many(world, 0, [10**7, 4], name)
+        assert ([one.index for one in receipt.refused], receipt.conflicting) == ([0], [1])
+        assert await send(world, "first", 0) == []  # the counted one
+        await asyncio.sleep(5)
+        assert await held_by(world, "n2") == before
+
+    monkeypatch.setattr(crowding, "MAX_RIVALS", 20)
     run(scenario)
 
 

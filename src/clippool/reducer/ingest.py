@@ -7,7 +7,7 @@ import asyncio
 import logging
 import math
 from collections import deque
-from collections.abc import Container
+from collections.abc import Callable, Container
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import groupby, islice
@@ -24,7 +24,8 @@ from clippool.protocol.ingest.batch import VOTES, Batch, Routes
 from clippool.protocol.ingest.linger import MAX_GATHER_S, PAUSE_S, Linger, round_s
 from clippool.protocol.ingest.memory import NO_ROOM_S
 from clippool.protocol.ingest.tally import Part
-from clippool.protocol.messages import Ack, Forward, Nothing, Vote
+from clippool.protocol.ingest.validation import take_rows
+from clippool.protocol.messages import Ack, Append, Forward, Nothing, Vote
 from clippool.protocol.placement.partitions import PartitionMap
 from clippool.protocol.reports import crowding
 from clippool.protocol.reports.singles import starts_with_rollout
@@ -61,6 +62,7 @@ class Gathered:
     is_forwarded: bool = False
     sent_ns: int = 0  # the earliest of the forwarded frames'
     stamp: int = 0  # if its request has waited
+    is_resend: bool = False  # of rows that their closed jobs have, to which no limit applies
 
     def of_sources(self, sources: Container[Source], are_wanted: bool) -> "Gathered":
         """Some of its requests, if each has one name."""
@@ -109,6 +111,7 @@ class Ingest:
         self._parts: deque[tuple[Batch, Gathered]] = deque()  # of wide requests. Only the first is on its way
         self._retrying: set[Batch] = set()
         self._crowded: dict[int, bytes] = {}
+        self.on_past_limits: Callable[[Append, list[Refusal], list[Refusal], list[int], Done], None]
         self.without_room: dict[int, float] = {}  # by a job's key, until when. See `ingest.memory`
         self._is_gathering, self._sent_at = False, -math.inf
         self._last_batch: Batch | None = None
@@ -242,6 +245,14 @@ class Ingest:
             receipts += await asyncio.gather(*islice(saving, MAX_KINDS))
         return receipts
 
+    def resend(self, frame: Append, places: list[int], done: Done) -> None:
+        """These rows of a frame that `on_past_limits` got."""
+        rows = take_rows(frame, places).tobytes()
+        names, teams = [frame.names[at] for at in places], memoryview(frame.teams).cast("Q")
+        gathered = Gathered([rows], names, [1] * len(names), [teams[at] for at in places if teams], [done])
+        gathered.extra_bytes, gathered.is_resend = sum(map(extra_bytes, set(names))), True
+        self._start((frame.metrics, frame.assigned, starts_with_rollout(rows)), gathered)
+
     def check_room(self) -> None:
         if not self._routes:
             raise Unavailable("this node is waiting for the partition map")
@@ -366,7 +377,7 @@ class Ingest:
             gathered.extra_bytes,
             kind[2],
         )
-        if self._crowded or self.without_room:
+        if (self._crowded or self.without_room) and not gathered.is_resend:
             batch.refuse_past_limits(self._crowded, self.without_room)
         self.backlog_bytes += batch.size_bytes
         if not gathered.is_forwarded:
@@ -501,6 +512,11 @@ class Ingest:
         for number, refused, conflicting in batch.answers():
             if refused and not gathered.is_forwarded:
                 self.reports_refused += len(refused)
+                if past := [one for one in refused if one.detail in crowding.REFUSALS]:
+                    frame = batch.frame_of(number, [one.index for one in past])
+                    refused = [one for one in refused if one.detail not in crowding.REFUSALS]
+                    self.on_past_limits(frame, past, refused, conflicting, callbacks[number])
+                    continue
             callbacks[number](refused, conflicting)
 
 

@@ -47,6 +47,7 @@ from clippool.reducer.maps import Maps
 from clippool.reducer.meter import Meter
 from clippool.reducer.mover import Mover
 from clippool.reducer.pacer import BUSY_SHARE, takers_of
+from clippool.reducer.past_limits import PastLimits
 from clippool.reducer.peers import HALVED_BEATS_FORMAT, HEARD_WITHIN_S, Peers
 from clippool.reducer.ports import Ports
 from clippool.reducer.quorum import WATCH_AGAIN_S, Quorum
@@ -105,6 +106,7 @@ class Reducer:
         late = LateReads(self.replica, self.quorum, peers, ports)
         self.jobs = Jobs(state, self.quorum, late, maps, peers, ports, tuning)
         self.rollouts = Rollouts(self.jobs, self.ingest, self.quorum, ports)
+        PastLimits(self.jobs, self.ingest, ports, tasks)
         self.listing = JobLister(self.jobs, maps, peers)
         self.amender = Amender(
             state,
@@ -132,7 +134,7 @@ class Reducer:
         )
         self._mover = Mover(driver, history, archiver, catch_up, maps, peers, ports, tuning)
         self._absences = Absences(self.replica, history, archiver, maps, peers, ports.clock, tuning)
-        self._meter, self._ticks = Meter(state, ports), 0
+        self.meter, self._ticks = Meter(state, ports), 0
         self._slowness = Slowness()
         self._heartbeat = Heartbeat(waiting_for="its own start")
         self._lost: set[str] = set()
@@ -269,8 +271,8 @@ class Reducer:
     # Periodic work
 
     async def _tick(self) -> None:
-        self._meter.tick(now := self._now())
-        lag_s, self._ticks = self._meter.stall_s, self._ticks + 1
+        self.meter.tick(now := self._now())
+        lag_s, self._ticks = self.meter.stall_s, self._ticks + 1
         self.replica.set_disk_works(not self.ports.log.problem)
         self.status.spare_low_disk()
         is_slow = self._ticks % TICKS_PER_SLOW_TICK == 0
@@ -307,7 +309,7 @@ class Reducer:
             others = [one for one in heard if node_of(one) != node_of(self.name)]  # which share no fault
             # After a stall its peers have taken it for dead. They are not live then, and may all seem lost.
             others = list(filterfalse(peers.is_lost, others)) or others
-            slowness.review(self._meter.lag_s, map(peers.lag_s, others), self.ports.clock.busy_s(), now)
+            slowness.review(self.meter.lag_s, map(peers.lag_s, others), self.ports.clock.busy_s(), now)
         if slowness.stays_slow > before[1]:
             logger.warning("this reducer is far slower than its peers, which now work around it")
         return (slowness.is_slow, slowness.stays_slow) != before
@@ -316,7 +318,7 @@ class Reducer:
         led, inherited = duties(self.replica, peers := self.peers)
         self.ports.processor.share_with(peers.heartbeats)
         self.admission.capacity.cores = self.ports.processor.cores
-        usage = self._meter.usage(self.driver.delay_s + self.ingest.delay_s)
+        usage = self.meter.usage(self.driver.delay_s + self.ingest.delay_s)
         held, votes = self.replica.held_partitions / PARTITIONS, self.replica.earliest_epoch != NEVER
         self.admission.observe(usage if votes else idle(usage), held, led, inherited)
 
@@ -362,8 +364,8 @@ class Reducer:
         self._heartbeat = Heartbeat(
             run_id=replica.run_id if replica.has_claimed else 0,
             abstains=replica.abstains.to_bytes((replica.abstains.bit_length() + 7) // 8, "little"),
-            lag_s=self._meter.lag_s,
-            delay_s=self._meter.lag_s + self.driver.delay_s,
+            lag_s=self.meter.lag_s,
+            delay_s=self.meter.lag_s + self.driver.delay_s,
             waiting_for=waiting_for,
             short_of=self.status.short_of() if to_everyone else last.short_of,
             open_jobs=len(self.state.jobs) if self.replica.held_partitions else 0,

@@ -217,6 +217,13 @@ class Batch:
             keys = np.fromiter(without_room, np.uint64, len(without_room))
             self._refuse_unsent(is_needy & np.isin(self.rows["job"], keys), NO_ROOM)
 
+    def frame_of(self, number: int, indexes: list[int]) -> Append:
+        """Some rows of one request, with a name for each."""
+        places = self._start_of(number) + np.array(indexes)
+        rows, keys, teams = self._columns(places, False)
+        names = [self._names[at] for at in self._name_numbers.take(places).tolist()]
+        return Append(0, self._stamp, self._metrics, self._assigned, rows, keys, names, False, teams)
+
     def _are_from(self, test: Callable[[Source], object]) -> NDArray[np.bool_]:
         return np.array([bool(test(one)) for one in self._names]).repeat(self._name_counts)
 

@@ -151,7 +151,7 @@ def _carry_out(
         if is_open:
             conflicting += _merge_widened(replica, frame, places, metrics, now)
         else:
-            keys, wide = _as_kept(frame, places, metrics)
+            keys, wide = as_kept(frame, places, metrics)
             _keep_late(replica, frame, keys, times, wide.tobytes(), len(metrics) or 1)
     if numbers is None:
         return votes, details
@@ -197,7 +197,7 @@ def repeats_by_job(frame: Append, ack: Ack) -> list[Repeats]:
     places = np.array(ack.rows).take(numbers)
     order = take_rows(frame, places)["job"].argsort(kind="stable")
     numbers, places = numbers.take(order), places.take(order)
-    packed_keys, rows = _as_kept(frame, places, frame.metrics)
+    packed_keys, rows = as_kept(frame, places, frame.metrics)
     keys = np.frombuffer(packed_keys, np.uint64)
     edges = [0, *((keys[1:] != keys[:-1]).nonzero()[0] + 1).tolist(), len(keys)]
     return [Repeats(keys.item(a), numbers[a:b], places[a:b], rows[a:b]) for a, b in pairwise(edges)]
@@ -237,7 +237,7 @@ def take_rivals(
     """
     key, numbers, places = repeats.key, repeats.numbers.tolist(), repeats.places
     metrics = facts.spec.metric_names if facts.spec.metrics else ()
-    rows = _as_kept(frame, places, metrics)[1].view(row_dtype(len(metrics) or 1))
+    rows = as_kept(frame, places, metrics)[1].view(row_dtype(len(metrics) or 1))
     is_new, was_missing = np.ones(len(rows), bool), rows["shard"] >= facts.spec.shards
     if counted and counted.rows:
         held = counted.array
@@ -281,7 +281,7 @@ def _positions(ascending: NDArray[np.uint32], wanted: NDArray[np.uint32]) -> Pla
     return ascending.searchsorted(wanted)
 
 
-def _as_kept(frame: Append, places: Places, metrics: tuple[str, ...]) -> tuple[bytes, Rows]:
+def as_kept(frame: Append, places: Places, metrics: tuple[str, ...]) -> tuple[bytes, Rows]:
     """The keys of these rows' jobs, and the rows with their workers' keys in place of those."""
     wide = _widened(take_rows(frame, places), frame.metrics, metrics)
     keys = wide["job"].tobytes()

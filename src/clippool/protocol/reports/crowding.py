@@ -2,7 +2,8 @@
 
 A replica never refuses one, since another might keep it. It tells the sender which of the job's shards are
 full. That refuses further reports for them before any replica has seen them, so a refusal has no effect.
-The same goes for reports with long lists, once those of the job take too many bytes.
+The same goes for reports with long lists, once those of the job take too many bytes. A report that the job
+already has is let through. See `reducer.past_limits`.
 """
 
 from collections.abc import Iterable, Mapping
@@ -32,6 +33,7 @@ TOO_BULKY = (
     "its job is closed, and the lists in its late reports fill the room for them, so it takes no more with "
     f"over {BULKY_BYTES:,} bytes of scores, lost draws or other workers. Is a worker looping?"
 )
+REFUSALS = FULL, TOO_BULKY
 
 Crowded = Mapping[int, bytes]  # by key, a job's full shards as uint32
 
