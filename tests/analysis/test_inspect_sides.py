@@ -150,6 +150,18 @@ def test_jobs_too_large_to_describe_pair_only_if_nothing_shows_other_questions(j
             compare(first, other)
 
 
+def test_a_question_that_was_dropped_past_the_described_ones_is_noticed(job, monkeypatch):
+    monkeypatch.setattr(asked, "MAX_MARKS", 50)
+    first, log = job(range(60))
+    for prompt in "", "Think first, and then answer this ":
+        for other in job(range(45), prompt):
+            assert compare(first, other).pairs == compare(log, other).pairs == 45
+        shifted, its_log = job([*range(35), *range(36, 59)], prompt)
+        for sides in (first, shifted), (log, shifted), (first, its_log), *[(log, its_log)] * bool(prompt):
+            with pytest.raises(Conflict, match="different tasks"):
+                compare(*sides)
+
+
 def test_jobs_pair_despite_a_mended_target_or_under_their_own_numbers(job):
     mended = [Sample(f"question {at}", target=["yes", "yeah"][: 1 + (at == 20)]) for at in range(30)]
     assert compare(job(range(30))[0], job(samples=mended)[0]).pairs == 30

@@ -1,13 +1,14 @@
 """What a job's tasks asked. Where a harness only counts its tasks, nothing else shows which are the same.
 
-A log has each task's text. A job has a few hashes of its first tasks' texts in its `params`.
+A log has each task's text. A job's `params` have a few hashes of its first tasks' texts, and a *mark* of
+one byte for each task, or for evenly spaced ones.
 """
 
 import re
 import struct
 import zlib
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from typing import NamedTuple, TypeVar
 
@@ -25,17 +26,22 @@ T = TypeVar("T")
 PARAM = "questions"
 KEY_SHIFT = 16  # a key has 48 bits
 MAX_DESCRIBED = 128  # shards. Each rollout's assignment carries its job's `params`
+MAX_MARKS = 2048
+ROW, UNLIKE_IN_A_ROW = 10, 8  # so many tasks show other questions, even if the rest are the same
 MAX_READ = 200  # of a job's texts, that are compared word by word
 _SHORTEST_CUT = 900  # characters. An archive's summary of a sample has at least so many of a long text
 _KEPT_WORDS, _TELLING_WORDS = 4, 5
+_HALF = 16  # a mark's halves are from the whole text, and from its least word
 _DESCRIPTION = struct.Struct(f"<6s{_KEPT_WORDS}H")
 
 
-class _Param(msgspec.Struct):
+class _Param(msgspec.Struct, omit_defaults=True):
     suites: tuple[str, ...]
     first: bytes  # a `_DESCRIPTION` for each shard
     digest: int  # of all keys. 0 if they rest on the ids, since most texts repeat
     has_own_ids: bool
+    marks: bytes = b""  # of every `stride`th shard, if `first` does not have all
+    stride: int = 1  # a power of 2, so that jobs of any two sizes have marks in common
 
 
 class Asked(NamedTuple):
@@ -47,6 +53,7 @@ class Asked(NamedTuple):
     suites: tuple[str, ...] = ()  # within which a job's harness counted them
     digest: int = 0  # as in `_Param`, like the next
     has_own_ids: bool = False  # they are numbers, but not the harness's count
+    marks: Mapping[int, int] = {}  # a job's, by shard
 
     def is_surely(self, other: "Asked") -> bool:
         """Whether two jobs show that each of their shards asked the same."""
@@ -59,11 +66,22 @@ class Asked(NamedTuple):
         usual, parts = _usual_words(self.texts), []
         keys = self.keys.tolist() if 2 * len(set(self.texts)) > len(self.texts) else []
         for key, text in zip(keys[:MAX_DESCRIBED], self.texts, strict=False):
-            assert isinstance(text, str)
-            words = sorted(_words_in(text[:_SHORTEST_CUT]) - usual or _words_in(text) - usual)
-            parts.append(_DESCRIPTION.pack(key.to_bytes(6), *(words + [0] * _KEPT_WORDS)[:_KEPT_WORDS]))
+            parts.append(_DESCRIPTION.pack(key.to_bytes(6), *_least_words(text, usual)))
         param = _Param(suites, b"".join(parts), key_of(str(keys)) >> KEY_SHIFT if keys else 0, has_own_ids)
+        if len(keys) > MAX_DESCRIBED and not has_own_ids:
+            param.stride = 2 ** ((len(keys) - 1) // MAX_MARKS).bit_length()
+            param.marks = bytes(self.marks_at(range(0, len(keys), param.stride)).values())
         return msgspec.json.decode(msgspec.json.encode(param))
+
+    def marks_at(self, shards: Iterable[int]) -> Mapping[int, int]:
+        """By shard. A job has only those that it was submitted with."""
+        if self.fingerprint:
+            return self.marks
+        usual = _usual_words(self.texts)
+        return {
+            at: self.keys.item(at) % _HALF * _HALF + _least_words(self.texts[at], usual)[0] % _HALF
+            for at in shards
+        }
 
     @classmethod
     def of_job(cls, spec: Spec) -> "Asked | None":
@@ -80,7 +98,8 @@ class Asked(NamedTuple):
         texts: list[Words] = [Words()] * spec.shards
         for shard, (key, *words) in enumerate(described[: spec.shards]):
             keys[shard], texts[shard] = int.from_bytes(key), Words(words) - {0}
-        return cls(keys, texts, samples, param.suites, param.digest, param.has_own_ids)
+        marks = {at * param.stride: mark for at, mark in enumerate(param.marks)}
+        return cls(keys, texts, samples, param.suites, param.digest, param.has_own_ids, marks)
 
 
 def are_other_questions(a: Asked, b: Asked, at: tuple[Ints, Ints]) -> bool:
@@ -91,8 +110,11 @@ def are_other_questions(a: Asked, b: Asked, at: tuple[Ints, Ints]) -> bool:
     """
     if a.has_own_ids or b.has_own_ids:
         return False
+    at = at[0][order := at[0].argsort()], at[1][order]
     i, j = (one[a.keys[at[0]] != b.keys[at[1]]].tolist() for one in at)
     changed = [(a.texts[x], b.texts[y]) for x, y in zip(i, j, strict=True) if a.texts[x] and b.texts[y]]
+    if _marks_differ(a, b, at, is_reworded=bool(changed)):
+        return True
     usual = _usual_words(a.texts) | _usual_words(b.texts) if changed else Words()
     words = [[_words_in(text) - usual for text in pair] for pair in _some(changed)]
     are_alike = [
@@ -101,9 +123,35 @@ def are_other_questions(a: Asked, b: Asked, at: tuple[Ints, Ints]) -> bool:
         if x and y
     ]
     if are_alike:
-        return 2 * sum(are_alike) < len(are_alike)
+        return 2 * sum(are_alike) < len(are_alike) or _has_unlike_row(are_alike)
     sizes = {one.fingerprint.partition(":")[0] for one in (a, b)}
     return bool(i) and len(sizes) == 1 and a.fingerprint != b.fingerprint
+
+
+def _marks_differ(a: Asked, b: Asked, at: tuple[Ints, Ints], *, is_reworded: bool) -> bool:
+    """A question that was dropped or added moves all later ids, which the first tasks do not show."""
+    pairs = [
+        (x, y)
+        for x, y in zip(at[0].tolist(), at[1].tolist(), strict=True)
+        if (x in a.marks or y in b.marks) and a.keys[x] and b.keys[y]
+    ]
+    if not pairs:
+        return False
+    first, second = a.marks_at(x for x, _ in pairs), b.marks_at(y for _, y in pairs)
+    marks = [(first[x], second[y]) for x, y in pairs if x in first and y in second]
+    if is_reworded:
+        return _has_unlike_row([x % _HALF == y % _HALF for x, y in marks])
+    return any(x // _HALF != y // _HALF for x, y in marks)
+
+
+def _has_unlike_row(are_alike: list[bool]) -> bool:
+    return any(are_alike[at : at + ROW].count(False) >= UNLIKE_IN_A_ROW for at in range(len(are_alike)))
+
+
+def _least_words(text: str | Words, usual: Words) -> list[int]:
+    assert isinstance(text, str)
+    words = sorted(_words_in(text[:_SHORTEST_CUT]) - usual or _words_in(text) - usual)
+    return (words + [0] * _KEPT_WORDS)[:_KEPT_WORDS]
 
 
 def _some(items: Sequence[T]) -> Sequence[T]:
