@@ -12,4 +12,4 @@ All three replicas of a job reboot. A has lost its record of the job, and B and 
 The disks hold the same bytes in both, and after a reboot no witness vouches for B. If A still has the record's time and size, C goes on only with a vote that has the same, so the second history then also needs a rival of the same millisecond and size.
 A checksum beside those would rule that out. But A may as well have lost them too, so it would change no promise, and was not built. Five replicas outlast two such disks.
 
-The limit now says so. It was argued from `proofs/lost.pml` and the code, and not run.
+The limit now says so. It was argued from `proofs/lost.pml` and the code, and not run. [4100](4100-a-second-checksum.md) has since built that checksum.

@@ -3,6 +3,9 @@
  * Replicas 0 and 1 voted for the result. Replica 0 archived it, and perhaps replica 1 did. Each archived copy has
  * rotted, with or without its checksum. Replica 2 missed the close. It has no vote, a vote for the result, or an
  * outbid vote for a rival with the same time and size. One disk may be wiped besides.
+ *
+ * With OLD_COPY, replica 1 is on a copy of its disk from before its vote, and nothing shows that. Replica 0 has
+ * lost its record's header, but not the second copy of the checksum.
  */
 
 #define NOTHING 0
@@ -27,7 +30,8 @@ hidden byte result_never_changes, lost_result_stops_nobody, votes_mend_the_resul
 #define REMEMBERS(n) (held[n] != UNREADABLE && IS_WHOLE(n))
 #define CALLS_IT_LOST(n) (held[n] == UNREADABLE && asked[n] == OTHERS(n))
 #define MAY_VOTE(n) (HAS_RECOVERED(n) && held[n] <= OPEN)
-#define IS_MENDABLE (((vote[1] == RESULT || vote[2] == RESULT) && (has_checksum[0] || has_checksum[1])) || MOST(REMEMBERS))
+#define IS_MENDABLE (((vote[1] == RESULT || vote[2] == RESULT) && (has_checksum[0] || has_checksum[1])) || \
+    (MOST(REMEMBERS) && MAX(vote[1], vote[2]) == RESULT))
 
 #ifdef BUG_TIME_PROVES_A_VOTE
 #define PROVES(n, value) (value)
@@ -100,8 +104,18 @@ end:
 init {
     atomic {
         held[0] = UNREADABLE; held[1] = UNREADABLE; held[2] = OPEN; whole[0] = 1; whole[1] = 2; whole[2] = 4;
+#ifdef OLD_COPY
+#ifndef BUG_ONE_CHECKSUM
+        has_checksum[0] = true;
+#endif
+        held[1] = OPEN;
+#ifndef BUG_WIPED_BESIDE_AN_OLD_COPY
+        was_wiped = true; /* so that none is */
+#endif
+#else
         if :: skip :: has_checksum[0] = true fi;
         if :: skip :: has_checksum[1] = true :: held[1] = OPEN; vote[1] = RESULT fi;
+#endif
         if :: skip :: vote[2] = RESULT :: vote[2] = RIVAL fi;
         can_be_mended = IS_MENDABLE;
         run link(0, 1); run link(0, 2); run link(1, 0); run link(1, 2); run link(2, 0); run link(2, 1)

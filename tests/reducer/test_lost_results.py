@@ -1,6 +1,7 @@
 """A result that no replica can read costs that job alone, and is never taken for an unknown job."""
 
 import asyncio
+import copy
 import itertools
 from unittest import mock
 
@@ -25,11 +26,13 @@ pytestmark = pytest.mark.slow
 
 
 def rot(world, node, *, with_header=False):
+    """With its header goes the second copy of its checksum."""
     folder = world.machines[node].disks[f"{node}/0"].archive.folders["results"]
     folder.synced = dict(folder.files)
     folder.write("00000000.data", folder.files["00000000.data"].index(b"rotten"), b"R", sync=True)
     if with_header:
         folder.write("00000000.data", MARK_BYTES, bytes(HEADER_BYTES), sync=True)
+        folder.remove("00000000.checksums")
 
 
 async def found(world, job_id, node):
@@ -262,5 +265,40 @@ def test_two_disks_that_each_lose_the_only_copy_of_another_job_of_one_partition_
         await asyncio.sleep(15)
         for job_id, node in itertools.product(job_ids, NODES):
             assert await found(world, job_id, node) == closed[job_id]
+
+    run(scenario)
+
+
+@pytest.mark.parametrize("is_outbid", [False, True])
+def test_a_lost_header_beside_an_old_copy_of_a_disk_changes_no_result(monkeypatch, is_outbid):
+    """n0 loses the record. n1 is put back to before its vote. n2 may have a rival of that time and size."""
+
+    async def scenario(world):
+        await submit(world, "rotten", shards=1)
+        await asyncio.sleep(1)
+        old = copy.deepcopy(world.machines["n1"].disks)
+        with monkeypatch.context() as patch:
+            patch.setattr(world.processes["n2/0"].reducer.replica.state, "can_decide", lambda _: False)
+            assert await report(world, "rotten", 0) == []
+            closed = await world.call(lambda reducer: reducer.jobs.wait("rotten", 10), "n1/0")
+            await asyncio.sleep(0.1)
+            if is_outbid:
+                rival = {"nonce": closed.nonce ^ 1}
+                await world.call(lambda reducer: vote_for_another(reducer, closed, rival), "n2/0")
+            world.shut_down(world.machines["n2"])
+        await world.call(lambda reducer: reducer.archiver.archive(), "n0/0")
+        await asyncio.sleep(5)
+        world.shut_down(world.machines["n1"])
+        store = world.processes["n0/0"].reducer.ports.archive._results.store
+        store.folder.write("00000000.data", MARK_BYTES, bytes(HEADER_BYTES), sync=True)
+        store.seal()
+        world.machines["n1"].disks = old
+        for node in NODES:
+            restart(world, node)
+        await recovered(world)
+        await asyncio.sleep(15)
+        for node in NODES:
+            answer = await found(world, "rotten", node)
+            assert isinstance(answer, Unavailable) if is_outbid else answer == closed
 
     run(scenario)

@@ -20,7 +20,7 @@ from clippool.storage.late_packed import tag_in, union
 from clippool.storage.late_seen import RecentlySeen
 from clippool.storage.late_tags import tag_of
 from clippool.storage.repair import FetchItems, FetchParts, Repair, Request, seal, unseal
-from clippool.storage.store import file_name
+from clippool.storage.segment import file_name
 from tests.reducer.test_late_reads import late_reports, peak_bytes
 from tests.seeded.archive import MemoryArchive
 from tests.storage.jobs import job

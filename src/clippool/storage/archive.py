@@ -112,7 +112,10 @@ class Archive:
         parity_folder_of: Callable[[Kind], Folder | None] = lambda kind: None,
     ) -> None:
         def store(kind: Kind) -> SegmentStore:
-            return SegmentStore(folder_of(kind), segment_records, parity_folder=parity_folder_of(kind))
+            folder, parity = folder_of(kind), parity_folder_of(kind)
+            return SegmentStore(
+                folder, segment_records, parity_folder=parity, keeps_checksums=kind == "results"
+            )
 
         self._on_damage, self._reader, self._writer = on_damage, read, write
         self.problem: str | None = None  # why the last check of its files failed

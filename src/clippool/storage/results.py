@@ -19,8 +19,8 @@ from clippool.protocol.reports.values import Closed, Listed, Search, Unreadable
 from clippool.storage.encoding import packings, unpack_closed
 from clippool.storage.folder import verified, with_checksum
 from clippool.storage.index import Keys
-from clippool.storage.segment import Record
-from clippool.storage.store import SegmentStore, file_name, places
+from clippool.storage.segment import Record, file_name
+from clippool.storage.store import SegmentStore, places
 from clippool.storage.terms import Terms, TermsBuilder
 
 MAX_RECENT_KEYS = 2**16  # a sibling that falls further behind may have to compare whole archives
@@ -36,7 +36,7 @@ class Remains(NamedTuple):
     key: int
     closed_ms: int
     size: int
-    checksum: int | None  # None if its header is lost too
+    checksum: int | None  # None if its header and the second copy are both lost
 
     def are_of(self, closed: Closed) -> bool:
         return any((closed.closed_ms, len(one), crc32c(one)) == self[1:] for one in packings(closed))
@@ -114,9 +114,9 @@ class Results:
         found = []
         for key in keys:
             if place := self.store.index.get(key):
-                head = self.store.read_slice(key, place, 0, 0)
+                checksum = self.store.checksum_of(key, place)
                 for _, closed_ms, _, _, size in self.store.row_at(place).tolist():
-                    found.append(Remains(key, closed_ms, size, head.checksum if head else None))
+                    found.append(Remains(key, closed_ms, size, checksum))
         return found
 
     def note_lost(self, jobs: Sequence[LostResult]) -> None:

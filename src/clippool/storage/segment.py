@@ -42,12 +42,16 @@ class Slice(NamedTuple):
     checksum: int  # of the whole
 
 
+def file_name(number: int, kind: str = "data") -> str:
+    return f"{number:08}.{kind}"
+
+
 def mark(length: int) -> bytes:
     return twice(_MARK.pack(length))
 
 
-def pack(records: Sequence[Record], at: int) -> tuple[Rows, bytes]:
-    """Their rows, and the bytes to write at that offset."""
+def pack(records: Sequence[Record], at: int) -> tuple[Rows, list[int], bytes]:
+    """Their rows, their checksums, and the bytes to write at that offset."""
     keys, closed_ms, tags, payloads = zip(*records, strict=True)
     sizes = list(map(len, payloads))
     checksums = [crc32c(payload) if payload else _FAILING for payload in payloads]
@@ -59,7 +63,7 @@ def pack(records: Sequence[Record], at: int) -> tuple[Rows, bytes]:
     parts = [b""] * (3 * len(records))
     parts[0::3] = parts[1::3] = list(map(with_checksum, fields))
     parts[2::3] = payloads
-    return table, b"".join(parts)
+    return table, checksums, b"".join(parts)
 
 
 def parse(data: bytes, key: int, at: int = 0) -> Record | None:

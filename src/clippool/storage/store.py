@@ -23,10 +23,11 @@ import numpy as np
 from clippool.model.rows import Rows
 from clippool.protocol.placement.partitions import PARTITIONS
 from clippool.storage import segment
+from clippool.storage.checksums import Checksums
 from clippool.storage.folder import Folder, LaterFormat, either_copy, twice, verified, with_checksum
 from clippool.storage.index import Index, Keys, partitions_of
 from clippool.storage.parity import STRIPE_BYTES, Parity
-from clippool.storage.segment import HEADER_BYTES, MARK_BYTES, TABLE, Record, Row, Slice
+from clippool.storage.segment import HEADER_BYTES, MARK_BYTES, TABLE, Record, Row, Slice, file_name
 from clippool.storage.witness import Witness, sound_rows
 
 FORMAT = 2
@@ -64,10 +65,6 @@ def places(number: int, table: Rows) -> Keys:
     return table["offset"].astype(np.uint64) | np.uint64(number << 32)
 
 
-def file_name(number: int, kind: str = "data") -> str:
-    return f"{number:08}.{kind}"
-
-
 class SegmentStore:
     """With `must_exist`, an empty folder is damage. With a `witness`, a key needs all its records."""
 
@@ -79,7 +76,9 @@ class SegmentStore:
         must_exist: bool = False,
         witness: Witness | None = None,
         parity_folder: Folder | None = None,
+        keeps_checksums: bool = False,
     ) -> None:
+        self._checksums = Checksums(folder) if keeps_checksums else None
         self._parity = Parity(folder, parity_folder) if parity_folder else None
         self.folder, self._segment_records, self._witness = folder, segment_records, witness
         self.index = Index()  # of places
@@ -99,6 +98,8 @@ class SegmentStore:
             self._void_before[partition] = place
         self._erased = frozenset(self._manifest.erased or ())
         self.index.load(self._load(sizes))
+        if self._checksums:
+            self._checksums.complete(self.active, self.table(self.active))
         with suppress(OSError):  # a full disk can still be read
             self._catch_up()
             for number in sorted(self.spans.keys() - witnessed):
@@ -325,6 +326,12 @@ class SegmentStore:
     def read_slice(self, key: int, place: int, start: int, size: int) -> Slice | None:
         return segment.read_slice(self.folder, file_name(place >> 32), place & 0xFFFFFFFF, key, start, size)
 
+    def checksum_of(self, key: int, place: int) -> int | None:
+        """Of the record's payload as it was written, or None if that is lost."""
+        if head := self.read_slice(key, place, 0, 0):
+            return head.checksum
+        return self._checksums.of(place >> 32, key, place & 0xFFFFFFFF) if self._checksums else None
+
     def read_many(self, keys: Iterable[int]) -> Iterator[Record | None]:
         """Quick for keys in the order of their places, since one read then serves many records."""
         start, data = 0, b""
@@ -361,7 +368,7 @@ class SegmentStore:
         self._seal_if_rotten()
         if self.active_records >= self._segment_records or self._end >= MAX_SEGMENT_BYTES:
             self.seal()
-        table, data = segment.pack(records, self._end)
+        table, checksums, data = segment.pack(records, self._end)
         name, end = file_name(self.active), self._end + len(data)
         try:
             self.folder.write(name, self._end, data, sync=True)
@@ -375,6 +382,8 @@ class SegmentStore:
                 self._witness.add(self.active, self.active_records, table)
         if self._parity:
             self._parity.cover(name, self._end, end, are_new=True)
+        if self._checksums:
+            self._checksums.add(self.active, table, checksums)
         self._end = end
         self._rows[self.active] += table.tobytes()
         self._widen(self.active, table)
@@ -390,6 +399,8 @@ class SegmentStore:
             if error.errno != errno.EIO:
                 raise
             length = self.folder.sizes().get(file_name(number), length)
+        if self._checksums:
+            self._checksums.save(number)
         self._write_table(number, self.table(number))
         self._start_segment(self._manifest.lengths | {number: length}, number + 1)
         del self._rows[number]
@@ -430,6 +441,8 @@ class SegmentStore:
 
     def _unlink(self, number: int) -> None:
         self._remove_parity(number)
+        if self._checksums:
+            self._checksums.remove(number)
         for kind in ("terms", "table", "rows", "data"):
             self.folder.remove(file_name(number, kind))
         if self._witness:
@@ -531,11 +544,14 @@ class SegmentStore:
             self._note_rot(self.active)
 
     def mend(self, number: int) -> None:
-        """Rewrite the manifest, the segment's table or its witness, if one is corrupt."""
+        """Rewrite the manifest, or the segment's table, checksums or witness, if one is corrupt."""
         self._catch_up()
         if self.folder.read("manifest") != twice(msgspec.msgpack.encode(self._manifest)):
             self._save()
         if self._manifest.lengths.get(number) and self._stored_table(number) is None:
             self._write_table(number, self.table(number))
+        if self._manifest.lengths.get(number) and self._checksums:
+            self._checksums.complete(number, self.table(number))
+            self._checksums.save(number)
         if number in self._manifest.lengths:
             self._keep_witnessed(number)
