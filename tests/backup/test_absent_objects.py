@@ -5,6 +5,7 @@ import errno
 import io
 import os
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
@@ -77,7 +78,7 @@ def test_an_object_that_the_store_fails_to_give_is_named_and_saved_again(series,
     assert saver.damaged_parts == {bad}
 
 
-@pytest.mark.parametrize("withheld", [[OPEN], [CLOSED, MARKS]])
+@pytest.mark.parametrize("withheld", [[OPEN], [CLOSED, MARKS], [LEDGER]])
 def test_no_job_is_interrupted_or_resumed_while_the_store_withholds_what_bears_on_it(
     series, monkeypatch, withheld
 ):
@@ -95,6 +96,15 @@ def test_no_job_is_interrupted_or_resumed_while_the_store_withholds_what_bears_o
     series.delete(withheld[0], bad)
     lacks = restore(series)[1]
     assert bad in lacks and "open jobs" not in lacks
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_a_backup_that_lacks_its_unshares_is_not_current(series, monkeypatch, is_lost):
+    if is_lost:
+        series.delete(LEDGER, *series.sizes(LEDGER))
+    monkeypatch.setattr(copying, "load", load := mock.AsyncMock())
+    asyncio.run(recovery.restore(SimpleNamespace(ledger=MemoryStore({})), series, True, print))
+    assert [call.args[-1] for call in load.await_args_list] == [None if is_lost else set()] * 2
 
 
 def test_an_unreadable_block_of_a_folder_reads_as_damage(tmp_path, monkeypatch):

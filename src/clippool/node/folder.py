@@ -80,6 +80,10 @@ class DataFolder:
     def reducer(self, index: int) -> Path:
         return self.path / f"reducer-{index}"
 
+    def asides(self) -> list[Path]:
+        """Reducers' folders from before the cluster was started afresh."""
+        return sorted(wal.parent for wal in self.path.glob("aside-*/wal"))
+
     def has_data(self) -> bool:
         """Whether a reducer has logged anything here, which it does only once it has reached a ledger."""
         with contextlib.suppress(OSError):

@@ -19,6 +19,7 @@ from clippool.model import cgroups
 from clippool.model.cluster import BackupView, Node
 from clippool.model.errors import Conflict, Unavailable
 from clippool.node import link
+from clippool.node.asides import Asides
 from clippool.node.backup.keeper import Keeper
 from clippool.node.config import Config
 from clippool.node.etcd import etcd_program
@@ -94,6 +95,7 @@ async def _supervise(config: Config, node: Node, folder: DataFolder, etcds: list
     async with asyncio.TaskGroup() as group:
         jobs = [*(reducer.run() for reducer in reducers), member.run(), until_succeeded()]
         jobs += [_log_renewals(Certificates.of(tls)), *(keeper.run() for keeper in keepers)]
+        jobs.append(Asides(config, node, folder).run())
         tasks = [group.create_task(job) for job in jobs]
         await stop.wait()
         end()

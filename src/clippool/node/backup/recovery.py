@@ -48,7 +48,7 @@ def _survey(series: Series) -> tuple[dict[str, Rows], Keys]:
 
 def _why_unsure(series: Series, marks: Container[str]) -> str | None:
     """Nothing undoes an interruption or a resume, so both wait for all that may bear on an open job."""
-    paths = [path_of(OPEN, name) for name in series.withheld(OPEN)]
+    paths = [path_of(folder, name) for folder in (LEDGER, OPEN) for name in series.withheld(folder)]
     paths += [path_of(CLOSED, name) for name in series.withheld(CLOSED) if name not in marks]
     if not paths:
         return None
@@ -66,6 +66,7 @@ async def restore(
     copies = await asyncio.to_thread(list, series.values(LEDGER, dict[bytes, bytes]))
     if None in copies:
         summary.lacks.append("tokens, shares, limits and bans, whose copy is damaged")
+    is_current &= None not in copies and not any(path.startswith(LEDGER) for path in series.lost)
     keys = dict[bytes, bytes]()
     for saved in filter(None, copies):
         keys = await backup_ledger.merged(keys, saved) if keys else saved
@@ -141,6 +142,7 @@ def resumed_id(job_id: str) -> str:
 
 async def resume(operator: Operator, series: Series, only: Collection[str] = ()) -> Resumed:
     """Submit a job with `from_job` for each interrupted one, as its owner. Safe to repeat."""
+    await asyncio.to_thread(list, series.each(LEDGER))  # no restore has read one that the store withholds
     jobs = (await asyncio.to_thread(interrupted.read_pieces, series))[0]
     by_part = await asyncio.to_thread(parts.all_marks, series)
     if why := await asyncio.to_thread(_why_unsure, series, by_part):
