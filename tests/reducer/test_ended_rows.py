@@ -7,13 +7,16 @@ import random
 
 import pytest
 
-from clippool.model.provenance import Provenance
+from clippool.model.grants import Grant
+from clippool.model.provenance import LostDraw, Provenance
 from clippool.model.report import packed
 from clippool.model.rollouts import ReportedRollout
 from clippool.model.spec import key_of
+from clippool.model.tokens import Caller
 from clippool.protocol.job import redo
 from clippool.protocol.reports import ended
 from clippool.protocol.reports.singles import are_complete, arrived_in
+from clippool.server import rollouts
 from tests.reducer.staging import links_of, restart, run, until
 from tests.reducer.test_generations import scenario
 from tests.reducer.test_single_rollouts import Team, pairs
@@ -67,6 +70,19 @@ async def test_the_report_that_an_ended_one_had_outranked_takes_its_place_and_a_
     await heal(team)
     stored = team.replicas()[2].table.snapshot(world.processes["n2/0"].reducer.state.names)[0]
     assert [stored.names[key] for key in stored.array["worker"].tolist()] == ["liar"]
+
+
+@scenario
+async def test_an_ended_token_records_no_start(world):
+    async def start(generation):
+        grant = Grant(f"0123456789ab.{generation}", b"", "job", [(0, 9, 1)], "liar", 2**60)
+        caller = Caller(frozenset(["report"]), grant=grant)
+        pending = ReportedRollout("job", 1, 0, None, lost=(LostDraw(0, "retried"),), is_pending=True)
+        receipt = await team.ask(lambda reducer: rollouts._save(reducer, [pending], caller))
+        return [one.code for one in receipt.refused], team.replicas()[0].table.count
+
+    team, _ = await redo_while_cut_off(world)
+    assert [await start(0), await start(1)] == [(["void"], 0), ([], 1)]
 
 
 @scenario

@@ -10,7 +10,8 @@ import numpy as np
 from msgspec import Meta
 
 from clippool.model import limits
-from clippool.model.errors import Invalid
+from clippool.model.errors import Invalid, Unavailable
+from clippool.model.grants import Grant, why_ended
 from clippool.model.provenance import EVERY_ROLLOUT, LossCause, LostDraw
 from clippool.model.report import Receipt, Refusal
 from clippool.model.rollouts import ReportedRollout
@@ -22,6 +23,7 @@ from clippool.reducer.coming import Packed
 from clippool.reducer.jobs import id_of
 from clippool.reducer.process import Reducer
 from clippool.server.auth import REPORTERS
+from clippool.server.job_tokens import redone_workers
 from clippool.server.offload import work_on
 from clippool.server.recounting import LEFT_OUT, are_left_out, job_or_refusal
 from clippool.server.reports import answer_with, check_count, lenient_json
@@ -99,7 +101,23 @@ def _decode(body: bytes) -> tuple[list[ReportedRollout | Why], bool]:
     return [_reported(one, batch.worker) for one in batch.rollouts], False
 
 
+async def _unless_ended(
+    reducer: Reducer, items: Sequence[ReportedRollout | Why], grant: Grant
+) -> Sequence[ReportedRollout | Why]:
+    """Replicas refuse an ended token's scores, but cannot tell whose a pending loss is."""
+    are_own = [not isinstance(one, tuple) and one.is_pending and one.job == grant.job for one in items]
+    if not any(are_own):
+        return items
+    try:
+        why: Why = "void", why_ended(grant.id, grant.worker, await redone_workers(reducer.jobs, grant.job))
+    except Unavailable as error:
+        why = "unavailable", str(error)
+    return [why if is_own and why[1] else one for one, is_own in zip(items, are_own, strict=True)]
+
+
 async def _save(reducer: Reducer, items: Sequence[ReportedRollout | Why], caller: Caller) -> Receipt:
+    if caller.grant:
+        items = await _unless_ended(reducer, items, caller.grant)
     refused = [Refusal(index, *one) for index, one in enumerate(items) if isinstance(one, tuple)]
     sound = {index: one for index, one in enumerate(items) if not isinstance(one, tuple)}
     if not sound:
