@@ -323,3 +323,24 @@ def test_a_from_job_takes_no_score_of_a_worker_that_the_team_had_redone(is_late,
         assert list(closed.job.result.counted) == [0, 3]
 
     run(scenario)
+
+
+@pytest.mark.parametrize("is_convicted_first", [False, True])
+def test_another_teams_from_job_counts_no_score_of_a_convict_but_those_of_its_namesakes(is_convicted_first):
+    def convict(world, *names):
+        for name in names:
+            verdict = Verdict(worker=name, kind="convicted", reason="", team="a")
+            for process in world.processes.values():
+                process.reducer.replica.rulings.merge([Ruling(name, (0, 1), 0, verdict, "a")])
+
+    async def scenario(world):
+        await submit(world, owner="a")
+        ran = ("bad", "a"), ("good", "a"), ("namesake", "c")
+        await report(world, [Provenance(name, teams=(team,)) for name, team in ran])
+        await close(world)
+        convict(world, *["bad", "namesake"] * is_convicted_first)
+        await submit(world, "next", owner="b", from_job="j")
+        convict(world, "bad", "namesake")
+        assert await close(world, "next") == ([1, 2], ["bad"])
+
+    run(scenario)

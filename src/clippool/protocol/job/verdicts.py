@@ -12,34 +12,50 @@ import msgspec
 from clippool.model.fleet import Ruling, Subject, Verdict
 from clippool.model.note import Note, RedoRequest
 from clippool.model.provenance import Source, source_key, workers_of
-from clippool.model.scopes import barred_from, is_barred
+from clippool.model.scopes import barred_from, is_barred, is_local
+from clippool.model.tokens import may_report, teams_in
 from clippool.protocol.job.job import JobReplica
 from clippool.protocol.reports.values import Closed, RedoDecision
 
 OWN_REDO = "scheduler "  # begins the request of a redo that no team asked for
 _FOR_VERDICT, _FOR_TEAM = f"{OWN_REDO}verdict ", f"{OWN_REDO}kept out "
+FOREIGN_FORMAT = 13  # an earlier release would leave another team's convict out of the redo
 
 
 class _Barred:
-    """Workers by name and team, as `is_barred` takes them."""
+    """Workers by name and team, as `is_barred` takes them.
 
-    def __init__(self, subjects: Iterable[Subject], owner: str | None = None) -> None:
+    The `foreign` ones are other teams' convicts. They cannot run the owner's jobs, but a `from_job` can have
+    their reports.
+    """
+
+    def __init__(
+        self, subjects: Iterable[Subject], owner: str | None = None, foreign: Iterable[Subject] = ()
+    ) -> None:
         self._subjects, self._owner = set(subjects), owner
         self.names = {name for name, _ in self._subjects}
+        self._foreign = {(name, one) for name, team in foreign for one in teams_in(team or "")}
+        self._all_names = self.names.union(name for name, _ in self._foreign)
 
     def __contains__(self, name: str) -> bool:
-        return name in self.names
+        return name in self._all_names
 
     def with_reports_in(self, job: JobReplica) -> list[str]:
-        sources = job.table.sources_with(self.names) if self.names else ()
-        return sorted({name for source in sources for name in self._among(source)})
+        has_foreign = bool(job.spec.from_job and job.entry and job.entry.stored.format >= FOREIGN_FORMAT)
+        names = self._all_names if has_foreign else self.names
+        sources = job.table.sources_with(names) if names else ()
+        return sorted({name for source in sources for name in self._among(source) if name in names})
 
     def _among(self, source: Source) -> Iterable[str]:
         """A report that does not give its workers' teams may be any team's."""
         if isinstance(source, str) or len(source.teams) != len(workers_of(source)):
             return self.names.intersection(workers_of(source))
-        ran = zip(workers_of(source), source.teams, strict=True)
-        return [name for name, team in ran if is_barred(self._subjects, self._owner, name, team)]
+        return [
+            name
+            for name, team in zip(workers_of(source), source.teams, strict=True)
+            if is_barred(self._subjects, self._owner, name, team)
+            or (team and any((name, one) in self._foreign for one in teams_in(team)))
+        ]
 
 
 class Rulings:
@@ -68,9 +84,9 @@ class Rulings:
 
     def barred_from(self, owner: str | None) -> _Barred:
         if owner not in self._barred:
-            self._barred[owner] = _Barred(
-                barred_from(owner, ((one.worker, one.team) for one in self.verdicts)), owner
-            )
+            subjects = [(one.worker, one.team) for one in self.verdicts]
+            foreign = (one for one in subjects if not (is_local(one[1]) or may_report(one[1], owner)))
+            self._barred[owner] = _Barred(barred_from(owner, subjects), owner, foreign)
         return self._barred[owner]
 
     def in_force(self, request: RedoRequest, owner: str | None) -> RedoRequest:
