@@ -12,4 +12,4 @@ B and C then elect C, and overwrite what A and B had committed since. A and B ho
 | Remove the member at the first fence | Closes the gap. But a node that is away for 30 to 45 s could then not stand in for one that dies meanwhile, which is far likelier. |
 | Have B's supervisor append A's entries to its log | Should be safe. Not built: it means writing etcd's files. |
 
-So it stays open, in `tests/known_issues/test_ledger.py`.
+So it stayed open, until [4103](4103-catching-up-from-one-member.md).

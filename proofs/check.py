@@ -227,6 +227,7 @@ BUGS = {
     "FENCE_EXCUSES_NOBODY": (SMALL["fence, two reboots"], "everyone_recovers"),
     "ANY_LOG_KNOWS_THE_FENCE": ("LEDGER", "commits_last"),
     "LONGEST_LOG_KNOWS_THE_FENCE": (SMALL["ledger"], "commits_last"),
+    "SECLUDED_HEARS_THE_FENCED": ("LEDGER", "commits_last"),
     "LEARNER_NOT_AWAITED": ("LEDGER", "commits_last"),
     "PROMOTED_UNANNOUNCED": ("LEDGER", "commits_last"),
     "FENCED_STILL_AWAITED": ("LEDGER", "restart_needs_nobody"),

@@ -36,7 +36,7 @@ typedef Witness {
 
 Disk disk[3], copy;
 Witness witness[3], left_behind; /* on the machine that BAD has moved from */
-byte running = 7, committed, stops, starts = 1;
+byte running = 7, secluded, committed, stops, starts = 1;
 bit has_copy;
 
 /* The entries that remove member 2, add it again as a learner, and make it a voter. */
@@ -52,7 +52,14 @@ hidden byte commits_last, restart_needs_nobody, newest, voters, behind, verdict;
 #define REACHED(at) ((at) < removed_at && added_at != NEVER -> 3 : VOTERS(at))
 #define LEADS(n, set) (HAS(set, n) && ((set) & ~running) == 0 && HAS(REACHED(disk[n].applied), n) \
     && COUNT((set) & REACHED(disk[n].applied)) >= 2 && disk[n].log == MOST(set, log) \
-    && !(HAS(set, 2) && added_at == NEVER && MOST(set, applied) >= removed_at))
+    && !(HAS(set, 2) && added_at == NEVER && MOST(set, applied) >= removed_at) && !SHUTS_OUT(set))
+
+/* A secluded member hears only the other one of members 0 and 1, until it holds a new entry. */
+#ifdef BUG_SECLUDED_HEARS_THE_FENCED
+#define SHUTS_OUT(set) false
+#else
+#define SHUTS_OUT(set) (HAS(set, 2) && ((set) & secluded) != 0)
+#endif
 
 inline append(m, set) {
     if
@@ -62,7 +69,7 @@ inline append(m, set) {
 #else
         witness[m].log = committed;
 #endif
-        disk[m].log = committed; disk[m].applied = committed - 1
+        disk[m].log = committed; disk[m].applied = committed - 1; secluded = secluded & ~(1 << m)
     :: else
     fi
 }
@@ -129,6 +136,9 @@ inline launch(n, heard, is_unproven) {
 #define WAIT 0
 #define CARRY_ON 1
 #define RESUME 2
+#define CATCH_UP 3
+
+#define MAY_CATCH_UP(n, heard) (n < 2 && PREDATES_FENCE(n, newest) && (heard) == 3 && disk[n == 0].log > removed_at)
 
 inline decide(n, heard) {
     newest = MOST(heard, roster);
@@ -145,7 +155,7 @@ inline decide(n, heard) {
     :: HAS(VOTERS(newest), n) && IS_WITNESSED(n) && IS_CONFIRMED(n, heard) -> verdict = CARRY_ON
     :: else ->
         verdict = (HAS(voters, n) && (voters & ~(heard)) == 0 && (!HAS(behind, n) || (behind & running & voters) == 0)
-            -> RESUME : WAIT)
+            -> RESUME : (MAY_CATCH_UP(n, heard) -> CATCH_UP : WAIT))
     fi
 }
 
@@ -155,6 +165,7 @@ inline try_to_start(n, heard) {
     if
     :: verdict == CARRY_ON -> running = running | 1 << n
     :: verdict == RESUME -> launch(n, heard, true)
+    :: verdict == CATCH_UP -> launch(n, heard, true); secluded = secluded | 1 << n
     :: else
     fi
 }
@@ -189,7 +200,7 @@ end:
         commit(n, 3); promoted_at = committed }
 
     /* It stops, reboots, moves to another machine, or gets back an old disk, or the machine that it left. */
-    :: d_step { !IS_STOPPED(n) && stops < STOPS -> stops++; running = running & ~(1 << n) }
+    :: d_step { !IS_STOPPED(n) && stops < STOPS -> stops++; running = running & ~(1 << n); secluded = secluded & running }
     :: d_step { IS_STOPPED(n) -> forget() }
     :: d_step { n == BAD && !has_copy ->
         has_copy = 1; copy.log = disk[n].log; copy.applied = disk[n].applied; copy.roster = disk[n].roster }
@@ -201,8 +212,8 @@ end:
         witness[n].log = left_behind.log; witness[n].start = left_behind.start; left_behind.log = NEVER }
 #endif
 
-    /* With both logs past the fence, one that reboots starts without member 2. */
-    :: d_step { n < 2 && IS_STOPPED(n) && added_at == NEVER && disk[n].log > removed_at && disk[n].roster >= removed_at ->
+    /* With either log past the fence, one that reboots starts without member 2. */
+    :: d_step { n < 2 && IS_STOPPED(n) && added_at == NEVER && MOST(3, log) > removed_at && MOST(3, roster) >= removed_at ->
         decide(n, 3); REQUIRE(restart_needs_nobody, verdict != WAIT) }
     od
 }

@@ -20,9 +20,9 @@ POST = (
 )
 
 
-def asked_for(chunks, answer, nodes=NODES, is_needed=True):
+def asked_for(chunks, answer, nodes=NODES, is_needed=True, only_from=None):
     link = mock.Mock(call=mock.AsyncMock(side_effect=[answer] * len(chunks)))
-    posts = DirectPosts(link, lambda: nodes, lambda: is_needed)
+    posts = DirectPosts(link, lambda: nodes, lambda: is_needed, only_from)
 
     async def send():
         for chunk in chunks:
@@ -49,6 +49,12 @@ def test_nobody_is_asked_for_a_stream_or_in_a_small_ledger():
 def test_a_post_is_dropped_if_its_sender_has_restarted_or_is_silent_or_unknown(answer, nodes):
     with pytest.raises(Unavailable):
         asked_for([POST], answer, nodes)
+
+
+def test_a_member_that_catches_up_takes_posts_from_one_other():
+    assert not asked_for([POST], Noted(0), is_needed=False, only_from=NODES[3])
+    with pytest.raises(Unavailable):
+        asked_for([PROBE, POST], Noted(0), is_needed=False, only_from=NODES[1])
 
 
 def test_the_report_of_an_earlier_release_lets_its_post_pass():

@@ -1,6 +1,8 @@
 """The ledger through restarts while a member is down. Real processes throughout."""
 
 import asyncio
+import os
+import signal
 
 import pytest
 
@@ -124,7 +126,7 @@ def test_two_empty_disks_beside_a_member_that_carries_on_wait_for_an_operator(ow
     writer.check()
 
 
-def test_nodes_reboot_beside_a_fenced_one_unless_a_disk_is_from_before_the_fence(tmp_path):
+def test_nodes_reboot_beside_a_fenced_one_on_any_copy_of_one_disk(tmp_path):
     with LocalCluster(tmp_path, reducers=1, tuning=TOO_FAST) as own, Writer(own) as writer:
         writer.advance()
         to_before_the_fence = copy_disk(own, "n1")
@@ -140,12 +142,39 @@ def test_nodes_reboot_beside_a_fenced_one_unless_a_disk_is_from_before_the_fence
         writer.check("n1", "n2")
         to_before_the_fence()
         own.start("n1")
-        eventually(lambda: "and n3 must answer" in waiting(own, "n1"))
+        writer.advance()
+        writer.check("n1", "n2")
+        assert '"catch up"' in own.log_path("n1").read_text()
         own.resume("n3")
         await_voters(own, *own.names)
         settle(own)
         writer.advance()
         writer.check()
+
+
+def test_a_member_that_catches_up_forms_no_quorum_with_the_fenced_one(tmp_path):
+    """n3 wakes with as long a log as n2's old one, just when n1's member stands still."""
+
+    def has_said(words):
+        return words in own.log_path("n2").read_text()
+
+    with LocalCluster(tmp_path, reducers=1, tuning=TOO_FAST) as own:
+        to_before_the_fence = copy_disk(own, "n2")
+        own.pause("n3")
+        await_voters(own, "n1", "n2")
+        with Writer(own) as writer:
+            writer.advance()
+            to_before_the_fence()
+            holder = own.ledger_pid("n1")
+            own.start("n2")
+            eventually(lambda: has_said('"catch up"'))
+            os.kill(holder, signal.SIGSTOP)
+            own.resume("n3")
+            eventually(lambda: own.ledger_pid("n1") not in (holder, None), "n1 to start its member again")
+            await_voters(own, *own.names)
+            settle(own)
+            writer.advance()
+            writer.check()
 
 
 @pytest.mark.parametrize("fault", ["empty", "corrupt database"])

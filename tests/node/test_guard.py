@@ -204,6 +204,21 @@ def test_a_fenced_member_is_awaited_by_a_log_from_before_its_removal_and_again_o
     assert not may_be_promoted("n2", changed(reports(BLANK, BLANK, index=4), n0=told, n1={"starts": {}}))
 
 
+def test_a_log_from_before_a_fence_catches_up_only_from_a_sound_one_that_goes_past_it():
+    fenced, nodes = roster(3, 4).followed_by(5, 6, roster(2).voters, []), ["n0", "n1", "n2"]
+
+    def verdict(own=(2, 3), **other):
+        heard = changed(reports(own, (2, 9), index=4), n1={"roster": fenced, "committed": 9} | other)
+        return decide("n0", heard, None, nodes)
+
+    assert verdict() is verdict(claimed=True) is Start.CATCH_UP
+    learning = fenced.followed_by(8, 8, fenced.voters, ["n2"])
+    for other in {"committed": 5}, {"damaged": True}, {"failing": True}, {"roster": learning}:
+        assert "n2 must answer" in verdict(**other).reason
+    for own in BLANK, (3, 4):
+        assert "n2 must answer" in verdict(own).reason
+
+
 def test_a_seat_goes_only_to_a_running_spare_that_keeps_the_rule_on_zones():
     nodes = [
         Node(name=f"{zone}{at}", host="h", port=1, reducers=1, ledger=at == 0, zone=zone)

@@ -6,11 +6,14 @@ from collections import Counter
 import pytest
 
 from clippool.client.api.aio import DEFAULT_TIMEOUT_S
+from clippool.model.cluster import Node
 from clippool.model.errors import NotFound, Overloaded
 from clippool.model.spec import key_of
+from clippool.node.seating import lateness_s
 from clippool.protocol.admission.pacing import Admission
 from clippool.protocol.consensus.rounds import Round
 from clippool.protocol.messages import Busy
+from clippool.reducer.peers import Peers
 from tests.reducer.staging import finish, run, submit, until
 
 
@@ -72,4 +75,19 @@ def test_every_submit_gets_201_or_a_true_429_while_the_queues_grow(longest_turn_
     asked = []
     monkeypatch.setattr("tests.seeded.world.CLIENT_TIMEOUT_S", DEFAULT_TIMEOUT_S)
     monkeypatch.setattr(Admission, "refusal", refusal)
+    run(scenario)
+
+
+def test_a_dead_node_is_fenced_in_time_however_long_the_queues_are(monkeypatch):
+    """A reboot must go on after a minute. The ledger's own fence comes 15 s after this one was due."""
+
+    async def scenario(world):
+        monkeypatch.setattr(Peers, "lag_s", lambda *_: 5.0)
+        began = world.now
+        await lose_a_node(world)
+        while not world.map.run_of("n2/0").is_fenced:
+            await asyncio.sleep(0.5)
+        assert 45 < world.now - began < 53
+        assert lateness_s(world.map, Node(name="n2", host="", port=0, reducers=1, ledger=True)) >= 15
+
     run(scenario)

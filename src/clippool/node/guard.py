@@ -11,6 +11,8 @@ only in one of these ways:
   Others may start while they number less than a quorum, so that every quorum includes a holder.
 - Carry on. Its witness shows that it has forgotten nothing, and enough members to make a quorum with it
   confirm that it has not started anywhere else since. This is as if it had only been paused.
+- Catch up. It is one of two voters, and its log may take a fenced member for a third. The other's log goes
+  past that fence, and is further. It resumes, but hears only that other until it has caught up.
 - Found. Every node has answered, no founder has ever seen a leader, and no node has any data. An operator
   may waive the last, and the voters that anyone last knew of then found a new *generation* of the ledger.
 
@@ -115,6 +117,7 @@ class Start(Enum):
     JOIN = "join"
     RESUME = "resume"
     CARRY_ON = "carry on"
+    CATCH_UP = "catch up"
     FOUND = "found"
 
 
@@ -149,6 +152,8 @@ def decide(
     may_vote = [*roster.joining, *unfenced_by(reports[me], roster, nodes)]
     excused = {*reports, *(forced_without or ())}
     if silent := {*voters, *may_vote} - excused:
+        if silent.issubset(roster.fenced) and _may_catch_up(me, reports, nodes):
+            return Start.CATCH_UP
         return Wait(f"the ledger has no quorum, and {_names(silent)} must answer before it can safely start")
     present = {name: reports[name] for name in voters if name in reports}
     if is_unborn(reports) and (
@@ -161,6 +166,17 @@ def decide(
     ):
         return Wait("the ledger has no leader to take this member in")
     return _resume(me, present, voters, is_forced)
+
+
+def _may_catch_up(me: str, reports: Mapping[str, MemberReport], nodes: Collection[str]) -> bool:
+    """Among more voters, the others form a quorum by themselves, and it joins them."""
+    roster = newest_roster(reports)
+    others = [reports[node.name] for node in roster.voters if node.name != me]
+    if len(roster.voters) != 2 or len(others) != 1 or roster.joining:
+        return False
+    mine, other = reports[me], others[0]
+    is_ahead = other.position > mine.position and not unfenced_by(other, roster, nodes)
+    return mine.sound and other.sound and not other.failing and is_ahead
 
 
 def _is_witnessed(me: str, reports: Mapping[str, MemberReport], voters: list[str]) -> bool:

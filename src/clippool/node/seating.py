@@ -57,6 +57,11 @@ def silent_in(partition_map: PartitionMap, nodes: Sequence[Node]) -> set[str]:
     }
 
 
+def lateness_s(partition_map: PartitionMap, node: Node) -> float:
+    """For how long the node had been due for its fence when that came."""
+    return min(partition_map.run_of(name).late_s or 0 for name in reducers_of([node]))
+
+
 @dataclass(frozen=True)
 class Seating:
     """The stored membership, and what was seen after it was read."""

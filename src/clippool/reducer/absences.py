@@ -16,7 +16,7 @@ from clippool.reducer.maps import Maps
 from clippool.reducer.peers import Peers
 from clippool.reducer.ports import Clock
 
-QUEUED_PATIENCE = 2
+QUEUED_PATIENCE = 5 / 3  # the ledger's own fence then follows at once, within the promised minute
 
 logger = logging.getLogger(__name__)
 
@@ -83,7 +83,8 @@ class Absences:
         if not absent or latest.known_format < FENCE_FORMAT:
             return None
         logger.info("fencing %s, so that no restart waits for it", ", ".join(absent))
-        return latest.fence(absent)
+        silent_s = min(min(peers.silent_for_s(name), self._now() - self._seen[name][1]) for name in absent)
+        return latest.fence(absent, int(silent_s - self._after_s))
 
     async def mark(self) -> None:
         """Log that this disk holds all its votes from before each new fence."""

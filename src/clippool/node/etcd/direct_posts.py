@@ -22,11 +22,19 @@ _SENDER = re.compile(rb"^X-PeerURLs: (\S+)", re.IGNORECASE | re.MULTILINE)
 
 
 class DirectPosts:
-    """For one connection to the peer port. Make it before the handshake, while its sender must still run."""
+    """For one connection to the peer port. Make it before the handshake, while its sender must still run.
+
+    With `only_from`, any other member's posts are refused.
+    """
 
     def __init__(
-        self, link: Link, nodes: Callable[[], Iterable[Node]], is_needed: Callable[[], bool]
+        self,
+        link: Link,
+        nodes: Callable[[], Iterable[Node]],
+        is_needed: Callable[[], bool],
+        only_from: Node | None = None,
     ) -> None:
+        self._only_from = only_from
         self._link, self._nodes, self._is_needed = link, nodes, is_needed
         self._accepted_at, self._tail = time.monotonic(), b""
         self._sender_url: str | None = None  # known from its first post
@@ -39,6 +47,8 @@ class DirectPosts:
                 return
             named = _SENDER.search(post[1])
             self._sender_url = named[1].decode(errors="replace").lower() if named else ""
+        if self._only_from and peer_url(self._only_from).lower() != self._sender_url:
+            raise Unavailable(f"this member hears only {self._only_from.name} until it has caught up")
         if not self._is_needed():
             return
         sender = next((node for node in self._nodes() if peer_url(node).lower() == self._sender_url), None)

@@ -115,7 +115,15 @@ def environment() -> dict[str, str]:
 
 
 def command(
-    etcd: Etcd, config: Config, node: Node, folder: Path, members: list[Node], state: str, founding: str
+    etcd: Etcd,
+    config: Config,
+    node: Node,
+    folder: Path,
+    members: list[Node],
+    state: str,
+    founding: str,
+    *,
+    may_dial: bool,
 ) -> list[str]:
     """`members` and `state` ("new" or "existing") matter only while `folder` holds no log.
 
@@ -148,9 +156,7 @@ def command(
         "log-outputs": "stderr",
         "log-level": "error",
         "enable-grpc-gateway": "false",
-        # For its calls to other members. `ledger_gate` takes the calls to this one.
-        "peer-cert-file": tls.cert,
-        "peer-key-file": tls.key,
-        "peer-trusted-ca-file": tls.ca,
     }
+    if may_dial:  # every other member's gate refuses a caller with no certificate
+        flags |= {"peer-cert-file": tls.cert, "peer-key-file": tls.key, "peer-trusted-ca-file": tls.ca}
     return [etcd.path, *(f"--{name}={value}" for name, value in flags.items())]

@@ -90,6 +90,8 @@ class LedgerProcess:
         self._is_unreadable = False
         self._is_prepared = False  # to restart on its witness's word, if the cluster's format allows that
         self._is_unfit = False  # no etcd here can open its data
+        # The one member that it may hear, while it catches up. It dials nobody then, so all comes in posts.
+        self._only_from: Node | None = None
         self._decided_on: dict[str, MemberReport] = {}  # the last time
         self._asked_for_seat_at = time.monotonic()
         self._forced_without: tuple[list[str], float] = ([], 0)
@@ -217,7 +219,7 @@ class LedgerProcess:
         if self._is_unreadable and start is not Start.JOIN and len(known.roster.voters) > 1:
             return Wait("the ledger's database has an unreadable page, so the other members must start first")
         self._claimed = isinstance(start, Start)
-        if start in (Start.RESUME, Start.FOUND):
+        if start in (Start.RESUME, Start.CATCH_UP, Start.FOUND):
             start = await self._decide(self._announce(resumes=True))
         if unknown := start is not Start.JOIN and (await self._read_log()).unknown_type:
             return Wait(
@@ -242,6 +244,8 @@ class LedgerProcess:
             self._cut_bad_tail(own)
         if start is Start.FOUND:
             launch = Launch(launch.members, "new", self._begin_generation())
+        others = (node for node in launch.members if node.name != self._node.name)
+        self._only_from = next(others) if start is Start.CATCH_UP else None
         log.info(
             "starting the ledger member",
             extra={"how": start.value, "position": own.position, "etcd": self._etcd.path},
@@ -391,19 +395,25 @@ class LedgerProcess:
         if self._config.settings.tls and not etcd_versions.is_for_production(self._etcd.version):
             log.warning("%s is below etcd's minimum for production: run `clippool etcd`", self._etcd.path)
         self._has_rotted = self._gives_way = self._is_prepared = False
-        command = etcd_program.command(self._etcd, self._config, self._node, self._folder.ledger, *launch)
+        command = etcd_program.command(
+            self._etcd, self._config, self._node, self._folder.ledger, *launch, may_dial=not self._only_from
+        )
         member, started_at = Member(self._node, self._tls), time.monotonic()
         env, lock_fd = etcd_program.environment(), self._folder.lock_fd
         follow_authorities = partial(self._follow_authorities, Certificates.of(self._tls).latest().ca)
         self._started_at, folder, link = started_at, self._folder, Link(self._tls, keeps=True)
-        new_posts = partial(DirectPosts, link, folder.possible_nodes, lambda: folder.known.roster.is_large)
+        new_posts = partial(
+            DirectPosts, link, folder.possible_nodes, lambda: folder.known.roster.is_large, self._only_from
+        )
         gate = LedgerGate(self._node, self._tls, self._names, folder.path, self.witness.follow, new_posts)
         async with (
             self._witnessed_to_its_end(gate),
             running(command, env, lock_fd, STOP_TIMEOUT_S, asyncio.subprocess.PIPE, cwd=gate.folder) as child,
         ):
             self._child = child
-            stoppers = self._scrub, self._give_way, self._end_stuck_start, follow_authorities
+            stoppers: list[Callable[[asyncio.subprocess.Process], Awaitable[None]]]
+            stoppers = [self._scrub, self._give_way, self._end_stuck_start, follow_authorities]
+            stoppers += [self._end_catching_up] if self._only_from else []
             work: tuple[Callable[[], Awaitable[None]], ...] = (
                 partial(self._watch, member),
                 self._prepare_for_restarts,
@@ -596,6 +606,16 @@ class LedgerProcess:
         log.warning("the ledger member waits for a peer that does not answer, so it will start again")
         with contextlib.suppress(ProcessLookupError):
             child.kill()
+
+    async def _end_catching_up(self, child: asyncio.subprocess.Process) -> None:
+        """Once it serves, it has applied an entry of its own, and with that the fence."""
+        while not self._serving:
+            await asyncio.sleep(self._eager_poll_s())
+        log.info("the ledger member has caught up, and restarts so that it can reach any member")
+        self._only_from = None
+        with contextlib.suppress(ProcessLookupError):
+            child.kill()
+        await asyncio.Event().wait()
 
     async def _follow_authorities(self, trusted: bytes, child: asyncio.subprocess.Process) -> None:
         """etcd reads its certificate for each connection, but the trusted authorities only when it starts."""

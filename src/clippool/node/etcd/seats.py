@@ -21,7 +21,7 @@ from clippool.model.cluster import Membership, Node, Tls, Tuning, seated, seats_
 from clippool.model.errors import Unavailable
 from clippool.node.folder import DataFolder
 from clippool.node.link import Link
-from clippool.node.seating import Awaited, Seating, reseated, silent_in
+from clippool.node.seating import Awaited, Seating, lateness_s, reseated, silent_in
 from clippool.protocol.placement.recovery import fence_after_s
 
 LOOK_EVERY_S = 1
@@ -102,7 +102,11 @@ async def keep_seats(
                 if not partition_map:
                     continue
                 now, silent = time.monotonic(), silent_in(partition_map, membership.nodes)
-                silent_at = {name: silent_at.get(name, now) for name in silent}
+                silent_at = {
+                    node.name: silent_at.get(node.name, now - lateness_s(partition_map, node))
+                    for node in membership.nodes
+                    if node.name in silent
+                }
                 due = {name for name, at in silent_at.items() if now - at >= grace_s}
                 if _may_have_work(membership, members, due, silent):
                     seen = await seats.look(link, folder.known.nodes, silent)

@@ -106,6 +106,9 @@ class Placement(msgspec.Struct, frozen=True, dict=True):
         return {name: since for slot in self.slots for name, since in slot.keepers.items()}
 
 
+LATE_FENCE_FORMAT = 13
+
+
 class Run(msgspec.Struct, frozen=True):
     """One start of a reducer's process."""
 
@@ -113,6 +116,7 @@ class Run(msgspec.Struct, frozen=True):
     id: int = 0  # random, and in its log before the claim. Negated once the cluster's format has passed it
     format: int = FORMAT  # the latest format that its release knows
     is_fenced: bool = False  # it was silent, and may not vote until it claims again. See `recovery.py`
+    late_s: int | msgspec.UnsetType = msgspec.UNSET  # how long its fence waited for queues. From format 13
 
     def is_among(self, ids: Container[int]) -> bool:
         return abs(self.id) in ids
@@ -231,9 +235,11 @@ class PartitionMap(msgspec.Struct, frozen=True, dict=True):
             reducer
         )
 
-    def fence(self, reducers: Iterable[str]) -> "PartitionMap":
+    def fence(self, reducers: Iterable[str], late_s: int = 0) -> "PartitionMap":
+        late = late_s if late_s and self.known_format >= LATE_FENCE_FORMAT else msgspec.UNSET
         fenced = {
-            name: replace(self.runs[name], incarnation=self.version + 1, is_fenced=True) for name in reducers
+            name: replace(self.runs[name], incarnation=self.version + 1, is_fenced=True, late_s=late)
+            for name in reducers
         }
         return self._next(runs=self.runs | fenced)
 
