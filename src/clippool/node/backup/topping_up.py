@@ -17,7 +17,7 @@ from clippool.node.admin.operations import Operator
 from clippool.node.backup import histories, interrupted
 from clippool.node.backup.packs import Piece, Standing, only
 from clippool.node.backup.reach import Reach
-from clippool.protocol.job.verdicts import kept_out
+from clippool.protocol.job.verdicts import OWN_REDO, kept_out
 from clippool.protocol.messages import Copy, encode
 from clippool.protocol.placement.layout import reducers_of
 from clippool.protocol.reports.values import Entry, RedoDecision, Reports
@@ -61,6 +61,8 @@ async def top_up(operator: Operator, now: Reach, entry: Entry, pieces: list[Piec
     else:  # the cluster has decided other redos, under which later generations mean something else
         generation = sum(bool(one.request) for one in saved[:steps])
         reports = [only(some, some.array["generation"] <= generation) for some in reports]
+        # The service's own requests are named for their generations, and it asks again for what it needs.
+        asked = [one for one in asked if not one.request.startswith(OWN_REDO)]
         # A redo of shards is not asked for again, since they may have good reports by now.
         if workers := sorted(set(kept_out(saved[steps:])).difference(kept_out(latest[steps:]))):
             asked.append(RedoRequest(f"restored {histories.mark_of(saved)}", workers=workers))
