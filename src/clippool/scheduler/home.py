@@ -176,7 +176,10 @@ class Home:
         for denied in tell.lacks:
             told_to(host_of(denied.job)).lacks.append(denied)
         for host, told in by_host.items():
-            self._ask(call, host, told, ends_at)
+            if told.news or told.fragments:
+                self._ask(call, host, told, ends_at)
+            else:  # a denial gets no order, so a slow host need not hold up the call
+                self._post.send(host, told)
         if replays:
             self._ask(call, self._post.matcher(), ToldReplays(0, tell.worker, replays, []), ends_at)
 

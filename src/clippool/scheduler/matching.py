@@ -20,6 +20,7 @@ from clippool.scheduler.letters import GRANT_S, Grant, Granted, Lot, LotOrder, P
 from clippool.scheduler.listings import Listings
 from clippool.scheduler.lots import LOT_S
 from clippool.scheduler.order import ListedJob
+from clippool.scheduler.slow_hosts import SlowHosts
 from clippool.scheduler.workers.crews import Crews
 from clippool.scheduler.workers.fleet import Fleet, Worker
 from clippool.scheduler.workers.probation import Probation
@@ -85,6 +86,7 @@ class Matching:
         self._waiting = defaultdict[tuple[str | None, str | None], OrderedDict[_Request, None]](OrderedDict)
         self._resting: OrderedDict[_Request, None] = OrderedDict()
         self._grants: OrderedDict[int, _Grant] = OrderedDict()
+        self._slow = SlowHosts()
         self._params: dict[str, Raw] = {}  # by job, so that the answers that are kept for repeats share them
         self._lent = deque[tuple[float, ListedJob, int]]()  # the lots that count as granted, and until when
         self._lent_to = Counter[str]()  # their slots, by host
@@ -199,23 +201,44 @@ class Matching:
             self._queue.note_deal(job)
             listings.file(job, now)
         for (job, keeps_last), slots in picked.items():
-            self._last_grant += 1
-            self._grants[self._last_grant] = _Grant(request, job, slots, keeps_last, now + GRANT_S)
+            number = self._send_grant(request, job, slots, keeps_last, now)
+            self._grants[number] = _Grant(request, job, slots, keeps_last, now + GRANT_S)
             request.grants += 1
-            profile = request.worker.profile(request.info)
-            census = self._fleet.census(self._crews.of(job.terms.invited), now)
-            self._post.send(job.host, Grant(self._last_grant, job.id, profile, slots, census, keeps_last))
+
+    def _send_grant(self, request: _Request, job: ListedJob, slots: int, keeps_last: bool, now: float) -> int:
+        self._last_grant += 1
+        profile = request.worker.profile(request.info)
+        census = self._fleet.census(self._crews.of(job.terms.invited), now)
+        self._post.send(job.host, Grant(self._last_grant, job.id, profile, slots, census, keeps_last))
+        return self._last_grant
 
     def _pick(self, request: _Request, now: float) -> tuple[ListedJob, bool] | None:
-        """The next job to ask, and whether it is to keep its last shard."""
+        """The next job to ask, and whether it is to keep its last shard.
+
+        If a slow host has just held up this worker, its jobs let their owner's equally urgent ones go first.
+        """
+        passed: tuple[ListedJob, bool] | None = None
+        for job, keeps_last in self._open_to(request, now):
+            if passed and (job.owner != passed[0].owner or job.terms.priority < passed[0].terms.priority):
+                break
+            if not (slow := self._slow.get(job.host)):
+                return job, keeps_last
+            if now > slow.probed_at + GRANT_S:
+                slow.probe, slow.probed_at = self._send_grant(request, job, 0, keeps_last, now), now
+            if not slow.is_too_slow:
+                passed = passed or (job, keeps_last)
+                if now >= slow.passed_until.get(request.worker.id, now):
+                    break
+        return passed
+
+    def _open_to(self, request: _Request, now: float) -> Iterator[tuple[ListedJob, bool]]:
         worker, info = request.worker, request.info
         picks = self._candidates(info.task_version, info.team, now, may_end_holds=not worker.is_too_fast)
         for job, keeps_last in picks:
             if worker.refused_by and (job.id, keeps_last) in worker.refused_by:
                 continue
             if not self._crews.of(job.terms.invited).excludes(worker.name, worker.team):
-                return job, keeps_last
-        return None
+                yield job, keeps_last
 
     def _candidates(
         self, version: str | None, team: str | None, now: float, *, may_end_holds: bool
@@ -251,8 +274,10 @@ class Matching:
     def granted(self, granted: Granted, now: float) -> None:
         """The assignments of a grant that was given up are dropped, so they cannot break a limit."""
         if not (grant := self._grants.pop(granted.grant, None)):
+            self._slow.note_probe(granted.grant, now)
             return
         request, job = grant.request, grant.job
+        self._slow.note_grant(job.host, request.worker.id, now + GRANT_S - grant.ends_at, now)
         if not grant.is_taken:
             job.granted -= grant.slots
             self._listings.file(job, now)
