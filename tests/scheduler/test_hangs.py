@@ -1,12 +1,12 @@
 """The limit on a draw, and the scores that a team declares for draws that fail."""
 
 import math
-from collections import Counter
 
 import pytest
 
 from clippool.model.censoring import MIN_AGE_S
 from clippool.model.provenance import unpack_scores
+from clippool.worker.commands import Trim
 from tests.scheduler.agents import AgentFleet, losses_of, mean_of
 from tests.scheduler.fleet import Fleet, Machine, OneJob, Plan
 from tests.scheduler.test_first_draws import FUNCTIONS, coin, except_first
@@ -34,10 +34,41 @@ def test_a_rare_hang_is_stopped_at_the_learnt_limit_and_reported(function, polic
     fleet = AgentFleet([2] * 3, function, except_first([(7, 1)], (1.0, math.inf), coin(0.2, 0.3)))
     job = fleet.submit(shards=8, rollouts_per_shard=3, value_range=(0, 1), redundancy=policy)
     assert fleet.run() and 60 < job.closed_at < 140
-    # A slot of brief draws may have been cleared for the rollout after the hung one.
-    granted = [(each.rollout, each.cause, each.age_s) for each in job.reports[7].source.lost[1:]]
-    assert not granted or (function, granted) == ("generator", [(2, "preempted", MIN_AGE_S)])
-    assert losses_of(job) == Counter(timeout=1, preempted=len(granted))
+    assert losses_of(job) == {"timeout": 1}
+
+
+def hang_of(hung_s, is_frozen=False):
+    """Rollout 1 of shard 7 takes so long, on a slot that is cleared for more."""
+
+    def draw(worker, given, rollout):
+        is_hung = (given.shard, given.attempt, rollout) == (7, 0, 1)
+        if is_hung and is_frozen:
+            runner = fleet.workers[worker].runner
+            runner.obey = lambda command, obey=runner.obey: isinstance(command, Trim) or obey(command)
+        return 1.0, hung_s if is_hung else 0.2 + 30 * (
+            given.shard == 7 and not given.attempt and rollout == 2
+        )
+
+    fleet = AgentFleet([2] * 3, "generator", draw)
+    job = fleet.submit(shards=8, rollouts_per_shard=5, value_range=(0, 1), redundancy="none")
+    while not job.closed_at:
+        fleet.run(until=fleet.now + 0.2)
+        assert (
+            sum(one.given.shard == 7 for each in fleet.workers for one in each.machine._on_slots.values()) < 2
+        )
+    return [(loss.rollout, loss.cause, loss.age_s == MIN_AGE_S) for loss in job.reports[7].source.lost]
+
+
+@pytest.mark.slow
+def test_a_slot_that_denies_nothing_has_all_of_its_grant_listed_with_its_hung_draw():
+    hung, *granted = hang_of(math.inf, is_frozen=True)
+    assert hung == (1, "timeout", False) and granted == [(at, "preempted", True) for at in (2, 3)]
+
+
+@pytest.mark.slow
+def test_a_draw_that_ends_just_past_its_limit_counts_or_is_listed_and_no_replay_runs_beside_it():
+    firsts = {tuple(hang_of(60.2 + at / 2)[:1]) for at in range(6)}
+    assert firsts - {()} == {((1, "timeout", False),), ((2, "preempted", False),)}
 
 
 @pytest.mark.slow

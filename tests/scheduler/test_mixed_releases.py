@@ -36,6 +36,27 @@ def test_the_draws_that_a_worker_of_0_11_began_unheard_are_listed(monkeypatch, m
     fleet.run().check_first_draws()
 
 
+def losses_of_a_worker_that_does_not_say(cut_at):
+    """It is of a release from 0.10 to 0.13. It is cut off at this time, and then dies."""
+    fleet = SpreadFleet([1], lambda worker, *_: (float(worker), 1))
+    uplink = fleet.run(until=-1).workers[0].machine._uplinks["t"]
+    uplink.info = replace(uplink.info, keeps_reach=False)
+    job = fleet.submit(shards=1, rollouts_per_shard=5, redundancy="none")
+    fleet.run(until=cut_at).cut_off.add(0)
+    fleet.run(until=4).kill(0)
+    fleet.run().check_first_draws()
+    return [loss.rollout for loss in job.reports[0].source.lost]
+
+
+def test_the_draws_of_a_worker_of_0_11_that_was_never_heard_to_score_are_listed(monkeypatch):
+    run_on_uncleared(monkeypatch)
+    assert losses_of_a_worker_that_does_not_say(0.6) == [0, 1, 2, 3, 4]
+
+
+def test_a_worker_of_0_12_that_has_waited_loses_only_what_it_was_cleared_for():
+    assert losses_of_a_worker_that_does_not_say(1.6) == [1]
+
+
 @pytest.mark.parametrize("stays", [True, False])
 def test_an_old_worker_replaces_saved_rollouts_only_if_no_other_serves_the_job(stays):
     fleet = AgentFleet([2], "generator", lambda *_: (1.0, 1))

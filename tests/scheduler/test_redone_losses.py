@@ -4,9 +4,11 @@ from collections import Counter
 
 import pytest
 
-from clippool.model.censoring import has_age
+from clippool.model.censoring import MIN_AGE_S, has_age
 from clippool.model.fleet import Verdict
+from clippool.model.provenance import workers_of
 from clippool.scheduler.messages import FIRST_TRIAL
+from clippool.wire.work import News, Tell
 from tests.scheduler.agents import AgentFleet
 from tests.scheduler.test_first_draws import redo_worker
 
@@ -165,3 +167,50 @@ def test_in_a_job_from_before_format_12_an_age_that_may_be_a_redone_workers_is_u
     sound_age_s = {"0": 7, "1": 2}[workers[-1]]
     assert all(loss.age_s == pytest.approx(sound_age_s, abs=1) for loss in lost if has_age(loss))
     assert any(has_age(loss) or not loss.age_s for loss in lost)
+
+
+@MOVES
+@pytest.mark.parametrize("is_redone", [False, True])
+def test_a_whole_report_keeps_the_age_of_a_lone_death_unless_its_worker_is_redone(is_redone, moves):
+    fleet = AgentFleet([1], "rollout", lambda *_: (1.0, 10 if fleet.now < 15 else 500))
+    job = fleet.submit(shards=2, rollouts_per_shard=1, redundancy="none")
+    job.takes_rollouts = False
+    fleet.run(until=5).kill(0, is_replaced=False)
+    fleet.run(until=12).join(1)
+    fleet.run(until=40)
+    if moves:
+        fleet.move_scheduler()
+    if is_redone:
+        redo_worker(fleet, job, "0")
+    assert fleet.run() and job.closed_at and len(aged(job)) == (not is_redone)
+
+
+@MOVES
+@pytest.mark.parametrize("function", ["rollout", "generator", "list"])
+def test_the_forgotten_copies_of_a_redone_workers_rollouts_are_listed_with_no_age(function, moves):
+    fleet = AgentFleet([1] * 3, function, lambda *_: (1.0, 1))
+    job = fleet.submit(shards=30, rollouts_per_shard=2, redundancy="replicate:2")
+    done = dict(fleet.run(until=20).jobs[job.id].reports)
+    theirs = {at for at, report in done.items() if "0" in workers_of(report.source)}
+    redo_worker(fleet, job, "0")
+    if moves:
+        fleet.move_scheduler()
+    assert fleet.run() and job.closed_at and len(theirs) > 2
+    assert {at for at in done if job.reports[at].source.lost} == theirs
+    assert {loss.age_s for at in theirs for loss in job.reports[at].source.lost} == {MIN_AGE_S}
+
+
+def test_old_news_that_a_new_host_hears_before_it_reads_the_job_repeats_no_attempt_number():
+    def draw(_worker, given, _rollout):
+        numbers.append((given.shard, given.attempt))
+        tickets[given.shard] = given.ticket
+        return (None if len(numbers) == 1 else 1.0), 1 if given.shard == numbers[0][0] else 100
+
+    numbers, tickets, fleet = [], {}, AgentFleet([2], "rollout", draw)
+    job = fleet.submit(shards=2, rollouts_per_shard=1)
+    failed = fleet.run(until=0.5) and News(job.id, numbers[0][0], 0, tickets[numbers[0][0]], "failed")
+    assert failed.shard in fleet.run(until=10).jobs[job.id].reports
+    job.redo([failed.shard])
+    fleet.move_scheduler()
+    fleet.scheduler.tell(Tell(fleet.workers[0].machine._uplinks["t"].info, [failed]), fleet.now)
+    assert fleet.run() and job.closed_at and len(numbers) == len(set(numbers)) == 4

@@ -12,7 +12,6 @@ import pytest
 
 import clippool
 from clippool.coding.messages import split
-from clippool.model.censoring import MIN_AGE_S
 from clippool.node.local import LocalCluster
 from clippool.wire.work import Fragment, News, Record, Tell, WorkerInfo, encode
 from tests.worker.crew import TIMEOUT_S, Crew, Wire, wait_for
@@ -160,13 +159,8 @@ def test_a_shard_that_fails_or_hangs_once_is_retried(crew):
     crew.hire("a")
     ways = {"1": "raise", "2": "crash", "3": "hang", "bad_attempts": 1}
     job = crew.submit(6, ways, redundancy="none", cleanup_s=2)
-    reports = crew.exact_reports(job)
-    lost = [[(draw.rollout, draw.cause) for draw in report.lost] for report in reports]
-    # The scheduler stops the hung draw, and its slot never denies the further ones that it was cleared for.
-    granted = [
-        (2 + at, "preempted") for at, draw in enumerate(reports[3].lost[1:]) if draw.age_s == MIN_AGE_S
-    ]
-    assert lost == [[], [(1, "error")], [(1, "crashed")], [(1, "timeout"), *granted], [], []]
+    lost = [[(draw.rollout, draw.cause) for draw in report.lost] for report in crew.exact_reports(job)]
+    assert lost == [[], [(1, "error")], [(1, "crashed")], [(1, "timeout")], [], []]
     assert job.result().failures == []
 
 

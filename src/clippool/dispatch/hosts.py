@@ -133,6 +133,7 @@ class Hosts:
                 now,
                 self._random.getrandbits(62),
                 contained.note,
+                port.knows_token,
             )
             hosted = self._hosts[task] = _Hosted(task, host, now)
             host.set_verdicts(port.verdicts.all, now)

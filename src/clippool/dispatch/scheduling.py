@@ -197,20 +197,24 @@ class Scheduling:
             await asyncio.sleep(RETRY_S)
         raise Unavailable("this reducer cannot reach the others")
 
-    async def take(self, body: bytes, team: str | None = None, token: str = "") -> bytes:
+    async def take(self, body: bytes, team: str | None = None, token: str = "", token_id: str = "") -> bytes:
         asked = from_json(body, Take)
-        asked.worker = replace(asked.worker, team=team, token=token)
+        asked.worker = replace(asked.worker, team=team, token=token, token_id=token_id)
         if self._port.places.is_split:
             return encode(await self._schedulers.take(asked))
         take, timeout_s = _Take(asked.worker, asked.number), MAX_POLL_S + ASK_TIMEOUT_S
         return await self._to_scheduler(take.worker.task, lambda to: self._ask(to, take, timeout_s))
 
-    async def parity_peers(self, body: bytes, team: str | None = None, token: str = "") -> bytes:
-        message = _ParityPeers(replace(from_json(body, WorkerInfo), team=team, token=token))
+    async def parity_peers(
+        self, body: bytes, team: str | None = None, token: str = "", token_id: str = ""
+    ) -> bytes:
+        message = _ParityPeers(
+            replace(from_json(body, WorkerInfo), team=team, token=token, token_id=token_id)
+        )
         return await self._to_scheduler(message.worker.task, lambda to: self._ask(to, message))
 
-    async def tell(self, body: bytes, team: str | None = None, token: str = "") -> bytes:
-        tell, give_up_at = _tell_in(body, team, token), self._port.now() + SAVE_TIMEOUT_S
+    async def tell(self, body: bytes, team: str | None = None, token: str = "", token_id: str = "") -> bytes:
+        tell, give_up_at = _tell_in(body, team, token, token_id), self._port.now() + SAVE_TIMEOUT_S
         while True:
             if self._port.places.is_split:
                 answer = encode(await self._schedulers.tell(tell))
@@ -334,9 +338,9 @@ def _status_of(verdict: Verdict) -> WorkerStatus:
     )
 
 
-def _tell_in(body: bytes, team: str | None, token: str) -> Tell:
+def _tell_in(body: bytes, team: str | None, token: str, token_id: str = "") -> Tell:
     tell = from_json(body, Tell)
-    tell.worker = replace(tell.worker, team=team, token=token)
+    tell.worker = replace(tell.worker, team=team, token=token, token_id=token_id)
     return tell
 
 

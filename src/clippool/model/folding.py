@@ -6,7 +6,6 @@ from typing import NamedTuple
 from clippool.model.censoring import has_age
 from clippool.model.fleet import Subject
 from clippool.model.provenance import (
-    CENSORING_CAUSES,
     LostDraw,
     Provenance,
     pack_ran_by,
@@ -32,7 +31,7 @@ class Folded(NamedTuple):
 
 def losers_in(lost: Iterable[LostDraw]) -> set[tuple[str, str]]:
     """A whole report lists these among its `others`, since a redo of one must take its draws' ages away."""
-    return {one.lost_by for one in lost if one.lost_by and one.cause in CENSORING_CAUSES and has_age(one)}
+    return {one.lost_by for one in lost if one.lost_by and has_age(one)}
 
 
 def fold(

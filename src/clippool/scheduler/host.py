@@ -84,7 +84,9 @@ class Host:
         now: float,
         run_id: int,
         on_error: Callable[[str, Exception], None],
+        knows_token: Callable[[str], bool] = lambda _: True,
     ) -> None:
+        self.knows_token = knows_token
         self.jobs: dict[str, TaskJob] = {}
         self.unknown_jobs: dict[str, float] = {}  # that workers speak of, with when one last did
         self._secret, self._post, self._doubts = secret, post, doubts
@@ -292,6 +294,8 @@ class Host:
             self._offering.resync(letter.number)
 
     def _hear_fates(self, job: TaskJob, letter: letters.Fates, now: float) -> None:
+        if (stops := self._stops.get(job.id)) is not None:
+            stops.hear_matcher(letter.fates, letter.stopped, now)
         for fate in (each._replace(watched_until=now + each.watched_until) for each in letter.fates):
             self._offering.answered(job.id, fate.worker)
             if fate.watched_until < self._repeated_by:  # so its draws may have ended unheard
@@ -299,8 +303,6 @@ class Host:
             if fate.kind != "alive":
                 self._quiet.note_death(job, fate)
             job.lose(fate, now)
-        for worker in letter.stopped:
-            job.note_stopped(worker, now)
 
     def _see(self, view: View, now: float) -> None:
         if view.run_id != self._view.run_id:
@@ -448,7 +450,7 @@ class Host:
             else:
                 job.shards.stopped.pop((news.shard, news.attempt), None)
             if stops is not None:
-                stops.hear(worker.id, news, is_to_stop := is_running and not reply.beat_s, now)
+                stops.hear(news, is_to_stop := is_running and not reply.beat_s, now)
                 if is_to_stop:
                     return replace(order_for(news, None), confirm=True)
             if speaker and info.can_be_quiet and is_running and self._offering.is_busy and reply.end is None:
@@ -460,14 +462,14 @@ class Host:
 
     @_contained
     def _assemble(self, job: TaskJob, fragment: Fragment, now: float) -> None:
+        """Only the peers' tokens were checked, so the attempt must be known, and its token still work."""
         if not (news := self._assemblies.add(job, fragment)):
             return
         shard, id = job.shards.get(news.shard), (news.attempt, generation_of(news.ticket), fragment.worker)
-        if shard and id in shard.attempts:
-            info = shard.attempts[id].worker.info
-        else:
-            team = job.owner if id_of(fragment.worker, job.owner) in job.members else None
-            info = WorkerInfo(fragment.worker, job.spec.task or "", fragment.worker, team=team)
+        if not shard or id not in shard.attempts:
+            return
+        if (info := shard.attempts[id].worker.info).token_id and not self.knows_token(info.token_id):
+            return
         self._hear(worker := self._profile(info), None, news, now)
         self._changed(job, now, worker.id)
 

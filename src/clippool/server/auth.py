@@ -38,6 +38,11 @@ def _with_implied(roles: Iterable[Role]) -> frozenset[Role]:
     return frozenset[Role]([*given, "read"]) if "read_all" in given else given
 
 
+@lru_cache(maxsize=MAX_CACHED_JOB_TOKENS)
+def token_id(sha256: bytes) -> str:
+    return grants.fingerprint(sha256).hex()
+
+
 class Auth:
     def __init__(
         self,
@@ -72,6 +77,10 @@ class Auth:
             return None
         maker = self._callers[sha256]
         return Caller(frozenset(["job_token"]), maker.name, (maker.team,) if maker.team else (), grant)
+
+    def knows(self, token_id: str) -> bool:
+        """Whether the token with this id still works."""
+        return bytes.fromhex(token_id) in self._makers
 
     def is_team(self, name: str) -> bool:
         """Whether the token with that stamp serves only some teams. One that is not known may have.

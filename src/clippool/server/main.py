@@ -111,7 +111,8 @@ def _on_loop_error(_loop: asyncio.AbstractEventLoop, context: dict[str, Any]) ->
 
 
 def _router(reducer: Reducer, settings: ReducerSettings) -> Router:
-    router, scheduled = Router(Auth(settings.tokens, secret=settings.secret)), ScheduledJobs(reducer)
+    router = Router(auth := Auth(settings.tokens, secret=settings.secret))
+    scheduled = ScheduledJobs(reducer, auth.knows)
     access, scheduling = Access(reducer), Scheduling(scheduled, settings.secret)
     router.add(
         [*reports.routes(reducer, settings.secret), *rollouts.routes(reducer), *packed.routes(reducer)]

@@ -14,6 +14,7 @@ from clippool.record.listing import with_doubts
 from clippool.reducer.process import Reducer
 from clippool.server import limits
 from clippool.server.access import Access
+from clippool.server.auth import token_id
 from clippool.server.routing import Request, Response, Route
 from clippool.wire.work import Name
 
@@ -48,14 +49,14 @@ def routes(scheduling: Scheduling, reducer: Reducer, access: Access) -> list[Rou
 
 def _for_worker(
     credentials: Credentials,
-    call: Callable[[bytes, str | None, str], Awaitable[bytes]],
+    call: Callable[[bytes, str | None, str, str], Awaitable[bytes]],
 ) -> Callable[[Request], Awaitable[Response]]:
     async def handle(request: Request) -> Response:
         if not credentials.is_shared((caller := request.caller).stamp):
             sender = from_json(request.body, _FromWorker)
             if name := (sender.worker or sender).name:
                 await credentials.admit(caller.stamp, caller.team, name)
-        return Response(await call(request.body, caller.team, caller.stamp))
+        return Response(await call(request.body, caller.team, caller.stamp, token_id(caller.sha256)))
 
     return handle
 

@@ -34,7 +34,7 @@ class Mailbox(Struct, frozen=True, gc=False):
 class WorkerInfo(Struct, frozen=True, omit_defaults=True, gc=False):
     """`zone` names what fails together with this worker. `code` is a fingerprint of the task's source.
 
-    The service fills in `team` and `token` from the caller's token, whatever was sent.
+    The service fills in `team`, `token` and `token_id` from the caller's token, whatever was sent.
     """
 
     name: Name
@@ -53,6 +53,8 @@ class WorkerInfo(Struct, frozen=True, omit_defaults=True, gc=False):
     # It sends a heartbeat of its own each second, and knows the orders `retell` and `confirm`.
     can_be_quiet: bool = False
     zone_is_host: bool | None = None  # whether `zone` is the name of its own machine. None before 0.14
+    keeps_reach: bool = False  # it starts only what it is cleared for. So did 0.12 to 0.14, without saying so
+    token_id: str = ""  # tells the token from others that have had its name
 
 
 class Take(Struct, gc=False):
@@ -113,6 +115,7 @@ class Draw(Struct, frozen=True, omit_defaults=True, gc=False):
     seconds: Seconds
     scores: Annotated[tuple[float | None, ...], Meta(max_length=limits.MAX_METRICS)]
     uri: Annotated[str, Meta(max_length=limits.MAX_URI_CHARS)] = ""
+    began_s: Seconds = 0  # its attempt's `elapsed_s` when it started. A worker before 0.15 does not say
 
 
 class Record(Struct, frozen=True, omit_defaults=True, gc=False):

@@ -72,6 +72,9 @@ class Attempt:
         self.state, self.stopped_at = state, min(self.stopped_at, now)
 
     def advance(self, progress: Progress, now: float) -> None:
+        if progress.draw:
+            began_s = round(self.stepped_at - self.began_at, 6)
+            self.draws.append(msgspec.structs.replace(progress.draw, began_s=began_s))
         is_set_up = self.started is None and progress.started is not None
         if progress.steps != self.steps or self.is_waiting or is_set_up:
             self.stepped_at = self.timed_from = now
@@ -79,8 +82,6 @@ class Attempt:
             self.timed_from = now
         self.is_between, self.if_cut_short = progress.is_between, progress.if_cut_short
         self.steps, self.started, self.end = progress.steps, progress.started, progress.end
-        if progress.draw:
-            self.draws.append(progress.draw)
         if progress.outcome and progress.outcome.is_one_draw:
             self.draws = list(progress.outcome.batch)
 

@@ -163,7 +163,9 @@ class WorkerMachine:
         elif isinstance(event, Loaded):
             for task, (form, code) in event.tasks.items():
                 uplink = self._uplinks[task]
-                uplink.info = msgspec.structs.replace(uplink.info, form=form, code=code, can_be_quiet=True)
+                uplink.info = msgspec.structs.replace(
+                    uplink.info, form=form, code=code, can_be_quiet=True, keeps_reach=True
+                )
         elif isinstance(event, Signalled):
             for attempt in map(self._on_slots.get, event.ids):
                 if attempt and attempt.state == "running":

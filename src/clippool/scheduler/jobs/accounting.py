@@ -130,6 +130,19 @@ def overtaken(shard: OpenShard, attempt: Attempt) -> list[LostDraw]:
     return [LostDraw(at, "preempted", MIN_AGE_S) for at in rollouts if at not in shard.counted]
 
 
+def forgotten_copies(shard: OpenShard, rollouts: int) -> list[LostDraw]:
+    """Of a shard whose scores were voided with their worker: the copies of them, which nothing has saved.
+
+    They give way whatever their outcomes.
+    """
+    gaps = [range(first, min(end, rollouts)) for first, end in shard.gaps]
+    named = (
+        [EVERY_ROLLOUT] if gaps == [range(rollouts)] else [at for gap in gaps for at in _named(shard, gap)]
+    )
+    listed = {loss.rollout for loss in shard.losses()}
+    return [LostDraw(at, "preempted", MIN_AGE_S) for at in named if listed.isdisjoint({at, EVERY_ROLLOUT})]
+
+
 def may_not_have_begun(attempt: Attempt, loss: LostDraw) -> bool:
     return loss.rollout >= attempt.started and loss.age_s == MIN_AGE_S
 

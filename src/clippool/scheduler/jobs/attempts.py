@@ -1,5 +1,6 @@
 """An attempt: a range of one shard's rollouts, which one slot runs in order."""
 
+import math
 from dataclasses import dataclass, field
 from functools import lru_cache
 from typing import Literal, NamedTuple
@@ -61,6 +62,11 @@ class Ending(NamedTuple):
     cut_short: bool = False  # as in a `LostDraw`
 
 
+class Hung(NamedTuple):
+    rollout: int
+    found_at: float
+
+
 class Listed(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """An attempt as a checkpoint lists it. It may have drawn the rollouts from `first` up to `end`."""
 
@@ -79,6 +85,7 @@ class Listed(msgspec.Struct, frozen=True, array_like=True, gc=False):
     held_to: int = 0  # as in a `Grant`
     waited_s: float = 0  # between its draws
     ignores_reach: bool = False  # as in an `Attempt`
+    token_id: str = ""  # its worker's
 
     @property
     def grant(self) -> Grant:
@@ -86,10 +93,13 @@ class Listed(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 @lru_cache(maxsize=16_384)
-def _unheard(id: str, run_id: str | None, token: str = "") -> Profile:
+def _unheard(id: str, run_id: str | None, token: str = "", token_id: str = "") -> Profile:
     """A worker that this scheduler knows only from what is saved."""
     name, team = subject_of(id)
-    return Profile(id, WorkerInfo(name, "", name, team=team, run_id=run_id, form="rollout", token=token))
+    return Profile(
+        id,
+        WorkerInfo(name, "", name, team=team, run_id=run_id, form="rollout", token=token, token_id=token_id),
+    )
 
 
 @dataclass(slots=True, eq=False)
@@ -115,10 +125,13 @@ class Attempt:
     drawn_s: float = 0  # the total length of `draws`
     waited_s: float = 0  # between them, to be cleared
     listed_wait_s: float = 0  # as its checkpoint has that
+    told_start_s: float = 0  # the least that `elapsed_s` was, or will be, at the start of its next draw
+    began_by: float = math.inf  # as its quickest news shows
     elapsed_s: float = 0
     age_s: float = 0  # of the running draw
     told_age_s: float = 0  # as its own news last had it. Its worker's clock may overtake later news
     asked_end: int | None = None  # its worker is asked to give up the rollouts from here on
+    hung: Hung | None = None  # it is stopped once its worker has given up the rollouts after that one
     inherited: int = 0  # the rollouts before this one started under an earlier scheduler
     is_batch: bool = False  # its rollouts all start together
     begun: int = 1  # its rollouts that the job has counted as run
@@ -131,14 +144,14 @@ class Attempt:
     returned: tuple[int, float] | None = None  # after it was given up: its first unstarted rollout, and when
     is_recalled: bool = False  # it only stands for one saved rollout
     reach: int = 0  # it is cleared to start the rollouts before this one
-    ignores_reach: bool = False  # its worker has been seen to, so it may start any rollout of its range
+    ignores_reach: bool = False  # its worker may, and so start any rollout of its range
     grant: Grant = NO_GRANT
     saved_grant: Grant = NO_GRANT  # the least that a later scheduler would find in its checkpoint
     starts_on_answer: bool = False  # its running draw began only once its last news had been answered
 
     @classmethod
     def restored(cls, shard: int, listed: Listed, now: float) -> "Attempt":
-        worker, first = _unheard(listed.worker, listed.run_id), listed.first
+        worker, first = _unheard(listed.worker, listed.run_id, "", listed.token_id), listed.first
         attempt = cls(shard, listed.number, listed.generation, worker, first, listed.end, now, now, first)
         attempt.inherited, attempt.listed, attempt.began_s = OPEN_END, listed, listed.began_s
         attempt.is_delivered = listed.has_started
@@ -178,22 +191,25 @@ class Attempt:
     def start_of(self, rollout: int) -> float:
         """When an unfinished rollout started, or the earliest that it still can.
 
-        A start is worked out from the lengths of the earlier draws. The time at which news of it arrives
-        would not do, since a quick outcome is told sooner.
+        A start is worked out from the lengths of the earlier draws and waits. Only its worker knows how long
+        an order took to come, and says so with the score at the latest. The time at which news arrives would
+        not do, since a quick outcome is told sooner.
         """
+        ran_s = self.drawn_s + self.waited_s
         if rollout < self.inherited:
             if self.began_s is None:
                 return _BEFORE_THIS_SCHEDULER + self.number
             return (
                 _BEFORE_THIS_SCHEDULER
                 + self.began_s
-                + (self.drawn_s + self.waited_s) * (not self.is_batch)
+                + max(ran_s, self.told_start_s) * (not self.is_batch)
                 + 1e-3 * self.number
             )
         dealt_at = self.dealt_at + 1e-6 * self.number  # copies may be dealt at one instant
         if self.is_batch:
             return dealt_at
-        start = dealt_at + self.drawn_s + self.waited_s + self.told_age_s * (rollout > self.steps)
+        start = max(dealt_at + ran_s, min(dealt_at, self.began_by) + self.told_start_s)
+        start += self.told_age_s * (rollout > self.steps)
         if self.returned and rollout >= self.returned[0]:
             # Others were dealt these meanwhile. Their quick draws have counted, so their slow ones must too.
             return max(start, self.returned[1])
@@ -203,11 +219,19 @@ class Attempt:
         """Its checkpoint was read only after its worker had told of it."""
         own_starts = self.starts[max(self.inherited - self.first, 0) :]
         draws, self.draws, self.starts, self.drawn_s, self.began_s = self.draws, [], [], 0, began_s
+        told_start_s, self.told_start_s = self.told_start_s, 0
         for draw in draws:
             self.add(draw)
+        self.told_start_s = told_start_s
         self.starts[len(draws) - len(own_starts) :] = own_starts
 
+    def _note_start(self, elapsed_s: float) -> None:
+        """A function's set-up may do anything, so it does not put off the first draw."""
+        if self.draws:
+            self.told_start_s = max(self.told_start_s, elapsed_s)
+
     def add(self, draw: Draw) -> None:
+        self._note_start(draw.began_s)
         self.starts.append(self.start_of(draw.rollout))
         self.draws.append(draw)
         self.drawn_s += draw.seconds
@@ -216,6 +240,7 @@ class Attempt:
         """Take in its progress. News may be repeated, or arrive out of order."""
         self.is_delivered = True
         self.heard_at, self.starts_on_answer = now, False
+        self.began_by = min(self.began_by, now - news.elapsed_s)
         if news.end is not None:
             self.end = max(min(self.end, news.end), self.steps)
         started = news.steps if news.state == "finished" and not news.record else news.started
@@ -228,6 +253,8 @@ class Attempt:
         for draw in news.draws:
             if draw.rollout == self.steps < self.end and len(draw.scores) == metrics:
                 self.add(draw)
+        if news.state == "running" and news.steps == self.steps and news.started is not None:
+            self._note_start(news.elapsed_s - news.age_s)
         if news.elapsed_s >= self.elapsed_s or news.state != "running":
             last = min(self.end, size)
             if started is None or (self.is_batch and started > self.steps):

@@ -94,6 +94,7 @@ def _listed(
         *attempt.grant,
         float(attempt.waited_s),
         attempt.ignores_reach,
+        worker.info.token_id,
     )
 
 

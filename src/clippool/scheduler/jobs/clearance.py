@@ -35,6 +35,14 @@ def window_for(job: JobState, worker: Profile) -> int:
     return min(1 + math.ceil(GAPS * (job.lazy_s or DRAW_GAP_S) / mean_s), job.shards.rollouts)
 
 
+def may_ignore_reach(job: JobState, worker: Profile) -> bool:
+    """Workers of 0.10 and 0.11 do, and only a wait tells those of 0.12 and 0.13 from them."""
+    member, info = job.members[worker.id], worker.info
+    return member.ignores_reach or not (
+        info.keeps_reach or info.zone_is_host is not None or member.has_waited
+    )
+
+
 def held_to(job: JobState, shard: OpenShard, attempt: Attempt) -> int:
     """The rollout after its last draw that has ended, and is not on its way to be saved."""
     if not job.shards.saves_singly:

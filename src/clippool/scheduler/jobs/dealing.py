@@ -3,7 +3,7 @@
 from itertools import islice
 from typing import Literal, NamedTuple
 
-from clippool.scheduler.jobs import clearance
+from clippool.scheduler.jobs import accounting, clearance
 from clippool.scheduler.jobs.attempts import OPEN_END, Attempt, Grant
 from clippool.scheduler.jobs.draws import OpenShard, Range
 from clippool.scheduler.jobs.members import Member
@@ -163,6 +163,8 @@ class Dealer:
             waiting = job.shards.waiting_rollouts * job.policy.copies
             slots = max(fleet.idle_slots, min(fleet.slots // SOON_FREE, MAX_SOON_FREE), 1)
             end = min(end, first + max(waiting // slots, 1))
+        if job.policy.copies > 1 and job.shards.has_lost_a_worker(shard.index):
+            shard.carry(accounting.forgotten_copies(shard, job.shards.rollouts))
         if shard.gaps and fleet.workers > 1:
             shard.wanted_copies += [(first, end)] * (min(job.policy.copies, fleet.workers) - 1)
         end = OPEN_END if end >= job.shards.rollouts or worker.info.form != "rollout" else end
@@ -174,7 +176,8 @@ class Dealer:
         attempt.may_be_batch = attempt.is_batch or (worker.info.form == "shard" and not job.has_heard_draws)
         window = clearance.window_for(job, worker)
         attempt.grant = attempt.saved_grant = Grant(window, clearance.held_to(job, shard, attempt))
-        attempt.reach, attempt.ignores_reach = first + window if window else 0, member.ignores_reach
+        attempt.reach = first + window if window else 0
+        attempt.ignores_reach = clearance.may_ignore_reach(job, worker)
         job.outbox.rollouts += 1
         member.attempts += 1
         if member.first_dealt_at is None:

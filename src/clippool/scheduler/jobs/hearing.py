@@ -6,13 +6,13 @@ from clippool.model.provenance import LossCause
 from clippool.model.spec import Spec
 from clippool.scheduler import tickets
 from clippool.scheduler.jobs import accounting, clearance, hangs, retries
-from clippool.scheduler.jobs.attempts import NO_GRANT, OPEN_END, TRANSITIONS, Attempt, Ending
+from clippool.scheduler.jobs.attempts import NO_GRANT, OPEN_END, TRANSITIONS, Attempt, Ending, Hung
 from clippool.scheduler.jobs.closing import PASS_FAIL
 from clippool.scheduler.jobs.draws import OpenShard
 from clippool.scheduler.jobs.lengths import MIN_SLOW_S, SLOW
 from clippool.scheduler.jobs.state import JobState, why_unfit
 from clippool.scheduler.jobs.trials import Outcomes
-from clippool.scheduler.messages import FIRST_TRIAL, PATIENCE, Ended, Profile, Recovered
+from clippool.scheduler.messages import FIRST_TRIAL, LEASE_S, PATIENCE, Ended, Profile, Recovered
 from clippool.wire.work import MAX_BEAT_S, Draw, News
 
 MIN_BEAT_S = 0.05
@@ -51,13 +51,18 @@ def hear(job: JobState, worker: Profile, news: News, now: float) -> Reply:
     ):
         job.shards.move(shard, attempt, "stop")
     if not attempt.inherited and attempt.first < news.steps and 0 < attempt.reach < (news.started or 0):
-        _note_ignored_reach(job, worker.id, news)
+        _note_ignored_reach(job, worker, news)
+    elif attempt.ignores_reach and news.state == "running" and news.started == news.steps == attempt.reach:
+        _note_wait(job, worker, news)
     if "hear" in TRANSITIONS[attempt.state]:
+        end = attempt.end
         _hear_progress(job, shard, attempt, news, now)
         if news.state != "running" and not _has_more_draws(attempt, news):
             _hear_end(job, shard, attempt, news, now)
+        elif news.state == "running" and attempt.hung and attempt.end < end:
+            _stop_hung(job, shard, attempt, now)
         job.count(shard)
-        if news.state == "running":
+        if news.state == attempt.state == "running":
             reach = clearance.clear(job, shard, attempt, now)
             if shard.uncounted:  # another attempt may now be known to have started first
                 job.count(shard)
@@ -76,14 +81,24 @@ def hear(job: JobState, worker: Profile, news: News, now: float) -> Reply:
     return _reply_once_ended(job, shard, attempt, news)
 
 
-def _note_ignored_reach(job: JobState, worker: str, news: News) -> None:
+def _note_ignored_reach(job: JobState, worker: Profile, news: News) -> None:
     """It began a rollout that it was not cleared for, so its attempts are granted their whole ranges."""
-    if news.state != "running" or (member := job.members[worker]).ignores_reach:
-        return
-    member.ignores_reach = True
-    for shard in job.shards.of_worker[worker]:
-        for attempt in (each for each in shard.live if each.worker.id == worker):
-            attempt.ignores_reach = True
+    if news.state == "running" and not (member := job.members[worker.id]).ignores_reach:
+        member.ignores_reach = True
+        _regrant(job, worker)
+
+
+def _note_wait(job: JobState, worker: Profile, news: News) -> None:
+    """It has come to its reach. One that has come to the end of its range shows nothing."""
+    if news.steps < (news.end or job.shards.rollouts) and not (member := job.members[worker.id]).has_waited:
+        member.has_waited = True
+        _regrant(job, worker)
+
+
+def _regrant(job: JobState, worker: Profile) -> None:
+    for shard in job.shards.of_worker[worker.id]:
+        for attempt in (each for each in shard.live if each.worker.id == worker.id):
+            attempt.ignores_reach = clearance.may_ignore_reach(job, worker)
             job.outbox.checkpoints.note_change(shard)
 
 
@@ -293,6 +308,26 @@ def fail(
     if not (is_replay or was_waiting) or attempt.worker.info.form != "rollout":
         job.retries.strike(shard, attempt, now)
     job.blame(attempt, error, now)
+
+
+def time_out(job: JobState, shard: OpenShard, attempt: Attempt, now: float) -> None:
+    """Its draw is hung. Its worker has a lease in which to deny the further ones that it was granted."""
+    if not attempt.hung or attempt.hung.rollout != attempt.steps:
+        attempt.hung = Hung(attempt.steps, now)
+    if attempt.started < min(attempt.granted_to, shard.size) and now < attempt.hung.found_at + LEASE_S:
+        attempt.asked_end = attempt.started
+    else:
+        _stop_hung(job, shard, attempt, now)
+
+
+def _stop_hung(job: JobState, shard: OpenShard, attempt: Attempt, now: float) -> None:
+    if attempt.hung and attempt.hung.rollout == attempt.steps:
+        job.shards.stop(attempt, None, now)
+        fail(job, shard, attempt, "timeout", f"hung: no score for {attempt.age_s:.0f} s", now)
+    elif job.policy.kind == "none" and attempt.worker.info.form != "rollout":
+        job.shards.stop(
+            attempt, "preempted", now
+        )  # the draw ended after all. A replay must not run beside it
 
 
 def _hear_trial(job: JobState, worker: Profile, news: News, now: float) -> Reply:

@@ -143,8 +143,8 @@ class TaskJob(JobState):
         self._timer.lose(fate, now)
         self.settle(now)
 
-    def note_stopped(self, worker: str, now: float) -> None:
-        self.shards.note_stopped(worker)
+    def note_stopped(self, shard: int, attempt: int, now: float) -> None:
+        self.shards.note_stopped(shard, attempt)
         self.settle(now)
 
     def review(self, fleet: Census, now: float) -> None:

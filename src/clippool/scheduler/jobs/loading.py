@@ -35,7 +35,7 @@ LOAD_WEIGHT = 10  # of a shard in a slice, beside its rollouts
 
 def load(job: TaskJob, saved: Saved, clock: Callable[[], float]) -> Work:
     shards, outbox, is_first = job.shards, job.outbox, not job.shards.deck
-    shards.is_loaded = False
+    shards.is_loaded, shards.redone_in = False, saved.redone_in
     if saved.rows is not None:
         job.closing.add_saved(saved.rows)
         if job.adviser:
@@ -56,7 +56,7 @@ def load(job: TaskJob, saved: Saved, clock: Callable[[], float]) -> Work:
     redos, known = saved.redos, job.generation
     voided = redos.outlasting_all(saved.voided_losses, since=0 if is_first else known + 1)
     named = {index: at for index, at in redos.named_in.items() if at > known}
-    is_restart, shards.redos, shards.redone_in = redos.restarted_in > known, redos, saved.redone_in
+    is_restart, shards.redos = redos.restarted_in > known, redos
     if saved.generation > job.generation:
         shards.retry_spent()
     job.generation = max(saved.generation, job.generation)

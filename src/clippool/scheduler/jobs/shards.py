@@ -20,7 +20,7 @@ from clippool.scheduler.jobs.attempts import LIVE, OPEN_END, Attempt, Ending, Ev
 from clippool.scheduler.jobs.checkpoints import Checkpointer
 from clippool.scheduler.jobs.deck import Deck
 from clippool.scheduler.jobs.draws import OpenShard, without
-from clippool.scheduler.messages import FIRST_TRIAL, LEASE_S, Busy, Mail, Stopping
+from clippool.scheduler.messages import FIRST_TRIAL, LEASE_S, Busy, Mail, Profile, Stopping
 from clippool.wire.work import DEFAULT_CLEANUP_S
 
 ATTEMPTS_PER_REDO = 1_000  # a redone shard's numbers start so far on, since its last ones are forgotten
@@ -48,10 +48,12 @@ class Shards:
         self.partial: Mapping[int, Sequence[ReportedRollout]] = {}  # by incomplete shard, as last read
         self.live: OrderedDict[Attempt, OpenShard] = OrderedDict()  # the longest silent first
         self.stopped: dict[tuple[int, int], int] = {}  # `begun`, by shard and attempt, until its last news
+        self.stopping: dict[
+            int, dict[int, Profile]
+        ] = {}  # by shard and attempt: the workers that it waits for
         self.rollouts = spec.most_rollouts or 1  # of one shard
         self._gap_rollouts = self._first_generation = 0
         self._redone_earlier: Sequence[Container[int]] = ()
-        self._stopping: dict[str, list[OpenShard]] = {}  # by worker
         self._spec, self._mail, self._runs_once = spec, mail, spec.policy.kind == "none"
         self._checkpoints, checkpoints.running = checkpoints, self.live.values()
         self._retries: list[tuple[float, int, int]] = []  # when, shard, rollout
@@ -86,10 +88,8 @@ class Shards:
 
     def opened(self, index: int) -> OpenShard:
         if not (shard := self.get(index)):
-            generation = max(self.redone_in.get(index, 0), self.void_before.get(index, 0))
-            first_attempt = generation * ATTEMPTS_PER_REDO % (FIRST_TRIAL // 2)
             most = self._spec.most_rollouts or OPEN_END
-            shard = OpenShard(index, self.group_of[index], most, most, first_attempt)
+            shard = OpenShard(index, self.group_of[index], most, most)
             self._outlast_earlier_redos(shard)
             pending = []
             for saved in self.partial.get(index, ()):
@@ -103,6 +103,13 @@ class Shards:
                 self.deck.remove(index)
         return shard
 
+    def _last_redo(self, index: int) -> int:
+        return max(self.redone_in.get(index, 0), self.void_before.get(index, 0))
+
+    def has_lost_a_worker(self, index: int) -> bool:
+        """Whether the last redo that voided any of this shard named a worker, and not the shard."""
+        return self.redone_in.get(index, 0) > self.redos.named_in.get(index, 0)
+
     def note_earlier_redos(self, generation: int, redone: Sequence[Container[int]]) -> None:
         """The job had so many before this scheduler read it, and they made these shards void as a whole."""
         self._first_generation, self._redone_earlier = generation, redone
@@ -111,6 +118,8 @@ class Shards:
 
     def _outlast_earlier_redos(self, shard: OpenShard) -> None:
         """A worker's redo leaves the others' attempts valid, so their copies of its rollouts may count."""
+        first_attempt = self._last_redo(shard.index) * ATTEMPTS_PER_REDO % (FIRST_TRIAL // 2)
+        shard.next_attempt = max(shard.next_attempt, first_attempt)
         if self._first_generation and not any(shard.index in each for each in self._redone_earlier):
             shard.least_generation = self._first_generation
 
@@ -178,12 +187,14 @@ class Shards:
         self.move(shard, attempt, "stop")
         if self._runs_once:
             self.delay(shard, EVERY_ROLLOUT, now + LEASE_S + (self._spec.cleanup_s or DEFAULT_CLEANUP_S))
-            self._stopping.setdefault(attempt.worker.id, []).append(shard)
+            self.stopping.setdefault(shard.index, {})[attempt.number] = attempt.worker
             self._mail.append(Stopping(attempt.worker.id))
 
-    def note_stopped(self, worker: str) -> None:
-        for shard in self._stopping.pop(worker, ()):
-            if self.get(shard.index) is shard and EVERY_ROLLOUT in shard.retry_at:
+    def note_stopped(self, index: int, number: int) -> None:
+        """This attempt has cleaned up, or its worker is lost."""
+        if (awaited := self.stopping.get(index, {})).pop(number, None) and not awaited:
+            del self.stopping[index]
+            if (shard := self.get(index)) and EVERY_ROLLOUT in shard.retry_at:
                 del shard.retry_at[EVERY_ROLLOUT]
                 self.touch(shard)
 
@@ -196,6 +207,8 @@ class Shards:
             at, index, rollout = heapq.heappop(self._retries)
             if (shard := self.get(index)) and shard.retry_at.get(rollout) == at:
                 del shard.retry_at[rollout]
+                if rollout == EVERY_ROLLOUT:
+                    self.stopping.pop(index, None)
                 self.touch(shard)
 
     def touch(self, shard: OpenShard) -> None:
@@ -236,7 +249,7 @@ class Shards:
             self._set_gaps(shard, [])
             for attempt in *shard.attempts.values(), *shard.recalled:
                 self.of_worker[attempt.worker.id].pop(shard, None)
-            for shards in self.open, self.spent, self.wanting, self.touched:
+            for shards in self.open, self.spent, self.wanting, self.touched, self.stopping:
                 shards.pop(index, None)
         elif self.deck:
             self.deck.remove(index)

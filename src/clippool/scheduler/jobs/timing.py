@@ -213,7 +213,8 @@ class Timer:
                 cause: LossCause = "crashed" if attempt is blamed or fate.kind == "alive" else "preempted"
                 began_late = attempt.state == "dealt" or attempt.starts_on_answer
                 age_s = attempt.age_at(self._watched_until(attempt, fate) - fate.round_trip_s * began_late)
-                attempt.ending = Ending(cause, age_s / job.members[fate.worker].slowness, attempt is blamed)
+                is_cut_short = attempt is blamed and job.shares_shards  # or no report could name its worker
+                attempt.ending = Ending(cause, age_s / job.members[fate.worker].slowness, is_cut_short)
                 job.note_failure(attempt, f"the worker was not heard from for {LEASE_S:.0f} s")
                 if fate.kind == "alive":
                     job.retries.note_death(shard, fate.worker)
@@ -296,7 +297,7 @@ class Timer:
                 outlasting[group], job.lengths.usual[group]
             ) and job.shares.half_have_scored(self._now)
             if (is_odd or attempt.age_s > PATIENCE * job.spec.deadline_s) and self._is_past_limit(attempt):
-                self._time_out(attempt, self._now)
+                hearing.time_out(job, job.shards.live[attempt], attempt, self._now)
 
     def _is_past_limit(self, attempt: Attempt) -> bool:
         """Whether it is running a draw that has passed its group's learnt limit."""
@@ -324,7 +325,7 @@ class Timer:
                     attempt.age_s
                     > limit_s * job.width(attempt) + (spec.cleanup_s or DEFAULT_CLEANUP_S) + LEASE_S
                 ):
-                    self._time_out(attempt, now)  # its worker should have
+                    hearing.time_out(job, shard, attempt, now)  # its worker should have
             elif usual:
                 if is_outlasting and self._is_past_limit(attempt):
                     past_limit.append(attempt)
@@ -342,11 +343,6 @@ class Timer:
         is_first = group not in self._probed
         self._probed.add(group)
         return is_first and self._job.spec.max_attempts > 1
-
-    def _time_out(self, attempt: Attempt, now: float) -> None:
-        shard = self._job.shards.live[attempt]
-        self._job.shards.stop(attempt, None, now)
-        hearing.fail(self._job, shard, attempt, "timeout", f"hung: no score for {attempt.age_s:.0f} s", now)
 
     def _take_stand_ins(self, running: Running) -> None:
         """In a seeded job, or at the deadline, a shard with every score does not wait for its first draws."""
