@@ -39,6 +39,17 @@ def test_a_killed_run_repeats_only_its_running_rollouts_and_says_so(client, name
         assert all(one.seconds > 0 and one.uri for one in job.rollouts())
 
 
+def test_a_killed_run_of_uneven_clusters_has_the_coverage_of_what_ran(client, name, start):
+    process = start("tests.harnesses.agent", "uneven", name, STALLS_AT="8")
+    job = client.job(name)
+    wait_for(lambda: len(noted("started")) == 11 and len(job.rollouts()) == 8)
+    process.kill()
+    job.cancel()
+    assert job.status().result.rollout_coverage == pytest.approx(1 / 4)
+    more = run(task("uneven"), f"{name}-rest", client=client, spec={"from_job": name}).result(60)
+    assert (more.rollouts, more.redrawn, more.rollout_coverage) == (32, {"retried": 3}, 1)
+
+
 def test_a_reduced_sample_that_was_begun_is_a_lost_draw(client, name, start):
     process = start("tests.harnesses.agent", "max", name, STALLS_AT="2")
     wait_for(lambda: len(noted("started")) == 5)

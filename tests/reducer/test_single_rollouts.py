@@ -394,6 +394,19 @@ async def test_a_late_list_of_lost_draws_counts_in_the_next_job_unless_the_rollo
 
 
 @scenario
+async def test_an_empty_pending_list_gives_a_shards_size_and_hides_no_rerun(world):
+    team = await Team(world).submit(rollouts_per_shard=None, max_rollouts_per_shard=4, min_coverage=0.5)
+    assert await team.send(pairs(range(10), [2]), scores=None, lost=(), is_pending=True) == []
+    await team.send([(1, 2)], scores=None, lost=(LOSS,), is_pending=True)
+    await team.send(pairs(range(10), [0, 1]))
+    await team.send([(0, 2)], attempt=1)
+    await team.send([(1, 2)])
+    await team.call("end_map")
+    result = await team.result()
+    assert (result.unscored, result.redrawn) == (8, {"retried": 1, LOSS.cause: 1})
+
+
+@scenario
 async def test_a_new_scheduler_learns_every_saved_score_and_loss(world):
     team = await Team(world).submit()
     await team.send([*pairs([0]), (1, 0)], seconds=2, team="", lost=())

@@ -1,5 +1,6 @@
 """Saves a live run's rollouts: that each has started, and then its scores."""
 
+from collections.abc import Iterable
 from typing import NamedTuple
 
 import msgspec
@@ -12,10 +13,11 @@ from clippool.inspect.plan import Plan
 from clippool.model.errors import Invalid, NotFound
 from clippool.model.job import Job
 from clippool.model.provenance import RETRIED, LostDraw
-from clippool.model.report import Receipt
+from clippool.model.report import Receipt, Refusal
 from clippool.model.shardset import ShardSet
 
 Place = tuple[int, int]  # a shard, and a rollout of it
+SIZES_AT_ONCE = 1000
 
 
 class Outcome(NamedTuple):
@@ -47,15 +49,18 @@ class Saver:
             self.takes_singles = self._takes_lost = False
         self._failed_before = job.progress.ever_failed if job.progress else ShardSet()
         self._generation = -1
+        self._sized: set[int] = set()  # the shards whose sizes the job was told in this generation
         self._saved: dict[int, dict[int, Outcome]] = {}  # by shard and rollout
         self._held: dict[int, dict[int, Outcome]] = {}
         self.lost: dict[Place, tuple[LostDraw, ...]] = {}  # before this run
         self.errors: list[Undelivered] = []
 
     def wanted(self, batch: Batch) -> list[Place]:
-        if self.takes_singles and batch.generation != self._generation:
+        is_new, self._generation = batch.generation != self._generation, batch.generation
+        if self.takes_singles and is_new:
             self._read_saved()
-        self._generation = batch.generation
+            self._sized = set()
+            self._tell_sizes(self._saved)
         for shard in batch:  # a redo hands it out again
             self._held.pop(shard, None)
             if not self.takes_singles:
@@ -81,15 +86,27 @@ class Saver:
         """
         if not self.takes_singles:
             return True
-        shard, rollout = place
-        lost = *earlier, LostDraw(rollout, "retried")
-        ids = {"job": self.job.id, "shard": shard, "rollout": rollout, "generation": self._generation}
-        body = msgspec.json.encode({"rollouts": [ids | {"scores": None, "pending": True, "lost": lost}]})
-        answer = body_of(self._client.call("POST", "/v1/rollouts", body))
-        refused = msgspec.json.decode(answer, type=Receipt).refused
+        self._tell_sizes([place[0]])
+        refused = self._post_pending({place: (*earlier, LostDraw(place[1], "retried"))})
         if refused and refused[0].code not in ("closed", "void"):
             raise Invalid(refused[0].detail)
         return not refused
+
+    def _tell_sizes(self, shards: Iterable[int]) -> None:
+        """Name each one's last rollout, or an uneven job takes a half-done shard for a small one.
+
+        A job from before 0.15 refuses that, and one that has closed has no use for it.
+        """
+        new = [] if self.job.spec.planned_rollouts else [at for at in shards if at not in self._sized]
+        for at in range(0, len(new), SIZES_AT_ONCE):
+            self._post_pending({(one, self._plan.size(one) - 1): () for one in new[at : at + SIZES_AT_ONCE]})
+        self._sized.update(new)
+
+    def _post_pending(self, lost: dict[Place, tuple[LostDraw, ...]]) -> list[Refusal]:
+        common = {"job": self.job.id, "generation": self._generation, "scores": None, "pending": True}
+        rows = [common | {"shard": shard, "rollout": at, "lost": own} for (shard, at), own in lost.items()]
+        answer = body_of(self._client.call("POST", "/v1/rollouts", msgspec.json.encode({"rollouts": rows})))
+        return msgspec.json.decode(answer, type=Receipt).refused
 
     def hold(self, place: Place, outcome: Outcome) -> None:
         self._held.setdefault(place[0], {})[place[1]] = outcome

@@ -201,8 +201,8 @@ class Packer:
             raise Invalid(f"a worker's name may have {limits.MAX_WORKER_CHARS} characters")
         if len(one.uri) > limits.MAX_URI_CHARS:
             raise Invalid(f"uri may have {limits.MAX_URI_CHARS:,} characters")
-        if one.is_pending and (not one.lost or one.scores is not None):
-            raise Invalid("a rollout with no outcome yet must have lost draws, and no scores")
+        if one.is_pending and (one.lost is None or one.scores is not None):
+            raise Invalid("a rollout with no outcome yet must have a list of lost draws, and no scores")
         if one.lost:
             _check_lost(one.lost)
 

@@ -45,6 +45,7 @@ from clippool.reducer.wide import MAX_JOBS
 
 MAX_PACKERS = 30_000
 MAX_PAGE_DRAWS = 100_000  # lost ones, past which a page ends early
+PLANNED_FORMAT = 13  # an earlier release would take an empty pending list for a rollout's own
 KEEP_READ_S = 3.0  # for a closed job's next page
 
 Why = tuple[RefusalCode, str]
@@ -56,7 +57,7 @@ class _Target(NamedTuple):
     accepted: tuple[int, int]  # tells it from another job that had its id
     packer: Packer
     metrics: tuple[str, ...]
-    names_losers: bool
+    format: int
 
 
 class Rollouts:
@@ -132,8 +133,8 @@ class Rollouts:
             return "invalid", why
         if len(self._targets) >= MAX_PACKERS:
             self._targets.clear()
-        packer, names_losers = Packer(key, job.spec), format_of(job) >= LOST_BY_FORMAT
-        target = self._targets[key] = _Target(accepted, packer, job.spec.metric_names, names_losers)
+        target = _Target(accepted, Packer(key, job.spec), job.spec.metric_names, format_of(job))
+        self._targets[key] = target
         return target
 
     # Reading
@@ -225,9 +226,11 @@ def _packed(
             refused.append(Refusal(index, *target))
         elif grant and not grant.covers(key_of(one.job), one.shard):
             refused.append(Refusal(index, "not_assigned", grant.why_not))
+        elif one.is_pending and not one.lost and target.format < PLANNED_FORMAT:
+            refused.append(Refusal(index, "invalid", "a pending rollout of this job must have lost draws"))
         else:
             source = _source(one, caller)
-            if one.lost and (caller or not target.names_losers):
+            if one.lost and (caller or target.format < LOST_BY_FORMAT):
                 source = without_losers(source)
             try:
                 row = target.packer.pack(one, _likeness(source) if one.uri else 0)

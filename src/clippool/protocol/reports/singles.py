@@ -210,9 +210,12 @@ def losses_in(spec: Spec, ranges: Ranges, names: Mapping[int, Source], lists: Li
                 if isinstance(anew := names[key], Provenance) and anew.dealt_to and anew.lost:
                     found[number] = relisted(found[number], anew.lost)
         sources = map(names.__getitem__, ranges.losses["worker"][applies].tolist())
-        for number, source in zip(pending[applies].tolist(), sources, strict=True):
-            found[number] = (isinstance(source, Provenance) and source.lost) or ()
-        are_told = are_told | np.isin(numbers, pending)
+        listed = {  # an empty list only says that the rollout is planned
+            number: source.lost
+            for number, source in zip(pending[applies].tolist(), sources, strict=True)
+            if isinstance(source, Provenance) and source.lost
+        }
+        found, are_told = found | listed, are_told | np.isin(numbers, list(listed))
     are_implied = ~are_told & (rows["attempt"] % CONFLICTING > 0)
     if spec.seeded:
         are_implied &= rows["attempt"] >= CONFLICTING
