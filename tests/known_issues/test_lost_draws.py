@@ -1,12 +1,11 @@
 """Known issues of the scheduler under faults."""
 
 import math
-from functools import partial
 from statistics import mean
 
 import pytest
 
-from tests.scheduler.agents import AgentFleet, losses_of, result_of
+from tests.scheduler.agents import AgentFleet, result_of
 from tests.scheduler.test_resumed_ages import resumed
 from tests.scheduler.test_slow_host import LATE, beside
 
@@ -24,7 +23,7 @@ def test_one_slow_host_does_not_hold_up_the_assignments_of_other_owners():
     assert slow.closed_at < 1.25 * usual.closed_at
 
 
-@known("draws that kill several workers between the same two heartbeats send the same messages as a wave")
+@known("draws that kill several workers at one moment, and never again, send the same messages as a wave")
 def test_draws_that_kill_their_workers_at_one_moment_are_unknown():
     def draw(worker, *_):
         if worker < 3:
@@ -33,19 +32,10 @@ def test_draws_that_kill_their_workers_at_one_moment_are_unknown():
 
     fleet = AgentFleet([1] * 8, "rollout", draw)
     job = fleet.submit(shards=8, rollouts_per_shard=1)
-    assert fleet.run() and losses_of(job) == {"crashed": 3}
+    assert fleet.run() and result_of(job).unknown_draws == 3
 
 
 @known("a draw that is far older than all that finished may be hung, so it is given no age")
 def test_a_job_that_is_resumed_before_any_slow_outcome_has_ended_does_not_lean_to_quick_ones():
     job, firsts = resumed(0, cancelled_at=3.8)
     assert abs(result_of(job).estimate - mean(score for _, score in firsts.values())) < 0.025
-
-
-@known("before any draw has ended, deaths that are a moment apart look like draws that kill their workers")
-def test_a_wave_over_two_seconds_in_a_jobs_first_draws_is_preemption():
-    fleet = AgentFleet([1] * 8, "rollout", lambda *_: (1.0, 600))
-    job = fleet.submit(shards=8, rollouts_per_shard=1, deadline_s=86_400)
-    for worker in range(5):
-        fleet.at(120 + 0.6 * worker, partial(fleet.kill, worker))
-    assert fleet.run() and losses_of(job) == {"preempted": 5}

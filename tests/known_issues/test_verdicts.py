@@ -1,10 +1,9 @@
 """Open bugs of the estimator."""
 
-import numpy as np
 import pytest
 
 from benchmarks.lost_draws import World, measure
-from tests.pooling.test_replaced_workers import overtaken, pooled, wave
+from tests.pooling.test_replaced_workers import overtaken, wave
 from tests.scheduler.labs import Lab
 
 
@@ -35,14 +34,3 @@ def test_two_waves_leave_no_bias_in_a_large_job_of_two_rollouts_a_task():
 def test_a_new_fleets_first_jobs_have_no_bias_from_its_broken_workers():
     lab = Lab("slow passes", jobs=((30, 4),) * 8, slow=0, broken=6, preempted=0, crashed=0)
     assert abs(lab.run(0).bias) < 0.25
-
-
-@known("a draw that kills its worker as it ends looks like one that a lost machine cut short")
-def test_draws_that_kill_their_workers_as_they_end_leave_no_bias():
-    rng, shape = np.random.default_rng(0), (500, 4)
-    first, again = scores = 1.0 * (rng.random((2, *shape)) < 0.6)
-    first_s, again_s = np.where(scores, 1, 5) * rng.lognormal(0, 0.3, scores.shape)
-    is_lost = rng.random(shape) < 0.1
-    counted, seconds = np.where(is_lost, again, first), np.where(is_lost, again_s, first_s)
-    result = pooled(counted, np.full(shape, ""), None, seconds, first_s * is_lost, "died")
-    assert abs(result.estimate - counted.mean()) < 0.25 * result.stderr

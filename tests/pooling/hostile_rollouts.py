@@ -20,10 +20,21 @@ class Rollout:
     lost: tuple = ()  # causes and ages
 
 
+def marked(loss):
+    if loss.age_s <= math.e or loss.cause not in ("crashed", "preempted", "retried"):
+        return loss
+    suspect = (
+        loss.cause == "preempted" and [None, "early", "ragged", "host"][int(min(loss.age_s, 1e9) * 97) % 4]
+    )
+    return LostDraw(
+        loss.rollout, loss.cause, loss.age_s, cut_short=not suspect or UNSET, suspect=suspect or UNSET
+    )
+
+
 def folded(rollouts, metrics=1):
     """A shard's estimate, precision, n, worker and provenance. A rollout of None has no score.
 
-    The older half of the crashes took their whole workers.
+    The older half of the crashes took their whole workers, and of the preemptions are in doubt or suspect.
     """
     ran = [one for one in rollouts if one]
     index = {name: at for at, name in enumerate(dict.fromkeys(one.worker for one in ran))}
@@ -31,10 +42,7 @@ def folded(rollouts, metrics=1):
         ran[0].worker,
         tuple(index)[1:],
         lost=tuple(
-            LostDraw(at, *loss, cut_short=(loss[0] == "crashed" and loss[1] > math.e) or UNSET)
-            for at, one in enumerate(rollouts)
-            if one
-            for loss in one.lost
+            marked(LostDraw(at, *loss)) for at, one in enumerate(rollouts) if one for loss in one.lost
         ),
         seconds=pack_seconds(one and one.seconds for one in rollouts),
         scores=pack_scores([one and one.score for one in rollouts for _ in range(metrics)]),

@@ -10,12 +10,14 @@ from tests.pooling.worlds import holds
 pytestmark = pytest.mark.filterwarnings("error", "ignore::ResourceWarning")
 
 
-def job(seed, rollouts, cause):
-    """Failures take five times as long, and a draw is lost at a steady rate, whatever its outcome."""
+def job(seed, rollouts, cause, at_ends=0.0):
+    """Failures take five times as long. Any draw may be lost, at a steady rate or as it ends."""
     rng, shape = np.random.default_rng(seed), (2000 // rollouts, rollouts)
     first, again = scores = 1.0 * (rng.random((2, *shape)) < 0.6)
     first_s, again_s = np.where(scores, 1, 5) * rng.lognormal(0, 0.3, scores.shape)
-    is_lost = (age_s := rng.exponential(25, shape)) < first_s
+    age_s = rng.exponential(25, shape) / max(1 - at_ends, 1e-9)
+    age_s = np.where(rng.random(shape) < at_ends / 10, np.minimum(age_s, 0.98 * first_s), age_s)
+    is_lost = age_s < first_s
     counted, seconds = np.where(is_lost, again, first), np.where(is_lost, again_s, first_s)
     return pooled(counted, np.full(shape, ""), None, seconds, age_s * is_lost, cause), first, is_lost
 
@@ -25,6 +27,28 @@ def test_deaths_that_ignore_the_outcome_leave_no_bias(rollouts):
     runs = [job(seed, rollouts, "died") for seed in range(20)]
     assert abs(np.mean([result.estimate - first.mean() for result, first, _ in runs])) < 0.003
     assert runs[0][0].estimate == pytest.approx(job(0, rollouts, "preempted")[0].estimate)
+
+
+@pytest.mark.parametrize("rollouts", [1, 4, 20])
+@pytest.mark.parametrize("at_ends", [0.5, 1])
+def test_draws_that_kill_their_workers_as_they_end_leave_no_bias(rollouts, at_ends):
+    runs = [job(seed, rollouts, "died", at_ends) for seed in range(20)]
+    assert abs(np.mean([result.estimate - first.mean() for result, first, _ in runs])) < 0.003
+    assert all(result.unknown_draws >= is_lost.sum() for result, _, is_lost in runs)
+    assert at_ends < 1 or not any(result.age_correction for result, *_ in runs)
+
+
+@pytest.mark.parametrize("age_s", [0.6, 1, 1.5])
+def test_machines_that_go_one_by_one_at_one_age_are_corrected_for(age_s):
+    rng, shape = np.random.default_rng(0), (1000, 1)
+    costs, again = rng.lognormal(0, 0.5, (2, *shape))
+    ages = age_s * rng.uniform(0.95, 1.05, shape)
+    costs = np.where(is_lost := (ages < costs) & (rng.random(shape) < 0.2), again, costs)
+    died, preempted = (
+        pooled(costs, np.full(shape, ""), None, costs, ages * is_lost, cause, value_range=None)
+        for cause in ("died", "preempted")
+    )
+    assert died.estimate == pytest.approx(preempted.estimate, abs=0.001)
 
 
 @pytest.mark.parametrize("seed", range(40))

@@ -6,7 +6,7 @@ from functools import partial
 
 import msgspec
 
-from clippool.model.spec import key_of
+from clippool.model.spec import FORMAT, key_of
 from clippool.record.doubts import Doubts
 from clippool.reducer import contained
 from clippool.scheduler import letters
@@ -36,6 +36,9 @@ class Reducer:
 
     def keeper_of(self, _limit):
         return "keeper"
+
+    def known_format(self):
+        return FORMAT
 
     def lag_s(self):
         return self._scheduler.lag_s

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from clippool.scheduler import letters
-from tests.scheduler.agents import AgentFleet, losses_of
+from tests.scheduler.agents import AgentFleet, losses_of, result_of
 from tests.scheduler.spread import SpreadFleet
 
 pytestmark = pytest.mark.slow
@@ -82,12 +82,8 @@ def test_draws_that_keep_killing_their_workers_are_no_wave(workers, seed):
     random, fleet = Random(seed), AgentFleet([1] * workers, "rollout", draw, seed)
     fleet.CHECK_COST = 1000
     job = fleet.submit(at=60, shards=6 * workers, rollouts_per_shard=1, max_attempts=10)
-    firsts = [
-        report.source.lost[0].cause
-        for report in fleet.run().jobs[job.id].reports.values()
-        if report.source.lost
-    ]
-    assert firsts.count("crashed") > 0.9 * len(firsts) > 0
+    killers = sum(bool(report.source.lost) for report in fleet.run().jobs[job.id].reports.values())
+    assert result_of(job).unknown_draws >= killers > 0
 
 
 def test_sudden_waves_in_a_row_are_waves_even_early_in_a_job():

@@ -1,49 +1,122 @@
 """A death without notice is excused only on evidence that the worker's draws did not cause it."""
 
 import math
+from itertools import product
 from random import Random
+from statistics import mean
 
 import pytest
 from msgspec.structs import replace
 
+from clippool.model.censoring import has_age
 from clippool.scheduler.workers.waves import Death, Zones, in_waves
-from tests.scheduler.agents import AgentFleet, losses_of
+from tests.scheduler.agents import AgentFleet, losses_of, result_of
 from tests.scheduler.labs import Lab
+from tests.scheduler.parts import Reducer
 
 pytestmark = pytest.mark.slow
 
 
-def losses_after(kills, workers=8, draw_s=(20, 20), shards=8, zones=None, are_hosts=False):
+def place(fleet, zones, are_hosts=False):
+    for worker, zone in zip(fleet.workers, zones, strict=False):
+        uplink = worker.machine._uplinks["t"]
+        uplink.info = replace(uplink.info, zone=zone, zone_is_host=are_hosts)
+
+
+def job_after(kills, workers=8, draw_s=(20, 20), shards=8, zones=(), are_hosts=False):
     """`kills` has the times at which the first workers die. Each has one slot."""
     random = Random(0)
     fleet = AgentFleet([1] * workers, "rollout", lambda *_: (1.0, random.uniform(*draw_s)))
-    for worker, zone in zip(fleet.workers, zones or (), strict=False):
-        uplink = worker.machine._uplinks["t"]
-        uplink.info = replace(uplink.info, zone=zone, zone_is_host=are_hosts)
-    job = fleet.submit(shards=shards, rollouts_per_shard=1)
+    place(fleet, zones, are_hosts)
+    job = fleet.submit(shards=shards, rollouts_per_shard=1, deadline_s=86_400)
     for worker, at in enumerate(kills):
         fleet.at(at, lambda worker=worker: fleet.kill(worker))
     assert fleet.run() and job.closed_at
-    return losses_of(job)
+    return job
 
 
-def test_first_draws_that_kill_their_workers_within_3_s_are_unknown():
-    assert losses_after([11, 11.6, 12.2]) == {"crashed": 3}
+def losses_after(*arguments, **more):
+    return losses_of(job_after(*arguments, **more))
 
 
-def test_the_same_deaths_are_a_wave_once_draws_are_known_to_end_well():
-    assert losses_after([41, 41.6, 42.2], draw_s=(5, 15), shards=64) == {"preempted": 3}
+def with_killers(seed, kills_s, workers, zones=()):
+    """Three draws in ten kill their workers, at an age in that range. Also returns the first draws."""
+
+    def draw(worker, given, _rollout):
+        passes = random.random() > 0.3
+        firsts.setdefault(given.shard, passes)
+        if not passes:
+            fleet.at(fleet.now + random.uniform(*kills_s), lambda: fleet.kill(worker))
+        return 1.0, random.uniform(14, 18) if passes else math.inf
+
+    random, firsts = Random(seed), {}
+    place(fleet := AgentFleet([1] * workers, "rollout", draw, seed), zones)
+    job = fleet.submit(shards=workers, rollouts_per_shard=1, max_attempts=10, value_range=(0, 1))
+    assert fleet.run() and job.closed_at
+    return result_of(job), [*firsts.values()]
 
 
-@pytest.mark.parametrize("seed", range(3))
-def test_many_first_draws_that_kill_over_three_heartbeats_are_unknown(seed):
-    random = Random(seed)
-    assert losses_after([random.uniform(11, 14) for _ in range(18)], 60, shards=60) == {"crashed": 18}
+@pytest.mark.parametrize(
+    ("seed", "kills_s"),
+    [*product(range(4), [(11, 14), (11, 12.5)]), *product(range(3), [(11, 11.3), (11, 11)])],
+)
+def test_first_draws_that_kill_their_workers_together_are_unknown(seed, kills_s):
+    """No stand-in kills in the fourth seed, so there only ragged deaths differ from a wave."""
+    result, firsts = with_killers(seed, kills_s, 60)
+    assert result.unknown_draws >= firsts.count(False) and result.interval[0] < mean(firsts)
 
 
-@pytest.mark.parametrize(("are_hosts", "cause"), [(True, "crashed"), (False, "preempted")])
-def test_a_host_that_dies_is_one_death_however_many_workers_it_has(are_hosts, cause):
-    assert losses_after([5] * 4, zones="aaaabbbb", are_hosts=are_hosts) == {cause: 4}
+@pytest.mark.parametrize("seed", range(5))
+def test_declared_zones_excuse_no_killers_that_are_spread_over_them(seed):
+    result, firsts = with_killers(seed, (11, 14), 64, Random(seed).choices("abcdefgh", k=64))
+    assert result.unknown_draws >= firsts.count(False)
+
+
+@pytest.mark.parametrize("workers", [3, 5, 18, 50])
+@pytest.mark.parametrize("at", [11, 120])
+def test_a_wave_over_3_s_in_a_jobs_first_draws_is_preemption(workers, at):
+    random = Random(workers)
+    job = job_after([at + random.uniform(0, 3) for _ in range(workers)], 60, (100, 900), 60)
+    assert losses_of(job).keys() == {"preempted"}
+    assert (result_of(job).unknown_draws or 0) == (workers if workers < 18 else 0)
+
+
+def test_the_stand_ins_of_workers_with_several_slots_soon_clear_a_ragged_wave():
+    fleet = AgentFleet([8] * 8, "rollout", lambda *_: (1.0, 600 if fleet.now < 10 else 500))
+    job = fleet.submit(shards=64, rollouts_per_shard=1, deadline_s=86_400)
+    for worker in range(5):
+        fleet.at(120 + 0.6 * worker, lambda worker=worker: fleet.kill(worker))
+    assert fleet.run() and losses_of(job) == {"preempted": 40} and not result_of(job).unknown_draws
+
+
+def aged(job):
+    return [loss for report in job.reports.values() for loss in report.source.lost if has_age(loss)]
+
+
+def test_a_wave_leaves_no_draw_suspect_once_draws_are_known_to_end_well():
+    job = job_after([41, 41.6, 42.2], draw_s=(5, 15), shards=64)
+    assert losses_of(job) == {"preempted": 3} and not any(one.suspect for one in aged(job))
+
+
+@pytest.mark.parametrize("are_hosts", [True, False])
+def test_the_workers_of_one_host_are_a_wave_that_one_unknown_draw_may_have_caused(are_hosts):
+    job = job_after([5] * 4, draw_s=(10, 20), zones="aaaabbbb", are_hosts=are_hosts)
+    assert losses_of(job) == {"preempted": 4} and (result_of(job).unknown_draws or 0) == are_hosts
+
+
+@pytest.mark.parametrize(("kills", "cause"), [([11, 11.6, 12.2], "crashed"), ([11] * 3, "preempted")])
+def test_no_draw_is_suspect_while_a_node_may_be_of_format_12(monkeypatch, kills, cause):
+    monkeypatch.setattr(Reducer, "known_format", lambda _: 12)
+    job = job_after(kills)
+    assert losses_of(job) == {cause: 3} and not any(one.suspect for one in aged(job))
+
+
+def test_every_draw_of_a_worker_that_dies_alone_may_have_met_its_own_end():
+    fleet = AgentFleet([3, 3], "rollout", lambda *_: (1.0, 20))
+    job = fleet.submit(shards=6, rollouts_per_shard=1)
+    fleet.run(until=5).kill(0)
+    assert fleet.run() and losses_of(job) == {"crashed": 1, "preempted": 2}
+    assert [one.cut_short for one in aged(job)] == [True] * 3
 
 
 @pytest.mark.parametrize("zones", ["aabbccdd", "aaaaaaaa"])
@@ -58,7 +131,7 @@ def test_workers_that_die_together_are_a_wave_whenever_each_last_beat(workers, s
     for _ in range(100):
         times = {40 - random.random() * 1.02 for _ in range(workers + bool(steady))}
         deaths = [Death.after(at, 0.5) for at in sorted([*times, *steady])]
-        assert in_waves(deaths, math.inf) == times
+        assert in_waves(deaths, math.inf).keys() == times
 
 
 @pytest.mark.parametrize("busy", [1, 2, 6])
@@ -76,14 +149,7 @@ def test_a_declared_zone_that_dies_is_a_wave_amid_a_steady_run_of_deaths():
     zone = [Death.after(10.01 + at / 100, 0.5, "zone0") for at in range(8)]
     deaths, names = sorted(steady + zone), [f"zone{at % 8}" for at in range(64)]
     zones = Zones(declared=set(names), lives=[(0, 30, name) for name in names])
-    assert in_waves(deaths, 0, zones) == {one.heard_at for one in zone} and not in_waves(deaths, 0)
-
-
-@pytest.mark.parametrize("seed", range(5))
-def test_declared_zones_excuse_no_killers_that_are_spread_over_them(seed):
-    random = Random(seed)
-    kills, zones = [random.uniform(11, 14) for _ in range(20)], random.choices("abcdefgh", k=64)
-    assert losses_after(kills, 64, shards=64, zones=zones) == {"crashed": 20}
+    assert in_waves(deaths, 0, zones).keys() == {one.heard_at for one in zone} and not in_waves(deaths, 0)
 
 
 def test_a_large_wave_stands_out_from_a_steady_run_of_deaths():
@@ -91,7 +157,7 @@ def test_a_large_wave_stands_out_from_a_steady_run_of_deaths():
     steady = [Death.after(random.uniform(0, 60), 0.5) for _ in range(120)]
     wave = [Death.after(30 - random.random() * 0.9, 0.5) for _ in range(250)]
     found = in_waves(sorted(steady + wave), math.inf)
-    assert found >= {one.heard_at for one in wave} and all(28 < at < 31 for at in found)
+    assert found.keys() >= {one.heard_at for one in wave} and all(28 < at < 31 for at in found)
 
 
 def test_waves_a_few_seconds_apart_leave_no_bias():

@@ -59,6 +59,7 @@ _RELEASES: dict[int | None, str] = {
     10: "clippool 0.11",
     11: "clippool 0.12",
     12: "clippool 0.13",
+    13: "clippool 0.14",
 }
 
 

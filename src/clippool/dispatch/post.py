@@ -162,5 +162,8 @@ class TaskPost:
     def send(self, reducer: str | None, letter: Letter) -> None:
         self._office.send(reducer, self._task, letter)
 
+    def known_format(self) -> int:
+        return own.known_format if (own := self._port.places.map) else 0
+
     def lag_s(self) -> float:
         return self._office.lag_s()

@@ -22,6 +22,7 @@ from clippool.model.spec import key_of
 
 PROVENANCE_FORMAT = 8  # an earlier release can read only a worker's name
 LOST_BY_FORMAT = 12  # an earlier release would drop a lost draw's worker, and so change its report's key
+SUSPECT_FORMAT = 13  # an earlier release would drop `LostDraw.suspect` likewise
 
 LossCause = Literal[
     "preempted",  # its machine went with notice, or in a wave
@@ -37,13 +38,19 @@ LossCause = Literal[
 # These losses have nothing to do with the draw's outcome, beyond the time for which it had run.
 CENSORING_CAUSES: frozenset[LossCause] = frozenset({"preempted", "slow_worker"})
 
+Suspicion = Literal[
+    "early",  # the wave came at one moment, before the fleet's draws were known to end well
+    "ragged",  # it took a few seconds
+    "host",  # it took the workers of under three hosts, and one draw can take down a host
+]
+
 
 class LostDraw(msgspec.Struct, frozen=True, gc=False):
     """A draw that gave no score. `age_s` is how long it is known to have run.
 
     `lost_by` is the name of its worker, and that worker's team or "". A draw that was `cut_short` may as
-    well have been preempted, whatever its cause, as when its whole worker fell silent.
-    Only the service sets these two.
+    well have been preempted, whatever its cause, or have met its own end, as when its whole worker died
+    alone. A `suspect` one went in a wave that it may have caused. Only the service sets these three.
     """
 
     rollout: int
@@ -51,6 +58,7 @@ class LostDraw(msgspec.Struct, frozen=True, gc=False):
     age_s: float = 0.0
     lost_by: tuple[str, str] | UnsetType = UNSET
     cut_short: bool | UnsetType = UNSET
+    suspect: Suspicion | UnsetType = UNSET
 
     def __post_init__(self) -> None:
         # Ages of 0, 0.0 and -0.0 are equal, so they must be hashed, stored and shown as the same bytes.
@@ -60,6 +68,7 @@ class LostDraw(msgspec.Struct, frozen=True, gc=False):
     def __repr__(self) -> str:
         lost_by = f", lost_by={self.lost_by!r}" if self.lost_by else ""
         lost_by += ", cut_short=True" if self.cut_short else ""
+        lost_by += f", suspect={self.suspect!r}" if self.suspect else ""
         return f"LostDraw(rollout={self.rollout!r}, cause={self.cause!r}, age_s={self.age_s!r}{lost_by})"
 
 
@@ -140,12 +149,14 @@ _hashed_once = lru_cache(maxsize=16_384)(_hashed)
 
 
 def without_losers(source: S) -> S:
-    """The source with no `lost_by` and no `cut_short`.
+    """The source with no `lost_by`, `cut_short` or `suspect`.
 
     >>> without_losers(Provenance("a", lost=(LostDraw(0, "error", 2, ("b", "")),))).lost
     (LostDraw(rollout=0, cause='error', age_s=2.0),)
     """
-    if isinstance(source, str) or not any(one.lost_by or one.cut_short for one in source.lost or ()):
+    if isinstance(source, str) or not any(
+        one.lost_by or one.cut_short or one.suspect for one in source.lost or ()
+    ):
         return source
     return replace(source, lost=tuple(map(plain, source.lost or ())))
 

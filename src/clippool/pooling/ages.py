@@ -19,21 +19,26 @@ A large job of small shards also gets both, for the rollouts that were preempted
 survivors. In any other job that would mostly add noise. Here the estimate moves to U as those rollouts' tasks
 differ from their heirs', and U scales b by the slope of the heirs' scores on it.
 
+The draws that are in doubt may have met their own ends. As far as their ages show that (`own_ends.py`), the
+estimate moves to the correction that leaves them their stand-ins.
+
 `docs/internals/lost-draws.md` has the reasons, and the proof that `Sensitivity` follows.
 """
 
 import math
-from functools import cached_property, reduce
+from copy import copy
+from functools import cached_property, partial, reduce
 
 import numpy as np
 
 from clippool.pooling.clocks import Clocks, clocks_of
 from clippool.pooling.correction import Correction, Sensitivity, Unknown, largest_value
 from clippool.pooling.other_tasks import Found
+from clippool.pooling.own_ends import share_of_own_ends
 from clippool.pooling.own_task import Tasks
 from clippool.pooling.reports import TINY, WITNESSES, Floats, Mask, count, total
 from clippool.pooling.shared_shards import SharedShards
-from clippool.pooling.stand_ins import BY_ROLLOUT, KINDS, WHOLE, StandIns
+from clippool.pooling.stand_ins import BY_ROLLOUT, KINDS, WHOLE, Spares, StandIns
 from clippool.pooling.survey import HERE, LENIENT, SIDES, STRICT, fade, largest, ordered
 from clippool.pooling.trust import Judge
 
@@ -82,6 +87,25 @@ class Ages:
         return self.clocks and self._tasks(self.clocks.is_false, self.stand_ins)
 
     @cached_property
+    def _sparing(self) -> tuple[list[Tasks], list[Tasks]]:
+        """Where the failed rollouts keep their stand-ins, and where those in doubt do, if any."""
+        rollouts, clocks = self.stand_ins.rollouts, self.clocks
+        lost = rollouts.draws.every
+        has_failed = lost.is_cut_short & ~lost.is_censored
+
+        def tasks(spares: Spares, spared: Mask) -> list[Tasks]:
+            return (
+                self._tasks(clocks.is_false, StandIns(rollouts, spares)) if clocks and count(spared) else []
+            )
+
+        failed = tasks("failed", has_failed)
+        return failed, tasks("doubted", lost.in_doubt) if count(has_failed != lost.in_doubt) else failed
+
+    @cached_property
+    def _own_ends(self) -> float:
+        return share_of_own_ends(self.stand_ins)
+
+    @cached_property
     def _unknown(self) -> Unknown:
         return self.stand_ins.unknown(self._shared.is_cut if self._shared else None)
 
@@ -92,7 +116,11 @@ class Ages:
         if not reach or not (clocks := self.clocks) or not (tasks := self._own_tasks):
             zeros = 0.0 * groups.counts
             return Correction(zeros, 0.0, Sensitivity(0.0, reach, zeros, reach), unknown=self._unknown)
-        found = _Blend(self.stand_ins, tasks, judge, kept, self._limits(judge, HERE))
+        blend = partial(_Blend, self.stand_ins, judge=judge, kept=kept, limits=self._limits(judge, HERE))
+        found, (failed, doubted) = blend(tasks), self._sparing
+        strict = blend(failed) if failed and (doubted is failed or not is_for_bound) else None
+        if doubted:
+            found = found.mixed(strict if strict and doubted is failed else blend(doubted), self._own_ends)
         weights, of_report, of_group = judge.survey.size * kept, found.influence, found.of_group
         if count(clocks.is_false):  # such reports get the others' correction, as far as they lost as much
             timed, is_false = self.stand_ins.timed, self._are_all(clocks.is_false)
@@ -112,21 +140,20 @@ class Ages:
             of_group,
             np.where(kept > 0, of_report, groups.each(of_group)),
             self._sensitivity(found.sensitivity(self._limits(judge, STRICT), widest), judge, clocks),
-            *() if is_for_bound else (found.noise(), self._all_unknown(found, judge, kept), found.doubt()),
+            *()
+            if is_for_bound
+            else (found.noise(), self._all_unknown(found, strict, weights), found.doubt()),
         )
 
-    def _all_unknown(self, found: "_Blend", judge: Judge, kept: Floats) -> Unknown:
+    def _all_unknown(self, found: "_Blend", strict: "_Blend | None", weights: Floats) -> Unknown:
         """A draw that failed is unknown once, however many others its weight then passes.
 
         So the unknown scores are those of the correction that leaves such draws their stand-ins. What the
         estimate adds to that one goes to what it assumes of them.
         """
-        timed, groups = self.stand_ins.timed, self._reports.groups
-        if not (self.clocks and count(timed.has_failed & timed.was_cut_short)):
+        if not strict:
             return found.added_to(self._unknown)
-        tasks = self._tasks(self.clocks.is_false, StandIns(self.stand_ins.rollouts, is_strict=True))
-        strict = _Blend(self.stand_ins, tasks, judge, kept, self._limits(judge, HERE))
-        unknown, weights = strict.added_to(self._unknown), judge.survey.size * kept
+        unknown, groups = strict.added_to(self._unknown), self._reports.groups
         added, room = found.of_group - strict.of_group, unknown.listed
         if ends := self._reports.evident_range:
             end = np.where(groups.each(added) > 0, ends[1], ends[0])
@@ -226,8 +253,31 @@ class _Blend:
         self._parts = [(self._even, even), ((1 - self._even) * slope, uneven[0])]
         self._parts.append(((1 - self._even) * (1 - slope), uneven[-1]))
         self._both = [(self._even, even), (1 - self._even, uneven[0])]
-        self.of_group = sum(share * one.of_group for share, one in self._parts if share)
-        self.influence = sum(share * one.influence for share, one in self._parts if share)
+        self._weight = judge.reports.groups.sum(weights)
+
+    @property
+    def of_group(self) -> Floats:
+        return sum(share * one.of_group for share, one in self._parts if share)
+
+    @property
+    def influence(self) -> Floats:
+        return sum(share * one.influence for share, one in self._parts if share)
+
+    def mixed(self, other: "_Blend", part: float) -> "_Blend":
+        """With that part of the `other`. A neighbour may take any other part."""
+
+        def joined(
+            own: list[tuple[float, Found]], more: list[tuple[float, Found]]
+        ) -> list[tuple[float, Found]]:
+            kept = [((1 - part) * share, one) for share, one in own]
+            return kept + [(part * share, one) for share, one in more]
+
+        found = copy(self)
+        found._parts, found._both = joined(self._parts, other._parts), joined(self._both, other._both)
+        found._all = self._all + other._all
+        between = np.abs(self.of_group - other.of_group) * self._weight
+        found._apart = np.maximum(self._apart, other._apart) + between
+        return found
 
     @staticmethod
     def _share_of_even(stand_ins: StandIns, even: Found, uneven: Found, weights: Floats) -> float:

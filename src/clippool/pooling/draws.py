@@ -15,13 +15,14 @@ from numpy.typing import NDArray
 
 from clippool.model.limits import MAX_ESTIMATE
 from clippool.model.provenance import CENSORING_CAUSES, EVERY_ROLLOUT, LossCause, LostDraw, Provenance
-from clippool.pooling.reports import MAX_N, Floats, Ints, Mask, Range
+from clippool.pooling.killers import may_have_killed
+from clippool.pooling.reports import MAX_N, Floats, Ints, Mask, Range, total
 
 Provenances = NDArray[np.object_]  # a `Provenance` or None for each report
 
 ROUNDING = 1e-5  # of the scores' mean size: how far their mean may be from the report's
 MAX_S = 1e30
-_NO_PLACES = np.zeros(0, np.int64)
+_NO_PLACES, _NONE = np.zeros(0, np.int64), np.zeros(0, bool)
 _CAUSES = {cause: at for at, cause in enumerate(sorted(get_args(LossCause)))}
 _IS_CENSORING = np.array([cause in CENSORING_CAUSES for cause in _CAUSES])
 
@@ -41,6 +42,7 @@ class Lost(NamedTuple):
     first_age_s: Floats
     was_preempted: Mask  # no loss that has a say had a cause of its own
     was_cut_short: Mask  # each such loss was that, or its worker's death at a known age
+    in_doubt: Mask  # one of them may have met its own end (`own_ends.py`)
 
 
 class LostDraws(NamedTuple):
@@ -50,6 +52,7 @@ class LostDraws(NamedTuple):
     age_s: Floats
     is_censored: Mask
     is_cut_short: Mask
+    in_doubt: Mask  # it is marked `cut_short` or `suspect`, so it may have met its own end
     place: Ints  # in `Draws.listed`
 
     def only(self, chosen: Mask) -> "LostDraws":
@@ -62,7 +65,8 @@ class LostDraws(NamedTuple):
         has_say = (age_s == 0) | (age_s >= age_s[first][place])
         kinds = self.is_censored, self.is_cut_short
         are_all = (np.bincount(place, has_say & ~own, len(owners)) == 0 for own in kinds)
-        return Lost(owners, oldest, age_s[first], *are_all)
+        in_doubt = np.bincount(place, has_say & self.in_doubt, len(owners)) > 0
+        return Lost(owners, oldest, age_s[first], next(are_all), next(are_all), in_doubt)
 
 
 class Draws:
@@ -85,8 +89,11 @@ class Draws:
         self.unlisted = np.zeros(len(n))  # the stand-ins that are in no known slot
         self.lost_at_s = np.full(len(n), np.nan)  # the oldest loss, where every rollout has a stand-in
         self.first_lost_at_s = np.zeros(len(n))
-        self.was_preempted, self.was_cut_short = np.zeros((2, len(n)), bool)  # of all of those, as in `Lost`
-        self.in_slots = LostDraws(_NO_PLACES, np.zeros(0), np.zeros(0, bool), np.zeros(0, bool), _NO_PLACES)
+        # Of all of those, as in `Lost`.
+        self.was_preempted, self.was_cut_short, self.in_doubt = np.zeros((3, len(n)), bool)
+        self.every = self.in_slots = LostDraws(_NO_PLACES, np.zeros(0), _NONE, _NONE, _NONE, _NO_PLACES)
+        # For each listed draw. It is in doubt, and was blamed for its worker's death, or ran at a close.
+        self.was_blamed = self.was_running = _NONE
         self.listed = [draw for one in self._told if one.lost for draw in one.lost]
         if self.listed:
             self._read_losses(self.listed, np.minimum(n, MAX_N), unscored)
@@ -104,10 +111,15 @@ class Draws:
         age_s = np.fmax([one.age_s for one in listed], 0.0).clip(max=MAX_S)
         cause = np.array([_CAUSES[one.cause] for one in listed])
         is_censored = _IS_CENSORING[cause] & (age_s > 0)  # an age of 0 was not given
-        is_cut_short = is_censored | (np.array([bool(one.cut_short) for one in listed]) & (age_s > 0))
+        in_doubt = np.array([bool(one.cut_short or one.suspect) for one in listed]) & (age_s > 0)
+        is_cut_short, has_crashed = is_censored | in_doubt, in_doubt & (cause == _CAUSES["crashed"])
+        is_killer = may_have_killed(listed, report * 2**32 + rollout, age_s, has_crashed, total(n))
+        is_censored &= ~is_killer
+        self.was_blamed, self.was_running = has_crashed | is_killer, in_doubt & (cause == _CAUSES["retried"])
         is_every, slot = rollout == EVERY_ROLLOUT, (self.slots.cumsum() - self.slots)[report] + rollout
         in_slot, start = ~is_every & (rollout < self.slots[report]), report.searchsorted(report)
-        each = LostDraws(slot, age_s, is_censored, is_cut_short, np.arange(len(slot)))
+        each = LostDraws(slot, age_s, is_censored, is_cut_short, in_doubt, np.arange(len(slot)))
+        self.every = each._replace(owner=report)
         self.in_slots = each.only(in_slot)
 
         def earlier(among: Mask) -> Ints:
@@ -131,10 +143,10 @@ class Draws:
         self.unlisted = np.maximum(n * by_report(for_rest), by_report(for_one & ~in_slot))
         of_whole = (for_one | for_rest) & (self.stand_ins == n)[report]
         is_whole = by_report(of_whole)[report] > 0
-        whole = each._replace(owner=report).only(is_whole).summed()
+        whole = self.every.only(is_whole).summed()
         self.lost_at_s[whole.slot], self.was_preempted[whole.slot] = whole.age_s, whole.was_preempted
         self.first_lost_at_s[whole.slot] = whole.first_age_s
-        self.was_cut_short[whole.slot] = whole.was_cut_short
+        self.was_cut_short[whole.slot], self.in_doubt[whole.slot] = whole.was_cut_short, whole.in_doubt
         self.was_preempted &= by_report(of_whole & ~is_censored) == 0
         self.was_cut_short &= by_report(of_whole & ~is_cut_short) == 0
 
@@ -164,6 +176,13 @@ class Draws:
     def slot_seconds(self) -> Floats:
         """NaN for a slot that is not timed."""
         return self._seconds(self.is_timed_by_rollout, self.is_timed_by_rollout.repeat(self.slots))
+
+    @cached_property
+    def stand_in_seconds(self) -> Floats:
+        """For each listed draw, or NaN."""
+        seconds, slots = self.whole_seconds[self.every.owner], self.in_slots
+        seconds[slots.place] = np.fmax(seconds[slots.place], self.slot_seconds[slots.owner])
+        return seconds
 
     def _seconds(self, reports: Mask, places: Mask) -> Floats:
         packed = [self.given[at].seconds for at in reports.nonzero()[0].tolist()]

@@ -21,7 +21,7 @@ Mask = NDArray[np.bool_]
 Range = tuple[float, float]
 
 # Raise it with any change that alters the bits of a result or a look: `clippool verify` recomputes them.
-ESTIMATOR_VERSION = 13
+ESTIMATOR_VERSION = 14
 
 WITNESSES = 3  # something unusual is believed once this many workers show it
 MAX_N = 2.0**40

@@ -11,7 +11,7 @@ death cuts a draw short as preemption does, since the draw need not have caused 
 
 from copy import copy
 from functools import cached_property
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 import numpy as np
 
@@ -22,6 +22,7 @@ from clippool.pooling.reports import WITNESSES, Floats, Ints, Mask, count
 from clippool.pooling.rollouts import Rollouts
 
 WHOLE, BY_ROLLOUT = KINDS = 0, 1  # how a report is timed
+Spares = Literal["", "failed", "doubted"]
 
 
 class Timed(NamedTuple):
@@ -48,9 +49,9 @@ class Timed(NamedTuple):
 class StandIns:
     """One metric's lost draws. Reports are numbered as in its `Reports`."""
 
-    def __init__(self, rollouts: Rollouts, is_strict: bool = False) -> None:
-        """If it `is_strict`, only preemption cuts a draw short."""
-        self._is_strict = is_strict
+    def __init__(self, rollouts: Rollouts, spares: Spares = "") -> None:
+        """The rollouts that it `spares` keep their stand-ins: those that have failed, or all `in_doubt`."""
+        self._spares = spares
         self.rollouts, draws, rows = rollouts, rollouts.draws, rollouts.reports.rows
         self._lost = draws.lost
         self.is_redrawn = draws.stand_ins[rows] > 0
@@ -74,9 +75,10 @@ class StandIns:
         rollouts, draws, rows = self.rollouts, self.rollouts.draws, self.rollouts.reports.rows
         (scores, has_score), lost = rollouts.by_slot, self._lost
         age = np.full(len(scores), np.nan, np.float32)
-        was_preempted, was_cut_short = np.zeros((2, len(scores)), bool)
+        was_preempted, was_cut_short, in_doubt = np.zeros((3, len(scores)), bool)
         age[lost.slot], was_preempted[lost.slot] = lost.age_s, lost.was_preempted
         was_cut_short[lost.slot] = lost.was_cut_short & has_score[lost.slot]
+        in_doubt[lost.slot] = lost.in_doubt
         report = rollouts.report_of(slot := (has_score | ~(np.isnan(age) | was_preempted)).nonzero()[0])
         slot, report = (own[self._is_timed[report]] for own in (slot, report))
         whole = (~np.isnan(draws.whole_seconds[rows])).nonzero()[0]
@@ -87,9 +89,12 @@ class StandIns:
         age = joined(draws.lost_at_s.astype(np.float32), age)
         seconds = joined(draws.whole_seconds, draws.slot_seconds)
         was_preempted = joined(draws.was_preempted, was_preempted)
-        was_cut_short = joined(draws.was_cut_short, was_cut_short) & (was_preempted | (not self._is_strict))
+        in_doubt = joined(draws.in_doubt, in_doubt) & (self._spares == "doubted")
+        was_cut_short = joined(draws.was_cut_short, was_cut_short) & ~in_doubt
+        was_cut_short &= was_preempted | (self._spares != "failed")
         # The least age says nothing, even of draws that are briefer still.
-        age = np.where(is_ageless := was_preempted & (age <= np.float32(MIN_AGE_S)), np.nan, age)
+        is_ageless = was_preempted & (in_doubt | (age <= np.float32(MIN_AGE_S)))
+        age = np.where(is_ageless, np.nan, age)
         was_cut_short &= ~is_ageless
         found = Timed(
             np.append(whole, report),

@@ -280,6 +280,8 @@ class Post(Protocol):
 
     def send(self, reducer: str | None, letter: Letter) -> None: ...
 
+    def known_format(self) -> int: ...
+
     def lag_s(self) -> float:
         """How long the letters to this reducer are waiting for their turn."""
 

@@ -172,7 +172,7 @@ class Matcher:
             sign = self.fleet.note_missing(worker, silent.run_id, self._began_at - TAKEOVER_S)
             self._missed_at = min(self._missed_at, now)
         is_early = sign.watched_until == -math.inf and now < self._missed_at + WAVE_S
-        if is_early and not self.fleet.is_wave(sign.heard_at, now):
+        if is_early and self.fleet.wave_at(sign.heard_at, now) not in ("preempted", "early"):
             return None  # other jobs may be about to miss more
         fate = self.fleet.fate(silent._replace(heard_at=now + silent.heard_at), sign, now)
         if fate.kind == "alive" and worker.info and worker.info.can_be_quiet:
@@ -182,7 +182,7 @@ class Matcher:
             self._poked[key] = first, now
             if worker.heard_at - first < POKED_S + self.fleet.lease_s - LEASE_S:
                 return None  # it may have died since, or be about to tell
-        return fate._replace(watched_until=fate.watched_until - now)
+        return fate._replace(watched_until=fate.watched_until - now).in_format(self._post.known_format())
 
     # Hosts
 

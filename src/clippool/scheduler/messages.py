@@ -5,6 +5,7 @@ from typing import Literal, NamedTuple
 
 from msgspec import UNSET, Struct, UnsetType
 
+from clippool.model.provenance import SUSPECT_FORMAT, Suspicion
 from clippool.model.scopes import is_barred
 from clippool.model.tokens import may_report
 from clippool.wire.work import MAX_BEAT_S, WorkerInfo
@@ -68,15 +69,33 @@ class Census(NamedTuple):
     lease_s: float = LEASE_S  # longer while workers' messages queue for a busy scheduler
 
 
+Wave = Literal["preempted", Suspicion]  # the second if the workers' own draws may have caused it
+
+
 class Fate(NamedTuple):
     """The answer to `Silent`."""
 
     worker: str
-    kind: Literal["alive", "preempted", "died"]
+    kind: Literal["alive", "died", Wave]
     # Had a draw ended before this, its worker would have told of it. -inf if the matcher never heard it.
     watched_until: float
     round_trip_s: float = 0
     quiet_s: float = 0  # how long before `watched_until` the worker was last heard
+
+    @property
+    def may_be_own_fault(self) -> bool:
+        """Whether it counts against the worker's shards, any of which may kill every worker that runs it."""
+        return self.kind in ("died", "ragged", "host")
+
+    @property
+    def suspicion(self) -> Suspicion | None:
+        return self.kind if self.kind in ("early", "ragged", "host") else None
+
+    def in_format(self, known_format: int) -> "Fate":
+        """As the hosts of that format can read it."""
+        if known_format >= SUSPECT_FORMAT or self.kind == "alive":
+            return self
+        return self._replace(kind="died" if self.may_be_own_fault else "preempted")
 
 
 # From a job to the matcher

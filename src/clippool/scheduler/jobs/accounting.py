@@ -9,8 +9,6 @@ nothing widens an interval, and never moves an estimate.
 import math
 from collections.abc import Sequence
 
-from msgspec import UNSET
-
 from clippool.model import limits
 from clippool.model.censoring import MIN_AGE_S
 from clippool.model.provenance import CENSORING_CAUSES, EVERY_ROLLOUT, LostDraw
@@ -30,15 +28,14 @@ def lost_draws(shard: OpenShard, attempt: Attempt, saves_singly: bool) -> Losses
     if attempt.state in LIVE or attempt.denied_from <= attempt.steps:
         return NO_LOSSES
     ending, by, listed = attempt.ending or UNEXPLAINED, attempt.subject, attempt.listed
-    cause, age_s, cut_short = ending
     if listed:
         rollouts = unseen(shard, listed, saves_singly)
-        known = [*listed.lost, *(LostDraw(at, cause, age_s, by, cut_short or UNSET) for at in rollouts)]
+        known = [*listed.lost, *(ending.of(at, by) for at in rollouts)]
     else:
         known = running_as_lost(shard, attempt, ending)
     dated = [(attempt.start_of(attempt.steps), loss) for loss in known]
     if EVERY_ROLLOUT not in (named := {loss.rollout for loss in known}):
-        cause = cause if cause in CENSORING_CAUSES else "preempted"
+        cause = ending.cause if ending.cause in CENSORING_CAUSES else "preempted"
         granted = range(attempt.started, min(attempt.granted_to, attempt.denied_from, shard.size))
         dated += [
             (attempt.start_of(max(at, attempt.started)), LostDraw(at, cause, MIN_AGE_S, by))
@@ -87,9 +84,7 @@ def running_as_lost(shard: OpenShard, attempt: Attempt, ending: Ending) -> list[
     rollouts = _named(shard, range(attempt.steps, attempt.started))
     if len(rollouts) == shard.size > 1:
         rollouts = [EVERY_ROLLOUT]
-    return [
-        LostDraw(at, cause, max(ending.age_s, MIN_AGE_S), by, ending.cut_short or UNSET) for at in rollouts
-    ]
+    return [ending._replace(age_s=max(ending.age_s, MIN_AGE_S)).of(at, by) for at in rollouts]
 
 
 def unseen(shard: OpenShard, listed: Listed, saves_singly: bool) -> list[int]:

@@ -6,8 +6,9 @@ from functools import lru_cache
 from typing import Literal, NamedTuple
 
 import msgspec
+from msgspec import UNSET
 
-from clippool.model.provenance import LossCause, LostDraw
+from clippool.model.provenance import LossCause, LostDraw, Suspicion
 from clippool.model.rollouts import ReportedRollout
 from clippool.scheduler.identities import id_of, subject_of
 from clippool.scheduler.jobs.losses import NO_LOSSES, Losses
@@ -60,6 +61,10 @@ class Ending(NamedTuple):
     cause: LossCause
     age_s: float = 0
     cut_short: bool = False  # as in a `LostDraw`
+    suspect: Suspicion | None = None  # likewise
+
+    def of(self, rollout: int, by: tuple[str, str]) -> LostDraw:
+        return LostDraw(rollout, self.cause, self.age_s, by, self.cut_short or UNSET, self.suspect or UNSET)
 
 
 class Hung(NamedTuple):

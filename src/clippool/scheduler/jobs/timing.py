@@ -57,6 +57,7 @@ class Timer:
         self._stragglers = Stragglers(job.spec, job.shards, job.lengths, job.members, job.width)
         self._silent: dict[str, list[Attempt]] = {}  # by worker, until its home has said what became of it
         self._asked_at: dict[str, float] = {}  # of the same workers
+        self._blamed_hosts: dict[str, float] = {}  # when a draw was last blamed for the death of each
         self._sweep_at, self._lease_s, self._swept = -math.inf, LEASE_S, SWEPT
         self._probed: set[int] = set()  # groups
         self._paces: dict[str, Pace] = {}  # as last told, by worker
@@ -202,19 +203,23 @@ class Timer:
                 attempt.ending = self._ending_of_unheard(attempt, attempt.listed, fate)
                 job.shards.move(live[attempt], attempt, "fall_silent")
         attempts = [each for each in attempts if not each.listed]
-        blamed = self._blamed(attempts) if fate.kind == "died" else None
-        for shard in {live[each]: None for each in attempts if fate.kind == "died"}:
+        has_died, blamed = fate.kind == "died", self._blamed(fate, attempts, now)
+        for shard in {live[each]: None for each in attempts if fate.may_be_own_fault}:
             job.retries.note_death(shard, fate.worker)
-        if blamed:
+        if blamed and has_died:
             job.blame(blamed, f"the worker was not heard from for {LEASE_S:.0f} s", now)
         for attempt in attempts:
             shard = live[attempt]
             if fate.kind != "alive" or attempt.is_delivered:
-                cause: LossCause = "crashed" if attempt is blamed or fate.kind == "alive" else "preempted"
+                has_crashed = (has_died and attempt is blamed) or fate.kind == "alive"
+                cause: LossCause = "crashed" if has_crashed else "preempted"
+                suspect = fate.suspicion if attempt is blamed else None
                 began_late = attempt.state == "dealt" or attempt.starts_on_answer
                 age_s = attempt.age_at(self._watched_until(attempt, fate) - fate.round_trip_s * began_late)
-                is_cut_short = attempt is blamed and job.shares_shards  # or no report could name its worker
-                attempt.ending = Ending(cause, age_s / job.members[fate.worker].slowness, is_cut_short)
+                is_cut_short = has_died and job.shares_shards  # or no report could name its worker
+                attempt.ending = Ending(
+                    cause, age_s / job.members[fate.worker].slowness, is_cut_short, suspect
+                )
                 job.note_failure(attempt, f"the worker was not heard from for {LEASE_S:.0f} s")
                 if fate.kind == "alive":
                     job.retries.note_death(shard, fate.worker)
@@ -235,13 +240,17 @@ class Timer:
         since = max(fate.watched_until + 2 * MAX_BEAT_S, now - self._lease_s)
         return any(each.state == "running" and each.heard_at > since for each in attempts)
 
-    def _blamed(self, attempts: Sequence[Attempt]) -> Attempt | None:
+    def _blamed(self, fate: Fate, attempts: Sequence[Attempt], now: float) -> Attempt | None:
         """A draw may have killed a worker that died alone, so one of its draws keeps the full allowance.
 
         That is as wide for any that has a say, so it goes to the youngest, whose age would have said least.
         If all were replays, one is taken to have reached a rollout that counts before its worker could tell.
+        A wave that may be none has such a draw too, on each machine.
         """
-        live = self._job.shards.live
+        live, host = self._job.shards.live, attempts[0].worker.info.zone if attempts else ""
+        self._blamed_hosts = {own: at for own, at in self._blamed_hosts.items() if now - at < LEASE_S}
+        if fate.kind in ("alive", "preempted") or (fate.kind == "host" and host in self._blamed_hosts):
+            return None
         reach = {each: at + 1 for each in attempts for at in islice(live[each].awaited(each), 1)}
 
         def rank(one: Attempt) -> tuple[int, bool, float]:
@@ -250,6 +259,8 @@ class Timer:
 
         if blamed := min(reach, key=rank, default=None):
             blamed.started = max(blamed.started, reach[blamed])
+            if fate.kind == "host":
+                self._blamed_hosts[host] = now
         return blamed
 
     def _ending_of_unheard(self, attempt: Attempt, listed: Listed, fate: Fate) -> Ending | None:
@@ -264,7 +275,9 @@ class Timer:
             until = min(until, fate.watched_until)
         until_s = until - job.outbox.checkpoints.accepted_at
         age_s = accounting.age_of_unseen(shard, listed, job.shards.saves_singly, until_s)
-        return Ending("preempted", age_s) if age_s and fate.kind == "preempted" else None
+        if not age_s or fate.kind in ("alive", "died"):
+            return None
+        return Ending("preempted", age_s, suspect=fate.suspicion if fate.may_be_own_fault else None)
 
     def _compare_workers(self) -> Work:
         job, running = self._job, list[Floats]()

@@ -28,6 +28,7 @@ from clippool.scheduler.messages import (
     Recovered,
     Silent,
     TooFast,
+    Wave,
 )
 from clippool.scheduler.quiet import key_of_run
 from clippool.scheduler.workers.repeats import Repeats
@@ -197,7 +198,7 @@ class Fleet:
         self._is_stale, self._counted_at = False, -math.inf
         self._deaths: list[Death] = []  # of the workers that are no longer live, in order
         self._proven = Proven()
-        self._in_waves: set[float] = set()  # the latest verdict, since every job asks of each lost worker
+        self._in_waves: dict[float, Wave] = {}  # the latest verdict, as every job asks of each lost worker
         self._judged_at = self._judged_until = -math.inf  # the time that it was about, and when it is stale
         self._grace_s = 0.0  # added to each time-out, since silence may be a message that waits in a queue
 
@@ -331,27 +332,22 @@ class Fleet:
         has_left = worker.left_at >= silent.heard_at - CALL_S  # its last news and its notice travel apart
         if not has_restarted and now - worker.heard_at < SILENT_S + self._grace_s:
             return Fate(worker.id, "alive", silent.heard_at)
-        is_preempted = has_left or self.is_wave(sign.heard_at, now)
-        if not is_preempted and sign.heard_at > worker.died_alone_at:
+        kind = "preempted" if has_left else self.wave_at(sign.heard_at, now)
+        fate = Fate(worker.id, kind or "died", sign.watched_until, worker.round_trip_s, worker.quiet_s)
+        if fate.may_be_own_fault and sign.heard_at > worker.died_alone_at:
             worker.died_alone_at = sign.heard_at
             self._proven.note(lone_deaths=1)
-        return Fate(
-            worker.id,
-            "preempted" if is_preempted else "died",
-            sign.watched_until,
-            worker.round_trip_s,
-            worker.quiet_s,
-        )
+        return fate
 
-    def is_wave(self, at: float, now: float) -> bool:
-        """Whether the worker that was last heard at this time went in a wave."""
+    def wave_at(self, at: float, now: float) -> Wave | None:
+        """The kind of wave, if any, that took the worker that was last heard at this time."""
         if abs(at - self._judged_at) > RAGGED_S or (at not in self._in_waves and now >= self._judged_until):
             silent = {*self._silent(SILENT_S, now), *filter(None, map(self.live.get, self.missing))}
             start, end = (bisect_left(self._deaths, (at + way * RECENT_S,)) for way in (-1, 1))
             deaths = sorted([*self._deaths[start:end], *(worker.death for worker in silent)])
             self._in_waves, self._judged_at = in_waves(deaths, self._proven.since, self._zones()), at
             self._judged_until = now + CENSUS_S_PER_WORKER * (len(deaths) + len(self.live) - 256)
-        return at in self._in_waves
+        return self._in_waves.get(at)
 
     def _zones(self) -> Zones:
         """A fleet on one host has only its processes to lose, so those count as its machines."""

@@ -4,11 +4,16 @@ Draws kill their machines independently of each other, so the evidence for an ou
 A *burst* is the deaths that may all have come at one moment. It is a wave if it towers over the deaths near
 it, or if nearly all of those are in bursts too. So waves do not count against each other, however often they
 come, while a steady run of deaths has no bursts that stand apart. A burst within one declared zone is
-evidence too, whatever dies elsewhere, and an idle worker's death only ever adds to a burst. But one draw can
-take down a whole host, so that is one death.
+evidence too, whatever dies elsewhere, and an idle worker's death only ever adds to a burst. Deaths that are
+spread over `RAGGED_S` are a burst too.
 
-Draws that began together may also kill at about the same age. So deaths that are spread over `RAGGED_S` make
-a burst only in a fleet that is `Proven`. `docs/internals/scheduling.md` says what cannot be told apart.
+Three kinds of wave may be the draws' doing all the same, so they leave some draws `suspect`:
+
+- `host`: it takes fewer than three machines, and one draw can take down a whole host.
+- `early` and `ragged`: it is sudden, or not, in a fleet that is not yet `Proven`. Draws that began together
+  may kill at about the same age. `pooling/killers.py` decides that, by the draws that came later.
+
+`docs/internals/scheduling.md` says what cannot be told apart.
 """
 
 import math
@@ -18,6 +23,7 @@ from collections.abc import Iterator, Sequence, Set
 from itertools import groupby, pairwise
 from typing import NamedTuple
 
+from clippool.scheduler.messages import Wave
 from clippool.wire.work import MAX_BEAT_S, MAX_POLL_S
 
 WAVE_WORKERS = 3  # a wave has at least so many. Pairs are waves too, if so many of them recur
@@ -207,20 +213,37 @@ def _by_machine(deaths: Sequence[Death], hosts: Set[str]) -> dict[Death, Death]:
     return firsts
 
 
-def in_waves(deaths: Sequence[Death], proven_since: float, zones: Zones = NO_ZONES) -> set[float]:
-    """When each worker that went in a wave was last heard. The deaths are in order.
+def _ragged(deaths: Sequence[Death], span_s: float) -> set[float]:
+    blurred = [Death(one.heard_at, one.heard_at + span_s) for one in deaths]
+    return {one.heard_at for wave in _waves(blurred) if len(wave) >= WAVE_WORKERS for one in wave}
 
-    >>> deaths = [Death.after(at, 0.5, "a") for at in (60, 61.2, 62.4)]
-    >>> [len(in_waves(deaths, *facts)) for facts in [(30,), (math.inf,), (30, Zones(hosts={"a"}))]]
-    [3, 0, 0]
-    """
+
+def _of_machines(deaths: Sequence[Death], proven_since: float, zones: Zones) -> dict[float, Wave]:
     hosts = zones.hosts
-    firsts = _by_machine(deaths := sorted(_dated(deaths)), hosts)
+    firsts = _by_machine(deaths, hosts)
     of_hosts = {first for first in firsts.values() if first.zone in hosts}
     machines = sorted([*of_hosts, *(one for one in deaths if one.zone not in hosts)])
-    found = {one.heard_at for wave in (*_waves(machines), *_in_zones(machines, zones)) for one in wave}
-    ragged = [Death(one.heard_at, one.heard_at + RAGGED_S) for one in machines if one.heard_at not in found]
-    for wave in _waves(ragged):
-        if len(wave) >= WAVE_WORKERS and wave[0].heard_at > proven_since:
-            found.update(one.heard_at for one in wave)
-    return {death.heard_at for death, first in firsts.items() if first.heard_at in found}
+    sudden = {one.heard_at for wave in (*_waves(machines), *_in_zones(machines, zones)) for one in wave}
+    ragged = _ragged([one for one in machines if one.heard_at not in sudden], RAGGED_S)
+    # The first of them may have been silent for a beat before it went.
+    doubted = (ragged | _ragged(machines, RAGGED_S + MAX_BEAT_S)) - sudden
+    lone = len({one.heard_at for one in machines} - doubted - sudden)
+    is_calm = lone < max(WAVE_WORKERS, len(doubted) / CONTRAST)
+    found: dict[float, Wave] = dict.fromkeys(doubted if is_calm else (), "ragged")
+    found.update((at, "preempted") for at in ragged if at > proven_since)
+    found.update((at, "preempted" if at > proven_since else "early") for at in sudden)
+    return {
+        death.heard_at: found[first.heard_at] for death, first in firsts.items() if first.heard_at in found
+    }
+
+
+def in_waves(deaths: Sequence[Death], proven_since: float, zones: Zones = NO_ZONES) -> dict[float, Wave]:
+    """By when it was last heard, the wave of each worker that went in one. The deaths are in order.
+
+    >>> deaths = [Death.after(at, 0.5, "a") for at in (60, 61.2, 62.4)]
+    >>> [in_waves(deaths, *facts)[60] for facts in [(30,), (math.inf,), (30, Zones(hosts={"a"}))]]
+    ['preempted', 'ragged', 'host']
+    """
+    found = _of_machines(deaths := sorted(_dated(deaths)), proven_since, zones)
+    of_workers = _of_machines(deaths, proven_since, zones._replace(hosts=frozenset())) if zones.hosts else ()
+    return {at: found.get(at, "host") for at in (*found, *of_workers)}

@@ -1,0 +1,29 @@
+# Draws that killed their workers as they ended leaned slow
+
+**Found** by an independent test of lost draws, run by a model (`third-draws-worker-killed-at-end-biases`), and left open in [3800](3800-a-crash-says-how-long-a-draw-ran.md).
+
+**How it showed.** Where a tenth of the draws did so, whatever their outcomes, the estimate was 3.5 standard errors off.
+
+**Cause.** 0.14 corrected each such draw as if it would have run on. That is right only if its machine went for another reason.
+
+**Fix.** 3800 said that the two cannot be told apart. That holds for one draw, but not for a job's. Machines take draws in proportion to the time spent at each age, and killers die at the ages at which draws end.
+`pooling/own_ends.py` estimates the share of killers from that, and that share of the correction is taken back. A worker's other draws are now marked `cut_short` too, since any of them may be the killer. That is estimator 14.
+
+Biases in standard errors, in the worst of three kinds of score, over 40 to 100 synthetic jobs. Each cell has 0.14 and then now.
+
+| Draws, share lost, slots a worker | Killers | Half of the deaths | Steady loss of machines | Machines at one age |
+|---|---|---|---|---|
+| 200, 3%, 1 | 0.37, 0.08 | 0.18, 0.03 | 0.06, 0.10 | 0.03, 0.03 |
+| 200, 10%, 1 | 1.41, 0.24 | 0.58, 0.15 | 0.09, 0.15 | 0.04, 0.04 |
+| 200, 10%, 2 | 0.58, 0.28 | 0.30, 0.07 | 0.07, 0.15 | 0.04, 0.04 |
+| 2,000, 10%, 1 | 4.61, 0.07 | 2.26, 0.24 | 0.08, 0.11 | 0.03, 0.03 |
+| 2,000, 10%, 2 | 2.28, 0.17 | 1.20, 0.26 | 0.07, 0.16 | 0.03, 0.03 |
+| 2,000, 10%, 8 | 0.59, 0.28 | 0.30, 0.16 | 0.07, 0.11 | 0.03, 0.03 |
+
+**What failed.** A chi-square test let machines that went at one age pass for killers, at a bias of 1.0 in costs. The ages' spread now decides that. Weighing killers by their number alone left 0.7 in mixed costs, so they are weighed by their effect.
+
+**The price.** A steady loss sometimes looks like killers, which adds up to 0.1. `clip_bound` grows by the whole correction for such draws, from 0.8 to 3.8 standard errors in the fourth row's passes.
+
+**What cannot be told apart.** If a draw is as likely to end at any age, killers and machines give the same ages. And a draw that hangs until a fixed, ordinary age and then kills sends the reports of one that ran out of memory at that age. The second is assumed. The interval holds both.
+
+**Test.** `tests/pooling/test_crashes.py`.
