@@ -1,12 +1,10 @@
 """Known issues of the scheduler under faults."""
 
 import math
-from statistics import mean
 
 import pytest
 
 from tests.scheduler.agents import AgentFleet, result_of
-from tests.scheduler.test_resumed_ages import resumed
 from tests.scheduler.test_slow_host import LATE, beside
 
 pytestmark = pytest.mark.slow
@@ -33,9 +31,3 @@ def test_draws_that_kill_their_workers_at_one_moment_are_unknown():
     fleet = AgentFleet([1] * 8, "rollout", draw)
     job = fleet.submit(shards=8, rollouts_per_shard=1)
     assert fleet.run() and result_of(job).unknown_draws == 3
-
-
-@known("a draw that is far older than all that finished may be hung, so it is given no age")
-def test_a_job_that_is_resumed_before_any_slow_outcome_has_ended_does_not_lean_to_quick_ones():
-    job, firsts = resumed(0, cancelled_at=3.8)
-    assert abs(result_of(job).estimate - mean(score for _, score in firsts.values())) < 0.025

@@ -86,6 +86,16 @@ def test_draws_that_hang_and_then_kill_their_workers_are_each_unknown_once(rollo
     assert result.estimate == pytest.approx(passes.mean(), abs=0.01)
 
 
+@pytest.mark.parametrize("rollouts", [1, 4])
+def test_draws_that_were_hung_at_a_close_do_not_get_the_score_of_one_that_outlasts_them(rollouts):
+    rng, shape = np.random.default_rng(0), (1200 // rollouts, rollouts)
+    passes, is_lost = 1.0 * (rng.random(shape) < 0.5), rng.random(shape) < 0.12
+    seconds, ages = (0.2 + passes) * rng.uniform(0.7, 1.3, shape), rng.uniform(4, 4.2, shape) * is_lost
+    seconds[tuple(np.argwhere(passes * ~is_lost)[0])] = 6
+    result = pooled(passes, np.full(shape, ""), None, seconds, ages, "retried")
+    assert result.estimate == pytest.approx(passes.mean(), abs=0.002)
+
+
 @pytest.mark.parametrize("rollouts", [1, 5])
 def test_a_draw_with_no_age_moves_no_estimate_however_brief_the_others_are(rollouts):
     rng, shape = np.random.default_rng(0), (30, rollouts)

@@ -14,7 +14,7 @@ pytestmark = pytest.mark.filterwarnings("error", "ignore::ResourceWarning")
 def pooled(scores, names, owners=None, seconds=None, lost=None, cause="preempted", losers=None, **settings):
     """Each array is by shard and rollout. `lost` has the age of a rollout's lost draw, or 0.
 
-    The cause "died" is a crash of its whole worker.
+    The cause "died" is a crash of its whole worker, and "retried" is the close of an earlier job.
     """
     owners, provenance = (names[:, 0] if owners is None else owners).tolist(), []
     for at, (owner, ran) in enumerate(zip(owners, names.tolist(), strict=True)):
@@ -26,7 +26,11 @@ def pooled(scores, names, owners=None, seconds=None, lost=None, cause="preempted
                 tuple(workers[1:]),
                 lost=tuple(
                     LostDraw(
-                        one, cause.replace("died", "crashed"), float(age), by[one], cause == "died" or UNSET
+                        one,
+                        cause.replace("died", "crashed"),
+                        float(age),
+                        by[one],
+                        cause in ("died", "retried") or UNSET,
                     )
                     for one, age in enumerate(ages)
                     if age

@@ -13,7 +13,7 @@ from tests.scheduler.test_paying_once import resume
 pytestmark = pytest.mark.slow
 
 
-def resumed(seed, cancelled_at=6):
+def resumed(seed, cancelled_at=6, redundancy="none", slots=25):
     """Failures take five times as long. Returns the job, and the start and score of each first draw."""
 
     def draw(_worker, given, rollout):
@@ -22,8 +22,8 @@ def resumed(seed, cancelled_at=6):
         return score, random.uniform(0.8, 1.2) * (1 if score else 5)
 
     random, firsts = Random(seed), {}
-    fleet = AgentFleet([25] * 4, "rollout", draw, seed)
-    spec = {"redundancy": "none", "value_range": (0, 1)}
+    fleet = AgentFleet([slots] * 4, "rollout", draw, seed)
+    spec = {"redundancy": redundancy, "value_range": (0, 1)}
     old = fleet.submit(shards=100, rollouts_per_shard=4, **spec)
     job = resume(fleet.run(until=cancelled_at), old, from_job=old.id, **spec)
     assert fleet.run() and job.closed_at
@@ -47,12 +47,30 @@ def test_the_estimate_does_not_lean_to_quick_outcomes_and_the_draws_stay_unknown
     assert all(result.unknown_draws >= result.redrawn["retried"] for result, _ in runs)
 
 
-def test_a_hung_draw_gets_no_age():
+@pytest.mark.parametrize(
+    ("redundancy", "cancelled_at", "slots"), [("none", 3.8, 25), ("none", 3, 100), ("replicate:2", 8, 25)]
+)
+def test_nor_does_it_before_any_slow_outcome_has_ended_or_among_copies(redundancy, cancelled_at, slots):
+    runs = [resumed(seed, cancelled_at, redundancy, slots) for seed in range(4)]
+    errors = [result_of(job).estimate - mean(score for _, score in firsts.values()) for job, firsts in runs]
+    assert abs(mean(errors)) < 0.0125
+
+
+def test_the_first_of_a_rollouts_copies_gives_it_its_age():
+    job, firsts = resumed(0, 8, "replicate:2")
+    lost = [(shard, loss) for shard, report in job.reports.items() for loss in report.source.lost]
+    old = [(8 - firsts[shard, loss.rollout][0], loss) for shard, loss in lost if loss.cause == "retried"]
+    assert len(old) > 40 and all(age_s - 0.7 < loss.age_s < age_s + 0.1 for age_s, loss in old)
+
+
+def test_a_hung_draw_keeps_its_stand_ins_score():
     def draw(_worker, given, _rollout):
-        return 1.0, math.inf if given.job == old.id and given.shard < 3 else 1
+        return float(
+            given.shard % 2
+        ), math.inf if given.job == old.id and given.shard < 3 else 1 + given.shard % 2
 
     fleet = AgentFleet([20], "rollout", draw)
     old = fleet.submit(shards=20, rollouts_per_shard=1, redundancy="none")
     job = resume(fleet.run(until=8), old, from_job=old.id)
     assert fleet.run() and losses_of(job) == {"retried": 3}
-    assert not any(has_age(loss) for report in job.reports.values() for loss in report.source.lost)
+    assert result_of(job).estimate == pytest.approx(0.5) and result_of(job).unknown_draws == 3

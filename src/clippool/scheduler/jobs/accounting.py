@@ -7,11 +7,12 @@ nothing widens an interval, and never moves an estimate.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 from clippool.model import limits
 from clippool.model.censoring import MIN_AGE_S
 from clippool.model.provenance import CENSORING_CAUSES, EVERY_ROLLOUT, LostDraw
+from clippool.model.rollouts import ReportedRollout
 from clippool.scheduler.jobs.attempts import LIVE, NO_GRANT, OPEN_END, Attempt, Ending, Listed
 from clippool.scheduler.jobs.draws import OpenShard
 from clippool.scheduler.jobs.losses import NO_LOSSES, Losses
@@ -45,27 +46,30 @@ def lost_draws(shard: OpenShard, attempt: Attempt, saves_singly: bool) -> Losses
     return Losses(dated)
 
 
-def left_by(shard: OpenShard, listed: Listed, saves_singly: bool, age_s: float = 0) -> Sequence[LostDraw]:
+def left_by(shard: OpenShard, listed: Listed, saves_singly: bool) -> Sequence[LostDraw]:
     """The lost draws of a listed attempt that has ended with its job, or with its shard's generation.
 
-    `age_s` is from `age_of_unseen`. The job may have been closed because of a draw, so that stays unknown.
+    Those that it lists come first.
     """
     attempt = Attempt.restored(shard.index, listed, 0)
     take_up_grant(shard, attempt, listed)
-    attempt.state, attempt.ending = "stopped", Ending("retried", age_s, cut_short=age_s > 0)
+    attempt.state, attempt.ending = "stopped", Ending("retried")
     return lost_draws(shard, attempt, saves_singly).draws
+
+
+def last_start(counted: Mapping[int, ReportedRollout], listed: Listed) -> tuple[int, float]:
+    """The first rollout that it is not known to have ended, and its job's age when it got to that."""
+    rollout, start_s = max(listed.first, listed.passed_to), listed.began_s + listed.waited_s + listed.passed_s
+    while rollout < listed.end and (saved := counted.get(rollout)) and saved.attempt == listed.number:
+        rollout, start_s = rollout + 1, start_s + (saved.seconds or 0)
+    return rollout, start_s
 
 
 def age_of_unseen(shard: OpenShard, listed: Listed, saves_singly: bool, until_s: float) -> float:
     """Of the one draw after its saved ones, if that was watched until this age of its job. 0 is unknown."""
-    rollouts = unseen(shard, listed, saves_singly)
-    if until_s == -math.inf or not (listed.is_live and saves_singly) or len(rollouts) != 1:
-        return 0
-    before = [shard.counted.get(each) for each in range(listed.first, rollouts[0])]
-    seconds = [one.seconds or 0 for one in before if one and one.attempt == listed.number]
-    if rollouts[0] == EVERY_ROLLOUT or len(seconds) < len(before):
-        return 0
-    return max(until_s - listed.began_s - sum(seconds) - listed.waited_s, MIN_AGE_S)
+    rollout, start_s = last_start(shard.counted, listed)
+    is_timed = until_s > -math.inf and listed.is_live and saves_singly
+    return max(until_s - start_s, MIN_AGE_S) if is_timed and unseen(shard, listed, True) == [rollout] else 0
 
 
 def take_up_grant(shard: OpenShard, attempt: Attempt, listed: Listed) -> None:

@@ -91,6 +91,8 @@ class Listed(msgspec.Struct, frozen=True, array_like=True, gc=False):
     waited_s: float = 0  # between its draws
     ignores_reach: bool = False  # as in an `Attempt`
     token_id: str = ""  # its worker's
+    passed_to: int = 0  # the rollout after its last draw that has ended and does not count, as a copy's may
+    passed_s: float = 0  # the total length of its draws before that rollout
 
     @property
     def grant(self) -> Grant:

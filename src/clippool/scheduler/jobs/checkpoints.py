@@ -64,6 +64,16 @@ encode = msgspec.msgpack.Encoder(enc_hook=float).encode
 decode = msgspec.msgpack.Decoder(Checkpoint).decode
 
 
+def _passed(shard: OpenShard, attempt: Attempt) -> tuple[int, float]:
+    """As in a `Listed`. A draw that is held makes its shard's checkpoint due, so this is then current."""
+    drawn_s = attempt.drawn_s
+    for draw in reversed(attempt.draws) if len(shard.attempts) > 1 else ():
+        if (saved := shard.counted.get(draw.rollout)) is None or saved.attempt != attempt.number:
+            return draw.rollout + 1, float(drawn_s)
+        drawn_s -= draw.seconds
+    return 0, 0.0
+
+
 def _listed(
     shard: OpenShard, attempt: Attempt, unsaved: Collection[int], accepted_at: float, has_older_readers: bool
 ) -> Listed | None:
@@ -95,6 +105,7 @@ def _listed(
         float(attempt.waited_s),
         attempt.ignores_reach,
         worker.info.token_id,
+        *_passed(shard, attempt),
     )
 
 

@@ -1,9 +1,16 @@
-"""The draws that were running when a `from_job` was closed, and what their ages say."""
+"""The draws that were running when a `from_job` was closed, and their ages.
 
-from collections import defaultdict
-from collections.abc import Iterable, Sequence
+The job may have been closed because of a draw, so each stays unknown. Whether it was hung shows only once its
+stand-in has run, so the estimator decides that.
+"""
 
-from clippool.model.provenance import LostDraw, unpack_seconds
+import math
+from collections.abc import Iterator, Sequence
+
+from msgspec.structs import replace
+
+from clippool.model.censoring import MIN_AGE_S
+from clippool.model.provenance import LostDraw
 from clippool.scheduler.jobs import accounting, checkpoints
 from clippool.scheduler.jobs.attempts import Listed
 from clippool.scheduler.jobs.draws import OpenShard
@@ -11,48 +18,50 @@ from clippool.scheduler.jobs.saved import Saved
 from clippool.scheduler.jobs.shards import Shards
 from clippool.scheduler.jobs.slices import Work, each_in_slices
 from clippool.scheduler.jobs.watching import NO_WATCH, Watch
+from clippool.wire.work import MAX_BEAT_S
 
-HUNG = 2  # times the longest finished draw of its group
-SAMPLED_DRAWS = 50_000
-DECODE_WEIGHT = 10  # of a checkpoint in a slice
+DECODE_WEIGHT = 10  # of a checkpoint in a slice, beside its shard's rollouts
 
 
 class EarlierJobs:
     def __init__(self, shards: Shards) -> None:
         self._shards = shards
         self._watches: dict[int, Watch] = {}  # the last, by job key
-        self._longest_s = defaultdict[int, float](float)  # by group
 
     def read(self, saved: Saved) -> Work:
-        yield from each_in_slices([*saved.checkpoints.values()], self._note_watch, DECODE_WEIGHT)
-        if not self._watches:
-            return
-        rollouts, partial = self._shards.rollouts, sorted(saved.rollouts)
-        step = max((len(saved.shards) + len(partial)) * rollouts // SAMPLED_DRAWS, 1)
+        """A job went on saving scores after its last watch, so its draws were watched until those ended."""
+        saved_until_s = dict[int, float]()
 
-        def note_complete(at: int) -> None:
-            if not isinstance(source := saved.sources[at], str) and source.scores:
-                self._note_lengths(saved.shards[at], unpack_seconds(source.seconds))
+        def note(index: int) -> None:
+            checkpoint = checkpoints.decode(saved.checkpoints[index][1])
+            last = self._watches.get(key := checkpoint.job_key, NO_WATCH)
+            if checkpoint.watch and checkpoint.watch.until_s > last.until_s:
+                self._watches[key] = checkpoint.watch
+            counted = {one.rollout: one for one in saved.rollouts.get(index, ())}
+            starts = (accounting.last_start(counted, each)[1] for each in checkpoint.attempts)
+            saved_until_s[key] = max([saved_until_s.get(key, 0), *starts])
 
-        def note_partial(index: int) -> None:
-            self._note_lengths(index, (one.seconds for one in saved.rollouts[index]))
+        yield from each_in_slices([*saved.checkpoints], note, DECODE_WEIGHT + self._shards.rollouts)
+        for key, watch in self._watches.items():
+            until_s = min(max(saved_until_s[key], watch.until_s), watch.until_s + MAX_BEAT_S)
+            self._watches[key] = replace(watch, until_s=until_s)
 
-        yield from each_in_slices(range(0, len(saved.shards), step), note_complete, rollouts)
-        yield from each_in_slices(partial[::step], note_partial, rollouts)
-
-    def _note_watch(self, versioned: tuple[int, bytes]) -> None:
-        checkpoint = checkpoints.decode(versioned[1])
-        last = self._watches.get(checkpoint.job_key, NO_WATCH)
-        if checkpoint.watch and checkpoint.watch.until_s > last.until_s:
-            self._watches[checkpoint.job_key] = checkpoint.watch
-
-    def _note_lengths(self, index: int, seconds: Iterable[float | None]) -> None:
-        group = self._shards.group_of[index]
-        self._longest_s[group] = max([self._longest_s[group], *filter(None, seconds)])
-
-    def left_by(self, shard: OpenShard, listed: Listed, job_key: int) -> Sequence[LostDraw]:
-        """A draw that is far older than all that finished may be hung, which says nothing of its outcome."""
-        until_s = self._watches.get(job_key, NO_WATCH).of((listed.worker, listed.run_id))
-        age_s = accounting.age_of_unseen(shard, listed, self._shards.saves_singly, until_s)
-        is_hung = age_s > HUNG * self._longest_s[shard.group]
-        return accounting.left_by(shard, listed, self._shards.saves_singly, 0 if is_hung else age_s)
+    def left_by(self, shard: OpenShard, attempts: Sequence[Listed], job_key: int) -> Iterator[LostDraw]:
+        """Of the copies of a rollout, the oldest is its first draw, and the others have no say."""
+        saves_singly, firsts = self._shards.saves_singly, dict[int, tuple[float, int]]()
+        for listed in attempts:
+            until_s = self._watches.get(job_key, NO_WATCH).of((listed.worker, listed.run_id))
+            rollout, start_s = accounting.last_start(shard.counted, listed)
+            unseen = accounting.unseen(shard, listed, saves_singly)
+            is_timed = listed.is_live and saves_singly and not (listed.may_be_batch and unseen[1:])
+            if is_timed and until_s > -math.inf and rollout in unseen:
+                own = max(until_s - start_s, MIN_AGE_S), listed.number
+                firsts[rollout] = max(own, firsts.get(rollout, own))
+        for listed in attempts:
+            yield from listed.lost
+        for listed in attempts:
+            for loss in accounting.left_by(shard, listed, saves_singly)[len(listed.lost) :]:
+                if not (first := firsts.get(loss.rollout)):
+                    yield loss
+                elif first[1] == listed.number:
+                    yield replace(loss, age_s=first[0], cut_short=True)

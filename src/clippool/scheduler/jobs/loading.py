@@ -335,9 +335,10 @@ def _take_up(
     shard.recarry(checkpoint.losses)  # it also has any that were saved as pending
     shards.touch(shard)
     if checkpoint.job_key != job.key:  # its attempts ended with their job
-        for each in checkpoint.attempts:
-            if not job.eligibility.excludes(*subject_of(each.worker)):
-                shard.carry(earlier.left_by(shard, each, checkpoint.job_key))
+        kept = [
+            each for each in checkpoint.attempts if not job.eligibility.excludes(*subject_of(each.worker))
+        ]
+        shard.carry(earlier.left_by(shard, kept, checkpoint.job_key))
         return
     shard.next_attempt = max(shard.next_attempt, checkpoint.next_attempt)
     for rollout, saved in shard.counted.items():

@@ -1,0 +1,25 @@
+# Resumed jobs leaned to quick outcomes
+
+**Found** by the run of [3611](3611-the-main-job-under-faults.md), by a model: 0.46 standard errors over 68 jobs. Its 21 jobs under `replicate:2` leaned by 1.19, and the rest by 0.14.
+
+**Causes and fixes.**
+
+| Cause | Fix |
+|---|---|
+| A running draw's age came from its attempt's saved scores. A copy's earlier draws often do not count, so its draw had no age. That also took away the age of the other copy's | A checkpoint has the length of such draws. It is written when one is held anyway. The oldest copy gives a rollout its age |
+| A draw of twice the longest finished length was taken for hung, and got no age. Before any slow outcome has ended, that is every slow one | Each keeps its age. The estimator sees whether any stand-ins get that old ([4200](4200-draws-that-met-their-own-ends.md)) |
+| Ages ended at the last saved watch, though quick scores were saved after it | They run to the end of the last saved draw, by a second at most |
+
+Biases in standard errors, in virtual time. A job has 400 rollouts on 96 slots, and failures take 5 s for a pass's 1 s.
+
+| Cancelled after | Before, 10 jobs | Now |
+|---|---|---|
+| 3 s | 1.60 ± 0.40 | 0.23 ± 0.13, 8 jobs |
+| 3 s, with all rollouts running at once | 8.91 ± 0.98 | 0.00, 8 jobs |
+| 8 s | 0.41 ± 0.13 | 0.17 ± 0.05, 60 jobs |
+| 8 s, under `replicate:2` | 1.83 ± 0.18 | 0.15 ± 0.05, 60 jobs |
+| 25 s, under `replicate:2`, with a tenth of the draws hung | 0.61 ± 0.23 | -0.16 ± 0.06, 60 jobs |
+
+The three fixes were not measured apart, and the run of 3611 was not repeated.
+
+**Test.** `tests/scheduler/test_resumed_ages.py`, and `tests/pooling/test_crashes.py` for hung draws.
