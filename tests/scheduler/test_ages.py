@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from clippool.scheduler import letters
 from tests.scheduler.agents import AgentFleet, losses_of, result_of
 from tests.scheduler.spread import SpreadFleet
+from tests.worker.virtual import LOST
 
 pytestmark = pytest.mark.slow
 
@@ -92,3 +93,26 @@ def test_sudden_waves_in_a_row_are_waves_even_early_in_a_job():
     for worker in range(9):
         fleet.at(1 + 2.5 * (worker // 3), lambda worker=worker: fleet.kill(worker))
     assert fleet.run() and losses_of(job) == {"preempted": 9}
+
+
+@pytest.mark.parametrize("lost", ["assignments", "assignments, with the host", "news"])
+def test_draws_do_not_age_while_their_living_workers_say_nothing_of_them(lost):
+    """From 3 s on, some messages are lost. At 7 s a wave takes the workers."""
+
+    class Lossy(SpreadFleet):
+        def _serve(self, number, clock, message, reply):
+            is_lost = lost != "news" and getattr(message, "wants", 0) and 3 < self.now < 3.1
+            super()._serve(number, clock, message, (lambda _: reply(LOST)) if is_lost else reply)
+
+        def delay_s(self, sender, to, letter):
+            is_lost = lost == "news" and isinstance(letter, letters.Told) and 3 < self.now < 7
+            return [] if is_lost else super().delay_s(sender, to, letter)
+
+    random = Random(0)
+    fleet = Lossy([4] * 4, lambda *_: (1.0, random.uniform(0.2, 0.4)))
+    fleet.CHECK_COST, job = 1000, fleet.submit(shards=500, rollouts_per_shard=1)
+    fleet.scheduler.pinned[job.id] = "5"
+    if "host" in lost:
+        fleet.at(3.15, lambda: (fleet.scheduler.pinned.clear(), fleet.kill_reducers("5")))
+    fleet.at(7, lambda: [fleet.kill(worker) for worker in range(4)])
+    assert fleet.run() and job.closed_at and len(ages_of(job)) > 10 and max(ages_of(job)) < 0.8

@@ -13,7 +13,7 @@ from clippool.model.rollouts import ReportedRollout
 from clippool.scheduler.identities import id_of, subject_of
 from clippool.scheduler.jobs.losses import NO_LOSSES, Losses
 from clippool.scheduler.messages import Profile
-from clippool.wire.work import Draw, News, Record, WorkerInfo
+from clippool.wire.work import MAX_BEAT_S, Draw, News, Record, WorkerInfo
 
 AttemptId = tuple[int, int, str]  # number, generation, worker's name. After a redo the numbers repeat
 OPEN_END = 2**31 - 1  # as the end of a range: wherever the shard ends
@@ -134,6 +134,7 @@ class Attempt:
     listed_wait_s: float = 0  # as its checkpoint has that
     told_start_s: float = 0  # the least that `elapsed_s` was, or will be, at the start of its next draw
     began_by: float = math.inf  # as its quickest news shows
+    beat_s: float = MAX_BEAT_S  # its next news is due so long after `heard_at`, unless it is quiet
     elapsed_s: float = 0
     age_s: float = 0  # of the running draw
     told_age_s: float = 0  # as its own news last had it. Its worker's clock may overtake later news

@@ -11,6 +11,7 @@ from clippool.scheduler.jobs.retries import may_kill
 from clippool.scheduler.jobs.state import JobState
 from clippool.scheduler.jobs.trials import Outcomes, Trial
 from clippool.scheduler.messages import FIRST_TRIAL, MAX_SCAN, Census, Profile
+from clippool.wire.work import MAX_BEAT_S
 
 UNSERVED_S = 10.0  # a job that no fit worker has served for so long takes any worker
 TRIAL_BUDGET, MIN_TRIALS = 0.005, 3  # the share of a job's rollouts that may go on trials of slow workers
@@ -178,6 +179,7 @@ class Dealer:
         attempt.grant = attempt.saved_grant = Grant(window, clearance.held_to(job, shard, attempt))
         attempt.reach = first + window if window else 0
         attempt.ignores_reach = clearance.may_ignore_reach(job, worker)
+        attempt.beat_s = job.beat_s + MAX_BEAT_S * bool(job.lazy_s)
         job.outbox.rollouts += 1
         member.attempts += 1
         if member.first_dealt_at is None:

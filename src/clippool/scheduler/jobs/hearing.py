@@ -77,6 +77,7 @@ def hear(job: JobState, worker: Profile, news: News, now: float) -> Reply:
         beat_s = MIN_BEAT_S if is_urgent else job.beat_s
         if reach is not None and reach <= attempt.steps == attempt.started:  # it has to ask again
             beat_s = MAX_BEAT_S if job.outbox.is_failing else RESEND_S if job.lazy_s else MIN_BEAT_S
+        attempt.beat_s = beat_s
         return Reply(beat_s, attempt.steps, attempt.asked_end, reach)
     return _reply_once_ended(job, shard, attempt, news)
 

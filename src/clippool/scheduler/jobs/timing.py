@@ -41,6 +41,7 @@ FEW_DRAWS = 256  # among no more, even the longest draw is weak evidence
 MAX_SWEEP_S = 5.0
 ASK_AGAIN_S = 0.4  # of a silent worker. The matcher forgets a question that is not repeated in a second
 DENIAL_S = LEASE_S  # how long a living worker is asked whether it ever got an attempt
+LATE_NEWS_S = 0.3  # past its `beat_s`, an attempt's news is lost or held up
 MIN_LAST_CALL_S, LAST_CALL_S = 1.0, 2 * MAX_SWEEP_S
 
 
@@ -90,6 +91,7 @@ class Timer:
             overdue = {
                 run_of(one.worker) for one in takewhile(lambda one: one.heard_at < since, job.shards.live)
             }
+            job.watcher.has_quiet = job.has_quiet
             job.watcher.review(job.shards.of_worker.get, lambda run: run[0] in missing or run in overdue)
             if outbox.saved_until > -math.inf:
                 outbox.checkpoints.save_watch(unless_since=now - error_s / 2)
@@ -230,10 +232,18 @@ class Timer:
             job.outbox.must_read = True  # it may have reported with its ticket, past the scheduler
 
     def _watched_until(self, attempt: Attempt, fate: Fate) -> float:
-        """The matcher may never have heard its worker, or may have heard it while its news was held up."""
-        most = attempt.heard_at + VOUCH_S + self._lease_s - LEASE_S
+        """Its worker's life counts only until its news was due. Past that, only what reached this job does.
+
+        If that has nothing of the attempt, its assignment never arrived.
+        """
+        gap_s = VOUCH_S if self._job.has_quiet and attempt.is_delivered else attempt.beat_s + LATE_NEWS_S
+        due_at = attempt.heard_at + gap_s + self._lease_s - LEASE_S
+        if -math.inf < fate.watched_until - fate.quiet_s <= due_at:
+            return fate.watched_until
         told_at = self._job.watcher.heard_at(attempt.worker)
-        return told_at if fate.watched_until == -math.inf else min(fate.watched_until, max(most, told_at))
+        if told_at > due_at and not attempt.is_delivered:
+            return -math.inf
+        return told_at if fate.watched_until == -math.inf else min(fate.watched_until, told_at)
 
     def _has_outlived(self, fate: Fate, attempts: Sequence[Attempt], now: float) -> bool:
         """Whether fresh news came well after the supposed death, as when the matcher's letters are lost."""
@@ -270,7 +280,7 @@ class Timer:
         scheduler would have saved its score. Otherwise nothing is known of that draw.
         """
         job, shard = self._job, self._job.shards.live[attempt]
-        until = job.watcher.heard_at(attempt.worker)
+        until = job.watcher.of_unheard(attempt.worker)
         if fate.watched_until > -math.inf:
             until = min(until, fate.watched_until)
         until_s = until - job.outbox.checkpoints.accepted_at

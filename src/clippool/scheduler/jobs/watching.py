@@ -33,6 +33,7 @@ class Watch(msgspec.Struct, frozen=True, array_like=True, dict=True):
 
     until_s: float
     silent: list[tuple[Run, float]]  # the runs that were watched only until an earlier time
+    has_quiet: bool = True  # attempts, whose workers tell a later host of them only when asked
 
     @cached_property
     def _silent_at(self) -> dict[Run, float]:
@@ -48,6 +49,8 @@ class Watcher:
         self._heard_at: dict[Run, float] = {}  # by this host or an earlier one
         self._current: dict[str, Run] = {}  # by worker: the run that this host heard last
         self._silent: list[Run] = []
+        self.has_quiet = False  # as in a `Watch`
+        self._earlier, self._accepted_at = NO_WATCH, 0.0
 
     def hear(self, worker: Profile, at: float) -> None:
         """It told of this job, and so of all its draws of the job that had ended."""
@@ -57,9 +60,15 @@ class Watcher:
     def heard_at(self, worker: Profile) -> float:
         return self._heard_at.get(run_of(worker), -math.inf)
 
+    def of_unheard(self, worker: Profile) -> float:
+        """For an earlier host's attempt. Unless it is quiet, a worker that had it would have told of it."""
+        if self._earlier.has_quiet:
+            return self.heard_at(worker)
+        return self._accepted_at + self._earlier.of(run_of(worker))
+
     def take_up(self, watch: Watch, runs: set[Run], accepted_at: float, now: float) -> None:
         """These runs have attempts of the earlier host that saved the `watch`."""
-        self.until = now
+        self.until, self._earlier, self._accepted_at = now, watch, accepted_at
         for run in sorted(runs - self._heard_at.keys(), key=str):
             self._heard_at[run] = accepted_at + watch.of(run)
             self._silent.append(run)
@@ -70,9 +79,8 @@ class Watcher:
         self._silent = [run for run in self._heard_at if is_silent(run) or self._current.get(run[0]) != run]
 
     def to_save(self, accepted_at: float) -> Watch:
-        return Watch(
-            self.until - accepted_at, [(run, self._heard_at[run] - accepted_at) for run in self._silent]
-        )
+        silent = [(run, self._heard_at[run] - accepted_at) for run in self._silent]
+        return Watch(self.until - accepted_at, silent, self.has_quiet)
 
 
 NO_WATCH = Watch(-math.inf, [])
