@@ -8,6 +8,10 @@
 
 **Tried.** Listing a loss whenever the order is in doubt. Any late news makes it so, and a busy cluster with no faults would then list losses.
 
-**Left.** A slot's first draw is still timed from the deal. An assignment that takes 2 s to reach a worker, whose news then comes at once, gives the host the same messages at the same times as a prompt assignment whose news takes 2 s. The time of arrival cannot stand in: a quick outcome is told sooner, so it would more often come before a pause, and win.
+**A late assignment.** With only that fix, a real run still had four swaps, on a worker that was cut off while its assignment was on the way. The time at which news arrives cannot tell that from late news: a quick outcome is told sooner, so it would more often come before a pause, and win. So news gives the worker's clock at the attempt's start. The host converts it by what it knew of that clock before the deal.
+
+**A bug of the first fix.** A reserve could now be the first draw. It counted if it had ended, and was void if it had not, which favours quick outcomes. It now stays either way.
+
+**Left.** A host that has never heard a worker knows nothing of its clock. A first assignment that takes 2 s, whose news then comes at once, gives it the same messages at the same times as a prompt one whose news takes 2 s.
 
 **Test.** `tests/scheduler/test_late_orders.py`.

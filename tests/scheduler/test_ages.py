@@ -116,3 +116,20 @@ def test_draws_do_not_age_while_their_living_workers_say_nothing_of_them(lost):
         fleet.at(3.15, lambda: (fleet.scheduler.pinned.clear(), fleet.kill_reducers("5")))
     fleet.at(7, lambda: [fleet.kill(worker) for worker in range(4)])
     assert fleet.run() and job.closed_at and len(ages_of(job)) > 10 and max(ages_of(job)) < 0.8
+
+
+def test_a_worker_that_dies_alone_with_its_host_leaves_no_lean_to_quick_outcomes():
+    def lean_of(seed):
+        def draw(*_):
+            score = float(random.random() < 0.5)
+            return score, random.uniform(0.8, 1.2) * (1 if score else 5)
+
+        random, fleet = Random(seed), AgentFleet([60, 60], "rollout", draw, seed)
+        fleet.CHECK_COST, job = 1000, fleet.submit(shards=400, rollouts_per_shard=1, value_range=(0, 1))
+        fleet.run(until=7.5).kill(0)
+        fleet.run(until=7.6).move_scheduler()
+        result = result_of(fleet.run() and job)
+        assert result.unknown_draws >= result.redrawn["unaccounted"] > 40
+        return result.estimate - fleet.first_mean(job)
+
+    assert abs(sum(map(lean_of, range(3))) / 3) < 0.015

@@ -1,8 +1,11 @@
 """Of two copies of a rollout, the one that starts first counts, however late its rival's order came."""
 
+from functools import partial
+
 import pytest
 
 from clippool.model.provenance import unpack_scores
+from clippool.wire.work import Assignment
 from tests.scheduler.spread import SpreadFleet
 
 
@@ -33,3 +36,42 @@ def counted_copy(lengths_s, is_late):
 @pytest.mark.parametrize("lengths_s", [(5, 5), (0.01, 5), (5, 0.01), (0.01, 0.01)])
 def test_the_choice_follows_the_starts_and_not_the_lengths(lengths_s, is_late):
     assert counted_copy(lengths_s, is_late) == is_late
+
+
+def second_report(lengths_s, late, late_s, function="rollout", **spec):
+    """The second job is dealt at 10 s. Its first attempt begins late, or else is heard of late."""
+
+    class Late(SpreadFleet):
+        def _serve(self, number, clock, message, reply):
+            def held(answer):
+                is_first = isinstance(answer, Assignment) and (answer.job, answer.attempt) == (job.id, 0)
+                clock.call_at(self.now + late_s * (is_first and late == "assignment"), lambda: reply(answer))
+
+            is_first = any((one.job, one.attempt) == (job.id, 0) for one in getattr(message, "news", ()))
+            serve = partial(super()._serve, number, clock, message, held)
+            clock.call_at(self.now + late_s * (is_first and late == "news"), serve)
+
+    def draw(_worker, given, _rollout):
+        return float(given.attempt), lengths_s[given.attempt > 0] if given.job == job.id else 1
+
+    fleet = Late([], draw)
+    fleet.function = function
+    fleet.join(1), fleet.join(1)
+    first = fleet.submit(shards=2, rollouts_per_shard=1)
+    job = fleet.submit(at=10, shards=1, rollouts_per_shard=1, **spec)
+    fleet.scheduler.pinned |= {first.id: "5", job.id: "5"}
+    return fleet.run() and job.reports[0]
+
+
+@pytest.mark.parametrize("function", ["rollout", "list"])
+@pytest.mark.parametrize("late", ["assignment", "news"])
+@pytest.mark.parametrize("lengths_s", [(5, 5), (0.01, 5), (5, 0.01)])
+def test_a_late_assignment_is_told_from_late_news_by_its_workers_clock(lengths_s, late, function):
+    report = second_report(lengths_s, late, 0.8, function, redundancy="replicate:2")
+    assert (report.values[0], report.source.lost) == (late == "assignment", ())
+
+
+@pytest.mark.parametrize("late", ["assignment", "news"])
+@pytest.mark.parametrize("reserve_s", [0.1, 10])
+def test_a_reserve_that_began_first_counts_whether_or_not_it_has_ended(reserve_s, late):
+    assert second_report((5, reserve_s), late, 3).values[0] == (late == "assignment")

@@ -17,6 +17,7 @@ from clippool.model.tokens import may_report
 from clippool.record.doubts import Doubts
 from clippool.scheduler import letters, quiet
 from clippool.scheduler.answers import HOLD_S, Answer, HeldAnswers
+from clippool.scheduler.clocks import Clocks
 from clippool.scheduler.handover import Handover
 from clippool.scheduler.identities import id_of
 from clippool.scheduler.jobs import delivery
@@ -24,6 +25,7 @@ from clippool.scheduler.jobs.hearing import RESEND_S, Reply, hear
 from clippool.scheduler.jobs.job import TaskJob
 from clippool.scheduler.jobs.outbox import Step
 from clippool.scheduler.jobs.parity import Assemblies
+from clippool.scheduler.jobs.watching import run_of
 from clippool.scheduler.letters import CALL_S, Grant, Post, Supply, Told, View
 from clippool.scheduler.messages import (
     FIRST_TRIAL,
@@ -96,7 +98,7 @@ class Host:
         self._quiet, self._load = quiet.QuietAttempts(), quiet.Load(now)
         self._assemblies, self._held = Assemblies(secret), HeldAnswers(post)
         self._view, self._viewed_at = View(-1, [], {}, LEASE_S), now
-        self._handover = Handover()
+        self._handover, self._clocks = Handover(), Clocks()
         self._missing = frozenset[str]()  # as in the view
         self._censuses: dict[Eligibility, Census] = {}
         self._verdicts: list[Subject] = []
@@ -321,6 +323,7 @@ class Host:
     def _deal(self, job: TaskJob, grant: Grant, now: float) -> list[Assignment]:
         worker, given = grant.worker, list[Assignment]()
         self._censuses[job.invited] = fleet = grant.fleet
+        job.members[worker.id].clock_lead_s = self._clocks.get(run_of(worker))
         for _ in range(min(grant.slots, self._most_starts(job))):
             if not (job.is_ready(now) and (dealt := job.deal(worker, fleet, now, grant.keeps_last))):
                 break
@@ -380,6 +383,8 @@ class Host:
 
     def _told(self, home: str, told: Told, now: float) -> None:
         worker = self._profile(told.worker)
+        if told.clock_s:
+            self._clocks.hear(run_of(worker), told.clock_s, now)
         self._load.note(sum([len(news.draws) for news in told.news]), self._post.lag_s(), now)
         speaker = quiet.Speaker(quiet.key_of_run(worker.id, worker.info), told.clock_s, told.round_trip_s)
         answer = Answer(

@@ -169,6 +169,7 @@ class News(Struct, omit_defaults=True, gc=False):
     is_between: bool = (
         False  # it failed in a generator's code between two rollouts, so no declared score is due
     )
+    began_clock_s: float | None = None  # as a `Tell.clock_s`. Only until the scheduler has one of its draws
 
 
 class Fragment(Struct, frozen=True, gc=False):

@@ -126,6 +126,7 @@ class Attempt:
             age_s=0 if self.is_waiting else round(until - self.stepped_at, 6),
             first=given.first,
             end=None if self.end == given.rollouts else self.end,
+            began_clock_s=round(self.began_at, 4) if have == given.first else None,
         )
         if self.state != "ended":
             return news

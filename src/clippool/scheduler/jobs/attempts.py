@@ -18,6 +18,7 @@ from clippool.wire.work import MAX_BEAT_S, Draw, News, Record, WorkerInfo
 AttemptId = tuple[int, int, str]  # number, generation, worker's name. After a redo the numbers repeat
 OPEN_END = 2**31 - 1  # as the end of a range: wherever the shard ends
 _BEFORE_THIS_SCHEDULER = -1e12
+LATE_S = 0.25  # an assignment that came sooner is timed from its deal
 
 State = Literal["dealt", "running", "finished", "failed", "silent", "stopped", "void"]
 Event = Literal["hear", "finish", "fail", "fall_silent", "stop", "void"]
@@ -133,6 +134,8 @@ class Attempt:
     waited_s: float = 0  # between them, to be cleared
     listed_wait_s: float = 0  # as its checkpoint has that
     told_start_s: float = 0  # the least that `elapsed_s` was, or will be, at the start of its next draw
+    clock_lead_s: float | None = None  # as its `Member` had that before it began
+    late_s: float = 0  # from its deal until it began, if that is known to be long
     began_by: float = math.inf  # as its quickest news shows
     beat_s: float = MAX_BEAT_S  # its next news is due so long after `heard_at`, unless it is quiet
     elapsed_s: float = 0
@@ -214,9 +217,10 @@ class Attempt:
                 + 1e-3 * self.number
             )
         dealt_at = self.dealt_at + 1e-6 * self.number  # copies may be dealt at one instant
+        began_at = min(dealt_at + self.late_s, self.began_by)
         if self.is_batch:
-            return dealt_at
-        start = max(dealt_at + ran_s, min(dealt_at, self.began_by) + self.told_start_s)
+            return max(dealt_at, began_at)
+        start = max(dealt_at + ran_s, began_at + self.told_start_s)
         start += self.told_age_s * (rollout > self.steps)
         if self.returned and rollout >= self.returned[0]:
             # Others were dealt these meanwhile. Their quick draws have counted, so their slow ones must too.
@@ -249,6 +253,9 @@ class Attempt:
         self.is_delivered = True
         self.heard_at, self.starts_on_answer = now, False
         self.began_by = min(self.began_by, now - news.elapsed_s)
+        if self.clock_lead_s is not None and news.began_clock_s is not None:
+            late_s = news.began_clock_s + self.clock_lead_s - self.dealt_at
+            self.late_s = late_s if late_s > LATE_S else 0
         if news.end is not None:
             self.end = max(min(self.end, news.end), self.steps)
         started = news.steps if news.state == "finished" and not news.record else news.started

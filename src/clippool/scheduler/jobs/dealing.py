@@ -179,6 +179,7 @@ class Dealer:
         attempt.grant = attempt.saved_grant = Grant(window, clearance.held_to(job, shard, attempt))
         attempt.reach = first + window if window else 0
         attempt.ignores_reach = clearance.may_ignore_reach(job, worker)
+        attempt.clock_lead_s = member.clock_lead_s
         attempt.beat_s = job.beat_s + MAX_BEAT_S * bool(job.lazy_s)
         job.outbox.rollouts += 1
         member.attempts += 1

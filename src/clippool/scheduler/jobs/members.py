@@ -29,6 +29,7 @@ class Member:
     first_estimate: float | None = None
     has_varied: bool = False  # its estimates are not all the same, as they are if no rollout really runs
     ignores_reach: bool = False  # as a worker before 0.12 does, or one that calls such a node
+    clock_lead_s: float | None = None  # of its host's clock over its own, at its latest grant
     has_waited: bool = False  # to be cleared
     is_past_share: bool = False
     is_listed: bool = False  # in `unvouched_workers`

@@ -3,7 +3,8 @@
 A machine that goes without notice is waited for for a whole lease. A job's last rollouts are its longest, so
 they meet that wait most often, and some meet it twice. A *reserve* is a copy of such a worker's running draw.
 It started later, so it counts only if that draw is lost. If the worker is heard again, its reserves are void,
-finished or not: keeping only the finished ones would favour quick outcomes.
+finished or not: keeping only the finished ones would favour quick outcomes. But one that began while
+that worker's order was still on its way is the first draw, and stays.
 """
 
 from collections.abc import Set
@@ -65,12 +66,15 @@ class Reserves:
             shards.touch(shard)
         if attempt.state in LIVE or attempt.steps > rollout:
             counted = shard.earliest[rollout].attempt if rollout in shard.counted else None
+            has_ended = attempt.steps > rollout
+            start = attempt.starts[rollout - attempt.first] if has_ended else attempt.start_of(rollout)
             copies = [
                 each
                 for each in shard.valid()
                 if each.number >= reserve.first_attempt
                 and (each.first, min(each.end, shard.size)) == (rollout, rollout + 1)
                 and each is not counted
+                and min(each.starts or [each.start_of(rollout)]) > start
             ]
             if copies:
                 self._job.void(shard, copies, now, leaving=())

@@ -276,8 +276,8 @@ class Timer:
     def _ending_of_unheard(self, attempt: Attempt, listed: Listed, fate: Fate) -> Ending | None:
         """An earlier scheduler's attempt, of which this one never heard.
 
-        If its worker was preempted, the draw after its saved ones ran until then, or for as long as that
-        scheduler would have saved its score. Otherwise nothing is known of that draw.
+        If its worker has gone, the draw after its saved ones ran until then, or for as long as that scheduler
+        would have saved its score. It stays unknown if the worker died alone.
         """
         job, shard = self._job, self._job.shards.live[attempt]
         until = job.watcher.of_unheard(attempt.worker)
@@ -285,8 +285,10 @@ class Timer:
             until = min(until, fate.watched_until)
         until_s = until - job.outbox.checkpoints.accepted_at
         age_s = accounting.age_of_unseen(shard, listed, job.shards.saves_singly, until_s)
-        if not age_s or fate.kind in ("alive", "died"):
+        if not age_s or fate.kind == "alive":
             return None
+        if fate.kind == "died":
+            return Ending("unaccounted", age_s, cut_short=True)
         return Ending("preempted", age_s, suspect=fate.suspicion if fate.may_be_own_fault else None)
 
     def _compare_workers(self) -> Work:
