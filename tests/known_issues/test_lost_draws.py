@@ -5,6 +5,7 @@ import math
 import pytest
 
 from tests.scheduler.agents import AgentFleet, result_of
+from tests.scheduler.test_late_orders import second_report
 from tests.scheduler.test_slow_host import LATE, beside
 
 pytestmark = pytest.mark.slow
@@ -31,3 +32,8 @@ def test_draws_that_kill_their_workers_at_one_moment_are_unknown():
     fleet = AgentFleet([1] * 8, "rollout", draw)
     job = fleet.submit(shards=8, rollouts_per_shard=1)
     assert fleet.run() and result_of(job).unknown_draws == 3
+
+
+@known("a host that has never heard a worker cannot tell its late assignment from its late news")
+def test_a_copy_that_began_first_counts_on_a_host_that_is_new_to_the_workers():
+    assert second_report((5, 5), "assignment", 0.8, first_host="4", redundancy="replicate:2").values[0] == 1

@@ -38,7 +38,7 @@ def test_the_choice_follows_the_starts_and_not_the_lengths(lengths_s, is_late):
     assert counted_copy(lengths_s, is_late) == is_late
 
 
-def second_report(lengths_s, late, late_s, function="rollout", **spec):
+def second_report(lengths_s, late, late_s, function="rollout", first_host="5", **spec):
     """The second job is dealt at 10 s. Its first attempt begins late, or else is heard of late."""
 
     class Late(SpreadFleet):
@@ -59,7 +59,7 @@ def second_report(lengths_s, late, late_s, function="rollout", **spec):
     fleet.join(1), fleet.join(1)
     first = fleet.submit(shards=2, rollouts_per_shard=1)
     job = fleet.submit(at=10, shards=1, rollouts_per_shard=1, **spec)
-    fleet.scheduler.pinned |= {first.id: "5", job.id: "5"}
+    fleet.scheduler.pinned |= {first.id: first_host, job.id: "5"}
     return fleet.run() and job.reports[0]
 
 

@@ -8,7 +8,6 @@ from clippool.model.provenance import EVERY_ROLLOUT, unpack_scores
 from clippool.scheduler import letters, quiet
 from clippool.scheduler.jobs import accounting, checkpoints
 from clippool.scheduler.jobs.draws import OpenShard
-from clippool.scheduler.jobs.shards import Shards
 from clippool.scheduler.messages import FIRST_TRIAL
 from tests.scheduler.spread import SpreadFleet
 
@@ -31,11 +30,10 @@ class Troubled(SpreadFleet):
             score = random.random()
             if given.attempt < FIRST_TRIAL:
                 self.draws.setdefault((given.shard, rollout), []).append((given.attempt, self.now, score))
-                self.began_at.setdefault((given.shard, given.attempt), self.now)
                 self.unsaved.setdefault(given.shard, set()).add(rollout)
             return score, draw_s * random.uniform(0.3, 1.7)
 
-        random, self.draws, self.began_at, self.unheard = Random(seed), {}, {}, set()
+        random, self.draws, self.unheard = Random(seed), {}, set()
         self.unsaved, self.checked = {}, {}  # by shard: its begun rollouts, and what was last checked
         super().__init__([], draw, seed, loss)
         self.function = function
@@ -55,17 +53,6 @@ class Troubled(SpreadFleet):
                     listed = listed_in(checkpoint[1], shard, job.spec.rollouts_per_shard, saved)
                     assert EVERY_ROLLOUT in listed or waiting <= listed, (self.now, shard, waiting, listed)
 
-    def watch_deals(self, monkeypatch):
-        """Returns when each attempt was dealt."""
-
-        def start(shards, shard, attempt, start=Shards.start):
-            dealt_at.setdefault((shard.index, attempt.number), self.now)
-            start(shards, shard, attempt)
-
-        dealt_at = {}
-        monkeypatch.setattr(Shards, "start", start)
-        return dealt_at
-
     def delay_s(self, sender, to, letter):
         is_lost = isinstance(letter, letters.Told) and int(letter.worker.name) in self.unheard
         return [] if is_lost else super().delay_s(sender, to, letter)
@@ -83,7 +70,6 @@ class Troubled(SpreadFleet):
 
 @pytest.mark.parametrize("seed", [*range(8), 25, 31, 40, 57, 108, 307, 1025])
 def test_every_rerun_is_listed(seed, monkeypatch):
-    """A host cannot see when an assignment arrives. So a copy that was dealt in time may start too late."""
     random = Random(seed)
     if random.random() < 0.5:
         monkeypatch.setattr(quiet, "MIN_ATTEMPTS", 0)
@@ -97,16 +83,10 @@ def test_every_rerun_is_listed(seed, monkeypatch):
     for _ in range(random.randint(1, 3)):
         at, kind = round(random.uniform(2, 16), 2), random.choice(["kill", "cut", "unheard", "host"])
         fleet.add_fault(job, at, kind, random.randrange(5), random.choice([2, 6, 12, 25]))
-    dealt_at = fleet.watch_deals(monkeypatch)
     assert fleet.run(until=900) and job.closed_at
     for shard, report in job.reports.items():
         lost = {loss.rollout for loss in report.source.lost}
         for rollout, counted in enumerate(unpack_scores(report.source.scores)):
-            first, first_at, _ = (draws := fleet.draws[shard, rollout])[0]
-            attempt, at = next((number, at) for number, at, score in draws if abs(score - counted) < 1e-6)
-            if attempt != first and not {rollout, EVERY_ROLLOUT} & lost:
-                is_late = fleet.began_at[shard, attempt] > dealt_at[shard, attempt] + TOGETHER_S
-                is_swap = (
-                    is_late and spec["redundancy"] == "replicate:2" and dealt_at[shard, attempt] < first_at
-                )
-                assert is_swap or at < first_at + TOGETHER_S, (shard, rollout, draws)
+            _, first_at, _ = (draws := fleet.draws[shard, rollout])[0]
+            at = next(at for _, at, score in draws if abs(score - counted) < 1e-6)
+            assert at < first_at + TOGETHER_S or {rollout, EVERY_ROLLOUT} & lost, (shard, rollout, draws)
