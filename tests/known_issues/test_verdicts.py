@@ -3,7 +3,8 @@
 import pytest
 
 from benchmarks.lost_draws import World, measure
-from tests.pooling.test_replaced_workers import overtaken, wave
+from tests.pooling.test_replaced_workers import overtaken, with_a_quick_worker
+from tests.pooling.worlds import holds
 from tests.scheduler.labs import Lab
 
 
@@ -11,10 +12,16 @@ def known(reason, raises=AssertionError):
     return pytest.mark.xfail(strict=True, raises=raises, reason=reason)
 
 
-@known("a team's own scheduler cannot say whose draw was lost, so a cut worker's stay in the correction")
-def test_cutting_a_broken_worker_of_mixed_shards_that_a_wave_took_leaves_no_bias():
-    result, truth = wave(0, killed=3, by_shard=False, broken="old0")
-    assert result.estimate == pytest.approx(truth, abs=0.02)
+@known("if no lost draw names its worker, one that ends every draw early looks like one that lost the rest")
+def test_a_quick_broken_worker_is_found_among_lost_draws_that_name_no_worker():
+    result, truth = with_a_quick_worker(0, taken=3, names_losers=False)
+    assert holds(result.interval, truth)
+
+
+@known("a wave that takes every sound worker leaves only their quick outcomes, like the broken one's")
+def test_a_quick_broken_worker_is_cut_after_a_wave_that_took_all_the_others():
+    runs = [with_a_quick_worker(seed, taken=5) for seed in range(8)]
+    assert all(result.estimate == pytest.approx(truth, abs=0.03) for result, truth in runs)
 
 
 @known("a dozen rollouts beside other workers' are too few to convict a worker")

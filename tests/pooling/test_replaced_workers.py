@@ -61,8 +61,9 @@ def wave(seed, killed=6, rate=0.5, rollouts=10, by_shard=True, broken="", names_
 
 @pytest.mark.parametrize("killed", [1, 3, 6])
 @pytest.mark.parametrize(("rate", "rollouts"), [(0.5, 10), (0.2, 10), (0.2, 2), (0.7, 4)])
-def test_a_wave_cuts_neither_the_workers_that_it_took_nor_the_new_ones(killed, rate, rollouts):
-    result, truth = wave(0, killed, rate, rollouts)
+@pytest.mark.parametrize("names_losers", [False, True])
+def test_a_wave_cuts_neither_the_workers_that_it_took_nor_the_new_ones(killed, rate, rollouts, names_losers):
+    result, truth = wave(0, killed, rate, rollouts, names_losers=names_losers)
     assert not result.suspect_workers and result.estimate == pytest.approx(truth, abs=0.03)
     assert holds(result.interval, truth) and np.ptp(result.interval) < 0.15
 
@@ -92,6 +93,36 @@ def test_cutting_a_broken_worker_in_a_wave_leaves_no_bias(broken, by_shard, name
     assert all(holds(result.interval, truth) for result, truth in runs)
     runs = [one for one in runs if one[0].suspect_workers == [broken]]
     assert len(runs) >= 7 and abs(np.mean([result.estimate - truth for result, truth in runs])) < 0.01
+
+
+@pytest.mark.parametrize(("killed", "broken"), [(3, "old0"), (6, "old0"), (3, "old5")])
+def test_a_cut_workers_lengths_show_how_many_of_the_draws_that_name_no_worker_it_lost(killed, broken):
+    runs = [wave(seed, killed, by_shard=False, broken=broken) for seed in range(16)]
+    errors = [result.estimate - truth for result, truth in runs if result.suspect_workers == [broken]]
+    assert len(errors) >= 12 and abs(np.mean(errors)) < 0.006
+
+
+def with_a_quick_worker(seed, taken, names_losers=True, is_steady=False):
+    """Passes are slow. One worker of six fails every draw as quickly as others do. Some of those are lost."""
+    rng, shape = np.random.default_rng(seed), (150, 10)
+    scores = 1.0 * (rng.random((2, *shape)) < rng.beta(1.5, 1.5, (150, 1)))
+    worker = rng.integers(6, size=shape)
+    truth, old = scores[0].mean(), np.char.add("old", worker.astype(str))
+    scores[0] *= worker > 0
+    seconds = (1 + 5 * scores) * rng.lognormal(0, 0.3, scores.shape)
+    age_s = rng.exponential(12, shape) if is_steady else 2.5
+    is_lost = (worker > 0) & (worker <= taken) & (age_s < seconds[0])
+    names = np.where(is_lost, np.char.add("new", rng.integers(4, size=shape).astype(str)), old)
+    scores, seconds = (np.where(is_lost, own[1], own[0]) for own in (scores, seconds))
+    return pooled(
+        scores, names, old[:, 0], seconds, age_s * is_lost, losers=old if names_losers else None
+    ), truth
+
+
+@pytest.mark.parametrize(("taken", "is_steady"), [(1, False), (3, False), (3, True), (5, True)])
+def test_other_workers_lost_draws_excuse_no_quick_broken_worker(taken, is_steady):
+    for result, truth in (with_a_quick_worker(seed, taken, is_steady=is_steady) for seed in range(4)):
+        assert result.suspect_workers == ["old0"] and result.estimate == pytest.approx(truth, abs=0.025)
 
 
 @pytest.mark.parametrize("killed", [3, 6])

@@ -15,12 +15,14 @@ from typing import NamedTuple
 
 import numpy as np
 
+from clippool.model.censoring import MIN_AGE_S
 from clippool.pooling.correction import Correction, Sensitivity, largest_value
 from clippool.pooling.reports import TINY, WITNESSES, Floats, Ints, Mask, count, most, total
 from clippool.pooling.rollouts import Rollouts
 from clippool.pooling.shifts import Shifts
 from clippool.pooling.survey import HERE, LENIENT, STRICT, Survey
 from clippool.pooling.trust import Judge
+from clippool.pooling.unnamed_losses import lost_by_broken
 from clippool.pooling.within_tasks import Losses, Shared, WithinTasks, across_job
 
 CONFIRMED, SOME_INFORMATION = 3.0, 0.25  # deviations from the unsuspected workers, and the share that tells
@@ -57,8 +59,21 @@ def rank_test(rollouts: Rollouts, shared: Shared) -> WithinTasks:
     # Draws that crashed or timed out thin a worker's scores too, so every cause counts.
     lost = np.bincount(rollouts.report_of(rollouts.draws.lost.slot) + 1, minlength=reports.count + 1)[1:]
     losses = Losses.of(shared, owner, 1.0 * lost, reports.rollouts, runners.count)
-    losses = losses._replace(preempted=count(rollouts.draws.lost.was_preempted))
+    losses = losses._replace(preempted=count(rollouts.draws.lost.was_preempted), own=_own_losses(rollouts))
     return WithinTasks(shared, runners.is_named, across, losses)
+
+
+def _own_losses(rollouts: Rollouts) -> Floats | None:
+    """As in `Losses`. A draw that was stopped whatever its length thins nobody."""
+    draws, runners = rollouts.draws, rollouts.runners
+    may_thin = ~(draws.in_slots.is_censored & (draws.in_slots.age_s <= MIN_AGE_S))
+    if not (
+        count(may_thin) and all(draws.listed[at].lost_by for at in draws.in_slots.place[may_thin].tolist())
+    ):
+        return None
+    lost = np.bincount(runners.of_lost[may_thin] + 1, minlength=runners.count + 1)[1:]
+    ran = np.bincount(shared_of(rollouts)[1].runner, minlength=runners.count)
+    return lost / np.maximum(lost + ran, 1)
 
 
 class Suspects(NamedTuple):
@@ -171,15 +186,27 @@ class SharedShards:
     def loses_age(self) -> Mask:
         """Which draws of `Draws.in_slots` go with the cut rollouts, as the same workers' slow ones.
 
-        One that names no worker does so if every first draw that its shard finished is cut.
+        One that names no worker does so if every first draw that its shard finished is cut. Or else as
+        many of them do as the convicted workers' lengths show them to have lost.
         """
         rollouts, lost = self.rollouts, self.rollouts.draws.in_slots
         is_first = ~np.isin(self._slot, lost.owner)
         kept = rollouts.sum(self.shared.report, is_first & ~self._is_cut)
         report, runner = rollouts.report_of(lost.owner), rollouts.runners.of_lost
         by_owner = (self.cut_runners[self.owner] & (kept == 0))[report]
-        found: Mask = np.where(runner < 0, by_owner, self.cut_runners[runner])
-        return found & np.append(self.is_shared, False)[report]
+        is_shared = np.append(self.is_shared, False)[report]
+        found: Mask = np.where(runner < 0, by_owner, self.cut_runners[runner]) & is_shared
+        firsts = self.shared.only(is_first & ~np.isnan(self.shared.seconds))
+        is_broken = (self.cut_runners & self.suspects.is_convicted)[firsts.runner]
+        is_aged = is_shared & lost.is_cut_short & (lost.age_s > MIN_AGE_S)
+        is_aged &= np.isin(np.arange(len(report)), np.unique(lost.owner, return_index=True)[1])
+        if count(is_broken) and len(at := (is_aged & (runner < 0) & ~found).nonzero()[0]):
+            theirs = lost_by_broken(firsts.seconds, firsts.score, is_broken, lost.age_s[is_aged])
+            if (more := theirs - count(found & is_aged)) > theirs / 2:
+                at = at[lost.age_s[at].argsort(kind="stable")]
+                is_taken = np.diff(np.floor(np.arange(len(at) + 1) * more / len(at) + 0.5)) > 0
+                found[at[is_taken]] = True
+        return found
 
     def _mean_of(self, among: Mask) -> tuple[Floats, Floats]:
         """Each report's mean of these rollouts less its own mean, and how many they are."""
@@ -269,6 +296,8 @@ class SharedShards:
         keys = np.union1d(self._parts[0] * runners.count + self._parts[1], losers)
         report, runner = np.divmod(keys, runners.count)
         is_unsure = rollouts.sum(report, self._unsure[runner]) > 0
+        if count(self.suspects.may_be_convicted):  # any lost draw that names no worker may be taken for its
+            is_unsure[hit[(hit >= 0) & (loser < 0)]] = True
         return rollouts.reports.groups.sum(cost * is_unsure) + self._worst_two(report, runner, cost[report])
 
     def _worst_two(self, report: Ints, runner: Ints, by_part: Floats) -> Floats:

@@ -48,6 +48,7 @@ class Losses(NamedTuple):
     nearby: Floats = 0.0  # by worker: in the shards that it was dealt or ran some of
     share: Floats = 0.0  # the same, over all the rollouts of those shards
     preempted: int = 0  # of those `in_job`
+    own: Floats | None = None  # by worker: the share of its draws that it lost, if every loss names a worker
 
     @classmethod
     def of(cls, shared: Shared, owner: Ints, lost: Floats, n: Floats, runners: int) -> "Losses":
@@ -179,6 +180,8 @@ class WithinTasks:
             share = np.maximum(nearby / (nearby + information), lost / (lost + total(information)))
             by_chance = LENGTH_ERRORS * np.sqrt(information)
             most = most * (np.abs(lengths) <= share * information + by_chance)
+            if (own := self._losses.own) is not None:  # others' losses never make a worker look quick
+                lengths = np.maximum(lengths, -own * information - by_chance * np.sqrt(own))
             explained = np.clip(np.sign(sums) * slope * lengths, 0.0, explained)
         explained = np.minimum(explained, np.maximum(most, MAX_THINNING) * information)
         return explained * min(2 * lost / (total(explained) + TINY), 1.0)
