@@ -2,6 +2,8 @@
 
 import asyncio
 import re
+import socket
+import time
 from contextlib import closing, suppress
 from types import SimpleNamespace
 from urllib.parse import urlsplit
@@ -15,6 +17,7 @@ from clippool.client.transport.channel import Channel
 from clippool.client.transport.leases import Leases
 from clippool.client.transport.plain import PlainHttp
 from clippool.node.local import LocalCluster
+from clippool.reducer.meter import STANDSTILL_S
 from clippool.wire import stream
 from clippool.wire.frames import LENGTH
 from tests.node.harness import cli, eventually
@@ -309,3 +312,20 @@ def test_the_sdk_sends_no_deletion_of_a_job_that_it_finds_running(site, name, mo
     with clippool.Client(*site) as client, pytest.raises(clippool.Conflict):
         client.submit(name, **SPEC).delete()
     assert "DELETE" not in [one.method for one in sent if isinstance(one, stream.Call)]
+
+
+@pytest.mark.parametrize("mark", ["", f"{stream.NONCE_HEADER}: one\r\n"], ids=["unmarked", "nonce"])
+def test_a_try_with_no_expiry_does_nothing_once_it_has_waited_for_a_paused_node(mark, tmp_path):
+    """Its connection stays open, as behind a proxy that passes on no hang-up."""
+    with LocalCluster(tmp_path, reducers=1) as cluster:
+        api, url = Api(cluster), urlsplit(cluster.urls[0])
+        path, body = "/v1/limits/set", '{"name": "blue", "max_running": 1}'
+        head = f"POST {path} HTTP/1.1\r\nHost: n\r\nAuthorization: Bearer {cluster.token}\r\n{mark}"
+        cluster.pause(cluster.names[0])
+        with socket.create_connection((url.hostname, url.port), 60) as held:
+            held.sendall(f"{head}Content-Length: {len(body)}\r\n\r\n{body}".encode())
+            time.sleep(1.5 * STANDSTILL_S)
+            cluster.resume(cluster.names[0])
+            assert held.makefile().readline().split()[1] == "503"
+        eventually(lambda: (listed := api("GET", "/v1/limits")).status == 200 and b"blue" not in listed.body)
+        eventually(lambda: api("POST", path, body.encode()).status == 200)

@@ -87,8 +87,13 @@ class _Connection(web.RequestHandler):
 
 
 class Http:
-    def __init__(self, router: Router, clock_ms: Callable[[], int] = lambda: 0) -> None:
-        self._router, self._clock_ms = router, clock_ms
+    def __init__(
+        self,
+        router: Router,
+        clock_ms: Callable[[], int] = lambda: 0,
+        has_stood_still: Callable[[float], bool] = lambda in_last_s: False,
+    ) -> None:
+        self._router, self._clock_ms, self._has_stood_still = router, clock_ms, has_stood_still
         self.protocol = partial(
             _Connection,
             router.arriving,
@@ -108,6 +113,8 @@ class Http:
         presence = AwaitingHttp(
             request.transport, connection.answered_at, lambda: self._clock_ms() >= float(expires)
         )
+        if EXPIRES_HEADER not in request.headers:
+            presence.lapse_after(self._has_stood_still, is_always=bool(nonce) and method != "PUT")
         if not _EXPIRES.fullmatch(expires):
             response = problem(Invalid(f"{EXPIRES_HEADER} must be a time in ms, as {CLOCK_HEADER} gives it"))
         else:

@@ -160,7 +160,7 @@ async def _serve(settings: ReducerSettings) -> None:
     reducer.maps.on_membership = store.set_nodes
     reducer.ingest.reporters = poller = Poller()
     router = _router(reducer, settings)
-    http = Http(router, reducer.peers.clock.ms)
+    http = Http(router, reducer.peers.clock.ms, reducer.meter.has_stood_still)
 
     await network.serve(node.listen_host, node.reducer_port(settings.index))
     tls = tls_context(settings.tls, ssl.PROTOCOL_TLS_SERVER, mutual=False) if settings.tls else None

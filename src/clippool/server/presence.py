@@ -57,12 +57,14 @@ class _Connected(Presence):
             raise Unavailable("the caller has gone")
         return self._transport
 
-    def _is_heard_since(self, at: float) -> bool:
+    def _silent_s(self) -> list[float]:
+        """Since data came, and since an acknowledgement did."""
         connection = self._check().get_extra_info("socket")
-        ages_ms = _LAST_HEARD.unpack(
-            connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_HEARD.size)
-        )
-        return bool(time.monotonic() - min(ages_ms) / 1000 > at)
+        facts = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_HEARD.size)
+        return [ms / 1000 for ms in _LAST_HEARD.unpack(facts)]
+
+    def _is_heard_since(self, at: float) -> bool:
+        return time.monotonic() - min(self._silent_s()) > at
 
 
 class Roll:
@@ -128,6 +130,19 @@ class AwaitingHttp(_Connected):
         """
         super().__init__(transport)
         self._answered_at, self._has_expired, self.sent_bytes = answered_at, has_expired, 0
+        self._has_stood_still: Callable[[float], bool] | None = None
+        self._always_lapses = False
+
+    def lapse_after(self, has_stood_still: Callable[[float], bool], *, is_always: bool) -> None:
+        """For a try that does not say when it expires. Its caller may have left while this node stood still.
+
+        Unless `is_always`, that counts only in a thorough look, since other calls can undo no later one.
+        """
+        self._has_stood_still, self._always_lapses = has_stood_still, is_always
+
+    def _check_age(self) -> None:
+        if self._has_stood_still and self._has_stood_still(self._silent_s()[0]):
+            raise Unavailable("this node stood still after the call came, so it may have been given up on", 0)
 
     def _check(self) -> asyncio.Transport:
         if self._has_expired():
@@ -141,6 +156,8 @@ class AwaitingHttp(_Connected):
 
     async def confirm(self, *, is_thorough: bool = True) -> None:
         transport = self._check()
+        if may_lapse := is_thorough or self._always_lapses:
+            self._check_age()
         if not is_thorough and self.is_recent():
             return
         if self.sent_bytes == len(ANY_ANSWER):
@@ -149,6 +166,8 @@ class AwaitingHttp(_Connected):
         transport.write(ANY_ANSWER[self.sent_bytes :][:1])
         self.sent_bytes += 1
         await _wait_for(self._is_acknowledged)
+        if may_lapse:
+            self._check_age()
 
     def begin_answer(self) -> int:
         """Returns how much of it has been sent."""
