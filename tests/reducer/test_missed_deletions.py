@@ -179,3 +179,19 @@ def test_a_deletion_says_if_a_copy_of_its_job_may_be_on_its_way(is_copying):
         assert (await copy)[0]
 
     run(scenario)
+
+
+def test_reports_that_are_read_while_their_job_is_deleted_are_not_given(monkeypatch):
+    async def scenario(world):
+        closed, reducer = await finish(world, "j"), world.processes["n0/0"].reducer
+        fetch = reducer.jobs._fetch
+
+        async def slow_fetch(*words):
+            fetched = await fetch(*words)
+            await reducer.amender.delete(place_of(closed))
+            return fetched
+
+        monkeypatch.setattr(reducer.jobs, "_fetch", slow_fetch)
+        assert isinstance(await world.call(lambda one: one.jobs.stored(closed), "n0/0"), Deleted)
+
+    run(scenario)

@@ -1,0 +1,14 @@
+# A report gave way at its job's cost
+
+Found by an independent test of the fix of entry 3665, run by a model: `third-calls-beaten-report-leaves-job-short`. The second fault was found with Spin.
+
+**How it showed.** A redone worker's saved whole report gave way to single rollouts that did not complete its shard, or had fewer scores. The job waited for its deadline, or was `incomplete`.
+
+**Fix.** It gives way only to rollouts that complete the shard and cover it as well, in each metric. Otherwise the older rule holds, that a whole report wins over single rollouts. So a redone worker's four scores still count in place of a sound worker's three, as in 0.13. The shard is flagged if they differ, and another redo voids the report.
+
+**The models' two exceptions to "a saved report counts".**
+
+- `rivals.pml` excused a report whose job token a redo had ended. That is not needed. Without it, the model fails only if a redo does not carry a winner that some replica lacks, and the code always carries one. The exception is gone.
+- `rollouts.pml` excuses an old whole report if both rollouts count in its place. That is needed, or `outdated_comes_last` could not hold. But the model never redid the sound worker. Once it did, a saved shard was lost: one replica dropped the report for a rollout that only it had, a quorum without it voided the other rollout, and the next quorum had neither. A replica now keeps such a report aside, and takes it back after a redo. `BUG_BEATEN_WHOLE_FORGOTTEN` plants the old behaviour.
+
+**Test.** `tests/reducer/test_ended_rows.py`.
