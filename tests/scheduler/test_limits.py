@@ -107,3 +107,17 @@ def test_small_and_waiting_jobs_get_their_turns_whatever_limits_they_name(limits
     [small], [large] = (submit(fleet, 1, shards, at=5, limits=limits) for shards in (10, 5_000))
     fleet.run(until=40)
     assert small.closed_at and large.reports
+
+
+@pytest.mark.parametrize(("size", "least"), [(1, 0.7), (16, 15)])
+def test_a_task_that_cannot_use_its_part_of_a_limit_leaves_it_to_the_others(size, least):
+    keeper, loans, ends_at, used = Keeper(0), {"stalled": Loan(), "busy": Loan()}, [], []
+    for now in (step / 10 for step in range(3_000)):
+        ends_at = [at for at in ends_at if at > now]
+        ends_at += [now + 10] * (loans["busy"].allowed - len(ends_at))
+        loans["busy"].running = len(ends_at)
+        used.append(len(ends_at))
+        for task, loan in loans.items():
+            demand = Demand("x", 1, now, loan.running, loan.allowed, loan.number, 100)
+            loan.hear(keeper.answer(task, demand, size, now))
+    assert sum(used[100:]) / len(used[100:]) >= least

@@ -15,6 +15,7 @@ LOAN_S = 2.0  # how long an allowance lasts, from when it was asked for
 GATHER_S = 4.0  # how long a new keeper listens. By then all loans have ended, and all matchers have spoken
 FORGET_S = 15.0  # how long a silent matcher's attempts are taken to go on running
 FULL_S = 1.0
+UNUSED_S = 2.0  # a task that starts nothing for so long has no worker for its jobs just now
 UNLIMITED = 2**40
 
 
@@ -56,7 +57,13 @@ class _Borrower:
     is_known: bool = False
     holds: int = 0  # what it runs or may run, by its own latest word
     wanted: int = 0
+    unused_from: float = math.inf  # since when it has been free to start something, and has run nothing
+    is_stalled: bool = False  # so it is lent only one slot, until it uses that
     unconfirmed: list[tuple[int, int, float]] = field(default_factory=list)  # number, allowed and end
+
+    @property
+    def usable(self) -> int:
+        return min(self.wanted, 1) if self.is_stalled else self.wanted
 
     @property
     def most(self) -> int:
@@ -99,8 +106,10 @@ class Keeper:
         own.heard_at = now
         heard = demand.heard if demand.heard <= self._number else 0  # or else it was another keeper's
         own.unconfirmed = [each for each in own.unconfirmed if each[0] > heard and each[2] > now]
-        if demand.running:
+        own.unused_from = min(own.unused_from, now) if demand.allowed and not demand.running else math.inf
+        if demand.running or now - own.unused_from > UNUSED_S:
             self._borrowers[task] = self._borrowers.pop(task)
+            own.is_stalled = not demand.running
         allowed = self._allowed(task, size, now)
         self._number += 1
         own.unconfirmed.append((self._number, allowed, now + LOAN_S))
@@ -112,7 +121,7 @@ class Keeper:
         if size is None or now < self._opens_at or not self._borrowers[task].is_known:
             return 0
         others: Iterable[_Borrower] = [one for name, one in self._borrowers.items() if name != task]
-        share = fair_shares(size, {name: one.wanted for name, one in self._borrowers.items()})[task]
+        share = fair_shares(size, {name: one.usable for name, one in self._borrowers.items()})[task]
         if not all(one.is_known for one in others):
             share = min(share, self._borrowers[task].holds) if now > self._opens_at + FORGET_S else 0
         return max(min(share, size - sum(one.most for one in others)), 0)
