@@ -8,7 +8,7 @@ import pytest
 
 from clippool.scheduler.jobs.job import TaskJob
 from clippool.scheduler.jobs.screening import Screening
-from clippool.scheduler.messages import SHIFTS
+from clippool.scheduler.messages import FIRST_REPLAY, SHIFTS
 from clippool.scheduler.workers import crosschecks, suspicions
 from clippool.scheduler.workers.crosschecks import CrossCheck
 from clippool.scheduler.workers.fleet import Worker
@@ -16,6 +16,7 @@ from clippool.scheduler.workers.standing import Standings
 from clippool.wire.work import Draw
 from tests.scheduler.agents import AgentFleet, mean_of, result_of
 from tests.scheduler.faulty import Faulty
+from tests.scheduler.spread import SpreadFleet
 
 
 @pytest.fixture(autouse=True)
@@ -82,14 +83,30 @@ def test_a_check_holds_only_the_jobs_that_its_worker_has_moved(monkeypatch):
     assert run.convicted == [0] and held == {True: {True}, False: {False}}
 
 
-def one_of_three_scores_zeros(shards, heals_at=math.inf, **spec):
+def one_of_three_scores_zeros(shards):
     def draw(worker, given, rollout):
         score = Random(9 * given.shard + rollout + given.seed).random()
-        return (score * (fleet.now > heals_at), 0.04) if worker == 2 else (score, 0.15)
+        return (0.0, 0.04) if worker == 2 else (score, 0.15)
 
     fleet = AgentFleet([1] * 3, "generator", draw)
-    spec |= {"rollouts_per_shard": 5, "value_range": (0, 1), "redundancy": "replicate:2"}
+    spec = {"rollouts_per_shard": 5, "value_range": (0, 1), "redundancy": "replicate:2"}
     return fleet, fleet.submit(shards=shards, **spec)
+
+
+def waiting_job(kind=AgentFleet, heals=False, **spec):
+    """All of it has run, and it waits for the check of worker 2. That scores zeros, or `heals` in time."""
+
+    def draw(worker, given, rollout):
+        score = Random(9 * given.shard + rollout + given.seed).random()
+        return (score * heals * (given.attempt >= FIRST_REPLAY), 0.5) if worker == 2 else (score, 1.5)
+
+    fleet = kind([], draw) if kind is SpreadFleet else kind([], "generator", draw)
+    fleet.function = "generator"
+    for _ in range(3):
+        fleet.join(8)
+    job = fleet.submit(shards=32, rollouts_per_shard=5, value_range=(0, 1), **spec)
+    assert any(fleet.run(until=at / 4).scheduler.jobs[job.id].outbox.awaits_check for at in range(4, 80))
+    return fleet, job
 
 
 @pytest.mark.parametrize("shards", [60, 100])
@@ -108,20 +125,20 @@ def test_a_job_too_short_to_be_sure_of_a_check_names_the_broken_worker_and_allow
 
 
 def test_a_job_that_waits_for_a_check_closes_once_the_suspect_is_cleared():
-    fleet, job = one_of_three_scores_zeros(80, heals_at=16)
-    assert fleet.run(until=21).scheduler.jobs[job.id].outbox.awaits_check
-    assert not fleet.run().convictions and len(job.reports) == 80 and job.closed_at < 300
+    fleet, job = waiting_job(heals=True)
+    assert not fleet.run().convictions and len(job.reports) == 32 and job.closed_at < 300
 
 
 def test_a_job_waits_for_no_check_past_half_of_its_deadline():
-    fleet, job = one_of_three_scores_zeros(80, deadline_s=44)
-    assert fleet.run() and 22 <= job.closed_at < 23 and len(job.reports) == 80
+    fleet, job = waiting_job(deadline_s=30)
+    assert fleet.run() and 15 <= job.closed_at < 16 and len(job.reports) == 32
 
 
 def test_a_job_waits_for_no_check_that_has_lost_its_controls():
-    fleet, job = one_of_three_scores_zeros(80)
-    fleet.at(21, lambda: [fleet.kill(each, is_replaced=False) for each in (1, 2)])
-    assert fleet.run() and 21 < job.closed_at < 100 and len(job.reports) == 80
+    fleet, job = waiting_job()
+    for worker in 1, 2:
+        fleet.kill(worker, is_replaced=False)
+    assert fleet.run() and job.closed_at < 100 and len(job.reports) == 32
 
 
 def test_the_effect_of_a_workers_draws_is_the_change_in_the_mean_without_them():

@@ -9,18 +9,21 @@ deviations has the log likelihood ratio (t s - t^2 n / 2) / (1 + (n - 1) r). So 
 draws until the differences between tasks are all that is left. The mean and r come from the other workers.
 
 A worker's quick outcomes come first, so a draw is held back until most that started with it have ended.
-Those that are still running then are taken to score as long draws do, until they end.
+Those that are still running then are taken to score as long draws do, until they end. One that was cut short,
+as by a preemption, gets the scores of a random draw that outlasted it.
 """
 
 import heapq
 import math
-from collections import Counter, defaultdict
+from collections import Counter, defaultdict, deque
 from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
+from random import Random
 
 import numpy as np
 from numpy.typing import NDArray
 
-from clippool.scheduler.jobs.attempts import Attempt
+from clippool.model.provenance import CENSORING_CAUSES
+from clippool.scheduler.jobs.attempts import Attempt, AttemptId
 from clippool.scheduler.messages import MIN_WORKERS, SHIFTS, Screened
 from clippool.wire.work import Draw
 
@@ -32,9 +35,10 @@ HELD, BATCHED = 2.5, 0.5  # in mean lengths: until what age a draw is held back,
 MIN_BATCHED_S = 0.25
 MIN_OTHERS = 40  # draws to compare with
 MAX_DRAW_Z, MAX_RUN_Z = 1.5, 4.0  # in deviations. A rare score, or one odd task, must not count for more
-MIN_KEPT_RUNS = 1_024
+MIN_KEPT_RUNS, RECENT_DRAWS = 1_024, 512
 MAX_WEIGHED = 2_000  # draws in one go
 _SHIFTS = np.array(SHIFTS)
+_OPPOSITE = [SHIFTS.index(-shift) for shift in SHIFTS]
 
 
 def _evidence(n: Floats, total: Floats, correlation: Floats) -> Floats:
@@ -73,8 +77,13 @@ class _Scores:
     @property
     def are_enough(self) -> bool:
         """Draws that are weighed against too few others give no evidence, so they wait for more."""
-        draws = self._sums[:, 0].sum() + sum(map(len, self.new.values()))
-        return len(self.new) >= MIN_WORKERS and bool(draws * (1 - 1 / MIN_WORKERS) >= MIN_OTHERS)
+        if len(self.new) < MIN_WORKERS or self._sums[:, 0].sum() >= 2 * MIN_OTHERS:
+            return len(self.new) >= MIN_WORKERS
+        draws = Counter({worker: int(self._sums[row, 0]) for worker, row in self._rows.items()})
+        for (worker, _), scores in self.new.items():
+            draws[worker] += len(scores)
+        most = max(draws.values())
+        return draws.total() * (1 - 1 / MIN_WORKERS) >= MIN_OTHERS <= max(most, draws.total() - most)
 
     def _assume(self, old: Mapping[_Run, int]) -> dict[str, float]:
         """Each run has so many old running draws. Returns the changes in workers' standardized scores."""
@@ -149,6 +158,10 @@ class _Scores:
         logs = _evidence(n, (total - n * mean) / deviation, correlation)
         logs -= _evidence(had_n, (had_total - had_n * mean) / deviation, correlation)
         logs *= (others >= MIN_OTHERS)[:, None]
+        most = int(self._sums[:, 0].argmax())
+        if all_sums[0] - self._sums[most, 0] < MIN_OTHERS <= self._sums[most, 0]:
+            # The others are too few to be its standard, but it is theirs. So their evidence is on it too.
+            names, logs = [*names, list(self._rows)[most]], np.vstack([logs, logs.sum(0)[_OPPOSITE]])
         return [*names, *changes], np.vstack([logs, np.outer([*changes.values()], _SHIFTS)])
 
 
@@ -156,16 +169,24 @@ class _Group:
     """A group's draws that are held back. Its own lengths say for how long, since groups differ widely."""
 
     def __init__(self) -> None:
-        self.held: list[_Held] = []  # a heap
+        self.held: list[_Held] = []  # a heap. A draw that was cut short has its age, and no scores
+        self._recent = deque[Draw](maxlen=RECENT_DRAWS)
         self._draws, self._drawn_s = 0, 0.0
 
     def add(self, held: _Held) -> None:
         heapq.heappush(self.held, held)
-        self._draws, self._drawn_s = self._draws + 1, self._drawn_s + held[-1].seconds
+        self._drawn_s += (draw := held[-1]).seconds
+        if draw.scores:
+            self._draws += 1
+            self._recent.append(draw)
+
+    def outlasting(self, age_s: float, random: Random) -> Draw | None:
+        longer = [draw for draw in self._recent if draw.seconds > age_s]
+        return random.choice(longer) if longer else None
 
     def held_s(self, running_s: float) -> float:
         """`running_s` is the total age of its running draws."""
-        return max(HELD * (self._drawn_s + running_s) / self._draws, 1e-3)
+        return max(HELD * (self._drawn_s + running_s) / max(self._draws, 1), 1e-3)
 
 
 class Screening:
@@ -177,6 +198,8 @@ class Screening:
         self._new: list[_Held] = []
         self._groups = defaultdict[int, _Group](_Group)
         self._scores = defaultdict[tuple[int, str], _Scores](_Scores)
+        self._cut_short: set[tuple[int, AttemptId]] = set()  # with their shards
+        self._random = Random(0)
         self._draws = self._running = 0
         self._has_held = False
         self._busy_s = 0.0  # of all slots. Over `_draws`, it is a mean length that allows for running draws
@@ -187,6 +210,15 @@ class Screening:
             self._draws += 1
             self._new.append((start, self._draws, worker, shard, draw))
             self._has_held = True
+
+    def note_losses(self, attempt: Attempt) -> None:
+        """It may be called for one attempt many times."""
+        if attempt.lost and (key := (attempt.shard, attempt.id)) not in self._cut_short:
+            start, loss = next(iter(attempt.lost))
+            if self._columns and loss.cause in CENSORING_CAUSES and loss.age_s:
+                self._cut_short.add(key)
+                draw = Draw(loss.rollout, loss.age_s, ())
+                self._new.append((start, -len(self._cut_short), attempt.worker.id, attempt.shard, draw))
 
     def forget(self, worker: str) -> None:
         """Its scores are no standard for the others."""
@@ -231,7 +263,9 @@ class Screening:
             held_s = own.held_s(sum([each.age_at(now) for each in running[group]]))
             until = now - held_s if self._running else math.inf
             while left and own.held and own.held[0][0] <= until:
-                left, (_, _, worker, shard, draw) = left - 1, heapq.heappop(own.held)
+                left, (_, _, worker, shard, held) = left - 1, heapq.heappop(own.held)
+                if not (draw := held if held.scores else own.outlasting(held.seconds, self._random)):
+                    continue
                 for metric, column in self._columns.items():
                     if (score := draw.scores[column]) is not None:
                         self._scores[group, metric].add((worker, shard), score, draw.seconds / held_s)

@@ -234,6 +234,8 @@ class JobState:
         while shards.touched:
             shard = shards.touched.pop(next(iter(shards.touched)))
             self.count(shard)
+            for attempt in shard.losers:
+                self.screening.note_losses(attempt)
             if not (shards.is_loaded and shard.is_decided):
                 shards.file(shard)
                 if shard.index in shards.spent:
