@@ -8,8 +8,10 @@ import signal
 import socket
 import subprocess
 import sys
+import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from random import Random
 
 import msgspec
 
@@ -17,6 +19,7 @@ from clippool.model.errors import Invalid
 from clippool.wire.work import encode
 from clippool.worker import slot_main
 from clippool.worker.commands import Command, Event, Freed, Loaded, Outcome, Progress, Signalled, Start, Stop
+from clippool.worker.crashes import Crashes
 from clippool.worker.cursor import Cursor
 from clippool.worker.running import SPENT, STOPPED
 from clippool.worker.witness import Witness
@@ -24,6 +27,7 @@ from clippool.worker.witness import Witness
 FIRST_RELOAD_S, MAX_RELOAD_S = 1.0, 30.0
 EXIT_S = 2.0  # for a process that has closed its socket to exit with a code of its own
 MAX_LINE_BYTES = 2**30  # an outcome may have all of a shard's draws
+KEPT_APART = Outcome(error="the job's process keeps crashing, so it waits for one of its own", retry_s=2.0)
 
 log = logging.getLogger(__name__)
 
@@ -42,11 +46,13 @@ class _Running:
 class _Child:
     """One process. `stuck` has the attempts that it would not stop, which count as ended."""
 
-    def __init__(self, hear: Callable[[Event], None], on_change: Callable[[], None]) -> None:
+    def __init__(
+        self, hear: Callable[[Event], None], on_change: Callable[[], None], crashes: Crashes
+    ) -> None:
         self.running: dict[int, _Running] = {}
         self.stuck: set[int] = set()
         self.is_open = False  # to new attempts
-        self._hear, self._on_change = hear, on_change
+        self._hear, self._on_change, self._crashes = hear, on_change, crashes
         self._process: asyncio.subprocess.Process | None = None
 
     async def load(self, tasks: Sequence[str], concurrency: int) -> Loaded:
@@ -90,13 +96,21 @@ class _Child:
             self.is_open = False
             self._on_change()
             death = await self._reap(wait_s)
+        for job in {each.job for each in self.running.values()} if death.cause == "crashed" else ():
+            self._crashes.note_crash(job, time.monotonic())
         for id in list(self.running):
             self._end(id, death)
 
+    def unstarted(self, start: Start, outcome: Outcome | None = None) -> Progress:
+        return Cursor(start, self._loaded.tasks[start.task][0], 0).progress(outcome=outcome)
+
+    def runs_only(self, job: str) -> bool:
+        return all(each.job == job for each in self.running.values())
+
     def obey(self, command: Command) -> None:
         if isinstance(command, Start):
-            given, cursor = command.assignment, Cursor(command, self._loaded.tasks[command.task][0], 0)
-            self.running[command.id] = _Running(given.job, given.shard, command.cleanup_s, cursor.progress())
+            given, progress = command.assignment, self.unstarted(command)
+            self.running[command.id] = _Running(given.job, given.shard, command.cleanup_s, progress)
         elif isinstance(command, Stop) and not (running := self.running[command.id]).stopping:
             log.info("job %s, shard %d: stopping its attempt", running.job, running.shard)
             later = asyncio.get_running_loop().call_later
@@ -116,6 +130,8 @@ class _Child:
             self.kill()
         if running := self.running.get(progress.id):
             running.last = progress
+            if progress.draw or (outcome and not outcome.error):
+                self._crashes.note_score(running.job)
             if outcome:
                 del self.running[progress.id]
                 if running.stopping:
@@ -172,8 +188,10 @@ class _Seat:
     process takes over the slots as they come free, and the old one is killed after its last rollout.
     """
 
-    def __init__(self, tasks: Sequence[str], concurrency: int, hear: Callable[[Event], None]) -> None:
-        self._tasks, self._concurrency, self._hear = tasks, concurrency, hear
+    def __init__(
+        self, tasks: Sequence[str], concurrency: int, hear: Callable[[Event], None], crashes: Crashes
+    ) -> None:
+        self._tasks, self._concurrency, self._hear, self._crashes = tasks, concurrency, hear, crashes
         self.children: list[_Child] = []  # the last gets new attempts, and at most one is on its way out
         self.free = 0
         self._changed = asyncio.Event()
@@ -196,7 +214,7 @@ class _Seat:
         self._count()
 
     async def _load(self) -> _Child:
-        child = _Child(self._hear, self._count)
+        child = _Child(self._hear, self._count, self._crashes)
         self._hear(await child.load(self._tasks, self._concurrency))
         return child
 
@@ -229,7 +247,8 @@ class ProcessRunner:
 
     def __init__(self, tasks: Sequence[str], processes: int = 1, concurrency: int = 1) -> None:
         self.slots = processes * concurrency
-        self._seats = [_Seat(tasks, concurrency, self._pass_on) for _ in range(processes)]
+        self._crashes = Crashes(Random())
+        self._seats = [_Seat(tasks, concurrency, self._pass_on, self._crashes) for _ in range(processes)]
         self._child_of: dict[int, _Child] = {}
 
     async def run(self, hear: Callable[[Event], None]) -> None:
@@ -246,11 +265,21 @@ class ProcessRunner:
     def obey(self, command: Command) -> None:
         if isinstance(command, Start):
             self._ask_witness()  # an earlier signal says nothing of this attempt
-            seat = max(self._seats, key=lambda each: each.free)
+            if not (seat := self._seat_for(command.assignment.job)):
+                freest = max(self._seats, key=lambda each: each.free).children[-1]
+                for event in freest.unstarted(command, KEPT_APART), Freed(1):
+                    asyncio.get_running_loop().call_soon(self._hear, event)
+                return
             seat.free -= 1
             self._child_of[command.id] = seat.children[-1]
         if child := self._child_of.get(command.id):
             child.obey(command)
+
+    def _seat_for(self, job: str) -> _Seat | None:
+        seats = self._seats
+        if self._crashes.must_run_alone(job, time.monotonic()):
+            seats = [each for each in seats if each.free > 0 and each.children[-1].runs_only(job)]
+        return max(seats, key=lambda each: each.free, default=None)
 
     def kill(self) -> None:
         """End every process at once, with no time to clean up."""
