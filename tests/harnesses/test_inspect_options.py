@@ -7,12 +7,14 @@ import time
 from collections import Counter
 from random import Random
 
+import inspect_ai
 import numpy as np
 import pytest
 from inspect_ai import Epochs, Task
 from inspect_ai.dataset import Sample
 from inspect_ai.model import GenerateConfig, get_model
-from inspect_ai.scorer import Score, accuracy, match, scorer
+from inspect_ai.model._providers.util import environment_prerequisite_error
+from inspect_ai.scorer import Score, accuracy, match, scorer, stderr
 from inspect_ai.solver import solver
 from inspect_ai.util import sandboxenv
 from inspect_ai.util._sandbox.local import LocalSandboxEnvironment
@@ -22,6 +24,7 @@ from clippool.inspect.evaluating import _Gate
 from clippool.inspect.plan import Plan
 from clippool.inspect.turns import Turns
 from clippool.model.preparing import is_of_set_up
+from tests.commands import as_json
 from tests.harnesses.agent import MODEL, noted, options, run, task
 
 pytestmark = pytest.mark.integration
@@ -427,3 +430,50 @@ def test_a_sample_is_not_reduced_without_an_epoch_whose_end_was_not_heard(client
     assert 0 not in [one.shard for one in job.rollouts()]
     result = run(task("max"), name, client=client).result(60)
     assert (result.plain_mean, result.redrawn) == (7 / 8, {"retried": 1})
+
+
+@pytest.mark.parametrize("ids", [("a", "a ", "b"), ("1", "1.0", "2"), ("\xe9", "e\u0301", "f")])
+def test_samples_whose_ids_only_look_alike_are_shards_of_their_own(client, name, ids):
+    async def grade(state):
+        return int(state.sample_id == ids[2])
+
+    def make():
+        return Task([Sample("q", id=id) for id in ids], solver=doing(one), scorer=grader(grade), name="t")
+
+    [log] = inspect_ai.eval(make(), model=MODEL, **options())
+    pooled, _ = as_json("pool", log.location)
+    result = run(make(), name, client=client).result(60)
+    assert (len(result.counted), result.plain_mean) == (3, pytest.approx(1 / 3))
+    assert pooled["estimate"] == result.estimate
+
+
+def test_more_epochs_reach_the_clusters_of_every_size(client, name):
+    async def grade(state):
+        return state.metadata["passage"] % 2
+
+    def make():
+        samples = [Sample("q", metadata={"passage": at}) for at in range(4) for _ in range(2 + at % 2)]
+        metrics = [accuracy(), stderr(cluster="passage")]
+        return Task(samples, solver=doing(one), scorer=grader(grade), metrics=metrics, name="t")
+
+    run(make(), name, client=client).wait(60)
+    more = run(make(), f"{name}-more", client=client, epochs=3, spec={"from_job": name}).result(60)
+    assert (more.rollouts, more.estimate) == (30, pytest.approx(0.6))
+
+
+class AuthenticationError(Exception):
+    pass
+
+
+@pytest.mark.parametrize(
+    "error",
+    [environment_prerequisite_error("Judge", "KEY"), AuthenticationError("Error code: 401 - {'error': 1}")],
+)
+@pytest.mark.parametrize("part", ["act", "grade"])
+def test_a_key_that_is_first_needed_within_a_sample_is_the_workers_error(part, error):
+    async def fail(state):
+        raise error
+
+    with pytest.raises(RuntimeError) as raised:
+        asyncio.run(once_ready(planned(lambda: task_with(**{part: fail}))))
+    assert is_of_set_up(raised.value)

@@ -1,5 +1,6 @@
 """What is kept of one run of one sample, and the one score to which a reducer takes several."""
 
+import re
 from contextlib import nullcontext
 from typing import NamedTuple, NoReturn
 
@@ -12,19 +13,26 @@ from clippool.model.preparing import setting_up
 
 Run = tuple[str, int]  # a sample's id, and an epoch
 
+# A key or a package is lacking, or a provider refuses the key. Graders and helpers load only when first used.
+_OF_THE_WORKER = re.compile("PrerequisiteError: |AuthenticationError: Error code: 401")
+
 
 class Epoch(NamedTuple):
     scores: dict[str, Score]  # by scorer
     error: str | None
     retries: int
     seconds: float
-    has_begun: bool = True  # or else its sandbox could not be made
+    is_workers_fault: bool = False  # as when its sandbox could not be made
 
     @classmethod
     def of(cls, sample: EvalSample) -> "Epoch":
         error = sample.error.message if sample.error else None
-        retries, has_begun = len(sample.error_retries or ()), sample.total_time is not None
-        return cls(sample.scores or {}, error, retries, sample.total_time or 0, has_begun)
+        retries, lacks = (
+            len(sample.error_retries or ()),
+            sample.error and _OF_THE_WORKER.search(sample.error.traceback),
+        )
+        is_workers_fault = sample.total_time is None or bool(lacks)
+        return cls(sample.scores or {}, error, retries, sample.total_time or 0, is_workers_fault)
 
     @property
     def numbers(self) -> Scores:
@@ -45,8 +53,9 @@ def first_error(epochs: list[Epoch]) -> str | None:
 
 
 def raise_for(epochs: list[Epoch], why: str) -> NoReturn:
-    """An error earns a declared score only if it is that of a sample which had begun."""
-    with nullcontext() if epochs and epochs[-1].has_begun else setting_up():
+    """An error earns a declared score only if it is that of a sample which had begun, on a fit worker."""
+    is_own = epochs and not (epochs[-1].is_workers_fault or epochs[-1].is_cancelled)
+    with nullcontext() if is_own else setting_up():
         raise RuntimeError(why)
 
 

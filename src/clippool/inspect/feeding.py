@@ -3,8 +3,8 @@
 import asyncio
 import contextvars
 import uuid
-from collections.abc import Callable
-from contextlib import nullcontext
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager
 from dataclasses import dataclass, field
 from functools import wraps
 from typing import Any
@@ -13,7 +13,7 @@ import anyio
 from inspect_ai import SampleSource, Task, TaskSource, enqueue_sample, enqueue_task, eval_async
 from inspect_ai._util.file import absolute_file_path
 from inspect_ai.dataset import Sample
-from inspect_ai.hooks import Hooks, RunStart, SampleInit, TaskStart, hooks
+from inspect_ai.hooks import Hooks, RunStart, SampleInit, SampleStart, TaskStart, hooks
 from inspect_ai.log import EvalLog, EvalSample
 from inspect_ai.log._samples import ActiveSample, sample_active
 from inspect_ai.scorer import Score, Scorer, Target
@@ -34,6 +34,7 @@ class _Request:
 
     sample: Sample
     epochs: list[int]
+    on_start: Callable[[], None]  # once its sandbox is there
     ended: asyncio.Event = field(default_factory=asyncio.Event)
     results: list[Epoch] = field(default_factory=list)
     active: ActiveSample | None = None
@@ -50,6 +51,18 @@ class _Request:
 
     def enqueue_next(self) -> None:
         enqueue_sample(self.sample, epoch=self.epochs[len(self.results)])
+
+    async def wait(self) -> None:
+        try:
+            await self.ended.wait()
+        except asyncio.CancelledError:
+            self.is_stopped = True
+            if self.active:
+                self.active.interrupt("cancel")
+            if self.scoring:
+                self.scoring.cancel()
+            await self.ended.wait()  # for its sandbox to go
+            raise
 
 
 class _Feed(SampleSource):
@@ -84,31 +97,26 @@ class _Feed(SampleSource):
     def takes(self, runs: list[Run]) -> bool:
         return not self._idle.is_set() and self._taken.isdisjoint(runs) and len(self._taken) < MAX_LOG_EPOCHS
 
-    async def run(self, request: _Request) -> tuple[list[Epoch], str]:
+    @asynccontextmanager
+    async def run(self, request: _Request) -> AsyncIterator[tuple[list[Epoch], str]]:
+        """The log's last rollout leaves this block only once the log is written."""
         self._taken.update(request.runs)
         self._running |= dict.fromkeys(request.runs, request)
         if self._context is not None:
             self._context.run(request.enqueue_next)
         try:
-            await request.ended.wait()
-        except asyncio.CancelledError:
-            request.is_stopped = True
-            if request.active:
-                request.active.interrupt("cancel")
-            if request.scoring:
-                request.scoring.cancel()
-            await request.ended.wait()  # for its sandbox to go
-            raise
+            await request.wait()
+            if request.is_done:
+                yield request.results, self._uri
+                return
         finally:
             for run in request.runs:
                 del self._running[run]
             if not self._running:
                 self._idle.set()
                 await self._written.wait()
-        if not request.is_done:
-            with nullcontext() if request.active or request.results else setting_up():
-                raise RuntimeError(self._why_no_result)
-        return request.results, self._uri
+        with setting_up():  # a sample's own error would be among its results
+            raise RuntimeError(self._why_no_result)
 
     def end(self, why: str) -> None:
         self._why_no_result = why
@@ -124,6 +132,9 @@ class _Feed(SampleSource):
         request.active, self._uri = active, absolute_file_path(active.log_location)
         if request.is_stopped:
             active.interrupt("cancel")
+
+    def note_begun(self, active: ActiveSample) -> None:
+        self._running[str(active.sample.id), active.epoch].on_start()
 
     async def next_samples(self) -> list[Sample] | None:
         if self._context is None:
@@ -167,6 +178,11 @@ class _Hooks(Hooks):
             if feed.eval_id == data.eval_id and (active := sample_active()):
                 feed.note_start(active)
 
+    async def on_sample_start(self, data: SampleStart) -> None:
+        for feed in _evaluating[0].feeds.values():
+            if feed.eval_id == data.eval_id and (active := sample_active()):
+                feed.note_begun(active)
+
 
 class Feeder(TaskSource):
     """Keeps an evaluation going while any rollout runs, with a task and a log for each job."""
@@ -178,20 +194,26 @@ class Feeder(TaskSource):
         self.feeds: dict[str, _Feed] = {}  # by id
         self._waiting: list[_Feed] = []  # not yet given to Inspect
         self._context: contextvars.Context | None = None  # the evaluation's
-        self._evaluation: asyncio.Task[Any] | None = None
+        self._winding_up: asyncio.Event | None = None  # what the rollouts that left no feed behind wait for
         self._serving: asyncio.Task[None] | None = None
 
     @property
     def is_busy(self) -> bool:
         return self._serving is not None
 
+    @asynccontextmanager
     async def run(
-        self, make_task: Callable[[], Task], sample: Sample, epochs: list[int], one: Rollout
-    ) -> tuple[list[Epoch], str]:
+        self,
+        make_task: Callable[[], Task],
+        sample: Sample,
+        epochs: list[int],
+        one: Rollout,
+        on_start: Callable[[], None],
+    ) -> AsyncIterator[tuple[list[Epoch], str]]:
         """The outcomes, and the address of their log. `make_task` gives the job's task, with no samples."""
         stamp = {"job": one.job, "shard": one.shard, "rollout": one.index, "attempt": one.attempt}
         stamped = sample.model_copy(update={"metadata": (sample.metadata or {}) | {STAMP: stamp}})
-        request = _Request(stamped, epochs)
+        request = _Request(stamped, epochs, on_start)
         fitting = (feed for feed in self.feeds.values() if feed.job == one.job and feed.takes(request.runs))
         if not (feed := next(fitting, None)):
             with setting_up():
@@ -199,12 +221,21 @@ class Feeder(TaskSource):
             self.feeds[feed.id] = feed
             self._waiting.append(feed)
             self._hand_over()
+            self._let_go()
             self._serving = self._serving or asyncio.create_task(self._serve())
         try:
-            return await feed.run(request)
+            async with feed.run(request) as outcome:
+                yield outcome
         finally:
-            if self._evaluation and not self.feeds:  # its caller may leave before Inspect has cleaned up
-                await asyncio.wait([self._evaluation])
+            if self._serving and not self.feeds:  # its caller may leave before Inspect has cleaned up
+                self._winding_up = self._winding_up or asyncio.Event()
+                await self._winding_up.wait()
+
+    def _let_go(self) -> None:
+        """The evaluation has ended, or has a later rollout that will wait for that."""
+        if self._winding_up:
+            self._winding_up.set()
+            self._winding_up = None
 
     def _hand_over(self) -> None:
         while self._waiting and self._context is not None:
@@ -224,8 +255,7 @@ class Feeder(TaskSource):
         while given := self._waiting.copy():
             _evaluating[:], why = [self], "Inspect's evaluation ended early"
             try:
-                self._evaluation = asyncio.create_task(eval_async(self, **self._options))
-                await self._evaluation
+                await asyncio.create_task(eval_async(self, **self._options))
             except Exception as error:
                 why = repr(error)
             self._context, self._waiting = None, [one for one in self._waiting if one not in given]
@@ -233,6 +263,7 @@ class Feeder(TaskSource):
                 self._end(id, why)
         _evaluating.clear()
         self._serving = None
+        self._let_go()
 
     def _end(self, id: str, why: str) -> None:
         self.feeds.pop(id).end(why)

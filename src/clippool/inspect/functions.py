@@ -26,6 +26,7 @@ from clippool.model.errors import Invalid, RetryLater
 from clippool.model.preparing import PREPARING_RETRY_S, Patience, Preparing, setting_up
 from clippool.model.scores import Score
 from clippool.model.shard import Rollout, Shard, rollout
+from clippool.model.stages import UNHEARD, Stages, TellsStages
 
 BUSY_RETRY_S = 5
 _HIDES_DRAWS = "would hide lost draws. The job's max_attempts retries a rollout"
@@ -182,7 +183,7 @@ class _Rollouts(_Suite):
         return bool(self._running or self._feeder.is_busy or self._preparing)
 
     @rollout
-    async def run(self, one: Rollout) -> Scores:
+    async def run(self, one: Rollout, stages: Stages = UNHEARD) -> Scores:
         if (other := _Rollouts._current) and other is not self and other._is_busy:
             other._wait_for_load(one)
             raise RetryLater(BUSY_RETRY_S)
@@ -199,7 +200,7 @@ class _Rollouts(_Suite):
             raise RetryLater(PREPARING_RETRY_S)
         self._running += 1
         try:
-            return await self._run(one)
+            return await self._run(one, stages)
         finally:
             self._running -= 1
 
@@ -224,7 +225,7 @@ class _Rollouts(_Suite):
             self._turns[key] = Turns(self.task_of(params), self.options.get("max_samples"))
         return self._turns[key].take()
 
-    async def _run(self, one: Rollout) -> Scores:
+    async def _run(self, one: Rollout, stages: Stages) -> Scores:
         with setting_up():
             maker, plan = self._named(one.params.get("task"))
             _check_runs_singly(maker, plan)
@@ -233,13 +234,16 @@ class _Rollouts(_Suite):
             numbers = [number for _, number in runs]
             # Inspect reads the pictures of a task's own samples, and leaves it to whoever adds one later.
             sample = await materialize_sample_input(sample, capture_task_input_media([sample]))
+        make_task = partial(self.task_of, one.params)
         with self._turn_for(one.params):
-            epochs, uri = await self._feeder.run(partial(self.task_of, one.params), sample, numbers, one)
-        one.set_uri(uri)
-        scores, error = plan.scores(epochs) if epochs[-1].numbers else None, first_error(epochs)
-        if scores is None or (plan.rules.metrics[0] not in scores and plan.is_faulty(epochs, scores)):
-            raise_for(epochs, error or "the sample has no score")
-        return scores
+            stages.note_set_up()
+            async with self._feeder.run(make_task, sample, numbers, one, stages.note_start) as (epochs, uri):
+                one.set_uri(uri)
+                scores, error = plan.scores(epochs) if epochs[-1].numbers else None, first_error(epochs)
+                if scores is None or (plan.rules.metrics[0] not in scores and plan.is_faulty(epochs, scores)):
+                    raise_for(epochs, error or "the sample has no score")
+                stages.note_scores(scores)
+                return scores
 
 
 def _check_runs_singly(maker: Maker, plan: Plan) -> None:
@@ -248,7 +252,7 @@ def _check_runs_singly(maker: Maker, plan: Plan) -> None:
         raise Invalid(f"{task.name} {why}, so it needs whole shards: use ShardFunction")
 
 
-class RolloutFunction(partial[Any]):
+class RolloutFunction(partial[Any], TellsStages):
     """A task for `clippool worker --concurrency N`, which runs each epoch as a rollout.
 
     `task` makes an Inspect task, or is a list of such functions. `group_by` and `metrics` are as in `run`.
@@ -267,7 +271,7 @@ class RolloutFunction(partial[Any]):
         return self
 
 
-class ShardFunction(_Suite):
+class ShardFunction(_Suite, TellsStages):
     """As `RolloutFunction`, but each shard is an evaluation of its own, and is saved only when it ends."""
 
     def __init__(self, task: MakeTask | Sequence[MakeTask], **keywords: Any) -> None:
@@ -278,10 +282,12 @@ class ShardFunction(_Suite):
             raise Invalid("a job can set its epochs only with RolloutFunction")
         return super().spec(model, **keywords)
 
-    def __call__(self, shard: Shard) -> list[Score]:
+    def __call__(self, shard: Shard, stages: Stages = UNHEARD) -> list[Score]:
+        stages.note_set_up()
         plan, ended = self.plan_of(shard.params), dict[Run, Epoch]()
 
         async def admit(run: Run, active: ActiveSample) -> Stamp:
+            stages.note_start()
             return stamp
 
         stamp = {"job": shard.job, "shard": shard.index, "attempt": shard.attempt}

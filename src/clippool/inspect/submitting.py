@@ -1,13 +1,16 @@
 """The job of a live run: its id, its spec, and whether this run may carry it on."""
 
+import math
 import re
 from collections.abc import Sequence
 from contextlib import suppress
 from typing import Any
 
 from clippool.client import Client, JobHandle
+from clippool.client.api.arguments import as_ranges
 from clippool.inspect.plan import Plan
 from clippool.model.errors import Invalid, NotFound
+from clippool.model.rollouts import why_no_single_rollouts
 from clippool.model.spec import Spec, check_job_id
 
 
@@ -37,11 +40,28 @@ def submit(client: Client, job: str, plan: Plan, spec: dict[str, Any], exist_ok:
         if type(known) is dict:  # what the caller gives is for the service to compare
             known = {key: value for key, value in known.items() if key not in params}
         fields["params"] = plan.params(known) | params
-    if fields.get("from_job") and "metrics" not in spec:
-        old = client.job(fields["from_job"]).status().spec.metrics or {}
-        if list(old) == list(fields.get("metrics") or ()):  # keep the ranges that the old job declared
-            fields.pop("metrics", None)
+    if old := _spec_of(client, fields.get("from_job")):
+        if "metrics" not in spec and list(old.metrics or ()) == list(fields.get("metrics") or ()):
+            fields.pop("metrics", None)  # to keep the ranges that the old job declared
+        if outgrown := _outgrown(plan, old):
+            named = fields.get("without_shards")
+            fields["without_shards"] = [
+                *as_ranges("without_shards", [] if named is None else named),
+                *outgrown,
+            ]
     return client.submit(job, exist_ok=exist_ok, **fields)
+
+
+def _outgrown(plan: Plan, old: Spec) -> list[int]:
+    """The old job's shards that would pass as complete with fewer epochs, so that they must start afresh.
+
+    A job with no one size of shard cannot add to a whole report, which is how its smaller clusters are saved.
+    """
+    sizes = [plan.size(shard) for shard in range(min(old.shards, len(plan.members)))]
+    if old.planned_rollouts or max(sizes) <= (old.most_rollouts or math.inf):
+        return []
+    largest = math.inf if why_no_single_rollouts(old) else max(sizes)
+    return [shard for shard, size in enumerate(sizes) if size < largest]
 
 
 def _spec_of(client: Client, job: str | None) -> Spec | None:

@@ -12,7 +12,7 @@ from clippool.model.limits import MAX_REST_S
 PREPARING_RETRY_S = 1
 FIRST_PATIENCE_S = 10.0
 KEPT_FOR_LOADS, IDLE_S = 10, 1.0
-_NOT_BEGUN = "No rollout had begun, so none gets the score that the job declares for errors."
+_OF_THE_WORKER = "This is the worker's error, so no rollout gets the score that the job declares for errors."
 
 
 @contextmanager
@@ -21,12 +21,12 @@ def setting_up() -> Iterator[None]:
     try:
         yield
     except Exception as error:
-        error.add_note(_NOT_BEGUN)
+        error.add_note(_OF_THE_WORKER)
         raise
 
 
 def is_of_set_up(error: BaseException) -> bool:
-    return _NOT_BEGUN in getattr(error, "__notes__", ())
+    return _OF_THE_WORKER in getattr(error, "__notes__", ())
 
 
 class Preparing(ABC):

@@ -3,6 +3,7 @@
 One object both starts the next rollout and gives up the tail, so the two cannot race.
 """
 
+from copy import copy
 from random import Random
 
 from clippool.model.errors import Invalid
@@ -25,12 +26,13 @@ class Cursor:
         self._end, self._reach = end_of(self._given), reach_of(self._given)
         self._is_lazy = self._tells_draws = form == "rollout"
         self._is_in_step, self._has_too_many = True, False
-        self._seeds_read = 0
+        self._seeds_read, self._is_setting_up = 0, False
         self._began_at = self._since = now
         self._scores: list[Scores] = []
         # The last draw waits for the function's end. Else the shard would be saved, and the attempt stopped,
         # while the code after the last `yield` runs.
         self._last: Draw | None = None
+        self._if_cut_short: Progress | None = None  # while a rollout that has its score cleans up
 
     @property
     def is_done(self) -> bool:
@@ -53,8 +55,9 @@ class Cursor:
     def progress(self, draw: Draw | None = None, outcome: Outcome | None = None) -> Progress:
         steps = self.position - (self._last is not None) if self._is_lazy else min(self.position, 1)
         progress = Progress(self._id, steps, self._started, self._end, draw, outcome)
+        progress.is_between, progress.if_cut_short = self._is_setting_up, self._if_cut_short
         if self._form == "shard":
-            progress.is_between = self._started is not None and self._seeds_read == self.position
+            progress.is_between |= self._started is not None and self._seeds_read == self.position
             if self._last and (self._given.rollouts > 1 or self._given.is_single):
                 ended = Outcome(self._record())
                 progress.if_cut_short = Progress(
@@ -78,6 +81,19 @@ class Cursor:
             self._since = now
         return self.progress()
 
+    def note_set_up(self, is_on: bool) -> Progress | None:
+        """Whether the function is at work on something that comes before its rollout."""
+        was_on, self._is_setting_up = self._is_setting_up, is_on
+        return self.progress() if is_on != was_on else None
+
+    def note_scores(self, scores: Scores, now: float, uri: str) -> Progress:
+        """A rollout function will return these once it has cleaned up. They stand if it never does."""
+        ended = copy(self)
+        ended._scores, ended._end = [*self._scores], self.position + 1
+        ended.add(scores, now, uri)
+        self._if_cut_short = ended.finish()
+        return self.progress()
+
     def add(self, scores: Scores, now: float, uri: str = "") -> Progress | None:
         """Take the next rollout's scores. Unless `is_done` or `is_waiting`, that starts the one after it."""
         if self.position >= MAX_ROLLOUTS:
@@ -88,6 +104,7 @@ class Cursor:
         draw = Draw(self.position, round(now - self._since, 6), scores, uri)
         self._scores.append(scores)
         self.position, self._since = self.position + 1, now
+        self._is_setting_up, self._if_cut_short = False, None
         self._is_in_step &= self._seeds_read == self.position
         if self._form == "shard" and self.position == 1:
             is_whole = self._given.first == 0 and self._end == self._given.rollouts

@@ -19,6 +19,7 @@ from clippool.model.errors import Invalid, RetryLater
 from clippool.model.preparing import PREPARING_RETRY_S, Patience, Preparing, is_of_set_up, setting_up
 from clippool.model.scores import check_not_a_frame
 from clippool.model.shard import Rollout, Shard, is_rollout_function
+from clippool.model.stages import Stages, TellsStages
 from clippool.worker.commands import Form, Outcome, Progress, Start
 from clippool.worker.cursor import Cursor
 from clippool.worker.scoring import failure_of, log_error, scores_of
@@ -39,7 +40,7 @@ def form_of(function: object) -> Form:
     return "rollout" if is_rollout_function(function) else "shard"
 
 
-class Run:
+class Run(Stages):
     """One attempt. Each change is sent to the parent under `lock`, before the team's code goes on."""
 
     def __init__(
@@ -66,6 +67,19 @@ class Run:
             )
             yield self._rollout
 
+    def call(self, argument: Rollout | Shard) -> Any:
+        function: Callable[..., Any] = self.function
+        return function(argument, self) if isinstance(function, TellsStages) else function(argument)
+
+    def note_set_up(self) -> None:
+        self._tell(self.cursor.note_set_up, True)
+
+    def note_start(self) -> None:
+        self._tell(self.cursor.note_set_up, False)
+
+    def note_scores(self, scores: Any) -> None:
+        self._give(self.cursor.note_scores, scores)
+
     def shard(self) -> Shard:
         given = self._given
         seeds = NotedSeeds(rollout_seeds(given.seed, given.shard, given.rollouts))
@@ -73,9 +87,12 @@ class Run:
         return Shard(given.job, given.shard, given.attempt, self.params, seeds)
 
     def add(self, score: Any) -> None:
+        self._give(self.cursor.add, score)
+
+    def _give(self, take: Callable[..., Progress | None], score: Any) -> None:
         if not self.is_stopped:
             uri = self._rollout.uri if self._rollout else ""
-            self._tell(self.cursor.add, scores_of(score, self._given.metrics), time.monotonic(), uri)
+            self._tell(take, scores_of(score, self._given.metrics), time.monotonic(), uri)
 
     def trim(self, end: int) -> None:
         self._tell(self.cursor.trim, end)
@@ -254,10 +271,10 @@ class OneAtATime:
     def _run(self, run: Run) -> None:
         if run.form == "rollout":
             for rollout in run.rollouts():
-                run.add(self._result(run.function(rollout)))
+                run.add(self._result(run.call(rollout)))
                 run.wait()
             return
-        output = self._result(run.function(run.shard()))
+        output = self._result(run.call(run.shard()))
         if isinstance(output, AsyncIterable):
             self._result(_follow_async(run, output))
         elif isinstance(output, Iterator):
@@ -338,7 +355,7 @@ class ManyAtOnce:
             run.interrupt = lambda: self._loop.call_soon_threadsafe(task.cancel)
             try:
                 for rollout in run.rollouts():
-                    run.add(await run.function(rollout))
+                    run.add(await run.call(rollout))
                     await run.wait_async()
                     await asyncio.sleep(0)  # a function that never waits must not starve the others
             except BaseException as error:
@@ -377,7 +394,7 @@ class ManyAtOnce:
             try:
                 run.interrupt = lambda: ctypes.pythonapi.PyThreadState_SetAsyncExc(thread, stop)
                 for rollout in run.rollouts():
-                    score = run.function(rollout)
+                    score = run.call(rollout)
                     if inspect.iscoroutine(score):  # a plain wrapper around an `async` function
                         score = self._on_loop(run, score)
                     run.add(score)

@@ -1,7 +1,8 @@
 """Inspect AI's logs. A sample is a shard, and its epochs are the shard's rollouts."""
 
+import json
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
 from functools import partial
@@ -28,7 +29,7 @@ from clippool.formats.readers.inspect_metrics import (
 from clippool.formats.readers.inspect_scores import Reduction, Scores, has_fault, run_of, scores_of
 from clippool.formats.readers.settings import check_one_model
 from clippool.formats.rules import Rules, choose, choose_metrics
-from clippool.formats.table import Table, listed, shown
+from clippool.formats.table import Table, labels_of, listed, shown
 from clippool.model.errors import Invalid
 from clippool.model.samples import MEAN, reducer_name, short_name
 
@@ -317,6 +318,19 @@ def _without_converted(
     return [one for one in metrics if one[0] not in changed]
 
 
+def _names_of(samples: list[_Sample]) -> list[str]:
+    """Inspect's ids are exact. Those that a table would take for one name, as 1 and 1.0, are quoted."""
+    ids = defaultdict[str, dict[str, None]](dict)
+    for one in samples:
+        ids[one.task][one.id] = None
+    quoted = set()
+    for task, own in ids.items():
+        codes = labels_of(list(own)).code.tolist()
+        counts = Counter(codes)
+        quoted |= {(task, id) for id, code in zip(own, codes, strict=True) if counts[code] > 1}
+    return [json.dumps(one.id) if (one.task, one.id) in quoted else one.id for one in samples]
+
+
 def _add_ids(
     table: Table, runs: list[tuple[_Sample, Any]], rules: Rules, tasks: dict[str, Log], metric: str
 ) -> bool:
@@ -332,17 +346,17 @@ def _add_ids(
 
     columns, notes = table.columns, table.notes
     columns["task"] = [one.task for one, _ in runs]
-    columns["id"] = columns["sample"] = [one.id for one, _ in runs]
-    columns["epoch"] = [f"{one.id} {epoch}" for one, epoch in runs]
+    columns["id"], columns["sample"] = [one.id for one, _ in runs], _names_of([one for one, _ in runs])
+    columns["epoch"] = [f"{name} {epoch}" for name, (_, epoch) in zip(columns["sample"], runs, strict=True)]
     clusters = {task: _cluster_key(log, metric, rules) for task, log in tasks.items()}
     if keys := dict.fromkeys(filter(None, clusters.values())):
         columns["sample"] = [
             " ".join(str(value).split())
             if value is not None
-            else f"sample {one.id}"
+            else f"sample {name}"
             if clusters[one.task]
-            else one.id
-            for value, (one, _) in zip(values_of(clusters), runs, strict=True)
+            else name
+            for value, name, (one, _) in zip(values_of(clusters), columns["sample"], runs, strict=True)
         ]
         notes.append(f"samples with the same {listed(keys)} are not independent, so they are one shard")
     several = len(tasks) > 1
