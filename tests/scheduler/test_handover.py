@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.scheduler.agents import mean_of
+from tests.scheduler.agents import losses_of, mean_of
 from tests.scheduler.spread import SpreadFleet
 from tests.scheduler.test_crosschecks import waiting_job
 
@@ -24,3 +24,15 @@ def test_the_job_closes_if_the_new_matcher_cannot_check():
         fleet.kill(worker, is_replaced=False)
     fleet.kill_reducers(fleet.scheduler.matcher_at)
     assert fleet.run() and job.closed_at < 60 and len(job.reports) == 32
+
+
+@pytest.mark.parametrize("moves", [1, 2])
+def test_its_last_scores_outlast_both_their_workers_and_their_host(moves):
+    fleet, job = waiting_job(SpreadFleet)
+    drawn = len(fleet.run(until=fleet.now + 0.5).given)
+    for worker in range(3):
+        fleet.kill(worker)
+    for _ in range(moves):
+        fleet.kill_reducers(fleet.scheduler.host_of(job.id))
+        fleet.run(until=fleet.now + 1)
+    assert fleet.run() and len(job.reports) == 32 and not losses_of(job) and len(fleet.given) == drawn

@@ -15,12 +15,13 @@ from clippool.model import limits
 from clippool.model.censoring import Redos
 from clippool.model.note import Note, Tenure
 from clippool.model.provenance import LostDraw
+from clippool.model.rollouts import ReportedRollout
 from clippool.scheduler.identities import subject_of
 from clippool.scheduler.jobs.attempts import LIVE, Attempt, Listed
 from clippool.scheduler.jobs.draws import OpenShard
 from clippool.scheduler.jobs.watching import Watch, Watcher
 
-HELD_FORMAT = 11
+HELD_FORMAT, LAST_SCORES_FORMAT = 11, 13
 RETRY_S = 0.25
 TIDY_S = 1.5  # the longest that deletions wait for a write to go with
 # A version has, from its highest bits down: a count of tenures, some of the run's id, and a count of writes.
@@ -36,6 +37,7 @@ class Checkpoint(msgspec.Struct, frozen=True, array_like=True, gc=False):
     watch: Watch | None = None  # of the whole job. One checkpoint of each write has it
     draws_differ: bool = False  # two draws of a rollout have, so the job is not `seeded`
     generation: int | None = None  # its `losses` allow for the redos up to this one. None before 0.14
+    last_scores: list[ReportedRollout] = []  # they count, but would close a job that waits for a cross-check
 
     def after(self, redos: Redos, shard: int, job_key: int) -> "Checkpoint":
         """What that job's later redos leave of it. One that the job took over is older than them all."""
@@ -117,6 +119,7 @@ class Checkpointer:
         self._job_key, self._run_id = job_key, run_id
         # A host of 0.12 or before may take the job. It ignores `held_to`, but lists all the draws of a batch.
         self.has_older_readers = False
+        self.takes_last_scores = False
         self.generation = 0  # as in a `Checkpoint`
         self.accepted_at = 0.0  # by this scheduler's clock, the time at which the job's age was 0
         self.watcher = Watcher()
@@ -124,6 +127,8 @@ class Checkpointer:
         self._tenure: Tenure | None = None  # until the job has been loaded
         self._changed: dict[int, OpenShard] = {}
         self._writing: dict[int, OpenShard] | None = None
+        self._counting: dict[int, OpenShard] = {}  # the shards that may have scores which are not saved
+        self._last_scores: dict[int, list[ReportedRollout]] = {}  # by shard
         self._needless: set[int] = set()  # shards. The next write deletes their checkpoints
         self._await_next: list[Callable[[bool], None]] = []
         self._await_this: list[Callable[[bool], None]] = []
@@ -151,6 +156,17 @@ class Checkpointer:
         self._changed[shard.index] = shard
         self._needless.discard(shard.index)
 
+    def note_counted(self, shard: OpenShard) -> None:
+        self._counting[shard.index] = shard
+
+    def keep(self, unsaved: Mapping[int, Mapping[int, ReportedRollout]]) -> None:
+        """These rollouts may not go to the replicas yet, so their shards' checkpoints have them meanwhile."""
+        kept = {at: [one for one in own.values() if not one.is_pending] for at, own in unsaved.items()}
+        for index, own in kept.items() if self.takes_last_scores else ():
+            if own != self._last_scores.get(index, []) and (shard := self._counting.get(index)):
+                self._last_scores[index] = own
+                self.note_change(shard)
+
     def save_watch(self, unless_since: float) -> None:
         if self._writing is None and self._written_at < unless_since:
             self._carry_watch()
@@ -163,7 +179,8 @@ class Checkpointer:
 
     def delete(self, index: int) -> None:
         """All of the shard is saved."""
-        self._changed.pop(index, None)
+        for by_shard in self._changed, self._counting, self._last_scores:
+            by_shard.pop(index, None)
         self._needless.add(index)
 
     def is_behind(self, index: int) -> bool:
@@ -217,6 +234,11 @@ class Checkpointer:
                 watch,
                 self.draws_differ,
                 self.generation,
+                [
+                    one
+                    for one in self._last_scores.get(shard.index, ())
+                    if one.rollout in unsaved and shard.counted.get(one.rollout) == one
+                ],
             )
         )
 

@@ -179,8 +179,10 @@ class TaskJob(JobState):
             if not self.contributors.isdisjoint([who := subject_of(id), (who[0], ANY_TEAM)])
         ]
         self.outbox.awaits_check = bool(own) and self.screening.effect_of(own) >= AWAITED_SHIFT
-        if self.outbox.awaits_check and self.adviser:
-            self.adviser.put_off_closing(now)
+        if self.outbox.awaits_check:
+            self.outbox.checkpoints.keep(self.outbox.unsaved_rollouts)
+            if self.adviser:
+                self.adviser.put_off_closing(now)
 
     def _can_retry(self, index: int, workers: set[str], fleet: Census, now: float) -> bool:
         """Whether a failed shard runs again, or one of these workers may take it."""

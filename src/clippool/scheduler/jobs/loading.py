@@ -44,6 +44,7 @@ def load(job: TaskJob, saved: Saved, clock: Callable[[], float]) -> Work:
         # Before format 8, a redo finds a report only by its first worker.
         shards.saves_singly, job.shares_shards = saved.takes_rollouts, saved.format >= PROVENANCE_FORMAT
         outbox.checkpoints.has_older_readers = saved.format < checkpoints.HELD_FORMAT
+        outbox.checkpoints.takes_last_scores = saved.format >= checkpoints.LAST_SCORES_FORMAT
         shards.note_earlier_redos(saved.generation, saved.redone_shards)
         job.screening.lacks_draws = bool(len(saved.shards) or saved.rollouts)
         _learn_range(job, saved)
@@ -341,6 +342,11 @@ def _take_up(
         shard.carry(earlier.left_by(shard, kept, checkpoint.job_key))
         return
     shard.next_attempt = max(shard.next_attempt, checkpoint.next_attempt)
+    for one in checkpoint.last_scores if checkpoint.generation == job.generation else ():
+        if one.rollout not in shard.counted:
+            shards.recall(shard, one)
+            job.queue_rollout(shard, one)
+            job.contributors.add((one.worker, one.team or None))
     for rollout, saved in shard.counted.items():
         job.closing.lengths.note(index, rollout, saved.seconds)
     for each in checkpoint.attempts:

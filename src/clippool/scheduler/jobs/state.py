@@ -292,6 +292,7 @@ class JobState:
     def queue_rollout(self, shard: OpenShard, rollout: ReportedRollout) -> None:
         rollout = shard.counted[rollout.rollout] = self.relisted(rollout)
         shard.uncounted.discard(rollout.rollout)
+        self.outbox.checkpoints.note_counted(shard)
         self.closing.lengths.note(shard.index, rollout.rollout, rollout.seconds)
         if rollout.lost and self.seeding.holds:
             self.waived[shard.index], rollout = shard, replace(rollout, lost=(), dealt_to=None)
