@@ -4,6 +4,7 @@ from collections import Counter
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from clippool.scheduler.letters import Demand
 from clippool.scheduler.limits import GATHER_S, UNLIMITED, Keeper, Loan, fair_shares
@@ -121,3 +122,18 @@ def test_a_task_that_cannot_use_its_part_of_a_limit_leaves_it_to_the_others(size
             demand = Demand("x", 1, now, loan.running, loan.allowed, loan.number, 100)
             loan.hear(keeper.answer(task, demand, size, now))
     assert sum(used[100:]) / len(used[100:]) >= least
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("was_served", [False, True])
+def test_a_job_that_no_worker_can_run_is_soon_counted_and_asks_for_none_of_its_limit(was_served):
+    fleet = LimitedFleet([4], drawing(1))
+    fleet.limits["x"] = 1
+    if was_served:
+        fleet.join(4)
+        uplink = fleet.workers[1].machine._uplinks["t"]
+        uplink.info = replace(uplink.info, task_version="2")
+        fleet.at(6, lambda: fleet.kill(1, is_replaced=False))
+    submit(fleet, 1, 500, limits=("x",), task_version="2")
+    demands = [letter for _, letter in fleet.run(until=20).sent if isinstance(letter, Demand)]
+    assert (demands[-1].running, demands[-1].wanted) == (0, 0)

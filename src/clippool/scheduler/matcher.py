@@ -329,14 +329,16 @@ class Matcher:
     def _send_demands(self, now: float) -> None:
         """A task asks for little more than it has slots for, so that the rest can go to other tasks."""
         room, jobs = Counter[str](), [job for job in self.listings.current.values() if job.terms.limits]
-        for job in jobs:
+        served = [job for job in jobs if self.fleet.census(job.terms.invited, now).workers]
+        room.update(dict.fromkeys((name for job in jobs for name in job.terms.limits), 0))
+        for job in served:
             for name in job.terms.limits:
                 room[name] += max(job.room, 0)
         room.update(dict.fromkeys(self.listings.checked_limits, FIRST_OPEN))
         if not self._has_counted and now > self._began_at + LOAN_S:
             channels = map(self._channels.get, self._post.reducers())
             is_listed = all(channel and channel.is_complete for channel in channels)
-            is_read = all(job.supply.running is not None for job in jobs)
+            is_read = all(job.supply.running is not None for job in served)
             self._has_counted = (is_listed and is_read) or now > self._began_at + ORPHAN_S
         free = self.fleet.census(EVERYONE, now).slots - self.listings.queue.running.total()
         for name, loan in list(self.listings.loans.items()):
