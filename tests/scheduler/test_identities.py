@@ -1,5 +1,6 @@
 """A worker is its name and its token's team."""
 
+import math
 from functools import partial
 from random import Random
 from unittest.mock import patch
@@ -130,3 +131,17 @@ def scopes_of_conviction(workers):
 @pytest.mark.parametrize("workers", [4, 5, 9])
 def test_a_broken_shared_worker_is_convicted_for_the_team_whose_job_showed_it_and_then_for_all(workers):
     assert scopes_of_conviction(workers) == {"@red", None}
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("spread", [0.02, 0.5])
+def test_a_conviction_for_scatter_alone_is_widened_too(spread):
+    def draw(worker, *_):
+        return 0.5 + random.uniform(-1, 1) * (0.15 if worker else spread), 1
+
+    random, fleet = Random(0), WithOneOfRed([4] * 6, "rollout", draw)
+    fleet.CHECK_COST = math.inf
+    fleet.submit(owner="red", shards=3000, rollouts_per_shard=1, value_range=(0, 1))
+    verdicts = fleet.run().verdicts.values()
+    assert {(one.worker, one.team) for one in verdicts} == {("0", "@red"), ("0", None)}
+    assert all("scattered" in one.reason for one in verdicts)

@@ -4,7 +4,8 @@ The *suspect* and a *control*, which is any other sound worker, each replay the 
 sound, either is as likely to score higher, however hard the task is and whatever raised the suspicion. With d
 the number of rollouts that bear the suspicion out, less those that go against it, a bet of 1 + tanh(t d) on a
 pair therefore pays 1 on average. By Ville's inequality, the product of such bets ever reaches `ODDS` with a
-chance of at most 1 / `ODDS`.
+chance of at most 1 / `ODDS`. In a check of scatter, d is the sign of how much further the suspect's mean lies
+from the mean of both workers' replays so far.
 
 Three things would break that symmetry:
 
@@ -74,6 +75,8 @@ class CrossCheck:
     may_hand_on: bool = True  # to a check of one of its controls. Such a check may not
     suspicion: float = 0  # the log odds against the suspect from its counted draws. They never convict
     is_wide: bool = False  # it follows a local conviction, with controls that serve all the suspect's teams
+    scatter_bet: int | None = None  # that convicted it for scatter. A `sign` of 1 then means too much
+    centre: tuple[int, float] = (0, 0)  # the number and the sum of the compared scores
     odds: float = 1  # what the decided pairs have won
     odd_control: Worker | None = None  # the pairs with this one have won it all, so it is the likelier fault
     pairs: list[Pair] = field(default_factory=list)
@@ -130,9 +133,20 @@ class CrossCheck:
                 self._decide(pair, (0, 0))
             elif min(control.heard_at, self.suspect.heard_at) >= pair.ended_at:
                 own, others = pair.scores[self.suspect.id], pair.scores[control.id]
+                if self.scatter_bet is not None:
+                    own, others = self._distances(own, others)
                 low, high = (self.sign * _lead(own, others, failure) for failure in (-math.inf, math.inf))
                 self._decide(pair, (low, high))
                 pair.is_compared = True
+
+    def _distances(self, *replays: Scores) -> list[Scores]:
+        """The centre stays the same if any pair's replays are swapped, so it favours neither worker."""
+        given = [score for scores in replays for score in scores if score is not None]
+        count, total = self.centre = self.centre[0] + len(given), self.centre[1] + math.fsum(given)
+        return [
+            [None if None in scores else abs(math.fsum(filter(None, scores)) / len(scores) - total / count)]
+            for scores in replays
+        ]
 
     def _leads(self, is_trusted: Callable[[Worker], bool]) -> Iterator[tuple[int, int, int]]:
         """Each pair's leads, and its control's number. That is 0 while the pair is open."""

@@ -41,7 +41,8 @@ FINDINGS = [
     *("at times far higher than", "at times far lower than"),
 ]
 BETS = len(FINDINGS)
-SIGNS = np.sign([*TILTS, 0, 0, *TILTS[_LARGE]]).astype(int).tolist()  # of each bet's shift, if it is on one
+SIGNS = np.sign([*TILTS, *SPREADS, *TILTS[_LARGE]]).astype(int).tolist()  # of each bet's shift or spread
+SCATTER_BETS = range(len(TILTS), len(TILTS) + len(SPREADS))
 MAX_METRICS = 64
 MAX_UNEVEN = 1e4  # what a bet on a worker's given-up shards may have won. The cap lets old wins fade
 RECENT_SHARDS = 2_000  # of a worker, over which its given-up shards are compared with the others'

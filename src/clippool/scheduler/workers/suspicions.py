@@ -33,7 +33,7 @@ from clippool.scheduler.messages import FIRST_REPLAY, LEASE_S, MIN_WORKERS, SHIF
 from clippool.scheduler.tickets import order_for
 from clippool.scheduler.workers.crosschecks import MAX_OPEN, ODDS, CrossCheck, Pair, Scores
 from clippool.scheduler.workers.fleet import Fleet, Worker
-from clippool.scheduler.workers.reputation import LIMIT, SIGNS, TILTS
+from clippool.scheduler.workers.reputation import LIMIT, SCATTER_BETS, SIGNS, TILTS
 from clippool.scheduler.workers.standing import MAX_EVIDENCE_SHARDS, Standings
 from clippool.wire.work import MAX_BEAT_S, Assignment, News, Order, WorkerInfo
 
@@ -48,6 +48,7 @@ BUDGET = 0.005  # replayed draws for each that was screened
 DRAWS_PER_LEVEL, DRAWS_PER_WORKER = 60, 1  # replays raise the level by 1 for each so many
 USUAL_DRAWS = 400  # what a check is taken to waste while it runs, over the odds that it has won
 SHARD_FUNCTION_ROLLOUTS = 4  # in one replay, since such a function may have much to set up
+SCATTER_ROLLOUTS = 8
 QUIET_BEAT_S = 10.0
 STALLED_S = 600.0
 PROBATION_TILTS = 0.25, 0.5, 1  # for a worker that each of a cross-check's bets convicted
@@ -179,7 +180,7 @@ class Suspicions:
         self.grounds = {
             id: self.grounds.get(id) or self._grounds_of(self.checks[id])
             for id in self.likely_broken
-            if id in self.grounds or id in self.checks
+            if id in self.grounds or (id in self.checks and not self.checks[id].scatter_bet)
         }
 
     def _grounds_of(self, check: CrossCheck) -> tuple[str, Screened]:
@@ -196,7 +197,7 @@ class Suspicions:
         for alias, verdict in list(self._standings.to_widen.items()):
             worker = self._fleet.live.get(id_of(verdict.worker, team_in(verdict.team)))
             job = self._jobs.get(verdict.exhibit.job) if verdict.exhibit else None
-            if not (worker and worker.is_sound and job and verdict.exhibit and SIGNS[verdict.bet]):
+            if not (worker and worker.is_sound and job and verdict.exhibit):
                 continue
             if worker.verdict or worker.id in self.checks or job.params_digest != verdict.exhibit.params:
                 continue
@@ -205,6 +206,8 @@ class Suspicions:
             alarm = _Alarm(self._level_after(self._debt), SIGNS[verdict.bet], job.id, group, metric)
             check = _check_of(worker, job, alarm, shards, now)
             check.is_wide, check.may_hand_on = True, False
+            if verdict.bet in SCATTER_BETS:  # it may show only in the means of several rollouts
+                check.scatter_bet, check.rollouts = verdict.bet, min(SCATTER_ROLLOUTS, job.shards.rollouts)
             able = (other for other, _ in self._fleet.able(job.invited) if other is not worker)
             if sum(self._is_trusted(check, other) for other in able) >= MIN_WORKERS - 1:
                 self.checks[worker.id] = check
@@ -243,7 +246,7 @@ class Suspicions:
         )
         self._standings.checked[worker.id] = check.odds
         if job and bet is not None and not self._is_out(check, worker):
-            tilt = TILTS.tolist().index(check.sign * PROBATION_TILTS[bet])
+            tilt = check.scatter_bet or TILTS.tolist().index(check.sign * PROBATION_TILTS[bet])
             evidence = Evidence(job.id, job.params_digest, tuple(check.shards))
             group = job.group_names[check.group]
             witnesses = standings.witnesses(job.invited, (one.id for one in check.controls))
