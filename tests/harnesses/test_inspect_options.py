@@ -224,7 +224,11 @@ def test_each_new_model_is_loaded_outside_its_rollouts():
     asyncio.run(scenario())
 
 
-def test_no_sample_spends_its_time_limit_waiting_for_a_connection():
+@pytest.mark.parametrize(
+    ("of_task", "of_function"),
+    [({"time_limit": 600}, {"max_connections": 2}), ({"max_samples": 2}, {}), ({}, {"max_samples": 2})],
+)
+def test_no_sample_spends_its_time_limit_waiting_for_a_connection(of_task, of_function):
     async def act(state):
         running.append(state)
         most.append(len(running))
@@ -232,12 +236,12 @@ def test_no_sample_spends_its_time_limit_waiting_for_a_connection():
         running.remove(state)
 
     def make():
-        return Task([Sample(str(n)) for n in range(6)], solver=doing(act), scorer=match(), time_limit=600)
+        return Task([Sample(str(n)) for n in range(6)], solver=doing(act), scorer=match(), **of_task)
 
     async def scenario():
         await asyncio.gather(*(once_ready(function, shard=shard) for shard in range(6)))
 
-    running, most, function = [], [], planned(make, max_connections=2)
+    running, most, function = [], [], planned(make, **of_function)
     asyncio.run(scenario())
     assert len(most) == 6 and max(most) <= 2
 

@@ -219,10 +219,12 @@ class _Rollouts(_Suite):
 
     def _turn_for(self, params: dict[str, Any]) -> AbstractContextManager[None]:
         """A task with no limit takes turns too, if it may share its connections with one that has."""
-        if not (self.options.get("time_limit") or any(one.task.time_limit for one, _ in self.tasks.values())):
+        most = self.options.get("max_samples") or self._named(params.get("task"))[0].task.max_samples
+        limits = self.options.get("time_limit"), *(one.task.time_limit for one, _ in self.tasks.values())
+        if not (most or any(limits)):
             return nullcontext()
         if (key := (params.get("task"), _model_key(params))) not in self._turns:
-            self._turns[key] = Turns(self.task_of(params), self.options.get("max_samples"))
+            self._turns[key] = Turns(self.task_of(params), most)
         return self._turns[key].take()
 
     async def _run(self, one: Rollout, stages: Stages) -> Scores:

@@ -1,4 +1,4 @@
-"""Under a `time_limit`, a worker starts no more samples than Inspect would, or they spend it in a queue."""
+"""Under `max_samples`, or a `time_limit` that a queue would use up, a worker starts what Inspect would."""
 
 import math
 import time
