@@ -10,7 +10,7 @@ from scipy import stats
 
 from benchmarks.compare import final_job, job_of
 from benchmarks.sweeps import evaluation, folded
-from clippool import LostDraw, compare_figures, figures, plan, rank, read_files, regressed
+from clippool import LostDraw, compare, compare_figures, figures, gate, plan, rank, read_files, regressed
 from clippool.analysis import deals
 from clippool.analysis.evaluation import Evaluation, Singles
 from clippool.model.stop import Goal
@@ -118,6 +118,13 @@ def test_one_report_may_move_a_stopped_jobs_figure_as_far_as_its_estimate():
     run = Run.of_passes(np.random.default_rng(0), np.full(400, 0.3), 4, -1)
     job = Evaluation.of(*run.closed(stop=Goal(half_width=0.2), rollouts_per_shard=4))
     assert figures(job, "pass@1")["pass@1"].clip_bound >= job.result.clip_bound
+
+
+def test_a_gate_takes_a_margin_from_numpy():
+    a = 1.0 * (np.random.default_rng(0).random((200, 10)) < 0.5)
+    found = compare(own("a", a, value_range=(0, 1)), own("b", a[:, :9], value_range=(0, 1)))
+    verdict = gate(replace(found, absent_effect=1.0, absent_rollouts=200), np.float64(0.1))
+    assert "could hide a loss (overall)" in verdict.text
 
 
 def test_a_tag_finds_tasks_with_long_names(tmp_path):

@@ -10,6 +10,7 @@ import zlib
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
+from functools import cache
 from typing import NamedTuple, TypeVar
 
 import msgspec
@@ -27,7 +28,7 @@ PARAM = "questions"
 KEY_SHIFT = 16  # a key has 48 bits
 MAX_DESCRIBED = 128  # shards. Each rollout's assignment carries its job's `params`
 MAX_MARKS = 2048
-ROW, UNLIKE_IN_A_ROW = 10, 8  # so many tasks show other questions, even if the rest are the same
+ROW, UNLIKE_TEXTS, UNLIKE_MARKS = 10, 3, 8  # so many in a row show other questions, whatever the rest show
 MAX_READ = 200  # of a job's texts, that are compared word by word
 _SHORTEST_CUT = 900  # characters. An archive's summary of a sample has at least so many of a long text
 _KEPT_WORDS, _TELLING_WORDS = 4, 5
@@ -63,10 +64,12 @@ class Asked(NamedTuple):
 
     def described(self, suites: tuple[str, ...], has_own_ids: bool) -> object:
         """For a job's `params`. The least hashes of two texts' words agree as often as their words do."""
-        usual, parts = _usual_words(self.texts), []
+        words = _OwnWords(self.texts)
         keys = self.keys.tolist() if 2 * len(set(self.texts)) > len(self.texts) else []
-        for key, text in zip(keys[:MAX_DESCRIBED], self.texts, strict=False):
-            parts.append(_DESCRIPTION.pack(key.to_bytes(6), *_least_words(text, usual)))
+        parts = [
+            _DESCRIPTION.pack(key.to_bytes(6), *words.least(at))
+            for at, key in enumerate(keys[:MAX_DESCRIBED])
+        ]
         param = _Param(suites, b"".join(parts), key_of(str(keys)) >> KEY_SHIFT if keys else 0, has_own_ids)
         if len(keys) > MAX_DESCRIBED and not has_own_ids:
             param.stride = 2 ** ((len(keys) - 1) // MAX_MARKS).bit_length()
@@ -77,11 +80,8 @@ class Asked(NamedTuple):
         """By shard. A job has only those that it was submitted with."""
         if self.fingerprint:
             return self.marks
-        usual = _usual_words(self.texts)
-        return {
-            at: self.keys.item(at) % _HALF * _HALF + _least_words(self.texts[at], usual)[0] % _HALF
-            for at in shards
-        }
+        words = _OwnWords(self.texts)
+        return {at: self.keys.item(at) % _HALF * _HALF + words.least(at)[0] % _HALF for at in shards}
 
     @classmethod
     def of_job(cls, spec: Spec) -> "Asked | None":
@@ -103,29 +103,37 @@ class Asked(NamedTuple):
 
 
 def are_other_questions(a: Asked, b: Asked, at: tuple[Ints, Ints]) -> bool:
-    """Whether those of these pairs of shards that differ do so by more than a reworded prompt.
-
-    A prompt's words are in most of a job's tasks. Without those, a question keeps half of its words or more.
-    Beside other documents it keeps fewer, but clearly more than it shares with the task before.
-    """
+    """Whether those of these pairs of shards that differ do so by more than a reworded prompt."""
     if a.has_own_ids or b.has_own_ids:
         return False
     at = at[0][order := at[0].argsort()], at[1][order]
     i, j = (one[a.keys[at[0]] != b.keys[at[1]]].tolist() for one in at)
-    changed = [(a.texts[x], b.texts[y]) for x, y in zip(i, j, strict=True) if a.texts[x] and b.texts[y]]
+    changed = _some([(x, y) for x, y in zip(i, j, strict=True) if a.texts[x] and b.texts[y]])
     if _marks_differ(a, b, at, is_reworded=bool(changed)):
         return True
-    usual = _usual_words(a.texts) | _usual_words(b.texts) if changed else Words()
-    words = [[_words_in(text) - usual for text in pair] for pair in _some(changed)]
-    are_alike = [
-        len(x & y) >= min(len(x) / 2, len(y) / 2, _TELLING_WORDS + 2 * len(x & words[at - 1][1]))
-        for at, (x, y) in enumerate(words)
-        if x and y
-    ]
-    if are_alike:
-        return 2 * sum(are_alike) < len(are_alike) or _has_unlike_row(are_alike)
-    sizes = {one.fingerprint.partition(":")[0] for one in (a, b)}
-    return bool(i) and len(sizes) == 1 and a.fingerprint != b.fingerprint
+    first, second = _OwnWords(a.texts), _OwnWords(b.texts)
+    if words := [pair for x, y in changed if all(pair := (first.of(x), second.of(y)))]:
+        return _are_unlike(words)
+    if a.fingerprint and b.fingerprint:
+        sizes = {one.fingerprint.partition(":")[0] for one in (a, b)}
+        return bool(changed) or (bool(i) and len(sizes) == 1 and a.fingerprint != b.fingerprint)
+    # A job and a log hash their pictures in different ways.
+    return not (a.fingerprint or b.fingerprint) and any(
+        _media_of(a.texts[x]) != _media_of(b.texts[y]) for x, y in changed
+    )
+
+
+def _are_unlike(words: list[tuple[Words, Words]]) -> bool:
+    """A reworded question keeps half of its own words or more.
+
+    Beside other documents it keeps fewer, but clearly more than it shares with another task.
+    """
+    are_alike, may_be_alike = [], []
+    for at, (x, y) in enumerate(words):
+        by_chance = 2 * len(x & words[(at - 3) % len(words)][1])
+        are_alike.append(len(x & y) >= min(len(x) / 2, len(y) / 2, _TELLING_WORDS + by_chance))
+        may_be_alike.append(are_alike[-1] or len(x & y) > by_chance)
+    return 2 * sum(are_alike) < len(words) or _most_unlike_in_a_row(may_be_alike) >= UNLIKE_TEXTS
 
 
 def _marks_differ(a: Asked, b: Asked, at: tuple[Ints, Ints], *, is_reworded: bool) -> bool:
@@ -135,37 +143,49 @@ def _marks_differ(a: Asked, b: Asked, at: tuple[Ints, Ints], *, is_reworded: boo
         for x, y in zip(at[0].tolist(), at[1].tolist(), strict=True)
         if (x in a.marks or y in b.marks) and a.keys[x] and b.keys[y]
     ]
-    if not pairs:
-        return False
     first, second = a.marks_at(x for x, _ in pairs), b.marks_at(y for _, y in pairs)
-    marks = [(first[x], second[y]) for x, y in pairs if x in first and y in second]
+    apart = [divmod(first[x] ^ second[y], _HALF) for x, y in pairs if x in first and y in second]
     if is_reworded:
-        return _has_unlike_row([x % _HALF == y % _HALF for x, y in marks])
-    return any(x // _HALF != y // _HALF for x, y in marks)
+        return _most_unlike_in_a_row([not of_word for _, of_word in apart]) >= UNLIKE_MARKS
+    return any(map(all, apart))  # a log may have only the start of a long text
 
 
-def _has_unlike_row(are_alike: list[bool]) -> bool:
-    return any(are_alike[at : at + ROW].count(False) >= UNLIKE_IN_A_ROW for at in range(len(are_alike)))
+def _most_unlike_in_a_row(are_alike: list[bool]) -> int:
+    return max((are_alike[at : at + ROW].count(False) for at in range(len(are_alike))), default=0)
 
 
-def _least_words(text: str | Words, usual: Words) -> list[int]:
-    assert isinstance(text, str)
-    words = sorted(_words_in(text[:_SHORTEST_CUT]) - usual or _words_in(text) - usual)
-    return (words + [0] * _KEPT_WORDS)[:_KEPT_WORDS]
+class _OwnWords:
+    """A task's words, less its prompt's. Those are in most of a job's tasks, or in three in a row."""
+
+    def __init__(self, texts: Sequence[str | Words]) -> None:
+        self._texts, self._words, self._usual = texts, cache(self._words_at), cache(self._usual_words)
+
+    def of(self, at: int, cut: int | None = None) -> Words:
+        words, prompts = self._words(at, cut), [self._usual(cut)]
+        for first in range(max(at - 2, 0), min(at + 1, len(self._texts) - 2)):
+            prompts.append(Words.intersection(*(self._words(one, cut) for one in range(first, first + 3))))
+        return words.difference(*prompts)
+
+    def least(self, at: int) -> list[int]:
+        """If it can, from only as much of the text as any log has."""
+        return [*sorted(self.of(at, _SHORTEST_CUT) or self.of(at)), *[0] * _KEPT_WORDS][:_KEPT_WORDS]
+
+    def _words_at(self, at: int, cut: int | None) -> Words:
+        if not isinstance(text := self._texts[at], str):
+            return text
+        text = text.partition(BEFORE_MEDIA)[0]
+        words = re.findall(r"\w+", text[:cut].casefold())[: -1 if cut and len(text) > cut else None]
+        return Words(zlib.crc32(word.encode()) % 65535 + 1 for word in words)
+
+    def _usual_words(self, cut: int | None) -> Words:
+        read = _some(range(len(self._texts)))
+        counts = Counter(word for at in read for word in self._words(at, cut))
+        return Words(word for word, count in counts.items() if 2 * count > len(read))
+
+
+def _media_of(text: str | Words) -> str:
+    return text.partition(BEFORE_MEDIA)[2] if isinstance(text, str) else ""
 
 
 def _some(items: Sequence[T]) -> Sequence[T]:
     return items[:: len(items) // MAX_READ + 1]
-
-
-def _words_in(text: str | Words) -> Words:
-    if not isinstance(text, str):
-        return text
-    words = text.partition(BEFORE_MEDIA)[0]
-    return Words(zlib.crc32(word.encode()) % 65535 + 1 for word in re.findall(r"\w+", words.casefold()))
-
-
-def _usual_words(texts: Sequence[str | Words]) -> Words:
-    read = _some(texts)
-    counts = Counter(word for text in read for word in _words_in(text))
-    return Words(word for word, count in counts.items() if 2 * count > len(read))
