@@ -76,3 +76,15 @@ def test_lone_draws_of_large_shards_show_a_worker_slow():
     with pytest.raises(StopIteration) as ended:
         next(lengths.review([lengths.running((100, 0, shard, "slow", 100) for shard in range(4))]))
     assert ended.value.value["slow"].evidence > SLOW_EVIDENCE
+
+
+def test_a_slow_worker_with_most_of_the_slots_is_found_and_still_helps_with_a_long_job():
+    def draw(worker, *_):
+        return float(random.random() < 0.5), random.lognormvariate(0, 0.5) * (1 if worker else 8)
+
+    random, fleet = Random(0), AgentFleet([64, 8, 8], "rollout", draw)
+    fleet.CHECK_COST = math.inf
+    fleet.submit(shards=100, rollouts_per_shard=4, value_range=(0, 1))
+    assert fleet.run().standing("slow") == [0]
+    job = fleet.submit(at=fleet.now, shards=1200, rollouts_per_shard=1, value_range=(0, 1))
+    assert fleet.run() and job.wins[0] > 200

@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from clippool.worker.commands import Outcome
+from clippool.worker.cursor import Cursor
 from tests.scheduler.agents import AgentFleet, losses_of
 
 pytestmark = pytest.mark.slow
@@ -95,3 +96,26 @@ def test_a_job_that_fails_everywhere_leaves_all_slots_to_the_next(is_cancelled):
         fleet.at(5, lambda: fleet.scheduler.close(bad.id))
     assert fleet.run(until=22) and good.closed_at
     assert bool(fleet.standing("failing")) != is_cancelled
+
+
+def test_a_trial_that_is_handed_back_is_no_failure_and_comes_again_when_it_asked():
+    fleet = AgentFleet([4], "rollout", lambda *_: (None if fleet.now < 300 else 1.0, 0.01))
+    job = fleet.submit(shards=10, rollouts_per_shard=1, deadline_s=86_400)
+    hand_back_for_crashes(fleet.run(until=5), 1)
+    failures = fleet.scheduler.fleet.known["0"].failures
+    assert fleet.standing("failing") == [0]
+    assert (
+        300 < fleet.run().now < 305
+        and job.closed_at
+        and fleet.scheduler.fleet.known["0"].failures == failures
+    )
+
+
+@pytest.mark.parametrize("rollouts", [1, 4])
+def test_shards_that_never_have_a_score_are_given_up_and_move_no_other(rollouts, monkeypatch):
+    add = Cursor.add
+    monkeypatch.setattr(Cursor, "add", lambda own, got, now: add(own, (None,) if got == (-1,) else got, now))
+    fleet = AgentFleet([4] * 3, "rollout", lambda _, given, __: (1.0 if given.shard % 4 else -1, 1))
+    job = fleet.submit(shards=60, rollouts_per_shard=rollouts, min_coverage=0.7)
+    assert fleet.run(until=200) and job.closed_at and not losses_of(job) and not fleet.convictions
+    assert sorted(job.reports) == [shard for shard in range(60) if shard % 4]

@@ -66,12 +66,9 @@ class Dealer:
         self, worker: Profile, member: Member, fleet: Census, now: float, keep_last: bool, *, is_choosy: bool
     ) -> Dealt | None:
         job, shards = self._job, self._job.shards
-        if (
-            is_choosy
-            and worker.slowness > 1
-            and fleet.sound
-            and shards.undealt < 2 * worker.slowness * fleet.slots
-        ):
+        # The shards that the fleet takes while this worker runs one. Its own slots are as slow as it is.
+        meanwhile = worker.slowness * max(fleet.slots - worker.info.slots, 0) + worker.info.slots
+        if is_choosy and worker.slowness > 1 and fleet.sound and shards.undealt < 2 * meanwhile:
             return None  # its shard might outlast the job's queue
         if is_choosy and 2 * member.overtaken > worker.info.slots and shards.is_last_wave:
             return None

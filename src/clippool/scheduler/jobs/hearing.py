@@ -221,8 +221,7 @@ def _hear_end(job: JobState, shard: OpenShard, attempt: Attempt, news: News, now
     job.shards.move(shard, attempt, "fail")
     if news.retry_s is not None:  # the team's word that nothing was drawn
         job.shards.delay(shard, retries.affected(attempt), now + news.retry_s)
-        most_s = 2 * max(news.retry_s, 1)  # so that other workers get the first turn at it
-        job.members[attempt.worker.id].rest(now, min(most_s, job.retries.longest_wait_s))
+        _rest_as_asked(job, attempt.worker.id, news.retry_s, now)
         job.note_failure(attempt, news.error)
     elif not is_released:
         fail(
@@ -234,6 +233,11 @@ def _hear_end(job: JobState, shard: OpenShard, attempt: Attempt, news: News, now
             now,
             is_between=news.is_between,
         )
+
+
+def _rest_as_asked(job: JobState, worker: str, retry_s: float, now: float) -> None:
+    most_s = 2 * max(retry_s, 1)  # so that other workers get the first turn at it
+    job.members[worker].rest(now, min(most_s, job.retries.longest_wait_s))
 
 
 def _finish(job: JobState, shard: OpenShard, attempt: Attempt, news: News, now: float) -> None:
@@ -346,7 +350,10 @@ def _hear_trial(job: JobState, worker: Profile, news: News, now: float) -> Reply
             return Reply(MAX_BEAT_S)
     del job.trials[worker.id]
     has_scored = news.state == "finished" and _has_valid_score(job, news, news.draws)
-    if trial.expected:
+    if news.retry_s is not None or news.state == "released":  # it was handed back, and shows nothing
+        _rest_as_asked(job, worker.id, news.retry_s or 0, now)
+        job.seeding.to_check += [(trial.shard, trial.expected)] if trial.expected else []
+    elif trial.expected:
         _check_seeding(job, trial.shard, trial.expected, news)
     elif trial.purpose == "slow":
         draw_s = news.elapsed_s / (job.shards.rollouts if news.record else max(news.steps, 1))
