@@ -8,6 +8,7 @@ from functools import partial
 from pathlib import Path
 
 import pytest
+from inspect_ai import Epochs
 from inspect_ai.log._recorders.eval import EvalRecorder
 from inspect_ai.scorer import metric
 from inspect_ai.util import sandboxenv
@@ -112,3 +113,14 @@ def test_a_rollout_does_not_wait_for_one_that_joins_as_its_log_ends(monkeypatch)
     run = clippool.inspect.RolloutFunction(lambda: task_with(act), **options())
     second, context = clippool.Rollout("job", 1, 0, None, 0, run.spec(MODEL)["params"]), copy_context()
     assert asyncio.run(both()) == ({"grader": 1}, {"grader": 1})
+
+
+@pytest.mark.parametrize("raises_in", [1, 2])
+def test_a_declared_score_cannot_replace_an_earlier_epochs_pass(raises_in):
+    async def act(state):
+        assert state.epoch != raises_in
+
+    run = clippool.inspect.RolloutFunction(lambda: task_with(act, epochs=Epochs(2, "max")), **options())
+    with pytest.raises(RuntimeError) as raised:
+        asyncio.run(run(first_rollout(run)))
+    assert is_of_set_up(raised.value) == (raises_in == 2)

@@ -117,3 +117,22 @@ def test_a_first_score_is_a_shards_last_only_if_the_job_says_so(is_single):
         assert bool(slot.heard[id][-1].if_cut_short) == is_single
 
     with_slot(f"{__name__}:yields_more_than_its_seeds", scenario)
+
+
+def returns(argument):
+    return {"nan": {"pass": float("nan")}, "key": {"passed": 1}, "text": "yes", "none": [None]}[
+        argument.params
+    ]
+
+
+returns_one = clippool.rollout(functools.partial(returns))
+
+
+@pytest.mark.parametrize("function", ["returns", "returns_one"])
+def test_what_is_no_score_is_a_failure_that_earns_no_declared_score(function):
+    async def scenario(slot, run):
+        for way in "nan", "key", "text", "none":
+            id = await slot.start(way, ("pass",), rollouts=1, is_single=True)
+            assert (await slot.outcome(id)).cause == "error" and slot.heard[id][-1].is_between
+
+    with_slot(f"{__name__}:{function}", scenario)

@@ -92,7 +92,8 @@ class Run(Stages):
     def _give(self, take: Callable[..., Progress | None], score: Any) -> None:
         if not self.is_stopped:
             uri = self._rollout.uri if self._rollout else ""
-            self._tell(take, scores_of(score, self._given.metrics), time.monotonic(), uri)
+            with setting_up():  # what cannot be a score says nothing of the model either
+                self._tell(take, scores_of(score, self._given.metrics), time.monotonic(), uri)
 
     def trim(self, end: int) -> None:
         self._tell(self.cursor.trim, end)
@@ -147,6 +148,7 @@ class Run(Stages):
                     last = self.cursor.finish()
                 except Invalid as invalid:
                     last = self.cursor.progress(outcome=failure_of(invalid))
+                    last.is_between = True
             self._send(last)
 
     def _tell(self, change: Callable[..., Progress | None], *arguments: object) -> None:
@@ -280,7 +282,8 @@ class OneAtATime:
         elif isinstance(output, Iterator):
             _follow(run, output)
         elif output is None or isinstance(output, str | bytes):
-            raise Invalid(f"a shard function must yield or return scores, not {type(output).__name__}")
+            with setting_up():
+                raise Invalid(f"a shard function must yield or return scores, not {type(output).__name__}")
         elif (
             isinstance(output, Mapping)
             or not isinstance(output, Iterable)
@@ -288,7 +291,8 @@ class OneAtATime:
         ):
             run.add(output)
         else:
-            check_not_a_frame(output)
+            with setting_up():
+                check_not_a_frame(output)
             for score in output:
                 run.add(score)
 
