@@ -5,7 +5,9 @@ import os
 import shutil
 import subprocess
 import sys
+import threading
 from contextlib import suppress
+from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 
 import pytest
@@ -36,6 +38,28 @@ def test_with_no_credentials_it_is_refused_before_any_client_is_made(monkeypatch
     monkeypatch.setattr(os, "environ", without_aws())
     with pytest.raises(Invalid, match="needs AWS_ACCESS_KEY_ID"):
         open_store("s3://bucket/prefix")
+
+
+def test_a_server_with_no_bulk_deletion_can_delete(monkeypatch):
+    class Server(BaseHTTPRequestHandler):
+        def do_DELETE(self):
+            deleted.append(self.path)
+            self.send_response(204)
+            self.end_headers()
+
+    pytest.importorskip("obstore")
+    for name in [name for name in os.environ if name.startswith("AWS_") or "proxy" in name.lower()]:
+        monkeypatch.delenv(name)
+    with HTTPServer(("127.0.0.1", 0), Server) as server:
+        for name, value in (ACCESS | {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{server.server_port}"}).items():
+            monkeypatch.setenv(name, value)
+        deleted = []
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            open_store("s3://bucket/prefix").delete("object")
+        finally:
+            server.shutdown()
+    assert deleted == ["/bucket/prefix/object"]
 
 
 @pytest.mark.integration

@@ -77,6 +77,23 @@ def test_an_upgrade_does_not_begin_while_a_pod_is_down(tmp_path, ready, is_force
     assert (done.returncode == 0, "a pod is not ready" not in done.stderr) == (begins, begins)
 
 
+def test_a_further_node_changes_no_pod_that_shares_a_certificate(tmp_path):
+    three, four = (render(f"nodes={nodes},tls.shared=true")[-1]["spec"]["template"] for nodes in (3, 4))
+    assert three == four
+    secret, volume = tmp_path / "tls", tmp_path / "data"
+    for folder in secret, volume, tmp_path / "tmp":
+        folder.mkdir()
+    for name in "ca.crt", "tls.crt", "tls.key":
+        (secret / name).write_text(name)
+    *shell, script = four["spec"]["containers"][0]["command"]
+    script = script.replace("/run/clippool", str(tmp_path)).replace("exec clippool", "echo")
+    for _ in range(2):  # a restarted container finds the links of its last run
+        said = subprocess.check_output([*shell, script], cwd=volume, env=os.environ | {"POD_NAME": "evals-4"})
+        assert said.split() == [b"node", b".", b"--name", b"n4"]
+        found = {path.name: path.read_text() for path in (volume / "tls").iterdir()}
+        assert found == {"ca.pem": "ca.crt", "node-n4.pem": "tls.crt", "node-n4.key": "tls.key"}
+
+
 def test_the_charts_pods_serve_through_new_addresses_new_certificates_and_a_restore(tmp_path):
     pytest.importorskip("yaml")
     probe = [*UNSHARE, "sh", "-ec", "ip addr add fd00::1 dev lo; unshare --map-user=1 true"]

@@ -198,6 +198,34 @@ def test_a_full_disk_confirms_nothing_until_there_is_room(tmp_path, monkeypatch)
     assert replay(tmp_path) == ([b"waits"], True)
 
 
+@pytest.mark.slow
+@pytest.mark.parametrize("room", [0, 4096])
+def test_so_does_one_that_copies_on_write_and_fills_within_a_block(tmp_path, monkeypatch, room):
+    def pwrite(descriptor, data, at, real=os.pwrite):
+        if not rooms or not (size := rooms.pop()):
+            raise OSError(errno.ENOSPC, "No space left on device")
+        return real(descriptor, data[:size], at)
+
+    async def run():
+        log, confirmed = opened(tmp_path), []
+        log.append(b"first")
+        await durable(log)
+        with monkeypatch.context() as patch:
+            patch.setattr(os, "pwrite", pwrite)
+            log.append(record)
+            log.when_durable(lambda: confirmed.append(True))
+            async with asyncio.timeout(30):
+                while "No space" not in (log.problem or ""):
+                    await asyncio.sleep(0.01)
+            assert not confirmed
+        await durable(log)
+        assert not log.problem
+
+    rooms, record = [room], noise(50_000)
+    asyncio.run(run())
+    assert replay(tmp_path) == ([b"first", record], True)
+
+
 def reuse_files(folder):
     """The last segment, in a file that held an earlier one: its path, and its bytes before its last block."""
 

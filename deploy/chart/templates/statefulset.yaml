@@ -68,7 +68,15 @@ spec:
             - -ec
             - |
               ln -sf /run/clippool/config/cluster.json /run/clippool/config/secrets.json /run/clippool/tls .
-              exec clippool node . --name "n${POD_NAME##*-}"
+              name="n${POD_NAME##*-}"
+              {{- if .Values.tls.shared }}
+              mkdir -p /run/clippool/tmp/tls
+              ln -sfn /run/clippool/tmp/tls tls
+              ln -sf /run/clippool/tls/ca.crt tls/ca.pem
+              ln -sf /run/clippool/tls/tls.crt "tls/node-$name.pem"
+              ln -sf /run/clippool/tls/tls.key "tls/node-$name.key"
+              {{- end }}
+              exec clippool node . --name "$name"
           env:
             - name: POD_NAME
               valueFrom:
@@ -128,14 +136,6 @@ spec:
           secret:
             secretName: {{ .Values.tls.secret | default (print .Release.Name "-tls") }}
             defaultMode: 288
-            {{- if .Values.tls.shared }}
-            items:
-              - {key: ca.crt, path: ca.pem}
-              {{- range until (int .Values.nodes) }}
-              - {key: tls.crt, path: node-n{{ add1 . }}.pem}
-              - {key: tls.key, path: node-n{{ add1 . }}.key}
-              {{- end }}
-            {{- end }}
         - name: tmp
           emptyDir:
             medium: Memory

@@ -6,7 +6,6 @@ import os
 import shutil
 import signal
 import socket
-import ssl
 import subprocess
 import time
 import urllib.error
@@ -17,6 +16,7 @@ from typing import Self
 
 import psutil
 
+from clippool.client.transport.address import trusting
 from clippool.model.cluster import Tuning
 from clippool.model.errors import Unavailable
 from clippool.node import config
@@ -219,7 +219,7 @@ class LocalCluster:
 
     def trouble(self, name: str) -> str | None:
         """Why the node is not healthy, or None if it is."""
-        https = urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=self.config.ca))
+        https = urllib.request.HTTPSHandler(context=trusting(str(self.config.ca)))
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), https)
         try:
             opener.open(f"{self.url(name)}/healthz", timeout=2).close()

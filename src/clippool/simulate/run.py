@@ -7,7 +7,6 @@ import multiprocessing.connection
 import os
 import random
 import re
-import ssl
 import subprocess
 import tempfile
 import time
@@ -23,7 +22,7 @@ import numpy as np
 
 from clippool import __version__
 from clippool.client import Client
-from clippool.client.transport.address import Access
+from clippool.client.transport.address import Access, trusting
 from clippool.model.errors import Conflict, Invalid, NotFound
 from clippool.node.local import LocalCluster
 from clippool.node.parent_death import CLIPPOOL
@@ -216,7 +215,7 @@ def run_round(
 def _as_the_cluster_takes(load: Workload) -> Workload:
     """An older release has another estimator. Before 0.4.0, it also has another stream, and no `expect`."""
     url, _, ca = Access.of(None, None, None)
-    opener = build_opener(HTTPSHandler(context=ssl.create_default_context(cafile=ca)))
+    opener = build_opener(HTTPSHandler(context=trusting(ca)))
     with (
         contextlib.suppress(OSError),
         opener.open(f"{url[0].rstrip('/')}/openapi.json", timeout=10) as schema,

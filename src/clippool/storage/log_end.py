@@ -69,5 +69,12 @@ class LogEnd:
 
     def _write(self, note: bytes) -> None:
         """A whole page is written, so that a bad one need not be read first."""
-        if os.pwrite(self._descriptor, note.ljust(PAGE_BYTES, b"\0"), 0) < PAGE_BYTES:
+        write_all(self._descriptor, note.ljust(PAGE_BYTES, b"\0"), 0)
+
+
+def write_all(descriptor: int, data: bytes | memoryview, at: int) -> None:
+    """After a short write, the next one says what stopped it."""
+    while (written := os.pwrite(descriptor, data, at)) < len(data):
+        if not written:
             raise OSError("a write to the log was cut short")
+        data, at = memoryview(data)[written:], at + written

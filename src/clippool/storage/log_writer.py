@@ -10,13 +10,15 @@ import random
 import threading
 import time
 from collections import deque
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
+from typing import ParamSpec
 
-from clippool.model.files import sync_folder, why_unwritable
+from clippool.model.files import is_for_lack_of_room, sync_folder, why_unwritable
 from clippool.storage import blocks
 from clippool.storage.blocks import SECTOR_BYTES, Contents, Framer, aligned
-from clippool.storage.log_end import LogEnd
+from clippool.storage.log_end import LogEnd, write_all
 
 SEGMENT_BYTES = 16 * 2**20  # of a file, and of its records before they are compressed
 # Replicas log the same records. Each ends a segment at a random share of its size, from this one up, so that
@@ -26,6 +28,8 @@ MAX_SPARE_FILES = 8
 ZEROS_BYTES, ZEROS_AHEAD_BYTES = 2**18, 2**20
 BUFFER_BYTES = 8 * 2**20  # a larger block is written in pieces
 RETRY_FULL_DISK_S = 0.5
+
+P = ParamSpec("P")
 
 
 def path_of(folder: Path, segment: int) -> Path:
@@ -65,7 +69,7 @@ class LogWriter:
             self._write_at(self._at, piece)
             self._at += len(piece)
         if self._end:
-            self._end.write(self.segment, self._at)
+            self._with_room(self._end.write, self.segment, self._at)
         self._record_bytes += len(records)
         self._filled = max(self._filled, self._at)
 
@@ -84,17 +88,29 @@ class LogWriter:
         self._write_at(self._filled, self._zeros[:size])
         self._filled += size
 
+    def _with_room(self, write: Callable[P, None], *arguments: P.args, **options: P.kwargs) -> None:
+        """A file system that copies on write can lack room for reserved bytes. All are then written again."""
+        while True:
+            try:
+                write(*arguments, **options)
+            except OSError as error:
+                if not is_for_lack_of_room(error):
+                    raise
+                self.full = why_unwritable(error)
+                time.sleep(RETRY_FULL_DISK_S)
+            else:
+                self.full = None
+                return
+
     def _write_at(self, at: int, data: bytes | memoryview) -> None:
         try:
-            written = os.pwrite(self._descriptor, data, at)
+            self._with_room(write_all, self._descriptor, data, at)
         except OSError as error:
             if error.errno != errno.EINVAL or not self._is_direct:
                 raise
             self._is_direct = False  # the disk's sectors are larger than ours
             self._open(self._format)
-            written = os.pwrite(self._descriptor, data, at)
-        if written < len(data):
-            raise OSError("a write to the log was cut short")
+            self._with_room(write_all, self._descriptor, data, at)
 
     def _open(self, format: int) -> None:
         """Open with O_DIRECT if possible: the page cache would write, and perhaps read, a whole page per
@@ -159,7 +175,7 @@ class LogWriter:
         )
         try:
             [block] = Framer(segment, format, aligned(SECTOR_BYTES)).block(at, 0, b"", is_last=True)
-            os.pwrite(descriptor, block, at)
+            self._with_room(write_all, descriptor, block, at)
         finally:
             os.close(descriptor)
 

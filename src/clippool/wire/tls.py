@@ -32,6 +32,7 @@ def _load(tls: Tls, side: int, mutual: bool = True) -> ssl.SSLContext:
     context = ssl.SSLContext(side)
     if mutual:
         context.verify_mode = ssl.CERT_REQUIRED
+    context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN  # as in etcd, the authority need not be a root
     context.load_verify_locations(tls.ca)
     context.load_cert_chain(tls.cert, tls.key, password="")  # or OpenSSL would ask the terminal for one
     return context

@@ -73,7 +73,7 @@ class Access(NamedTuple):
             raise Invalid(f"cluster URL {url!r} is not valid: {error}") from None
         if parts.scheme not in ("http", "https") or not parts.hostname or parts.query or parts.fragment:
             raise Invalid(f"cluster URL {url!r} must look like http://HOST:PORT or https://HOST:PORT")
-        tls = _tls_context(self.ca) if parts.scheme == "https" else None
+        tls = trusting(self.ca) if parts.scheme == "https" else None
         headers = [("Host", parts.netloc.rpartition("@")[2]), ("Authorization", f"Bearer {self.token}")]
         proxy, prefix = _proxy_for(parts) if tls else None, quote(parts.path.rstrip("/"), safe="/%:@")
         return Address(url, parts.hostname, port, tls, proxy, headers, prefix)
@@ -108,13 +108,15 @@ def _names(entry: str, url: SplitResult) -> bool:
         return entry == "*" or f".{host}".endswith(f".{entry.lstrip('*.')}")
 
 
-def _tls_context(ca: str | None) -> ssl.SSLContext:
+def trusting(ca: str | None) -> ssl.SSLContext:
     if ca is None:
         return system_tls_context()
     try:
-        return ssl.create_default_context(cafile=ca)
+        context = ssl.create_default_context(cafile=ca)
     except OSError as error:
         raise Invalid(f"cannot read the CA certificate {ca}: {error}") from None
+    context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN  # the authority need not be a root
+    return context
 
 
 system_tls_context = cache(ssl.create_default_context)

@@ -129,6 +129,7 @@ class S3Store:
             self._bucket = store.S3Store(
                 bucket,
                 prefix=prefix or None,
+                disable_bulk_delete=True,  # some servers lack it, and objects go one at a time anyway
                 client_options={"timeout": timedelta(seconds=REQUEST_TIMEOUT_S), "allow_http": allows_http},
                 retry_config={"max_retries": 3, "retry_timeout": timedelta(seconds=10)},
             )
