@@ -29,7 +29,7 @@ def test_a_ban_of_an_abandoned_history_does_not_use_up_the_id_of_a_later_ban(mon
     piece = Piece(0, 1, "standing", "r", 2, 0, msgspec.msgpack.encode((saved, Note(redos=waiting))))
     placement = SimpleNamespace(reducers=["r"], quorum=1)
     cluster = SimpleNamespace(known_format=FORMAT, placement_of=lambda _: placement)
-    monkeypatch.setattr(topping_up, "reducers_of", lambda _: {"r": ("node", 0)})
+    monkeypatch.setattr(topping_up.Reach, "holders_of", lambda *_: [("node", 0)])
     operator, now = (
         SimpleNamespace(link=SimpleNamespace(call=call)),
         topping_up.Reach([], cluster, {"r": None}),

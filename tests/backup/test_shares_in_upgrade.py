@@ -1,7 +1,8 @@
-"""An earlier release cannot turn a restored job's shares off."""
+"""An earlier release cannot turn a restored job's shares off, or read its changed labels."""
 
 import msgspec
 
+from clippool.ledger.amendments import amend
 from clippool.model.spec import Spec, StoredSpec, key_of
 from clippool.node.backup import copying, packs, recovery
 from clippool.node.backup.series import OPEN, Series
@@ -25,5 +26,19 @@ def test_a_shared_job_waits_for_the_upgrade_unless_the_backup_is_current(tmp_pat
         assert (summary.too_new, summary.interrupted) == (["shared"], ["own"])
         assert await world.call(lambda reducer: reducer.jobs.with_key(key_of("shared")), "n1/0") is None
         assert (await recovery.restore(operator, series, True, print)).interrupted == ["own", "shared"]
+
+    run(scenario)
+
+
+def test_a_job_whose_labels_a_later_release_changed_waits_for_the_upgrade(tmp_path, monkeypatch):
+    async def scenario(world):
+        series, operator = Series(FolderStore(tmp_path), "one"), operator_of(world, monkeypatch)
+        series.add(OPEN, 1, packs.pack([piece("relabelled"), piece("own")]))
+        await amend(operator.ledger, (1, key_of("relabelled")), lambda one: one.labelled({"a": "b"}, 2, {}))
+        with monkeypatch.context() as patch:
+            patch.setattr(copying, "LABEL_CHANGES_FORMAT", world.map.known_format + 1)
+            summary = await recovery.restore(operator, series, True, print)
+        assert (summary.too_new, summary.interrupted) == (["relabelled"], ["own"])
+        assert (await recovery.restore(operator, series, True, print)).interrupted == ["own", "relabelled"]
 
     run(scenario)

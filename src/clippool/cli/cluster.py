@@ -444,6 +444,11 @@ def _print_summary(verb: str, summary: "Summary", as_json: bool) -> None:
             print(f"Left out {count(len(summary.open), 'open job')}: {some(summary.open)}")
         if summary.topped_up:
             print(f"These jobs stay open, with what the backup has of them: {some(summary.topped_up)}")
+        if summary.closed_early:
+            print(
+                f"These jobs closed without some of the backup's reports: {some(summary.closed_early)}. "
+                "Those are now late reports, which a job with `from_job` takes over."
+            )
         if summary.tokens_off:
             print(
                 f"These tokens are off, as any may have been revoked since: {some(summary.tokens_off)}. "

@@ -1,14 +1,18 @@
-"""Takes a backup's copy of a job that is open here. See `node.backup.topping_up`."""
+"""Takes what a backup has of an open job. See `topping_up` and `closed_early` in `node.backup`."""
 
 from collections.abc import Sequence
 
 import msgspec
 
+from clippool.model.errors import Invalid
 from clippool.protocol.messages import Copy, decode_record
+from clippool.protocol.reports.late import LateRows
 from clippool.protocol.reports.values import RedoDecision
 from clippool.reducer.process import Reducer
+from clippool.storage.encoding import unpack_reports
 
 MERGE_FORMAT = 12
+ADD_LATE_FORMAT = 13  # an earlier release does not know `AddLate`
 
 
 class MergeOpen(msgspec.Struct, tag="merge_open"):
@@ -16,6 +20,15 @@ class MergeOpen(msgspec.Struct, tag="merge_open"):
 
     reducer: int
     copy: bytes
+
+
+class AddLate(msgspec.Struct, tag="add_late"):
+    """Answered with whether that job is closed here. These packed reports are then on disk."""
+
+    reducer: int
+    key: int
+    nonce: int
+    reports: bytes
 
 
 def shared_steps(some: Sequence[RedoDecision], others: Sequence[RedoDecision]) -> int:
@@ -36,3 +49,16 @@ async def merge_open(reducer: Reducer, request: MergeOpen) -> list[RedoDecision]
         reducer.replica.on_copy(copy, reducer.ports.clock.now())
         await reducer.driver.durable()
     return job.redos[:]
+
+
+async def add_late(reducer: Reducer, request: AddLate) -> bool:
+    closed = reducer.state.closed(request.key)
+    if not closed or closed.nonce != request.nonce:
+        return False
+    late = unpack_reports(request.reports)
+    if not late.names.keys() >= set(late.array["worker"].tolist()):  # it would be logged, and never archived
+        raise Invalid("a late report lacks its source")
+    if not reducer.state.amendments.is_deleted(request.key, closed):
+        reducer.replica.keep_late(LateRows.of(request.key, closed.closed_ms, late))
+        await reducer.driver.durable()
+    return True

@@ -33,7 +33,7 @@ from clippool.reducer.jobs import owner_of, place_of
 from clippool.reducer.process import Reducer
 from clippool.server import changes
 from clippool.server.changes import ExportOpen, ListRecords, Survey
-from clippool.server.open_jobs import MergeOpen, merge_open
+from clippool.server.open_jobs import AddLate, MergeOpen, add_late, merge_open
 from clippool.storage.archive import Item
 from clippool.storage.encoding import (
     PackedJob,
@@ -149,6 +149,7 @@ Request = (
     | ExportBroken
     | Restore
     | MergeOpen
+    | AddLate
     | Resume
     | ShowBackup
     | Survey
@@ -196,6 +197,8 @@ async def _answer(reducer: Reducer, request: Request) -> object:
             return await changes.export_open(reducer, request)
         if isinstance(request, MergeOpen):
             return await merge_open(reducer, request)
+        if isinstance(request, AddLate):
+            return await add_late(reducer, request)
         if isinstance(request, Resume):
             return await _resume(reducer, request)
         if isinstance(request, Export):

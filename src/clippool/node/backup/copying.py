@@ -10,7 +10,7 @@ import random
 import time
 from array import array
 from collections import Counter
-from collections.abc import Iterator, Mapping, Sequence, Set
+from collections.abc import Callable, Iterator, Mapping, Sequence, Set
 from contextlib import suppress
 from functools import cached_property
 from itertools import filterfalse
@@ -23,7 +23,7 @@ from numpy.typing import NDArray
 
 from clippool.ledger.amendments import amend_all, amendments_in, read_after, read_held
 from clippool.ledger.partitions import read_map
-from clippool.model.amendments import HELD_SHARES_FORMAT, Amendment, JobPlace
+from clippool.model.amendments import HELD_SHARES_FORMAT, LABEL_CHANGES_FORMAT, Amendment, JobPlace
 from clippool.model.cluster import Node
 from clippool.model.errors import Unavailable
 from clippool.model.provenance import PROVENANCE_FORMAT, Provenance
@@ -84,6 +84,8 @@ class Summary(msgspec.Struct, dict=True):
     file: str | None = None  # in a backup: where it went
     interrupted: list[str] = []  # in a restore: they were open in the backup, and are now cancelled
     topped_up: list[str] = []  # in a restore: open in the cluster, which now has the backup's reports of them
+    # In a restore: they closed on old disks. The backup's other reports of them are now late ones.
+    closed_early: list[str] = []
     whole_at: str | None = None  # a continuous backup has all that was confirmed by then
     shares_off: int = (
         0  # in a restore: jobs whose shares wait for their owners or an operator to confirm them
@@ -506,8 +508,11 @@ async def load(
     New jobs' shares are left off, unless `vouched` is given. Those of its jobs are then turned on.
     """
     holds_shares = vouched is None
-    if holds_shares and (await _cluster(operator))[1].known_format < HELD_SHARES_FORMAT:
-        jobs = _unshared(jobs, (await read_after(operator.ledger, 0))[1], summary)
+    known_format = (await _cluster(operator))[1].known_format
+    if holds_shares and known_format < HELD_SHARES_FORMAT:
+        jobs = _unless(jobs, _is_shared, (await read_after(operator.ledger, 0))[1], summary)
+    if known_format < LABEL_CHANGES_FORMAT:
+        jobs = _unless(jobs, _has_label_changes, (await read_after(operator.ledger, 0))[1], summary)
     pages, turn, silent = _pages(jobs, summary), asyncio.Lock(), set[str]()
     settled = array("Q")  # the jobs that come with their late reports, or with word of their loss
     additions = list[CheckedJob]()  # one that overtook its job would decide it without its counted reports
@@ -540,17 +545,28 @@ async def load(
         summary.excuse(take_all(Amendments(), (await read_after(operator.ledger, 0))[1]))
 
 
-def _unshared(
-    jobs: Iterator[CheckedJob | None], amended: Mapping[JobPlace, Amendment], summary: Summary
+def _is_shared(closed: Closed, amended: Amendment) -> bool:
+    """An earlier release would turn its shares on."""
+    return bool(closed.summary.shared_with if amended.teams is None else amended.teams)
+
+
+def _has_label_changes(_closed: Closed, amended: Amendment) -> bool:
+    """An earlier release would show its first labels, and drop the later ones at its next change."""
+    return amended.label_changes is not None
+
+
+def _unless(
+    jobs: Iterator[CheckedJob | None],
+    must_wait: Callable[[Closed, Amendment], bool],
+    amended: Mapping[JobPlace, Amendment],
+    summary: Summary,
 ) -> Iterator[CheckedJob | None]:
-    """The others wait for the upgrade's end, since an earlier release would turn their shares on."""
+    """Less the jobs that must wait for the upgrade's end."""
     for job in jobs:
-        if job:
-            teams = amended.get((job.closed.accepted_ms, job.closed.key), Amendment()).teams
-            if job.closed.summary.shared_with if teams is None else teams:
-                summary.too_new += [job.closed.summary.id] * (not _is_addition(job))
-                continue
-        yield job
+        if job and must_wait(job.closed, amended.get((job.closed.accepted_ms, job.closed.key), Amendment())):
+            summary.too_new += [job.closed.summary.id] * (not _is_addition(job))
+        else:
+            yield job
 
 
 def _is_addition(saved: CheckedJob) -> bool:

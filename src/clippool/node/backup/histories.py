@@ -5,18 +5,22 @@ then mean different things, so each piece of reports names the redos that it cam
 """
 
 import hashlib
+import math
 from collections.abc import Collection, Iterable, Iterator, Sequence
+from functools import cache
 
 import msgspec
 import numpy as np
 
 from clippool.model.note import Note
-from clippool.model.provenance import worker_of
+from clippool.model.provenance import worker_of, workers_of
+from clippool.model.rollouts import Layout
 from clippool.model.spec import key_of
 from clippool.node.backup.packs import Piece, Standing, only
 from clippool.protocol.consensus.state import State
 from clippool.protocol.job.verdicts import kept_out
 from clippool.protocol.messages import Copy
+from clippool.protocol.reports.late import stamps_of
 from clippool.protocol.reports.values import Entry, RedoDecision, Reports
 from clippool.server.changes import SLICE_CELLS
 from clippool.storage.encoding import pack_reports, unpack_reports
@@ -77,6 +81,29 @@ def _without(reports: Reports, hashes: Keys, workers: Collection[str]) -> Report
     keys = [key for key, one in names if worker_of(one) in workers]
     are_theirs = np.isin(reports.array["worker"], np.array(keys, np.uint64))
     return only(reports, ~are_theirs & ~np.isin(row_hashes(reports.array), hashes))
+
+
+def reports_in(
+    entry: Entry, pieces: Iterable[Piece], redos: Sequence[RedoDecision], shared: float = math.inf
+) -> Iterator[Reports]:
+    """Less those that a worker sent before its redo, which old disks may have decided without them.
+
+    `shared` is how many of these redos the pieces' own history has.
+    """
+
+    @cache
+    def asked_ns(known: int) -> dict[str, int]:
+        return {name: one.asked_ms * 10**6 or 2**63 for one in redos[known:] for name in one.without}
+
+    losses_from = Layout.of(entry.spec).losses_from
+    for piece in (one for one in pieces if one.kind == "reports"):
+        reports, until = unpack_reports(piece.value), asked_ns(int(min(piece.redos, shared)))
+        rows, are_void = reports.array, np.zeros(len(reports.array), bool)
+        for key, source in reports.names.items() if until else ():
+            # A replica that hears of the redo late may have taken later ones, which can count.
+            if ns := max(until.get(name, 0) for name in workers_of(source)):
+                are_void |= (rows["worker"] == key) & (stamps_of([reports]) < ns)
+        yield only(reports, ~are_void | (rows["shard"] >= losses_from))
 
 
 def standing_reports(entry: Entry, redos: list[RedoDecision], reports: Iterable[Reports]) -> list[Reports]:

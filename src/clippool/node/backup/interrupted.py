@@ -5,6 +5,7 @@ rollout that it lacks may have run after the backup, so each is marked as an unk
 start in the scheduler's checkpoints, so a series does not hold those.
 """
 
+import math
 from collections.abc import Iterator
 
 import msgspec
@@ -19,7 +20,7 @@ from clippool.model.provenance import LostDraw, Provenance, source_key
 from clippool.model.rollouts import AVERAGED, Layout, Packer, ReportedRollout
 from clippool.model.spec import Spec
 from clippool.node.backup import histories, packs
-from clippool.node.backup.packs import Piece, Standing
+from clippool.node.backup.packs import KEPT, Piece, Standing
 from clippool.node.backup.series import OPEN, Series, path_of
 from clippool.protocol.consensus.state import State
 from clippool.protocol.job.job import JobReplica
@@ -36,8 +37,8 @@ from clippool.protocol.reports.singles import (
     losses_of,
     shards_of_cells,
 )
-from clippool.protocol.reports.values import Closed, Entry, Reports
-from clippool.storage.encoding import CheckedJob, PackedJob, pack_closed, pack_reports, unpack_reports
+from clippool.protocol.reports.values import Closed, Entry, RedoDecision, Reports
+from clippool.storage.encoding import CheckedJob, PackedJob, pack_closed, pack_reports
 
 
 def read_pieces(series: Series) -> tuple[dict[int, list[Piece]], int]:
@@ -67,6 +68,31 @@ def standings_in(pieces: list[Piece]) -> list[Standing]:
     return [msgspec.msgpack.decode(value, type=Standing) for value in values]
 
 
+def redos_in(pieces: list[Piece]) -> list[RedoDecision]:
+    """Of one history."""
+    return max((redos for redos, _ in standings_in(pieces)), key=len, default=[])
+
+
+def may_have_run(entry: Entry, pieces: list[Piece]) -> list[int]:
+    """The shards that the series did not have in full when the cluster lost its disks."""
+    lost_at_ms = min((one.at_ms for one in pieces if one.replica == KEPT), default=math.inf)
+    before = [one for one in pieces if one.at_ms < lost_at_ms or one.kind == "entry"]
+    state = State(lambda key: None)
+    return (~_merged(state, entry, before).table.are_complete()).nonzero()[0].tolist()
+
+
+def _merged(state: State, entry: Entry, pieces: list[Piece]) -> JobReplica:
+    """The pieces of the job's latest history, merged as a replica would merge them."""
+    pieces, key = histories.split(entry, pieces)[-1], pieces[0].key
+    job = state.merge(Copy(key, entry, [], Reports(), Note(), 0), 0)
+    for redos, note in standings_in(pieces):
+        state.merge(Copy(key, entry, redos, Reports(), note, 0), 0)
+    least = max(one.redos for one in pieces) * lacks_a_redo(pieces)  # any earlier report may be void
+    for reports in histories.reports_in(entry, (one for one in pieces if one.redos >= least), job.redos):
+        state.merge(Copy(key, entry, [], reports, Note(), 0), 0)
+    return job
+
+
 def lacks_a_redo(pieces: list[Piece]) -> bool:
     """Whether some of the job's reports were saved after a redo of which no copy is left."""
     found = max((one.redos for one in pieces if one.kind == "standing"), default=0)
@@ -74,19 +100,11 @@ def lacks_a_redo(pieces: list[Piece]) -> bool:
 
 
 def close_all(jobs: dict[int, list[Piece]], at_ms: int) -> Iterator[CheckedJob]:
-    """The pieces of each job's latest history are merged as a replica would merge them."""
     state = State(lambda key: None)
-    for key, every in jobs.items():
-        if not (entry := entry_in(every)):
+    for pieces in jobs.values():
+        if not (entry := entry_in(pieces)):
             continue
-        pieces = histories.split(entry, every)[-1]
-        job = state.merge(Copy(key, entry, [], Reports(), Note(), 0), 0)
-        for redos, note in standings_in(pieces):
-            state.merge(Copy(key, entry, redos, Reports(), note, 0), 0)
-        least = max(one.redos for one in pieces) * lacks_a_redo(pieces)  # any earlier report may be void
-        sure = (one for one in pieces if one.kind == "reports" and one.redos >= least)
-        for reports in (unpack_reports(one.value) for one in sure):
-            state.merge(Copy(key, entry, [], reports, Note(), 0), 0)
+        job = _merged(state, entry, pieces)
         yield _close(job, entry, state.names, max(at_ms, pieces[-1].at_ms))
         state.drop(job)
         state.prune_names()

@@ -18,6 +18,9 @@ PACK_BYTES = 8 * 2**20
 # Without a redo, the reports that it made void would count. So redos have a second copy in packs of their
 # own, as the standing of a replica by this name.
 SPARE = "spare"
+# A job with a standing by this name was in the series when an operator accepted a loss of disks. Its result
+# may lack some of its pieces, so they stay.
+KEPT = "kept"
 _START = re.compile(rb"(?=(\xc4.|\xc5..|\xc6....)\x97)", re.DOTALL)  # in msgpack: a length, then seven fields
 
 Standing = tuple[list[RedoDecision], Note]

@@ -29,6 +29,11 @@ class Reach(NamedTuple):
                 found[partition].append(name)
         return found
 
+    def holders_of(self, key: int) -> list[tuple[Node, int]]:
+        """The node and index of each of the job's replicas that answered."""
+        homes = reducers_of(self.nodes)
+        return [homes[name] for name in self.map.placement_of(key).reducers if name in self.answers]
+
     def no_later(self, own_ms: int) -> int:
         """This time, or that of most reducers if it is earlier. So one fast clock expires nothing."""
         return min(

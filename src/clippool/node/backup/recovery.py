@@ -14,9 +14,10 @@ from clippool.model.rows import Rows
 from clippool.model.spec import key_of
 from clippool.node.admin.operations import Operator
 from clippool.node.backup import backup_ledger, copying, histories, interrupted, parts
+from clippool.node.backup.closed_early import add_late
 from clippool.node.backup.copying import Summary
-from clippool.node.backup.packs import Piece
-from clippool.node.backup.reach import reach
+from clippool.node.backup.packs import KEPT, Piece
+from clippool.node.backup.reach import Reach, reach
 from clippool.node.backup.series import CLOSED, LEDGER, MARKS, OPEN, Series, path_of
 from clippool.node.backup.topping_up import top_up
 from clippool.protocol.job.outcome import iso_time
@@ -78,7 +79,9 @@ async def restore(
     marks, marked = await asyncio.to_thread(_survey, series)
     entries = {key: interrupted.entry_in(pieces) for key, pieces in jobs.items()}
     held = np.fromiter(jobs, np.uint64, len(jobs))
-    jobs = {key: jobs[key] for key in held[~np.isin(held, _keys_in(marks.values()))].tolist()}
+    have_results = np.isin(held, _keys_in(marks.values()))
+    kept = [jobs[key] for key in held[have_results].tolist() if any(one.replica == KEPT for one in jobs[key])]
+    jobs = {key: jobs[key] for key in held[~have_results].tolist()}
     if jobs and (why := await asyncio.to_thread(_why_unsure, series, marks)):
         summary.lacks.append(f"its open jobs, which were not restored: {why}")
         jobs = {}
@@ -107,6 +110,7 @@ async def restore(
     digests, found = list[Rows](), array("Q")
     closed = map(noted, parts.read(series.each(CLOSED), marks, digests))
     await copying.load(operator, closed, digests, summary, vouched)
+    await _add_late_all(operator, kept, summary)
     if (unread := len(np.setdiff1d(marked, np.array(found, np.uint64)))) > summary.damaged:
         summary.lacks.append(f"{unread:,} of the closed jobs that it lists")
     if series.lost:
@@ -125,9 +129,27 @@ async def _top_up_all(operator: Operator, jobs: dict[str, list[Piece]], summary:
         entry = interrupted.entry_in(pieces)
         assert entry, "only such a job was sent to the cluster"
         taken = [await top_up(operator, now, entry, some) for some in histories.split(entry, pieces)]
-        (summary.open if None in taken else summary.topped_up if all(taken) else short).append(id)
+        if None not in taken:
+            (summary.topped_up if all(taken) else short).append(id)
+        elif not await _add_late_all(operator, [pieces], summary, now):
+            summary.open.append(id)
     if short:
         summary.lacks.append(f"reports or redos that these open jobs could not take: {', '.join(short)}")
+
+
+async def _add_late_all(
+    operator: Operator, jobs: list[list[Piece]], summary: Summary, now: Reach | None = None
+) -> bool:
+    """For those of these jobs that have closed without some of their pieces. Returns whether any has."""
+    outcomes = dict[str, bool | None]()
+    for pieces in jobs:
+        now = now or await reach(operator.link, await operator.nodes())
+        if entry := interrupted.entry_in(pieces):
+            outcomes[entry.id] = await add_late(operator, now, entry, pieces)
+    summary.closed_early += sorted(id for id, is_whole in outcomes.items() if is_whole is not None)
+    if short := sorted(id for id, is_whole in outcomes.items() if is_whole is False):
+        summary.lacks.append(f"reports or redos that these closed jobs could not take: {', '.join(short)}")
+    return any(one is not None for one in outcomes.values())
 
 
 def resumed_id(job_id: str) -> str:

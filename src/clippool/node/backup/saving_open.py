@@ -1,7 +1,7 @@
 """Keeps a series' packs up to date with the cluster's open jobs.
 
 A quorum of replicas has every saved report between them, so a quorum is asked. A row that both send is stored
-once. A job's pieces stay until its result is in the series.
+once. A job's pieces stay until its result is in the series, unless they are `KEPT`.
 
 What counts as saved follows from the packs that the series has now. So a new writer goes on from them, and a
 piece that is lost, or that another writer has dropped, is saved again.
@@ -22,7 +22,7 @@ from clippool.model.errors import Unavailable
 from clippool.model.note import Note
 from clippool.node.backup import packs
 from clippool.node.backup.histories import mark_of, marks_of
-from clippool.node.backup.packs import PACK_BYTES, SPARE, Piece, Standing
+from clippool.node.backup.packs import KEPT, PACK_BYTES, SPARE, Piece, Standing
 from clippool.node.backup.reach import Reach
 from clippool.node.backup.series import OPEN, Series
 from clippool.node.link import Link
@@ -136,6 +136,20 @@ class OpenSaver:
             for name, some in wanted.items():
                 await self._copy_from(reach, name, some, at_ms)
         await self._flush()
+
+    async def keep_all(self, at_ms: int) -> None:
+        """Mark each job as `KEPT`. Call it after `save`."""
+        blank, jobs = msgspec.msgpack.encode(([], Note())), {head.piece[:2] for head in self._heads()}
+        jobs -= {head.piece[:2] for head in self._heads() if head.piece.replica == KEPT}
+        self._unsaved += [Piece(*job, "standing", KEPT, 0, at_ms, blank) for job in sorted(jobs)]
+        await self._flush()
+
+    def kept_since(self, at_ms: float) -> set[int]:
+        """The `KEPT` jobs that have changed since then."""
+        pieces = [head.piece for head in self._heads()]
+        return {one.key for one in pieces if one.replica == KEPT} & {
+            one.key for one in pieces if one.at_ms >= at_ms
+        }
 
     def _heads(self) -> Iterator[_Head]:
         return (head for heads in self._packs.values() for head in heads)

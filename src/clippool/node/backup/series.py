@@ -37,6 +37,7 @@ class Round(msgspec.Struct, frozen=True):
     whole_at_ms: int = 0  # the series has all that the cluster had confirmed by then
     lacks: list[str] = []  # in words
     objects: dict[str, list[str]] = {}  # names by folder. Releases before 0.13 list none
+    accepted_loss: int = 0  # the map's `accept_loss_before`, once the jobs that it bears on are `packs.KEPT`
 
 
 class Series:

@@ -8,6 +8,7 @@ import secrets
 import sys
 import time
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -55,6 +56,8 @@ class Shipper:
         self._closed = ClosedSaver(series, operator, self._every_s)
         self._ledger = LedgerSaver(series, self._closed.amended)
         self._last = series.last_round()
+        self._accepted_loss = self._last.accepted_loss
+        self._had_results: set[int] = set()  # the jobs with pieces that had one at the last `tidy`
         self._own_at_ms = 0  # of the last round that this writer recorded
         self._caught_up_at: float | None = None  # when the last round began, if it caught up with a quorum
         checks = {OPEN: self._open.check, CLOSED: self._closed.check, LEDGER: self._ledger.check}
@@ -79,6 +82,9 @@ class Shipper:
         if not before:  # results do not wait while a new writer reads the packs
             await self._closed.save(now, may_wait=False)
         await self._open.save(now, at_ms, self._closed.have_results, may_wait=caught_up_at is not None)
+        if now.map.accept_loss_before not in (0, self._accepted_loss):
+            await self._open.keep_all(at_ms)
+            self._accepted_loss = now.map.accept_loss_before
         if not (is_whole := await self._closed.save(now, may_wait=caught_up_at is not None)):
             lacks.append("closed jobs that it has yet to copy")
         has_waiting = self._open.has_waiting or self._closed.has_waiting()
@@ -97,9 +103,8 @@ class Shipper:
         is_whole &= has_all and has_ledger and not short
         self._caught_up_at = began if is_whole else None
         if has_all:  # or else the last round's list shows what is gone, until that is saved again
-            self._record(
-                Round(at_ms, at_ms - round((began - whole_at) * 1000) if is_whole else 0, lacks, objects)
-            )
+            whole_at_ms = at_ms - round((began - whole_at) * 1000) if is_whole else 0
+            self._record(Round(at_ms, whole_at_ms, lacks, objects, self._accepted_loss))
         return Progress(self._series.name, whole_at if is_whole else None, lacks)
 
     def _record(self, own: Round) -> None:
@@ -126,9 +131,15 @@ class Shipper:
             keep_ms = self._operator.config.settings.tuning.keep_reports_s * 1000
             expired_ms = self._reach.no_later(time.time_ns() // 10**6) - keep_ms
             lost_ms, deleted = expired_ms - limits.MAX_DEADLINE_S * 1000, self._closed.amended.deleted
-            self._open.tidy(self._closed.have_results, lost_ms, deleted, self._every_s)
+            self._open.tidy(partial(self._have_ended, expired_ms), lost_ms, deleted, self._every_s)
             self._closed.tidy(expired_ms)
         self._scrubber.step(time.monotonic())
+
+    def _have_ended(self, expired_ms: float, keys: set[int]) -> set[int]:
+        """The jobs whose pieces may go. Each waits a round, which shows if a loss was accepted meanwhile."""
+        before, self._had_results = self._had_results, self._closed.have_results(keys)
+        ended = before - self._open.kept_since(expired_ms) if before else before
+        return self._had_results & (ended | (keys & self._closed.amended.deleted.keys()))
 
 
 def _tell(progress: Progress) -> None:

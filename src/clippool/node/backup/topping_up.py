@@ -10,8 +10,10 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
+from clippool.model.cluster import Node
 from clippool.model.errors import Unavailable
 from clippool.model.note import Note, RedoRequest
+from clippool.model.rollouts import Layout
 from clippool.model.spec import key_of
 from clippool.node.admin.operations import Operator
 from clippool.node.backup import histories, interrupted
@@ -19,20 +21,20 @@ from clippool.node.backup.packs import Piece, Standing, only
 from clippool.node.backup.reach import Reach
 from clippool.protocol.job.verdicts import OWN_REDO, kept_out
 from clippool.protocol.messages import Copy, encode
-from clippool.protocol.placement.layout import reducers_of
+from clippool.protocol.reports.reruns import FORGOTTEN_FORMAT, as_forgotten
 from clippool.protocol.reports.values import Entry, RedoDecision, Reports
+from clippool.server.changes import Change, Cursor, ExportOpen
 from clippool.server.open_jobs import MERGE_FORMAT, MergeOpen, shared_steps
-from clippool.storage.encoding import unpack_reports
 
 REDO_TIMEOUT_S, POLL_S = 60, 0.1
 
 
 async def top_up(operator: Operator, now: Reach, entry: Entry, pieces: list[Piece]) -> bool | None:
-    """Whether a quorum now has all of it. None if the cluster has no such open job."""
+    """Whether a quorum now has all of it. None if the cluster has no such open job, or if that closes."""
     if now.map.known_format < MERGE_FORMAT:
         return None
-    placement, homes = now.map.placement_of(key := key_of(entry.id)), reducers_of(now.nodes)
-    holders = [homes[name] for name in placement.reducers if name in now.answers]
+    placement, holders = now.map.placement_of(key := key_of(entry.id)), now.holders_of(key)
+    have_had, have_closed = list[tuple[Node, int]](), list[tuple[Node, int]]()
 
     async def merge(copy: Copy) -> list[list[RedoDecision]]:
         """The redos of each replica that has the job. One that lacks it, or fails, is asked no more."""
@@ -42,6 +44,8 @@ async def top_up(operator: Operator, now: Reach, entry: Entry, pieces: list[Piec
             with suppress(Unavailable):
                 request = MergeOpen(index, encode(copy))
                 redos = await operator.link.call(node, request, list[RedoDecision] | None)  # type: ignore[arg-type]
+                if redos is None and (node, index) in have_had:
+                    have_closed.append((node, index))
             if redos is None:
                 holders.remove((node, index))
             else:
@@ -50,13 +54,15 @@ async def top_up(operator: Operator, now: Reach, entry: Entry, pieces: list[Piec
 
     if not (own := await merge(Copy(key, entry, [], Reports(), Note(), 0))):
         return None
-    saved = max((redos for redos, _ in interrupted.standings_in(pieces)), key=len, default=[])
+    have_had += holders
+    saved, latest = interrupted.redos_in(pieces), max(own, key=len)
     if interrupted.lacks_a_redo(pieces):
         return False
-    sent = (unpack_reports(one.value) for one in pieces if one.kind == "reports")
-    reports, standings = histories.standing_reports(entry, saved, sent), interrupted.standings_in(pieces)
+    steps, standings = shared_steps(saved, latest), interrupted.standings_in(pieces)
+    sent = histories.reports_in(entry, pieces, [*saved, *latest[steps:]], len(saved))
+    reports = histories.standing_reports(entry, saved, sent)
     asked = [one for _, note in standings for one in note.redos]
-    if (steps := shared_steps(saved, latest := max(own, key=len))) in (len(saved), len(latest)):
+    if steps in (len(saved), len(latest)):
         steps = len(saved)
     else:  # the cluster has decided other redos, under which later generations mean something else
         generation = sum(bool(one.request) for one in saved[:steps])
@@ -66,13 +72,45 @@ async def top_up(operator: Operator, now: Reach, entry: Entry, pieces: list[Piec
         # A redo of shards is not asked for again, since they may have good reports by now.
         if workers := sorted(set(kept_out(saved[steps:])).difference(kept_out(latest[steps:]))):
             asked.append(RedoRequest(f"restored {histories.mark_of(saved)}", workers=workers))
+    redos = max(saved[:steps], latest, key=len)
+    if entry.spec.task and await _adds_scores(operator, holders, entry, redos, reports):
+        if now.map.known_format < FORGOTTEN_FORMAT:
+            return False
+        # They are of the draws that ended first, and the record of the others' starts is lost.
+        forgotten = as_forgotten(entry.spec, interrupted.may_have_run(entry, pieces))
+        await merge(Copy(key, entry, [], Reports(), Note(failed=forgotten), 0))
     for copy in _copies(entry, standings, reports, saved[:steps], asked):
         give_up_at = time.monotonic() + REDO_TIMEOUT_S
         while (own := await merge(copy)) and _awaits_a_redo(copy, max(own, key=len)):
             if time.monotonic() > give_up_at:
                 return False
             await asyncio.sleep(POLL_S)
-    return sum(shared_steps(saved, one) == len(saved) for one in own) >= placement.quorum
+    is_whole = sum(shared_steps(saved, one) == len(saved) for one in own) >= placement.quorum
+    return None if not is_whole and have_closed else is_whole
+
+
+async def _adds_scores(
+    operator: Operator,
+    holders: list[tuple[Node, int]],
+    entry: Entry,
+    redos: list[RedoDecision],
+    reports: list[Reports],
+) -> bool:
+    """Whether any of these scores outlasts the job's redos, and is on none of its replicas."""
+
+    def scores_in(some: Reports) -> set[tuple[int, bytes]]:
+        rows = some.array[some.array["shard"] < Layout.of(entry.spec).losses_from]
+        return {(int(row["shard"]), row["values"].tobytes()) for row in rows}
+
+    new = set[tuple[int, bytes]]().union(*map(scores_in, histories.standing_reports(entry, redos, reports)))
+    for node, index in holders:
+        cursor: Cursor | None = Cursor(key_of(entry.id))
+        with suppress(Unavailable):
+            while new and cursor:
+                [change] = await operator.link.call(node, ExportOpen(index, [cursor]), list[Change | None])
+                new.difference_update(*map(scores_in, change.reports if change else ()))
+                cursor = change.cursor if change and change.cursor.start else None
+    return bool(new)
 
 
 def _awaits_a_redo(copy: Copy, decided: list[RedoDecision]) -> bool:

@@ -12,7 +12,6 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from clippool.model.note import Note
-from clippool.model.shardset import ShardSet
 from clippool.protocol.consensus.state import State
 from clippool.protocol.job.comparing import agreeing, from_bitmap, overlap, to_bitmap
 from clippool.protocol.job.job import JobReplica
@@ -39,10 +38,9 @@ from clippool.protocol.placement.partitions import PARTITIONS, PartitionMap, Pla
 from clippool.protocol.register import NO_BALLOT, Proposal
 from clippool.protocol.reports import values
 from clippool.protocol.reports.late import LateRows
-from clippool.protocol.reports.redone import paint
-from clippool.protocol.reports.singles import spread
 from clippool.protocol.reports.tables import NEVER, WHOLE
-from clippool.protocol.reports.values import CONFLICTING, Closed, Decision, Entry, Reports, Unreadable
+from clippool.protocol.reports.uncounted import uncounted
+from clippool.protocol.reports.values import Closed, Decision, Entry, Reports, Unreadable
 
 SCANNED_SLICES = 16  # of a table, in one look for its short reports
 READ_SLICES = 4  # of bulky sources in one answer about rollouts. One whole report may take two
@@ -273,19 +271,7 @@ class Replica:
         """A backup's result closes this open job. What was saved to the job besides becomes late."""
         closed, own = restored.value, job.table.copy(self.state.names)
         assert isinstance(closed, Closed)
-        rows, floors = own.array.copy(), np.zeros(job.spec.shards, np.uint32)
-        of_rollouts = np.zeros(job.table.layout.cells, np.uint32)
-        for redo in result.redone if (result := closed.job.result) else []:
-            paint(floors, redo.shards, redo.generation)
-            paint(of_rollouts, redo.rollouts or ShardSet(), redo.generation, -job.spec.shards)
-        floors = np.maximum(spread(job.table.layout, floors, len(of_rollouts)), of_rollouts)
-        whole = np.dtype((np.void, rows.itemsize))
-        is_late = ~np.isin(rows.view(whole), np.frombuffer(restored.reports.rows, whole))
-        is_late &= rows["generation"] >= floors[rows["shard"]]
-        rows["attempt"] &= CONFLICTING - 1
-        if is_late.any():
-            stamps = np.frombuffer(own.stamps, np.uint64)[is_late].tobytes()
-            late = replace(own, rows=rows[is_late].tobytes(), stamps=stamps)
+        if own.rows and (late := uncounted(own, closed, restored.reports, job.table.layout)).rows:
             self.keep_late(LateRows.of(job.key, closed.closed_ms, late))
 
     def on_copy(self, copy: Copy, now: float) -> None:

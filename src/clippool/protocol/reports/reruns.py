@@ -6,7 +6,7 @@ fair draw of the same rollouts, and the interval must allow for the first attemp
 
 import zlib
 from collections.abc import Callable, Container, Iterable, Mapping
-from functools import partial
+from functools import lru_cache, partial
 
 import numpy as np
 from msgspec.structs import replace
@@ -31,6 +31,7 @@ from clippool.protocol.reports.values import CONFLICTING, Entry, Losses, Reports
 Failed = bytes | None
 
 MAX_KEPT_LOSSES = 100_000  # they go in one decision, which replicas send whole
+FORGOTTEN_FORMAT = 13  # an earlier release would ignore the shards in `as_forgotten`
 
 
 class FailedShards:
@@ -76,13 +77,31 @@ def have_failed(packed: bytes, shards: int) -> NDArray[np.bool_]:
     return np.unpackbits(bits, count=shards).view(bool)
 
 
+def as_forgotten(spec: Spec, shards: Iterable[int]) -> bytes:
+    """For `Note.failed` of a job with a task: these shards may have run, and the record of that is lost.
+
+    Each has a second bit for that, after those of all the job's shards.
+    """
+    (failed := FailedShards()).add(spec.shards + shard for shard in shards)
+    return failed.packed
+
+
+@lru_cache(maxsize=256)
+def _with_forgotten(inherited: bytes, noted: bytes, shards: int) -> bytes:
+    forgotten = have_failed(noted, 2 * shards)[shards:]
+    return pack_failed(forgotten | have_failed(inherited, shards)) if forgotten.any() else inherited
+
+
 def failed_before(entry: Entry, note: Note) -> Failed:
     """The shards of an open job whose reports come after a failure that they may not mention.
 
-    Our scheduler lists the draws that it loses, and knows nothing only of the failures in a `from_job`.
+    Our scheduler lists the draws that it loses, and knows nothing only of the failures in a `from_job`,
+    and of the shards in `as_forgotten`.
     A job from before format 8 keeps no such set, so only its reports' attempts show their reruns.
     """
-    return entry.failed if entry.spec.task else note.failed
+    if not entry.spec.task:
+        return note.failed
+    return _with_forgotten(entry.failed, note.failed, entry.spec.shards) if note.failed else entry.failed
 
 
 def failed_at_close(entry: Entry, note: Note, counted: Reports) -> Failed:
@@ -94,7 +113,7 @@ def failed_at_close(entry: Entry, note: Note, counted: Reports) -> Failed:
         return failed_before(entry, note)
     are_left = have_failed(note.failed, entry.spec.shards)
     are_left[counted.array["shard"]] = are_left[list(note.checkpoints)] = False
-    return pack_failed(are_left | have_failed(entry.failed, entry.spec.shards))
+    return pack_failed(are_left | have_failed(failed_before(entry, note) or b"", entry.spec.shards))
 
 
 def lost_with(source: Source, without: Container[str] = ()) -> tuple[LostDraw, ...]:

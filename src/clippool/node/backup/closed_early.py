@@ -1,0 +1,97 @@
+"""Gives a job that has closed on old disks the reports that only a series has. They become late ones."""
+
+from collections.abc import Iterator
+from contextlib import suppress
+from itertools import takewhile
+
+import numpy as np
+from msgspec.structs import replace
+
+from clippool.model.cluster import Node
+from clippool.model.errors import Unavailable
+from clippool.model.rollouts import Layout
+from clippool.model.spec import key_of
+from clippool.node.admin.operations import Operator
+from clippool.node.backup import histories, interrupted
+from clippool.node.backup.packs import KEPT, Piece, only
+from clippool.node.backup.reach import Reach
+from clippool.protocol.reports.duplicates import Outdated
+from clippool.protocol.reports.late import stamps_of
+from clippool.protocol.reports.late_failures import failure_row
+from clippool.protocol.reports.uncounted import uncounted
+from clippool.protocol.reports.values import NO_REPORTS, Closed, Entry, Reports
+from clippool.server.open_jobs import ADD_LATE_FORMAT, AddLate
+from clippool.server.supervised import Export, Listing, ListJobs
+from clippool.storage.encoding import PackedJob, pack_reports, unpack_closed, unpack_reports
+
+
+async def add_late(operator: Operator, now: Reach, entry: Entry, pieces: list[Piece]) -> bool | None:
+    """Whether a quorum now has all of it. None if the cluster has no result of the job that lacks any."""
+    if not (now.map.accept_loss_before or any(one.replica == KEPT for one in pieces)):
+        return None
+    holders = now.holders_of(key := key_of(entry.id))
+    job = await _export(operator, holders, key)
+    if not job or (closed := unpack_closed(job.closed)).nonce != entry.nonce or closed.is_deleted:
+        return None
+    if not job.counted and closed.digest != NO_REPORTS:  # they have expired
+        return None
+    if interrupted.lacks_a_redo(pieces):
+        return False
+    counted = unpack_reports(job.counted) if job.counted else Reports()
+    late, has_every_redo = list[Reports](), True
+    for own in histories.split(entry, pieces):
+        requests = [one.request for one in interrupted.redos_in(own) if one.request]
+        pairs = zip(requests, closed.redo_requests, strict=False)
+        shared = len(list(takewhile(lambda pair: pair[0] == pair[1], pairs)))
+        has_every_redo &= shared == len(requests)
+        late += [some for some in _late_in(entry, own, closed, counted, shared) if some.rows]
+    if not late:
+        return None if has_every_redo else False
+    if now.map.known_format < ADD_LATE_FORMAT:
+        return False
+    if entry.spec.task:  # these go first, so that no `from_job` finds the scores without them
+        shards = set(interrupted.may_have_run(entry, pieces)).difference(closed.counted)
+        rows = (failure_row(0, entry.spec, shard) for shard in sorted(shards))  # 0 is the anonymous worker
+        late.insert(0, Reports(b"".join(rows), {0: ""}, late[0].metrics))
+    taken = 0
+    for node, index in holders:
+        with suppress(Unavailable):
+            additions = (
+                AddLate(index, key, entry.nonce, _packed(some, closed)) for some in late if some.rows
+            )
+            taken += all([await operator.link.call(node, one, bool) for one in additions])
+    return has_every_redo and taken >= now.map.placement_of(key).quorum
+
+
+async def _export(operator: Operator, holders: list[tuple[Node, int]], key: int) -> PackedJob | None:
+    """With its counted reports, if any holder has those."""
+    found = None
+    for node, index in holders:
+        with suppress(Unavailable):  # a listing first archives what has closed
+            await operator.link.call(node, ListJobs(index, 0, key.to_bytes(8, "little")), Listing)
+            found = (await operator.link.call(node, Export(index, [key]), list[PackedJob | None]))[0] or found
+            if found and found.counted:
+                break
+    return found
+
+
+def _late_in(
+    entry: Entry, pieces: list[Piece], closed: Closed, counted: Reports, shared: int
+) -> Iterator[Reports]:
+    """Of one history. The result's redos after the `shared` ones are later than all of its reports."""
+    saved = interrupted.redos_in(pieces)
+    redone = Outdated({worker: at for worker, at in closed.outdated.items() if at > shared})
+    for some in histories.standing_reports(entry, saved, histories.reports_in(entry, pieces, saved)):
+        rows = some.array.copy()
+        rows["generation"] = np.minimum(rows["generation"], shared)
+        some = replace(some, rows=rows.tobytes())
+        if redone.generations:
+            some = only(some, ~redone.knowing(some.names.get).are_older(rows))
+        if some.rows:
+            yield uncounted(some, closed, counted, Layout.of(entry.spec))
+
+
+def _packed(late: Reports, closed: Closed) -> bytes:
+    """An earlier stamp would pass for one of the late reports that a restored job awaits."""
+    stamps = np.maximum(stamps_of([late]), np.uint64(closed.late_before_ns))
+    return pack_reports(replace(late, stamps=stamps.tobytes()), with_stamps=True)
