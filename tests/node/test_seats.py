@@ -12,6 +12,7 @@ from clippool.ledger import admin
 from clippool.ledger.members import MemberInfo
 from clippool.model.cluster import Membership, Node, Tuning, seated, seats_of
 from clippool.node.admin.operations import operate
+from clippool.node.config import Config
 from clippool.node.etcd.seats import Seats
 from clippool.node.guard import MemberReport, Roster, may_be_promoted
 from clippool.node.local import LocalCluster
@@ -191,3 +192,22 @@ def test_the_nodes_finish_a_move_whose_command_ended_after_its_first_step(tmp_pa
 def test_four_members_are_refused_if_one_zone_would_have_half(tmp_path):
     with LocalCluster(tmp_path, reducers=1, zones="aabc") as own:
         assert "zone a would hold half" in cli("cluster", "ledger", own.dir, "n1,n2,n3,n4", code=1).stderr
+
+
+@pytest.mark.integration
+def test_the_config_never_has_the_seats_of_a_move_that_is_under_way(tmp_path, monkeypatch):
+    """If the command is interrupted there, a new ledger may one day be founded on them."""
+
+    def save(config, settings, real=Config.save):
+        saved.append(seats_of(settings.nodes))
+        return real(config, settings)
+
+    async def move():
+        async with operate(own.config, print, PATIENCE_S) as operator:
+            await operator.set_members(wanted)
+
+    saved, wanted = [], {"n2", "n3", "n4"}
+    with LocalCluster(tmp_path, nodes=4, reducers=1) as own:
+        monkeypatch.setattr(Config, "save", save)
+        asyncio.run(move())
+    assert saved == [wanted]

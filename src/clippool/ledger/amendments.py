@@ -14,13 +14,17 @@ from weakref import WeakKeyDictionary
 import msgspec
 from msgspec.structs import replace
 
+from clippool.ledger.partitions import read_map
 from clippool.ledger.store import PAST_ALL, Store, Stored, Txn
 from clippool.model.amendments import Amendment, JobPlace
 from clippool.model.errors import Unavailable
 from clippool.model.presence import PRESENT, Presence
 
 AMENDMENTS, _BY_TEAM, _IN_ORDER = b"amended/job/", b"amended/team/", b"amended/number/"
-_LATEST = b"amended/latest"  # the highest number
+_LATEST = b"amended/latest"  # the highest number, perhaps after `_BARRIER`
+# A command of 0.13 or before would write amendments back without their newer fields. It reads that number
+# first, and fails on these words.
+_BARRIER, BARRIER_FORMAT = b"this cluster needs a later clippool: ", 13
 BATCH_JOBS, BATCH_WRITES, BATCH_BYTES = 200, 600, 2**20  # a transaction ends with the job that passes one
 
 Change = Callable[[Amendment], Amendment]
@@ -75,12 +79,12 @@ class _Line:
             call.stored, call.is_answered = stored, True
 
     async def _write(self, store: Store, batch: list[_Call]) -> None:
-        number, taken = int(self._latest.value if self._latest else 0), dict[bytes, _Call]()
+        number, taken = _number_in(self._latest), dict[bytes, _Call]()
         puts, deletes = dict[bytes, bytes](), list[bytes]()
         for call in batch:
             if call.changed and taken.setdefault(AMENDMENTS + _name(call.job), call) is call:
                 call.changed = replace(call.changed, number=number + len(taken))
-                new, old = _writes(call.job, _unpack(call.stored), call.changed)
+                new, old = _writes(call.job, _unpack(call.stored), call.changed, self._latest)
                 puts, deletes = puts | new, deletes + old
                 if _is_full(puts, deletes):
                     break
@@ -95,6 +99,22 @@ _lines = WeakKeyDictionary[Store, _Line]()
 
 def _is_full(puts: Mapping[bytes, bytes], deletes: list[bytes]) -> bool:
     return len(puts) + len(deletes) > BATCH_WRITES or sum(map(len, puts.values())) > BATCH_BYTES
+
+
+def _number_in(latest: Stored | None) -> int:
+    return int(latest.value.removeprefix(_BARRIER)) if latest else 0
+
+
+def _is_barred(latest: Stored | None) -> bool:
+    return bool(latest and latest.value.startswith(_BARRIER))
+
+
+async def bar_earlier_releases(store: Store) -> None:
+    """Call it once every node has `BARRIER_FORMAT`."""
+    [latest] = await store.read([_LATEST])
+    while not _is_barred(latest):
+        barred = {_LATEST: b"%b%d" % (_BARRIER, _number_in(latest))}
+        [latest] = await store.commit(Txn(_guards([_LATEST], [latest]), barred))
 
 
 def _name(job: JobPlace) -> bytes:
@@ -138,14 +158,16 @@ async def read_shared(store: Store, teams: Iterable[str]) -> dict[JobPlace, bool
 
 async def read_after(store: Store, number: int) -> tuple[int, dict[JobPlace, Amendment]]:
     """The number to ask with next, and the amendments since this one. They may be slightly stale."""
-    latest = max((int(one.value) for one in await store.scan(_LATEST, _LATEST + b"\0")), default=0)
+    latest = max(map(_number_in, await store.scan(_LATEST, _LATEST + b"\0")), default=0)
     if latest == number:
         return number, {}
     start = _numbered(number + 1) if latest > number else _IN_ORDER  # a recovered ledger may have gone back
     return latest, {_place(one.key): _unpack(one) for one in await store.scan(start, _IN_ORDER + PAST_ALL)}
 
 
-def _writes(job: JobPlace, before: Amendment, after: Amendment) -> tuple[dict[bytes, bytes], list[bytes]]:
+def _writes(
+    job: JobPlace, before: Amendment, after: Amendment, latest: Stored | None = None
+) -> tuple[dict[bytes, bytes], list[bytes]]:
     """The keys to put, with those of withdrawn teams first, and the keys to delete."""
     name = _name(job)
 
@@ -155,7 +177,7 @@ def _writes(job: JobPlace, before: Amendment, after: Amendment) -> tuple[dict[by
     puts = dict.fromkeys(map(under, sorted(set(after.former).difference(before.former))), b"withdrawn")
     puts |= dict.fromkeys(map(under, after.teams or ()), b"shared")
     puts[AMENDMENTS + name] = puts[_numbered(after.number) + name] = msgspec.json.encode(after)
-    puts[_LATEST] = b"%d" % after.number
+    puts[_LATEST] = b"%b%d" % (_BARRIER * _is_barred(latest), after.number)
     dropped = set(before.teams or ()).difference(after.teams or (), after.former)
     return puts, [_numbered(before.number) + name, *map(under, sorted(dropped))]
 
@@ -193,12 +215,12 @@ def _next_step(
     changes: Mapping[JobPlace, Change], found: list[Stored | None], guards: dict[bytes, int]
 ) -> list[Txn]:
     """Before 0.13, `former` had no bound. A long one goes into the index ahead of its amendment."""
-    number, ahead = int(found[-1].value if found[-1] else 0), list[Txn]()
+    number, ahead = _number_in(found[-1]), list[Txn]()
     puts, deletes = dict[bytes, bytes](), list[bytes]()
     for (job, change), before in zip(changes.items(), map(_unpack, found), strict=False):
         if (after := replace(change(before), number=before.number)) == before:
             continue
-        new, old = _writes(job, before, replace(after, number=(number := number + 1)))
+        new, old = _writes(job, before, replace(after, number=(number := number + 1)), found[-1])
         pairs = list(new.items())
         while len(pairs) > BATCH_WRITES:
             ahead.append(Txn(guards, dict(pairs[: BATCH_WRITES // 2])))
@@ -223,6 +245,7 @@ async def read_held(store: Store) -> list[JobPlace]:
 
 async def confirm_shares(store: Store) -> int:
     """Turns those shares on. Returns how many jobs had any."""
+    await read_map(store)  # which refuses a later release's ledger
     jobs = await read_held(store)
     await amend_all(store, dict.fromkeys(jobs, Amendment.confirmed))
     return len(jobs)

@@ -117,11 +117,14 @@ async def _log_renewals(certificates: Certificates) -> None:
         before, problem = latest, certificates.problem
 
 
-async def _show_backup(reducers: list[ReducerProcess], view: BackupView) -> None:
-    at = time.monotonic()
+async def _show_backup(reducers: list[ReducerProcess], view: BackupView) -> int:
+    """Returns the cluster's format, or 0 if no reducer answers."""
+    at, known_format = time.monotonic(), 0
     for index, reducer in enumerate(reducers):
         with contextlib.suppress(Unavailable):
-            await reducer.call(supervised.ShowBackup(index, view, at))
+            answer = await reducer.call(supervised.ShowBackup(index, view, at))
+            known_format = max(known_format, msgspec.msgpack.decode(answer, type=int))
+    return known_format
 
 
 async def _answer(

@@ -6,7 +6,7 @@ from contextlib import suppress
 
 from msgspec.msgpack import encode
 
-from clippool.ledger.amendments import amend, read_after
+from clippool.ledger.amendments import BARRIER_FORMAT, amend, bar_earlier_releases, read_after
 from clippool.model.amendments import AMENDMENTS_FORMAT, Amendment, JobPlace
 from clippool.model.errors import Unavailable
 from clippool.model.note import Note
@@ -45,7 +45,7 @@ class Amender:
         self._known = ports.archive.amendments = state.amendments
         self._deletions, self._now, self._is_log_stale = deletions, ports.clock.now, False
         self._wall_ns, self._term_s = ports.clock.wall_ns, max(keep_reports_s / LOG_TERMS, FOLLOW_EVERY_S)
-        self._log_term = self._term()
+        self._log_term, self._has_barred = self._term(), False
 
     async def read_first(self) -> None:
         while not self._known.are_read:
@@ -71,11 +71,19 @@ class Amender:
             for job, amendment in news.items():
                 deletions.take(job, amendment)
         deletions.followed_at = max(deletions.followed_at, asked_at)
+        if deletions.number and not self._has_barred:
+            self._tasks.once("barring earlier releases", self._bar_earlier_releases)
+
+    async def _bar_earlier_releases(self) -> None:
+        if not self._has_barred and self._maps.current.known_format >= BARRIER_FORMAT:
+            await bar_earlier_releases(self._store)
+            self._has_barred = True
 
     async def amend(
         self, job: JobPlace, change: Callable[[Amendment], Amendment], presence: Presence = PRESENT
     ) -> Amendment:
         """Returns once every reducer that answers knows. The others read it from the ledger."""
+        await self._bar_earlier_releases()
         self._deletions.take(job, amendment := await amend(self._store, job, change, presence))
 
         async def tell(name: str) -> None:

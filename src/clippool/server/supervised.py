@@ -133,6 +133,8 @@ class Resume(msgspec.Struct, tag="resume"):
 
 
 class ShowBackup(msgspec.Struct, tag="show_backup"):
+    """Answered with the cluster's format."""
+
     reducer: int
     view: BackupView
     at: float  # by the machine's monotonic clock
@@ -183,7 +185,7 @@ def _relay(reducer: Reducer, loop: asyncio.AbstractEventLoop) -> None:
 async def _answer(reducer: Reducer, request: Request) -> object:
     if isinstance(request, ShowBackup):
         reducer.status.backup = request.now
-        return True
+        return reducer.maps.current.known_format
     if not reducer.replica.has_claimed:
         return f"{reducer.name} waits for {reducer.status.waiting_for()}"
     try:

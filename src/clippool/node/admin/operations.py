@@ -19,7 +19,7 @@ from clippool.model.errors import Conflict, Forbidden, Invalid, NotFound, Unauth
 from clippool.node import certificates, guard
 from clippool.node.admin.newcomer import Newcomer, added_key, read_added
 from clippool.node.config import MIN_NODES, Config, check_node, check_zone, load
-from clippool.node.etcd.seats import PROPAGATION_S, Seats
+from clippool.node.etcd.seats import PROPAGATION_S, WANTED_FORMAT, Seats
 from clippool.node.link import ForceStart, Link
 from clippool.node.seating import Seating
 from clippool.protocol.placement.layout import is_moving, reducers_of, replicas_for
@@ -71,6 +71,12 @@ class Operator:
         membership, _ = await self.ledger.membership(self.config.nodes)
         return self._follow(membership.nodes)
 
+    async def _goal(self) -> list[Node]:
+        """The nodes for the config. It has the seats as they will be, since it may found a new ledger."""
+        membership, _ = await self.ledger.membership(self.config.nodes)
+        self._follow(membership.nodes)
+        return membership.goal
+
     def _follow(self, nodes: list[Node]) -> list[Node]:
         self.ledger.set_nodes(nodes)
         if (tls := self.config.tls(self._acts_as, nodes)) != self._tls:
@@ -95,7 +101,7 @@ class Operator:
                     self._say(f"{found.name} is drained: it takes jobs after `clippool cluster drain --undo`")
                 if not certificates.is_issued(folder, found):
                     certificates.Authority(folder).issue(found, names)
-                self._save(await self.nodes())
+                self._save(await self._goal())
                 return found
             if newcomer.host is None and self.config.settings.tls:
                 raise Invalid("give the new machine's name or IP address with --host")
@@ -221,11 +227,14 @@ class Operator:
         await self.nodes()  # another command may be removing the node whose certificate this one has
         seen = await self._seats.look(self.link, self.config.nodes)
         try:
-            awaited = await self._seats.step(seen, choose(seen))
+            awaited = await self._seats.step(seen, goal := choose(seen))
         except _NoSuccessor as error:
             return str(error)
         async with self._folder_to_itself():
-            if (nodes := await self.nodes()) != self.config.nodes:
+            nodes = await self._goal()
+            if awaited and seen.partition_map.known_format < WANTED_FORMAT:
+                nodes = seated(nodes, seats_of(goal))
+            if nodes != self.config.nodes:
                 self._save(nodes)
         return awaited and awaited.what + _advice_on(awaited.down)
 
@@ -409,7 +418,10 @@ class Operator:
             self._save(await self._store(change, {}))
 
     async def _store(self, change: Change, puts: Mapping[bytes, bytes]) -> list[Node]:
-        return self._follow((await self.ledger.change_membership(self.config.nodes, change, puts)).nodes)
+        """Returns the nodes as `_goal` does."""
+        membership = await self.ledger.change_membership(self.config.nodes, change, puts)
+        self._follow(membership.nodes)
+        return membership.goal
 
     def _save(self, nodes: list[Node]) -> None:
         settings = load(self.config.folder).settings  # the operator may have edited them since this began

@@ -17,6 +17,7 @@ from clippool.ledger.amendments import (
 from clippool.ledger.credentials import USERS, add_user
 from clippool.ledger.limits import LIMITS, restore_limit
 from clippool.ledger.memory import MemoryStore
+from clippool.ledger.partitions import read_map
 from clippool.ledger.store import PAST_ALL, Store
 from clippool.ledger.tokens import REVOKED, TOKENS_KEY
 from clippool.ledger.verdicts import CLEARED, VERDICTS, change_ruling, read_rulings, unpack
@@ -33,6 +34,7 @@ async def read(ledger: Store) -> dict[bytes, bytes]:
 
 async def restore(ledger: Store, saved: dict[bytes, bytes], is_current: bool = False) -> list[str]:
     """Returns the names of the tokens that are off."""
+    await read_map(ledger)  # which refuses a later release's ledger, whose newer fields this would drop
     if rulings := unpack(saved.items()):
         await ledger.read([])  # no scan is older than this
         for worker, team in await read_rulings(ledger):

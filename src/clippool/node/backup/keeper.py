@@ -3,6 +3,9 @@
 The turn goes to the node that has failed least since the last good round, then to the one that has it, and
 then by name. This needs no ledger, so it works in an outage. Nodes that cannot hear each other may both take
 the turn, which a series allows. See `series.py`.
+
+A node that an upgrade has ended without would drop newer fields from the series. It knows only that rule, so
+the others tell it of fewer than no failures.
 """
 
 import asyncio
@@ -33,6 +36,7 @@ SLOWEST_BYTES_PER_S = (
     2**16
 )  # an object that is being sent gets this much more time, up to the store's own limit
 STOP_TIMEOUT_S = 1
+LEAD_FORMAT, LEAD_FOR_EACH_FORMAT = 13, 10**9
 # The shipper keeps some freed memory for its next part, since a first touch of a page costs more than a copy.
 SHIPPER_ENV = {
     "GLIBC_TUNABLES": f"glibc.malloc.arena_max=1:glibc.malloc.mmap_max=0:glibc.malloc.trim_threshold={2**28}",
@@ -59,7 +63,7 @@ class Progress(msgspec.Struct):
 class Standing(msgspec.Struct):
     """What one keeper tells the others."""
 
-    failures: int
+    failures: int  # less its lead over earlier releases
     has_turn: bool
     series: str
     view: BackupView
@@ -73,13 +77,13 @@ class Keeper:
         settings: BackupSettings,
         node: Node,
         folder: DataFolder,
-        show: Callable[[BackupView], Awaitable[None]],
+        show: Callable[[BackupView], Awaitable[int]],
     ) -> None:
         self._config, self._settings, self._name, self._folder = config, settings, node.name, folder
         self._show, self._poll_s = show, min(MAX_POLL_S, settings.every_s)
         self._link = link.Link(config.tls(node.name), link.REPORT_TIMEOUT_S, keeps=True)
         self._shipping: asyncio.Task[None] | None = None
-        self._failures, self._series = 0, ""
+        self._failures, self._lead, self._series = 0, 0, ""
         self._holder: str | None = None  # of the turn
         self._whole_at: float | None = None
         self._problem: str | None = None
@@ -90,7 +94,7 @@ class Keeper:
         location = f"{self._settings.to.rstrip('/')}/{self._series}".rstrip("/")
         view = BackupView(location=location, node=self._holder, age_s=age_s, problem=self._problem)
         return Standing(
-            self._failures,
+            self._failures - self._lead,
             bool(self._shipping and not self._shipping.done()),
             self._series,
             view,
@@ -110,7 +114,8 @@ class Keeper:
 
     async def _keep_showing(self) -> None:
         while True:
-            await self._show(self.standing().view)
+            if (known_format := await self._show(self.standing().view)) >= LEAD_FORMAT:
+                self._lead = known_format * LEAD_FOR_EACH_FORMAT
             await asyncio.sleep(self._poll_s)
 
     def _nodes(self) -> list[Node]:
@@ -130,7 +135,7 @@ class Keeper:
         """While the holder is well, the other nodes ask only it."""
         asked_at = time.monotonic()
         found = await self._ask([node for node in self._nodes() if node.name == self._holder])
-        if not any(one.has_turn and not one.failures for one in found.values()):
+        if not any(one.has_turn and one.failures <= -self._lead for one in found.values()):
             found = await self._ask(self._nodes()) | {self._name: self.standing()}
         self._holder = min(found, key=lambda name: (found[name].failures, not found[name].has_turn, name))
         latest = min(found.values(), key=lambda one: one.news_age_s)
