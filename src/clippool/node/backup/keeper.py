@@ -84,6 +84,7 @@ class Keeper:
         self._link = link.Link(config.tls(node.name), link.REPORT_TIMEOUT_S, keeps=True)
         self._shipping: asyncio.Task[None] | None = None
         self._failures, self._lead, self._series = 0, 0, ""
+        self._store = settings.to.rstrip("/")  # that the age is of. The holder's config may name another
         self._holder: str | None = None  # of the turn
         self._whole_at: float | None = None
         self._problem: str | None = None
@@ -91,7 +92,7 @@ class Keeper:
 
     def standing(self) -> Standing:
         age_s = None if self._whole_at is None else time.monotonic() - self._whole_at
-        location = f"{self._settings.to.rstrip('/')}/{self._series}".rstrip("/")
+        location = f"{self._store}/{self._series}".rstrip("/")
         view = BackupView(location=location, node=self._holder, age_s=age_s, problem=self._problem)
         return Standing(
             self._failures - self._lead,
@@ -141,6 +142,7 @@ class Keeper:
         latest = min(found.values(), key=lambda one: one.news_age_s)
         if (news_at := asked_at - latest.news_age_s) > self._news_at:
             self._news_at, self._series, self._problem = news_at, latest.series, latest.view.problem
+            self._store = latest.view.location.removesuffix(latest.series).rstrip("/")
             self._whole_at = None if latest.view.age_s is None else asked_at - latest.view.age_s
             self._failures *= bool(self._problem)
 
@@ -175,8 +177,9 @@ class Keeper:
                     sending_s = min((progress.sending or 0) / SLOWEST_BYTES_PER_S, REQUEST_TIMEOUT_S)
                     if progress.sending is not None:
                         continue
-                    if progress.whole_at or progress.series != self._series:
-                        self._whole_at = progress.whole_at
+                    store = self._settings.to.rstrip("/")
+                    if progress.whole_at or (store, progress.series) != (self._store, self._series):
+                        self._store, self._whole_at = store, progress.whole_at
                     self._failures, self._series, self._news_at = 0, progress.series, time.monotonic()
                     self._problem = f"it may lack {'; and '.join(progress.lacks)}" if progress.lacks else None
         return "its process ended"
