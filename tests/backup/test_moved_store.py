@@ -1,6 +1,7 @@
 """While the backup's `to` is changed node by node, an age is shown only with the store that it is of."""
 
 import asyncio
+import os
 from contextlib import asynccontextmanager
 from types import SimpleNamespace
 
@@ -17,8 +18,8 @@ def test_a_node_shows_the_writers_store_and_no_age_for_its_own_until_that_is_who
 
     @asynccontextmanager
     async def shipper(*_, stdout, **__):
-        with open(stdout, "wb", closefd=False) as said:
-            said.write(b'{"series": "one"}\n{"failure": "it ends"}\n')
+        os.read(stdout, 4096)  # its order
+        os.write(stdout, b'{"series": "one"}\n{"failure": "it ends"}\n')
         yield
 
     monkeypatch.setattr(keeper, "running", shipper)
