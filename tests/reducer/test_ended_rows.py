@@ -150,6 +150,64 @@ def test_it_gives_way_only_to_rollouts_that_complete_the_shard_and_cover_it_as_w
     run(story)
 
 
+@pytest.mark.parametrize(
+    ("size", "scores", "gives_way"),
+    [
+        ("rollouts_per_shard", [1, None, None, None], True),
+        ("rollouts_per_shard", [1, 1, 1], False),
+        ("rollouts_per_shard", [None] * 4, False),
+        ("max_rollouts_per_shard", [1, 1], True),
+        ("max_rollouts_per_shard", [1], False),
+    ],
+)
+def test_after_a_redo_from_before_the_upgrade_it_gives_way_as_the_log_expects(
+    size, scores, gives_way, monkeypatch
+):
+    async def story(world):
+        team = await Team(world).submit(**{"rollouts_per_shard": None, size: 4})
+        await team.report([0], worker="liar")
+        with monkeypatch.context() as patch:
+            patch.setattr(redo, "COVERAGE_FORMAT", 10**6)
+            await team.call("redo", [], ["liar"])
+        await team.report([1], worker="liar", unscored=1)
+        await team.save([ReportedRollout("job", 1, *one, worker="sound") for one in enumerate(scores)])
+        await asyncio.sleep(1)
+        for job in team.replicas():
+            copy = job.table.copy(job.table.tables.names, with_outranked=True)
+            assert (1 not in copy.array["shard"]) == gives_way
+
+    run(story)
+
+
+@pytest.mark.parametrize("then", ["a rollout with no score", "another report"])
+@pytest.mark.parametrize("is_logged_anew", [False, True])
+def test_a_restart_gives_the_same_table_after_a_report_has_given_way(then, is_logged_anew):
+    async def story(world):
+        team = await Team(world).submit()
+        await team.report([0], worker="liar")
+        await team.call("redo", [], ["liar"])
+        await team.report([1], worker="liar", attempt=1)
+        await team.send(pairs([1])[:1], worker="sound", attempt=1)
+        await team.send(pairs([1])[1:], worker="sound", scores=None)
+        assert not team.replicas()[0].table.seen()[1]
+        if then == "another report":
+            await team.report([1], worker="other", unscored=2)
+        else:
+            await team.send(pairs([1])[:1], worker="sound", scores=None)
+        await asyncio.sleep(3)
+        assert team.replicas()[0].table.seen()[1]
+        checksums = {job.table.checksum() for job in team.replicas()}
+        for name in list(world.processes):
+            if is_logged_anew:
+                await world.call(lambda one: one.archiver.renew_log(), name)
+                await asyncio.sleep(1)
+            restart(world, name[:2])
+            await until(lambda: not world.waiting())
+        assert {job.table.checksum() for job in team.replicas()} == checksums and len(checksums) == 1
+
+    run(story)
+
+
 @pytest.mark.parametrize("restarts", [False, True])
 def test_it_comes_back_if_a_redo_that_never_saw_it_give_way_voids_those_rollouts(restarts):
     """Only n1 has the last rollout. Were it to forget the report, a quorum with it could close without it."""

@@ -132,6 +132,7 @@ class JobReplica:
             self.looks.on_unsealed()
         if self.table.generation > before:
             self.table.outdate(Outdated.by(redos, before + 1))
+            self.table.keeps_coverage |= any(one.keeps_coverage for one in redos)
             if workers := [name for one in redos if one.ends for name in one.without]:
                 self.table.drop_ended(workers, Outdated.by(redos, before + 1, only_ending=True))
             self.notes.drop_redos(self.redos)

@@ -20,7 +20,7 @@ from clippool.model.shardset import ShardSet
 from clippool.protocol.job.job import JobReplica
 from clippool.protocol.job.verdicts import OWN_REDO, Rulings
 from clippool.protocol.register import Proposal
-from clippool.protocol.reports.ended import ENDED_FORMAT
+from clippool.protocol.reports.ended import COVERAGE_FORMAT, ENDED_FORMAT
 from clippool.protocol.reports.names import Names, distinct
 from clippool.protocol.reports.redone import fields_of, pack_ranges, paint, shards_of
 from clippool.protocol.reports.reruns import in_format, losses_listed_in
@@ -111,6 +111,7 @@ def decide_redos(
                 reopened=pack_ranges(reopened),
                 losses=in_format(losses, known_format),
                 ends=known_format >= ENDED_FORMAT and not job.spec.task,
+                keeps_coverage=known_format >= COVERAGE_FORMAT and not job.spec.task,
             )
         )
         work += (

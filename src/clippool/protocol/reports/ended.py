@@ -24,6 +24,7 @@ from clippool.protocol.reports.names import distinct
 from clippool.protocol.reports.singles import Flags, are_rollouts, shards_of_cells
 
 ENDED_FORMAT = 12  # an earlier release would keep these rows
+COVERAGE_FORMAT = 13  # an earlier release would drop more of them, and could not replay a close by its digest
 
 
 def why_token_ended(source: Source | None, redone: dict[int, int]) -> str:
@@ -67,4 +68,15 @@ def beaten_by_rollouts(
         has_sound = np.logical_or.reduceat(own.any(axis=1) & ~are_outdated[singles], starts)
         covered = np.add.reduceat(own, starts) / layout.per_shard
         found[whole] = has_sound[at] & (covered[at] >= shares[whole]).all(axis=1)
+    return found
+
+
+def beaten_in_format_12(layout: Layout, planned: int | None, rows: Rows, are_outdated: Flags) -> Flags:
+    """The same, until a redo `keeps_coverage`: as many rollouts as the report has, and one sound score."""
+    cells, n = rows["shard"], rows["values"][:, :, 2]
+    are_whole, shards = cells < layout.shards, shards_of_cells(layout, cells)
+    counts = np.bincount(shards[~are_whole], minlength=shards.max(initial=0) + 1)[shards]
+    has_sound = np.isin(shards, shards[~are_whole & ~are_outdated & (n != UNSCORED).any(axis=1)])
+    sizes = planned or (n.max(axis=1) + rows["unscored"]).clip(max=layout.per_shard)
+    found: Flags = are_whole & are_outdated & has_sound & (counts >= sizes)
     return found

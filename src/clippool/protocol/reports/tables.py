@@ -12,6 +12,7 @@ import bisect
 import hashlib
 import io
 from collections.abc import Iterable, Iterator, Sequence
+from itertools import compress
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -27,7 +28,12 @@ from clippool.protocol._place import gather, malformed, place
 from clippool.protocol.reports import values
 from clippool.protocol.reports.columns import SMALL_PAGES_FROM_BYTES, Column
 from clippool.protocol.reports.duplicates import Cells, Outdated, resolve
-from clippool.protocol.reports.ended import beaten_by_rollouts, of_ended_tokens, scored_shares
+from clippool.protocol.reports.ended import (
+    beaten_by_rollouts,
+    beaten_in_format_12,
+    of_ended_tokens,
+    scored_shares,
+)
 from clippool.protocol.reports.many_sources import Sources, with_room
 from clippool.protocol.reports.names import Names, distinct, distinct_in_parts, names_of
 from clippool.protocol.reports.outranked import Outranked, Step
@@ -389,6 +395,7 @@ class Table:
         "cells",
         "generation",
         "handle",
+        "keeps_coverage",
         "key",
         "layout",
         "outdated",
@@ -407,7 +414,8 @@ class Table:
         self.generation, self.planned = 0, planned
         self.outdated = Outdated({}, tables.names.get, base, base + shards)
         self._ending = Outdated({}, tables.names.get)  # by the redos that end rows. See `ended`
-        self._beaten: dict[int, bytes] = {}  # by shard: the cell that has given way to its rollouts
+        self.keeps_coverage = False  # as in `RedoDecision`
+        self._beaten: dict[int, bytes] = {}  # by shard: the cell that has given way, while it has no other
         self.outranked = Outranked(tables.cell_dtype, min(shards, self._slice_shards))
         self._shortfall: Shortfall | None = None
         self._redone: NDArray[np.uint32] | None = None  # the shards' floors, but for reopenings
@@ -574,10 +582,7 @@ class Table:
         cells = self._own(self.tables._seen).nonzero()[0][np.isin(self.column("worker"), keys)]
         if len(rivals := self._empty(cells[are_ended(self._rows_at(cells))])):
             self._merge(rivals, self.changed_at)
-        self._drop_beaten(cells)
-        if len(beaten := self._beaten_in(range(self.shards))):
-            self._beaten = {}
-            self._merge(beaten.view(self._held().dtype), self.changed_at)
+        self._drop_beaten(np.append(cells, np.fromiter(self._beaten, cells.dtype)))
 
     def _beaten_in(self, shards: range) -> Cells:
         """With their fields."""
@@ -588,18 +593,42 @@ class Table:
         """The outdated whole reports that would hide sound rollouts, in the shards of these cells."""
         if not self.has_singles:
             return
-        layout, seen, filled = self.layout, self._own(self.tables._seen), self._own(self.tables._filled)
-        shards = distinct(shards_of_cells(layout, near))
-        if not len(shards := shards[seen[shards] & (filled[shards] % MAY_BE_SHORT == layout.per_shard)]):
+        seen, filled = self._own(self.tables._seen), self._own(self.tables._filled)
+        shards = distinct(shards_of_cells(self.layout, near))
+        if self._beaten:
+            self._review_beaten(shards.tolist())
+        least = self.layout.per_shard if self.keeps_coverage else self.planned or 1
+        if not len(shards := shards[seen[shards] & (filled[shards] % MAY_BE_SHORT >= least)]):
             return
-        shards = shards[self._ending.are_older(self._rows_at(shards))]
-        singles = (self.shards + layout.per_shard * shards[:, None] + np.arange(layout.per_shard)).ravel()
-        rows = self._rows_at(np.append(shards, singles))
-        facts = rows["shard"], scored_shares(rows, self.planned), self.outdated.are_older(rows)
-        beaten = rows["shard"][beaten_by_rollouts(layout, *facts)]
-        self._beaten.update(zip(beaten.tolist(), self._held().take(beaten).tolist(), strict=True))
-        if len(rivals := self._empty(beaten)):
-            self._merge(rivals, self.changed_at)
+        whole = self._rows_at(shards)
+        beaten = whole["shard"][self._are_beaten(whole)]
+        if self.keeps_coverage:
+            self._beaten.update(zip(beaten.tolist(), self._held().take(beaten).tolist(), strict=True))
+        self._empty(beaten)
+
+    def _review_beaten(self, shards: list[int]) -> None:
+        """What is kept aside must follow from the table's rows, or a copy of it would count other reports."""
+        aside = {shard: self._beaten.pop(shard) for shard in shards if shard in self._beaten}
+        seen, held = self._own(self.tables._seen), self._held().dtype
+        if not (aside := {shard: cell for shard, cell in aside.items() if not seen[shard]}):
+            return
+        cells = np.frombuffer(b"".join(aside.values()), held)
+        stay = self._are_beaten(cells.view(self.tables.cell_dtype)["row"])
+        self._beaten.update(compress(aside.items(), stay))
+        if not stay.all():
+            self._merge(cells[~stay], self.changed_at)
+
+    def _are_beaten(self, whole: Rows) -> NDArray[np.bool_]:
+        layout, are_ending = self.layout, self._ending.are_older(whole)
+        firsts = self.shards + layout.per_shard * whole["shard"][are_ending, None].astype(np.int64)
+        singles = (firsts + np.arange(layout.per_shard)).ravel()
+        rows = np.concatenate([whole, self._rows_at(singles[self._own(self.tables._seen)[singles]])])
+        are_older = self.outdated.are_older(rows)
+        if self.keeps_coverage:
+            found = beaten_by_rollouts(layout, rows["shard"], scored_shares(rows, self.planned), are_older)
+        else:
+            found = beaten_in_format_12(layout, self.planned, rows, are_older)
+        return found[: len(whole)] & are_ending
 
     def _rows_at(self, cells: NDArray[np.integer]) -> Rows:
         self._settle()
