@@ -67,6 +67,16 @@ def test_a_requeued_sample_counts_once_by_its_last_run(read):
     assert read(json.dumps(log)).rows.tobytes() == expected
 
 
+def test_a_sample_that_was_cancelled_and_requeued_is_a_rerun(read):
+    log = json.loads(fixture("inspect_named.json"))
+    cancelled = log["samples"][0] | {"scores": None, "error": {"message": "CancelledError()"}}
+    plain, requeued = (
+        sum(read(json.dumps(log | {"samples": [*more, *log["samples"]]})).rollouts.table.columns["retried"])
+        for more in ([], [cancelled])
+    )
+    assert requeued == plain + 1
+
+
 def test_samples_that_never_ran_are_missing_and_shift_no_other(read):
     log = json.loads(fixture("inspect_named.json"))
     log |= {"status": "cancelled", "results": None, "samples": [s for s in log["samples"] if s["id"] == "d"]}

@@ -219,12 +219,14 @@ def _samples(
     if len(set(ids)) * len(epochs) > _MAX_PLANNED_ROLLOUTS:
         raise Invalid(f"it plans more than {_MAX_PLANNED_ROLLOUTS:,} rollouts")
     samples = {id: _Sample(name, task, id, runs={epoch: {} for epoch in epochs}) for id in dict.fromkeys(ids)}
+    failed_before = {run_of(one) for one in entries if one.get("error") and one != latest[run_of(one)]}
     for (id, epoch), entry in latest.items():
         samples[id].metadata = entry.get("metadata") or {}
         samples[id].runs[epoch] = {} if (id, epoch) in invalid else scores_of(entry.get("scores") or {})
         if entry.get("error"):
             samples[id].failed |= {epoch, reducer}
-        if entry.get("error_retries") or entry.get("retries"):  # a summary has only their count
+        # A summary has only the count of retries, and neither form has those of a cancelled run.
+        if entry.get("error_retries") or entry.get("retries") or (id, epoch) in failed_before:
             samples[id].retried |= {epoch, reducer}
     for id, epoch in invalid:
         samples[id].invalid |= {epoch, reducer}
