@@ -95,7 +95,9 @@ def test_sudden_waves_in_a_row_are_waves_even_early_in_a_job():
     assert fleet.run() and losses_of(job) == {"preempted": 9}
 
 
-@pytest.mark.parametrize("lost", ["assignments", "assignments, with the host", "news"])
+@pytest.mark.parametrize(
+    "lost", ["assignments", "assignments, with the host", "assignments, then the host", "news"]
+)
 def test_draws_do_not_age_while_their_living_workers_say_nothing_of_them(lost):
     """From 3 s on, some messages are lost. At 7 s a wave takes the workers."""
 
@@ -113,7 +115,10 @@ def test_draws_do_not_age_while_their_living_workers_say_nothing_of_them(lost):
     fleet.CHECK_COST, job = 1000, fleet.submit(shards=500, rollouts_per_shard=1)
     fleet.scheduler.pinned[job.id] = "5"
     if "host" in lost:
-        fleet.at(3.15, lambda: (fleet.scheduler.pinned.clear(), fleet.kill_reducers("5")))
+        fleet.at(
+            7.1 if "then" in lost else 3.15,
+            lambda: (fleet.scheduler.pinned.clear(), fleet.kill_reducers("5")),
+        )
     fleet.at(7, lambda: [fleet.kill(worker) for worker in range(4)])
     assert fleet.run() and job.closed_at and len(ages_of(job)) > 10 and max(ages_of(job)) < 0.8
 

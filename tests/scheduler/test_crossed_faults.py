@@ -14,6 +14,7 @@ from clippool.scheduler.jobs.timing import Timer
 from clippool.scheduler.letters import Pokes, Told
 from clippool.scheduler.messages import FIRST_TRIAL
 from clippool.wire.work import MAX_BEAT_S
+from tests.scheduler.agents import AgentFleet
 from tests.scheduler.spread import SpreadFleet
 from tests.scheduler.test_paying_once import resume, saved_of
 
@@ -173,3 +174,21 @@ def test_an_attempt_that_is_stopped_between_two_draws_lists_the_one_that_it_then
     source = fleet.run() and job.reports[0].source
     assert list(unpack_scores(source.scores)) == [1, 0]
     assert [(each.rollout, each.cause) for each in source.lost] == [(1, "slow_worker")]
+
+
+@pytest.mark.parametrize("is_heard", [False, True], ids=["its worker has gone", "it is told of again"])
+def test_a_new_host_lists_an_ended_attempts_loss_once_while_it_awaits_its_unsaved_score(is_heard):
+    """Attempt 1 has a copy of rollout 0, and is preempted in the first draw of rollout 1."""
+    fleet = AgentFleet(
+        [1, 1], "generator", lambda _, given, at: (1.0, [[8, 0.5], [1, 60], [60, 60]][given.attempt][at])
+    )
+    job = fleet.submit(shards=1, rollouts_per_shard=2, redundancy="replicate:2")
+    second = fleet.run(until=3).given[1][2]
+    fleet.workers[second].feed(fleet.workers[second].machine.abandon)
+    fleet.run(until=5)
+    if not is_heard:
+        fleet.kill(second, is_replaced=False)
+    fleet.move_scheduler()
+    assert fleet.run() and [(one.rollout, one.cause) for one in job.reports[0].source.lost] == [
+        (1, "preempted")
+    ]

@@ -26,8 +26,11 @@ def lost_draws(shard: OpenShard, attempt: Attempt, saves_singly: bool) -> Losses
 
     The second kind are dropped whatever their outcomes, so their ages say nothing and their reruns are fair.
     """
-    if attempt.state in LIVE or attempt.denied_from <= attempt.steps:
+    if attempt.denied_from <= attempt.steps:
         return NO_LOSSES
+    if attempt.state in LIVE:  # an earlier host's may be awaited only for its scores, having lost the rest
+        listed_lost = attempt.listed.lost if attempt.listed else ()
+        return Losses((attempt.start_of(attempt.steps), loss) for loss in listed_lost) or NO_LOSSES
     ending, by, listed = attempt.ending or UNEXPLAINED, attempt.subject, attempt.listed
     if listed:
         rollouts = unseen(shard, listed, saves_singly)

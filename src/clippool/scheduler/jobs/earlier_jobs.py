@@ -50,7 +50,7 @@ class EarlierJobs:
         """Of the copies of a rollout, the oldest is its first draw, and the others have no say."""
         saves_singly, firsts = self._shards.saves_singly, dict[int, tuple[float, int]]()
         for listed in attempts:
-            until_s = self._watches.get(job_key, NO_WATCH).of((listed.worker, listed.run_id))
+            until_s = self._watches.get(job_key, NO_WATCH).of_attempt(shard.index, listed)
             rollout, start_s = accounting.last_start(shard.counted, listed)
             unseen = accounting.unseen(shard, listed, saves_singly)
             is_timed = listed.is_live and saves_singly and not (listed.may_be_batch and unseen[1:])

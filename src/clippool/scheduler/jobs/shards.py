@@ -154,6 +154,8 @@ class Shards:
             self.account(shard, attempt)
         elif was_live:
             self.live.move_to_end(attempt)
+            if attempt.lost:  # as an earlier host listed it. Its worker knows better
+                self.account(shard, attempt)
 
     def _set_live(self, shard: OpenShard, attempt: Attempt, is_live: bool) -> None:
         if is_live:
@@ -299,7 +301,9 @@ class Shards:
             "the lists of live attempts agree with their states": live == dict(self.live)
             and live == {attempt: shard for shard in self.open.values() for attempt in shard.live},
             "an attempt keeps to its range": all(a.first <= a.steps <= a.end for a, _ in attempts),
-            "a live attempt has lost nothing": not any(attempt.lost for attempt in live),
+            "a live attempt has lost only what its checkpoint lists": all(
+                a.lost.draws == (a.listed.lost if a.listed else ()) for a in live
+            ),
             "an ended attempt lists each draw that it was granted and has not denied": all(
                 a.lost.of(at) or at in shard.counted
                 for a, shard in attempts

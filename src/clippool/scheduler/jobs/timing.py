@@ -88,9 +88,11 @@ class Timer:
             self._watch_at = now + (error_s := allowed_error_s(job.lengths.mean_s))
             # A worker that has started again under its name is not missing, but its last run is silent.
             since = now - (VOUCH_S if job.has_quiet else MISSED_BEAT_S) - (self._lease_s - LEASE_S)
-            overdue = {
-                run_of(one.worker) for one in takewhile(lambda one: one.heard_at < since, job.shards.live)
-            }
+            unheard = list(takewhile(lambda one: one.heard_at < since, job.shards.live))
+            overdue = {run_of(one.worker) for one in unheard}
+            job.watcher.unarrived = frozenset(
+                (one.shard, one.number) for one in unheard if self._has_not_arrived(one)
+            )
             job.watcher.has_quiet = job.has_quiet
             job.watcher.review(job.shards.of_worker.get, lambda run: run[0] in missing or run in overdue)
             if outbox.saved_until > -math.inf:
@@ -232,18 +234,22 @@ class Timer:
             job.outbox.must_read = True  # it may have reported with its ticket, past the scheduler
 
     def _watched_until(self, attempt: Attempt, fate: Fate) -> float:
-        """Its worker's life counts only until its news was due. Past that, only what reached this job does.
-
-        If that has nothing of the attempt, its assignment never arrived.
-        """
-        gap_s = VOUCH_S if self._job.has_quiet and attempt.is_delivered else attempt.beat_s + LATE_NEWS_S
-        due_at = attempt.heard_at + gap_s + self._lease_s - LEASE_S
-        if -math.inf < fate.watched_until - fate.quiet_s <= due_at:
-            return fate.watched_until
-        told_at = self._job.watcher.heard_at(attempt.worker)
-        if told_at > due_at and not attempt.is_delivered:
+        """Its worker's life counts only until its news was due. Later, only what reached the job does."""
+        if self._has_not_arrived(attempt):
             return -math.inf
+        if -math.inf < fate.watched_until - fate.quiet_s <= (due_at := self._due_at(attempt)):
+            return min(fate.watched_until, due_at)
+        told_at = self._job.watcher.heard_at(attempt.worker)
         return told_at if fate.watched_until == -math.inf else min(fate.watched_until, told_at)
+
+    def _due_at(self, attempt: Attempt) -> float:
+        gap_s = VOUCH_S if self._job.has_quiet and attempt.is_delivered else attempt.beat_s + LATE_NEWS_S
+        return attempt.heard_at + gap_s + self._lease_s - LEASE_S
+
+    def _has_not_arrived(self, attempt: Attempt) -> bool:
+        """Its worker has told this job of other things since its first news was due."""
+        is_unheard = not (attempt.is_delivered or attempt.listed)
+        return is_unheard and self._job.watcher.heard_at(attempt.worker) > self._due_at(attempt)
 
     def _has_outlived(self, fate: Fate, attempts: Sequence[Attempt], now: float) -> bool:
         """Whether fresh news came well after the supposed death, as when the matcher's letters are lost."""
@@ -280,7 +286,7 @@ class Timer:
         would have saved its score. It stays unknown if the worker died alone.
         """
         job, shard = self._job, self._job.shards.live[attempt]
-        until = job.watcher.of_unheard(attempt.worker)
+        until = job.watcher.of_unheard(attempt, listed)
         if fate.watched_until > -math.inf:
             until = min(until, fate.watched_until)
         until_s = until - job.outbox.checkpoints.accepted_at

@@ -11,6 +11,7 @@ from functools import cached_property
 
 import msgspec
 
+from clippool.scheduler.jobs.attempts import Attempt, Listed
 from clippool.scheduler.messages import Profile
 
 Run = tuple[str, str | None]  # a worker's id and its `run_id`
@@ -34,6 +35,9 @@ class Watch(msgspec.Struct, frozen=True, array_like=True, dict=True):
     until_s: float
     silent: list[tuple[Run, float]]  # the runs that were watched only until an earlier time
     has_quiet: bool = True  # attempts, whose workers tell a later host of them only when asked
+    unarrived: frozenset[tuple[int, int]] = (
+        frozenset()
+    )  # the attempts that their workers seem never to have got
 
     @cached_property
     def _silent_at(self) -> dict[Run, float]:
@@ -42,6 +46,13 @@ class Watch(msgspec.Struct, frozen=True, array_like=True, dict=True):
     def of(self, run: Run) -> float:
         return min(self._silent_at.get(run, math.inf), self.until_s)
 
+    def of_attempt(self, shard: int, listed: Listed) -> float:
+        return (
+            listed.began_s
+            if (shard, listed.number) in self.unarrived
+            else self.of((listed.worker, listed.run_id))
+        )
+
 
 class Watcher:
     def __init__(self) -> None:
@@ -49,7 +60,7 @@ class Watcher:
         self._heard_at: dict[Run, float] = {}  # by this host or an earlier one
         self._current: dict[str, Run] = {}  # by worker: the run that this host heard last
         self._silent: list[Run] = []
-        self.has_quiet = False  # as in a `Watch`
+        self.has_quiet, self.unarrived = False, frozenset[tuple[int, int]]()  # as in a `Watch`
         self._earlier, self._accepted_at = NO_WATCH, 0.0
 
     def hear(self, worker: Profile, at: float) -> None:
@@ -60,11 +71,11 @@ class Watcher:
     def heard_at(self, worker: Profile) -> float:
         return self._heard_at.get(run_of(worker), -math.inf)
 
-    def of_unheard(self, worker: Profile) -> float:
+    def of_unheard(self, attempt: Attempt, listed: Listed) -> float:
         """For an earlier host's attempt. Unless it is quiet, a worker that had it would have told of it."""
-        if self._earlier.has_quiet:
-            return self.heard_at(worker)
-        return self._accepted_at + self._earlier.of(run_of(worker))
+        if self._earlier.has_quiet and (attempt.shard, listed.number) not in self._earlier.unarrived:
+            return self.heard_at(attempt.worker)
+        return self._accepted_at + self._earlier.of_attempt(attempt.shard, listed)
 
     def take_up(self, watch: Watch, runs: set[Run], accepted_at: float, now: float) -> None:
         """These runs have attempts of the earlier host that saved the `watch`."""
@@ -80,7 +91,9 @@ class Watcher:
 
     def to_save(self, accepted_at: float) -> Watch:
         silent = [(run, self._heard_at[run] - accepted_at) for run in self._silent]
-        return Watch(self.until - accepted_at, silent, self.has_quiet)
+        return Watch(
+            self.until - accepted_at, silent, self.has_quiet, self.unarrived | self._earlier.unarrived
+        )
 
 
 NO_WATCH = Watch(-math.inf, [])
