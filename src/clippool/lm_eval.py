@@ -18,6 +18,8 @@ from clippool.model.errors import Invalid
 from clippool.model.preparing import Preparing
 from clippool.model.shard import Shard
 
+PASS_OR_FAIL = {"acc", "acc_norm", "exact_match"}  # precision weights leave these alone
+MAX_MOVED_WEIGHT = 0.01  # the share that may go to other documents if all shards weigh alike
 DEFAULT_DEADLINE_S = 7 * 86_400
 FEWSHOT_SEED = 1234
 # None of these changes a score. The harness's cache of prompts ignores which documents they were made for.
@@ -119,12 +121,18 @@ class ShardFunction(Preparing):
             "shard_names": [f"{name}/{documents[0]}" for name, documents in self._shards],
             "params": {"model": model, **self._setup},
         }
+        if max(sizes) > 1 and not set(self._metrics) <= PASS_OR_FAIL and self._are_even_enough():
+            fields["weighting"] = "shards"  # or else a shard with a large score would weigh less
         if len(groups) > 1:
             fields["groups"] = groups
             ways = getattr(self._group, "aggregate_metric_list", None) or ()
             if any(one.metric == self._metrics[0] and not one.weight_by_size for one in ways):
                 fields["equal_groups"] = True
         return fields
+
+    def _are_even_enough(self) -> bool:
+        sizes = np.array([len(documents) for _, documents in self._shards])
+        return bool(np.abs(sizes / sizes.mean() - 1).mean() / 2 <= MAX_MOVED_WEIGHT)
 
     def is_ready(self, params: dict[str, Any]) -> bool:
         if self._loaded:

@@ -170,7 +170,7 @@ def test_a_job_that_is_ready_does_not_end_another_jobs_load(monkeypatch):
 
     async def scenario():
         await once_ready(function)
-        large = clippool.Rollout("large", 0, 0, None, 0, function.spec("mockllm/large")["params"])
+        large = clippool.Rollout("mockllm/large", 0, 0, None, 0, function.spec("mockllm/large")["params"])
         try:
             for _ in range(2):
                 with pytest.raises(clippool.RetryLater):

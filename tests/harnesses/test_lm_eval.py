@@ -1,10 +1,13 @@
 """The real lm-evaluation-harness, with its dummy model and local tasks, on a real worker."""
 
 import json
+import random
 
 import pytest
 
+import clippool
 from clippool.analysis.evaluation import _named_in_full
+from clippool.model.report import summarize
 from clippool.model.submission import Submission
 
 pytestmark = pytest.mark.integration
@@ -20,6 +23,7 @@ doc_to_text: question
 doc_to_target: answer
 metric_list: [{{metric: exact_match, aggregation: mean, higher_is_better: true}}]
 """
+GRADING = "process_results: !function grading.diff\n"
 
 
 @pytest.fixture
@@ -43,6 +47,20 @@ def test_a_job_gives_the_harnesss_own_figures(client, name, start, tmp_path, off
         result = client.submit(f"{name}-{way}", task=task, **found[way]).result(90)
         assert {task: group.estimate for task, group in result.by_group.items()} == pytest.approx(own)
         assert (result.estimate, result.rollouts) == (pytest.approx(8 / 23), 23)
+
+
+def test_graded_documents_weigh_alike_whatever_their_shards_spread(start, tmp_path, offline):
+    rows = ({"question": f"q{at}", "answer": "lol"} for at in range(817))
+    (tmp_path / "graded.jsonl").write_text("\n".join(map(json.dumps, rows)))
+    (tmp_path / "graded.yaml").write_text(TASK.format("graded").replace("exact_match", "diff") + GRADING)
+    (tmp_path / "grading.py").write_text("def diff(document, results):\n    return {'diff': 0.5}\n")
+    assert start("tests.harnesses.graded", **offline).wait() == 0
+    spec = json.loads((tmp_path / "spec.json").read_text())
+    rng = random.Random(1)
+    scores = [rng.gauss(15, 40) if rng.random() < 0.15 else rng.gauss(0, 4) for _ in range(817)]
+    shards = [summarize(scores[at :: spec["shards"]]) for at in range(spec["shards"])]
+    pooled = clippool.pool(*zip(*shards, strict=True), weighting=spec.get("weighting", "auto"))
+    assert pooled.estimate == pytest.approx(sum(scores) / len(scores), abs=pooled.stderr / 10)
 
 
 @pytest.mark.parametrize("way", ["cached", "chatting", "keyed", "by_key", "slow"])

@@ -13,13 +13,14 @@ from inspect_ai.dataset import MemoryDataset
 from inspect_ai.log._samples import ActiveSample
 from inspect_ai.model import GenerateConfig, get_model
 
+from clippool.analysis.asked import PARAM as QUESTIONS
 from clippool.formats import Rules
 from clippool.formats.readers.inspect_scores import Scores
 from clippool.inspect.epochs import Epoch, Run, first_error, raise_for
 from clippool.inspect.evaluating import Stamp, evaluate
 from clippool.inspect.feeding import Feeder
 from clippool.inspect.making import ANY_MODEL, Maker, MakeTask
-from clippool.inspect.plan import DIFFERENCES, NO_SELECTION, Plan
+from clippool.inspect.plan import DIFFERENCES, FINGERPRINTS, NO_SELECTION, Plan
 from clippool.inspect.submitting import sweep
 from clippool.inspect.turns import Turns
 from clippool.model.errors import Invalid, RetryLater
@@ -106,9 +107,18 @@ class _Suite(Preparing):
             raise Invalid(str(error)) from None
 
     def spec(
-        self, model: str, *, task: str | None = None, epochs: int | None = None, **options: Any
+        self,
+        model: str,
+        *,
+        task: str | None = None,
+        epochs: int | None = None,
+        old_params: dict[str, Any] | None = None,
+        **options: Any,
     ) -> dict[str, Any]:
-        """The fields of a job for this model, all but its `task`. `options` are the model's."""
+        """The fields of a job for this model, all but its `task`. `options` are the model's.
+
+        `old_params` are those of a job that it carries on, and that may have fewer samples.
+        """
         self._check(options)
         _, plan = self._named(task)
         if epochs not in (None, plan.epochs) and not plan.is_mean:
@@ -117,6 +127,10 @@ class _Suite(Preparing):
         params |= plan.questions()
         params |= {"task": task} if len(self.tasks) > 1 else {}
         params |= {"model_options": options} if options else {}
+        if old_params:
+            self.plan_of(old_params)
+            of_run = {key: value for key, value in params.items() if key not in (*FINGERPRINTS, QUESTIONS)}
+            params = old_params | of_run | plan.added_to(old_params)
         fields = plan.spec(epochs) | {"params": params}
         del fields["own_scores"]  # workers report them, and may be faulty
         return fields
@@ -131,9 +145,9 @@ class _Suite(Preparing):
 
     def plan_of(self, params: dict[str, Any]) -> Plan:
         _, plan = self._named(params.get("task"))
-        for key, own in (plan.fingerprints(params.get("samples")) | {"reducer": plan.reducer}).items():
-            if (params.get(key) or own) != own:
-                raise RuntimeError(f"this worker has {DIFFERENCES[key]}")
+        has_other_reducer = (params.get("reducer") or plan.reducer) != plan.reducer
+        if others := [*plan.other_samples(params), *["reducer"] * has_other_reducer]:
+            raise RuntimeError(f"this worker has {DIFFERENCES[others[0]]}")
         return plan
 
     def task_of(self, params: dict[str, Any], ids: Sequence[str] = ()) -> Task:

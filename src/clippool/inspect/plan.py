@@ -24,10 +24,13 @@ from clippool.formats.running.fitting import numbered_suites
 from clippool.inspect import fingerprint
 from clippool.inspect.epochs import Epoch, Run, reduced
 from clippool.model.errors import Conflict, Invalid
+from clippool.model.samples import ADDED
 
 DEFAULT_DEADLINE_S = 7 * 86_400
 NO_SELECTION: dict[str, Any] = dict.fromkeys(("limit", "sample_id", "sample_shuffle"))  # a plan applies these
+FINGERPRINTS = "samples", "answers", "inputs"
 DIFFERENCES = {
+    ADDED: "other samples among those that were added to an earlier job's",
     "samples": "other samples under these ids, as after a shuffle with no seed or ids",
     "answers": "other right answers or pictures under these ids",
     "settings": "other settings for the model, or other arguments for the task, a solver or a scorer",
@@ -109,13 +112,26 @@ class Plan:
             self._fingerprints[shards] = {
                 "samples": f"{shards}:{fingerprint.of_samples(samples)}",
                 "answers": f"{shards}:{fingerprint.of_answers(samples)}",
+                "inputs": f"{shards}:{fingerprint.of_inputs(samples, self._in_prompts)}",
             }
         return self._fingerprints[shards]
 
-    def _inputs(self, known: Any = None) -> str:
-        """A fingerprint that only a run in progress has, since a user can waive it there."""
-        shards = self._shards_of(known)
-        return f"{shards}:{fingerprint.of_inputs(self._samples_of(shards), self._in_prompts)}"
+    def other_samples(self, known: dict[str, Any]) -> dict[str, Any]:
+        """Those of a job's `params` that show other samples than these."""
+        others = {
+            key: known[key]
+            for key in FINGERPRINTS
+            if known.get(key) and self.fingerprints(known[key])[key] != known[key]
+        }
+        if isinstance(added := known.get(ADDED), dict) and self.other_samples(added):
+            others[ADDED] = added
+        return others
+
+    def added_to(self, known: dict[str, Any]) -> dict[str, Any]:
+        """For a new job that carries on one with these `params`, which it must keep."""
+        if self._shards_of(known.get("samples")) >= len(self.members):
+            return {}
+        return {ADDED: self.fingerprints() | self.questions()}
 
     def questions(self) -> dict[str, object]:
         """What `compare` needs in a job's `params` if the ids only count the samples, as default ones do."""
@@ -185,22 +201,15 @@ class Plan:
             "limits": self.limits,
         }
         if type(known) is not dict or known.get("model") != self.model:
-            return {
-                "model": self.model,
-                **self.fingerprints(),
-                **run,
-                "inputs": self._inputs(),
-                **self.questions(),
-            }
-        fingerprints = self.fingerprints(known.get("samples") or known.get("answers")) | run
-        if "inputs" in known:
-            fingerprints["inputs"] = self._inputs(known["inputs"])
-        if others := {key: known[key] for key, own in fingerprints.items() if known.get(key, own) != own}:
+            return {"model": self.model, **self.fingerprints(), **run, **self.questions()}
+        others = self.other_samples(known)
+        if others := others | {key: known[key] for key, own in run.items() if known.get(key, own) != own}:
             raise Conflict(
                 f"the job differs in params: it was run with {DIFFERENCES[next(iter(others))]}. Use a new "
                 f"id, or if that changes no score, pass spec={ {'params': others} }"
             )
-        return {"model": self.model} | {key: known[key] for key in (*fingerprints, QUESTIONS) if key in known}
+        kept = (*FINGERPRINTS, *run, QUESTIONS, ADDED)
+        return {"model": self.model} | {key: known[key] for key in kept if key in known}
 
 
 def _reducer_of(task: inspect_ai.Task, options: dict[str, Any], index: int) -> Any:

@@ -39,7 +39,8 @@ def submit(client: Client, job: str, plan: Plan, spec: dict[str, Any], exist_ok:
         known = earlier.params if earlier else None
         if type(known) is dict:  # what the caller gives is for the service to compare
             known = {key: value for key, value in known.items() if key not in params}
-        fields["params"] = plan.params(known) | params
+        kept = plan.params(known)
+        fields["params"] = kept | ({} if own else plan.added_to(kept | params)) | params
     if old := _spec_of(client, fields.get("from_job")):
         if "metrics" not in spec and list(old.metrics or ()) == list(fields.get("metrics") or ()):
             fields.pop("metrics", None)  # to keep the ranges that the old job declared

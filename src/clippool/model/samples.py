@@ -1,11 +1,13 @@
 """How `compare` finds the same sample in two jobs, whatever shard it was in each, and what its score is."""
 
 import re
+from typing import Any
 
 from clippool.model.spec import Spec, key_of
 
 SCOPE_BITS = 20
 MEAN = "mean"
+ADDED = "with_added_shards"  # in `params`: those that describe the shards, once a `from_job` has added some
 BEFORE_MEDIA = "\0"  # in a question's text. What follows stands for its pictures, and has no words
 _UNLISTED = "(unlisted) "
 _MAX_NAME_CHARS = 100
@@ -57,7 +59,11 @@ def reducer_name(text: object) -> str:
 
 
 def param_of(spec: Spec, key: str) -> object:
-    return spec.params.get(key) if isinstance(spec.params, dict) else None
+    return with_added(spec.params).get(key) if isinstance(spec.params, dict) else None
+
+
+def with_added(params: dict[str, Any]) -> dict[str, Any]:
+    return params | added if isinstance(added := params.get(ADDED), dict) else params
 
 
 def reducer_of(spec: Spec) -> str | None:

@@ -3,6 +3,7 @@
 from collections.abc import Collection, Mapping, Sequence
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from clippool.model.errors import Invalid
@@ -10,6 +11,7 @@ from clippool.model.provenance import Source, source_key, workers_of
 from clippool.model.ranges import ids_in
 from clippool.model.rollouts import why_no_single_rollouts
 from clippool.model.rows import Rows
+from clippool.model.samples import ADDED
 from clippool.model.spec import FORMAT, Spec
 from clippool.model.submission import DECLARED_SCORES, SHARED_WITH_FROM_JOB, Submission, differences
 
@@ -23,7 +25,7 @@ def spec_taking_over(submission: Submission, old: Spec, old_workers: Collection[
         )
     spec = submission.completed_from(old)
     declared = tuple(name for name in DECLARED_SCORES if getattr(old, name) is not None)
-    if differing := differences(spec, old, SHARED_WITH_FROM_JOB + declared):
+    if differing := differences(_as_begun(spec), _as_begun(old), SHARED_WITH_FROM_JOB + declared):
         raise Invalid(
             f"from_job: job {old_id} has another {' and '.join(differing)}, so its reports measure "
             "something else. Submit without from_job to run every shard again"
@@ -37,6 +39,12 @@ def spec_taking_over(submission: Submission, old: Spec, old_workers: Collection[
     if submission.is_typed and spec.without_workers and set(spec.without_workers).isdisjoint(old_workers):
         raise Invalid(f"without_workers: job {old_id} has no report from {spec.without_workers[0][:200]!r}")
     return spec
+
+
+def _as_begun(spec: Spec) -> Spec:
+    if not isinstance(spec.params, dict):
+        return spec
+    return replace(spec, params={key: value for key, value in spec.params.items() if key != ADDED})
 
 
 def adds_rollouts(spec: Spec, old: Spec, reports: Sequence[Rows], format: int = FORMAT) -> bool:

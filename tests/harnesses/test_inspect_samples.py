@@ -1,0 +1,79 @@
+"""A job's samples stay the same, whoever runs them and however the job grew."""
+
+import asyncio
+
+import inspect_ai
+import pytest
+from inspect_ai.dataset import Sample
+from inspect_ai.scorer import includes
+from inspect_ai.solver import prompt_template
+
+import clippool.inspect
+from clippool import Conflict, Invalid, compare
+from tests.harnesses.test_inspect_options import once_ready
+
+pytestmark = pytest.mark.integration
+
+MODEL = "mockllm/model"
+
+
+def quiz(count=8, later="output", context="a", first=0):
+    samples = [
+        Sample(
+            f"question{at + first * (at >= 3)}",
+            target=later if at >= 3 else "output",
+            metadata={"about": context},
+        )
+        for at in range(count)
+    ]
+    return inspect_ai.Task(samples, solver=prompt_template("{about} {prompt}"), scorer=includes())
+
+
+@pytest.fixture
+def run(client, tmp_path):
+    def run_task(task, id, **spec):
+        options = {"model": MODEL, "log_dir": str(tmp_path), "display": "none"}
+        return clippool.inspect.run(task, id, client=client, spec=spec, **options)
+
+    return run_task
+
+
+def test_a_run_is_not_resumed_once_the_samples_that_it_added_have_changed(run, name):
+    run(quiz(3), name).result(60)
+    spec = {"from_job": name, "close": "hold"}
+    job = run(quiz(), f"{name}-8", **spec)
+    with pytest.raises(Conflict, match="added to an earlier job"):
+        run(quiz(later="other"), job.id, **spec)
+    run(quiz(), job.id, **spec).close()
+    job.result(60)
+    with pytest.raises(Conflict, match="added to an earlier job"):
+        run(quiz(12, later="other"), f"{name}-12", from_job=job.id)
+    assert run(quiz(12), f"{name}-12", from_job=job.id, close="manual").result(60).rollouts == 12
+
+
+def test_two_jobs_with_one_pilot_do_not_pair_other_questions(run, client, name):
+    run(quiz(3), name).result(60)
+    ids = [run(quiz(first=first), f"{name}-{at}", from_job=name).id for at, first in enumerate([0, 0, 100])]
+    for id in ids:
+        client.job(id).result(60)
+    first, same, other = client.evaluations(ids)
+    assert compare(first, same).pairs == 8
+    with pytest.raises(Conflict, match="different tasks"):
+        compare(first, other)
+
+
+def test_a_worker_refuses_other_prompts_and_other_added_samples(client, name, tmp_path):
+    def function(*arguments, **options):
+        return clippool.inspect.RolloutFunction(lambda: quiz(*arguments, **options), log_dir=str(tmp_path))
+
+    pilot = client.submit(name, task="evals:run", **function(3).spec(MODEL))
+    pilot.cancel()
+    spec = function().spec(MODEL, old_params=pilot.status().spec.params)
+    client.submit(f"{name}-8", task="evals:run", from_job=name, **spec).cancel()
+    assert asyncio.run(once_ready(function(), params=spec["params"])) == {"includes": 0}
+    for stale, why in (function(context="b"), "other metadata"), (function(later="x"), "added to an earlier"):
+        with pytest.raises(RuntimeError, match=why):
+            asyncio.run(once_ready(stale, params=spec["params"]))
+    spec = function().spec("mockllm/other", old_params=pilot.status().spec.params)
+    with pytest.raises(Invalid, match="another params"):
+        client.submit(f"{name}-other", task="evals:run", from_job=name, **spec)
