@@ -239,6 +239,18 @@ def test_a_child_that_cannot_be_started_is_tried_again(spare, monkeypatch, child
         asyncio.run(process.run())
 
 
+@pytest.mark.parametrize(
+    ("free_bytes", "has_rotted", "is_kept"), [(0, False, True), (0, True, False), (2**40, False, False)]
+)
+def test_a_member_that_ends_on_a_full_disk_keeps_its_witness(spare, free_bytes, has_rotted, is_kept):
+    spare._wait_until_safe_to_start = mock.AsyncMock(side_effect=[module.Launch([]), EOFError])
+    spare._run_etcd, spare._has_rotted = mock.AsyncMock(return_value=False), has_rotted
+    spare._folder.free_bytes = lambda: free_bytes
+    with pytest.raises(EOFError):
+        asyncio.run(spare.run())
+    assert spare.witness.withdrawals == (not is_kept)
+
+
 @pytest.mark.parametrize(("staying", "restarts"), [(0, 1), (1, 0)])
 def test_reducers_start_again_only_if_every_node_that_they_know_was_replaced(
     spare, monkeypatch, staying, restarts

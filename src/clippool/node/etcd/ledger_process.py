@@ -163,10 +163,18 @@ class LedgerProcess:
             except OSError as error:
                 log.error("the ledger member cannot be started: %s", error)
                 self._folder.set_waiting(f"this node's ledger member cannot be started: {error}")
-            self.witness.withdraw()
+            if not self._has_only_lacked_room():
+                self.witness.withdraw()
             self._claimed = self._was_hung = False
             await asyncio.sleep(GIVE_WAY_FOR_S * self._gives_way)
             await backoff.wait()
+
+    def _has_only_lacked_room(self) -> bool:
+        """etcd ends when its disk is full. Its witness can still tell whether it has forgotten anything."""
+        with contextlib.suppress(OSError):
+            if not (self._has_rotted or self._was_hung or self._is_unreadable or self._gives_way):
+                return self._folder.free_bytes() < MIN_FREE_BYTES
+        return False
 
     async def _wait_until_safe_to_start(self) -> Launch:
         """Returns with the claim held."""
