@@ -1,8 +1,14 @@
 """An earlier release cannot turn a restored job's shares off, or read its changed labels."""
 
+import asyncio
+from types import SimpleNamespace
+from unittest import mock
+
 import msgspec
+import pytest
 
 from clippool.ledger.amendments import amend
+from clippool.model.amendments import Amendment
 from clippool.model.spec import Spec, StoredSpec, key_of
 from clippool.node.backup import copying, packs, recovery
 from clippool.node.backup.series import OPEN, Series
@@ -40,5 +46,24 @@ def test_a_job_whose_labels_a_later_release_changed_waits_for_the_upgrade(tmp_pa
             summary = await recovery.restore(operator, series, True, print)
         assert (summary.too_new, summary.interrupted) == (["relabelled"], ["own"])
         assert (await recovery.restore(operator, series, True, print)).interrupted == ["own", "relabelled"]
+
+    run(scenario)
+
+
+@pytest.mark.parametrize("accept_loss_before", [0, 9])
+def test_an_open_job_that_may_lack_reports_waits_for_the_upgrade(monkeypatch, accept_loss_before):
+    cluster = SimpleNamespace(known_format=recovery.MERGE_FORMAT - 1, accept_loss_before=accept_loss_before)
+    now, summary = SimpleNamespace(map=cluster, holders_of=lambda _: []), copying.Summary()
+    monkeypatch.setattr(recovery, "reach", mock.AsyncMock(return_value=now))
+    asyncio.run(recovery._top_up_all(mock.AsyncMock(), {"job": [piece("job")]}, summary))
+    assert (summary.too_new, summary.open) == ((["job"], []) if accept_loss_before else ([], ["job"]))
+
+
+def test_a_deleted_job_is_not_said_to_be_interrupted(tmp_path, monkeypatch):
+    async def scenario(world):
+        series, operator = Series(FolderStore(tmp_path), "one"), operator_of(world, monkeypatch)
+        series.add(OPEN, 1, packs.pack([piece("deleted"), piece("own")]))
+        await amend(operator.ledger, (1, key_of("deleted")), Amendment(is_deleted=True).merged)
+        assert (await recovery.restore(operator, series, True, print)).interrupted == ["own"]
 
     run(scenario)

@@ -8,7 +8,7 @@ from collections.abc import Callable, Collection, Container, Iterable
 import msgspec
 import numpy as np
 
-from clippool.ledger.amendments import read_amendment, read_held
+from clippool.ledger.amendments import read_after, read_amendment, read_held
 from clippool.model.errors import NotFound, Unavailable
 from clippool.model.rows import Rows
 from clippool.model.spec import key_of
@@ -20,10 +20,12 @@ from clippool.node.backup.packs import KEPT, Piece
 from clippool.node.backup.reach import Reach, reach
 from clippool.node.backup.series import CLOSED, LEDGER, MARKS, OPEN, Series, path_of
 from clippool.node.backup.topping_up import top_up
+from clippool.protocol.job.amendments import Amendments
 from clippool.protocol.job.outcome import iso_time
 from clippool.protocol.job.verdicts import kept_out
 from clippool.protocol.placement.layout import reducers_of
 from clippool.protocol.reports.values import Entry
+from clippool.server.open_jobs import MERGE_FORMAT
 from clippool.server.supervised import KEPT_OUT_FORMAT, Resume
 from clippool.storage.encoding import CheckedJob
 from clippool.storage.index import Keys
@@ -87,7 +89,8 @@ async def restore(
         jobs = {}
     of_open = Summary()
     await copying.load(operator, interrupted.close_all(jobs, last.at_ms), [], of_open, vouched)
-    ids = {entry.id for key in jobs if (entry := entries[key])}
+    amended = copying.take_all(Amendments(), (await read_after(operator.ledger, 0))[1])
+    ids = {entry.id for key in jobs if (entry := entries[key]) and not amended.is_deleted(key, entry)}
     summary.interrupted = sorted(ids.difference(of_open.conflicting, of_open.too_new))
     summary.too_new = of_open.too_new
     await _top_up_all(operator, {id: jobs[key_of(id)] for id in sorted(of_open.conflicting)}, summary)
@@ -132,7 +135,8 @@ async def _top_up_all(operator: Operator, jobs: dict[str, list[Piece]], summary:
         if None not in taken:
             (summary.topped_up if all(taken) else short).append(id)
         elif not await _add_late_all(operator, [pieces], summary, now):
-            summary.open.append(id)
+            may_lack_some = now.map.known_format < MERGE_FORMAT and now.map.accept_loss_before
+            (summary.too_new if may_lack_some else summary.open).append(id)
     if short:
         summary.lacks.append(f"reports or redos that these open jobs could not take: {', '.join(short)}")
 
