@@ -189,6 +189,31 @@ def test_samples_with_one_text_pair_by_what_else_they_show(job, differing):
         assert (found.pairs, found.changed) == (10, [])
 
 
+@solver
+def right_by_metadata(notes):
+    async def solve(state, generate):
+        state.output = ModelOutput.from_content("mockllm/a", "yes" if state.metadata["n"] % 2 else "no")
+        if notes:
+            state.metadata["note"] = notes[state.sample_id - 1]
+            del state.metadata["n"]
+        return state
+
+    return solve
+
+
+def test_logs_whose_samples_differ_only_in_metadata_pair_by_it_unless_a_solver_wrote_it(tmp_path):
+    def log_of(order, notes=()):
+        samples = [Sample("Do the task.", target="yes", metadata={"n": n}) for n in order]
+        task = inspect_ai.Task(samples, solver=right_by_metadata(list(notes)), scorer=includes(), name="quiz")
+        [log] = inspect_ai.eval(task, model="mockllm/a", log_dir=str(tmp_path), display="none")
+        return read_files(log.location)
+
+    shuffled = log_of(range(10)), log_of(range(9, -1, -1))
+    noted = log_of(range(10), range(10)), log_of(range(10), range(8, 18))
+    for found in compare(*shuffled), compare(*noted):
+        assert (found.pairs, found.changed) == (10, [])
+
+
 def test_a_failed_log_is_reduced_to_pass_k(log):
     assert read_files(log("pass_k_2", [2, 3, 4, 99])).result.estimate == pytest.approx(
         (1 / 6 + 1 / 2 + 1) / 3

@@ -1,6 +1,7 @@
 """Two evaluations that differ in more than their scores, or that lack some."""
 
 import json
+from itertools import product
 
 import numpy as np
 import pytest
@@ -169,3 +170,23 @@ def test_far_scores_that_most_workers_show_are_believed(table):
     scores = np.where(rng.random((200, 10)) < 0.15, 0.8, rng.uniform(0, 0.01, (200, 10)))
     rows = [(*at, f"w{rng.integers(8)}", scores[at]) for at in np.ndindex(scores.shape)]
     assert table("a", "task_id,rollout,worker,score", rows).result.interval[0] > 0.1
+
+
+def test_scores_of_two_filters_are_never_compared(tmp_path):
+    records = (
+        {"doc_id": at, "resps": [], "filter": name, "metrics": ["acc"], "acc": int(at < passes)}
+        for name, passes in (("strict", 2), ("flexible", 6))
+        for at in range(8)
+    )
+    (path := tmp_path / "samples.jsonl").write_text("\n".join(map(json.dumps, records)))
+    files = [read_files(path, filter_name=name, planned_shards=8) for name in (None, "strict", "flexible")]
+    jobs = [
+        evaluation(f"job-{name}", np.eye(8)[:, :1], params={"documents_per_shard": 1, "filter_name": name})
+        for name in (None, "strict", "flexible")
+    ]
+    for first, second in product([*files, *jobs], files):
+        if (first in (files[2], jobs[2])) == (second is files[2]):
+            compare(first, second, paired=False)
+        else:
+            with pytest.raises(Conflict, match="filter"):
+                compare(first, second, paired=False)

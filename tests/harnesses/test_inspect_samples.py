@@ -77,3 +77,15 @@ def test_a_worker_refuses_other_prompts_and_other_added_samples(client, name, tm
     spec = function().spec("mockllm/other", old_params=pilot.status().spec.params)
     with pytest.raises(Invalid, match="another params"):
         client.submit(f"{name}-other", task="evals:run", from_job=name, **spec)
+
+
+@inspect_ai.task
+def with_a_tool(tool_timeout):
+    return quiz(3)
+
+
+def test_a_run_is_not_resumed_with_another_time_out_for_its_tools(run, name):
+    run(with_a_tool(60), name, close="hold")
+    with pytest.raises(Conflict, match="other time-outs"):
+        run(with_a_tool(600), name, close="hold")
+    run(with_a_tool(60), name, close="hold").cancel()

@@ -17,7 +17,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from clippool.model.samples import BEFORE_MEDIA, param_of
+from clippool.model.samples import BEFORE_MEDIA, BEFORE_METADATA, param_of
 from clippool.model.spec import Spec, key_of
 
 Ints = NDArray[np.int64]
@@ -61,6 +61,10 @@ class Asked(NamedTuple):
         if self.digest and other.digest:
             return self.digest == other.digest
         return bool(self.fingerprint) and self.fingerprint == other.fingerprint
+
+    @property
+    def rests_on_metadata(self) -> bool:
+        return any(isinstance(text, str) and BEFORE_METADATA in text for text in _some(self.texts))
 
     def described(self, suites: tuple[str, ...], has_own_ids: bool) -> object:
         """For a job's `params`. The least hashes of two texts' words agree as often as their words do."""
@@ -184,7 +188,7 @@ class _OwnWords:
 
 
 def _media_of(text: str | Words) -> str:
-    return text.partition(BEFORE_MEDIA)[2] if isinstance(text, str) else ""
+    return text.partition(BEFORE_METADATA)[0].partition(BEFORE_MEDIA)[2] if isinstance(text, str) else ""
 
 
 def _some(items: Sequence[T]) -> Sequence[T]:

@@ -214,6 +214,12 @@ def leading(a: Evaluation, b: Evaluation, metric: str | None) -> tuple[str | Non
 
 def check_same_reducer(a: Evaluation, b: Evaluation) -> None:
     """Refuse to set one job's best of four epochs, say, against the other's mean."""
+    if a.filters and b.filters and a.filters.isdisjoint(b.filters):
+        first, second = (repr(max(one.filters) or "its default") for one in (a, b))
+        raise Conflict(
+            f"{a.job.id} has the scores of lm-eval's filter {first}, and {b.job.id} those of {second}. "
+            "Name the same one for both: with --filter for files, and filter_name for a job"
+        )
     shared = sorted(a.reducers.keys() & b.reducers.keys())
     pairs = [(a.reducers[one], b.reducers[one]) for one in shared]
     if not shared and set(a.reducers.values()) != set(b.reducers.values()):

@@ -84,6 +84,9 @@ class Evaluation:
         self.notes: list[str] = []  # of one that was read from files: what was left out, and why
         # What became of each task's epochs, by suite, where that is known. "" is every suite.
         self.reducers = {"": reducer} if (reducer := reducer_of(job.spec)) else {}
+        self.filters = frozenset[str]()  # as in `Table`
+        if param_of(job.spec, "documents_per_shard"):
+            self.filters = frozenset([str(param_of(job.spec, "filter_name") or "")])
         self.epochs: Evaluation | None = None  # the same run before its epochs were reduced
         suites = param_of(job.spec, "suites_in_files")  # within which a harness numbered its tasks
         self.job_names: Sequence[str] = ()  # as in `Tasks`

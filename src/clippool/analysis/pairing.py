@@ -189,7 +189,8 @@ def _keys_past_names(a: Tasks, b: Tasks) -> tuple[Ints, Ints] | None:
         if are_other_suites(a, b):
             return inputs
         if (names := _keys_of_ids(a, b)) is not None:
-            if ((names[0][i] ^ names[1][j]) >> SCOPE_BITS).any():
+            is_chance = a.asked.rests_on_metadata and 2 * len(i) <= min(a.spec.shards, b.spec.shards)
+            if ((names[0][i] ^ names[1][j]) >> SCOPE_BITS).any() and not is_chance:
                 return inputs
             are_counted = _counts_its_tasks(a.spec) and _counts_its_tasks(b.spec)
             if are_counted and are_other_questions(a.asked, b.asked, _matched("sample", names).at):

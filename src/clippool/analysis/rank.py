@@ -165,7 +165,7 @@ def _ranking(jobs: Sequence[Evaluation], metric: str | None, way: int, paired: b
     for one in jobs:
         one.place_of(metric)
         check_same_scale(jobs[0].job, one.job, (metric, metric))
-    for pair in combinations({str(one.reducers): one for one in jobs}.values(), 2):
+    for pair in combinations({(str(one.reducers), one.filters): one for one in jobs}.values(), 2):
         check_same_reducer(*pair)
     if paired:
         judge_on_spare_cores(jobs, metric)

@@ -62,6 +62,9 @@ class Table:
     has_reruns: bool = False  # its reader left out files that later ones replace
     harness_mean: float | None = None
     reducers: dict[str, str] = field(default_factory=dict)  # by suite: what became of each task's epochs
+    filters: frozenset[str] = (
+        frozenset()
+    )  # lm-eval's that its scores are of, and "" if each is its task's first
     notes_on_rows: Callable[["Table"], list[str]] | None = None  # of those that are selected in the end
     read_epochs: Callable[[], "Table"] | None = None  # if its rows are reduced ones
     read_inputs: Callable[[], list[str]] | None = None  # what each row's task asked, or ""

@@ -107,15 +107,15 @@ def arguments(value: Any) -> Any:
     return list(map(arguments, value)) if isinstance(value, list) else value
 
 
-def limits(value: Any) -> list[tuple[str, Any]]:
+def limits(value: Any, endings: tuple[str, ...] = (*_LIMITS, "_limit_type")) -> list[tuple[str, Any]]:
     """All that it holds. A sample that reaches one is scored as it stands, so they change scores."""
     if has_registry_params(value):
         value = registry_params(value)
     if isinstance(value, dict):
         given = sorted(((str(k), v) for k, v in value.items() if v is not None), key=lambda pair: pair[0])
-        own = [(key, one) for key, one in given if key.endswith((*_LIMITS, "_limit_type"))]
-        return own + limits([one for _, one in given])
-    return [limit for one in value for limit in limits(one)] if isinstance(value, list) else []
+        own = [(key, one) for key, one in given if key.endswith(endings)]
+        return own + limits([one for _, one in given], endings)
+    return [limit for one in value for limit in limits(one, endings)] if isinstance(value, list) else []
 
 
 def without_message_ids(value: Any) -> Any:

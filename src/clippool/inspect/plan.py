@@ -38,6 +38,7 @@ DIFFERENCES = {
     "reducer": "another way to reduce a sample's epochs",
     "inputs": "other pictures under these ids, or other metadata in their prompts",
     "limits": "other limits on a sample's messages, tokens, time or cost",
+    "timeouts": "other time-outs among the arguments of the task or a solver",
     "options": "other retries for the task, or other values for a reducer's conversion",
 }
 _PLACEHOLDER = re.compile(r"\{(\w+)")
@@ -81,6 +82,7 @@ class Plan:
         solver = chain(solver) if isinstance(solver, list) else solver
         self.solver = fingerprint.digest(fingerprint.arguments(solver))
         self.limits = fingerprint.digest(fingerprint.limits([self.header["eval"]["config"], solver]))
+        self.timeouts = fingerprint.digest(fingerprint.limits([log.eval.task_args, solver], ("timeout",)))
         self.epochs = log.eval.config.epochs or 1
         self.is_mean, self._reduce = name == "mean", reducer
         if reducer_options:
@@ -199,6 +201,7 @@ class Plan:
             "reducer": self.reducer,
             "options": self.options,
             "limits": self.limits,
+            "timeouts": self.timeouts,
         }
         if type(known) is not dict or known.get("model") != self.model:
             return {"model": self.model, **self.fingerprints(), **run, **self.questions()}

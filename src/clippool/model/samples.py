@@ -9,6 +9,7 @@ SCOPE_BITS = 20
 MEAN = "mean"
 ADDED = "with_added_shards"  # in `params`: those that describe the shards, once a `from_job` has added some
 BEFORE_MEDIA = "\0"  # in a question's text. What follows stands for its pictures, and has no words
+BEFORE_METADATA = "\1"  # after those. A solver may have changed what follows
 _UNLISTED = "(unlisted) "
 _MAX_NAME_CHARS = 100
 _LONG_HASH = re.compile(r"(?<=:)([0-9a-f]{8})[0-9a-f]{56}$")

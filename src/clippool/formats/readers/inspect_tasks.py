@@ -14,7 +14,7 @@ from clippool.formats.readers.settings import differing, telling
 from clippool.formats.rules import Rules
 from clippool.formats.table import shown
 from clippool.model.errors import Invalid
-from clippool.model.samples import BEFORE_MEDIA, short_name
+from clippool.model.samples import BEFORE_MEDIA, BEFORE_METADATA, short_name
 from clippool.model.spec import key_of
 
 WHOLE_INPUTS = "whole_inputs"  # in an archive's log, a function that reads each sample's whole text
@@ -296,9 +296,19 @@ def telling_inputs(log: Log) -> dict[str, str]:
     inputs = _listed_inputs(log)
     if len(set(inputs.values())) < len(inputs) and need_more_than_inputs(inputs := _inputs(log)):
         whole = log.get(WHOLE_INPUTS)
-        listed = {str(entry["id"]): question_text(entry) for entry in log["samples"]}
-        return listed | whole(question_text) if callable(whole) else listed
+        for text_of in question_text, _with_metadata:
+            inputs = {str(entry["id"]): text_of(entry) for entry in log["samples"]}
+            inputs |= whole(text_of) if callable(whole) else {}
+            if not need_more_than_inputs(inputs):
+                break
     return inputs
+
+
+def _with_metadata(sample: dict[str, Any]) -> str:
+    """A template may make the whole prompt from it."""
+    given = {key: value for key, value in (sample.get("metadata") or {}).items() if key != "clippool"}
+    text, _, media = question_text(sample).partition(BEFORE_MEDIA)
+    return f"{text}{BEFORE_MEDIA}{media}{BEFORE_METADATA}{key_of(ascii(sorted(given.items())))}"
 
 
 def need_more_than_inputs(inputs: dict[str, str]) -> bool:

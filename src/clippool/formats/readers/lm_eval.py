@@ -158,6 +158,9 @@ def read(tasks: dict[str, Task], rules: Rules) -> Table:
     columns["doc_id"] = [one.sample.get("doc_id") for one in kept]
     table = Table(columns | ids, place, plan, list(dict.fromkeys(notes)), is_whole=True, is_log=True)
     table.has_reruns = len(tasks) < len(given)
+    chosen = {_filter_of(one.sample) for one in documents}
+    firsts = {_filter_of(record) for task in tasks.values() for record in task.records.values[:1]}
+    table.filters = frozenset(chosen | {""} if chosen == firsts else chosen)
     if not rules.group_by:
         _follow_group(table, metrics[0], kept, given.values())
     return table
@@ -235,13 +238,17 @@ def _is_close(mean: float, figure: float) -> bool:
     return math.isclose(mean, figure, rel_tol=1e-6, abs_tol=1e-12)
 
 
+def _filter_of(record: dict[str, Any]) -> str:
+    return str(record.get("filter", "none"))
+
+
 def _documents(
     file: str, task: Task, rules: Rules, refused: dict[str, str], notes: list[str]
 ) -> list[_Document]:
     """The documents of one filter, since each is logged once for each. Adds non-mean metrics to `refused`."""
     by_filter: dict[str, list[int]] = {}
     for index, record in enumerate(task.records.values):
-        by_filter.setdefault(str(record.get("filter", "none")), []).append(index)
+        by_filter.setdefault(_filter_of(record), []).append(index)
     filter_name = choose("filter", rules.filter_name, by_filter, notes)
     documents = [_Document(file, at, task, task.records.values[at], {}) for at in by_filter[filter_name]]
     partial = _why_partial(task, documents, filter_name)
