@@ -13,3 +13,5 @@ Found by an independent test of the connectors, run by a model: `clients-uneven-
 **Cost.** One more call for each shard of an uneven task.
 
 **Tests.** `test_a_killed_run_of_uneven_clusters_has_the_coverage_of_what_ran` and `test_an_empty_pending_list_gives_a_shards_size_and_hides_no_rerun`.
+
+**A regression.** An independent test of this fix, run by a model, had a `from_job` with fewer epochs refused for those planned rollouts (`again-calls-fewer-epochs-refused`). Empty lists past the new size are now dropped: `test_a_smaller_plan_may_drop_rollouts_that_were_only_planned`.

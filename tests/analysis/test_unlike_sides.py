@@ -179,7 +179,7 @@ def test_scores_of_two_filters_are_never_compared(tmp_path):
         for at in range(8)
     )
     (path := tmp_path / "samples.jsonl").write_text("\n".join(map(json.dumps, records)))
-    files = [read_files(path, filter_name=name, planned_shards=8) for name in (None, "strict", "flexible")]
+    files = [read_files(path, filter_name=name, metrics="acc") for name in (None, "strict", "flexible")]
     jobs = [
         evaluation(f"job-{name}", np.eye(8)[:, :1], params={"documents_per_shard": 1, "filter_name": name})
         for name in (None, "strict", "flexible")

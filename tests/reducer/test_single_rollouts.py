@@ -407,6 +407,16 @@ async def test_an_empty_pending_list_gives_a_shards_size_and_hides_no_rerun(worl
 
 
 @scenario
+async def test_a_smaller_plan_may_drop_rollouts_that_were_only_planned(world):
+    old = await Team(world, "old").submit(rollouts_per_shard=None, max_rollouts_per_shard=4)
+    await old.send(pairs(range(10), [3]), scores=None, lost=(), is_pending=True)
+    await old.send(pairs(range(10), [0, 1]))
+    await old.call("cancel")
+    new = await Team(world).submit(from_job="old", rollouts_per_shard=None, max_rollouts_per_shard=2)
+    assert (await new.result()).rollouts == 20
+
+
+@scenario
 async def test_a_new_scheduler_learns_every_saved_score_and_loss(world):
     team = await Team(world).submit()
     await team.send([*pairs([0]), (1, 0)], seconds=2, team="", lost=())

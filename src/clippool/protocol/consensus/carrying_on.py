@@ -4,10 +4,13 @@ If the new job has more rollouts in a shard, whole reports become single rollout
 are lacking. If it takes no single rollouts, those that there are become their folded reports.
 """
 
+from collections.abc import Mapping
+
 import numpy as np
 from numpy.typing import NDArray
 
 from clippool.model.errors import Invalid
+from clippool.model.provenance import Source
 from clippool.model.rollouts import Layout
 from clippool.model.rows import Rows
 from clippool.model.spec import Spec
@@ -50,6 +53,8 @@ def in_new_cells(spec: Spec, old: Spec, taken: Reports, *, adds_rollouts: bool) 
             if rows is scores and are_beaten.any():  # they go, but not the flags that they cause
                 reports = folded(old, taken).array
                 whole = reports[np.isin(reports["shard"], whole["shard"])]
+            if rows is losses:  # a rollout that was only planned need not fit in a smaller plan
+                are_beaten |= _are_only_planned(rows, before, names, layout.per_shard)
             singles.append(_moved(_kept(rows, ~are_beaten), before, spec, start))
     if adds_rollouts and (are_smaller := (sizes := sizes_of_reports(old, whole)) < layout.per_shard).any():
         apart = unfolded(layout, whole[are_smaller], sizes[are_smaller], names)
@@ -58,6 +63,16 @@ def in_new_cells(spec: Spec, old: Spec, taken: Reports, *, adds_rollouts: bool) 
     items = np.concatenate([rows.view((np.void, rows.itemsize)) for rows in (whole, *singles)])
     order = items.view(whole.dtype)["shard"].argsort(kind="stable")
     return Reports(items.take(order).tobytes(), names, taken.metrics)
+
+
+def _are_only_planned(
+    losses: Rows, layout: Layout, names: Mapping[int, Source], first: int
+) -> NDArray[np.bool_]:
+    """Which of these pending lists are empty, and of rollouts from this number on."""
+    found: NDArray[np.bool_] = (losses["shard"] - layout.losses_from) % layout.per_shard >= first
+    sources = map(names.__getitem__, losses["worker"][found].tolist())
+    found[found] = [isinstance(one, str) or not one.lost for one in sources]
+    return found
 
 
 def _kept(rows: Rows, stays: NDArray[np.bool_]) -> Rows:
