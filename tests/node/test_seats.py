@@ -84,6 +84,12 @@ def test_a_silent_member_leaves_only_if_enough_voters_stay(states, replicas, rem
     assert until_it_waits(seen, seen.members.keys() - seen.reports.keys()) == removed
 
 
+def test_a_dead_learner_leaves():
+    seen = seen_in("vote vote learn", 3, seated(NODES, ["n0", "n1", "n2"]))
+    del seen.reports["n2"]
+    assert until_it_waits(seen, {"n2"}) == [2]
+
+
 def test_no_voter_leaves_while_the_removal_of_another_may_still_happen():
     nodes = seated(NODES, ["n0", "n1", "n2", "n5", "n6"])
     assert seen_in("vote vote vote dead dead wait wait", 5, nodes).next_step(nodes).leaver.id == 3

@@ -188,6 +188,17 @@ def test_a_member_that_hangs_is_unhealthy_and_then_started_again(tmp_path):
         cluster.wait_healthy()
 
 
+def test_a_member_that_answers_with_no_leader_is_unhealthy(spare, monkeypatch):
+    led, leaderless = (mock.Mock(leader=leader, isLearner=False, raftIndex=1) for leader in (1, 0))
+    member = mock.Mock(status=mock.AsyncMock(side_effect=[led, leaderless, leaderless, EOFError]))
+    monkeypatch.setattr(module, "WATCH_EVERY_S", 0)
+    spare._etcd, spare._maintain, spare._is_prepared = Etcd("etcd", (3, 5, 30)), mock.AsyncMock(), True
+    spare._folder.set_waiting = said = mock.Mock()
+    with pytest.raises(EOFError):
+        asyncio.run(spare._watch(member))
+    assert (said.mock_calls[0], said.mock_calls[-1]) == (mock.call(None), mock.call("a quorum of the ledger"))
+
+
 def test_amendments_of_many_jobs_at_once_take_about_a_transaction_each(tmp_path):
     async def scenario():
         async with admin.connect(cluster.config.nodes, cluster.config.tls()) as ledger:
