@@ -120,6 +120,16 @@ def test_one_report_may_move_a_stopped_jobs_figure_as_far_as_its_estimate():
     assert figures(job, "pass@1")["pass@1"].clip_bound >= job.result.clip_bound
 
 
+@pytest.mark.parametrize(
+    ("figure", "tasks", "truth"), [("median", 3, 0), ("p90", 8, 1.283), ("p90", 12, 1.283)]
+)
+def test_a_quantile_of_a_few_tasks_allows_for_others_beyond_them(figure, tasks, truth):
+    rng = np.random.default_rng(0)
+    jobs = (rng.normal(size=(tasks, 1)) + 0.05 * rng.normal(size=(tasks, 10)) for _ in range(40))
+    ends = [figures(own("a", one, value_range=None), figure)[figure].interval for one in jobs]
+    assert sum(low <= truth <= high for low, high in ends) >= 38
+
+
 def test_a_gate_takes_a_margin_from_numpy():
     a = 1.0 * (np.random.default_rng(0).random((200, 10)) < 0.5)
     found = compare(own("a", a, value_range=(0, 1)), own("b", a[:, :9], value_range=(0, 1)))

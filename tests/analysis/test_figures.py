@@ -60,14 +60,15 @@ def test_a_quantile_of_one_rollout_a_task_has_the_exact_interval(scores):
     )
 
 
-def test_a_quantiles_end_has_the_scatter_that_its_lost_draws_may_have(scores):
+def test_a_quantiles_end_has_the_scatter_that_its_lost_draws_may_have(scores, monkeypatch):
+    monkeypatch.setattr("clippool.analysis.columns.RANK_STEP", 1.0002)  # so that no end is rounded outward
     passed, cost = scores[0]
     lost = cost > np.quantile(cost, 0.97)
     rerun = folded(
         passed, np.where(lost, 1, cost), np.zeros(cost.shape, int), lost, np.arange(400), own_scores=True
     )
     found, true = (figures(job, "p95(cost)")["p95(cost)"] for job in (rerun, job_of(passed, cost)))
-    assert true.interval[1] <= found.interval[1] <= 1.05 * true.interval[1]  # ends are rounded outward
+    assert found.interval[1] == true.interval[1]
 
 
 def test_an_end_that_the_tasks_cannot_show_is_open(scores):

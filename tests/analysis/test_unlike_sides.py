@@ -190,3 +190,10 @@ def test_scores_of_two_filters_are_never_compared(tmp_path):
         else:
             with pytest.raises(Conflict, match="filter"):
                 compare(first, second, paired=False)
+
+
+def test_regressed_marks_the_tasks_of_a_worker_that_was_doubted_later():
+    scores, workers = 1.0 * (np.random.default_rng(0).random((40, 10)) < 0.5), np.arange(40) % 4
+    a, b = evaluation("a", scores, workers), evaluation("b", scores, workers)
+    b.doubt(["w1"])
+    assert {one.worker_b for one in regressed(a, b).tasks if one.doubted} == {"w1"}

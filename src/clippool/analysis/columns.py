@@ -244,11 +244,16 @@ class Quantile:
         if not (mean := (pairs := part.mean(column)).figures()[-1]):
             return None
 
+        def shares_up_to(score: float, way: int) -> tuple[float, float]:
+            """A task's rollouts may all be alike, so a few tasks cannot rule out others that lie beyond."""
+            own = self._column(score)
+            return _end(part, own, way), [*_with_an_unseen_task(part.mean(own), own)][way > 0]
+
         def end(way: int) -> float:
             def is_far_enough(score: float) -> bool:
                 if way > 0:
-                    return _end(part, self._column(score), -1) >= share
-                return _end(part, self._column(math.nextafter(score, -math.inf)), 1) < share
+                    return min(shares_up_to(score, -1)) >= share
+                return max(shares_up_to(math.nextafter(score, -math.inf), 1)) < share
 
             beyond = self._values[way * self._values >= way * value][::way]
             steps = np.geomspace(1, len(beyond), 2 + int(math.log(len(beyond), RANK_STEP)))
