@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from clippool.scheduler import letters
+from clippool.scheduler.host import FLUSH_S
 from tests.scheduler.agents import AgentFleet, losses_of, result_of
 from tests.scheduler.spread import SpreadFleet
 from tests.worker.virtual import LOST
@@ -138,3 +139,38 @@ def test_a_worker_that_dies_alone_with_its_host_leaves_no_lean_to_quick_outcomes
         return result.estimate - fleet.first_mean(job)
 
     assert abs(sum(map(lean_of, range(3))) / 3) < 0.015
+
+
+@pytest.mark.parametrize("fault", ["none", "news is lost", "news is late", "news is lost, and the host goes"])
+def test_the_brief_draws_of_a_fleet_that_was_idle_are_not_aged_past_their_ends_or_the_wave(fault):
+    """The job comes at 5 s, and the wave at 6.5 s."""
+
+    class Lossy(SpreadFleet):
+        def delay_s(self, sender, to, letter):
+            is_lost = (
+                fault != "none"
+                and isinstance(letter, letters.Told)
+                and 6.1 - ("host" in fault) / 2 < self.now < 6.6
+            )
+            if is_lost:
+                return [7 - self.now] * (fault == "news is late" and self.now < 6.12)
+            return super().delay_s(sender, to, letter)
+
+    def draw(_worker, given, _rollout):
+        ends_at = min(fleet.now + (length_s := random.uniform(0.1, 0.8)), 6.5)
+        watched_s.setdefault(given.shard, ends_at - fleet.now)
+        return 1.0, length_s
+
+    random, watched_s, fleet = Random(0), {}, Lossy([24] * 4, draw)
+    fleet.CHECK_COST, job = 1000, fleet.submit(at=5, shards=500, rollouts_per_shard=1)
+    fleet.scheduler.pinned[job.id] = "5"
+    fleet.at(6.5, lambda: [fleet.kill(worker) for worker in range(4)])
+    if "host" in fault:
+        fleet.at(6.6, lambda: (fleet.scheduler.pinned.clear(), fleet.kill_reducers("5")))
+    lost = {at: one.source.lost[0] for at, one in fleet.run().jobs[job.id].reports.items() if one.source.lost}
+    excess_s = sorted(loss.age_s - watched_s[at] for at, loss in lost.items() if watched_s[at] > 0)
+    most_s = 0.05 + FLUSH_S * (
+        "host" in fault
+    )  # a later host times a draw from its deal, before that was saved
+    assert len(excess_s) > 60 and excess_s[-1] < most_s
+    assert fault != "none" or excess_s[len(excess_s) // 2] > -0.05

@@ -323,7 +323,7 @@ class Host:
     def _deal(self, job: TaskJob, grant: Grant, now: float) -> list[Assignment]:
         worker, given = grant.worker, list[Assignment]()
         self._censuses[job.invited] = fleet = grant.fleet
-        job.members[worker.id].clock_lead_s = self._clocks.get(run_of(worker))
+        job.members[worker.id].clock_lead_s = self._clocks.lead_s(run_of(worker))
         for _ in range(min(grant.slots, self._most_starts(job))):
             if not (job.is_ready(now) and (dealt := job.deal(worker, fleet, now, grant.keeps_last))):
                 break
@@ -383,8 +383,7 @@ class Host:
 
     def _told(self, home: str, told: Told, now: float) -> None:
         worker = self._profile(told.worker)
-        if told.clock_s:
-            self._clocks.hear(run_of(worker), told.clock_s, now)
+        sent_at = self._clocks.hear(run_of(worker), told.clock_s, now) if told.clock_s else now
         self._load.note(sum([len(news.draws) for news in told.news]), self._post.lag_s(), now)
         speaker = quiet.Speaker(quiet.key_of_run(worker.id, worker.info), told.clock_s, told.round_trip_s)
         answer = Answer(
@@ -398,7 +397,7 @@ class Host:
             else:
                 answer.letter.orders.append(order)
         for job in filter(None, map(self.jobs.get, {news.job: None for news in told.news})):
-            job.watcher.hear(worker, self._heard_until(now))
+            job.watcher.hear(worker, min(self._heard_until(now), sent_at))
             if job.mail or job.shards.wanting or job.id not in self._owing or job.id in self._stops:
                 self._changed(job, now, worker.id)
         for fragment in told.fragments:

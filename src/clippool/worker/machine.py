@@ -364,7 +364,7 @@ class WorkerMachine:
         else:
             if attempt.is_heard and not attempt.outcome.error:  # it only waits to be let go
                 attempt.lazy_s = DRAW_GAP_S
-            wait_s = max(attempt.beat_s, MAX_BEAT_S if was_last else GATHER_S)
+            wait_s = max(attempt.beat_s, MAX_BEAT_S if was_last and attempt.is_heard else GATHER_S)
         if attempt.state == "running" and attempt.is_waiting and attempt.steps >= attempt.reach:
             wait_s = min(wait_s, MAX_BEAT_S)
             uplink.beat_by(now + max(wait_s, DRAW_GAP_S))

@@ -21,7 +21,6 @@ from clippool.scheduler.jobs.stragglers import Running, Stragglers
 from clippool.scheduler.jobs.watching import allowed_error_s, run_of
 from clippool.scheduler.messages import (
     LEASE_S,
-    MISSED_BEAT_S,
     PATIENCE,
     SLOW_EVIDENCE,
     VOUCH_S,
@@ -87,8 +86,9 @@ class Timer:
         if now >= self._watch_at:
             self._watch_at = now + (error_s := allowed_error_s(job.lengths.mean_s))
             # A worker that has started again under its name is not missing, but its last run is silent.
-            since = now - (VOUCH_S if job.has_quiet else MISSED_BEAT_S) - (self._lease_s - LEASE_S)
-            unheard = list(takewhile(lambda one: one.heard_at < since, job.shards.live))
+            since = now - (VOUCH_S + self._lease_s - LEASE_S if job.has_quiet else job.beat_s + LATE_NEWS_S)
+            oldest = takewhile(lambda one: one.heard_at < since, job.shards.live)
+            unheard = [one for one in oldest if now > self._due_at(one)]
             overdue = {run_of(one.worker) for one in unheard}
             job.watcher.unarrived = frozenset(
                 (one.shard, one.number) for one in unheard if self._has_not_arrived(one)
@@ -202,9 +202,10 @@ class Timer:
             ]
         elif self._has_outlived(fate, attempts, now):
             return
+        unheard_s = self._unheard_s(attempts)
         for attempt in attempts:
             if attempt.listed:
-                attempt.ending = self._ending_of_unheard(attempt, attempt.listed, fate)
+                attempt.ending = self._ending_of_unheard(attempt, attempt.listed, fate, unheard_s)
                 job.shards.move(live[attempt], attempt, "fall_silent")
         attempts = [each for each in attempts if not each.listed]
         has_died, blamed = fate.kind == "died", self._blamed(fate, attempts, now)
@@ -219,7 +220,9 @@ class Timer:
                 cause: LossCause = "crashed" if has_crashed else "preempted"
                 suspect = fate.suspicion if attempt is blamed else None
                 began_late = attempt.state == "dealt" or attempt.starts_on_answer
-                age_s = attempt.age_at(self._watched_until(attempt, fate) - fate.round_trip_s * began_late)
+                age_s = attempt.age_at(
+                    self._watched_until(attempt, fate, unheard_s) - fate.round_trip_s * began_late
+                )
                 is_cut_short = has_died and job.shares_shards  # or no report could name its worker
                 attempt.ending = Ending(
                     cause, age_s / job.members[fate.worker].slowness, is_cut_short, suspect
@@ -233,18 +236,35 @@ class Timer:
         if any(each.worker.info.form == "record" for each in attempts):
             job.outbox.must_read = True  # it may have reported with its ticket, past the scheduler
 
-    def _watched_until(self, attempt: Attempt, fate: Fate) -> float:
-        """Its worker's life counts only until its news was due. Later, only what reached the job does."""
+    def _unheard_s(self, attempts: Sequence[Attempt]) -> float:
+        """Their worker is taken to have lived in silence until one of them would likely have ended."""
+        job = self._job
+        if not (attempts and job.lengths.mean_s):
+            return math.inf
+        return (
+            job.lengths.mean_s
+            * job.slowness(attempts[0].worker.id)
+            / sum(1 / job.width(one) for one in attempts)
+        )
+
+    def _watched_until(self, attempt: Attempt, fate: Fate, unheard_s: float) -> float:
+        """A worker may live while its news is lost, so only what reached this job shows how far that was."""
         if self._has_not_arrived(attempt):
             return -math.inf
-        if -math.inf < fate.watched_until - fate.quiet_s <= (due_at := self._due_at(attempt)):
-            return min(fate.watched_until, due_at)
-        told_at = self._job.watcher.heard_at(attempt.worker)
-        return told_at if fate.watched_until == -math.inf else min(fate.watched_until, told_at)
+        until, due_at = (
+            max(self._job.watcher.heard_at(attempt.worker), attempt.heard_at),
+            self._due_at(attempt),
+        )
+        if fate.watched_until > -math.inf:
+            is_overdue = fate.watched_until - fate.quiet_s > due_at
+            until = min(until if is_overdue else until + unheard_s, fate.watched_until)
+        return until if self._job.has_quiet and attempt.is_delivered else min(until, due_at)
 
     def _due_at(self, attempt: Attempt) -> float:
-        gap_s = VOUCH_S if self._job.has_quiet and attempt.is_delivered else attempt.beat_s + LATE_NEWS_S
-        return attempt.heard_at + gap_s + self._lease_s - LEASE_S
+        """When its next news should have come."""
+        if self._job.has_quiet and attempt.is_delivered:
+            return attempt.heard_at + VOUCH_S + self._lease_s - LEASE_S
+        return attempt.heard_at + attempt.beat_s + LATE_NEWS_S
 
     def _has_not_arrived(self, attempt: Attempt) -> bool:
         """Its worker has told this job of other things since its first news was due."""
@@ -279,7 +299,9 @@ class Timer:
                 self._blamed_hosts[host] = now
         return blamed
 
-    def _ending_of_unheard(self, attempt: Attempt, listed: Listed, fate: Fate) -> Ending | None:
+    def _ending_of_unheard(
+        self, attempt: Attempt, listed: Listed, fate: Fate, unheard_s: float
+    ) -> Ending | None:
         """An earlier scheduler's attempt, of which this one never heard.
 
         If its worker has gone, the draw after its saved ones ran until then, or for as long as that scheduler
@@ -288,7 +310,7 @@ class Timer:
         job, shard = self._job, self._job.shards.live[attempt]
         until = job.watcher.of_unheard(attempt, listed)
         if fate.watched_until > -math.inf:
-            until = min(until, fate.watched_until)
+            until = min(until, fate.watched_until - max(fate.quiet_s - unheard_s, 0))
         until_s = until - job.outbox.checkpoints.accepted_at
         age_s = accounting.age_of_unseen(shard, listed, job.shards.saves_singly, until_s)
         if not age_s or fate.kind == "alive":

@@ -59,7 +59,7 @@ class Watcher:
         self.until = -math.inf  # of the workers that are not silent
         self._heard_at: dict[Run, float] = {}  # by this host or an earlier one
         self._current: dict[str, Run] = {}  # by worker: the run that this host heard last
-        self._silent: list[Run] = []
+        self._silent: list[tuple[Run, float]] = []  # as of the last review, like `unarrived`
         self.has_quiet, self.unarrived = False, frozenset[tuple[int, int]]()  # as in a `Watch`
         self._earlier, self._accepted_at = NO_WATCH, 0.0
 
@@ -82,15 +82,19 @@ class Watcher:
         self.until, self._earlier, self._accepted_at = now, watch, accepted_at
         for run in sorted(runs - self._heard_at.keys(), key=str):
             self._heard_at[run] = accepted_at + watch.of(run)
-            self._silent.append(run)
+            self._silent.append((run, self._heard_at[run]))
 
     def review(self, has_attempts: Callable[[str], object], is_silent: Callable[[Run], bool]) -> None:
         """The first takes a worker's id."""
         self._heard_at = {run: at for run, at in self._heard_at.items() if has_attempts(run[0])}
-        self._silent = [run for run in self._heard_at if is_silent(run) or self._current.get(run[0]) != run]
+        self._silent = [
+            (run, at)
+            for run, at in self._heard_at.items()
+            if is_silent(run) or self._current.get(run[0]) != run
+        ]
 
     def to_save(self, accepted_at: float) -> Watch:
-        silent = [(run, self._heard_at[run] - accepted_at) for run in self._silent]
+        silent = [(run, at - accepted_at) for run, at in self._silent]
         return Watch(
             self.until - accepted_at, silent, self.has_quiet, self.unarrived | self._earlier.unarrived
         )
